@@ -1,0 +1,1 @@
+//! The heronfs client library: open, read, write and list.

@@ -1,0 +1,1 @@
+//! Block exchange: the read scheduler and the server that holders and readers run.

@@ -1,0 +1,1 @@
+//! Sans-IO index groups: Raft, voter replacement and recovery.

@@ -1,0 +1,1 @@
+//! Starts and stops a cluster of peer processes on one machine.

@@ -1,0 +1,1 @@
+//! The replicated state machine of an index group: files, versions and volumes.

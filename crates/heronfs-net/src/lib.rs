@@ -1,0 +1,1 @@
+//! Credentials, mutual TLS, framing and the control connection pool.

@@ -1,0 +1,137 @@
+//! Everything that a control connection carries: one-way messages between peers, and calls.
+
+use std::net::SocketAddr;
+
+use serde::{Deserialize, Serialize};
+
+use crate::consensus::ConsensusMessage;
+use crate::index::{IndexRequest, IndexResponse};
+use crate::replica::ReplicaMessage;
+use crate::ring::RingMessage;
+use crate::{ChunkBitmap, Contact, PeerId, RingKey, SegmentId};
+
+/// A one-way message between peers. Delivery is at most once. Messages to one peer stay in order
+/// unless the connection is replaced, which can also lose any number of them without notice.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum PeerMessage {
+    /// Membership and failure detection.
+    Ring(RingMessage),
+    /// Bitmap gossip and the drop protocol.
+    Replica(ReplicaMessage),
+    /// Raft and recovery.
+    Consensus(ConsensusMessage),
+}
+
+/// The destination of a message or a call.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
+pub struct Target {
+    /// The address to connect to.
+    pub address: SocketAddr,
+    /// The peer that must answer there. `None` accepts any peer, as for a seed.
+    pub peer_id: Option<PeerId>,
+}
+
+impl From<Contact> for Target {
+    fn from(contact: Contact) -> Self {
+        Self { address: contact.address, peer_id: Some(contact.peer_id) }
+    }
+}
+
+impl From<SocketAddr> for Target {
+    fn from(address: SocketAddr) -> Self {
+        Self { address, peer_id: None }
+    }
+}
+
+/// A call to a peer, from a client or from another peer.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Request {
+    /// One step of an iterative lookup. The reply is [`Response::Location`].
+    Locate(Subject),
+    /// A request to any voter of an index group. The reply is [`Response::Index`].
+    Index {
+        /// The key of the group.
+        group: RingKey,
+        /// The request.
+        request: IndexRequest,
+    },
+}
+
+/// The reply to a [`Request`].
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Response {
+    /// The reply to [`Request::Locate`].
+    Location(Location),
+    /// The reply to [`Request::Index`].
+    Index(IndexResponse),
+    /// The caller's role may not make this request. The text names the cause.
+    Denied(String),
+}
+
+/// A call ended without a [`Response`].
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum CallError {
+    /// No connection was established, so the request was not sent.
+    #[error("cannot connect: {0}")]
+    Unreachable(String),
+    /// One end refused the other's certificate, so the request was not processed.
+    #[error("credential rejected: {0}")]
+    Rejected(String),
+    /// The connection failed after the request may have been sent.
+    #[error("connection lost: {0}")]
+    Lost(String),
+}
+
+/// What a lookup searches for.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub enum Subject {
+    /// The swarm of a key: [`Answer::Peers`].
+    Swarm(RingKey),
+    /// The holders of a segment, guests included: [`Answer::Holders`].
+    Holders(SegmentId),
+    /// The peers that should store a new segment, best rank first: [`Answer::Peers`].
+    Placement(SegmentId),
+    /// The voters of an index group, guests included, the leader first if known: [`Answer::Peers`].
+    Voters(RingKey),
+}
+
+impl Subject {
+    /// Returns the key that the lookup is routed to.
+    pub fn ring_key(self) -> RingKey {
+        match self {
+            Self::Swarm(key) | Self::Voters(key) => key,
+            Self::Holders(segment_id) | Self::Placement(segment_id) => segment_id.ring_key(),
+        }
+    }
+}
+
+/// What one peer knows of a [`Subject`].
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Location {
+    /// The peer that replied.
+    pub responder: Contact,
+    /// The live peers nearest to the key that the responder knows, nearest first.
+    pub nearest: Vec<Contact>,
+    /// Present if the responder is in the key's swarm, or is itself a holder or a voter.
+    pub answer: Option<Answer>,
+}
+
+/// The result of a lookup. It can be incomplete or stale, and never proves absence.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Answer {
+    /// Peers, in the order that the [`Subject`] defines.
+    Peers(Vec<Contact>),
+    /// The live holders of a segment, those that are leaving included.
+    Holders(Vec<Holder>),
+}
+
+/// A peer that stores chunks of a segment.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Holder {
+    /// The peer.
+    pub contact: Contact,
+    /// Its zone; empty if it has none.
+    pub zone: String,
+    /// The chunks that it advertises.
+    pub held: ChunkBitmap,
+}

@@ -1,0 +1,21 @@
+//! Identifiers, time, the hash tree and the wire formats of heronfs.
+
+pub mod codec;
+pub mod consensus;
+pub mod control;
+mod geometry;
+pub mod hash_tree;
+mod identity;
+mod ids;
+pub mod index;
+pub mod read;
+pub mod replica;
+pub mod ring;
+mod time;
+pub mod transfer;
+
+pub use geometry::*;
+pub use hash_tree::Hash;
+pub use identity::*;
+pub use ids::*;
+pub use time::*;

@@ -1,0 +1,1 @@
+//! The block exchange between a reader and a holder or another reader.

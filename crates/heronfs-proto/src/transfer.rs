@@ -1,0 +1,1 @@
+//! Whole-chunk transfers: uploads, forwarding between holders, and repair pulls.

@@ -1,0 +1,1 @@
+//! Sans-IO bitmap gossip and replica control.

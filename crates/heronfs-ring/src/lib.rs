@@ -1,0 +1,1 @@
+//! Sans-IO ring membership and failure detection.

@@ -1,0 +1,1 @@
+//! Sans-IO hedged lookups and index calls, shared by clients and peers.

@@ -1,0 +1,1 @@
+//! Chunks on disk: durable writes, verification and capacity.

@@ -1,0 +1,3 @@
+//! The `heronfs` command line.
+
+fn main() {}
