@@ -4,6 +4,7 @@ use std::net::SocketAddr;
 
 use serde::{Deserialize, Serialize};
 
+use crate::admin::{PeerStatus, RetireProgress, ScrubProgress};
 use crate::consensus::ConsensusMessage;
 use crate::index::{IndexRequest, IndexResponse};
 use crate::replica::ReplicaMessage;
@@ -20,7 +21,23 @@ pub enum PeerMessage {
     Replica(ReplicaMessage),
     /// Raft and recovery.
     Consensus(ConsensusMessage),
+    /// The sender is a voter of an index group. It refreshes this at the swarm of the group's key.
+    VoterRegistration(VoterRegistration),
 }
+
+/// A voter's view of its index group.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct VoterRegistration {
+    /// The key of the group.
+    pub group: RingKey,
+    /// The sender's advertised address.
+    pub address: SocketAddr,
+    /// The sender is the leader.
+    pub is_leader: bool,
+}
+
+/// The largest number of segments in one [`Request::ConfirmCopies`].
+pub const MAX_CONFIRMED_SEGMENTS: usize = 4096;
 
 /// The destination of a message or a call.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
@@ -55,6 +72,18 @@ pub enum Request {
         /// The request.
         request: IndexRequest,
     },
+    /// Asks which chunks of these segments the peer itself stores, verified, fsynced and not
+    /// marked for a drop. A leaving peer reports none. The reply is [`Response::Copies`].
+    ConfirmCopies(Vec<SegmentId>),
+    /// Any role may ask. The reply is [`Response::Status`].
+    GetStatus,
+    /// Starts to re-hash every chunk. For administrators. The reply is [`Response::Scrub`].
+    StartScrub,
+    /// For administrators. The reply is [`Response::Scrub`].
+    GetScrubProgress,
+    /// Starts (`true`) or cancels retirement, which persists across restarts. Repeat the call to
+    /// poll. For administrators. The reply is [`Response::Retire`].
+    SetRetiring(bool),
 }
 
 /// The reply to a [`Request`].
@@ -66,6 +95,17 @@ pub enum Response {
     Index(IndexResponse),
     /// The caller's role may not make this request. The text names the cause.
     Denied(String),
+    /// The reply to [`Request::ConfirmCopies`]: one bitmap for each segment, in order.
+    Copies(Vec<ChunkBitmap>),
+    /// The reply to [`Request::GetStatus`].
+    Status(Box<PeerStatus>),
+    /// The reply to [`Request::StartScrub`] and [`Request::GetScrubProgress`].
+    Scrub(ScrubProgress),
+    /// The reply to [`Request::SetRetiring`].
+    Retire(RetireProgress),
+    /// The request was not processed: it exceeds a limit or the peer is overloaded. The text names
+    /// the cause.
+    Failed(String),
 }
 
 /// A call ended without a [`Response`].

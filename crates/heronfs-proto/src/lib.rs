@@ -1,5 +1,6 @@
 //! Identifiers, time, the hash tree and the wire formats of heronfs.
 
+pub mod admin;
 pub mod codec;
 pub mod consensus;
 pub mod control;

@@ -1,1 +1,152 @@
 //! Whole-chunk transfers: uploads, forwarding between holders, and repair pulls.
+//!
+//! The dialer's first frame is a [`TransferMode`], which fixes the frames that follow.
+
+use serde::{Deserialize, Serialize};
+
+use crate::{Capability, ChunkId, Contact, Hash, PeerId};
+
+/// The largest encoded frame. Payload bytes follow a frame and do not count.
+pub const MAX_TRANSFER_FRAME_BYTES: usize = 256 << 10;
+/// The largest number of holders in [`ChunkHeader::downstream`].
+pub const MAX_CHAIN_LENGTH: usize = 8;
+
+/// The first frame of a transfer connection.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum TransferMode {
+    /// The dialer sends [`UploadFrame`]s and receives [`UploadReply`]s.
+    Upload,
+    /// The dialer, a peer, sends [`PullRequest`]s and receives [`PullReply`]s.
+    Pull,
+}
+
+/// Identifies one chunk upload on one connection. The blocks of several uploads interleave.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub struct StreamId(pub u64);
+
+/// The length and the hashes of a chunk.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct ChunkDigest {
+    /// The length of the chunk in bytes, at least 1.
+    pub length: u32,
+    /// The hash of each block.
+    pub block_hashes: Vec<Hash>,
+}
+
+/// Everything that a holder needs before the first block of an upload.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct ChunkHeader {
+    /// The chunk.
+    pub chunk_id: ChunkId,
+    /// Its length and hashes.
+    pub digest: ChunkDigest,
+    /// Grants write access to the blob. It is empty if the sender is a peer or an administrator.
+    pub capability: Capability,
+    /// The rest of the chain: the receiver forwards the chunk to the first that responds.
+    pub downstream: Vec<Contact>,
+}
+
+/// A frame from a writer or a forwarding holder.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum UploadFrame {
+    /// Starts an upload.
+    Begin(StreamId, ChunkHeader),
+    /// The next block of an upload. The given number of payload bytes follow the frame.
+    Block(StreamId, u32),
+    /// Discards an incomplete upload, and stops forwarding a complete one.
+    Cancel(StreamId),
+}
+
+/// A frame from a holder to the sender before it in the chain.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum UploadReply {
+    /// The holder is alive. It sends this periodically while an upload is open.
+    Heartbeat,
+    /// Progress of the holder itself, or of one that follows it in the chain.
+    Event(StreamId, HolderEvent),
+    /// No event follows for this upload.
+    End(StreamId),
+}
+
+/// The progress of one chunk at one holder.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct HolderEvent {
+    /// The holder.
+    pub peer_id: PeerId,
+    /// Its new state.
+    pub state: CopyState,
+}
+
+/// The state of one copy of an uploaded chunk.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum CopyState {
+    /// Every block arrived and is verified, but the copy is not durable yet.
+    Received,
+    /// The copy is verified and fsynced.
+    Stored,
+    /// The holder will not store the chunk.
+    Failed(UploadFailure),
+}
+
+/// Why a holder did not store a chunk.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, thiserror::Error)]
+pub enum UploadFailure {
+    /// The connection failed, or the holder stopped responding.
+    #[error("no response")]
+    Unreachable,
+    /// The credential or the capability does not grant write access.
+    #[error("permission denied")]
+    Denied,
+    /// The holder has no capacity, or its disk is full.
+    #[error("no space left")]
+    NoSpace,
+    /// The holder's upload buffers are full.
+    #[error("too many concurrent uploads")]
+    Busy,
+    /// The holder is shutting down or retiring.
+    #[error("leaving the cluster")]
+    Leaving,
+    /// The header is invalid, a block does not match its hash, or the holder stores other content
+    /// under this chunk ID.
+    #[error("content does not match its hashes")]
+    Invalid,
+    /// A disk operation failed.
+    #[error("disk error")]
+    Disk,
+    /// The writer replaced the holder because it was much slower than the others.
+    #[error("too slow")]
+    Slow,
+}
+
+/// The priority of a pull, highest first. User reads and writes rank between the first two.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub enum TrafficClass {
+    /// The chunk has one live copy.
+    LastCopy,
+    /// The chunk has fewer than [`crate::MIN_COPIES`] copies.
+    Repair,
+    /// The chunk is below its target, or is being moved.
+    Background,
+}
+
+/// A frame from a peer that pulls chunks, one at a time.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum PullRequest {
+    /// Selects a chunk. The reply is [`PullReply::Opened`] or [`PullReply::Missing`].
+    Open(ChunkId, TrafficClass),
+    /// Requests this many further blocks of the selected chunk, so the receiver sets the rate.
+    Blocks(u32),
+}
+
+/// A frame from the source of a pull.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum PullReply {
+    /// The source has the chunk.
+    Opened(ChunkDigest),
+    /// The source has no readable copy.
+    Missing,
+    /// The next block. The given number of payload bytes follow the frame.
+    Block(u32),
+    /// The source is alive, but its rate limit delays the next block.
+    Throttled,
+}

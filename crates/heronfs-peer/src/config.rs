@@ -1,0 +1,64 @@
+//! The settings of one peer process.
+
+use std::net::SocketAddr;
+use std::path::PathBuf;
+use std::time::Duration;
+
+/// The settings of one peer process.
+#[derive(Clone, Debug)]
+pub struct PeerConfig {
+    /// The peer credential.
+    pub credential_path: PathBuf,
+    /// Holds the identity, the chunks and the index. It is created if it does not exist.
+    pub data_directory: PathBuf,
+    /// The address to bind. Port 0 selects a free port.
+    pub listen_address: SocketAddr,
+    /// The `HOST:PORT` that other hosts connect to. By default it is the bound address or, if that
+    /// is unspecified, the source address of the route to the ring. It is re-evaluated periodically.
+    pub advertised_address: Option<String>,
+    /// The `HOST:PORT` of each seed. Names are resolved periodically.
+    pub seeds: Vec<String>,
+    /// The failure domain, such as a building; empty for none.
+    pub zone: String,
+    /// The largest number of bytes in chunks. The default is half of the file system.
+    pub capacity_bytes: Option<u64>,
+    /// The free space that the peer leaves to the owner of the disk. The default is a tenth of the
+    /// file system, at most 10 GiB.
+    pub reserve_bytes: Option<u64>,
+    /// The largest rate of chunk traffic in each direction, in bytes per second.
+    pub bandwidth_limit: Option<u64>,
+    /// The address of the Prometheus endpoint, `/metrics`.
+    pub metrics_address: Option<SocketAddr>,
+    /// The longest time between SIGTERM and exit.
+    pub leave_timeout: Duration,
+    /// A segment that stays below its target copy count for this long is refilled.
+    pub absence_timeout: Duration,
+    /// The background scrub re-hashes each chunk once in this period.
+    pub scrub_period: Duration,
+}
+
+impl PeerConfig {
+    /// Returns the default settings, with no seeds.
+    pub fn new(
+        credential_path: PathBuf,
+        data_directory: PathBuf,
+        listen_address: SocketAddr,
+    ) -> Self {
+        const HOUR: Duration = Duration::from_secs(3600);
+        Self {
+            credential_path,
+            data_directory,
+            listen_address,
+            advertised_address: None,
+            seeds: Vec::new(),
+            zone: String::new(),
+            capacity_bytes: None,
+            reserve_bytes: None,
+            bandwidth_limit: None,
+            metrics_address: None,
+            leave_timeout: Duration::from_secs(25),
+            absence_timeout: 72 * HOUR,
+            scrub_period: 14 * 24 * HOUR,
+        }
+    }
+}

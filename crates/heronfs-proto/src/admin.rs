@@ -1,0 +1,127 @@
+//! The replies to administrative calls.
+
+use serde::{Deserialize, Serialize};
+
+use crate::{Contact, Incarnation, PeerId, RingKey, SegmentId};
+
+/// The number of buckets in [`PeerStatus::copy_histogram`].
+pub const COPY_HISTOGRAM_BUCKETS: usize = 9;
+/// The largest length of [`PeerStatus::segments_at_risk`].
+pub const MAX_SEGMENTS_AT_RISK: usize = 256;
+
+/// What a peer tells its neighbors about itself.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct PeerSummary {
+    /// Its ID and advertised address.
+    pub contact: Contact,
+    /// Its zone; empty if it has none.
+    pub zone: String,
+    /// The bytes in its chunks.
+    pub used_bytes: u64,
+    /// The bytes that it may use.
+    pub capacity_bytes: u64,
+    /// It usually stays on overnight.
+    pub is_stable: bool,
+    /// Traffic other than repair uses much of its link.
+    pub is_link_busy: bool,
+    /// It is shutting down.
+    pub is_leaving: bool,
+    /// It is moving its chunks and index roles away.
+    pub is_retiring: bool,
+}
+
+/// Totals since the peer process started.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct PeerCounters {
+    /// Chunks stored by a pull.
+    pub pulled_chunk_count: u64,
+    /// The bytes in those chunks.
+    pub pulled_bytes: u64,
+    /// Surplus or moved chunks deleted.
+    pub dropped_chunk_count: u64,
+    /// Chunks of dead blobs deleted.
+    pub reclaimed_chunk_count: u64,
+    /// Chunks withdrawn because they were corrupt or missing on disk.
+    pub corrupt_chunk_count: u64,
+    /// Chunks stored by an upload.
+    pub uploaded_chunk_count: u64,
+    /// The bytes in those chunks.
+    pub uploaded_bytes: u64,
+}
+
+/// An index group in which a peer is a member.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct GroupSummary {
+    /// The key of the group.
+    pub group: RingKey,
+    /// Its voters.
+    pub voters: Vec<Contact>,
+    /// Its leader, if the peer knows one.
+    pub leader_id: Option<PeerId>,
+}
+
+/// A segment with a chunk below [`crate::MIN_COPIES`] live copies.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct SegmentAtRisk {
+    /// The segment.
+    pub segment_id: SegmentId,
+    /// The lowest copy count of its known chunks.
+    pub copy_count: u8,
+}
+
+/// One peer's own view.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct PeerStatus {
+    /// The peer itself.
+    pub summary: PeerSummary,
+    /// The current start of its process.
+    pub incarnation: Incarnation,
+    /// Its release.
+    pub version: String,
+    /// The seconds since its process started.
+    pub uptime_seconds: u64,
+    /// It has joined the ring and does not hold back repair.
+    pub is_view_stable: bool,
+    /// Its live neighbors, long links included. A crawl follows these.
+    pub neighbors: Vec<PeerSummary>,
+    /// The chunks that it stores.
+    pub chunk_count: u64,
+    /// The pulls in progress.
+    pub active_pull_count: u64,
+    /// Totals since its process started.
+    pub counters: PeerCounters,
+    /// Element `i` counts the chunks with `i` live copies, and the last also those with more.
+    /// It covers the segments to whose key this peer is nearest, so a sum over the ring counts
+    /// each chunk once. Peers cannot count a chunk without a live copy; `fsck` finds those.
+    pub copy_histogram: [u64; COPY_HISTOGRAM_BUCKETS],
+    /// The same segments, if they have a chunk below the minimum.
+    pub segments_at_risk: Vec<SegmentAtRisk>,
+    /// The index groups in which it is a member.
+    pub groups: Vec<GroupSummary>,
+    /// Conditions that need an administrator, such as a cloned data directory or a full disk.
+    pub warnings: Vec<String>,
+}
+
+/// The progress of the latest requested scrub.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct ScrubProgress {
+    /// The chunks that the peer stored when the scrub started.
+    pub total_chunk_count: u64,
+    /// The chunks that are done.
+    pub checked_chunk_count: u64,
+    /// The chunks that were corrupt and are now withdrawn.
+    pub corrupt_chunk_count: u64,
+    /// Every chunk is done. This is false for a peer that restarted during the scrub.
+    pub is_finished: bool,
+    /// A scrub is running.
+    pub is_running: bool,
+}
+
+/// What a retiring peer still holds. It can be wiped when both counts are zero.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct RetireProgress {
+    /// The chunks that it stores.
+    pub chunk_count: u64,
+    /// The index groups in which it is a voter.
+    pub group_count: u64,
+}
