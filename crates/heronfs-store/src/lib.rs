@@ -1,1 +1,26 @@
 //! Chunks on disk: durable writes, verification and capacity.
+//!
+//! Every method blocks, and a [`Store`] can be shared between threads. A data directory contains:
+//!
+//! | path | content |
+//! |---|---|
+//! | `format` | The disk format version. |
+//! | `chunks/<blob id>.<chunk index>.<length>` | The data of a chunk, then a checksummed trailer. |
+//! | `chunks/<number>.partial` | A chunk being written. [`Store::open`] removes it. |
+//! | `segments.log` | Opaque metadata of each segment. |
+
+mod chunk_file;
+mod error;
+mod files;
+mod inspect;
+mod layout;
+mod metadata_log;
+mod store;
+mod writer;
+
+pub use chunk_file::ChunkFile;
+pub use error::StoreError;
+pub use files::{create_private_directory, write_file_atomically};
+pub use inspect::{StoredChunk, inspect};
+pub use store::{Store, StoreOptions, Usage};
+pub use writer::ChunkWriter;

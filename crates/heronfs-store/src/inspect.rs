@@ -1,0 +1,45 @@
+//! Read-only access to a data directory that a peer may have open.
+
+use std::fs;
+use std::path::{Path, PathBuf};
+
+use heronfs_proto::ChunkId;
+
+use crate::error::IoContext;
+use crate::layout::{CHUNK_DIRECTORY, check_format, format_chunk_name, scan_chunk_directory};
+use crate::{ChunkFile, StoreError};
+
+/// A complete chunk file in a data directory.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct StoredChunk {
+    /// The chunk.
+    pub chunk_id: ChunkId,
+    /// The length of its data, which starts at offset 0 of the file.
+    pub length: u32,
+    /// The file.
+    pub path: PathBuf,
+}
+
+impl StoredChunk {
+    /// Re-hashes the chunk. Returns [`StoreError::NotFound`] if it was deleted meanwhile.
+    pub fn verify(&self) -> Result<(), StoreError> {
+        ChunkFile::open(self.path.clone(), self.chunk_id, self.length)?.verify()
+    }
+}
+
+/// Lists the chunks in `data_directory` in increasing order. Takes no lock and writes nothing.
+pub fn inspect(data_directory: &Path) -> Result<Vec<StoredChunk>, StoreError> {
+    fs::read_dir(data_directory).with_context("list", data_directory)?;
+    check_format(data_directory)?;
+    let chunk_directory = data_directory.join(CHUNK_DIRECTORY);
+    if !chunk_directory.try_exists().with_context("list", &chunk_directory)? {
+        return Ok(Vec::new());
+    }
+    let mut chunks = scan_chunk_directory(&chunk_directory)?.chunks;
+    chunks.dedup_by_key(|(chunk_id, _)| *chunk_id);
+    let describe_chunk = |(chunk_id, length)| {
+        let path = chunk_directory.join(format_chunk_name(chunk_id, length));
+        StoredChunk { chunk_id, length, path }
+    };
+    Ok(chunks.into_iter().map(describe_chunk).collect())
+}

@@ -1,0 +1,66 @@
+//! File names in a data directory.
+//!
+//! A chunk's file name includes its length, so one directory scan gives the inventory and the used
+//! space without reading any inode.
+
+use std::fs;
+use std::path::{Path, PathBuf};
+
+use heronfs_proto::codec::{DecodeError, decode_record};
+use heronfs_proto::{ChunkId, ChunkSize};
+
+use crate::StoreError;
+use crate::error::IoContext;
+use crate::files::read_optional_file;
+
+pub(crate) const FORMAT_FILE: &str = "format";
+pub(crate) const CHUNK_DIRECTORY: &str = "chunks";
+pub(crate) const METADATA_LOG_FILE: &str = "segments.log";
+pub(crate) const PARTIAL_SUFFIX: &str = ".partial";
+
+pub(crate) fn format_chunk_name(chunk_id: ChunkId, length: u32) -> String {
+    format!("{}.{}.{length}", chunk_id.blob_id, chunk_id.index)
+}
+
+fn parse_chunk_name(name: &str) -> Option<(ChunkId, u32)> {
+    let (blob_id, rest) = name.split_once('.')?;
+    let (index, length) = rest.split_once('.')?;
+    let chunk_id = ChunkId { blob_id: blob_id.parse().ok()?, index: index.parse().ok()? };
+    let length: u32 = length.parse().ok()?;
+    let is_valid = (1..=ChunkSize::MAX.bytes()).contains(&length.into())
+        && name == format_chunk_name(chunk_id, length);
+    is_valid.then_some((chunk_id, length))
+}
+
+/// The content of the chunk directory. Files with other names are ignored.
+#[derive(Default)]
+pub(crate) struct Listing {
+    /// Each chunk and its length, sorted.
+    pub chunks: Vec<(ChunkId, u32)>,
+    pub partial_paths: Vec<PathBuf>,
+}
+
+pub(crate) fn scan_chunk_directory(path: &Path) -> Result<Listing, StoreError> {
+    let mut listing = Listing::default();
+    for entry in fs::read_dir(path).with_context("list", path)? {
+        let entry = entry.with_context("list", path)?;
+        let Ok(name) = entry.file_name().into_string() else { continue };
+        if name.ends_with(PARTIAL_SUFFIX) {
+            listing.partial_paths.push(entry.path());
+        } else {
+            listing.chunks.extend(parse_chunk_name(&name));
+        }
+    }
+    listing.chunks.sort_unstable();
+    Ok(listing)
+}
+
+/// Returns whether the format file is intact. Fails if it names another format version.
+pub(crate) fn check_format(data_directory: &Path) -> Result<bool, StoreError> {
+    match decode_record::<()>(&read_optional_file(&data_directory.join(FORMAT_FILE))?) {
+        Err(cause @ DecodeError::UnsupportedFormat(_)) => {
+            Err(StoreError::UnsupportedFormat { path: data_directory.to_owned(), cause })
+        }
+        result => Ok(result.is_ok()),
+    }
+}

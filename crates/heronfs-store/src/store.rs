@@ -1,0 +1,258 @@
+//! The chunk store of one peer: its inventory and its space accounting.
+
+use std::collections::BTreeMap;
+use std::fs::{File, TryLockError};
+use std::path::{Path, PathBuf};
+use std::sync::atomic::{AtomicU64, Ordering};
+use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
+
+use heronfs_proto::codec::encode_record;
+use heronfs_proto::{ChunkBitmap, ChunkId, ChunkSize, Hash, SegmentId};
+
+use crate::chunk_file::Trailer;
+use crate::error::IoContext;
+use crate::files::{
+    create_private_directory, remove_optional_file, sync_directory, write_file_atomically,
+};
+use crate::layout::{
+    CHUNK_DIRECTORY, FORMAT_FILE, METADATA_LOG_FILE, PARTIAL_SUFFIX, check_format,
+    format_chunk_name, scan_chunk_directory,
+};
+use crate::metadata_log::MetadataLog;
+use crate::{ChunkFile, ChunkWriter, StoreError};
+
+/// Chunks leave this much of the file system free (a twentieth of a smaller one), so that the
+/// index can still commit deletes when chunks have filled the disk.
+const RESERVED_FREE_BYTES: u64 = 256 << 20;
+/// The assumed allocation unit of the file system.
+const ALLOCATION_UNIT_BYTES: u64 = 4096;
+
+/// The settings of a [`Store`].
+#[derive(Clone, Copy, Debug)]
+pub struct StoreOptions {
+    /// The chunk size of the cluster.
+    pub chunk_size: ChunkSize,
+    /// The most disk space that chunks may use. With `None`, only the file system limits it.
+    pub capacity_bytes: Option<u64>,
+}
+
+/// The space that a [`Store`] uses and may use.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Usage {
+    /// The number of committed chunks.
+    pub chunk_count: u64,
+    /// The disk space of committed chunks and of open writers.
+    pub used_bytes: u64,
+    /// The configured capacity, or less if the file system has less free space.
+    pub capacity_bytes: u64,
+}
+
+/// The chunks in one data directory, which stays locked until every clone and writer is dropped.
+#[derive(Clone, Debug)]
+pub struct Store(Arc<Shared>);
+
+#[derive(Debug)]
+struct Shared {
+    options: StoreOptions,
+    chunk_directory: PathBuf,
+    locked_directory: File,
+    /// The length of each durable chunk. It is never locked across a system call.
+    inventory: Mutex<BTreeMap<ChunkId, u32>>,
+    /// Held while an inventory entry and its file change together.
+    mutation_lock: Mutex<()>,
+    used_bytes: AtomicU64,
+    next_partial_number: AtomicU64,
+    metadata_log: Mutex<MetadataLog>,
+}
+
+/// Returns the disk space of a chunk file with `length` bytes of data.
+pub(crate) fn get_footprint(length: u32) -> u64 {
+    (u64::from(length) + Trailer::get_max_bytes(length) as u64)
+        .next_multiple_of(ALLOCATION_UNIT_BYTES)
+}
+
+fn lock<T>(mutex: &Mutex<T>) -> MutexGuard<'_, T> {
+    mutex.lock().unwrap_or_else(PoisonError::into_inner)
+}
+
+fn lock_directory(path: &Path) -> Result<File, StoreError> {
+    let directory = File::open(path).with_context("open", path)?;
+    match directory.try_lock() {
+        Ok(()) => Ok(directory),
+        Err(TryLockError::WouldBlock) => Err(StoreError::Locked(path.to_owned())),
+        Err(TryLockError::Error(error)) => Err(error).with_context("lock", path),
+    }
+}
+
+impl Store {
+    /// Creates or opens `data_directory`, locks it, removes partial chunks and reads the inventory.
+    /// Call it before anything else writes to the directory.
+    pub fn open(data_directory: &Path, options: StoreOptions) -> Result<Self, StoreError> {
+        create_private_directory(data_directory)?;
+        let locked_directory = lock_directory(data_directory)?;
+        if !check_format(data_directory)? {
+            write_file_atomically(&data_directory.join(FORMAT_FILE), &encode_record(&()))?;
+        }
+        let chunk_directory = data_directory.join(CHUNK_DIRECTORY);
+        create_private_directory(&chunk_directory)?;
+        let listing = scan_chunk_directory(&chunk_directory)?;
+        listing.partial_paths.iter().try_for_each(|path| remove_optional_file(path))?;
+        let metadata_log = MetadataLog::open(data_directory.join(METADATA_LOG_FILE))?;
+        // A killed process may have created entries that it did not fsync.
+        sync_directory(&chunk_directory)?;
+        sync_directory(data_directory)?;
+        let inventory: BTreeMap<_, _> = listing.chunks.into_iter().collect();
+        Ok(Self(Arc::new(Shared {
+            options,
+            chunk_directory,
+            locked_directory,
+            used_bytes: AtomicU64::new(inventory.values().copied().map(get_footprint).sum()),
+            inventory: Mutex::new(inventory),
+            mutation_lock: Mutex::new(()),
+            next_partial_number: AtomicU64::new(0),
+            metadata_log: Mutex::new(metadata_log),
+        })))
+    }
+
+    /// Returns the chunk size of the cluster.
+    pub fn chunk_size(&self) -> ChunkSize {
+        self.0.options.chunk_size
+    }
+
+    /// Returns the durable chunks of each segment, from memory.
+    pub fn get_inventory(&self) -> BTreeMap<SegmentId, ChunkBitmap> {
+        let mut bitmaps = BTreeMap::new();
+        for chunk_id in lock(&self.0.inventory).keys() {
+            *bitmaps.entry(chunk_id.segment_id()).or_default() |= chunk_id.bit();
+        }
+        bitmaps
+    }
+
+    /// Returns the length of `chunk_id` if it is durable, from memory.
+    pub fn get_chunk_length(&self, chunk_id: ChunkId) -> Option<u32> {
+        lock(&self.0.inventory).get(&chunk_id).copied()
+    }
+
+    /// Returns the used space and the capacity, at the cost of one `fstatvfs`.
+    pub fn get_usage(&self) -> Usage {
+        let used_bytes = self.0.used_bytes.load(Ordering::Relaxed);
+        let free_bytes = rustix::fs::fstatvfs(&self.0.locked_directory).map_or(0, |statistics| {
+            let total_bytes = statistics.f_blocks.saturating_mul(statistics.f_frsize);
+            let available_bytes = statistics.f_bavail.saturating_mul(statistics.f_frsize);
+            available_bytes.saturating_sub(RESERVED_FREE_BYTES.min(total_bytes / 20))
+        });
+        Usage {
+            chunk_count: lock(&self.0.inventory).len() as u64,
+            used_bytes,
+            capacity_bytes: used_bytes.saturating_add(free_bytes).min(self.get_capacity_limit()),
+        }
+    }
+
+    /// Opens a durable chunk and checks its trailer, but not its data.
+    pub fn open_chunk(&self, chunk_id: ChunkId) -> Result<ChunkFile, StoreError> {
+        let length = self.get_chunk_length(chunk_id).ok_or(StoreError::NotFound(chunk_id))?;
+        ChunkFile::open(self.get_chunk_path(chunk_id, length), chunk_id, length)
+    }
+
+    /// Re-hashes a chunk from the disk. A corrupt chunk stays until the caller deletes it.
+    pub fn verify_chunk(&self, chunk_id: ChunkId) -> Result<(), StoreError> {
+        self.open_chunk(chunk_id)?.verify()
+    }
+
+    /// Starts to write a chunk. Its commit replaces any stored copy.
+    pub fn create_chunk(&self, chunk_id: ChunkId) -> Result<ChunkWriter, StoreError> {
+        let usage = self.get_usage();
+        if usage.used_bytes >= usage.capacity_bytes {
+            return Err(self.build_full_error());
+        }
+        let number = self.0.next_partial_number.fetch_add(1, Ordering::Relaxed);
+        let partial_path = self.0.chunk_directory.join(format!("{number}{PARTIAL_SUFFIX}"));
+        ChunkWriter::create(self.clone(), chunk_id, partial_path)
+    }
+
+    /// Writes and commits a chunk whose `data` is in memory.
+    pub fn write_chunk(
+        &self,
+        chunk_id: ChunkId,
+        data: &[u8],
+        expected_hash: Hash,
+    ) -> Result<(), StoreError> {
+        let mut writer = self.create_chunk(chunk_id)?;
+        writer.write(data)?;
+        writer.commit(expected_hash)
+    }
+
+    /// Deletes a chunk, and returns whether it was stored. It leaves the inventory even if the
+    /// unlink fails. A power failure can undo the deletion, which only adds a copy.
+    pub fn delete_chunk(&self, chunk_id: ChunkId) -> Result<bool, StoreError> {
+        let _guard = lock(&self.0.mutation_lock);
+        let Some(length) = lock(&self.0.inventory).remove(&chunk_id) else { return Ok(false) };
+        self.release_space(get_footprint(length));
+        remove_optional_file(&self.get_chunk_path(chunk_id, length))?;
+        Ok(true)
+    }
+
+    /// Reads the metadata of every segment. After a crash or corruption it can be an earlier state.
+    pub fn load_segment_metadata(&self) -> Result<BTreeMap<SegmentId, Vec<u8>>, StoreError> {
+        lock(&self.0.metadata_log).load()
+    }
+
+    /// Sets the metadata of a segment, or removes it if `value` is `None`. The update survives a
+    /// process crash at once, and a power failure after [`Self::sync_segment_metadata`] or the
+    /// kernel's writeback.
+    pub fn set_segment_metadata(
+        &self,
+        segment_id: SegmentId,
+        value: Option<&[u8]>,
+    ) -> Result<(), StoreError> {
+        lock(&self.0.metadata_log).append(segment_id, value)
+    }
+
+    /// Makes all earlier metadata updates durable.
+    pub fn sync_segment_metadata(&self) -> Result<(), StoreError> {
+        lock(&self.0.metadata_log).sync()
+    }
+
+    pub(crate) fn get_chunk_path(&self, chunk_id: ChunkId, length: u32) -> PathBuf {
+        self.0.chunk_directory.join(format_chunk_name(chunk_id, length))
+    }
+
+    pub(crate) fn reserve_space(&self, bytes: u64) -> Result<(), StoreError> {
+        let limit = self.get_capacity_limit();
+        let add_bytes = |used_bytes| Some(used_bytes + bytes).filter(|sum| *sum <= limit);
+        let result =
+            self.0.used_bytes.fetch_update(Ordering::Relaxed, Ordering::Relaxed, add_bytes);
+        result.map(drop).map_err(|_| self.build_full_error())
+    }
+
+    pub(crate) fn release_space(&self, bytes: u64) {
+        self.0.used_bytes.fetch_sub(bytes, Ordering::Relaxed);
+    }
+
+    /// Fsyncs the directory entry of a renamed chunk file, then adds the chunk to the inventory.
+    pub(crate) fn publish_chunk(&self, chunk_id: ChunkId, length: u32) -> Result<(), StoreError> {
+        sync_directory(&self.0.chunk_directory)?;
+        let _guard = lock(&self.0.mutation_lock);
+        // The deletion of an earlier copy may have removed the file since the rename.
+        if !self.get_chunk_path(chunk_id, length).exists() {
+            return Err(StoreError::NotFound(chunk_id));
+        }
+        self.0.used_bytes.fetch_add(get_footprint(length), Ordering::Relaxed);
+        let Some(old_length) = lock(&self.0.inventory).insert(chunk_id, length) else {
+            return Ok(());
+        };
+        self.release_space(get_footprint(old_length));
+        if old_length != length {
+            remove_optional_file(&self.get_chunk_path(chunk_id, old_length))?;
+        }
+        Ok(())
+    }
+
+    fn get_capacity_limit(&self) -> u64 {
+        self.0.options.capacity_bytes.unwrap_or(u64::MAX)
+    }
+
+    fn build_full_error(&self) -> StoreError {
+        StoreError::Full { path: self.0.chunk_directory.clone() }
+    }
+}
