@@ -1,7 +1,102 @@
 //! Ring membership and failure detection.
 
+use std::sync::Arc;
+
 use serde::{Deserialize, Serialize};
 
-/// A membership or probe message.
+use crate::{Contact, Incarnation, PeerId, RingKey};
+
+/// What a peer process says about itself. Neighbors learn it only from that process.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub enum RingMessage {}
+pub struct PeerInfo {
+    /// The peer and its advertised address.
+    pub contact: Contact,
+    /// The start of the process.
+    pub incarnation: Incarnation,
+    /// Increases with each change to the other fields within one incarnation.
+    pub revision: u64,
+    /// The failure domain, such as a building; empty if it has none.
+    pub zone: String,
+    /// Equal for peers on one machine.
+    pub host_id: u64,
+    /// The peer is shutting down. It still serves data, but its copies are not counted.
+    pub leaving: bool,
+    /// The peer is moving its chunks and index roles away for good.
+    pub retiring: bool,
+    /// The bytes that its chunks occupy.
+    pub used_bytes: u64,
+    /// The bytes that its chunks may occupy.
+    pub capacity_bytes: u64,
+    /// Its self-measured overnight uptime, in percent.
+    pub stability: u8,
+    /// Its host's network link is busy.
+    pub link_busy: bool,
+}
+
+impl PeerInfo {
+    /// Returns a peer with no zone, a host of its own, unlimited capacity and unknown stability.
+    pub fn new(contact: Contact, incarnation: Incarnation) -> Self {
+        Self {
+            contact,
+            incarnation,
+            revision: 0,
+            zone: String::new(),
+            host_id: contact.peer_id.ring_key().0,
+            leaving: false,
+            retiring: false,
+            used_bytes: 0,
+            capacity_bytes: u64::MAX,
+            stability: 0,
+            link_busy: false,
+        }
+    }
+
+    /// Returns the peer's ID.
+    pub fn peer_id(&self) -> PeerId {
+        self.contact.peer_id
+    }
+}
+
+/// A membership or probe message. Each one proves that `sender` is live and carries its state,
+/// so no lost message has to be repeated.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct RingMessage {
+    /// The sending process.
+    pub sender: Arc<PeerInfo>,
+    /// The request or reply.
+    pub body: RingBody,
+}
+
+/// The content of a [`RingMessage`].
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum RingBody {
+    /// Requests an [`Self::Ack`].
+    Probe,
+    /// Answers a probe, or announces a change to the sender's [`PeerInfo`].
+    Ack,
+    /// A probe that also asks the receiver to probe those of `peer_ids` that are its neighbors.
+    Suspect {
+        /// The peers that did not answer the sender.
+        peer_ids: Vec<PeerId>,
+        /// Requests a [`Self::Reachable`] for each one that answers: an indirect probe.
+        is_reply_requested: bool,
+    },
+    /// The peer has answered the sender since the receiver's [`Self::Suspect`].
+    Reachable(PeerId),
+    /// Requests the live peers around `key`.
+    FindPeers {
+        /// The position to search for.
+        key: RingKey,
+    },
+    /// Answers [`Self::FindPeers`].
+    Peers {
+        /// The requested position.
+        key: RingKey,
+        /// Live neighbors of the sender around `key`, nearest first.
+        contacts: Vec<Contact>,
+    },
+    /// Another live process, at this contact, has the receiver's peer ID.
+    Cloned(Contact),
+    /// The sending process exits now.
+    Exit,
+}
