@@ -1,11 +1,186 @@
 //! Requests to an index group and their results.
 
+mod entry;
+mod error;
+mod limits;
+mod mutation;
+mod query;
+
+pub use entry::*;
+pub use error::*;
+pub use limits::*;
+pub use mutation::*;
+pub use query::*;
 use serde::{Deserialize, Serialize};
 
-/// A request to an index group.
+use crate::{Access, BlobId, Capability, Hash};
+
+/// A request to an index group. Every request is safe to repeat and to hedge.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub enum IndexRequest {}
+pub enum IndexRequest {
+    /// A read. It does not enter the log.
+    Query {
+        /// What to read.
+        query: Query,
+        /// Which state may answer.
+        consistency: Consistency,
+    },
+    /// A change to pending uploads. A repeat is harmless, so it has no request ID.
+    Upload(UploadRequest),
+    /// Applies `mutations` in order, at most once. Each succeeds or fails as a whole, independently
+    /// of the others. The reply is [`Reply::Outcomes`].
+    Mutate {
+        /// Identifies the request across retries.
+        request_id: RequestId,
+        /// At most [`MAX_BATCH_LENGTH`] mutations.
+        mutations: Vec<Mutation>,
+    },
+    /// Makes the outcome of a `Mutate` final. The reply is its [`Reply::Outcomes`] if it was
+    /// applied, and otherwise [`IndexError::Aborted`], after which it is never applied.
+    Abort(RequestId),
+}
+
+impl IndexRequest {
+    /// Builds a linearizable read.
+    pub fn from_query(query: Query) -> Self {
+        Self::Query { query, consistency: Consistency::Linearizable }
+    }
+}
+
+/// Which state may answer a [`Query`].
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Consistency {
+    /// A state that includes every acknowledged write.
+    Linearizable,
+    /// The applied state of any voter. Results and errors may be stale.
+    Tentative,
+}
+
+/// Identifies a [`IndexRequest::Mutate`]. A retry repeats both fields unchanged.
+///
+/// The index stores only recent outcomes. `sequence` proves that the request is newer than every
+/// outcome that it has discarded, so that a late retry is never applied twice.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub struct RequestId {
+    /// The [`IndexResponse::sequence`] of a reply from this group, at most
+    /// [`MAX_SEQUENCE_AGE`] old. Without one, send [`Query::GetSequence`] first.
+    pub sequence: u64,
+    /// A random number.
+    pub nonce: u128,
+}
+
+/// A change to pending uploads. Only the key that began an upload may change or commit it.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum UploadRequest {
+    /// Allocates blobs. The reply is [`Reply::Uploads`].
+    Begin {
+        /// From 1 to [`MAX_BATCH_LENGTH`].
+        blob_count: u32,
+        /// The total length if known, else 0, so that an upload over quota is refused early.
+        expected_bytes: u64,
+    },
+    /// Restarts the [`UPLOAD_TIMEOUT`] of at most [`MAX_BATCH_LENGTH`] blobs. The reply is
+    /// [`Reply::Uploads`], with those that are still pending.
+    KeepAlive(Vec<BlobId>),
+    /// Stores chunk hashes ahead of the commit, for a blob with more than [`MAX_HASH_COUNT`]
+    /// chunks. The reply is [`Reply::Done`].
+    AppendHashes(ChunkHashes),
+    /// Declares at most [`MAX_BATCH_LENGTH`] blobs dead, if they are still pending. The reply is
+    /// [`Reply::Done`].
+    Abandon(Vec<BlobId>),
+}
+
+/// The hashes of consecutive chunks of a blob.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct ChunkHashes {
+    /// The blob.
+    pub blob_id: BlobId,
+    /// The index of the chunk of `hashes[0]`. In a write, it is the number of hashes appended so
+    /// far, and a multiple of [`crate::CHUNKS_PER_SEGMENT`].
+    pub first_chunk_index: u32,
+    /// At most [`MAX_HASH_COUNT`] hashes.
+    pub hashes: Vec<Hash>,
+}
 
 /// The result of an [`IndexRequest`].
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub enum IndexResponse {}
+pub struct IndexResponse {
+    /// The value for [`RequestId::sequence`], or 0 if the state machine did not answer.
+    pub sequence: u64,
+    /// The result.
+    pub result: Result<Reply, IndexError>,
+}
+
+impl From<IndexError> for IndexResponse {
+    fn from(error: IndexError) -> Self {
+        Self { sequence: 0, result: Err(error) }
+    }
+}
+
+impl IndexResponse {
+    /// Returns the capability that the peer must sign for the caller, and what it covers.
+    pub fn get_capability_mut(&mut self) -> Option<(&mut Capability, Vec<BlobId>, Access)> {
+        match self.result.as_mut().ok()? {
+            Reply::Opened(opened) => {
+                let blob_ids = opened.entry.blobs.iter().map(|blob| blob.blob_id).collect();
+                Some((&mut opened.capability, blob_ids, Access::Read))
+            }
+            Reply::Renewed { blob_ids, capability, .. } => {
+                Some((capability, blob_ids.clone(), Access::Read))
+            }
+            Reply::Uploads { blob_ids, capability } => {
+                Some((capability, blob_ids.clone(), Access::Write))
+            }
+            _ => None,
+        }
+    }
+}
+
+/// The successful result of an [`IndexRequest`]. Each request names its variant.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Reply {
+    /// There is nothing to return.
+    Done,
+    /// One result for each mutation of a batch.
+    Outcomes(Vec<Result<Outcome, IndexError>>),
+    /// Pending uploads.
+    Uploads {
+        /// The blobs.
+        blob_ids: Vec<BlobId>,
+        /// Permits writing them.
+        capability: Capability,
+    },
+    /// An entry.
+    Entry(Entry),
+    /// A pinned version.
+    Opened(Opened),
+    /// The state of a pinned version.
+    Renewed {
+        /// The state.
+        status: VersionStatus,
+        /// The version's blobs; empty if it is dead.
+        blob_ids: Vec<BlobId>,
+        /// Permits reading them.
+        capability: Capability,
+    },
+    /// A page of chunk hashes.
+    ChunkHashes(ChunkHashes),
+    /// A page of a directory listing.
+    Listing(Page<ListedEntry, String>),
+    /// A page of versions.
+    Versions(Page<ListedVersion, VersionCursor>),
+    /// One status for each blob, in the order of the request.
+    BlobStatuses(Vec<BlobStatus>),
+    /// The settings and usage of a volume.
+    VolumeInfo(VolumeInfo),
+    /// A page of the parts of a multipart upload.
+    Parts(Page<Part, u32>),
+    /// A page of multipart uploads.
+    MultipartUploads(Page<MultipartUpload, MultipartId>),
+    /// A volume in the root group.
+    Volume(VolumeRecord),
+    /// A page of the volumes in the root group.
+    Volumes(Page<VolumeRecord, crate::path::Name>),
+    /// The revoked credential names, sorted.
+    Revocations(Vec<String>),
+}

@@ -9,6 +9,7 @@ pub mod hash_tree;
 mod identity;
 mod ids;
 pub mod index;
+pub mod path;
 pub mod read;
 pub mod replica;
 pub mod ring;

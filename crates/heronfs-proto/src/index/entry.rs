@@ -1,0 +1,139 @@
+//! Files, directories and symbolic links as the index describes them.
+
+use std::collections::BTreeMap;
+use std::fmt;
+use std::num::ParseIntError;
+use std::str::FromStr;
+use std::time::{Duration, SystemTime, UNIX_EPOCH};
+
+use serde::{Deserialize, Serialize};
+
+use crate::{BlobId, Hash};
+
+/// Wall-clock time in nanoseconds since 1970. No safety property depends on it.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct UnixTime(pub i64);
+
+impl UnixTime {
+    /// Reads the clock. Only drivers call this.
+    pub fn now() -> Self {
+        SystemTime::now().into()
+    }
+}
+
+/// Saturates outside the years 1678 to 2261.
+impl From<SystemTime> for UnixTime {
+    fn from(time: SystemTime) -> Self {
+        let count_nanoseconds = |span: Duration| i64::try_from(span.as_nanos()).unwrap_or(i64::MAX);
+        Self(match time.duration_since(UNIX_EPOCH) {
+            Ok(after) => count_nanoseconds(after),
+            Err(before) => -count_nanoseconds(before.duration()),
+        })
+    }
+}
+
+impl From<UnixTime> for SystemTime {
+    fn from(time: UnixTime) -> Self {
+        let span = Duration::from_nanos(time.0.unsigned_abs());
+        if time.0 < 0 { UNIX_EPOCH - span } else { UNIX_EPOCH + span }
+    }
+}
+
+/// Identifies one version of a file, one symbolic link or one directory within a volume.
+///
+/// It is never reused, and later versions have larger numbers. A rename or a change of attributes
+/// keeps it.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub struct VersionId(pub u64);
+
+impl VersionId {
+    /// The root directory of every volume.
+    pub const ROOT_DIRECTORY: Self = Self(1);
+}
+
+impl fmt::Display for VersionId {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        self.0.fmt(formatter)
+    }
+}
+
+impl FromStr for VersionId {
+    type Err = ParseIntError;
+
+    fn from_str(text: &str) -> Result<Self, Self::Err> {
+        text.parse().map(Self)
+    }
+}
+
+/// The type of an [`Entry`].
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum EntryKind {
+    /// A regular file.
+    File,
+    /// A directory.
+    Directory,
+    /// A symbolic link. The index never follows it.
+    Symlink {
+        /// The link's text.
+        target: String,
+    },
+}
+
+/// A blob of a version, and its length.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct BlobExtent {
+    /// The blob.
+    pub blob_id: BlobId,
+    /// Its length in bytes; never 0.
+    pub length: u64,
+}
+
+/// A version of a file, a directory or a symbolic link.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Entry {
+    /// The version.
+    pub version: VersionId,
+    /// The type.
+    pub kind: EntryKind,
+    /// The length of a file or of a link's target; 0 for a directory.
+    pub size: u64,
+    /// The permission bits, at most 0o7777. The index stores them and does not enforce them.
+    pub mode: u32,
+    /// The modification time.
+    pub modified: UnixTime,
+    /// The time at which the version was committed.
+    pub created: UnixTime,
+    /// The blobs whose concatenation is the file. An empty file has none.
+    pub blobs: Vec<BlobExtent>,
+    /// The BLAKE3 hash of the file. A multipart upload has none.
+    pub blake3: Option<Hash>,
+    /// The ETag, without quotes, if the writer set one.
+    pub etag: Option<String>,
+    /// User metadata.
+    pub metadata: BTreeMap<String, String>,
+    /// Whether this directory was created only as the parent of another entry.
+    pub is_implicit: bool,
+}
+
+impl Entry {
+    /// Returns whether this is a directory.
+    pub fn is_directory(&self) -> bool {
+        self.kind == EntryKind::Directory
+    }
+
+    /// Returns whether this is a regular file.
+    pub fn is_file(&self) -> bool {
+        self.kind == EntryKind::File
+    }
+}
+
+/// Attributes to set. A field that is `None` keeps its value, or has its default in a new entry.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Attributes {
+    /// The permission bits. The default is 0o644 for a file and 0o755 for a directory.
+    pub mode: Option<u32>,
+    /// The modification time. The default is the time of the commit.
+    pub modified: Option<UnixTime>,
+    /// All user metadata.
+    pub metadata: Option<BTreeMap<String, String>>,
+}

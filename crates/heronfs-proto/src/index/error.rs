@@ -1,0 +1,74 @@
+//! The errors of an index group.
+
+use serde::{Deserialize, Serialize};
+
+use super::VersionId;
+use crate::path::{Name, PathError};
+use crate::{Access, BlobId};
+
+/// A request failed. Paths in the variants are absolute: `/VOLUME/path`.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, thiserror::Error)]
+#[expect(missing_docs, reason = "the messages describe the variants and their fields")]
+pub enum IndexError {
+    /// Ask another voter.
+    #[error("the peer is not a voter of the index group")]
+    NotVoter,
+    /// Retry with the same request ID; a mutation may or may not have been applied.
+    #[error("the index is unavailable: {0}")]
+    Unavailable(String),
+
+    #[error("{0:?} not found")]
+    NotFound(String),
+    #[error("version {version} of {path:?} not found")]
+    NoSuchVersion { path: String, version: VersionId },
+    #[error("volume {0:?} not found")]
+    NoSuchVolume(Name),
+    #[error("blob {0} not found")]
+    NoSuchBlob(BlobId),
+    #[error("the multipart upload was not found; it is complete, aborted or expired")]
+    NoSuchMultipartUpload,
+
+    #[error("{0:?} already exists")]
+    AlreadyExists(String),
+    #[error("{0:?} is not a directory")]
+    NotADirectory(String),
+    #[error("{0:?} is a directory")]
+    IsADirectory(String),
+    #[error("{0:?} is a symbolic link")]
+    IsASymlink(String),
+    #[error("directory {0:?} is not empty")]
+    NotEmpty(String),
+    #[error("cannot move directory {0:?} into itself")]
+    MoveIntoItself(String),
+    #[error("{path:?} is not at version {expected}")]
+    VersionMismatch { path: String, expected: VersionId, actual: Option<VersionId> },
+
+    #[error("permission denied: credential {name:?} needs {required:?} access to {volume:?}")]
+    AccessDenied { name: String, volume: Name, required: Access },
+    #[error("permission denied: the role of credential {0:?} does not permit this request")]
+    RoleDenied(String),
+    #[error(
+        "over quota: the volume stores {stored_bytes} of {quota_bytes} bytes, retained versions \
+         included, and the write needs {required_bytes} more"
+    )]
+    QuotaExceeded { quota_bytes: u64, stored_bytes: u64, required_bytes: u64 },
+
+    /// The write was refused and is never visible.
+    #[error("the upload of blob {0} is not pending; it timed out or was abandoned")]
+    UploadExpired(BlobId),
+    /// The request is never applied.
+    #[error("the request was aborted")]
+    Aborted,
+    /// The request is not applied now, but an earlier attempt may have been.
+    #[error("the request ID is too old, so its outcome is unknown")]
+    RequestExpired,
+
+    #[error("part {0} is missing, out of order or has another ETag")]
+    InvalidPart(u32),
+    #[error("{0}")]
+    InvalidPath(#[from] PathError),
+    #[error("invalid request: {0}")]
+    InvalidRequest(String),
+    #[error("{subject} is {actual}, the limit is {limit}")]
+    LimitExceeded { subject: String, actual: u64, limit: u64 },
+}

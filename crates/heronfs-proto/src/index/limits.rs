@@ -1,0 +1,43 @@
+//! The limits and timeouts of the index.
+
+use std::time::Duration;
+
+/// The largest encoded request that enters the log.
+pub const MAX_REQUEST_BYTES: usize = 768 << 10;
+/// The largest number of mutations or uploads in one request.
+pub const MAX_BATCH_LENGTH: usize = 256;
+/// The largest number of chunk hashes in one reply, or for one blob in one request.
+pub const MAX_HASH_COUNT: usize = 8192;
+/// The largest number of items in one page, and of blobs in one status query.
+pub const MAX_PAGE_LENGTH: usize = 1000;
+/// A page ends after the item that takes its encoded size past this.
+pub const MAX_PAGE_BYTES: usize = 256 << 10;
+/// The largest number of blobs in one version, and the largest part number.
+pub const MAX_BLOBS_PER_VERSION: usize = 10_000;
+/// The largest total length of the keys and values of an entry's metadata.
+pub const MAX_METADATA_BYTES: usize = 8 << 10;
+/// The longest ETag.
+pub const MAX_ETAG_BYTES: usize = 48;
+/// The largest number of pending uploads in one volume.
+pub const MAX_PENDING_UPLOADS: u64 = 1 << 18;
+/// The largest number of incomplete multipart uploads in one volume.
+pub const MAX_MULTIPART_UPLOADS: u64 = 1 << 14;
+/// The largest number of users in the access list of one volume.
+pub const MAX_GRANTS: usize = 2048;
+/// The largest number of revoked credential names.
+pub const MAX_REVOCATIONS: usize = 2048;
+/// The longest credential name in a grant or a revocation.
+pub const MAX_CREDENTIAL_NAME_BYTES: usize = 255;
+
+/// A pending upload is dead after this long without a keep-alive.
+pub const UPLOAD_TIMEOUT: Duration = Duration::from_secs(600);
+/// The interval at which a writer sends keep-alives.
+pub const UPLOAD_KEEP_ALIVE_INTERVAL: Duration = Duration::from_secs(60);
+/// A multipart upload is aborted after this long without a new part.
+pub const MULTIPART_TIMEOUT: Duration = Duration::from_secs(7 * 86_400);
+/// How long a new volume retains replaced and deleted versions.
+pub const DEFAULT_RETENTION: Duration = Duration::from_secs(7 * 86_400);
+/// A shortage of space never cuts retention below this.
+pub const MIN_FORCED_RETENTION: Duration = Duration::from_secs(3600);
+/// A client uses a sequence number in new request IDs for at most this long.
+pub const MAX_SEQUENCE_AGE: Duration = Duration::from_secs(30);

@@ -1,0 +1,165 @@
+//! The changes that an index group applies at most once.
+
+use std::time::Duration;
+
+use serde::{Deserialize, Serialize};
+
+use super::{Attributes, ChunkHashes, Entry, VersionId, VolumeRecord};
+use crate::path::{Name, VolumePath};
+use crate::{Access, Contact, Hash, VolumeId};
+
+/// A requirement on the entry that a mutation replaces or removes.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Condition {
+    /// No requirement.
+    #[default]
+    Always,
+    /// There is no entry; otherwise the error is `AlreadyExists`.
+    Absent,
+    /// The entry has this version; otherwise the error is `VersionMismatch`.
+    Version(VersionId),
+}
+
+/// The path at which a mutation creates or replaces an entry.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Destination {
+    /// The path.
+    pub path: VolumePath,
+    /// The requirement on the entry at `path`.
+    pub condition: Condition,
+    /// Whether missing parent directories are created.
+    pub create_parents: bool,
+}
+
+/// Replaces unconditionally and creates parent directories.
+impl From<VolumePath> for Destination {
+    fn from(path: VolumePath) -> Self {
+        Self { path, condition: Condition::Always, create_parents: true }
+    }
+}
+
+/// A pending upload whose chunks are all stored.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct BlobManifest {
+    /// The blob, and the hashes that were not sent in `AppendHashes`.
+    pub chunk_hashes: ChunkHashes,
+    /// The length of the blob. A blob of length 0 is released and omitted from the version.
+    pub length: u64,
+}
+
+/// The content of a new version or of a part.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Content {
+    /// The blobs in order. An empty file needs none.
+    pub blobs: Vec<BlobManifest>,
+    /// The BLAKE3 hash of the whole content.
+    pub blake3: Option<Hash>,
+    /// The ETag, without quotes.
+    pub etag: Option<String>,
+}
+
+/// What [`Mutation::Remove`] may remove.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum RemoveMode {
+    /// A file or a symbolic link, like `unlink`.
+    File,
+    /// An empty directory, like `rmdir`.
+    EmptyDirectory,
+    /// A file, a symbolic link or an empty directory.
+    Single,
+    /// Any entry with its descendants. One mutation removes a bounded number of them: while
+    /// [`Outcome::Removed`] is incomplete, send it again with a new request ID.
+    Recursive,
+    /// An S3 object, and then each implicit parent directory that is empty.
+    Object {
+        /// Whether the key ends in `/`. A directory that is not empty becomes implicit.
+        is_directory: bool,
+    },
+}
+
+/// Identifies a multipart upload within a volume.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub struct MultipartId(pub u64);
+
+/// A change. The outcome of each one that has a `destination` is [`Outcome::Entry`]; the default
+/// is [`Outcome::Done`]. A file or a link that is replaced or removed is retained.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[expect(missing_docs, reason = "each variant documents its fields")]
+pub enum Mutation {
+    /// Stores a new version. On failure its uploads stay pending, so it can be tried again.
+    Commit { destination: Destination, content: Content, attributes: Attributes },
+    /// Creates a directory. With [`Condition::Always`] an existing directory is a success.
+    CreateDirectory { destination: Destination, attributes: Attributes },
+    /// Creates a symbolic link whose text is `target`.
+    CreateSymlink { destination: Destination, target: String, attributes: Attributes },
+    /// Changes attributes and keeps the version. The outcome is [`Outcome::Entry`].
+    SetAttributes { path: VolumePath, condition: Condition, attributes: Attributes },
+    /// Moves `source` atomically, with the replacement rules of `rename(2)`.
+    Rename { source: VolumePath, destination: Destination },
+    /// Creates a version that shares the blobs of the file or link `source`, and its attributes
+    /// except those in `attributes`. A retained `source_version` restores that version.
+    Copy {
+        source: VolumePath,
+        source_version: Option<VersionId>,
+        destination: Destination,
+        attributes: Attributes,
+    },
+    /// Removes `path`. The outcome is [`Outcome::Removed`].
+    Remove { path: VolumePath, condition: Condition, mode: RemoveMode },
+
+    /// Starts a multipart upload to `path`. The outcome is [`Outcome::Multipart`].
+    CreateMultipart { path: VolumePath, attributes: Attributes },
+    /// Stores or replaces the part `part_number`, from 1. `content` has at most one blob.
+    CommitPart { path: VolumePath, upload_id: MultipartId, part_number: u32, content: Content },
+    /// Commits the concatenation of `parts` (number and ETag, in increasing order) with `etag`,
+    /// and releases the other parts.
+    CompleteMultipart {
+        destination: Destination,
+        upload_id: MultipartId,
+        parts: Vec<(u32, String)>,
+        etag: String,
+    },
+    /// Releases a multipart upload and its parts.
+    AbortMultipart { path: VolumePath, upload_id: MultipartId },
+
+    /// Sets the access of the user credential named `user`. Administrators only.
+    Grant { user: String, access: Access },
+    /// Sets the quota in bytes, or removes it. Administrators only.
+    SetQuota(Option<u64>),
+    /// Sets how long versions are retained. Administrators only.
+    SetRetention(Duration),
+    /// Discards retained versions, oldest first and none younger than
+    /// [`super::MIN_FORCED_RETENTION`], to free up to `bytes`. Peers and administrators only.
+    ReleaseSpace { bytes: u64 },
+    /// Resumes the reclaim of earlier epochs after a forced recovery. Administrators only.
+    ConfirmRecovery,
+
+    /// Root group: reserves `name`. The outcome is [`Outcome::Volume`]. If `name` is reserved but
+    /// not yet founded, the outcome is the earlier record, whose founding the caller must repeat.
+    /// If it is founded, the error is `AlreadyExists`. Administrators only.
+    CreateVolume { name: Name, volume_id: VolumeId, voters: Vec<Contact> },
+    /// Root group: records that the group of `name` is founded. Administrators only.
+    MarkVolumeFounded { name: Name },
+    /// Root group: revokes every credential named `name`, for good. Administrators only.
+    Revoke { name: String },
+}
+
+/// The successful result of a [`Mutation`].
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Outcome {
+    /// There is nothing to return.
+    Done,
+    /// The new or changed entry.
+    Entry(Entry),
+    /// The progress of a removal.
+    Removed {
+        /// The number of entries that this mutation removed.
+        entry_count: u64,
+        /// Whether the path itself is removed.
+        is_complete: bool,
+    },
+    /// A new multipart upload.
+    Multipart(MultipartId),
+    /// The record of a volume.
+    Volume(VolumeRecord),
+}

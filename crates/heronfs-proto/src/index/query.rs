@@ -1,0 +1,214 @@
+//! The reads that an index group answers.
+
+use std::collections::BTreeMap;
+use std::ops::Range;
+use std::time::Duration;
+
+use serde::{Deserialize, Serialize};
+
+use super::{ChunkHashes, Entry, MultipartId, RequestId, UnixTime, VersionId};
+use crate::path::{Name, VolumePath};
+use crate::{Access, BlobId, Capability, Contact, VolumeId};
+
+/// A read. Each variant names its [`super::Reply`]. A `limit` is clamped to
+/// 1..=[`super::MAX_PAGE_LENGTH`], and `start_after` is the [`Page::next`] of the previous page.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[expect(missing_docs, reason = "each variant documents its fields")]
+pub enum Query {
+    /// `Done`: only for [`super::IndexResponse::sequence`]. A tentative answer suffices.
+    GetSequence,
+    /// `Outcomes` if the request was applied, `Done` if it has not been applied yet.
+    Resolve(RequestId),
+    /// `Entry`. `version` selects a current or retained version of `path`, or of any path if
+    /// `path` is the root directory.
+    Stat { path: VolumePath, version: Option<VersionId> },
+    /// `Opened`: selects a file as `Stat` does, with the hashes of the chunks in the byte `range`.
+    Open { path: VolumePath, version: Option<VersionId>, range: Range<u64> },
+    /// `ChunkHashes`: up to [`super::MAX_HASH_COUNT`] hashes from the start of `chunk_range`.
+    GetChunkHashes { blob_id: BlobId, chunk_range: Range<u32> },
+    /// `Renewed`.
+    Renew(VersionId),
+    /// `Listing`: the entries of `directory` whose names start with `name_prefix`, and their
+    /// descendants if `is_recursive`. They are sorted by key, as in S3: the path relative to
+    /// `directory`, with `/` appended for a directory. `start_after` is any such key, or empty.
+    List {
+        directory: VolumePath,
+        name_prefix: String,
+        start_after: String,
+        is_recursive: bool,
+        limit: u32,
+    },
+    /// `Versions`: the current version of the file `path` if there is one, then the versions that
+    /// were replaced or removed at `path`, newest first, then those below it if `is_recursive`.
+    ListVersions {
+        path: VolumePath,
+        is_recursive: bool,
+        start_after: Option<VersionCursor>,
+        limit: u32,
+    },
+    /// `BlobStatuses`, for at most [`super::MAX_PAGE_LENGTH`] blobs. Peers and administrators
+    /// only. `Dead` is final, so a tentative answer is safe.
+    GetBlobStatuses(Vec<BlobId>),
+    /// `VolumeInfo`.
+    GetVolumeInfo,
+    /// `Parts`, by part number.
+    ListParts { path: VolumePath, upload_id: MultipartId, start_after: u32, limit: u32 },
+    /// `MultipartUploads`, oldest first.
+    ListMultipartUploads { start_after: Option<MultipartId>, limit: u32 },
+
+    /// Root group: `Volume`, or the error `NoSuchVolume`.
+    GetVolume(Name),
+    /// Root group: `Volumes`, by name.
+    ListVolumes { start_after: Option<Name>, limit: u32 },
+    /// Root group: `Revocations`.
+    ListRevocations,
+}
+
+/// Part of a sorted list.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Page<Item, Cursor> {
+    /// The items.
+    pub items: Vec<Item>,
+    /// The `start_after` of the next page, or `None` if this is the last one.
+    pub next: Option<Cursor>,
+}
+
+/// A pinned version of a file.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Opened {
+    /// The version, with its blobs.
+    pub entry: Entry,
+    /// `Current` or `Retained`.
+    pub status: VersionStatus,
+    /// The first [`super::MAX_HASH_COUNT`] chunk hashes of the range, one item for each blob.
+    pub chunk_hashes: Vec<ChunkHashes>,
+    /// Permits reading every blob of the version.
+    pub capability: Capability,
+}
+
+/// The state of a version.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum VersionStatus {
+    /// It has a path.
+    Current,
+    /// It was replaced or removed, and is still readable.
+    Retained,
+    /// It no longer exists.
+    Dead,
+}
+
+/// Whether the chunks of a blob must be kept.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum BlobStatus {
+    /// It is being uploaded.
+    Pending,
+    /// A current or retained version, or a part, refers to it.
+    Live,
+    /// It will never be referred to again.
+    Dead,
+    /// This group cannot say, so its chunks are kept.
+    Unknown,
+}
+
+/// An item of a directory listing.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct ListedEntry {
+    /// The path from the root of the volume.
+    pub path: VolumePath,
+    /// The entry.
+    pub entry: Entry,
+}
+
+/// An item of a list of versions.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct ListedVersion {
+    /// The current path, or the one at which the version was replaced or removed.
+    pub path: VolumePath,
+    /// The version.
+    pub entry: Entry,
+    /// When it was replaced or removed; `None` if it is current.
+    pub retired: Option<UnixTime>,
+}
+
+/// A position in a list of versions.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct VersionCursor(pub Vec<u8>);
+
+/// A part of a multipart upload.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Part {
+    /// The part number.
+    pub number: u32,
+    /// The length in bytes.
+    pub size: u64,
+    /// The ETag, without quotes.
+    pub etag: String,
+    /// The time of its commit.
+    pub created: UnixTime,
+}
+
+/// An incomplete multipart upload.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct MultipartUpload {
+    /// The upload.
+    pub upload_id: MultipartId,
+    /// Its destination.
+    pub path: VolumePath,
+    /// The time of its creation.
+    pub created: UnixTime,
+}
+
+/// The contents of a volume. Byte counts are of one copy.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Usage {
+    /// The number of current files and symbolic links.
+    pub file_count: u64,
+    /// The number of directories, without the root directory.
+    pub directory_count: u64,
+    /// The total size of the current files.
+    pub file_bytes: u64,
+    /// The number of retained versions.
+    pub retained_version_count: u64,
+    /// The total length of the live blobs, each counted once. The quota limits this.
+    pub stored_bytes: u64,
+    /// The number of pending uploads.
+    pub pending_upload_count: u64,
+    /// The number of incomplete multipart uploads.
+    pub multipart_upload_count: u64,
+}
+
+/// The settings and usage of a volume.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct VolumeInfo {
+    /// The UUID.
+    pub volume_id: VolumeId,
+    /// The current epoch.
+    pub epoch: u64,
+    /// Whether a forced recovery awaits confirmation.
+    pub is_reclaim_suspended: bool,
+    /// The limit on [`Usage::stored_bytes`].
+    pub quota_bytes: Option<u64>,
+    /// How long versions are retained.
+    pub retention: Duration,
+    /// The usage.
+    pub usage: Usage,
+    /// The access of the caller.
+    pub access: Access,
+    /// The access list; empty unless the caller is an administrator.
+    pub grants: BTreeMap<String, Access>,
+}
+
+/// What the root group knows of a volume.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct VolumeRecord {
+    /// The name.
+    pub name: Name,
+    /// The UUID.
+    pub volume_id: VolumeId,
+    /// The founding voters. The current voters can differ.
+    pub voters: Vec<Contact>,
+    /// The time at which the name was reserved.
+    pub created: UnixTime,
+    /// Whether the founding of the volume's group is known to be complete.
+    pub is_founded: bool,
+}
