@@ -1,1 +1,15 @@
 //! Sans-IO hedged lookups and index calls, shared by clients and peers.
+//!
+//! A [`Lookup`] finds the peers responsible for a ring key. An [`IndexCall`] finds the voters of an
+//! index group and delivers one request to any of them. Both implement [`Procedure`], so one
+//! driver runs either, and both learn from and write to a shared [`Router`].
+
+mod index_call;
+mod lookup;
+mod procedure;
+mod router;
+
+pub use index_call::{Group, IndexCall};
+pub use lookup::Lookup;
+pub use procedure::{CallId, CallSet, Output, PendingCall, Procedure, RoutingError};
+pub use router::Router;

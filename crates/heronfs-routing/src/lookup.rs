@@ -1,0 +1,343 @@
+//! The iterative, hedged search for the peers that are responsible for a key.
+
+use std::collections::BTreeMap;
+use std::net::SocketAddr;
+use std::time::Duration;
+
+use heronfs_proto::control::{Answer, CallError, Location, Request, Response, Subject, Target};
+use heronfs_proto::{BootTime, Contact, PeerId, RingKey};
+
+use crate::router::{Health, LatencyClass, MAX_HEDGE_DELAY};
+use crate::{CallId, CallSet, Output, Procedure, Router, RoutingError};
+
+/// The number of nearest candidates that are asked at once. With a fifth of the peers silent, all
+/// three are silent in under 1% of the steps.
+const PARALLEL_CALL_COUNT: usize = 3;
+/// The number of seeds that are asked at the start and at each hedge.
+const SEED_BATCH_SIZE: usize = 8;
+/// A round ends once this many of the nearest candidates have replied: the size of a swarm.
+const MAX_REPLIES_PER_ROUND: usize = 20;
+/// The farthest candidates beyond this count are forgotten.
+const MAX_CANDIDATE_COUNT: usize = 128;
+/// An empty answer is the outcome once this many peers have given one.
+const EMPTY_ANSWER_QUORUM: usize = 6;
+/// How long silent peers may delay an outcome that is empty, incomplete or a rejection.
+const STRAGGLER_TIMEOUT: Duration = Duration::from_millis(250);
+/// A silent call is cancelled after this long, so that the next round dials again.
+const CALL_TIMEOUT: Duration = Duration::from_secs(3);
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+enum Progress {
+    Unasked,
+    Asked,
+    /// Asked, and silent for longer than the hedge delay.
+    Stalled,
+    Replied,
+    Failed,
+}
+
+/// Finds the [`Answer`] for a [`Subject`]. It finishes at the first answer that is not empty.
+///
+/// The outcome is an empty answer if the swarm was reached but knows no holder or voter. That
+/// never proves absence; a caller that needs one starts another lookup after a delay.
+#[derive(Debug)]
+pub struct Lookup {
+    router: Router,
+    subject: Subject,
+    key: RingKey,
+    calls: CallSet<Result<Answer, RoutingError>>,
+    /// Ordered by distance to `key`.
+    candidates: BTreeMap<(u64, Target), Progress>,
+    unasked_seeds: Vec<SocketAddr>,
+    required_answer_count: usize,
+    /// The answers so far by responder, empty ones included.
+    answers: Vec<(PeerId, Answer)>,
+    has_reply: bool,
+    rejection: Option<String>,
+    last_error: Option<String>,
+    hedge_delay: Duration,
+    hedge_at: BootTime,
+    straggler_deadline: Option<BootTime>,
+    deadline: BootTime,
+}
+
+impl Lookup {
+    /// Starts a lookup that fails with [`RoutingError::Unavailable`] after `timeout`.
+    pub fn new(now: BootTime, router: &Router, subject: Subject, timeout: Duration) -> Self {
+        Self::with_answer_count(now, router, subject, timeout, 1)
+    }
+
+    /// Starts a lookup that merges the answers of `answer_count` peers, or of as many as reply.
+    pub fn with_answer_count(
+        now: BootTime,
+        router: &Router,
+        subject: Subject,
+        timeout: Duration,
+        answer_count: usize,
+    ) -> Self {
+        let hedge_delay = router.get_hedge_delay(LatencyClass::Locate);
+        let mut lookup = Self {
+            router: router.clone(),
+            subject,
+            key: subject.ring_key(),
+            calls: CallSet::new(router),
+            candidates: BTreeMap::new(),
+            unasked_seeds: Vec::new(),
+            required_answer_count: answer_count,
+            answers: Vec::new(),
+            has_reply: false,
+            rejection: None,
+            last_error: None,
+            hedge_delay,
+            hedge_at: now + hedge_delay,
+            straggler_deadline: None,
+            deadline: now + timeout,
+        };
+        lookup.start_round(now);
+        lookup
+    }
+
+    /// Cancels the pending calls and finishes with [`RoutingError::Unavailable`].
+    pub fn abort(&mut self) {
+        let cause = self.describe_obstacle();
+        self.calls.finish(Err(RoutingError::Unavailable { cause, may_be_delivered: false }));
+    }
+
+    /// Describes why there is no answer yet.
+    pub(crate) fn describe_obstacle(&self) -> String {
+        match &self.last_error {
+            _ if self.has_reply => format!("no peer near ring key {:016x} answered", self.key.0),
+            Some(error) => format!("no seed or known peer answered ({error})"),
+            None => "no seed or known peer answered".to_owned(),
+        }
+    }
+
+    fn start_round(&mut self, now: BootTime) {
+        self.candidates.retain(|_, progress| *progress == Progress::Stalled);
+        self.unasked_seeds = self.router.list_seeds();
+        self.unasked_seeds.reverse();
+        let cached = self.router.list_nearest(self.key, MAX_REPLIES_PER_ROUND / 2);
+        let is_responsive = |contact: &Contact| {
+            self.router.get_health(now, (*contact).into()) == Health::Responsive
+        };
+        if !cached.iter().any(is_responsive) {
+            self.ask_seeds(now);
+        }
+        self.add_candidates(cached);
+        self.ask_candidates(now);
+    }
+
+    fn get_candidate_key(&self, target: Target) -> Option<(u64, Target)> {
+        Some((target.peer_id?.ring_key().distance_to(self.key), target))
+    }
+
+    fn add_candidates(&mut self, contacts: Vec<Contact>) {
+        for contact in contacts {
+            let distance = contact.peer_id.ring_key().distance_to(self.key);
+            self.candidates.entry((distance, contact.into())).or_insert(Progress::Unasked);
+        }
+        while self.candidates.len() > MAX_CANDIDATE_COUNT {
+            self.candidates.pop_last();
+        }
+    }
+
+    fn set_progress(&mut self, target: Target, progress: Progress) {
+        if let Some(key) = self.get_candidate_key(target) {
+            self.candidates.insert(key, progress);
+        }
+    }
+
+    fn ask_seeds(&mut self, now: BootTime) {
+        let remaining_count = self.unasked_seeds.len().saturating_sub(SEED_BATCH_SIZE);
+        for address in self.unasked_seeds.split_off(remaining_count).into_iter().rev() {
+            if self.calls.iter_pending().all(|call| call.target.address != address) {
+                self.calls.start_call(now, address.into(), Request::Locate(self.subject));
+            }
+        }
+    }
+
+    /// Asks the nearest candidates until enough calls that have not stalled are pending. A suspect
+    /// is asked too, but counts as stalled at once. Returns whether any such call is pending.
+    fn ask_candidates(&mut self, now: BootTime) -> bool {
+        let missing_answer_count = self.required_answer_count.saturating_sub(self.answers.len());
+        let call_limit = PARALLEL_CALL_COUNT.max(missing_answer_count);
+        let (mut asked_count, mut replied_count) = (0, 0);
+        for (&(_, target), progress) in &mut self.candidates {
+            if asked_count == call_limit || replied_count == MAX_REPLIES_PER_ROUND {
+                break;
+            }
+            if *progress == Progress::Unasked {
+                self.calls.start_call(now, target, Request::Locate(self.subject));
+                let is_suspect = self.router.is_suspect(now, target);
+                *progress = if is_suspect { Progress::Stalled } else { Progress::Asked };
+            }
+            asked_count += usize::from(*progress == Progress::Asked);
+            replied_count += usize::from(*progress == Progress::Replied);
+        }
+        asked_count > 0
+    }
+
+    fn handle_location(&mut self, now: BootTime, location: Location) {
+        let Location { responder, nearest, answer } = location;
+        self.has_reply = true;
+        self.router.record_reply(now, responder.into());
+        self.router.add_contacts(now, nearest.iter().copied());
+        self.set_progress(responder.into(), Progress::Replied);
+        self.add_candidates(nearest);
+        if let Some(answer) = answer
+            && self.answers.iter().all(|(peer_id, _)| *peer_id != responder.peer_id)
+        {
+            if self.answers.is_empty() {
+                self.straggler_deadline = Some(now + STRAGGLER_TIMEOUT);
+            }
+            self.answers.push((responder.peer_id, answer));
+        }
+    }
+
+    fn handle_failure(&mut self, now: BootTime, target: Target, error: &CallError) {
+        self.router.record_failure(now, target);
+        self.set_progress(target, Progress::Failed);
+        self.last_error = Some(format!("{}: {error}", target.address));
+        // Only a seed's rejection counts: another peer may have taken over a contact's address.
+        if let (CallError::Rejected(cause), None) = (error, target.peer_id) {
+            self.rejection = Some(format!("{}: {cause}", target.address));
+            self.straggler_deadline.get_or_insert(now + STRAGGLER_TIMEOUT);
+        }
+    }
+
+    /// Finishes if the answers suffice, and otherwise issues the calls that are due.
+    fn advance(&mut self, now: BootTime) {
+        let useful_count = self.answers.iter().filter(|(_, answer)| !is_empty(answer)).count();
+        let is_complete = useful_count >= self.required_answer_count
+            || self.answers.len() >= EMPTY_ANSWER_QUORUM.max(self.required_answer_count);
+        if !is_complete && !self.ask_candidates(now) && self.answers.is_empty() {
+            while self.calls.iter_pending().next().is_none() && !self.unasked_seeds.is_empty() {
+                self.ask_seeds(now);
+            }
+        }
+        let is_settled = is_complete
+            || self.calls.iter_pending().next().is_none()
+            || self.straggler_deadline.take_if(|deadline| *deadline <= now).is_some()
+            || self.deadline <= now;
+        if !is_settled {
+            return;
+        }
+        if let Some(answer) = merge_answers(std::mem::take(&mut self.answers)) {
+            for (&(_, target), &progress) in &self.candidates {
+                if progress == Progress::Stalled {
+                    self.router.record_failure(now, target);
+                }
+            }
+            self.calls.finish(Ok(answer));
+        } else if let Some(cause) = self.rejection.take().filter(|_| !self.has_reply) {
+            self.calls.finish(Err(RoutingError::Rejected(cause)));
+        } else if self.deadline <= now {
+            self.abort();
+        }
+    }
+
+    /// Treats every pending call as stalled and asks more peers, in a new round if none are left.
+    fn hedge(&mut self, now: BootTime) {
+        for call in self.calls.cancel_calls(|call| now - call.started_at >= CALL_TIMEOUT) {
+            self.router.record_failure(now, call.target);
+            self.set_progress(call.target, Progress::Failed);
+        }
+        let is_stalled = |started_at| now - started_at >= self.hedge_delay / 2;
+        let stalled = self.calls.iter_pending().filter(|call| is_stalled(call.started_at));
+        for target in stalled.map(|call| call.target).collect::<Vec<_>>() {
+            self.set_progress(target, Progress::Stalled);
+        }
+        if self.ask_candidates(now) || !self.unasked_seeds.is_empty() {
+            self.ask_seeds(now);
+        } else if self.answers.is_empty() {
+            self.start_round(now);
+        }
+        self.hedge_delay = (self.hedge_delay * 3 / 2).min(MAX_HEDGE_DELAY);
+        self.hedge_at = now + self.hedge_delay;
+    }
+}
+
+impl Procedure for Lookup {
+    type Outcome = Result<Answer, RoutingError>;
+
+    fn handle_response(
+        &mut self,
+        now: BootTime,
+        call_id: CallId,
+        result: Result<Response, CallError>,
+    ) {
+        let Some(call) = self.calls.complete_call(call_id) else { return };
+        match result {
+            Ok(Response::Location(location)) => {
+                self.router.record_latency(LatencyClass::Locate, now - call.started_at);
+                self.set_progress(call.target, Progress::Replied);
+                self.handle_location(now, location);
+            }
+            Ok(Response::Denied(cause)) => {
+                return self.calls.finish(Err(RoutingError::Denied(cause)));
+            }
+            Ok(_) => {
+                let error = CallError::Lost("the reply is not a location".to_owned());
+                self.handle_failure(now, call.target, &error);
+            }
+            Err(error) => self.handle_failure(now, call.target, &error),
+        }
+        self.advance(now);
+    }
+
+    fn handle_timeout(&mut self, now: BootTime) {
+        if self.calls.is_finished() {
+            return;
+        }
+        if self.hedge_at <= now && now < self.deadline {
+            self.hedge(now);
+        }
+        self.advance(now);
+    }
+
+    fn poll_timeout(&self) -> Option<BootTime> {
+        let deadline = self.deadline.min(self.straggler_deadline.unwrap_or(self.deadline));
+        (!self.calls.is_finished()).then_some(deadline.min(self.hedge_at))
+    }
+
+    fn poll_output(&mut self) -> Option<Output<Self::Outcome>> {
+        self.calls.poll_output()
+    }
+}
+
+fn is_empty(answer: &Answer) -> bool {
+    match answer {
+        Answer::Peers(peers) => peers.is_empty(),
+        Answer::Holders(holders) => holders.is_empty(),
+    }
+}
+
+/// Returns the union of `answers` in order of arrival. A holder's report of its own bitmap
+/// replaces the reports of others.
+fn merge_answers(answers: Vec<(PeerId, Answer)>) -> Option<Answer> {
+    let mut answers = answers.into_iter();
+    let (_, mut merged) = answers.next()?;
+    for (responder_id, answer) in answers {
+        match (&mut merged, answer) {
+            (Answer::Peers(merged), Answer::Peers(peers)) => {
+                for peer in peers {
+                    if merged.iter().all(|known| known.peer_id != peer.peer_id) {
+                        merged.push(peer);
+                    }
+                }
+            }
+            (Answer::Holders(merged), Answer::Holders(holders)) => {
+                for holder in holders {
+                    let peer_id = holder.contact.peer_id;
+                    match merged.iter_mut().find(|known| known.contact.peer_id == peer_id) {
+                        Some(known) if peer_id == responder_id => *known = holder,
+                        Some(_) => {}
+                        None => merged.push(holder),
+                    }
+                }
+            }
+            _ => {}
+        }
+    }
+    Some(merged)
+}
