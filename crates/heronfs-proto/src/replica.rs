@@ -2,6 +2,11 @@
 
 use serde::{Deserialize, Serialize};
 
+use crate::Incarnation;
+
 /// A gossip or witness message.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub enum ReplicaMessage {}
+pub struct ReplicaMessage {
+    /// The sending process.
+    pub incarnation: Incarnation,
+}
