@@ -1,7 +1,9 @@
-//! Messages between the members of an index group.
+//! Messages between the members of an index group, and the calls that administer a group.
 
-use serde::{Deserialize, Serialize};
+mod administration;
+mod configuration;
+mod message;
 
-/// A Raft, snapshot or recovery message.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub enum ConsensusMessage {}
+pub use administration::*;
+pub use configuration::*;
+pub use message::*;

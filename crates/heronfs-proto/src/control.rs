@@ -5,7 +5,7 @@ use std::net::SocketAddr;
 use serde::{Deserialize, Serialize};
 
 use crate::admin::{PeerStatus, RetireProgress, ScrubProgress};
-use crate::consensus::ConsensusMessage;
+use crate::consensus::{ConsensusMessage, GroupRequest, GroupResponse};
 use crate::index::{IndexRequest, IndexResponse};
 use crate::replica::ReplicaMessage;
 use crate::ring::RingMessage;
@@ -84,6 +84,8 @@ pub enum Request {
     /// Starts (`true`) or cancels retirement, which persists across restarts. Repeat the call to
     /// poll. For administrators. The reply is [`Response::Retire`].
     SetRetiring(bool),
+    /// Founds, inspects or recovers an index group. The reply is [`Response::Group`].
+    Group(GroupRequest),
 }
 
 /// The reply to a [`Request`].
@@ -106,6 +108,8 @@ pub enum Response {
     /// The request was not processed: it exceeds a limit or the peer is overloaded. The text names
     /// the cause.
     Failed(String),
+    /// The reply to [`Request::Group`].
+    Group(GroupResponse),
 }
 
 /// A call ended without a [`Response`].

@@ -71,4 +71,7 @@ pub enum IndexError {
     InvalidRequest(String),
     #[error("{subject} is {actual}, the limit is {limit}")]
     LimitExceeded { subject: String, actual: u64, limit: u64 },
+    /// Like `Unavailable`, but this attempt did not enter the log and is never applied.
+    #[error("the index is unavailable for writes: {0}")]
+    Refused(String),
 }

@@ -1,0 +1,78 @@
+//! The index database in a file.
+
+use std::fs::{self, File, OpenOptions};
+use std::io;
+use std::os::unix::fs::FileExt;
+use std::path::PathBuf;
+
+use redb::{BackendError, Builder, Database, DatabaseError, StorageBackend};
+use rustix::fs::{FallocateFlags, fallocate};
+
+use super::IndexStorage;
+
+/// The space that stays allocated past the end of the file, so that the index continues to accept
+/// writes, deletes among them, when other data has filled the disk.
+const RESERVED_BYTES: u64 = 8 << 20;
+
+/// A database file. The caller holds the lock on the data directory.
+#[derive(Clone, Debug)]
+pub struct FileStorage {
+    path: PathBuf,
+}
+
+impl FileStorage {
+    /// Uses the file at `path`, which is created when the peer first joins a group.
+    pub fn new(path: impl Into<PathBuf>) -> Self {
+        Self { path: path.into() }
+    }
+}
+
+impl IndexStorage for FileStorage {
+    fn exists(&self) -> bool {
+        self.path.exists()
+    }
+
+    fn open(&self, builder: &Builder) -> Result<Database, DatabaseError> {
+        let mut options = OpenOptions::new();
+        let file = options.read(true).write(true).create(true).truncate(false).open(&self.path)?;
+        if let Some(directory) = self.path.parent().filter(|path| !path.as_os_str().is_empty()) {
+            File::open(directory)?.sync_all()?;
+        }
+        builder.create_with_backend(PreallocatedFile(file))
+    }
+
+    /// Keeps the latest corrupt file beside the database, for diagnosis.
+    fn discard(&self) -> io::Result<()> {
+        fs::rename(&self.path, self.path.with_extension("corrupt"))
+    }
+}
+
+#[derive(Debug)]
+struct PreallocatedFile(File);
+
+impl StorageBackend for PreallocatedFile {
+    fn len(&self) -> Result<u64, BackendError> {
+        Ok(self.0.metadata()?.len())
+    }
+
+    fn read(&self, offset: u64, out: &mut [u8]) -> Result<(), BackendError> {
+        Ok(self.0.read_exact_at(out, offset)?)
+    }
+
+    fn set_len(&self, length: u64) -> Result<(), BackendError> {
+        let previous_length = self.len()?;
+        self.0.set_len(length)?;
+        // Best effort: the disk may be full, or the file system may not support it.
+        let start = previous_length.min(length);
+        let _ = fallocate(&self.0, FallocateFlags::KEEP_SIZE, start, RESERVED_BYTES);
+        Ok(())
+    }
+
+    fn sync_data(&self) -> Result<(), BackendError> {
+        Ok(self.0.sync_data()?)
+    }
+
+    fn write(&self, offset: u64, data: &[u8]) -> Result<(), BackendError> {
+        Ok(self.0.write_all_at(data, offset)?)
+    }
+}

@@ -1,0 +1,69 @@
+//! The values that cross the boundary of an [`crate::IndexService`].
+
+use std::sync::Arc;
+
+use heronfs_proto::consensus::{Availability, ConsensusMessage, GroupRequest};
+use heronfs_proto::control::Response;
+use heronfs_proto::index::IndexRequest;
+use heronfs_proto::ring::PeerInfo;
+use heronfs_proto::{ChunkSize, Contact, Identity, PeerId, RingKey};
+
+/// The settings of an [`crate::IndexService`].
+#[derive(Clone, Copy, Debug)]
+pub struct IndexConfig {
+    /// This peer and its advertised address.
+    pub local: Contact,
+    /// The chunk size of the cluster.
+    pub chunk_size: ChunkSize,
+    /// The seed of all random choices. Member IDs derive from it, so safety requires a different
+    /// value at each start of a process.
+    pub seed: u64,
+}
+
+/// Chosen by the caller to match an [`IndexOutput::Reply`] with its request.
+pub type ReplyToken = u64;
+
+/// An input of the service. Each request gets exactly one reply, within about 5 s.
+#[derive(Clone, Debug)]
+#[expect(missing_docs, reason = "each variant documents its fields")]
+pub enum IndexInput {
+    /// A message from the authenticated peer `sender`.
+    Message { sender: PeerId, message: ConsensusMessage },
+    /// A `Request::Index` from `identity`.
+    Request { token: ReplyToken, identity: Identity, group: RingKey, request: IndexRequest },
+    /// A `Request::Group` from `identity`.
+    GroupRequest { token: ReplyToken, identity: Identity, request: GroupRequest },
+    /// The answer to [`IndexOutput::FindPeers`]. `swarm` is the live swarm of `group`, this peer
+    /// included if it is a member, or empty if unknown. `voters` are the peers that registered as
+    /// voters with the swarm.
+    Peers { group: RingKey, swarm: Vec<Arc<PeerInfo>>, voters: Vec<Contact> },
+    /// A hint that a peer is down: the failure detector says so, or it refused a connection.
+    PeerDown(PeerId),
+    /// This peer starts or stops leaving or retiring.
+    SetAvailability(Availability),
+}
+
+/// An output of the service.
+#[derive(Clone, Debug)]
+#[expect(missing_docs, reason = "each variant documents its fields")]
+pub enum IndexOutput {
+    /// Send `message` to `to`, which is never this peer.
+    Send { to: Contact, message: ConsensusMessage },
+    /// The reply to a request: `Response::Index` or `Response::Group`.
+    Reply { token: ReplyToken, response: Response },
+    /// Asks for [`IndexInput::Peers`]. The service asks again if no answer comes.
+    FindPeers(RingKey),
+    /// This peer's role in `group` has changed. `None` means that it is no longer a voter.
+    Hosting { group: RingKey, status: Option<HostedGroup> },
+    /// After [`Availability::Leaving`]: every role that another peer can take is handed over.
+    HandoverComplete,
+}
+
+/// A group in which this peer is a voter.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct HostedGroup {
+    /// The voters, this peer included, the leader first if it is known.
+    pub voters: Vec<Contact>,
+    /// The leader.
+    pub leader: Option<PeerId>,
+}

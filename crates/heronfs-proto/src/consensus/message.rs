@@ -1,0 +1,174 @@
+//! The one-way messages of Raft, forwarding, snapshots and recovery.
+
+use std::net::SocketAddr;
+
+use bytes::Bytes;
+use serde::{Deserialize, Serialize};
+
+use super::{Configuration, Generation, LogPosition, MemberId};
+use crate::index::{IndexRequest, IndexResponse};
+use crate::{Contact, Identity, VolumeId};
+
+/// A message between two peers about one group.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct ConsensusMessage {
+    /// The group.
+    pub group_id: VolumeId,
+    /// The sender's incarnation in the group.
+    pub sender_id: MemberId,
+    /// The sender's advertised address.
+    pub sender_address: SocketAddr,
+    /// Whether the sender can remain a member.
+    pub availability: Availability,
+    /// The content.
+    pub body: Box<MessageBody>,
+}
+
+/// Whether a peer accepts index roles.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Availability {
+    /// It does.
+    #[default]
+    Available,
+    /// It is shutting down. Its groups replace it if another peer is available.
+    Leaving,
+    /// It will not return. Its groups replace it, or shrink if no other peer is available.
+    Retiring,
+}
+
+/// The content of a [`ConsensusMessage`].
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[expect(missing_docs, reason = "each variant documents its fields")]
+pub enum MessageBody {
+    /// A Raft message.
+    Raft(RaftMessage),
+    /// To the leader: asks for a heartbeat.
+    Ping,
+    /// To the other voters: the leader does not answer the sender, so they should ping it.
+    SuspectLeader,
+
+    /// To the leader: asks for an index that covers every acknowledged write. `token` is echoed.
+    ReadIndexRequest { token: u64, requires_durability: bool },
+    /// The answer to all of the sender's read index requests up to `token`.
+    ReadIndexReply { member_id: MemberId, token: u64, requires_durability: bool, index: u64 },
+    /// To the leader: a write that the sender received from `identity`. `token` is echoed.
+    Forward { token: u64, identity: Identity, request: IndexRequest },
+    /// The result of a `Forward` from `member_id`.
+    ForwardReply { member_id: MemberId, token: u64, response: IndexResponse },
+
+    /// Reports the sender's state and asks for the recipient's.
+    Poll(MemberState),
+    /// Answers a `Poll`, or a Raft message for an instance that the sender does not run.
+    State(MemberState),
+    /// From the leader: starts the Raft instance of `member_id`. The recipient first discards its
+    /// state if its applied position is `diverged_position`.
+    Join {
+        member_id: MemberId,
+        configuration: Configuration,
+        diverged_position: Option<LogPosition>,
+    },
+    /// From the leader: the committed `configuration` has no member on the recipient.
+    Remove { configuration: Configuration },
+    /// From the leader: no peer is available to replace the leaving recipient.
+    NoReplacement,
+
+    /// Recovery: asks the recipient to take no further part in generations below `generation`.
+    /// The second round, `is_confirmation`, verifies that this is still its latest promise.
+    Seal { generation: Generation, is_confirmation: bool },
+    /// The fsynced promise that answers a `Seal`. A refusal is a `State`.
+    Promise { is_confirmation: bool, state: MemberState },
+
+    /// From the leader: one page of a snapshot.
+    SnapshotPage(SnapshotPage),
+    /// The sender has stored every page of `transfer_id` below `next_sequence`.
+    SnapshotAck { transfer_id: u64, next_sequence: u64 },
+}
+
+/// What a peer stores and knows of a group.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct MemberState {
+    /// The end of its log or, after its removal, the configuration that removed it. `None` if it
+    /// has no state.
+    pub position: Option<LogPosition>,
+    /// The last entry that it has applied. Index 0 means that it stores no log.
+    pub applied: LogPosition,
+    /// It takes no part in generations below this one.
+    pub promised: Generation,
+    /// Whether it runs a Raft instance of the generation `promised`.
+    pub is_running: bool,
+    /// Its leader, if that is responsive.
+    pub leader: Option<Contact>,
+    /// After its removal, the voters that succeeded it.
+    pub successors: Vec<Contact>,
+}
+
+/// The kinds of Raft messages that cross the network.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[expect(missing_docs, reason = "the names are those of Raft")]
+pub enum RaftMessageKind {
+    Append,
+    AppendResponse,
+    Heartbeat,
+    HeartbeatResponse,
+    PreVote,
+    PreVoteResponse,
+    Vote,
+    VoteResponse,
+    TimeoutNow,
+}
+
+/// A Raft message. The fields without a description are those of the `raft` crate.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[expect(missing_docs, reason = "see the description of the type")]
+pub struct RaftMessage {
+    pub kind: RaftMessageKind,
+    pub to: MemberId,
+    pub term: u64,
+    pub log_term: u64,
+    pub index: u64,
+    pub commit: u64,
+    pub commit_term: u64,
+    pub reject: bool,
+    pub reject_hint: u64,
+    /// The number of a heartbeat, which its response echoes.
+    pub round: u64,
+    /// The entries that follow `index`.
+    pub entries: Vec<LogEntry>,
+}
+
+/// A log entry. Its index follows from its location.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct LogEntry {
+    /// The term.
+    pub term: u64,
+    /// Whether `data` is a [`Configuration`] rather than a command of the state machine.
+    pub is_configuration: bool,
+    /// The encoded content; empty in the first entry of a leader.
+    pub data: Bytes,
+}
+
+/// One page of a snapshot.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct SnapshotPage {
+    /// The recipient.
+    pub member_id: MemberId,
+    /// The term of the leader.
+    pub term: u64,
+    /// A random value that is equal in all pages of one snapshot.
+    pub transfer_id: u64,
+    /// The number of the page, from 0.
+    pub sequence: u64,
+    /// Records of the state machine.
+    pub data: Bytes,
+    /// Present in the last page.
+    pub metadata: Option<SnapshotMetadata>,
+}
+
+/// Describes a snapshot.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct SnapshotMetadata {
+    /// The last entry that the snapshot includes.
+    pub position: LogPosition,
+    /// The last configuration that it includes.
+    pub configuration: Configuration,
+}
