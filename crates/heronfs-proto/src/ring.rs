@@ -92,7 +92,7 @@ pub enum RingBody {
     Peers {
         /// The requested position.
         key: RingKey,
-        /// Live neighbors of the sender around `key`, nearest first.
+        /// Live neighbors of the sender on both sides of `key`.
         contacts: Vec<Contact>,
     },
     /// Another live process, at this contact, has the receiver's peer ID.

@@ -2,8 +2,13 @@
 //!
 //! [`Ring`] runs the protocol and maintains a [`View`], which is all that other components read.
 
+mod clones;
+mod detector;
+mod discovery;
+mod long_links;
 mod output;
 mod ring;
+mod stability;
 mod view;
 
 pub use heronfs_proto::ring::{PeerInfo, RingMessage};

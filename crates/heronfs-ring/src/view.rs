@@ -91,7 +91,8 @@ impl View {
     /// Returns the answer to one step of a lookup: the [`NEAREST_CONTACT_COUNT`] unsuspected
     /// neighbors nearest to `key`, nearest first, without the local peer.
     pub fn list_nearest(&self, key: RingKey) -> Vec<Contact> {
-        let mut contacts = self.list_contacts_by_distance(key);
+        let mut contacts: Vec<_> = self.list_responsive_contacts().collect();
+        contacts.sort_unstable_by_key(|contact| key.distance_to(contact.peer_id.ring_key()));
         contacts.truncate(NEAREST_CONTACT_COUNT);
         contacts
     }
@@ -109,23 +110,59 @@ impl View {
         }
     }
 
-    /// Returns all unsuspected neighbors, nearest to `key` first.
-    pub(crate) fn list_contacts_by_distance(&self, key: RingKey) -> Vec<Contact> {
-        let near_contacts = self.list_neighbors().map(|peer| peer.contact);
-        let mut contacts: Vec<_> = near_contacts
-            .chain(self.long_links.iter().copied())
-            .filter(|contact| !self.is_suspected(contact.peer_id))
-            .collect();
-        contacts.sort_unstable_by_key(|contact| key.distance_to(contact.peer_id.ring_key()));
-        contacts
+    /// Returns the local peer and its near neighbors, in ID order.
+    pub fn list_peers(&self) -> impl Iterator<Item = &Arc<PeerInfo>> + Clone {
+        self.near.iter()
+    }
+
+    /// Returns the near neighbors, then the long links.
+    pub fn list_contacts(&self) -> impl Iterator<Item = Contact> {
+        self.list_neighbors().map(|peer| peer.contact).chain(self.long_links.iter().copied())
+    }
+
+    pub(crate) fn list_responsive_contacts(&self) -> impl Iterator<Item = Contact> {
+        self.list_contacts().filter(|contact| !self.is_suspected(contact.peer_id))
+    }
+
+    /// Returns the unsuspected neighbor nearest to `key`.
+    pub(crate) fn find_nearest(&self, key: RingKey) -> Option<Contact> {
+        let contacts = self.list_responsive_contacts();
+        contacts.min_by_key(|contact| key.distance_to(contact.peer_id.ring_key()))
+    }
+
+    /// Returns the predecessor and the successor. Both are the local peer if it has no neighbor.
+    pub(crate) fn get_adjacent_ids(&self) -> [PeerId; 2] {
+        [-1, 1].map(|offset| self.near_ids[self.get_index_at_offset(offset)])
+    }
+
+    /// Returns whether `peer_id` is, or would become, a near neighbor.
+    pub(crate) fn is_in_near_range(&self, peer_id: PeerId) -> bool {
+        self.get_farthest_ids().is_none_or(|[first_id, last_id]| {
+            peer_id.0.wrapping_sub(first_id.0) <= last_id.0.wrapping_sub(first_id.0)
+        })
+    }
+
+    pub(crate) fn set_local(&mut self, local: Arc<PeerInfo>) {
+        self.local = local.clone();
+        self.insert_near(local);
+    }
+
+    pub(crate) fn remove_near(&mut self, peer_id: PeerId) -> Option<Arc<PeerInfo>> {
+        let index = self.near_ids.binary_search(&peer_id).ok()?;
+        self.near_ids.remove(index);
+        Some(self.near.remove(index))
     }
 
     /// Returns the keys of the farthest near neighbors, counterclockwise and clockwise, or `None`
     /// if there is room for more.
     pub(crate) fn get_near_range(&self) -> Option<(RingKey, RingKey)> {
+        self.get_farthest_ids().map(|[first_id, last_id]| (first_id.ring_key(), last_id.ring_key()))
+    }
+
+    fn get_farthest_ids(&self) -> Option<[PeerId; 2]> {
         let side = NEAR_NEIGHBORS_PER_SIDE as isize;
-        let get_key = |offset| self.near_ids[self.get_index_at_offset(offset)].ring_key();
-        (self.near.len() > 2 * NEAR_NEIGHBORS_PER_SIDE).then(|| (get_key(-side), get_key(side)))
+        (self.near.len() > 2 * NEAR_NEIGHBORS_PER_SIDE)
+            .then(|| [-side, side].map(|offset| self.near_ids[self.get_index_at_offset(offset)]))
     }
 
     /// Returns the index in `near` of the peer `offset` positions clockwise of the local peer.

@@ -1,0 +1,103 @@
+//! The choice of long links.
+//!
+//! Each link has a target key outside the near range. In a ring of up to about 220 peers the
+//! targets are evenly spaced, so every peer knows a member of every swarm. In a larger ring their
+//! distances grow geometrically on both sides, so each hop divides the remaining distance.
+
+use std::sync::Arc;
+
+use heronfs_proto::ring::PeerInfo;
+use heronfs_proto::{PeerId, RingKey};
+
+use crate::{MAX_LONG_LINK_COUNT, NEAR_NEIGHBORS_PER_SIDE};
+
+const LINKS_PER_SIDE: usize = MAX_LONG_LINK_COUNT / 2;
+/// The greatest distance, in peers, from the edge of the near range to the first link.
+const FIRST_LINK_PEER_GAPS: f64 = 30.0;
+/// The distance to the last link in a large ring, as a fraction of the distance to the antipode.
+const LAST_LINK_FRACTION: f64 = 0.7;
+/// A link is kept while it is within this many peers of its target, or within
+/// `1 / RELATIVE_TOLERANCE_DIVISOR` of the target's distance.
+const TOLERANCE_PEER_GAPS: u64 = 2;
+const RELATIVE_TOLERANCE_DIVISOR: u64 = 16;
+
+#[derive(Debug)]
+struct Slot {
+    target: RingKey,
+    tolerance: u64,
+    peer: Option<Arc<PeerInfo>>,
+}
+
+impl Slot {
+    fn get_error(&self) -> u64 {
+        self.peer
+            .as_ref()
+            .map_or(u64::MAX, |peer| self.target.distance_to(peer.peer_id().ring_key()))
+    }
+}
+
+/// One slot for each long link. A peer occupies at most one, and may also be a near neighbor.
+#[derive(Debug, Default)]
+pub(crate) struct LongLinks {
+    slots: Vec<Slot>,
+}
+
+impl LongLinks {
+    /// Places the targets on the arc outside the near range from `first_key` to `last_key`.
+    pub fn update_targets(&mut self, first_key: RingKey, last_key: RingKey) {
+        let peer_gap =
+            first_key.clockwise_distance_to(last_key) / (2 * NEAR_NEIGHBORS_PER_SIDE as u64);
+        let half_arc = (last_key.clockwise_distance_to(first_key) / 2) as f64;
+        let first_distance = FIRST_LINK_PEER_GAPS * peer_gap.max(1) as f64;
+        let ratio = (LAST_LINK_FRACTION * half_arc / first_distance)
+            .powf(1.0 / (LINKS_PER_SIDE - 1) as f64);
+        let mut previous_peers = self.slots.drain(..).map(|slot| slot.peer).collect::<Vec<_>>();
+        previous_peers.resize(MAX_LONG_LINK_COUNT, None);
+        for (index, peer) in previous_peers.into_iter().enumerate() {
+            let level = (index / 2) as f64;
+            let even_distance = half_arc * (level + 1.0) / (LINKS_PER_SIDE as f64 + 0.5);
+            let geometric_distance = first_distance * ratio.powf(level).max(level + 1.0);
+            let distance = even_distance.min(geometric_distance) as u64;
+            let target = match index % 2 {
+                0 => last_key.0.wrapping_add(distance),
+                _ => first_key.0.wrapping_sub(distance),
+            };
+            let tolerance =
+                (TOLERANCE_PEER_GAPS * peer_gap).max(distance / RELATIVE_TOLERANCE_DIVISOR);
+            self.slots.push(Slot { target: RingKey(target), tolerance, peer });
+        }
+    }
+
+    /// Makes `peer`, which is not a link, the link of the nearest target if that improves a slot
+    /// that is outside its tolerance. Returns the former content of that slot.
+    pub fn offer_peer(&mut self, peer: &Arc<PeerInfo>) -> Option<Option<Arc<PeerInfo>>> {
+        let key = peer.peer_id().ring_key();
+        let slot = self.slots.iter_mut().min_by_key(|slot| slot.target.distance_to(key))?;
+        let error = slot.get_error();
+        (error > slot.tolerance && slot.target.distance_to(key) < error)
+            .then(|| slot.peer.replace(peer.clone()))
+    }
+
+    /// Returns the targets that have no link within their tolerance.
+    pub fn list_vacant_targets(&self) -> impl Iterator<Item = RingKey> {
+        self.slots.iter().filter(|slot| slot.get_error() > slot.tolerance).map(|slot| slot.target)
+    }
+
+    pub fn list_peers(&self) -> impl Iterator<Item = &Arc<PeerInfo>> {
+        self.slots.iter().filter_map(|slot| slot.peer.as_ref())
+    }
+
+    pub fn get_peer(&self, peer_id: PeerId) -> Option<&Arc<PeerInfo>> {
+        self.list_peers().find(|peer| peer.peer_id() == peer_id)
+    }
+
+    /// Replaces the link that has `peer_id`, if there is one.
+    pub fn replace_peer(&mut self, peer_id: PeerId, replacement: Option<Arc<PeerInfo>>) {
+        let mut peers = self.slots.iter_mut().map(|slot| &mut slot.peer);
+        if let Some(peer) =
+            peers.find(|peer| peer.as_ref().is_some_and(|peer| peer.peer_id() == peer_id))
+        {
+            *peer = replacement;
+        }
+    }
+}

@@ -1,0 +1,146 @@
+//! Sends the probes that the failure detector asks for, and acts on its verdicts.
+
+use std::time::Duration;
+
+use heronfs_proto::ring::RingBody;
+use heronfs_proto::{BootTime, Contact, PeerId};
+use rand::seq::IndexedRandom;
+
+use super::Ring;
+use crate::{ConnectionFailure, DownReason, MAX_NEIGHBOR_COUNT};
+
+/// The number of neighbors that are asked for each indirect probe.
+const INDIRECT_PROBE_COUNT: usize = 3;
+/// A timer that is later than this means that the process stalled.
+const STALL_THRESHOLD: Duration = Duration::from_millis(200);
+/// After a stall of this length, neighbors may have failed or joined unnoticed.
+const PAUSE_THRESHOLD: Duration = Duration::from_secs(3);
+
+impl Ring {
+    /// Probes a neighbor now, because another component found it unresponsive.
+    pub fn probe_neighbor(&mut self, now: BootTime, peer_id: PeerId) {
+        if self.begin_input(now)
+            && let Some(contact) = self.get_neighbor(peer_id).map(|peer| peer.contact)
+            && self.detector.start_probe(now, peer_id)
+        {
+            self.send(contact, RingBody::Probe);
+        }
+    }
+
+    /// Applies a failure of the control connection to `contact`.
+    pub fn handle_connection_failure(
+        &mut self,
+        now: BootTime,
+        contact: Contact,
+        failure: ConnectionFailure,
+    ) {
+        let peer_id = contact.peer_id;
+        if !self.begin_input(now)
+            || self.get_neighbor(peer_id).is_none_or(|peer| peer.contact != contact)
+        {
+            return;
+        }
+        match failure {
+            // The probe opens a new connection, which is refused if the process has exited.
+            ConnectionFailure::Reset => {
+                if self.detector.record_reset(now, peer_id) {
+                    self.send(contact, RingBody::Probe);
+                }
+            }
+            ConnectionFailure::Refused => {
+                let is_adjacent = self.view.get_adjacent_ids().contains(&peer_id);
+                self.remove_neighbor(now, peer_id, DownReason::Exited);
+                if is_adjacent {
+                    self.sweep_neighbors(now, Some(peer_id));
+                }
+            }
+        }
+    }
+
+    pub(super) fn handle_lateness(&mut self, now: BootTime, lateness: Duration) {
+        if lateness >= STALL_THRESHOLD {
+            self.detector.record_stall(now, lateness);
+        }
+        if lateness >= PAUSE_THRESHOLD {
+            self.stability.record_pause(now);
+            self.publish_stability();
+            self.discovery.record_change(now);
+            self.sweep_neighbors(now, None);
+        }
+    }
+
+    pub(super) fn send_periodic_probes(&mut self, now: BootTime) {
+        self.detector.update_health(now);
+        for peer_id in self.detector.start_periodic_probes(now, &self.view.get_adjacent_ids()) {
+            if let Some(peer) = self.get_neighbor(peer_id) {
+                self.send(peer.contact, RingBody::Probe);
+            }
+        }
+        self.request_indirect_probes();
+    }
+
+    pub(super) fn expire_probes(&mut self, now: BootTime) {
+        let verdicts = self.detector.expire_probes(now, &self.view.get_adjacent_ids());
+        if verdicts.has_new_suspect {
+            self.view.suspect_ids = self.detector.list_suspects().collect();
+            if verdicts.needs_sweep {
+                self.sweep_neighbors(now, None);
+            }
+            self.request_indirect_probes();
+        }
+        if verdicts.failed_ids.is_empty() {
+            return;
+        }
+        // Suspects count as losses, so that the view is unstable before the first one is removed.
+        let near_ids = self.view.list_neighbors().map(|peer| peer.peer_id());
+        let responsive_count = near_ids.clone().filter(|&id| !self.view.is_suspected(id)).count();
+        let silent_ids = near_ids.filter(|&id| self.view.is_suspected(id));
+        self.stability.record_losses(now, silent_ids, responsive_count);
+        self.publish_stability();
+        for peer_id in verdicts.failed_ids {
+            self.remove_neighbor(now, peer_id, DownReason::Silent);
+        }
+    }
+
+    /// Probes every neighbor, and names the suspects and `removed_id` to it.
+    fn sweep_neighbors(&mut self, now: BootTime, removed_id: Option<PeerId>) {
+        let peer_ids: Vec<_> = self.view.suspect_ids.iter().copied().chain(removed_id).collect();
+        for contact in self.view.list_contacts().collect::<Vec<_>>() {
+            self.detector.start_probe(now, contact.peer_id);
+            self.send(
+                contact,
+                RingBody::Suspect { peer_ids: peer_ids.clone(), is_reply_requested: false },
+            );
+        }
+    }
+
+    fn request_indirect_probes(&mut self) {
+        let is_near = |peer_id: &PeerId| self.view.get_peer(*peer_id).is_some();
+        let peer_ids: Vec<_> = self.view.suspect_ids.iter().copied().filter(is_near).collect();
+        let Some(&suspect_id) = peer_ids.choose(&mut self.random) else { return };
+        // The peers nearest to a suspect are its neighbors.
+        let helpers = self.view.list_nearest(suspect_id.ring_key());
+        for &helper in helpers.sample(&mut self.random, INDIRECT_PROBE_COUNT) {
+            self.send(
+                helper,
+                RingBody::Suspect { peer_ids: peer_ids.clone(), is_reply_requested: true },
+            );
+        }
+    }
+
+    /// Probes the neighbors that another peer suspects.
+    pub(super) fn probe_suspects(
+        &mut self,
+        now: BootTime,
+        peer_ids: &[PeerId],
+        requester: Option<Contact>,
+    ) {
+        for &peer_id in peer_ids.iter().take(MAX_NEIGHBOR_COUNT + 1) {
+            if let Some(contact) = self.get_neighbor(peer_id).map(|peer| peer.contact)
+                && self.detector.start_confirming_probe(now, peer_id, requester)
+            {
+                self.send(contact, RingBody::Probe);
+            }
+        }
+    }
+}

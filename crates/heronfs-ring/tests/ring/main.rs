@@ -1,0 +1,7 @@
+//! Tests of whole rings in virtual time.
+
+mod cluster;
+mod failures;
+mod joining;
+mod properties;
+mod scale;
