@@ -1,1 +1,38 @@
 //! Credentials, mutual TLS, framing and the control connection pool.
+//!
+//! A [`Credential`] is loaded from a file. A [`Network`] built from it opens and accepts
+//! [`Connection`]s, and signs and verifies capabilities. A [`ControlPool`] multiplexes messages
+//! and calls over the control connections.
+
+mod authority;
+mod capability;
+mod certificate;
+mod connection;
+mod credential;
+mod listener;
+mod network;
+mod pool;
+mod read_buffer;
+mod revocation;
+mod signature;
+mod tls;
+mod trust;
+
+pub use authority::{
+    ADMIN_NAME, DEFAULT_VALIDITY, FLEET_NAME, MAX_CREDENTIAL_NAME_BYTES, NewCluster,
+    create_cluster, validate_credential_name,
+};
+pub use capability::{CAPABILITY_LIFETIME, CapabilityError};
+pub use connection::{
+    Connection, ConnectionKind, ConnectionReader, ConnectionWriter, FrameError, MAX_FRAME_BYTES,
+};
+pub use credential::{Credential, CredentialError, EXPIRY_WARNING_PERIOD, write_private_file};
+pub use listener::{
+    Listener, MAX_CLIENT_CONNECTIONS, MAX_PEER_CONNECTIONS, MAX_PENDING_HANDSHAKES,
+};
+pub use network::{CONNECT_TIMEOUT, ConnectError, HANDSHAKE_TIMEOUT, Network};
+pub use pool::{
+    ControlEvent, ControlPool, MAX_CALLS_PER_CONNECTION, MAX_CONTROL_MESSAGE_BYTES, Responder,
+};
+pub use signature::SignatureError;
+pub use tls::describe_rejection;

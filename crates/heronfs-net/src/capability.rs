@@ -1,0 +1,123 @@
+//! Capabilities: a peer's signed statement that one key may access certain blobs.
+
+use std::time::Duration;
+
+use heronfs_proto::{Access, BlobId, Capability, Identity, PeerId, Role};
+use rustls::pki_types::UnixTime;
+use serde::{Deserialize, Serialize};
+
+use crate::network::Network;
+use crate::signature::SignatureError;
+
+/// A capability is refused this long after it was issued. The issuer's wall clock is compared
+/// with the verifier's, so the period is far longer than any tolerated clock difference.
+pub const CAPABILITY_LIFETIME: Duration = Duration::from_secs(7 * 24 * 3600);
+
+const SIGNATURE_CONTEXT: &str = "capability";
+
+/// A capability does not permit an access.
+#[derive(Debug, thiserror::Error)]
+#[allow(missing_docs, reason = "the messages document the variants")]
+pub enum CapabilityError {
+    #[error("the request has no capability")]
+    Missing,
+    #[error("invalid capability: {0}")]
+    Invalid(#[from] SignatureError),
+    #[error("the capability's signer has role {0:?}, expected Peer")]
+    WrongIssuer(Role),
+    #[error("the capability was issued to another key")]
+    WrongKey,
+    #[error("the capability has expired")]
+    Expired,
+    #[error("the capability does not grant {access:?} access to blob {blob_id}")]
+    NotGranted { blob_id: BlobId, access: Access },
+    #[error("credential {0:?} is revoked")]
+    Revoked(String),
+}
+
+#[derive(Serialize, Deserialize)]
+struct Claims {
+    key_id: PeerId,
+    access: Access,
+    expiry_unix_seconds: u64,
+    blob_ranges: Vec<BlobRange>,
+}
+
+/// Blobs with consecutive sequence numbers, as the parts of a multipart upload usually have.
+#[derive(Serialize, Deserialize)]
+struct BlobRange {
+    first: BlobId,
+    last_sequence: u64,
+}
+
+impl BlobRange {
+    fn contains(&self, blob_id: BlobId) -> bool {
+        (self.first..=BlobId { sequence: self.last_sequence, ..self.first }).contains(&blob_id)
+    }
+}
+
+fn merge_into_ranges(blob_ids: &[BlobId]) -> Vec<BlobRange> {
+    let mut sorted_ids = blob_ids.to_vec();
+    sorted_ids.sort_unstable();
+    sorted_ids
+        .chunk_by(|left, right| {
+            *right == BlobId { sequence: left.sequence.saturating_add(1), ..*left }
+        })
+        .map(|run| BlobRange { first: run[0], last_sequence: run[run.len() - 1].sequence })
+        .collect()
+}
+
+impl Network {
+    /// Grants `holder` `access` to `blob_ids`. Only a peer's signature is accepted. Peers and
+    /// administrators need no capability and get an empty one.
+    pub fn issue_capability(
+        &self,
+        holder: &Identity,
+        blob_ids: &[BlobId],
+        access: Access,
+    ) -> Capability {
+        if holder.role != Role::User {
+            return Capability::default();
+        }
+        let claims = Claims {
+            key_id: holder.key_id,
+            access,
+            expiry_unix_seconds: UnixTime::now().as_secs() + CAPABILITY_LIFETIME.as_secs(),
+            blob_ranges: merge_into_ranges(blob_ids),
+        };
+        Capability(self.sign(SIGNATURE_CONTEXT, &claims))
+    }
+
+    /// Checks that `remote`, the identity of a connection, has `access` to `blob_id`.
+    pub fn verify_capability(
+        &self,
+        capability: &Capability,
+        remote: &Identity,
+        blob_id: BlobId,
+        access: Access,
+    ) -> Result<(), CapabilityError> {
+        if self.is_revoked(&remote.name) {
+            return Err(CapabilityError::Revoked(remote.name.clone()));
+        }
+        if remote.role != Role::User {
+            return Ok(());
+        }
+        if capability.0.is_empty() {
+            return Err(CapabilityError::Missing);
+        }
+        let (issuer, claims): (_, Claims) = self.verify(SIGNATURE_CONTEXT, &capability.0)?;
+        if issuer.role != Role::Peer {
+            Err(CapabilityError::WrongIssuer(issuer.role))
+        } else if claims.key_id != remote.key_id {
+            Err(CapabilityError::WrongKey)
+        } else if claims.expiry_unix_seconds < UnixTime::now().as_secs() {
+            Err(CapabilityError::Expired)
+        } else if claims.access < access
+            || !claims.blob_ranges.iter().any(|range| range.contains(blob_id))
+        {
+            Err(CapabilityError::NotGranted { blob_id, access })
+        } else {
+            Ok(())
+        }
+    }
+}

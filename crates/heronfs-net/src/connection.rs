@@ -1,0 +1,379 @@
+//! An authenticated byte stream, and length-prefixed frames on it.
+
+use std::io::{self, IoSlice};
+use std::net::SocketAddr;
+use std::pin::Pin;
+use std::sync::{Arc, Mutex, MutexGuard};
+use std::task::{Context, Poll};
+
+use bytes::{Buf, BufMut};
+use heronfs_proto::Identity;
+use heronfs_proto::codec::{self, DecodeError, PROTOCOL_VERSION};
+use serde::Serialize;
+use serde::de::DeserializeOwned;
+use socket2::SockRef;
+use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt, ReadBuf};
+use tokio::net::TcpStream;
+use tokio::sync::OwnedSemaphorePermit;
+use tokio_rustls::TlsStream;
+
+use crate::read_buffer::BufferedSocket;
+use crate::revocation::{RevocationCheck, RevocationList};
+use crate::tls::describe_rejection;
+use crate::trust::parse_identity;
+
+/// The longest encoded frame of a `Read` or `Transfer` connection. Payloads follow their frame
+/// and do not count.
+pub const MAX_FRAME_BYTES: usize = 1 << 20;
+
+const LENGTH_PREFIX_BYTES: usize = 4;
+const SEND_BUFFER_BYTES: usize = 272 << 10;
+
+/// The protocol of a connection, chosen by ALPN together with the protocol version.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum ConnectionKind {
+    /// Peer messages and calls. A [`crate::ControlPool`] drives it.
+    Control,
+    /// Block requests to a holder or a sharing reader.
+    Read,
+    /// Uploads and pulls.
+    Transfer,
+}
+
+impl ConnectionKind {
+    pub(crate) const ALL: [Self; 3] = [Self::Control, Self::Read, Self::Transfer];
+
+    pub(crate) fn to_alpn(self) -> Vec<u8> {
+        let name = match self {
+            Self::Control => "control",
+            Self::Read => "read",
+            Self::Transfer => "transfer",
+        };
+        format!("heronfs/{PROTOCOL_VERSION}/{name}").into_bytes()
+    }
+}
+
+/// A frame cannot be read or written. The connection is unusable afterwards.
+#[derive(Debug, thiserror::Error)]
+pub enum FrameError {
+    /// The remote host closed the connection between two frames.
+    #[error("the connection is closed")]
+    Closed,
+    /// One end refused the other's credential or protocol version.
+    #[error("credential rejected: {0}")]
+    Rejected(String),
+    /// The frame exceeds [`MAX_FRAME_BYTES`].
+    #[error("frame has {0} bytes, but the limit is {MAX_FRAME_BYTES}")]
+    TooLarge(usize),
+    /// The frame is not an encoding of the expected type.
+    #[error(transparent)]
+    Malformed(#[from] DecodeError),
+    /// The connection failed.
+    #[error(transparent)]
+    Io(io::Error),
+}
+
+impl From<io::Error> for FrameError {
+    fn from(error: io::Error) -> Self {
+        describe_rejection(&error).map_or(Self::Io(error), Self::Rejected)
+    }
+}
+
+impl From<FrameError> for io::Error {
+    fn from(error: FrameError) -> Self {
+        match error {
+            FrameError::Io(error) => error,
+            FrameError::Closed => Self::new(io::ErrorKind::UnexpectedEof, error),
+            FrameError::Rejected(_) => Self::new(io::ErrorKind::PermissionDenied, error),
+            _ => Self::new(io::ErrorKind::InvalidData, error),
+        }
+    }
+}
+
+struct SharedStream {
+    stream: TlsStream<BufferedSocket>,
+    revocation_check: RevocationCheck,
+    /// Counts the connection against the listener's limit until both halves are dropped.
+    permit: Option<OwnedSemaphorePermit>,
+}
+
+fn lock_stream(shared: &Mutex<SharedStream>) -> MutexGuard<'_, SharedStream> {
+    shared.lock().expect("no holder of the lock panics")
+}
+
+/// A mutually authenticated TLS connection. Its I/O fails once the remote credential is revoked.
+pub struct Connection {
+    kind: ConnectionKind,
+    remote_identity: Identity,
+    remote_address: SocketAddr,
+    reader: ConnectionReader,
+    writer: ConnectionWriter,
+}
+
+/// The receiving half of a [`Connection`].
+pub struct ConnectionReader {
+    shared: Arc<Mutex<SharedStream>>,
+    /// The received part of the current frame, with its length prefix.
+    partial_frame: Vec<u8>,
+}
+
+/// The sending half of a [`Connection`].
+pub struct ConnectionWriter {
+    shared: Arc<Mutex<SharedStream>>,
+}
+
+impl Connection {
+    /// Wraps a stream whose handshake has verified the remote certificate.
+    pub(crate) fn new(
+        mut stream: TlsStream<BufferedSocket>,
+        remote_address: SocketAddr,
+        revocations: Arc<RevocationList>,
+    ) -> io::Result<Self> {
+        match &mut stream {
+            TlsStream::Client(client) => {
+                client.get_mut().1.set_buffer_limit(Some(SEND_BUFFER_BYTES))
+            }
+            TlsStream::Server(server) => {
+                server.get_mut().1.set_buffer_limit(Some(SEND_BUFFER_BYTES))
+            }
+        }
+        let session = stream.get_ref().1;
+        let kind = ConnectionKind::ALL
+            .into_iter()
+            .find(|kind| session.alpn_protocol() == Some(&kind.to_alpn()))
+            .ok_or_else(|| io::Error::other(rustls::Error::NoApplicationProtocol))?;
+        let (leaf, intermediates) = (session.peer_certificates())
+            .and_then(<[_]>::split_first)
+            .ok_or_else(|| io::Error::other(rustls::Error::NoCertificatesPresented))?;
+        let remote_identity = parse_identity(leaf, intermediates)
+            .map_err(|error| io::Error::other(rustls::Error::from(error)))?;
+        let revocation_check = RevocationCheck::new(revocations, remote_identity.name.clone());
+        let shared = Arc::new(Mutex::new(SharedStream { stream, revocation_check, permit: None }));
+        let reader = ConnectionReader { shared: shared.clone(), partial_frame: Vec::new() };
+        let writer = ConnectionWriter { shared };
+        Ok(Self { kind, remote_identity, remote_address, reader, writer })
+    }
+
+    pub(crate) fn attach_permit(&mut self, permit: OwnedSemaphorePermit) {
+        lock_stream(&self.writer.shared).permit = Some(permit);
+    }
+
+    /// Returns the negotiated protocol.
+    pub fn kind(&self) -> ConnectionKind {
+        self.kind
+    }
+
+    /// Returns the verified identity of the other end.
+    pub fn remote_identity(&self) -> &Identity {
+        &self.remote_identity
+    }
+
+    /// Returns the address of the other end. For an accepted connection its port is ephemeral.
+    pub fn remote_address(&self) -> SocketAddr {
+        self.remote_address
+    }
+
+    /// Calls `function` with the TCP socket, to get or set options.
+    pub fn with_socket<R>(&self, function: impl FnOnce(SockRef<'_>) -> R) -> R {
+        self.writer.with_socket(function)
+    }
+
+    /// Moves the socket to the I/O driver of the current runtime. A task on another runtime than
+    /// the listener's calls this first.
+    pub fn reregister(&mut self) -> io::Result<()> {
+        let mut shared = lock_stream(&self.writer.shared);
+        let socket = &mut shared.stream.get_mut().0.socket;
+        *socket = TcpStream::from_std(SockRef::from(&*socket).try_clone()?.into())?;
+        Ok(())
+    }
+
+    /// Splits the connection into halves that different tasks can own.
+    pub fn into_split(self) -> (ConnectionReader, ConnectionWriter) {
+        (self.reader, self.writer)
+    }
+
+    /// See [`ConnectionReader::read_frame`].
+    pub async fn read_frame<T: DeserializeOwned>(&mut self) -> Result<T, FrameError> {
+        self.reader.read_frame().await
+    }
+
+    /// See [`ConnectionWriter::write_frame`].
+    pub async fn write_frame<T: Serialize>(&mut self, value: &T) -> Result<(), FrameError> {
+        self.writer.write_frame(value).await
+    }
+
+    /// See [`ConnectionWriter::write_frame_with_payload`].
+    pub async fn write_frame_with_payload<T: Serialize>(
+        &mut self,
+        value: &T,
+        payload: &[u8],
+    ) -> Result<(), FrameError> {
+        self.writer.write_frame_with_payload(value, payload).await
+    }
+}
+
+impl ConnectionReader {
+    /// Reads one frame and nothing after it. This is cancel safe: the next call continues a
+    /// partly received frame.
+    pub async fn read_frame<T: DeserializeOwned>(&mut self) -> Result<T, FrameError> {
+        self.fill_partial_frame(LENGTH_PREFIX_BYTES).await?;
+        let length = self.partial_frame.as_slice().get_u32() as usize;
+        if length > MAX_FRAME_BYTES {
+            return Err(FrameError::TooLarge(length));
+        }
+        self.fill_partial_frame(LENGTH_PREFIX_BYTES + length).await?;
+        let frame = std::mem::take(&mut self.partial_frame);
+        Ok(codec::decode(&frame[LENGTH_PREFIX_BYTES..])?)
+    }
+
+    async fn fill_partial_frame(&mut self, length: usize) -> Result<(), FrameError> {
+        while let missing_bytes @ 1.. = length.saturating_sub(self.partial_frame.len()) {
+            let mut output = (&mut self.partial_frame).limit(missing_bytes);
+            let read_bytes = std::future::poll_fn(|context| {
+                let mut shared = lock_stream(&self.shared);
+                shared.revocation_check.verify_remote()?;
+                tokio_util::io::poll_read_buf(Pin::new(&mut shared.stream), context, &mut output)
+            });
+            match read_bytes.await? {
+                0 if self.partial_frame.is_empty() => return Err(FrameError::Closed),
+                0 => return Err(FrameError::Io(io::ErrorKind::UnexpectedEof.into())),
+                _ => {}
+            }
+        }
+        Ok(())
+    }
+
+    /// Reads `length` payload bytes into a new buffer, without zeroing it first. The caller must
+    /// bound `length`. This is not cancel safe.
+    pub async fn read_payload(&mut self, length: usize) -> Result<bytes::Bytes, FrameError> {
+        let mut payload = Vec::with_capacity(length).limit(length);
+        while payload.has_remaining_mut() {
+            if self.read_buf(&mut payload).await? == 0 {
+                return Err(FrameError::Io(io::ErrorKind::UnexpectedEof.into()));
+            }
+        }
+        Ok(payload.into_inner().into())
+    }
+}
+
+impl ConnectionWriter {
+    /// Writes and flushes one frame. This is not cancel safe.
+    pub async fn write_frame<T: Serialize>(&mut self, value: &T) -> Result<(), FrameError> {
+        self.write_frame_with_payload(value, &[]).await
+    }
+
+    /// Writes a frame and then `payload`, with one flush. The frame must state the payload's length.
+    pub async fn write_frame_with_payload<T: Serialize>(
+        &mut self,
+        value: &T,
+        payload: &[u8],
+    ) -> Result<(), FrameError> {
+        let mut frame = Vec::with_capacity(128);
+        Self::encode_frame(value, &mut frame)?;
+        self.write_all_buf(&mut Buf::chain(frame.as_slice(), payload)).await?;
+        Ok(self.flush().await?)
+    }
+
+    /// Appends one frame to `buffer`, for a caller that sends several frames in one write.
+    pub fn encode_frame<T: Serialize>(value: &T, buffer: &mut Vec<u8>) -> Result<(), FrameError> {
+        let start = buffer.len();
+        buffer.put_u32(0);
+        codec::encode_into(value, buffer);
+        let length = buffer.len() - start - LENGTH_PREFIX_BYTES;
+        if length > MAX_FRAME_BYTES {
+            buffer.truncate(start);
+            return Err(FrameError::TooLarge(length));
+        }
+        (&mut buffer[start..]).put_u32(length as u32);
+        Ok(())
+    }
+
+    /// Calls `function` with the TCP socket, to get or set options.
+    pub fn with_socket<R>(&self, function: impl FnOnce(SockRef<'_>) -> R) -> R {
+        function(SockRef::from(&lock_stream(&self.shared).stream.get_ref().0.socket))
+    }
+}
+
+impl AsyncRead for ConnectionReader {
+    fn poll_read(
+        self: Pin<&mut Self>,
+        context: &mut Context<'_>,
+        output: &mut ReadBuf<'_>,
+    ) -> Poll<io::Result<()>> {
+        let mut shared = lock_stream(&self.shared);
+        shared.revocation_check.verify_remote()?;
+        Pin::new(&mut shared.stream).poll_read(context, output)
+    }
+}
+
+impl AsyncWrite for ConnectionWriter {
+    fn poll_write(
+        self: Pin<&mut Self>,
+        context: &mut Context<'_>,
+        bytes: &[u8],
+    ) -> Poll<io::Result<usize>> {
+        self.poll_write_vectored(context, &[IoSlice::new(bytes)])
+    }
+
+    fn poll_write_vectored(
+        self: Pin<&mut Self>,
+        context: &mut Context<'_>,
+        slices: &[IoSlice<'_>],
+    ) -> Poll<io::Result<usize>> {
+        let mut shared = lock_stream(&self.shared);
+        shared.revocation_check.verify_remote()?;
+        Pin::new(&mut shared.stream).poll_write_vectored(context, slices)
+    }
+
+    fn is_write_vectored(&self) -> bool {
+        true
+    }
+
+    fn poll_flush(self: Pin<&mut Self>, context: &mut Context<'_>) -> Poll<io::Result<()>> {
+        Pin::new(&mut lock_stream(&self.shared).stream).poll_flush(context)
+    }
+
+    fn poll_shutdown(self: Pin<&mut Self>, context: &mut Context<'_>) -> Poll<io::Result<()>> {
+        Pin::new(&mut lock_stream(&self.shared).stream).poll_shutdown(context)
+    }
+}
+
+impl AsyncRead for Connection {
+    fn poll_read(
+        mut self: Pin<&mut Self>,
+        context: &mut Context<'_>,
+        output: &mut ReadBuf<'_>,
+    ) -> Poll<io::Result<()>> {
+        Pin::new(&mut self.reader).poll_read(context, output)
+    }
+}
+
+impl AsyncWrite for Connection {
+    fn poll_write(
+        mut self: Pin<&mut Self>,
+        context: &mut Context<'_>,
+        bytes: &[u8],
+    ) -> Poll<io::Result<usize>> {
+        Pin::new(&mut self.writer).poll_write(context, bytes)
+    }
+
+    fn poll_write_vectored(
+        mut self: Pin<&mut Self>,
+        context: &mut Context<'_>,
+        slices: &[IoSlice<'_>],
+    ) -> Poll<io::Result<usize>> {
+        Pin::new(&mut self.writer).poll_write_vectored(context, slices)
+    }
+
+    fn is_write_vectored(&self) -> bool {
+        true
+    }
+
+    fn poll_flush(mut self: Pin<&mut Self>, context: &mut Context<'_>) -> Poll<io::Result<()>> {
+        Pin::new(&mut self.writer).poll_flush(context)
+    }
+
+    fn poll_shutdown(mut self: Pin<&mut Self>, context: &mut Context<'_>) -> Poll<io::Result<()>> {
+        Pin::new(&mut self.writer).poll_shutdown(context)
+    }
+}

@@ -1,0 +1,264 @@
+//! Credential files.
+
+use std::fmt;
+use std::fs::File;
+use std::io::{self, Read, Write};
+use std::path::{Path, PathBuf};
+use std::sync::Arc;
+use std::time::{Duration, SystemTime};
+
+use aws_lc_rs::signature::{Ed25519KeyPair, KeyPair};
+use heronfs_proto::codec::{decode_record, encode_record};
+use heronfs_proto::{ClusterParameters, Identity, PeerId, Role};
+use pem::{EncodeConfig, LineEnding, Pem};
+use rustls::pki_types::CertificateDer;
+use webpki::EndEntityCert;
+
+use crate::authority::MAX_CREDENTIAL_NAME_BYTES;
+use crate::certificate::{CertificateFields, parse_role};
+
+/// Commands warn about a credential that expires within this period.
+pub const EXPIRY_WARNING_PERIOD: Duration = Duration::from_secs(90 * SECONDS_PER_DAY);
+
+const SECONDS_PER_DAY: u64 = 24 * 3600;
+const MAX_CREDENTIAL_FILE_BYTES: u64 = 64 << 10;
+
+pub(crate) const PRIVATE_KEY_LABEL: &str = "PRIVATE KEY";
+const CERTIFICATE_LABEL: &str = "CERTIFICATE";
+const AUTHORITY_KEY_LABEL: &str = "HERONFS CA KEY";
+const PARAMETERS_LABEL: &str = "HERONFS CLUSTER PARAMETERS";
+
+/// A credential cannot be loaded, created or saved.
+#[derive(Debug, thiserror::Error)]
+#[allow(missing_docs, reason = "the messages document the variants")]
+pub enum CredentialError {
+    #[error("cannot read {}: {source}", path.display())]
+    Read { path: PathBuf, source: io::Error },
+    #[error("cannot write {}: {source}", path.display())]
+    Write { path: PathBuf, source: io::Error },
+    #[error("{} is not a valid credential file: {reason}", path.display())]
+    InvalidFile { path: PathBuf, reason: String },
+    #[error("{0}")]
+    Malformed(String),
+    #[error(
+        "credential name {0:?} is invalid, expected 1 to {MAX_CREDENTIAL_NAME_BYTES} bytes of \
+         letters, digits, '.', '_', '@' and '-'"
+    )]
+    InvalidName(String),
+    #[error("this credential has no CA key; use the admin.pem that `heronfs init` wrote")]
+    NoAuthorityKey,
+    #[error("a peer requires a fleet credential such as peer.pem, but the role is {0:?}")]
+    NotFleet(Role),
+    #[error("cannot create a certificate: {0}")]
+    Certificate(#[from] rcgen::Error),
+    #[error("cannot configure TLS: {0}")]
+    Tls(#[from] rustls::Error),
+}
+
+/// The contents of a credential file. Keys are PKCS #8.
+#[derive(Clone)]
+pub(crate) struct CredentialParts {
+    pub parameters: ClusterParameters,
+    pub authority_certificate: CertificateDer<'static>,
+    /// The certificate of `key`, then the fleet certificate if that is its issuer.
+    pub chain: Vec<CertificateDer<'static>>,
+    pub key: Vec<u8>,
+    pub authority_key: Option<Vec<u8>>,
+}
+
+/// A private key, its certificate, the cluster's CA certificate and the cluster parameters.
+#[derive(Clone)]
+pub struct Credential(Arc<ParsedCredential>);
+
+struct ParsedCredential {
+    parts: CredentialParts,
+    key_pair: Ed25519KeyPair,
+    identity: Identity,
+    expires_at: SystemTime,
+    is_fleet: bool,
+}
+
+impl Credential {
+    /// Reads a credential file. CRLF line ends and a byte order mark are accepted.
+    pub fn load(path: impl AsRef<Path>) -> Result<Self, CredentialError> {
+        let path = path.as_ref();
+        Self::from_blocks(&read_pem_file(path)?).map_err(|error| CredentialError::InvalidFile {
+            path: path.to_owned(),
+            reason: error.to_string(),
+        })
+    }
+
+    /// Writes the credential to a new file with mode 0600. Fails if `path` exists.
+    pub fn save(&self, path: impl AsRef<Path>) -> Result<(), CredentialError> {
+        let path = path.as_ref();
+        write_private_file(path, self.to_pem().as_bytes())
+            .map_err(|source| CredentialError::Write { path: path.to_owned(), source })
+    }
+
+    /// Returns the text of the credential file, private keys included.
+    pub fn to_pem(&self) -> String {
+        let parts = self.parts();
+        let mut text = format!(
+            "heronfs credential: role {:?}, name {}, expires {}. Keep this file private.\n",
+            self.role(),
+            self.name(),
+            self.format_expiry_date(),
+        );
+        text += &encode_pem_block(PRIVATE_KEY_LABEL, &parts.key);
+        for certificate in parts.chain.iter().chain([&parts.authority_certificate]) {
+            text += &encode_pem_block(CERTIFICATE_LABEL, certificate);
+        }
+        text += &encode_pem_block(PARAMETERS_LABEL, &encode_record(&parts.parameters));
+        if let Some(authority_key) = &parts.authority_key {
+            text += &encode_pem_block(AUTHORITY_KEY_LABEL, authority_key);
+        }
+        text
+    }
+
+    /// Returns the parameters that `init` fixed.
+    pub fn parameters(&self) -> ClusterParameters {
+        self.parts().parameters
+    }
+
+    /// Returns the key ID, the role and the name.
+    pub fn identity(&self) -> &Identity {
+        &self.0.identity
+    }
+
+    /// Returns the role.
+    pub fn role(&self) -> Role {
+        self.0.identity.role
+    }
+
+    /// Returns the name that grants and revocations refer to.
+    pub fn name(&self) -> &str {
+        &self.0.identity.name
+    }
+
+    /// Returns the hash of the CA certificate, which identifies the cluster.
+    pub fn cluster_id(&self) -> [u8; 32] {
+        blake3::hash(&self.parts().authority_certificate).into()
+    }
+
+    /// Returns whether the credential holds the CA key, and so can issue others.
+    pub fn has_authority_key(&self) -> bool {
+        self.parts().authority_key.is_some()
+    }
+
+    /// Returns the time after which other hosts reject the credential.
+    pub fn expires_at(&self) -> SystemTime {
+        self.0.expires_at
+    }
+
+    /// Returns the expiry as `YYYY-MM-DD`, in UTC.
+    pub fn format_expiry_date(&self) -> String {
+        time::OffsetDateTime::from(self.expires_at()).date().to_string()
+    }
+
+    /// Returns a warning if the credential expires within [`EXPIRY_WARNING_PERIOD`] of `now`.
+    pub fn get_expiry_warning(&self, now: SystemTime) -> Option<String> {
+        let (name, date) = (self.name(), self.format_expiry_date());
+        let state = match self.expires_at().duration_since(now) {
+            Ok(remaining) if remaining > EXPIRY_WARNING_PERIOD => return None,
+            Ok(remaining) => {
+                format!("expires on {date}, in {} days", remaining.as_secs() / SECONDS_PER_DAY)
+            }
+            Err(_) => format!("expired on {date}"),
+        };
+        Some(format!("credential {name:?} {state}; replace it with `heronfs credential create`"))
+    }
+
+    pub(crate) fn parts(&self) -> &CredentialParts {
+        &self.0.parts
+    }
+
+    pub(crate) fn key_pair(&self) -> &Ed25519KeyPair {
+        &self.0.key_pair
+    }
+
+    /// Returns whether the key certifies peer keys and cannot itself authenticate a connection.
+    pub(crate) fn is_fleet(&self) -> bool {
+        self.0.is_fleet
+    }
+
+    fn from_blocks(blocks: &[Pem]) -> Result<Self, CredentialError> {
+        let list_contents = |label: &'static str| {
+            blocks.iter().filter(move |block| block.tag() == label).map(|b| b.contents().to_vec())
+        };
+        let missing = |label| CredentialError::Malformed(format!("a {label} block is missing"));
+        let find_contents = |label| list_contents(label).next().ok_or_else(|| missing(label));
+        let mut chain: Vec<_> = list_contents(CERTIFICATE_LABEL).map(Into::into).collect();
+        Self::from_parts(CredentialParts {
+            key: find_contents(PRIVATE_KEY_LABEL)?,
+            parameters: decode_record(&find_contents(PARAMETERS_LABEL)?).map_err(|error| {
+                CredentialError::Malformed(format!("{PARAMETERS_LABEL}: {error}"))
+            })?,
+            authority_certificate: chain.pop().ok_or_else(|| missing(CERTIFICATE_LABEL))?,
+            authority_key: list_contents(AUTHORITY_KEY_LABEL).next(),
+            chain,
+        })
+    }
+
+    pub(crate) fn from_parts(parts: CredentialParts) -> Result<Self, CredentialError> {
+        let malformed = |reason: &str| CredentialError::Malformed(reason.to_owned());
+        let invalid_certificate = || malformed("a certificate is missing or malformed");
+        let parse_fields = |certificate: Option<&CertificateDer<'_>>| {
+            certificate.and_then(CertificateFields::parse).ok_or_else(invalid_certificate)
+        };
+        let own_fields = parse_fields(parts.chain.first())?;
+        let named_fields = parse_fields(parts.chain.last())?;
+        let key_pair = Ed25519KeyPair::from_pkcs8(&parts.key)
+            .map_err(|_| malformed("the private key is not an Ed25519 key"))?;
+        if key_pair.public_key().as_ref() != own_fields.public_key {
+            return Err(malformed("the private key does not match the certificate"));
+        }
+        let leaf = EndEntityCert::try_from(&parts.chain[0]).map_err(|_| invalid_certificate())?;
+        let role = match own_fields.is_authority {
+            true => Role::Peer,
+            false => parse_role(leaf.valid_dns_names()).ok_or_else(invalid_certificate)?,
+        };
+        let key_id = PeerId::from_public_key(&leaf.subject_public_key_info());
+        Ok(Self(Arc::new(ParsedCredential {
+            identity: Identity { key_id, role, name: named_fields.common_name },
+            expires_at: named_fields.expires_at,
+            is_fleet: own_fields.is_authority,
+            key_pair,
+            parts,
+        })))
+    }
+}
+
+impl fmt::Debug for Credential {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        formatter.debug_tuple("Credential").field(self.identity()).finish()
+    }
+}
+
+/// Atomically and durably creates `path` with mode 0600. Fails if `path` exists.
+pub fn write_private_file(path: &Path, contents: &[u8]) -> io::Result<()> {
+    let parent = path.parent().filter(|parent| !parent.as_os_str().is_empty());
+    let directory = parent.unwrap_or(Path::new("."));
+    let mut file = tempfile::NamedTempFile::new_in(directory)?;
+    file.write_all(contents)?;
+    file.as_file().sync_all()?;
+    file.persist_noclobber(path)?;
+    File::open(directory)?.sync_all()
+}
+
+pub(crate) fn encode_pem_block(label: &str, contents: &[u8]) -> String {
+    let config = EncodeConfig::new().set_line_ending(LineEnding::LF);
+    pem::encode_config(&Pem::new(label, contents), config)
+}
+
+/// Returns the PEM blocks of a file. Text between blocks, a byte order mark included, is skipped.
+pub(crate) fn read_pem_file(path: &Path) -> Result<Vec<Pem>, CredentialError> {
+    let mut bytes = Vec::with_capacity(4096);
+    File::open(path)
+        .and_then(|file| file.take(MAX_CREDENTIAL_FILE_BYTES + 1).read_to_end(&mut bytes))
+        .map_err(|source| CredentialError::Read { path: path.to_owned(), source })?;
+    let invalid = |reason| CredentialError::InvalidFile { path: path.to_owned(), reason };
+    if bytes.len() as u64 > MAX_CREDENTIAL_FILE_BYTES {
+        return Err(invalid(format!("it is longer than {MAX_CREDENTIAL_FILE_BYTES} bytes")));
+    }
+    pem::parse_many(bytes).map_err(|error| invalid(error.to_string()))
+}

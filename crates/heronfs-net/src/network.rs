@@ -1,0 +1,195 @@
+//! Opens authenticated connections.
+
+use std::io;
+use std::net::SocketAddr;
+use std::sync::Arc;
+use std::time::Duration;
+
+use heronfs_proto::control::{CallError, Target};
+use heronfs_proto::{ClusterParameters, Identity, PeerId, Role};
+use rustls::pki_types::ServerName;
+use socket2::{SockRef, TcpKeepalive};
+use tokio::net::TcpStream;
+use tokio::time::timeout;
+use tokio_rustls::{TlsAcceptor, TlsConnector};
+
+use crate::connection::{Connection, ConnectionKind};
+use crate::credential::{Credential, CredentialError};
+use crate::listener::Listener;
+use crate::read_buffer::BufferedSocket;
+use crate::tls::{build_configs, describe_rejection};
+use crate::trust::TrustStore;
+
+/// The time allowed for the TCP handshake. It covers two retransmissions of the SYN.
+pub const CONNECT_TIMEOUT: Duration = Duration::from_millis(3500);
+/// The time allowed for the TLS handshake, at both ends.
+pub const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(10);
+
+/// With these, an idle connection to a host that has lost power closes after a minute.
+const KEEPALIVE: TcpKeepalive = TcpKeepalive::new()
+    .with_time(Duration::from_secs(30))
+    .with_interval(Duration::from_secs(10))
+    .with_retries(3);
+
+/// No connection was established, so no application data was sent.
+#[derive(Debug, thiserror::Error)]
+#[allow(missing_docs, reason = "the messages document the variants")]
+pub enum ConnectError {
+    #[error("{address}: {source}")]
+    Io { address: SocketAddr, source: io::Error },
+    #[error("{address}: {cause}")]
+    Rejected { address: SocketAddr, cause: String },
+    #[error("{address} has role {role:?}, expected Peer")]
+    NotPeer { address: SocketAddr, role: Role },
+    #[error("{address} is peer {actual_id}, expected {expected_id}")]
+    WrongPeer { address: SocketAddr, actual_id: PeerId, expected_id: PeerId },
+}
+
+impl ConnectError {
+    /// Returns whether the host answered and the target is not running there. A timeout, in
+    /// contrast, says nothing about the target.
+    pub fn is_refusal(&self) -> bool {
+        match self {
+            Self::Io { source, .. } => matches!(
+                source.kind(),
+                io::ErrorKind::ConnectionRefused | io::ErrorKind::ConnectionReset
+            ),
+            Self::NotPeer { .. } | Self::WrongPeer { .. } => true,
+            Self::Rejected { .. } => false,
+        }
+    }
+}
+
+impl From<ConnectError> for CallError {
+    fn from(error: ConnectError) -> Self {
+        match error {
+            ConnectError::Rejected { .. } => Self::Rejected(error.to_string()),
+            _ => Self::Unreachable(error.to_string()),
+        }
+    }
+}
+
+/// One credential's access to its cluster. Clones share all state.
+#[derive(Clone)]
+pub struct Network(Arc<NetworkState>);
+
+struct NetworkState {
+    credential: Credential,
+    trust_store: Arc<TrustStore>,
+    connector: TlsConnector,
+    acceptor: TlsAcceptor,
+}
+
+impl Network {
+    /// Prepares TLS for `credential`. A peer passes the result of [`Credential::derive_peer`]; a
+    /// fleet credential that is passed directly acts as a peer with a new random ID.
+    pub fn new(credential: &Credential) -> Result<Self, CredentialError> {
+        let credential = match credential.is_fleet() {
+            true => credential.derive_ephemeral_peer()?,
+            false => credential.clone(),
+        };
+        let trust_store = Arc::new(TrustStore::new(&credential.parts().authority_certificate)?);
+        let (client_config, server_config) = build_configs(&credential, &trust_store)?;
+        Ok(Self(Arc::new(NetworkState {
+            credential,
+            trust_store,
+            connector: Arc::new(client_config).into(),
+            acceptor: Arc::new(server_config).into(),
+        })))
+    }
+
+    /// Returns the credential that connections present.
+    pub fn credential(&self) -> &Credential {
+        &self.0.credential
+    }
+
+    /// Returns the identity that other hosts see. A peer's ID is its `key_id`.
+    pub fn identity(&self) -> &Identity {
+        self.0.credential.identity()
+    }
+
+    /// Returns the parameters that `init` fixed.
+    pub fn parameters(&self) -> ClusterParameters {
+        self.0.credential.parameters()
+    }
+
+    /// Refuses the credentials called `names` from now on, on open connections too. Returns
+    /// whether any name is new.
+    pub fn add_revocations(&self, names: impl IntoIterator<Item = String>) -> bool {
+        self.0.trust_store.revocations.extend(names)
+    }
+
+    /// Returns whether this process knows that the credential `name` is revoked.
+    pub fn is_revoked(&self, name: &str) -> bool {
+        self.0.trust_store.revocations.contains(name)
+    }
+
+    /// Returns the revoked names that this process knows, in order.
+    pub fn list_revocations(&self) -> Vec<String> {
+        self.0.trust_store.revocations.list_names()
+    }
+
+    /// Binds `address` and accepts connections of every kind and role. Must be called inside a
+    /// tokio runtime.
+    pub fn listen(&self, address: SocketAddr) -> io::Result<Listener> {
+        Listener::bind(self.clone(), address)
+    }
+
+    /// Connects to a peer, in two round trips. If the peer refuses this credential, the first
+    /// read fails with [`crate::FrameError::Rejected`].
+    pub async fn connect(
+        &self,
+        target: Target,
+        kind: ConnectionKind,
+    ) -> Result<Connection, ConnectError> {
+        let address = target.address;
+        let connection = self.connect_to_any_role(address, kind).await?;
+        let Identity { key_id: actual_id, role, .. } = *connection.remote_identity();
+        match target.peer_id {
+            _ if role != Role::Peer => Err(ConnectError::NotPeer { address, role }),
+            Some(expected_id) if expected_id != actual_id => {
+                Err(ConnectError::WrongPeer { address, actual_id, expected_id })
+            }
+            _ => Ok(connection),
+        }
+    }
+
+    /// Opens a `Read` connection to a sharing reader, which may have any role.
+    pub async fn connect_to_reader(&self, address: SocketAddr) -> Result<Connection, ConnectError> {
+        self.connect_to_any_role(address, ConnectionKind::Read).await
+    }
+
+    async fn connect_to_any_role(
+        &self,
+        address: SocketAddr,
+        kind: ConnectionKind,
+    ) -> Result<Connection, ConnectError> {
+        // Boxed, because the TLS state would add kilobytes to the future of every caller.
+        let connect = Box::pin(async {
+            let socket =
+                prepare_socket(timeout(CONNECT_TIMEOUT, TcpStream::connect(address)).await??)?;
+            let connector = self.0.connector.with_alpn(vec![kind.to_alpn()]);
+            let handshake = connector.connect(ServerName::from(address.ip()), socket);
+            let stream = timeout(HANDSHAKE_TIMEOUT, handshake).await??;
+            Connection::new(stream.into(), address, self.0.trust_store.revocations.clone())
+        });
+        connect.await.map_err(|source| match describe_rejection(&source) {
+            Some(cause) => ConnectError::Rejected { address, cause },
+            None => ConnectError::Io { address, source },
+        })
+    }
+
+    pub(crate) fn trust_store(&self) -> &TrustStore {
+        &self.0.trust_store
+    }
+
+    pub(crate) fn acceptor(&self) -> &TlsAcceptor {
+        &self.0.acceptor
+    }
+}
+
+pub(crate) fn prepare_socket(socket: TcpStream) -> io::Result<BufferedSocket> {
+    socket.set_nodelay(true)?;
+    SockRef::from(&socket).set_tcp_keepalive(&KEEPALIVE)?;
+    Ok(BufferedSocket::new(socket))
+}

@@ -1,0 +1,193 @@
+//! The task that owns one control connection.
+
+use std::io;
+use std::net::SocketAddr;
+use std::sync::Arc;
+use std::time::Duration;
+
+use heronfs_proto::control::{CallError, Target};
+use heronfs_proto::{Contact, Identity, Role};
+use socket2::{SockRef, TcpKeepalive};
+use tokio::io::AsyncWriteExt;
+use tokio::time::{Instant, sleep, timeout};
+
+use super::link::{Link, Responder};
+use super::wire::{Frame, FrameReader};
+use super::{ControlEvent, PoolState};
+use crate::connection::{Connection, ConnectionKind, ConnectionReader, ConnectionWriter};
+use crate::tls::describe_rejection;
+
+/// The kernel closes a connection whose data stays unacknowledged for this long. The next message
+/// then dials again, and does not wait for TCP's exponential backoff after a partition heals.
+const UNACKNOWLEDGED_TIMEOUT: Duration = Duration::from_secs(4);
+/// Detects a host that lost power after it acknowledged a request.
+const KEEPALIVE: TcpKeepalive =
+    TcpKeepalive::new().with_time(Duration::from_secs(10)).with_interval(Duration::from_secs(2));
+/// Keeps unsent data in the [`super::wire::SendQueue`], where a probe can overtake it.
+const MAX_UNSENT_SOCKET_BYTES: u32 = 16 << 10;
+/// The end that dialed closes an unused connection after this long. The other end waits twice as
+/// long, so that it does not close the connection while a request is on its way.
+const IDLE_TIMEOUT: Duration = Duration::from_secs(60);
+const IDLE_CHECK_INTERVAL: Duration = Duration::from_secs(15);
+const CLOSE_TIMEOUT: Duration = Duration::from_secs(1);
+
+pub(super) struct LinkDriver {
+    pub pool: Arc<PoolState>,
+    pub link: Arc<Link>,
+}
+
+impl LinkDriver {
+    pub async fn dial_and_serve(self, target: Target) {
+        match self.pool.network.connect(target, ConnectionKind::Control).await {
+            Ok(connection) => {
+                let peer_id = connection.remote_identity().key_id;
+                let contact = Contact { peer_id, address: target.address };
+                self.pool.register_dialed_link(target, contact, &self.link);
+                self.serve_connection(connection, Some(contact)).await;
+            }
+            Err(error) => {
+                tracing::debug!(%error, "cannot open a control connection");
+                let was_registered = self.pool.unregister_link(target, &self.link);
+                if was_registered
+                    && error.is_refusal()
+                    && let Some(peer_id) = target.peer_id
+                {
+                    let contact = Contact { peer_id, address: target.address };
+                    self.pool.report_hint(ControlEvent::Refused(contact));
+                }
+                self.link.fail_calls(&error.into());
+            }
+        }
+    }
+
+    /// Runs until the connection ends. `contact` is `None` until an accepted peer names its address.
+    pub async fn serve_connection(self, connection: Connection, mut contact: Option<Contact>) {
+        let remote = connection.remote_identity().clone();
+        let remote_address = connection.remote_address();
+        if let Err(error) = connection.with_socket(configure_socket) {
+            tracing::debug!(%error, "cannot set the options of a control connection");
+        }
+        let (reader, mut writer) = connection.into_split();
+        let result = {
+            let receive = self.receive_frames(reader, &remote, remote_address, &mut contact);
+            tokio::pin!(receive);
+            tokio::select! {
+                result = &mut receive => result,
+                // Frames that have already arrived, or an alert that names the cause, come first.
+                error = self.send_frames(&mut writer) => {
+                    timeout(CLOSE_TIMEOUT, receive).await.unwrap_or(Err(error))
+                }
+                () = self.wait_until_idle() => Ok(()),
+            }
+        };
+        let was_registered =
+            contact.is_some_and(|contact| self.pool.unregister_link(contact.into(), &self.link));
+        let Err(error) = result else {
+            self.link.fail_calls(&CallError::Lost(format!("{remote_address}: closed")));
+            let _ = timeout(CLOSE_TIMEOUT, writer.shutdown()).await;
+            return;
+        };
+        tracing::debug!(%remote_address, %error, "a control connection failed");
+        self.link.fail_calls(&classify_failure(remote_address, &error));
+        let is_reset = matches!(
+            error.kind(),
+            io::ErrorKind::ConnectionReset
+                | io::ErrorKind::UnexpectedEof
+                | io::ErrorKind::BrokenPipe
+        );
+        if let Some(contact) = contact.filter(|_| was_registered && is_reset) {
+            self.pool.report_hint(ControlEvent::Reset(contact));
+        }
+    }
+
+    async fn send_frames(&self, writer: &mut ConnectionWriter) -> io::Error {
+        loop {
+            let batch = self.link.lock_state().send_queue.take_batch();
+            if batch.is_empty() {
+                self.link.frame_queued.notified().await;
+            } else if let Err(error) = writer.write_all(&batch).await.and(writer.flush().await) {
+                return error;
+            }
+        }
+    }
+
+    async fn receive_frames(
+        &self,
+        reader: ConnectionReader,
+        remote: &Identity,
+        remote_address: SocketAddr,
+        contact: &mut Option<Contact>,
+    ) -> io::Result<()> {
+        let is_peer = remote.role == Role::Peer;
+        let mut reader = FrameReader::new(reader, self.pool.get_memory_budget(remote.role));
+        while let Some(frame) = reader.read_frame().await? {
+            self.link.lock_state().last_activity = Instant::now();
+            let event = match frame {
+                Frame::Hello { mut advertised_address } if is_peer && contact.is_none() => {
+                    if advertised_address.ip().is_unspecified() {
+                        advertised_address.set_ip(remote_address.ip());
+                    }
+                    let sender = Contact { peer_id: remote.key_id, address: advertised_address };
+                    self.pool.register_accepted_link(*contact.insert(sender), &self.link);
+                    continue;
+                }
+                Frame::Message(message) if is_peer => {
+                    let address = contact.map_or(remote_address, |contact| contact.address);
+                    let sender = Contact { peer_id: remote.key_id, address };
+                    ControlEvent::Message { sender, message }
+                }
+                Frame::Hello { .. } | Frame::Message(_) => {
+                    let cause = format!("unexpected peer message from role {:?}", remote.role);
+                    return Err(io::Error::new(io::ErrorKind::InvalidData, cause));
+                }
+                Frame::Request { call_id, request } => {
+                    let Some(responder) = Responder::new(self.link.clone(), call_id) else {
+                        continue;
+                    };
+                    let identity = remote.clone();
+                    ControlEvent::Request { identity, remote_address, request, responder }
+                }
+                Frame::Response { call_id, response } => {
+                    self.link.complete_call(call_id, Ok(response));
+                    continue;
+                }
+                Frame::Abandoned { call_id, cause } => {
+                    let error = CallError::Lost(format!("{remote_address}: {cause}"));
+                    self.link.complete_call(call_id, Err(error));
+                    continue;
+                }
+            };
+            // A client drops its receiver, and so discards events.
+            let _ = self.pool.events.send(event).await;
+        }
+        Ok(())
+    }
+
+    async fn wait_until_idle(&self) {
+        let idle_timeout = if self.link.is_dialed { IDLE_TIMEOUT } else { 2 * IDLE_TIMEOUT };
+        loop {
+            sleep(IDLE_CHECK_INTERVAL).await;
+            let state = self.link.lock_state();
+            if !state.has_open_calls() && state.last_activity.elapsed() >= idle_timeout {
+                return;
+            }
+        }
+    }
+}
+
+fn configure_socket(socket: SockRef<'_>) -> io::Result<()> {
+    socket.set_tcp_user_timeout(Some(UNACKNOWLEDGED_TIMEOUT))?;
+    socket.set_tcp_keepalive(&KEEPALIVE)?;
+    socket.set_tcp_notsent_lowat(MAX_UNSENT_SOCKET_BYTES)
+}
+
+/// [`CallError::Rejected`] promises that no request was processed. That holds for an alert in the
+/// handshake, but not if this end revoked the remote credential while the connection was open.
+fn classify_failure(remote_address: SocketAddr, error: &io::Error) -> CallError {
+    match describe_rejection(error) {
+        Some(cause) if error.kind() != io::ErrorKind::PermissionDenied => {
+            CallError::Rejected(format!("{remote_address}: {cause}"))
+        }
+        _ => CallError::Lost(format!("{remote_address}: {error}")),
+    }
+}

@@ -1,0 +1,199 @@
+//! The format of a control connection: messages, cut into fragments on independent streams.
+//!
+//! A fragment is one byte (the stream index, and [`LAST_FRAGMENT_FLAG`]), a 16-bit length and the
+//! data. Each stream is ordered, and a large message delays other streams by one fragment only.
+
+use std::collections::VecDeque;
+use std::io;
+use std::net::SocketAddr;
+use std::sync::Arc;
+
+use bytes::{Buf, BufMut, Bytes};
+use heronfs_proto::codec;
+use heronfs_proto::control::{PeerMessage, Request, Response};
+use serde::{Deserialize, Serialize};
+use tokio::io::{AsyncRead, AsyncReadExt};
+use tokio::sync::{OwnedSemaphorePermit, Semaphore};
+
+/// The longest encoded message, request or response. The manifest of the largest blob has 8 MiB.
+pub const MAX_CONTROL_MESSAGE_BYTES: usize = 16 << 20;
+
+/// The limit on unsent bytes in one stream. An empty stream accepts any one message.
+const MAX_QUEUED_BYTES: usize = 16 << 20;
+/// The memory that a queued message uses in addition to its encoding.
+const QUEUE_ENTRY_BYTES: usize = 64;
+/// With its header, a fragment fills one TLS record.
+const MAX_FRAGMENT_BYTES: usize = (16 << 10) - FRAGMENT_HEADER_BYTES;
+const FRAGMENT_HEADER_BYTES: usize = 3;
+const LAST_FRAGMENT_FLAG: u8 = 0x80;
+
+/// This stream has strict priority. The others share the connection in turns.
+const RING_STREAM: usize = 0;
+const CONSENSUS_STREAM: usize = 1;
+const GOSSIP_STREAM: usize = 2;
+const SMALL_CALL_STREAM: usize = 3;
+const LARGE_CALL_STREAM: usize = 4;
+const STREAM_COUNT: usize = 5;
+
+#[derive(Serialize, Deserialize)]
+pub(super) enum Frame {
+    /// The first frame of a peer that dialed. The other end can then reuse the connection.
+    Hello {
+        advertised_address: SocketAddr,
+    },
+    Message(PeerMessage),
+    Request {
+        call_id: u64,
+        request: Request,
+    },
+    Response {
+        call_id: u64,
+        response: Response,
+    },
+    /// The call will get no response.
+    Abandoned {
+        call_id: u64,
+        cause: String,
+    },
+}
+
+/// A frame was not queued.
+#[derive(Debug, thiserror::Error)]
+pub(super) enum SendError {
+    #[error("message has {0} bytes, but the limit is {MAX_CONTROL_MESSAGE_BYTES}")]
+    TooLarge(usize),
+    #[error("more than {MAX_QUEUED_BYTES} bytes are waiting to be sent")]
+    QueueFull,
+}
+
+pub(super) struct EncodedFrame {
+    stream_index: usize,
+    bytes: Bytes,
+}
+
+impl Frame {
+    pub fn encode(&self) -> Result<EncodedFrame, SendError> {
+        let bytes = codec::encode(self);
+        let stream_index = match self {
+            _ if bytes.len() > MAX_CONTROL_MESSAGE_BYTES => {
+                return Err(SendError::TooLarge(bytes.len()));
+            }
+            Self::Hello { .. } | Self::Message(PeerMessage::Ring(_)) => RING_STREAM,
+            Self::Message(PeerMessage::Consensus(_)) => CONSENSUS_STREAM,
+            Self::Message(_) => GOSSIP_STREAM,
+            _ if bytes.len() <= MAX_FRAGMENT_BYTES => SMALL_CALL_STREAM,
+            _ => LARGE_CALL_STREAM,
+        };
+        Ok(EncodedFrame { stream_index, bytes: bytes.into() })
+    }
+}
+
+/// The unsent frames of one connection.
+#[derive(Default)]
+pub(super) struct SendQueue {
+    streams: [VecDeque<Bytes>; STREAM_COUNT],
+    queued_bytes: [usize; STREAM_COUNT],
+    next_stream_index: usize,
+}
+
+impl SendQueue {
+    pub fn push_frame(&mut self, frame: EncodedFrame) -> Result<(), SendError> {
+        let queued_bytes = &mut self.queued_bytes[frame.stream_index];
+        let cost = frame.bytes.len() + QUEUE_ENTRY_BYTES;
+        if *queued_bytes > 0 && *queued_bytes + cost > MAX_QUEUED_BYTES {
+            return Err(SendError::QueueFull);
+        }
+        *queued_bytes += cost;
+        self.streams[frame.stream_index].push_back(frame.bytes);
+        Ok(())
+    }
+
+    /// Removes about one TLS record's worth of fragments. The result is empty if the queue is.
+    pub fn take_batch(&mut self) -> Vec<u8> {
+        let mut batch = Vec::new();
+        while batch.len() < MAX_FRAGMENT_BYTES
+            && let Some(stream_index) = self.choose_stream()
+        {
+            let stream = &mut self.streams[stream_index];
+            let length = stream[0].len().min(MAX_FRAGMENT_BYTES);
+            let is_last = length == stream[0].len();
+            batch.reserve(FRAGMENT_HEADER_BYTES + length);
+            batch.put_u8(stream_index as u8 | if is_last { LAST_FRAGMENT_FLAG } else { 0 });
+            batch.put_u16(length as u16);
+            batch.put_slice(&stream[0][..length]);
+            stream[0].advance(length);
+            self.queued_bytes[stream_index] -= length;
+            if is_last {
+                stream.pop_front();
+                self.queued_bytes[stream_index] -= QUEUE_ENTRY_BYTES;
+            }
+        }
+        batch
+    }
+
+    fn choose_stream(&mut self) -> Option<usize> {
+        if !self.streams[RING_STREAM].is_empty() {
+            return Some(RING_STREAM);
+        }
+        let stream_index = (0..STREAM_COUNT)
+            .map(|offset| (self.next_stream_index + offset) % STREAM_COUNT)
+            .find(|stream_index| !self.streams[*stream_index].is_empty())?;
+        self.next_stream_index = stream_index + 1;
+        Some(stream_index)
+    }
+}
+
+/// Reassembles the frames of one connection.
+pub(super) struct FrameReader<R> {
+    reader: R,
+    partial_frames: [PartialFrame; STREAM_COUNT],
+    /// One permit for each byte of the incomplete frames of all connections that share it.
+    memory_budget: Arc<Semaphore>,
+}
+
+#[derive(Default)]
+struct PartialFrame {
+    bytes: Vec<u8>,
+    permits: Vec<OwnedSemaphorePermit>,
+}
+
+impl<R: AsyncRead + Unpin> FrameReader<R> {
+    pub fn new(reader: R, memory_budget: Arc<Semaphore>) -> Self {
+        Self { reader, partial_frames: Default::default(), memory_budget }
+    }
+
+    /// Returns the next complete frame, or `None` after an orderly close. Not cancel safe.
+    pub async fn read_frame(&mut self) -> io::Result<Option<Frame>> {
+        let invalid = |cause: String| io::Error::new(io::ErrorKind::InvalidData, cause);
+        loop {
+            let mut header = [0; FRAGMENT_HEADER_BYTES];
+            match self.reader.read(&mut header).await? {
+                0 => return Ok(None),
+                read_bytes => self.reader.read_exact(&mut header[read_bytes..]).await?,
+            };
+            let is_last = header[0] & LAST_FRAGMENT_FLAG != 0;
+            let length = usize::from(u16::from_be_bytes([header[1], header[2]]));
+            let partial = (self
+                .partial_frames
+                .get_mut(usize::from(header[0] & !LAST_FRAGMENT_FLAG)))
+            .filter(|_| length == MAX_FRAGMENT_BYTES || is_last && length < MAX_FRAGMENT_BYTES)
+            .ok_or_else(|| invalid(format!("invalid fragment header {header:02x?}")))?;
+            let start = partial.bytes.len();
+            if start + length > MAX_CONTROL_MESSAGE_BYTES {
+                return Err(invalid(SendError::TooLarge(start + length).to_string()));
+            }
+            if !is_last {
+                let permit = self.memory_budget.clone().try_acquire_many_owned(length as u32);
+                partial.permits.push(permit.map_err(|_| {
+                    invalid("the memory limit for incomplete messages is reached".to_owned())
+                })?);
+            }
+            partial.bytes.resize(start + length, 0);
+            self.reader.read_exact(&mut partial.bytes[start..]).await?;
+            if is_last {
+                let frame = codec::decode(&std::mem::take(partial).bytes);
+                return frame.map(Some).map_err(|error| invalid(error.to_string()));
+            }
+        }
+    }
+}

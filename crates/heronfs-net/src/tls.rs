@@ -1,0 +1,161 @@
+//! The rustls configuration: mutual TLS 1.3 under the cluster's CA.
+
+use std::io;
+use std::sync::Arc;
+
+use heronfs_proto::codec::PROTOCOL_VERSION;
+use rustls::client::Resumption;
+use rustls::client::danger::{HandshakeSignatureValid, ServerCertVerified, ServerCertVerifier};
+use rustls::crypto::aws_lc_rs::{cipher_suite, default_provider, kx_group, sign};
+use rustls::crypto::{CryptoProvider, WebPkiSupportedAlgorithms, verify_tls13_signature};
+use rustls::pki_types::{CertificateDer, ServerName, UnixTime};
+use rustls::server::NoServerSessionStorage;
+use rustls::server::danger::{ClientCertVerified, ClientCertVerifier};
+use rustls::sign::{CertifiedKey, SingleCertAndKey};
+use rustls::{
+    AlertDescription, CertificateError, ClientConfig, DigitallySignedStruct, DistinguishedName,
+    Error, PeerIncompatible, ServerConfig, SignatureScheme,
+};
+
+use crate::connection::ConnectionKind;
+use crate::credential::Credential;
+use crate::trust::TrustStore;
+
+static SIGNATURE_ALGORITHMS: WebPkiSupportedAlgorithms = WebPkiSupportedAlgorithms {
+    all: &[webpki::aws_lc_rs::ED25519],
+    mapping: &[(SignatureScheme::ED25519, &[webpki::aws_lc_rs::ED25519])],
+};
+
+/// Builds both configurations. Session resumption is off: a resumed session would skip the
+/// revocation and expiry checks, and a short-lived reader has no ticket to present.
+pub(crate) fn build_configs(
+    credential: &Credential,
+    trust_store: &Arc<TrustStore>,
+) -> Result<(ClientConfig, ServerConfig), Error> {
+    let provider = Arc::new(CryptoProvider {
+        cipher_suites: vec![
+            cipher_suite::TLS13_AES_128_GCM_SHA256,
+            cipher_suite::TLS13_AES_256_GCM_SHA384,
+        ],
+        kx_groups: vec![kx_group::X25519],
+        signature_verification_algorithms: SIGNATURE_ALGORITHMS,
+        ..default_provider()
+    });
+    let parts = credential.parts();
+    let signing_key = sign::any_eddsa_type(&parts.key.as_slice().into())?;
+    let certified_key = CertifiedKey::new(parts.chain.clone(), signing_key);
+    let resolver = Arc::new(SingleCertAndKey::from(certified_key));
+
+    let mut client = ClientConfig::builder_with_provider(provider.clone())
+        .with_protocol_versions(&[&rustls::version::TLS13])?
+        .dangerous()
+        .with_custom_certificate_verifier(trust_store.clone())
+        .with_client_cert_resolver(resolver.clone());
+    client.resumption = Resumption::disabled();
+    client.enable_sni = false;
+
+    let mut server = ServerConfig::builder_with_provider(provider)
+        .with_protocol_versions(&[&rustls::version::TLS13])?
+        .with_client_cert_verifier(trust_store.clone())
+        .with_cert_resolver(resolver);
+    server.session_storage = Arc::new(NoServerSessionStorage {});
+    server.send_tls13_tickets = 0;
+    server.alpn_protocols = ConnectionKind::ALL.map(ConnectionKind::to_alpn).to_vec();
+    Ok((client, server))
+}
+
+/// Returns the cause if `error` means that one end refused the other's credential or protocol
+/// version, so that a retry cannot succeed.
+///
+/// In TLS 1.3 a client completes its handshake before the server has checked it, so the server's
+/// refusal arrives as the error of the first read.
+pub fn describe_rejection(error: &io::Error) -> Option<String> {
+    let cause = match error.get_ref()?.downcast_ref::<Error>()? {
+        Error::AlertReceived(AlertDescription::NoApplicationProtocol)
+        | Error::NoApplicationProtocol => {
+            return Some(format!(
+                "the remote host does not support heronfs protocol version {PROTOCOL_VERSION}; \
+                 upgrade the older of the two"
+            ));
+        }
+        Error::AlertReceived(alert) => match alert {
+            AlertDescription::CertificateRevoked => "this credential is revoked",
+            AlertDescription::CertificateExpired => "this credential has expired",
+            AlertDescription::UnknownCA => "this credential belongs to another cluster",
+            AlertDescription::BadCertificate | AlertDescription::CertificateRequired => {
+                "the remote host refused this credential"
+            }
+            _ => return None,
+        },
+        Error::InvalidCertificate(error) => match error {
+            CertificateError::Revoked => "the remote host's credential is revoked",
+            CertificateError::Expired => "the remote host's credential has expired",
+            CertificateError::UnknownIssuer => "the remote host belongs to another cluster",
+            _ => "the remote host's certificate is invalid",
+        },
+        _ => return None,
+    };
+    Some(cause.to_owned())
+}
+
+/// The methods that the two verifier traits have in common.
+macro_rules! implement_signature_verification {
+    () => {
+        fn verify_tls12_signature(
+            &self,
+            _message: &[u8],
+            _certificate: &CertificateDer<'_>,
+            _signature: &DigitallySignedStruct,
+        ) -> Result<HandshakeSignatureValid, Error> {
+            Err(PeerIncompatible::Tls12NotOffered.into())
+        }
+
+        fn verify_tls13_signature(
+            &self,
+            message: &[u8],
+            certificate: &CertificateDer<'_>,
+            signature: &DigitallySignedStruct,
+        ) -> Result<HandshakeSignatureValid, Error> {
+            verify_tls13_signature(message, certificate, signature, &SIGNATURE_ALGORITHMS)
+        }
+
+        fn supported_verify_schemes(&self) -> Vec<SignatureScheme> {
+            SIGNATURE_ALGORITHMS.supported_schemes()
+        }
+    };
+}
+
+impl ServerCertVerifier for TrustStore {
+    /// `Network` checks the role and the peer ID after the handshake, before it sends any data.
+    fn verify_server_cert(
+        &self,
+        leaf: &CertificateDer<'_>,
+        intermediates: &[CertificateDer<'_>],
+        _server_name: &ServerName<'_>,
+        _ocsp_response: &[u8],
+        now: UnixTime,
+    ) -> Result<ServerCertVerified, Error> {
+        self.verify_chain(leaf, intermediates, now)?;
+        Ok(ServerCertVerified::assertion())
+    }
+
+    implement_signature_verification!();
+}
+
+impl ClientCertVerifier for TrustStore {
+    fn root_hint_subjects(&self) -> &[DistinguishedName] {
+        &[]
+    }
+
+    fn verify_client_cert(
+        &self,
+        leaf: &CertificateDer<'_>,
+        intermediates: &[CertificateDer<'_>],
+        now: UnixTime,
+    ) -> Result<ClientCertVerified, Error> {
+        self.verify_chain(leaf, intermediates, now)?;
+        Ok(ClientCertVerified::assertion())
+    }
+
+    implement_signature_verification!();
+}

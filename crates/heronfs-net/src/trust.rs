@@ -1,0 +1,142 @@
+//! Turns a certificate chain into a verified [`Identity`].
+
+use std::collections::HashSet;
+use std::sync::{Arc, Mutex};
+
+use heronfs_proto::{Identity, PeerId, Role};
+use rustls::CertificateError;
+use rustls::pki_types::{
+    AlgorithmIdentifier, CertificateDer, InvalidSignature, SignatureVerificationAlgorithm,
+    TrustAnchor, UnixTime,
+};
+use webpki::aws_lc_rs::ED25519;
+use webpki::{EndEntityCert, KeyUsage};
+
+use crate::certificate::{CertificateFields, parse_role};
+use crate::revocation::RevocationList;
+
+/// The signature cache is emptied at this size.
+const MAX_CACHED_SIGNATURES: usize = 1024;
+
+/// The cluster's CA and the revoked names.
+#[derive(Debug)]
+pub(crate) struct TrustStore {
+    anchors: [TrustAnchor<'static>; 1],
+    pub revocations: Arc<RevocationList>,
+    pub signature_cache: CachingEd25519,
+}
+
+impl TrustStore {
+    pub fn new(authority_certificate: &CertificateDer<'_>) -> Result<Self, rustls::Error> {
+        let anchor = webpki::anchor_from_trusted_cert(authority_certificate)
+            .map_err(|_| CertificateError::BadEncoding)?;
+        Ok(Self {
+            anchors: [anchor.to_owned()],
+            revocations: Arc::default(),
+            signature_cache: CachingEd25519::default(),
+        })
+    }
+
+    /// Verifies that the CA issued `leaf`, directly or through the one certificate in
+    /// `intermediates`, and that the credential has neither expired at `now` nor been revoked.
+    pub fn verify_chain(
+        &self,
+        leaf: &CertificateDer<'_>,
+        intermediates: &[CertificateDer<'_>],
+        now: UnixTime,
+    ) -> Result<Identity, CertificateError> {
+        let identity = parse_identity(leaf, intermediates)?;
+        let certificate = EndEntityCert::try_from(leaf).map_err(convert_error)?;
+        let path = certificate
+            .verify_for_usage(
+                &[&self.signature_cache],
+                &self.anchors,
+                intermediates,
+                now,
+                KeyUsage::client_auth(),
+                None,
+                None,
+            )
+            .map_err(convert_error)?;
+        // The name comes from the last certificate, so that one must be on the verified path.
+        if path.intermediate_certificates().count() != intermediates.len() {
+            return Err(CertificateError::BadEncoding);
+        }
+        if self.revocations.contains(&identity.name) {
+            return Err(CertificateError::Revoked);
+        }
+        Ok(identity)
+    }
+}
+
+/// Reads the identity that a chain claims, without verifying a signature. The name is taken from
+/// the certificate that the CA signed, because the holder of a fleet key chooses the other.
+pub(crate) fn parse_identity(
+    leaf: &CertificateDer<'_>,
+    intermediates: &[CertificateDer<'_>],
+) -> Result<Identity, CertificateError> {
+    let certificate = EndEntityCert::try_from(leaf).map_err(convert_error)?;
+    let role =
+        parse_role(certificate.valid_dns_names()).ok_or(CertificateError::NotValidForName)?;
+    let named_certificate = match (role, intermediates) {
+        (Role::Peer, [fleet_certificate]) => fleet_certificate,
+        (Role::Admin | Role::User, []) => leaf,
+        _ => return Err(CertificateError::NotValidForName),
+    };
+    let fields =
+        CertificateFields::parse(named_certificate).ok_or(CertificateError::BadEncoding)?;
+    let key_id = PeerId::from_public_key(&certificate.subject_public_key_info());
+    Ok(Identity { key_id, role, name: fields.common_name })
+}
+
+fn convert_error(error: webpki::Error) -> CertificateError {
+    match error {
+        webpki::Error::CertExpired { .. } => CertificateError::Expired,
+        webpki::Error::UnknownIssuer => CertificateError::UnknownIssuer,
+        webpki::Error::InvalidSignatureForPublicKey => CertificateError::BadSignature,
+        webpki::Error::NameConstraintViolation => CertificateError::NotValidForName,
+        _ => CertificateError::BadEncoding,
+    }
+}
+
+/// Ed25519 verification that remembers valid signatures. Every peer presents the same fleet
+/// certificate, and a reader presents one capability many times. Expiry and revocation are
+/// checked outside this cache, on every use.
+#[derive(Debug, Default)]
+pub(crate) struct CachingEd25519 {
+    valid_digests: Mutex<HashSet<blake3::Hash>>,
+}
+
+impl SignatureVerificationAlgorithm for CachingEd25519 {
+    fn verify_signature(
+        &self,
+        public_key: &[u8],
+        message: &[u8],
+        signature: &[u8],
+    ) -> Result<(), InvalidSignature> {
+        let mut hasher = blake3::Hasher::new();
+        for part in [public_key, signature, message] {
+            hasher.update(&(part.len() as u64).to_le_bytes()).update(part);
+        }
+        let digest = hasher.finalize();
+        let lock_digests = || self.valid_digests.lock().expect("no holder of the lock panics");
+        if lock_digests().contains(&digest) {
+            return Ok(());
+        }
+        ED25519.verify_signature(public_key, message, signature)?;
+        let mut valid_digests = lock_digests();
+        if valid_digests.len() >= MAX_CACHED_SIGNATURES {
+            valid_digests.clear();
+        }
+        valid_digests.insert(digest);
+        Ok(())
+    }
+
+    fn public_key_alg_id(&self) -> AlgorithmIdentifier {
+        ED25519.public_key_alg_id()
+    }
+
+    fn signature_alg_id(&self) -> AlgorithmIdentifier {
+        ED25519.signature_alg_id()
+    }
+}
