@@ -3,12 +3,35 @@
 //! The caller owns the database and its transactions, so a [`Command`] is applied atomically with
 //! the caller's own record of the applied log index. Equal sequences of commands give equal states.
 
-use heronfs_proto::codec::DecodeError;
+mod access;
+mod blobs;
+mod error;
+mod files;
+mod keys;
+mod listing;
+mod multipart;
+mod mutations;
+mod queries;
+mod records;
+mod removal;
+mod requests;
+mod retention;
+mod root;
+mod snapshot;
+mod state;
+mod tree;
+mod validation;
+
 use heronfs_proto::index::{IndexRequest, IndexResponse, Query, UnixTime};
 use heronfs_proto::path::Name;
-use heronfs_proto::{ChunkSize, Identity, VolumeId};
-use redb::{ReadTransaction, WriteTransaction};
+use heronfs_proto::{ChunkSize, Identity, RingKey, VolumeId};
+use redb::{ReadTransaction, TableDefinition, WriteTransaction};
 use serde::{Deserialize, Serialize};
+
+pub use crate::error::StorageError;
+pub use crate::snapshot::SnapshotPage;
+use crate::state::{RawBytes, State};
+pub use crate::validation::validate_request;
 
 /// The initial state of a group.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -52,42 +75,21 @@ pub enum Operation {
     StartEpoch(u64),
 }
 
-/// The local database failed or is corrupt. Abort the transaction: this copy of the state must not
-/// be used again until a snapshot replaces it.
-#[derive(Debug, thiserror::Error)]
-pub enum StorageError {
-    /// redb failed.
-    #[error("index database failed: {0}")]
-    Database(#[from] redb::Error),
-    /// A record cannot be decoded.
-    #[error("index record is corrupt: {0}")]
-    Decode(#[from] DecodeError),
-    /// Records are missing or contradict each other.
-    #[error("index state is corrupt: {0}")]
-    Inconsistent(&'static str),
-}
-
-/// Consecutive records of a state.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct SnapshotPage {
-    /// The records, each with a checksum, in an opaque encoding.
-    pub data: Vec<u8>,
-    /// The `cursor` of the next page, or `None` if this is the last one.
-    pub next: Option<Vec<u8>>,
-}
-
 /// One state in a database: a redb table of its own. The handle holds no data.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Namespace {
     table_name: String,
 }
 
-#[expect(unused_variables, clippy::todo)]
 impl Namespace {
     /// Returns the handle of the state `slot` of the group with the ring key `group`. Slots are
     /// independent, so a snapshot can be imported into one while another stays in use.
-    pub fn new(group: heronfs_proto::RingKey, slot: u64) -> Self {
+    pub fn new(group: RingKey, slot: u64) -> Self {
         Self { table_name: format!("namespace-{:016x}-{slot:x}", group.0) }
+    }
+
+    fn get_definition(&self) -> TableDefinition<'_, RawBytes, RawBytes> {
+        TableDefinition::new(&self.table_name)
     }
 
     /// Replaces the state with that of a new group.
@@ -96,7 +98,8 @@ impl Namespace {
         transaction: &WriteTransaction,
         genesis: &Genesis,
     ) -> Result<(), StorageError> {
-        todo!()
+        self.delete(transaction)?;
+        State::create(transaction.open_table(self.get_definition())?, genesis)
     }
 
     /// Applies a committed `command`. A refused request is a response, not an error.
@@ -105,7 +108,10 @@ impl Namespace {
         transaction: &WriteTransaction,
         command: &Command,
     ) -> Result<IndexResponse, StorageError> {
-        todo!()
+        let mut state = State::load(transaction.open_table(self.get_definition())?)?;
+        let result = state.apply_command(command)?;
+        state.save_header()?;
+        Ok(IndexResponse { sequence: state.header.sequence, result })
     }
 
     /// Answers `query` for `identity`.
@@ -115,18 +121,19 @@ impl Namespace {
         identity: &Identity,
         query: &Query,
     ) -> Result<IndexResponse, StorageError> {
-        todo!()
+        let state = State::load(transaction.open_table(self.get_definition())?)?;
+        let result = error::split_failure(state.answer_query(identity, query))?;
+        Ok(IndexResponse { sequence: state.header.sequence, result })
     }
 
-    /// Returns the refusal of a `request` that exceeds a limit or that `identity` may not make, so
-    /// that the leader need not log it. [`Self::apply`] repeats the checks.
+    /// Returns the refusal of [`validate_request`], if any.
     pub fn check_request(
         &self,
-        transaction: &ReadTransaction,
-        identity: &Identity,
+        _: &ReadTransaction,
+        _: &Identity,
         request: &IndexRequest,
     ) -> Result<Option<IndexResponse>, StorageError> {
-        todo!()
+        Ok(validate_request(request).err().map(IndexResponse::from))
     }
 
     /// Returns whether the leader should propose [`Operation::Maintain`]. It calls this about once
@@ -136,31 +143,12 @@ impl Namespace {
         transaction: &ReadTransaction,
         now: UnixTime,
     ) -> Result<bool, StorageError> {
-        todo!()
-    }
-
-    /// Exports about `max_bytes` of records from `cursor`, which is empty for the first page.
-    /// Every page of a snapshot must come from one `transaction`.
-    pub fn export_page(
-        &self,
-        transaction: &ReadTransaction,
-        cursor: &[u8],
-        max_bytes: usize,
-    ) -> Result<SnapshotPage, StorageError> {
-        todo!()
-    }
-
-    /// Verifies and stores the [`SnapshotPage::data`] of one page. Call [`Self::delete`] first.
-    pub fn import_page(
-        &self,
-        transaction: &WriteTransaction,
-        data: &[u8],
-    ) -> Result<(), StorageError> {
-        todo!()
+        State::load(transaction.open_table(self.get_definition())?)?.is_maintenance_due(now)
     }
 
     /// Deletes the state, if it exists.
     pub fn delete(&self, transaction: &WriteTransaction) -> Result<(), StorageError> {
-        todo!()
+        transaction.delete_table(self.get_definition())?;
+        Ok(())
     }
 }

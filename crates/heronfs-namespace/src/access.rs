@@ -1,0 +1,107 @@
+//! Roles and the access list of a volume.
+
+use heronfs_proto::index::{IndexError, MAX_GRANTS, Mutation, Query, VolumeInfo};
+use heronfs_proto::{Access, Identity, Role};
+
+use crate::Genesis;
+use crate::error::{Result, check_argument, check_limit};
+use crate::keys;
+use crate::state::{State, Table, WritableState};
+use crate::validation::validate_credential_name;
+
+fn check_role(identity: &Identity, roles: &[Role]) -> Result<()> {
+    if !roles.contains(&identity.role) {
+        return Err(IndexError::RoleDenied(identity.name.clone()).into());
+    }
+    Ok(())
+}
+
+impl<T: Table> State<T> {
+    /// Grants apply to users only: a fleet credential that shares a user's name gains nothing.
+    fn get_access(&self, identity: &Identity) -> Result<Access> {
+        Ok(match identity.role {
+            Role::Admin => Access::Write,
+            Role::Peer => Access::None,
+            Role::User => {
+                let grant = self.get(&keys::grants().with_text(&identity.name))?;
+                grant.map_or(Access::None, |(_, access)| access)
+            }
+        })
+    }
+
+    pub fn check_access(&self, identity: &Identity, required: Access) -> Result<()> {
+        let volume = self.get_volume()?.name;
+        if self.get_access(identity)? < required {
+            let (name, volume) = (identity.name.clone(), volume.clone());
+            return Err(IndexError::AccessDenied { name, volume, required }.into());
+        }
+        Ok(())
+    }
+
+    fn check_root_group(&self) -> Result<()> {
+        let is_root = self.header.genesis == Genesis::Root;
+        Ok(check_argument(is_root, "only the root group accepts this request")?)
+    }
+
+    pub fn authorize_query(&self, identity: &Identity, query: &Query) -> Result<()> {
+        match query {
+            // An outcome is stored under the caller's key, so no one else can resolve it.
+            Query::GetSequence | Query::Resolve(_) => Ok(()),
+            Query::GetVolume(_) | Query::ListVolumes { .. } | Query::ListRevocations => {
+                self.check_root_group()
+            }
+            Query::GetBlobStatuses(_) => check_role(identity, &[Role::Admin, Role::Peer]),
+            _ => self.check_access(identity, Access::Read),
+        }
+    }
+
+    pub fn authorize_mutation(&self, identity: &Identity, mutation: &Mutation) -> Result<()> {
+        match mutation {
+            Mutation::CreateVolume { .. }
+            | Mutation::MarkVolumeFounded { .. }
+            | Mutation::Revoke { .. } => {
+                self.check_root_group()?;
+                check_role(identity, &[Role::Admin])
+            }
+            Mutation::Grant { .. }
+            | Mutation::SetQuota(_)
+            | Mutation::SetRetention(_)
+            | Mutation::ConfirmRecovery => {
+                self.get_volume()?;
+                check_role(identity, &[Role::Admin])
+            }
+            Mutation::ReleaseSpace { .. } => check_role(identity, &[Role::Admin, Role::Peer]),
+            _ => self.check_access(identity, Access::Write),
+        }
+    }
+
+    pub fn get_volume_info(&self, identity: &Identity) -> Result<VolumeInfo> {
+        let grants = match identity.role {
+            Role::Admin => self.list_values(keys::grants())?,
+            Role::Peer | Role::User => Vec::new(),
+        };
+        Ok(VolumeInfo {
+            volume_id: self.get_volume()?.volume_id,
+            epoch: self.header.epoch,
+            is_reclaim_suspended: self.header.is_reclaim_suspended,
+            quota_bytes: self.header.quota_bytes,
+            retention: self.header.retention,
+            usage: self.header.usage,
+            access: self.get_access(identity)?,
+            grants: grants.into_iter().collect(),
+        })
+    }
+}
+
+impl WritableState<'_> {
+    pub fn set_grant(&mut self, user: &str, access: Access) -> Result<()> {
+        validate_credential_name(user)?;
+        let key = keys::grants().with_text(user);
+        if access == Access::None {
+            return Ok(self.delete(key)?);
+        }
+        self.put(key, &(user.to_owned(), access))?;
+        let grant_count = self.list_values(keys::grants())?.len();
+        Ok(check_limit("the number of grants", grant_count as u64, MAX_GRANTS as u64)?)
+    }
+}

@@ -1,0 +1,246 @@
+//! The life of a blob: allocation, chunk hashes, reference counts and death.
+
+use std::ops::Range;
+
+use heronfs_proto::index::{
+    BlobExtent, BlobManifest, BlobStatus, ChunkHashes, Content, IndexError, MAX_BLOBS_PER_VERSION,
+    MAX_HASH_COUNT, MAX_PENDING_UPLOADS, Reply, UPLOAD_TIMEOUT, UploadRequest,
+};
+use heronfs_proto::{
+    Access, BlobId, CHUNKS_PER_SEGMENT, Capability, Identity, MAX_CHUNKS_PER_BLOB, PeerId,
+};
+
+use crate::error::{Result, StorageError, check_argument, check_limit};
+use crate::keys;
+use crate::records::{BlobRecord, IndexTime, PendingBlob};
+use crate::state::{State, Table, WritableState};
+use crate::validation::validate_etag;
+
+impl<T: Table> State<T> {
+    fn find_blob(&self, blob_id: BlobId) -> Result<Option<BlobRecord>> {
+        if blob_id.volume_id != self.get_volume()?.volume_id {
+            return Ok(None);
+        }
+        Ok(self.get(&keys::blob(blob_id))?)
+    }
+
+    fn find_pending_blob(&self, owner: PeerId, blob_id: BlobId) -> Result<Option<PendingBlob>> {
+        Ok(match self.find_blob(blob_id)? {
+            Some(BlobRecord::Pending(pending)) if pending.owner == owner => Some(pending),
+            _ => None,
+        })
+    }
+
+    /// A blob is dead only if this state allocated it and no longer lists it. No later command can
+    /// list it again, so no tombstone is needed.
+    pub fn get_blob_status(&self, blob_id: BlobId) -> Result<BlobStatus> {
+        let header = &self.header;
+        let is_allocated = blob_id.volume_id == self.get_volume()?.volume_id
+            && header
+                .blob_counts
+                .get(&blob_id.epoch)
+                .is_some_and(|&count| blob_id.sequence < count);
+        let is_suspended = header.is_reclaim_suspended && blob_id.epoch != header.epoch;
+        Ok(match self.find_blob(blob_id)? {
+            Some(BlobRecord::Pending(_)) => BlobStatus::Pending,
+            Some(BlobRecord::Live { .. }) => BlobStatus::Live,
+            None if is_allocated && !is_suspended => BlobStatus::Dead,
+            None => BlobStatus::Unknown,
+        })
+    }
+
+    /// Returns the hashes of the first [`MAX_HASH_COUNT`] chunks of `chunk_range` that exist.
+    pub fn read_chunk_hashes(
+        &self,
+        blob_id: BlobId,
+        chunk_range: Range<u32>,
+    ) -> Result<ChunkHashes> {
+        let Some(BlobRecord::Live { length, .. }) = self.find_blob(blob_id)? else {
+            return Err(IndexError::NoSuchBlob(blob_id).into());
+        };
+        let first_chunk_index = chunk_range.start;
+        let end = chunk_range.end.min(self.get_volume()?.chunk_size.count_chunks(length));
+        let hash_count = (end.saturating_sub(first_chunk_index) as usize).min(MAX_HASH_COUNT);
+        let mut hashes = Vec::with_capacity(hash_count);
+        let mut skip_count = first_chunk_index % CHUNKS_PER_SEGMENT;
+        let mut segment_index = first_chunk_index / CHUNKS_PER_SEGMENT;
+        while hashes.len() < hash_count {
+            let page = self.get_required(&keys::hash_page(blob_id, segment_index))?;
+            hashes
+                .extend(page.into_iter().skip(skip_count as usize).take(hash_count - hashes.len()));
+            (skip_count, segment_index) = (0, segment_index + 1);
+        }
+        Ok(ChunkHashes { blob_id, first_chunk_index, hashes })
+    }
+}
+
+impl WritableState<'_> {
+    pub fn apply_upload_request(
+        &mut self,
+        identity: &Identity,
+        request: &UploadRequest,
+    ) -> Result<Reply> {
+        self.check_access(identity, Access::Write)?;
+        let owner = identity.key_id;
+        let blob_ids = match request {
+            UploadRequest::Begin { blob_count, expected_bytes } => {
+                if *expected_bytes > 0 {
+                    self.enforce_quota(0, *expected_bytes)?;
+                }
+                (0..*blob_count).map(|_| self.allocate_blob(owner)).collect::<Result<_>>()?
+            }
+            UploadRequest::KeepAlive(blob_ids) => {
+                let mut pending_blob_ids = Vec::new();
+                for &blob_id in blob_ids {
+                    if let Some(pending) = self.find_pending_blob(owner, blob_id)? {
+                        self.end_upload(blob_id, pending.deadline)?;
+                        self.start_upload(blob_id, owner, pending.hash_count)?;
+                        pending_blob_ids.push(blob_id);
+                    }
+                }
+                pending_blob_ids
+            }
+            UploadRequest::AppendHashes(chunk_hashes) => {
+                let pending = self.store_chunk_hashes(owner, chunk_hashes)?;
+                self.put(keys::blob(chunk_hashes.blob_id), &BlobRecord::Pending(pending))?;
+                return Ok(Reply::Done);
+            }
+            UploadRequest::Abandon(blob_ids) => {
+                for &blob_id in blob_ids {
+                    if let Some(pending) = self.find_pending_blob(owner, blob_id)? {
+                        self.end_upload(blob_id, pending.deadline)?;
+                        self.destroy_blob(blob_id)?;
+                    }
+                }
+                return Ok(Reply::Done);
+            }
+        };
+        Ok(Reply::Uploads { blob_ids, capability: Capability::default() })
+    }
+
+    fn allocate_blob(&mut self, owner: PeerId) -> Result<BlobId> {
+        let (volume_id, epoch) = (self.get_volume()?.volume_id, self.header.epoch);
+        let blob_count = self.header.blob_counts.entry(epoch).or_default();
+        let blob_id = BlobId { volume_id, epoch, sequence: *blob_count };
+        *blob_count += 1;
+        self.start_upload(blob_id, owner, 0)?;
+        let pending_count = self.header.usage.pending_upload_count;
+        check_limit("the number of pending uploads", pending_count, MAX_PENDING_UPLOADS)?;
+        Ok(blob_id)
+    }
+
+    fn start_upload(&mut self, blob_id: BlobId, owner: PeerId, hash_count: u32) -> Result<()> {
+        let deadline = self.header.clock.add_duration(UPLOAD_TIMEOUT);
+        self.header.usage.pending_upload_count += 1;
+        self.put(
+            keys::blob(blob_id),
+            &BlobRecord::Pending(PendingBlob { owner, deadline, hash_count }),
+        )?;
+        Ok(self.put(keys::upload_item(deadline, blob_id), &(deadline, blob_id))?)
+    }
+
+    /// Cancels the timeout of a pending blob. The caller replaces or deletes its record.
+    pub fn end_upload(&mut self, blob_id: BlobId, deadline: IndexTime) -> Result<()> {
+        self.header.usage.pending_upload_count -= 1;
+        Ok(self.delete(keys::upload_item(deadline, blob_id))?)
+    }
+
+    /// Stores whole pages, so a repeated or delayed request writes what is already there.
+    fn store_chunk_hashes(
+        &mut self,
+        owner: PeerId,
+        chunk_hashes: &ChunkHashes,
+    ) -> Result<PendingBlob> {
+        let &ChunkHashes { blob_id, first_chunk_index, ref hashes } = chunk_hashes;
+        let mut pending =
+            self.find_pending_blob(owner, blob_id)?.ok_or(IndexError::UploadExpired(blob_id))?;
+        check_limit(
+            "the number of hashes in a request",
+            hashes.len() as u64,
+            MAX_HASH_COUNT as u64,
+        )?;
+        let end = u64::from(first_chunk_index) + hashes.len() as u64;
+        check_limit("the number of chunks in a blob", end, MAX_CHUNKS_PER_BLOB.into())?;
+        check_argument(
+            first_chunk_index <= pending.hash_count,
+            "first_chunk_index is beyond the appended hashes",
+        )?;
+        if end > pending.hash_count.into() {
+            check_argument(
+                first_chunk_index % CHUNKS_PER_SEGMENT == 0,
+                "first_chunk_index is not the start of a segment",
+            )?;
+            let pages = hashes.chunks(CHUNKS_PER_SEGMENT as usize);
+            for (page, segment_index) in pages.zip(first_chunk_index / CHUNKS_PER_SEGMENT..) {
+                self.put(keys::hash_page(blob_id, segment_index), &page.to_vec())?;
+            }
+            pending.hash_count = end as u32;
+        }
+        Ok(pending)
+    }
+
+    /// Turns the pending blobs of `content` into live ones with one reference each.
+    pub fn commit_blobs(&mut self, owner: PeerId, content: &Content) -> Result<Vec<BlobExtent>> {
+        validate_etag(content.etag.as_deref().unwrap_or_default())?;
+        check_limit(
+            "the number of blobs",
+            content.blobs.len() as u64,
+            MAX_BLOBS_PER_VERSION as u64,
+        )?;
+        let mut extents = Vec::new();
+        for &BlobManifest { ref chunk_hashes, length } in &content.blobs {
+            let blob_id = chunk_hashes.blob_id;
+            let pending = self.store_chunk_hashes(owner, chunk_hashes)?;
+            let is_complete =
+                pending.hash_count == self.get_volume()?.chunk_size.count_chunks(length);
+            check_argument(
+                is_complete,
+                "the number of chunk hashes does not match the blob's length",
+            )?;
+            self.end_upload(blob_id, pending.deadline)?;
+            if length == 0 {
+                self.destroy_blob(blob_id)?;
+                continue;
+            }
+            self.put(keys::blob(blob_id), &BlobRecord::Live { length, reference_count: 1 })?;
+            self.header.usage.stored_bytes += length;
+            extents.push(BlobExtent { blob_id, length });
+        }
+        Ok(extents)
+    }
+
+    /// Returns the length and the reference count of a blob that a version or a part refers to.
+    fn get_live_blob(&self, blob_id: BlobId) -> Result<(u64, u64), StorageError> {
+        match self.get_required(&keys::blob(blob_id))? {
+            BlobRecord::Live { length, reference_count } => Ok((length, reference_count)),
+            BlobRecord::Pending(_) => {
+                Err(StorageError::Inconsistent("a version refers to a pending blob"))
+            }
+        }
+    }
+
+    pub fn add_blob_reference(&mut self, blob_id: BlobId) -> Result<()> {
+        let (length, count) = self.get_live_blob(blob_id)?;
+        Ok(self
+            .put(keys::blob(blob_id), &BlobRecord::Live { length, reference_count: count + 1 })?)
+    }
+
+    pub fn release_blob_reference(&mut self, blob_id: BlobId) -> Result<()> {
+        let (length, count) = self.get_live_blob(blob_id)?;
+        if count > 1 {
+            let record = BlobRecord::Live { length, reference_count: count - 1 };
+            return Ok(self.put(keys::blob(blob_id), &record)?);
+        }
+        self.header.usage.stored_bytes -= length;
+        self.destroy_blob(blob_id)
+    }
+
+    pub fn destroy_blob(&mut self, blob_id: BlobId) -> Result<()> {
+        while let Some((key, _)) = self.get_first(keys::hash_pages(blob_id))? {
+            self.delete(key)?;
+            self.spend_work(1);
+        }
+        self.spend_work(1);
+        Ok(self.delete(keys::blob(blob_id))?)
+    }
+}

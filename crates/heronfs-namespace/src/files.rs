@@ -1,0 +1,189 @@
+//! The mutations that create, change, move and copy entries.
+
+use std::collections::BTreeMap;
+
+use heronfs_proto::PeerId;
+use heronfs_proto::index::{
+    Attributes, BlobExtent, Condition, Content, Destination, Entry, EntryKind, IndexError,
+    UnixTime, VersionId,
+};
+use heronfs_proto::path::{MAX_PATH_BYTES, VolumePath};
+
+use crate::error::{Result, check_argument, check_limit};
+use crate::keys;
+use crate::records::Node;
+use crate::state::WritableState;
+use crate::validation::validate_attributes;
+
+/// Builds an empty entry with the default attributes.
+pub(crate) fn build_entry(version: VersionId, kind: EntryKind, now: UnixTime) -> Entry {
+    let (mode, size) = match &kind {
+        EntryKind::File => (0o644, 0),
+        EntryKind::Directory => (0o755, 0),
+        EntryKind::Symlink { target } => (0o777, target.len() as u64),
+    };
+    Entry {
+        version,
+        kind,
+        size,
+        mode,
+        modified: now,
+        created: now,
+        blobs: Vec::new(),
+        blake3: None,
+        etag: None,
+        metadata: BTreeMap::new(),
+        is_implicit: false,
+    }
+}
+
+fn apply_attributes(entry: Entry, attributes: &Attributes) -> Result<Entry> {
+    validate_attributes(attributes)?;
+    Ok(Entry {
+        mode: attributes.mode.unwrap_or(entry.mode),
+        modified: attributes.modified.unwrap_or(entry.modified),
+        metadata: attributes.metadata.clone().unwrap_or(entry.metadata),
+        ..entry
+    })
+}
+
+impl WritableState<'_> {
+    pub fn allocate_entry(&mut self, kind: EntryKind) -> Entry {
+        build_entry(VersionId(self.header.allocate_id()), kind, self.header.wall_time)
+    }
+
+    pub fn allocate_file(&mut self, blobs: Vec<BlobExtent>, etag: Option<String>) -> Entry {
+        let size = blobs.iter().map(|blob| blob.length).sum();
+        Entry { size, blobs, etag, ..self.allocate_entry(EntryKind::File) }
+    }
+
+    /// Stores the new file or link `entry` at `destination`, and retains the one that it replaces.
+    /// The caller has counted the references to its blobs.
+    pub fn install_version(
+        &mut self,
+        destination: &Destination,
+        entry: Entry,
+        attributes: &Attributes,
+    ) -> Result<Entry> {
+        let (location, existing) = self.prepare_destination(destination)?;
+        match existing {
+            Some(node) if node.entry.is_directory() => {
+                return Err(self.refuse(IndexError::IsADirectory, &location.path));
+            }
+            Some(node) => self.delete_entry(&location, node)?,
+            None => self.touch_parent(&location)?,
+        }
+        self.insert_entry(&location, apply_attributes(entry, attributes)?)
+    }
+
+    pub fn commit_file(
+        &mut self,
+        owner: PeerId,
+        destination: &Destination,
+        content: &Content,
+        attributes: &Attributes,
+    ) -> Result<Entry> {
+        let blobs = self.commit_blobs(owner, content)?;
+        let entry =
+            Entry { blake3: content.blake3, ..self.allocate_file(blobs, content.etag.clone()) };
+        self.install_version(destination, entry, attributes)
+    }
+
+    pub fn create_symlink(
+        &mut self,
+        destination: &Destination,
+        target: &str,
+        attributes: &Attributes,
+    ) -> Result<Entry> {
+        check_argument(
+            !target.is_empty() && !target.contains('\0'),
+            "the link target is empty or contains NUL",
+        )?;
+        check_limit("the link target length", target.len() as u64, MAX_PATH_BYTES as u64)?;
+        let entry = self.allocate_entry(EntryKind::Symlink { target: target.to_owned() });
+        self.install_version(destination, entry, attributes)
+    }
+
+    pub fn copy_version(
+        &mut self,
+        source: &VolumePath,
+        source_version: Option<VersionId>,
+        destination: &Destination,
+        attributes: &Attributes,
+    ) -> Result<Entry> {
+        let entry = self.resolve_version(source, source_version)?.entry;
+        if entry.is_directory() {
+            return Err(self.refuse(IndexError::IsADirectory, source));
+        }
+        for blob in &entry.blobs {
+            self.add_blob_reference(blob.blob_id)?;
+        }
+        let version = VersionId(self.header.allocate_id());
+        let copy = Entry { version, created: self.header.wall_time, ..entry };
+        self.install_version(destination, copy, attributes)
+    }
+
+    pub fn create_directory(
+        &mut self,
+        destination: &Destination,
+        attributes: &Attributes,
+    ) -> Result<Entry> {
+        match self.prepare_destination(destination)? {
+            (_, Some(mut node)) if node.entry.is_directory() => {
+                node.entry.is_implicit = false;
+                self.update_node(node, attributes)
+            }
+            (location, Some(_)) => Err(self.refuse(IndexError::AlreadyExists, &location.path)),
+            (location, None) => {
+                let entry =
+                    apply_attributes(self.allocate_entry(EntryKind::Directory), attributes)?;
+                self.touch_parent(&location)?;
+                self.insert_entry(&location, entry)
+            }
+        }
+    }
+
+    pub fn set_attributes(
+        &mut self,
+        path: &VolumePath,
+        condition: Condition,
+        attributes: &Attributes,
+    ) -> Result<Entry> {
+        let (_, node) = self.resolve_path(path)?;
+        self.check_condition(path, Some(&node), condition)?;
+        self.update_node(node, attributes)
+    }
+
+    fn update_node(&mut self, node: Node, attributes: &Attributes) -> Result<Entry> {
+        let node = Node { entry: apply_attributes(node.entry, attributes)?, ..node };
+        self.put(keys::node(node.entry.version), &node)?;
+        Ok(node.entry)
+    }
+
+    pub fn rename_entry(
+        &mut self,
+        source: &VolumePath,
+        destination: &Destination,
+    ) -> Result<Entry> {
+        let (source_location, node) = self.resolve_path(source)?;
+        let is_directory = node.entry.is_directory();
+        if is_directory
+            && destination.path.strip_prefix(source).is_some_and(|rest| !rest.is_empty())
+        {
+            return Err(self.refuse(IndexError::MoveIntoItself, source));
+        }
+        let (location, existing) = self.prepare_destination(destination)?;
+        if location.path == *source {
+            return Ok(node.entry);
+        }
+        if let Some(existing) = existing {
+            self.check_removable(&location.path, &existing.entry, is_directory)?;
+            self.delete_entry(&location, existing)?;
+        }
+        self.unlink_node(&source_location, &node)?;
+        self.link_node(&location, &node)?;
+        self.touch_parent(&source_location)?;
+        self.touch_parent(&location)?;
+        Ok(node.entry)
+    }
+}

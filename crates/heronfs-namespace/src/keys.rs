@@ -1,0 +1,152 @@
+//! The key of each record. All records of a state share one table; the first byte gives the type.
+
+use std::marker::PhantomData;
+
+use heronfs_proto::index::{IndexError, MultipartId, Reply, VersionId, VolumeRecord};
+use heronfs_proto::path::VolumePath;
+use heronfs_proto::{Access, BlobId, Hash, PeerId};
+
+use crate::records::{
+    BlobRecord, Header, IndexTime, MultipartRecord, Node, OutcomeAge, PartRecord,
+};
+
+/// The key, or a prefix of the keys, of values of type `V`.
+pub(crate) struct Key<V> {
+    pub bytes: Vec<u8>,
+    value_type: PhantomData<V>,
+}
+
+impl<V> Key<V> {
+    pub fn from_bytes(bytes: Vec<u8>) -> Self {
+        Self { bytes, value_type: PhantomData }
+    }
+
+    pub fn with_text(mut self, text: &str) -> Self {
+        self.bytes.extend_from_slice(text.as_bytes());
+        self
+    }
+
+    pub fn with_number(mut self, number: u64) -> Self {
+        self.bytes.extend_from_slice(&number.to_be_bytes());
+        self
+    }
+
+    fn with_blob(self, blob_id: BlobId) -> Self {
+        self.with_number(blob_id.epoch).with_number(blob_id.sequence)
+    }
+
+    fn with_wide_number(mut self, number: u128) -> Self {
+        self.bytes.extend_from_slice(&number.to_be_bytes());
+        self
+    }
+}
+
+/// A queue of items with the time that orders them.
+pub(crate) type QueueKey<Item> = Key<(IndexTime, Item)>;
+
+fn from_tag<V>(tag: u8) -> Key<V> {
+    Key::from_bytes(vec![tag])
+}
+
+pub(crate) fn header() -> Key<Header> {
+    from_tag(0)
+}
+
+pub(crate) fn children(directory: VersionId) -> Key<VersionId> {
+    from_tag(1).with_number(directory.0)
+}
+
+/// A directory's name ends in `/`, so that a depth-first scan visits paths in S3's key order.
+pub(crate) fn child(directory: VersionId, name: &str, is_directory: bool) -> Key<VersionId> {
+    children(directory).with_text(name).with_text(if is_directory { "/" } else { "" })
+}
+
+pub(crate) fn node(version: VersionId) -> Key<Node> {
+    from_tag(2).with_number(version.0)
+}
+
+pub(crate) fn history_at(path: &VolumePath) -> Key<VersionId> {
+    from_tag(3).with_text(path.as_str()).with_text("\0")
+}
+
+pub(crate) fn history_below(path: &VolumePath) -> Key<VersionId> {
+    from_tag(3).with_text(path.as_str()).with_text(if path.is_root() { "" } else { "/" })
+}
+
+/// Sorts the newest version first.
+pub(crate) fn history_item(path: &VolumePath, version: VersionId) -> Key<VersionId> {
+    history_at(path).with_number(!version.0)
+}
+
+pub(crate) fn retention_queue() -> QueueKey<VersionId> {
+    from_tag(4)
+}
+
+pub(crate) fn retention_item(retired: IndexTime, version: VersionId) -> QueueKey<VersionId> {
+    retention_queue().with_number(retired.0).with_number(version.0)
+}
+
+pub(crate) fn blob(blob_id: BlobId) -> Key<BlobRecord> {
+    from_tag(5).with_blob(blob_id)
+}
+
+pub(crate) fn hash_pages(blob_id: BlobId) -> Key<Vec<Hash>> {
+    from_tag(6).with_blob(blob_id)
+}
+
+/// One page holds the chunk hashes of one segment.
+pub(crate) fn hash_page(blob_id: BlobId, segment_index: u32) -> Key<Vec<Hash>> {
+    hash_pages(blob_id).with_number(segment_index.into())
+}
+
+pub(crate) fn upload_queue() -> QueueKey<BlobId> {
+    from_tag(7)
+}
+
+pub(crate) fn upload_item(deadline: IndexTime, blob_id: BlobId) -> QueueKey<BlobId> {
+    upload_queue().with_number(deadline.0).with_blob(blob_id)
+}
+
+pub(crate) fn multiparts() -> Key<MultipartRecord> {
+    from_tag(8)
+}
+
+pub(crate) fn multipart(upload_id: MultipartId) -> Key<MultipartRecord> {
+    multiparts().with_number(upload_id.0)
+}
+
+pub(crate) fn parts(upload_id: MultipartId) -> Key<PartRecord> {
+    from_tag(9).with_number(upload_id.0)
+}
+
+pub(crate) fn part(upload_id: MultipartId, part_number: u32) -> Key<PartRecord> {
+    parts(upload_id).with_number(part_number.into())
+}
+
+pub(crate) fn multipart_queue() -> QueueKey<MultipartId> {
+    from_tag(10)
+}
+
+pub(crate) fn multipart_item(deadline: IndexTime, upload_id: MultipartId) -> QueueKey<MultipartId> {
+    multipart_queue().with_number(deadline.0).with_number(upload_id.0)
+}
+
+pub(crate) fn outcome(key_id: PeerId, nonce: u128) -> Key<Result<Reply, IndexError>> {
+    from_tag(11).with_wide_number(key_id.0).with_wide_number(nonce)
+}
+
+pub(crate) fn outcome_queue() -> Key<OutcomeAge> {
+    from_tag(12)
+}
+
+pub(crate) fn grants() -> Key<(String, Access)> {
+    from_tag(13)
+}
+
+pub(crate) fn volumes() -> Key<VolumeRecord> {
+    from_tag(14)
+}
+
+pub(crate) fn revocations() -> Key<String> {
+    from_tag(15)
+}

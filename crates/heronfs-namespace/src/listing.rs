@@ -1,0 +1,174 @@
+//! Paged listings. A page costs one seek for each directory level plus its own items.
+
+use heronfs_proto::codec::encode;
+use heronfs_proto::index::{
+    IndexError, ListedEntry, ListedVersion, MAX_PAGE_BYTES, MAX_PAGE_LENGTH, Page, VersionCursor,
+    VersionId,
+};
+use heronfs_proto::path::VolumePath;
+use serde::Serialize;
+
+use crate::error::{Result, StorageError};
+use crate::keys::{self, Key};
+use crate::state::{State, Table};
+
+struct PageBuilder<Item, Cursor> {
+    items: Vec<Item>,
+    last_cursor: Option<Cursor>,
+    limit: usize,
+    byte_count: usize,
+    is_truncated: bool,
+}
+
+impl<Item: Serialize, Cursor> PageBuilder<Item, Cursor> {
+    fn new(limit: u32) -> Self {
+        let limit = (limit as usize).clamp(1, MAX_PAGE_LENGTH);
+        Self { items: Vec::new(), last_cursor: None, limit, byte_count: 0, is_truncated: false }
+    }
+
+    /// Adds `item`, or marks the page as truncated if it is full.
+    fn push(&mut self, cursor: Cursor, item: Item) {
+        self.is_truncated = self.items.len() == self.limit || self.byte_count > MAX_PAGE_BYTES;
+        if !self.is_truncated {
+            self.byte_count += encode(&item).len();
+            self.items.push(item);
+            self.last_cursor = Some(cursor);
+        }
+    }
+
+    fn extend<V>(
+        &mut self,
+        mut records: impl Iterator<Item = Result<(Key<V>, V), StorageError>>,
+        convert: impl Fn(Key<V>, V) -> Result<(Cursor, Item)>,
+    ) -> Result<()> {
+        while !self.is_truncated
+            && let Some((key, value)) = records.next().transpose()?
+        {
+            let (cursor, item) = convert(key, value)?;
+            self.push(cursor, item);
+        }
+        Ok(())
+    }
+
+    fn finish(self) -> Page<Item, Cursor> {
+        Page { items: self.items, next: self.last_cursor.filter(|_| self.is_truncated) }
+    }
+}
+
+/// Builds a page from the start of `records`.
+pub(crate) fn collect_page<V, Item: Serialize, Cursor>(
+    records: impl Iterator<Item = Result<(Key<V>, V), StorageError>>,
+    limit: u32,
+    convert: impl Fn(Key<V>, V) -> Result<(Cursor, Item)>,
+) -> Result<Page<Item, Cursor>> {
+    let mut page = PageBuilder::new(limit);
+    page.extend(records, convert)?;
+    Ok(page.finish())
+}
+
+/// Returns the name in a key from [`keys::child`], with the `/` of a directory.
+pub(crate) fn get_child_key(key: &Key<VersionId>) -> Result<&str, StorageError> {
+    let name =
+        key.bytes.get(1 + size_of::<VersionId>()..).and_then(|name| str::from_utf8(name).ok());
+    name.ok_or(StorageError::Inconsistent("a name is not UTF-8"))
+}
+
+struct Walk<'a, T> {
+    state: &'a State<T>,
+    top: &'a VolumePath,
+    is_recursive: bool,
+    page: PageBuilder<ListedEntry, String>,
+}
+
+impl<T: Table> Walk<'_, T> {
+    /// Lists `directory`, whose key relative to the top is `directory_key`. `name_prefix` and
+    /// `start_after` are relative to `directory`.
+    fn visit(
+        &mut self,
+        directory: VersionId,
+        directory_key: &str,
+        name_prefix: &str,
+        start_after: &str,
+    ) -> Result<()> {
+        let state = self.state;
+        if self.is_recursive
+            && let Some((name, rest)) = start_after.split_once('/')
+            && name.starts_with(name_prefix)
+            && let Some(child) = state.get(&keys::child(directory, name, true))?
+        {
+            self.visit(child, &format!("{directory_key}{name}/"), "", rest)?;
+        }
+        let start_after = keys::children(directory).with_text(start_after);
+        let mut children =
+            state.scan(keys::children(directory).with_text(name_prefix), &start_after.bytes)?;
+        while !self.page.is_truncated
+            && let Some((key, version)) = children.next().transpose()?
+        {
+            let key = [directory_key, get_child_key(&key)?].concat();
+            let path = self.top.join(key.trim_end_matches('/'))?;
+            let entry = state.get_required(&keys::node(version))?.entry;
+            self.page.push(key.clone(), ListedEntry { path, entry });
+            if self.is_recursive && key.ends_with('/') {
+                self.visit(version, &key, "", "")?;
+            }
+        }
+        Ok(())
+    }
+}
+
+impl<T: Table> State<T> {
+    pub fn list_directory(
+        &self,
+        top: &VolumePath,
+        name_prefix: &str,
+        start_after: &str,
+        is_recursive: bool,
+        limit: u32,
+    ) -> Result<Page<ListedEntry, String>> {
+        let entry = self.resolve_path(top)?.1.entry;
+        if !entry.is_directory() {
+            return Err(self.refuse(IndexError::NotADirectory, top));
+        }
+        let mut walk = Walk { state: self, top, is_recursive, page: PageBuilder::new(limit) };
+        if !name_prefix.contains('/') {
+            walk.visit(entry.version, "", name_prefix, start_after)?;
+        }
+        Ok(walk.page.finish())
+    }
+
+    pub fn list_versions(
+        &self,
+        path: &VolumePath,
+        is_recursive: bool,
+        start_after: Option<&VersionCursor>,
+        limit: u32,
+    ) -> Result<Page<ListedVersion, VersionCursor>> {
+        let mut page = PageBuilder::new(limit);
+        let current = self.find_entry(path)?.map(|(_, node)| node.entry);
+        let is_missing = current.is_none();
+        if let Some(entry) = current.filter(|entry| start_after.is_none() && !entry.is_directory())
+        {
+            page.push(
+                VersionCursor(Vec::new()),
+                ListedVersion { path: path.clone(), entry, retired: None },
+            );
+        }
+        let prefixes =
+            [Some(keys::history_at(path)), is_recursive.then(|| keys::history_below(path))];
+        for prefix in prefixes.into_iter().flatten() {
+            let records = self.scan(prefix, start_after.map_or(&[], |cursor| &cursor.0))?;
+            page.extend(records, |key, version| {
+                let node = self.get_required(&keys::node(version))?;
+                let retirement = node
+                    .retirement
+                    .ok_or(StorageError::Inconsistent("a current version is in the history"))?;
+                let (path, retired) = (retirement.path, Some(retirement.wall_time));
+                Ok((VersionCursor(key.bytes), ListedVersion { path, entry: node.entry, retired }))
+            })?;
+        }
+        if is_missing && page.items.is_empty() && start_after.is_none() {
+            return Err(self.refuse(IndexError::NotFound, path));
+        }
+        Ok(page.finish())
+    }
+}

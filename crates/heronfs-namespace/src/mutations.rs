@@ -1,0 +1,99 @@
+//! Dispatch of the mutations of a batch.
+
+use heronfs_proto::Identity;
+use heronfs_proto::codec::encode;
+use heronfs_proto::index::{IndexError, MAX_PAGE_BYTES, Mutation, Outcome};
+
+use crate::error::{Result, StorageError, check_limit};
+use crate::state::WritableState;
+
+const DONE: Result<Outcome> = Ok(Outcome::Done);
+
+impl WritableState<'_> {
+    /// Refuses the rest of the batch once the outcomes exceed [`MAX_PAGE_BYTES`], which bounds the
+    /// reply and the work of copying versions with many blobs.
+    pub fn apply_batch(
+        &mut self,
+        identity: &Identity,
+        mutations: &[Mutation],
+    ) -> Result<Vec<Result<Outcome, IndexError>>, StorageError> {
+        let mut outcomes = Vec::with_capacity(mutations.len());
+        let mut reply_bytes = 0;
+        for mutation in mutations {
+            let outcome = self.run_atomically(|state| {
+                check_limit("the size of the batch's reply", reply_bytes, MAX_PAGE_BYTES as u64)?;
+                state.authorize_mutation(identity, mutation)?;
+                let previous_bytes = state.header.usage.stored_bytes;
+                let outcome = state.apply_mutation(identity, mutation)?;
+                let added_bytes = state.header.usage.stored_bytes.saturating_sub(previous_bytes);
+                if added_bytes > 0 {
+                    state.enforce_quota(added_bytes, 0)?;
+                }
+                Ok(outcome)
+            })?;
+            reply_bytes += encode(&outcome).len() as u64;
+            outcomes.push(outcome);
+        }
+        Ok(outcomes)
+    }
+
+    fn apply_mutation(&mut self, identity: &Identity, mutation: &Mutation) -> Result<Outcome> {
+        let owner = identity.key_id;
+        match mutation {
+            Mutation::Commit { destination, content, attributes } => {
+                self.commit_file(owner, destination, content, attributes).map(Outcome::Entry)
+            }
+            Mutation::CreateDirectory { destination, attributes } => {
+                self.create_directory(destination, attributes).map(Outcome::Entry)
+            }
+            Mutation::CreateSymlink { destination, target, attributes } => {
+                self.create_symlink(destination, target, attributes).map(Outcome::Entry)
+            }
+            Mutation::SetAttributes { path, condition, attributes } => {
+                self.set_attributes(path, *condition, attributes).map(Outcome::Entry)
+            }
+            Mutation::Rename { source, destination } => {
+                self.rename_entry(source, destination).map(Outcome::Entry)
+            }
+            Mutation::Copy { source, source_version, destination, attributes } => self
+                .copy_version(source, *source_version, destination, attributes)
+                .map(Outcome::Entry),
+            Mutation::Remove { path, condition, mode } => {
+                self.remove_entry(path, *condition, *mode)
+            }
+            Mutation::CreateMultipart { path, attributes } => {
+                self.create_multipart(path, attributes).map(Outcome::Multipart)
+            }
+            Mutation::CommitPart { path, upload_id, part_number, content } => {
+                self.commit_part(owner, path, *upload_id, *part_number, content).and(DONE)
+            }
+            Mutation::CompleteMultipart { destination, upload_id, parts, etag } => {
+                self.complete_multipart(destination, *upload_id, parts, etag).map(Outcome::Entry)
+            }
+            Mutation::AbortMultipart { path, upload_id } => {
+                self.delete_multipart(&self.get_multipart(path, *upload_id)?).and(DONE)
+            }
+            Mutation::Grant { user, access } => self.set_grant(user, *access).and(DONE),
+            Mutation::SetQuota(quota_bytes) => {
+                self.header.quota_bytes = *quota_bytes;
+                DONE
+            }
+            Mutation::SetRetention(retention) => {
+                self.header.retention = *retention;
+                DONE
+            }
+            Mutation::ReleaseSpace { bytes } => {
+                self.release_space(self.header.usage.stored_bytes.saturating_sub(*bytes)).and(DONE)
+            }
+            Mutation::ConfirmRecovery => {
+                self.header.is_reclaim_suspended = false;
+                DONE
+            }
+            Mutation::CreateVolume { name, volume_id, voters } => {
+                self.create_volume(name, *volume_id, voters).map(Outcome::Volume)
+            }
+            Mutation::MarkVolumeFounded { name } => self.mark_volume_founded(name).and(DONE),
+            Mutation::Revoke { name } => self.revoke_credential(name).and(DONE),
+        }
+    }
+}

@@ -1,0 +1,147 @@
+//! The values that the state stores.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use heronfs_proto::PeerId;
+use heronfs_proto::index::{
+    Attributes, BlobExtent, DEFAULT_RETENTION, Entry, MultipartUpload, Part, UnixTime, Usage,
+    VersionId,
+};
+use heronfs_proto::path::VolumePath;
+use serde::{Deserialize, Serialize};
+
+use crate::Genesis;
+
+/// One command advances the index clock by at most this much, so that a leader whose wall clock is
+/// wrong cannot expire every upload and retained version at once.
+pub(crate) const MAX_CLOCK_STEP: Duration = Duration::from_secs(120);
+
+/// Nanoseconds on the group's own monotonic clock, which all timeouts use.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub(crate) struct IndexTime(pub u64);
+
+impl IndexTime {
+    pub fn add_duration(self, duration: Duration) -> Self {
+        Self(self.0.saturating_add(u64::try_from(duration.as_nanos()).unwrap_or(u64::MAX)))
+    }
+}
+
+/// The counters and settings, loaded once for each command or query.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(crate) struct Header {
+    pub genesis: Genesis,
+    /// The time of the last command.
+    pub wall_time: UnixTime,
+    pub clock: IndexTime,
+    /// The sequence number of the last stored outcome.
+    pub sequence: u64,
+    /// The sequence number of the last discarded outcome.
+    pub min_sequence: u64,
+    pub outcome_bytes: u64,
+    /// The last version or multipart ID.
+    pub last_id: u64,
+    pub epoch: u64,
+    /// The number of blobs allocated in each epoch, as far as this state knows.
+    pub blob_counts: BTreeMap<u64, u64>,
+    pub is_reclaim_suspended: bool,
+    pub quota_bytes: Option<u64>,
+    pub retention: Duration,
+    pub usage: Usage,
+}
+
+impl Header {
+    pub fn new(genesis: Genesis) -> Self {
+        Self {
+            genesis,
+            wall_time: UnixTime::default(),
+            clock: IndexTime::default(),
+            sequence: 1,
+            min_sequence: 1,
+            outcome_bytes: 0,
+            last_id: VersionId::ROOT_DIRECTORY.0,
+            epoch: 0,
+            blob_counts: BTreeMap::new(),
+            is_reclaim_suspended: false,
+            quota_bytes: None,
+            retention: DEFAULT_RETENTION,
+            usage: Usage::default(),
+        }
+    }
+
+    /// Returns the index clock after a command with the time `now`.
+    pub fn project_clock(&self, now: UnixTime) -> IndexTime {
+        let elapsed = Duration::from_nanos(now.0.saturating_sub(self.wall_time.0).max(0) as u64);
+        self.clock.add_duration(elapsed.min(MAX_CLOCK_STEP))
+    }
+
+    pub fn allocate_id(&mut self) -> u64 {
+        self.last_id += 1;
+        self.last_id
+    }
+}
+
+/// A directory, or a current or retained version.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(crate) struct Node {
+    pub entry: Entry,
+    pub subtree: SubtreeBound,
+    pub retirement: Option<Retirement>,
+}
+
+impl From<Entry> for Node {
+    fn from(entry: Entry) -> Self {
+        Self { entry, subtree: SubtreeBound::default(), retirement: None }
+    }
+}
+
+/// The most that any present or past descendant of a directory adds to its path. A rename checks
+/// the path limits against it without visiting the descendants.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct SubtreeBound {
+    pub byte_count: usize,
+    pub depth: usize,
+}
+
+/// Where and when a version was replaced or removed.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(crate) struct Retirement {
+    pub path: VolumePath,
+    pub wall_time: UnixTime,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(crate) enum BlobRecord {
+    Pending(PendingBlob),
+    Live { length: u64, reference_count: u64 },
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(crate) struct PendingBlob {
+    pub owner: PeerId,
+    pub deadline: IndexTime,
+    pub hash_count: u32,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(crate) struct MultipartRecord {
+    pub upload: MultipartUpload,
+    pub attributes: Attributes,
+    pub deadline: IndexTime,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(crate) struct PartRecord {
+    pub part: Part,
+    pub blob: Option<BlobExtent>,
+}
+
+/// An item of the queue that orders stored outcomes by age.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(crate) struct OutcomeAge {
+    pub sequence: u64,
+    pub key_id: PeerId,
+    pub nonce: u128,
+    pub stored: IndexTime,
+    pub byte_count: u64,
+}

@@ -1,0 +1,111 @@
+//! Removal of entries and of subtrees.
+
+use heronfs_proto::index::{Condition, Entry, IndexError, Outcome, RemoveMode};
+use heronfs_proto::path::VolumePath;
+
+use crate::error::{Result, check_argument};
+use crate::keys;
+use crate::listing::get_child_key;
+use crate::records::Node;
+use crate::state::WritableState;
+use crate::tree::Location;
+
+impl WritableState<'_> {
+    /// Checks that `entry` is an empty directory if `expects_directory`, and otherwise that it is
+    /// not a directory.
+    pub fn check_removable(
+        &self,
+        path: &VolumePath,
+        entry: &Entry,
+        expects_directory: bool,
+    ) -> Result<()> {
+        match (entry.is_directory(), expects_directory) {
+            (true, false) => Err(self.refuse(IndexError::IsADirectory, path)),
+            (false, true) => Err(self.refuse(IndexError::NotADirectory, path)),
+            (true, true) if !self.is_empty_directory(entry)? => {
+                Err(self.refuse(IndexError::NotEmpty, path))
+            }
+            _ => Ok(()),
+        }
+    }
+
+    pub fn remove_entry(
+        &mut self,
+        path: &VolumePath,
+        condition: Condition,
+        mode: RemoveMode,
+    ) -> Result<Outcome> {
+        check_argument(!path.is_root(), "the root of a volume cannot be removed")?;
+        let (location, mut node) = self.resolve_path(path)?;
+        self.check_condition(path, Some(&node), condition)?;
+        let entry = &node.entry;
+        match mode {
+            RemoveMode::Object { is_directory: true }
+                if entry.is_directory() && !self.is_empty_directory(entry)? =>
+            {
+                node.entry.is_implicit = true;
+                self.put(keys::node(node.entry.version), &node)?;
+                return Ok(Outcome::Removed { entry_count: 0, is_complete: true });
+            }
+            RemoveMode::Object { is_directory } => {
+                self.check_removable(path, entry, is_directory)?
+            }
+            RemoveMode::File => self.check_removable(path, entry, false)?,
+            RemoveMode::EmptyDirectory => self.check_removable(path, entry, true)?,
+            RemoveMode::Single => self.check_removable(path, entry, entry.is_directory())?,
+            RemoveMode::Recursive => {}
+        }
+        let mut entry_count = 0;
+        let is_complete = self.remove_subtree(&location, node, &mut entry_count)?;
+        if is_complete {
+            self.touch_parent(&location)?;
+        }
+        if matches!(mode, RemoveMode::Object { .. }) {
+            entry_count += self.remove_implicit_parents(location)?;
+        }
+        Ok(Outcome::Removed { entry_count, is_complete })
+    }
+
+    /// Removes descendants, depth first, until the work budget is spent; always at least one entry.
+    /// Returns whether `node` itself was removed.
+    fn remove_subtree(
+        &mut self,
+        location: &Location,
+        node: Node,
+        entry_count: &mut u64,
+    ) -> Result<bool> {
+        let version = node.entry.version;
+        while node.entry.is_directory()
+            && let Some((key, child)) = self.get_first(keys::children(version))?
+        {
+            if self.work_budget == 0 && *entry_count > 0 {
+                return Ok(false);
+            }
+            let child_location =
+                location.join(version, get_child_key(&key)?.trim_end_matches('/'))?;
+            let child = self.get_required(&keys::node(child))?;
+            if !self.remove_subtree(&child_location, child, entry_count)? {
+                return Ok(false);
+            }
+        }
+        self.spend_work(1);
+        *entry_count += 1;
+        self.delete_entry(location, node)?;
+        Ok(true)
+    }
+
+    fn remove_implicit_parents(&mut self, mut location: Location) -> Result<u64> {
+        let mut entry_count = 0;
+        while let Some(parent) = location.get_parent()
+            && let Some(node) = self.find_node(&parent)?
+            && node.entry.is_implicit
+            && self.is_empty_directory(&node.entry)?
+        {
+            self.delete_entry(&parent, node)?;
+            self.touch_parent(&parent)?;
+            entry_count += 1;
+            location = parent;
+        }
+        Ok(entry_count)
+    }
+}

@@ -1,0 +1,122 @@
+//! Retained versions, the quota, and the expiry of everything that has a deadline.
+
+use std::time::Duration;
+
+use heronfs_proto::index::{Entry, IndexError, MIN_FORCED_RETENTION, UnixTime};
+use heronfs_proto::path::VolumePath;
+
+use crate::error::{Result, StorageError};
+use crate::keys;
+use crate::records::{MAX_CLOCK_STEP, Node, Retirement};
+use crate::state::{State, Table, WritableState};
+
+/// While a deadline is pending, an idle group logs a command this often to advance its clock.
+const CLOCK_TICK: Duration = Duration::from_secs(MAX_CLOCK_STEP.as_secs() / 2);
+/// The number of retained versions that one mutation may discard to make space.
+const MAX_FORCED_EXPIRIES: usize = 16_384;
+
+impl<T: Table> State<T> {
+    pub fn is_maintenance_due(&self, now: UnixTime) -> Result<bool, StorageError> {
+        let retention = self.header.retention;
+        let deadlines = [
+            self.get_first(keys::retention_queue())?
+                .map(|(_, (retired, _))| retired.add_duration(retention)),
+            self.get_first(keys::upload_queue())?.map(|(_, (deadline, _))| deadline),
+            self.get_first(keys::multipart_queue())?.map(|(_, (deadline, _))| deadline),
+        ];
+        let is_tick_due =
+            Duration::from_nanos(now.0.abs_diff(self.header.wall_time.0)) >= CLOCK_TICK;
+        let clock = self.header.project_clock(now);
+        Ok(deadlines.into_iter().flatten().any(|deadline| is_tick_due || deadline <= clock))
+    }
+}
+
+impl WritableState<'_> {
+    /// Retains `node`, which was replaced or removed at `path`.
+    pub fn retire_version(&mut self, path: &VolumePath, mut node: Node) -> Result<()> {
+        if self.header.retention.is_zero() {
+            return self.destroy_version(&node.entry);
+        }
+        let (version, clock) = (node.entry.version, self.header.clock);
+        node.retirement = Some(Retirement { path: path.clone(), wall_time: self.header.wall_time });
+        self.header.usage.retained_version_count += 1;
+        self.put(keys::node(version), &node)?;
+        self.put(keys::history_item(path, version), &version)?;
+        Ok(self.put(keys::retention_item(clock, version), &(clock, version))?)
+    }
+
+    fn destroy_version(&mut self, entry: &Entry) -> Result<()> {
+        for blob in &entry.blobs {
+            self.release_blob_reference(blob.blob_id)?;
+        }
+        Ok(self.delete(keys::node(entry.version))?)
+    }
+
+    /// Destroys the oldest retained version if it has been retained for `min_age`, and returns
+    /// whether it did.
+    fn expire_oldest_version(&mut self, min_age: Duration) -> Result<bool> {
+        let Some((key, (retired, version))) = self.get_first(keys::retention_queue())? else {
+            return Ok(false);
+        };
+        if retired.add_duration(min_age) > self.header.clock {
+            return Ok(false);
+        }
+        let node = self.get_required(&keys::node(version))?;
+        let retirement = node
+            .retirement
+            .ok_or(StorageError::Inconsistent("a current version is in the retention queue"))?;
+        self.header.usage.retained_version_count -= 1;
+        self.delete(key)?;
+        self.delete(keys::history_item(&retirement.path, version))?;
+        self.destroy_version(&node.entry)?;
+        self.spend_work(1);
+        Ok(true)
+    }
+
+    /// Cuts retention short, oldest first, until the volume stores at most `target_bytes`.
+    pub fn release_space(&mut self, target_bytes: u64) -> Result<()> {
+        let min_age = self.header.retention.min(MIN_FORCED_RETENTION);
+        for _ in 0..MAX_FORCED_EXPIRIES {
+            if self.header.usage.stored_bytes <= target_bytes
+                || !self.expire_oldest_version(min_age)?
+            {
+                break;
+            }
+        }
+        Ok(())
+    }
+
+    /// Makes space for a write, or refuses it. `added_bytes` of the write are already counted in
+    /// the usage, and `pending_bytes` are not.
+    pub fn enforce_quota(&mut self, added_bytes: u64, pending_bytes: u64) -> Result<()> {
+        let Some(quota_bytes) = self.header.quota_bytes else { return Ok(()) };
+        let stored_bytes = self.header.usage.stored_bytes - added_bytes;
+        if let Some(target_bytes) = quota_bytes.checked_sub(pending_bytes) {
+            self.release_space(target_bytes)?;
+            if self.header.usage.stored_bytes <= target_bytes {
+                return Ok(());
+            }
+        }
+        let required_bytes = added_bytes + pending_bytes;
+        Err(IndexError::QuotaExceeded { quota_bytes, stored_bytes, required_bytes }.into())
+    }
+
+    /// Expires uploads, multipart uploads and retained versions, within the work budget.
+    pub fn expire_records(&mut self) -> Result<()> {
+        while self.work_budget > 0
+            && let Some((_, (deadline, blob_id))) = self.get_first(keys::upload_queue())?
+            && deadline <= self.header.clock
+        {
+            self.end_upload(blob_id, deadline)?;
+            self.destroy_blob(blob_id)?;
+        }
+        while self.work_budget > 0
+            && let Some((_, (deadline, upload_id))) = self.get_first(keys::multipart_queue())?
+            && deadline <= self.header.clock
+        {
+            self.delete_multipart(&self.get_required(&keys::multipart(upload_id))?)?;
+        }
+        while self.work_budget > 0 && self.expire_oldest_version(self.header.retention)? {}
+        Ok(())
+    }
+}

@@ -1,0 +1,73 @@
+//! The state of the root group: volumes and revocations.
+
+use heronfs_proto::index::{IndexError, MAX_REVOCATIONS, Page, VolumeRecord};
+use heronfs_proto::path::Name;
+use heronfs_proto::{Contact, RingKey, VolumeId};
+
+use crate::error::{Result, check_argument, check_limit};
+use crate::keys;
+use crate::listing::collect_page;
+use crate::state::{State, Table, WritableState};
+use crate::validation::validate_credential_name;
+
+/// Bounds a record; a group has at most 9 voters.
+const MAX_FOUNDING_VOTERS: u64 = 32;
+
+impl<T: Table> State<T> {
+    pub fn get_volume_record(&self, name: &Name) -> Result<VolumeRecord> {
+        let record = self.get(&keys::volumes().with_text(name.as_str()))?;
+        Ok(record.ok_or_else(|| IndexError::NoSuchVolume(name.clone()))?)
+    }
+
+    pub fn list_volumes(
+        &self,
+        start_after: Option<&Name>,
+        limit: u32,
+    ) -> Result<Page<VolumeRecord, Name>> {
+        let start_after = keys::volumes().with_text(start_after.map_or("", Name::as_str));
+        let records = self.scan(keys::volumes(), &start_after.bytes)?;
+        collect_page(records, limit, |_, record| Ok((record.name.clone(), record)))
+    }
+}
+
+impl WritableState<'_> {
+    pub fn create_volume(
+        &mut self,
+        name: &Name,
+        volume_id: VolumeId,
+        voters: &[Contact],
+    ) -> Result<VolumeRecord> {
+        let key = keys::volumes().with_text(name.as_str());
+        match self.get(&key)? {
+            Some(record) if record.is_founded => {
+                return Err(IndexError::AlreadyExists(format!("/{name}")).into());
+            }
+            Some(record) => return Ok(record),
+            None => {}
+        }
+        let is_derived = volume_id.ring_key() == RingKey::from_volume_name(name.as_str());
+        check_argument(is_derived, "volume_id does not start with the ring key of the name")?;
+        check_limit("the number of founding voters", voters.len() as u64, MAX_FOUNDING_VOTERS)?;
+        let record = VolumeRecord {
+            name: name.clone(),
+            volume_id,
+            voters: voters.to_vec(),
+            created: self.header.wall_time,
+            is_founded: false,
+        };
+        self.put(key, &record)?;
+        Ok(record)
+    }
+
+    pub fn mark_volume_founded(&mut self, name: &Name) -> Result<()> {
+        let record = VolumeRecord { is_founded: true, ..self.get_volume_record(name)? };
+        Ok(self.put(keys::volumes().with_text(name.as_str()), &record)?)
+    }
+
+    pub fn revoke_credential(&mut self, name: &str) -> Result<()> {
+        validate_credential_name(name)?;
+        self.put(keys::revocations().with_text(name), &name.to_owned())?;
+        let revocation_count = self.list_values(keys::revocations())?.len() as u64;
+        Ok(check_limit("the number of revocations", revocation_count, MAX_REVOCATIONS as u64)?)
+    }
+}

@@ -1,0 +1,198 @@
+//! Typed and checksummed access to the table of one state, with rollback of a refused operation.
+
+use std::ops::Bound;
+
+use bytes::Bytes;
+use heronfs_proto::codec::{decode, decode_record, encode, encode_record};
+use heronfs_proto::index::{EntryKind, IndexError, VersionId};
+use heronfs_proto::path::{Name, VolumePath};
+use heronfs_proto::{ChunkSize, VolumeId};
+use redb::ReadableTable;
+use serde::Serialize;
+use serde::de::DeserializeOwned;
+
+use crate::Genesis;
+use crate::error::{Result, StorageError, split_failure};
+use crate::files::build_entry;
+use crate::keys::{self, Key};
+use crate::records::Header;
+
+/// The number of entries, versions or uploads that one command removes before it stops, so that no
+/// command delays the log for long.
+const WORK_BUDGET: usize = 1024;
+
+pub(crate) type RawBytes = &'static [u8];
+
+/// A table of a read transaction or of a write transaction.
+pub(crate) trait Table: ReadableTable<RawBytes, RawBytes> {}
+
+impl<T: ReadableTable<RawBytes, RawBytes>> Table for T {}
+
+pub(crate) struct State<T> {
+    table: T,
+    pub header: Header,
+    /// What remains of [`WORK_BUDGET`].
+    pub work_budget: usize,
+    /// The previous value of each key that the command has written, oldest first.
+    undo_log: Vec<(Vec<u8>, Option<Vec<u8>>)>,
+}
+
+pub(crate) type WritableState<'a> = State<redb::Table<'a, RawBytes, RawBytes>>;
+
+/// The fields of [`Genesis::Volume`].
+pub(crate) struct Volume<'a> {
+    pub name: &'a Name,
+    pub volume_id: VolumeId,
+    pub chunk_size: ChunkSize,
+}
+
+fn digest_key(key: &[u8]) -> [u8; 4] {
+    *blake3::hash(key).as_bytes().first_chunk().expect("a hash has 32 bytes")
+}
+
+/// Returns the encoded value in `record`. The checksum covers a digest of the key, so a corrupt key
+/// is detected too.
+pub(crate) fn verify_record(key: &[u8], record: &[u8]) -> Result<Bytes, StorageError> {
+    let (key_digest, value): ([u8; 4], Bytes) = decode_record(record)?;
+    if key_digest != digest_key(key) {
+        return Err(StorageError::Inconsistent("a record is stored under another record's key"));
+    }
+    Ok(value)
+}
+
+fn read_value<V: DeserializeOwned>(
+    table: &impl Table,
+    key: &Key<V>,
+) -> Result<Option<V>, StorageError> {
+    let Some(record) = table.get(key.bytes.as_slice())? else { return Ok(None) };
+    Ok(Some(decode(&verify_record(&key.bytes, record.value())?)?))
+}
+
+impl<T: Table> State<T> {
+    fn new(table: T, header: Header) -> Self {
+        Self { table, header, work_budget: WORK_BUDGET, undo_log: Vec::new() }
+    }
+
+    pub fn load(table: T) -> Result<Self, StorageError> {
+        let header = read_value(&table, &keys::header())?;
+        Ok(Self::new(table, header.ok_or(StorageError::Inconsistent("the header is missing"))?))
+    }
+
+    pub fn get<V: DeserializeOwned>(&self, key: &Key<V>) -> Result<Option<V>, StorageError> {
+        read_value(&self.table, key)
+    }
+
+    /// Reads a record that another record refers to.
+    pub fn get_required<V: DeserializeOwned>(&self, key: &Key<V>) -> Result<V, StorageError> {
+        self.get(key)?.ok_or(StorageError::Inconsistent("a referenced record is missing"))
+    }
+
+    /// Iterates over the records whose keys start with `prefix` and sort after `start_after`.
+    pub fn scan<V: DeserializeOwned>(
+        &self,
+        prefix: Key<V>,
+        start_after: &[u8],
+    ) -> Result<impl Iterator<Item = Result<(Key<V>, V), StorageError>> + use<'_, T, V>, StorageError>
+    {
+        let start = match prefix.bytes.as_slice() {
+            prefix if prefix > start_after => Bound::Included(prefix),
+            _ => Bound::Excluded(start_after),
+        };
+        let records = self.table.range((start, Bound::<&[u8]>::Unbounded))?;
+        Ok(records.map_while(move |item| {
+            let read_item = || {
+                let (key, record) = item?;
+                let value = verify_record(key.value(), record.value())?;
+                if !key.value().starts_with(&prefix.bytes) {
+                    return Ok(None);
+                }
+                Ok(Some((Key::from_bytes(key.value().to_vec()), decode(&value)?)))
+            };
+            read_item().transpose()
+        }))
+    }
+
+    pub fn get_first<V: DeserializeOwned>(
+        &self,
+        prefix: Key<V>,
+    ) -> Result<Option<(Key<V>, V)>, StorageError> {
+        self.scan(prefix, &[])?.next().transpose()
+    }
+
+    /// Reads every value under `prefix`. The caller bounds their number.
+    pub fn list_values<V: DeserializeOwned>(&self, prefix: Key<V>) -> Result<Vec<V>, StorageError> {
+        self.scan(prefix, &[])?.map(|item| Ok(item?.1)).collect()
+    }
+
+    pub fn get_volume(&self) -> Result<Volume<'_>, IndexError> {
+        match self.header.genesis {
+            Genesis::Volume { ref name, volume_id, chunk_size } => {
+                Ok(Volume { name, volume_id, chunk_size })
+            }
+            Genesis::Root => {
+                Err(IndexError::InvalidRequest("the root group is not a volume".into()))
+            }
+        }
+    }
+
+    /// Returns `/VOLUME/path`, for an error.
+    pub fn format_path(&self, path: &VolumePath) -> String {
+        let volume_name = self.get_volume().map_or("", |volume| volume.name.as_str());
+        format!("/{volume_name}{}{path}", if path.is_root() { "" } else { "/" })
+    }
+}
+
+impl<'a> WritableState<'a> {
+    /// Writes the initial state into the empty `table`.
+    pub fn create(
+        table: redb::Table<'a, RawBytes, RawBytes>,
+        genesis: &Genesis,
+    ) -> Result<(), StorageError> {
+        let mut state = Self::new(table, Header::new(genesis.clone()));
+        let root =
+            build_entry(VersionId::ROOT_DIRECTORY, EntryKind::Directory, state.header.wall_time);
+        state.put(keys::node(root.version), &root.into())?;
+        state.save_header()
+    }
+
+    pub fn save_header(&mut self) -> Result<(), StorageError> {
+        self.put(keys::header(), &self.header.clone())
+    }
+
+    pub fn put<V: Serialize>(&mut self, key: Key<V>, value: &V) -> Result<(), StorageError> {
+        let record = encode_record(&(digest_key(&key.bytes), Bytes::from(encode(value))));
+        let previous = self.table.insert(key.bytes.as_slice(), record.as_slice())?;
+        self.undo_log.push((key.bytes, previous.map(|record| record.value().to_vec())));
+        Ok(())
+    }
+
+    pub fn delete<V>(&mut self, key: Key<V>) -> Result<(), StorageError> {
+        let previous = self.table.remove(key.bytes.as_slice())?;
+        self.undo_log.push((key.bytes, previous.map(|record| record.value().to_vec())));
+        Ok(())
+    }
+
+    /// Runs `operation`, and reverts its changes if it is refused.
+    pub fn run_atomically<V>(
+        &mut self,
+        operation: impl FnOnce(&mut Self) -> Result<V>,
+    ) -> Result<Result<V, IndexError>, StorageError> {
+        self.undo_log.clear();
+        let previous_header = self.header.clone();
+        let result = split_failure(operation(self))?;
+        if result.is_err() {
+            self.header = previous_header;
+            while let Some((key, previous)) = self.undo_log.pop() {
+                match previous {
+                    Some(record) => self.table.insert(key.as_slice(), record.as_slice())?,
+                    None => self.table.remove(key.as_slice())?,
+                };
+            }
+        }
+        Ok(result)
+    }
+
+    pub fn spend_work(&mut self, unit_count: usize) {
+        self.work_budget = self.work_budget.saturating_sub(unit_count);
+    }
+}

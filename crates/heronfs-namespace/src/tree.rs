@@ -1,0 +1,229 @@
+//! The directory tree: path resolution, and linking and unlinking of entries.
+
+use heronfs_proto::index::{Condition, Destination, Entry, EntryKind, IndexError, VersionId};
+use heronfs_proto::path::{VolumePath, validate_path_size};
+
+use crate::error::{Failure, Result};
+use crate::keys;
+use crate::records::{Node, SubtreeBound};
+use crate::state::{State, Table, WritableState};
+
+/// A path whose parent directories all exist.
+pub(crate) struct Location {
+    pub path: VolumePath,
+    /// The directories from the root to the parent; empty for the root directory itself.
+    pub ancestors: Vec<VersionId>,
+}
+
+impl Location {
+    const ROOT: Self = Self { path: VolumePath::ROOT, ancestors: Vec::new() };
+
+    /// Returns the location of `name` in `directory`, the entry at this location.
+    pub fn join(&self, directory: VersionId, name: &str) -> Result<Self> {
+        let ancestors = [&self.ancestors[..], &[directory]].concat();
+        Ok(Self { path: self.path.join(name)?, ancestors })
+    }
+
+    pub fn get_parent(&self) -> Option<Self> {
+        let (_, ancestors) = self.ancestors.split_last()?;
+        Some(Self { path: self.path.parent()?, ancestors: ancestors.to_vec() })
+    }
+
+    /// Returns the parent directory and the name in it.
+    fn split_name(&self) -> Result<(VersionId, &str), IndexError> {
+        let pair = self.ancestors.last().copied().zip(self.path.file_name());
+        pair.ok_or_else(|| {
+            IndexError::InvalidRequest(
+                "the root of a volume cannot be moved, replaced or removed".into(),
+            )
+        })
+    }
+}
+
+impl<T: Table> State<T> {
+    /// Builds the error `variant` for `path`.
+    pub fn refuse(&self, variant: fn(String) -> IndexError, path: &VolumePath) -> Failure {
+        variant(self.format_path(path)).into()
+    }
+
+    /// Descends along the parents of `path`. Returns the location of `path` or of its first parent
+    /// that is not a directory.
+    fn descend(&self, path: &VolumePath) -> Result<Location> {
+        let mut names = path.names().peekable();
+        let mut ancestors = Vec::new();
+        let mut directory = VersionId::ROOT_DIRECTORY;
+        while let Some(name) = names.next() {
+            ancestors.push(directory);
+            if names.peek().is_none() {
+                return Ok(Location { path: path.clone(), ancestors });
+            }
+            match self.get(&keys::child(directory, name, true))? {
+                Some(child) => directory = child,
+                None => {
+                    let names: Vec<_> = path.names().take(ancestors.len()).collect();
+                    return Ok(Location { path: names.join("/").try_into()?, ancestors });
+                }
+            }
+        }
+        Ok(Location::ROOT)
+    }
+
+    pub fn find_node(&self, location: &Location) -> Result<Option<Node>> {
+        let version = match location.split_name() {
+            Err(_) => Some(VersionId::ROOT_DIRECTORY),
+            Ok((directory, name)) => match self.get(&keys::child(directory, name, false))? {
+                None => self.get(&keys::child(directory, name, true))?,
+                version => version,
+            },
+        };
+        Ok(version.map(|version| self.get_required(&keys::node(version))).transpose()?)
+    }
+
+    /// Returns the entry at `path`, or `None` if it or a parent is missing or a parent is a file.
+    pub fn find_entry(&self, path: &VolumePath) -> Result<Option<(Location, Node)>> {
+        let location = self.descend(path)?;
+        if location.path != *path {
+            return Ok(None);
+        }
+        Ok(self.find_node(&location)?.map(|node| (location, node)))
+    }
+
+    pub fn resolve_path(&self, path: &VolumePath) -> Result<(Location, Node)> {
+        self.find_entry(path)?.ok_or_else(|| self.refuse(IndexError::NotFound, path))
+    }
+
+    /// Returns the current entry at `path`, or the current or retained `version` of `path`.
+    pub fn resolve_version(&self, path: &VolumePath, version: Option<VersionId>) -> Result<Node> {
+        let Some(version) = version else { return Ok(self.resolve_path(path)?.1) };
+        if let Some(node) = self.get(&keys::node(version))? {
+            let is_at_path = match &node.retirement {
+                _ if path.is_root() => true,
+                Some(retirement) => retirement.path == *path,
+                None => self
+                    .find_entry(path)?
+                    .is_some_and(|(_, current)| current.entry.version == version),
+            };
+            if is_at_path {
+                return Ok(node);
+            }
+        }
+        Err(IndexError::NoSuchVersion { path: self.format_path(path), version }.into())
+    }
+
+    pub fn is_empty_directory(&self, entry: &Entry) -> Result<bool> {
+        Ok(entry.is_directory() && self.get_first(keys::children(entry.version))?.is_none())
+    }
+
+    pub fn check_condition(
+        &self,
+        path: &VolumePath,
+        node: Option<&Node>,
+        condition: Condition,
+    ) -> Result<()> {
+        let actual = node.map(|node| node.entry.version);
+        match condition {
+            Condition::Absent if actual.is_some() => {
+                Err(self.refuse(IndexError::AlreadyExists, path))
+            }
+            Condition::Version(expected) if actual != Some(expected) => {
+                Err(IndexError::VersionMismatch { path: self.format_path(path), expected, actual }
+                    .into())
+            }
+            _ => Ok(()),
+        }
+    }
+}
+
+impl WritableState<'_> {
+    /// Creates the missing parents of `destination` and checks its condition. Returns its location
+    /// and the entry that is there.
+    pub fn prepare_destination(
+        &mut self,
+        destination: &Destination,
+    ) -> Result<(Location, Option<Node>)> {
+        let mut location = self.descend(&destination.path)?;
+        for name in destination.path.names().skip(location.ancestors.len()) {
+            if self.find_node(&location)?.is_some() {
+                return Err(self.refuse(IndexError::NotADirectory, &location.path));
+            }
+            if !destination.create_parents {
+                return Err(self.refuse(IndexError::NotFound, &location.path));
+            }
+            let parent = Entry { is_implicit: true, ..self.allocate_entry(EntryKind::Directory) };
+            let parent = self.insert_entry(&location, parent)?;
+            self.touch_parent(&location)?;
+            location = location.join(parent.version, name)?;
+        }
+        let existing = self.find_node(&location)?;
+        self.check_condition(&location.path, existing.as_ref(), destination.condition)?;
+        Ok((location, existing))
+    }
+
+    /// Stores the new `entry` at `location`, which is free.
+    pub fn insert_entry(&mut self, location: &Location, entry: Entry) -> Result<Entry> {
+        let usage = &mut self.header.usage;
+        usage.directory_count += u64::from(entry.is_directory());
+        usage.file_count += u64::from(!entry.is_directory());
+        usage.file_bytes =
+            usage.file_bytes.saturating_add(if entry.is_file() { entry.size } else { 0 });
+        let node = Node::from(entry);
+        self.put(keys::node(node.entry.version), &node)?;
+        self.link_node(location, &node)?;
+        Ok(node.entry)
+    }
+
+    /// Removes `node`, a file, a link or an empty directory, from `location`, and retains it.
+    pub fn delete_entry(&mut self, location: &Location, node: Node) -> Result<()> {
+        self.unlink_node(location, &node)?;
+        let (usage, entry) = (&mut self.header.usage, &node.entry);
+        if entry.is_directory() {
+            usage.directory_count -= 1;
+            return Ok(self.delete(keys::node(entry.version))?);
+        }
+        usage.file_count -= 1;
+        usage.file_bytes =
+            usage.file_bytes.saturating_sub(if entry.is_file() { entry.size } else { 0 });
+        self.retire_version(&location.path, node)
+    }
+
+    /// Adds the name of `node` to its parent, and raises the subtree bounds of its ancestors.
+    pub fn link_node(&mut self, location: &Location, node: &Node) -> Result<()> {
+        let (parent, name) = location.split_name()?;
+        let mut bound = node.subtree;
+        validate_path_size(
+            location.path.as_str().len() + bound.byte_count,
+            location.ancestors.len() + bound.depth,
+        )?;
+        self.put(keys::child(parent, name, node.entry.is_directory()), &node.entry.version)?;
+        for (&version, name) in location.ancestors.iter().rev().zip(location.path.names().rev()) {
+            let mut ancestor = self.get_required(&keys::node(version))?;
+            bound = SubtreeBound {
+                byte_count: ancestor.subtree.byte_count.max(bound.byte_count + 1 + name.len()),
+                depth: ancestor.subtree.depth.max(bound.depth + 1),
+            };
+            if bound == ancestor.subtree {
+                break;
+            }
+            ancestor.subtree = bound;
+            self.put(keys::node(version), &ancestor)?;
+        }
+        Ok(())
+    }
+
+    /// Removes the name of `node` from its parent.
+    pub fn unlink_node(&mut self, location: &Location, node: &Node) -> Result<()> {
+        let (parent, name) = location.split_name()?;
+        Ok(self.delete(keys::child(parent, name, node.entry.is_directory()))?)
+    }
+
+    /// Sets the modification time of the parent of `location`, whose names have changed.
+    pub fn touch_parent(&mut self, location: &Location) -> Result<()> {
+        let (parent, _) = location.split_name()?;
+        let mut node = self.get_required(&keys::node(parent))?;
+        if node.entry.modified != self.header.wall_time {
+            node.entry.modified = self.header.wall_time;
+            self.put(keys::node(parent), &node)?;
+        }
+        Ok(())
+    }
+}
