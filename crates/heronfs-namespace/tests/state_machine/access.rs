@@ -1,0 +1,119 @@
+//! Roles, grants and the root group.
+
+use heronfs_namespace::Genesis;
+use heronfs_proto::index::*;
+use heronfs_proto::path::Name;
+use heronfs_proto::{Access, Role, VolumeId};
+
+use crate::fixture::*;
+
+fn build_grant(user: &str, access: Access) -> Mutation {
+    Mutation::Grant { user: user.into(), access }
+}
+
+#[test]
+fn each_identity_has_exactly_its_granted_access() {
+    let mut group = Group::create_volume();
+    let entry = group.put_file("file", 1).unwrap();
+    group.apply_batch(vec![
+        build_grant("reader", Access::Read),
+        build_grant("writer", Access::Write),
+        build_grant("former", Access::Write),
+        build_grant("former", Access::None),
+    ]);
+    for (role, name, access) in [
+        (Role::User, "reader", Access::Read),
+        (Role::User, "writer", Access::Write),
+        (Role::User, "former", Access::None),
+        (Role::User, "admin", Access::None),
+        (Role::Peer, "writer", Access::None),
+    ] {
+        group.identity = build_identity(role, name);
+        let path = parse_path("file");
+        for query in [
+            Query::Open { path: path.clone(), version: None, range: 0..1 },
+            Query::ListVersions { path, is_recursive: false, start_after: None, limit: 1 },
+            Query::Renew(entry.version),
+            Query::GetChunkHashes { blob_id: entry.blobs[0].blob_id, chunk_range: 0..1 },
+        ] {
+            assert_eq!(group.run_query(query).is_ok(), access >= Access::Read, "{role:?} {name}");
+        }
+        let begin = IndexRequest::Upload(UploadRequest::Begin { blob_count: 1, expected_bytes: 0 });
+        assert_eq!(group.apply_request(begin).is_ok(), access == Access::Write);
+        assert_eq!(
+            group.apply_mutation(build_commit("new", Content::default())).is_ok(),
+            access == Access::Write
+        );
+        for mutation in [build_grant(name, Access::Write), Mutation::SetQuota(None)] {
+            assert_eq!(group.apply_mutation(mutation), Err(IndexError::RoleDenied(name.into())));
+        }
+        assert_eq!(group.run_query(Query::GetBlobStatuses(Vec::new())).is_ok(), role == Role::Peer);
+    }
+}
+
+#[test]
+fn upload_belongs_to_the_key_that_began_it() {
+    let mut group = Group::create_volume();
+    let blob_id = group.begin_upload();
+    group.identity = build_identity(Role::Admin, "other");
+    let result = group.apply_request(IndexRequest::Upload(UploadRequest::KeepAlive(vec![blob_id])));
+    assert!(matches!(result, Ok(Reply::Uploads { blob_ids, .. }) if blob_ids.is_empty()));
+    group.apply_request(IndexRequest::Upload(UploadRequest::Abandon(vec![blob_id]))).unwrap();
+    group.apply_mutation(build_commit("file", build_content(blob_id, 1))).unwrap_err();
+    assert_eq!(group.get_blob_status(blob_id), BlobStatus::Pending);
+}
+
+#[test]
+fn duplicate_of_a_denied_write_stays_denied_after_a_grant() {
+    let mut group = Group::create_volume();
+    let request_id = group.create_request_id();
+    let request = IndexRequest::Mutate {
+        request_id,
+        mutations: vec![build_commit("file", Content::default())],
+    };
+    let operation = heronfs_namespace::Operation::Request {
+        identity: build_identity(Role::User, "helga"),
+        request,
+    };
+    let denial = group.apply_operation(operation.clone());
+    group.apply_mutation(build_grant("helga", Access::Write)).unwrap();
+    assert_eq!(group.apply_operation(operation), denial);
+    assert!(group.get_entry("file").is_err());
+}
+
+#[test]
+fn root_group_assigns_one_uuid_to_a_name() {
+    let mut root = Group::from_genesis(&Genesis::Root);
+    let name: Name = "data".parse().unwrap();
+    let build_creation = |nonce| Mutation::CreateVolume {
+        name: name.clone(),
+        volume_id: VolumeId::new("data", nonce),
+        voters: Vec::new(),
+    };
+    assert_eq!(
+        root.run_query(Query::GetVolume(name.clone())),
+        Err(IndexError::NoSuchVolume(name.clone()))
+    );
+    let first_outcome = root.apply_mutation(build_creation(1)).unwrap();
+    assert_eq!(root.apply_mutation(build_creation(2)), Ok(first_outcome));
+    root.apply_mutation(Mutation::MarkVolumeFounded { name: name.clone() }).unwrap();
+    assert_eq!(
+        root.apply_mutation(build_creation(3)),
+        Err(IndexError::AlreadyExists("/data".into()))
+    );
+    root.apply_mutation(Mutation::Revoke { name: "helga".into() }).unwrap();
+
+    root.identity = build_identity(Role::Peer, "fleet");
+    assert_eq!(
+        root.run_query(Query::ListRevocations),
+        Ok(Reply::Revocations(vec!["helga".into()]))
+    );
+    for mutation in [build_creation(4), Mutation::Revoke { name: "admin".into() }] {
+        assert_eq!(root.apply_mutation(mutation), Err(IndexError::RoleDenied("fleet".into())));
+    }
+    let volume_result = Group::create_volume().run_query(Query::GetVolume(name));
+    assert!(
+        matches!(volume_result, Err(IndexError::InvalidRequest(_))),
+        "only the root group may report absence"
+    );
+}

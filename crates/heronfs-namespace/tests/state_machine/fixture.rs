@@ -1,0 +1,195 @@
+//! One group in an in-memory database.
+
+use std::time::Duration;
+
+use heronfs_namespace::{Command, Genesis, Namespace, Operation};
+use heronfs_proto::index::*;
+use heronfs_proto::path::VolumePath;
+use heronfs_proto::{BlobId, ChunkSize, Hash, Identity, PeerId, RingKey, Role, VolumeId};
+use redb::backends::InMemoryBackend;
+use redb::{Database, ReadableDatabase};
+
+pub const CHUNK_BYTES: u64 = 64 << 10;
+
+pub fn parse_path(text: &str) -> VolumePath {
+    text.parse().unwrap()
+}
+
+pub fn build_identity(role: Role, name: &str) -> Identity {
+    Identity { key_id: PeerId::from_public_key(name.as_bytes()), role, name: name.into() }
+}
+
+pub fn build_hash(chunk_index: u32) -> Hash {
+    Hash(blake3::hash(&chunk_index.to_le_bytes()).into())
+}
+
+pub fn build_chunk_hashes(blob_id: BlobId, range: std::ops::Range<u32>) -> ChunkHashes {
+    ChunkHashes { blob_id, first_chunk_index: range.start, hashes: range.map(build_hash).collect() }
+}
+
+pub fn build_content(blob_id: BlobId, length: u64) -> Content {
+    let chunk_hashes = build_chunk_hashes(blob_id, 0..ChunkSize::MIN.count_chunks(length));
+    Content { blobs: vec![BlobManifest { chunk_hashes, length }], ..Content::default() }
+}
+
+pub fn build_commit(path: &str, content: Content) -> Mutation {
+    Mutation::Commit {
+        destination: parse_path(path).into(),
+        content,
+        attributes: Attributes::default(),
+    }
+}
+
+pub fn build_remove(path: &str, mode: RemoveMode) -> Mutation {
+    Mutation::Remove { path: parse_path(path), condition: Condition::Always, mode }
+}
+
+pub fn build_rename(source: &str, destination: &str) -> Mutation {
+    Mutation::Rename { source: parse_path(source), destination: parse_path(destination).into() }
+}
+
+pub fn create_database() -> Database {
+    Database::builder().create_with_backend(InMemoryBackend::new()).unwrap()
+}
+
+pub struct Group {
+    pub database: Database,
+    pub namespace: Namespace,
+    pub identity: Identity,
+    pub now: UnixTime,
+    nonce: u128,
+}
+
+impl Group {
+    pub fn from_genesis(genesis: &Genesis) -> Self {
+        let (database, namespace) = (create_database(), Namespace::new(RingKey(1), 0));
+        let transaction = database.begin_write().unwrap();
+        namespace.initialize(&transaction, genesis).unwrap();
+        transaction.commit().unwrap();
+        let identity = build_identity(Role::Admin, "admin");
+        Self { database, namespace, identity, now: UnixTime(1_800_000_000_000_000_000), nonce: 0 }
+    }
+
+    pub fn create_volume() -> Self {
+        let (name, volume_id) = ("data".parse().unwrap(), VolumeId::new("data", 7));
+        Self::from_genesis(&Genesis::Volume { name, volume_id, chunk_size: ChunkSize::MIN })
+    }
+
+    pub fn apply_operation(&self, operation: Operation) -> Result<Reply, IndexError> {
+        let transaction = self.database.begin_write().unwrap();
+        let response = self.namespace.apply(&transaction, &Command { time: self.now, operation });
+        transaction.commit().unwrap();
+        response.unwrap().result
+    }
+
+    pub fn apply_request(&self, request: IndexRequest) -> Result<Reply, IndexError> {
+        self.apply_operation(Operation::Request { identity: self.identity.clone(), request })
+    }
+
+    fn get_response(&self, query: &Query) -> IndexResponse {
+        self.namespace.query(&self.database.begin_read().unwrap(), &self.identity, query).unwrap()
+    }
+
+    pub fn run_query(&self, query: Query) -> Result<Reply, IndexError> {
+        self.get_response(&query).result
+    }
+
+    pub fn create_request_id(&mut self) -> RequestId {
+        self.nonce += 1;
+        RequestId { sequence: self.get_response(&Query::GetSequence).sequence, nonce: self.nonce }
+    }
+
+    pub fn apply_batch(&mut self, mutations: Vec<Mutation>) -> Vec<Result<Outcome, IndexError>> {
+        let request_id = self.create_request_id();
+        match self.apply_request(IndexRequest::Mutate { request_id, mutations }) {
+            Ok(Reply::Outcomes(outcomes)) => outcomes,
+            other => panic!("expected outcomes, got {other:?}"),
+        }
+    }
+
+    pub fn apply_mutation(&mut self, mutation: Mutation) -> Result<Outcome, IndexError> {
+        self.apply_batch(vec![mutation]).remove(0)
+    }
+
+    pub fn begin_upload(&self) -> BlobId {
+        let request = UploadRequest::Begin { blob_count: 1, expected_bytes: 0 };
+        match self.apply_request(IndexRequest::Upload(request)) {
+            Ok(Reply::Uploads { blob_ids, .. }) => blob_ids[0],
+            other => panic!("expected an upload, got {other:?}"),
+        }
+    }
+
+    pub fn put_file(&mut self, path: &str, length: u64) -> Result<Entry, IndexError> {
+        let content = build_content(self.begin_upload(), length);
+        self.apply_mutation(build_commit(path, content))?;
+        self.get_entry(path)
+    }
+
+    pub fn get_entry(&self, path: &str) -> Result<Entry, IndexError> {
+        match self.run_query(Query::Stat { path: parse_path(path), version: None })? {
+            Reply::Entry(entry) => Ok(entry),
+            other => panic!("expected an entry, got {other:?}"),
+        }
+    }
+
+    pub fn get_blob_status(&self, blob_id: BlobId) -> BlobStatus {
+        match self.run_query(Query::GetBlobStatuses(vec![blob_id])) {
+            Ok(Reply::BlobStatuses(statuses)) => statuses[0],
+            other => panic!("expected a status, got {other:?}"),
+        }
+    }
+
+    pub fn get_version_status(&self, version: VersionId) -> VersionStatus {
+        match self.run_query(Query::Renew(version)) {
+            Ok(Reply::Renewed { status, .. }) => status,
+            other => panic!("expected a renewal, got {other:?}"),
+        }
+    }
+
+    pub fn get_usage(&self) -> Usage {
+        match self.run_query(Query::GetVolumeInfo) {
+            Ok(Reply::VolumeInfo(info)) => info.usage,
+            other => panic!("expected volume information, got {other:?}"),
+        }
+    }
+
+    /// Reads every page of a listing.
+    pub fn list_entries(
+        &self,
+        directory: &str,
+        name_prefix: &str,
+        start_after: &str,
+        is_recursive: bool,
+        limit: u32,
+    ) -> Result<Vec<ListedEntry>, IndexError> {
+        let mut entries = Vec::new();
+        let mut next = Some(start_after.to_owned());
+        while let Some(start_after) = next {
+            let (directory, name_prefix) = (parse_path(directory), name_prefix.to_owned());
+            let query = Query::List { directory, name_prefix, start_after, is_recursive, limit };
+            let Reply::Listing(page) = self.run_query(query)? else { panic!("expected a listing") };
+            assert!(page.items.len() <= limit as usize);
+            entries.extend(page.items);
+            next = page.next;
+        }
+        Ok(entries)
+    }
+
+    /// Proposes maintenance as a leader does.
+    pub fn run_maintenance(&self) {
+        while self
+            .namespace
+            .is_maintenance_due(&self.database.begin_read().unwrap(), self.now)
+            .unwrap()
+        {
+            self.apply_operation(Operation::Maintain).unwrap();
+        }
+    }
+
+    pub fn advance_time(&mut self, duration: Duration) {
+        for _ in 0..duration.as_secs() / 60 {
+            self.now.0 += 60_000_000_000;
+            self.run_maintenance();
+        }
+    }
+}

@@ -1,0 +1,9 @@
+//! Tests of the state machine through its public interface.
+
+mod access;
+mod blobs;
+mod fixture;
+mod model;
+mod requests;
+mod storage;
+mod tree;

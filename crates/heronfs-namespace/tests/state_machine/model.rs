@@ -1,0 +1,331 @@
+//! Random operations, compared with a model that is a map from paths to entries.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
+
+use heronfs_proto::BlobId;
+use heronfs_proto::index::*;
+use proptest::prelude::*;
+
+use crate::fixture::*;
+
+const RETENTION_MINUTES: u64 = 5;
+const UPLOAD_MINUTES: u64 = UPLOAD_TIMEOUT.as_secs() / 60;
+
+#[derive(Clone, Debug)]
+enum Action {
+    Put {
+        destination: Destination,
+        length: u64,
+    },
+    CreateDirectory(Destination),
+    Rename(String, Destination),
+    Copy(String, Destination),
+    Remove(String, RemoveMode),
+    AdvanceMinutes(u64),
+    List {
+        directory: String,
+        name_prefix: String,
+        start_after: String,
+        is_recursive: bool,
+        limit: u32,
+    },
+}
+
+/// `.` sorts before `/` and `0` after it, which separates S3's key order from name order.
+fn generate_path() -> impl Strategy<Value = String> {
+    prop::collection::vec(prop::sample::select(vec!["a", "a.", "a0"]), 1..4)
+        .prop_map(|names| names.join("/"))
+}
+
+fn generate_destination() -> impl Strategy<Value = Destination> {
+    let condition = prop_oneof![
+        6 => Just(Condition::Always),
+        1 => Just(Condition::Absent),
+        1 => Just(Condition::Version(VersionId(0))),
+    ];
+    (generate_path(), condition, prop::bool::weighted(0.8)).prop_map(
+        |(path, condition, create_parents)| Destination {
+            path: parse_path(&path),
+            condition,
+            create_parents,
+        },
+    )
+}
+
+fn generate_action() -> impl Strategy<Value = Action> {
+    use RemoveMode::*;
+    let mode = prop::sample::select(vec![File, EmptyDirectory, Single, Recursive]);
+    let listing = (
+        prop_oneof![Just(String::new()), generate_path()],
+        "(a[.0]?)?",
+        "(a[.0]?/?){0,3}",
+        any::<bool>(),
+        1..5u32,
+    );
+    prop_oneof![
+        4 => (generate_destination(), 1..3 * CHUNK_BYTES).prop_map(|(destination, length)| Action::Put { destination, length }),
+        1 => generate_destination().prop_map(Action::CreateDirectory),
+        3 => (generate_path(), generate_destination()).prop_map(|(source, destination)| Action::Rename(source, destination)),
+        2 => (generate_path(), generate_destination()).prop_map(|(source, destination)| Action::Copy(source, destination)),
+        2 => (generate_path(), mode).prop_map(|(path, mode)| Action::Remove(path, mode)),
+        1 => (1..8u64).prop_map(Action::AdvanceMinutes),
+        2 => listing.prop_map(|(directory, name_prefix, start_after, is_recursive, limit)| Action::List { directory, name_prefix, start_after, is_recursive, limit }),
+    ]
+}
+
+#[derive(Clone, Default)]
+struct Model {
+    /// `None` is a directory.
+    entries: BTreeMap<String, Option<BlobExtent>>,
+    /// Each with the minute of its expiry.
+    retained: Vec<(BlobExtent, u64)>,
+    pending: BTreeMap<BlobId, u64>,
+    minute: u64,
+}
+
+/// The name of an error variant.
+type Refusal = &'static str;
+
+impl Model {
+    fn list_descendants(&self, path: &str) -> Vec<String> {
+        self.entries.keys().filter(|key| key.starts_with(&format!("{path}/"))).cloned().collect()
+    }
+
+    fn delete_entry(&mut self, path: &str) {
+        if let Some(Some(blob)) = self.entries.remove(path) {
+            self.retained.push((blob, self.minute + RETENTION_MINUTES));
+        }
+    }
+
+    fn prepare_destination(&mut self, destination: &Destination) -> Result<String, Refusal> {
+        let path = destination.path.as_str();
+        for (index, _) in path.match_indices('/') {
+            match self.entries.get(&path[..index]) {
+                Some(Some(_)) => return Err("NotADirectory"),
+                None if !destination.create_parents => return Err("NotFound"),
+                _ => self.entries.insert(path[..index].to_owned(), None),
+            };
+        }
+        match destination.condition {
+            Condition::Absent if self.entries.contains_key(path) => Err("AlreadyExists"),
+            Condition::Version(_) => Err("VersionMismatch"),
+            _ => Ok(path.to_owned()),
+        }
+    }
+
+    fn check_removable(&self, path: &str, expects_directory: bool) -> Result<(), Refusal> {
+        match self.entries.get(path) {
+            Some(None) if !expects_directory => Err("IsADirectory"),
+            Some(Some(_)) if expects_directory => Err("NotADirectory"),
+            _ if !self.list_descendants(path).is_empty() => Err("NotEmpty"),
+            _ => Ok(()),
+        }
+    }
+
+    fn put_file(&mut self, destination: &Destination, blob: BlobExtent) -> Result<(), Refusal> {
+        let path = self.prepare_destination(destination)?;
+        self.check_removable(&path, false)?;
+        self.delete_entry(&path);
+        self.entries.insert(path, Some(blob));
+        self.pending.remove(&blob.blob_id);
+        Ok(())
+    }
+
+    fn apply_mutation(&mut self, mutation: &Mutation) -> Result<(), Refusal> {
+        match mutation {
+            Mutation::Commit { destination, content, .. } => {
+                let BlobManifest { chunk_hashes, length } = &content.blobs[0];
+                self.put_file(
+                    destination,
+                    BlobExtent { blob_id: chunk_hashes.blob_id, length: *length },
+                )?;
+            }
+            Mutation::Copy { source, destination, .. } => {
+                let blob =
+                    self.entries.get(source.as_str()).ok_or("NotFound")?.ok_or("IsADirectory")?;
+                self.put_file(destination, blob)?;
+            }
+            Mutation::CreateDirectory { destination, .. } => {
+                let path = self.prepare_destination(destination)?;
+                if self.entries.entry(path).or_default().is_some() {
+                    return Err("AlreadyExists");
+                }
+            }
+            Mutation::Rename { source, destination } => {
+                let source = source.as_str();
+                let is_directory = self.entries.get(source).ok_or("NotFound")?.is_none();
+                if is_directory && destination.path.as_str().starts_with(&format!("{source}/")) {
+                    return Err("MoveIntoItself");
+                }
+                let path = self.prepare_destination(destination)?;
+                if path != source {
+                    self.check_removable(&path, is_directory)?;
+                    self.delete_entry(&path);
+                    for key in self.list_descendants(source).into_iter().chain([source.to_owned()])
+                    {
+                        let entry = self.entries.remove(&key).unwrap();
+                        self.entries.insert(format!("{path}{}", &key[source.len()..]), entry);
+                    }
+                }
+            }
+            Mutation::Remove { path, mode, .. } => {
+                let path = path.as_str();
+                let is_directory = self.entries.get(path).ok_or("NotFound")?.is_none();
+                match mode {
+                    RemoveMode::File => self.check_removable(path, false)?,
+                    RemoveMode::EmptyDirectory => self.check_removable(path, true)?,
+                    RemoveMode::Single => self.check_removable(path, is_directory)?,
+                    _ => self.list_descendants(path).iter().for_each(|key| self.delete_entry(key)),
+                }
+                self.delete_entry(path);
+            }
+            other => panic!("the model does not implement {other:?}"),
+        }
+        Ok(())
+    }
+
+    fn list_entries(
+        &self,
+        directory: &str,
+        name_prefix: &str,
+        start_after: &str,
+        is_recursive: bool,
+    ) -> Result<Vec<(String, Option<BlobExtent>)>, Refusal> {
+        if !directory.is_empty() && self.entries.get(directory).ok_or("NotFound")?.is_some() {
+            return Err("NotADirectory");
+        }
+        let prefix = if directory.is_empty() { String::new() } else { format!("{directory}/") };
+        let mut sorted = BTreeMap::new();
+        for (path, blob) in &self.entries {
+            let Some(relative) = path.strip_prefix(&prefix) else { continue };
+            let key = format!("{relative}{}", if blob.is_none() { "/" } else { "" });
+            if key.starts_with(name_prefix)
+                && *key > *start_after
+                && (is_recursive || !relative.contains('/'))
+            {
+                sorted.insert(key, (path.clone(), *blob));
+            }
+        }
+        Ok(sorted.into_values().collect())
+    }
+}
+
+fn get_variant_name(error: &IndexError) -> String {
+    format!("{error:?}").chars().take_while(char::is_ascii_alphabetic).collect()
+}
+
+fn compare_listing(
+    group: &Group,
+    model: &Model,
+    directory: &str,
+    name_prefix: &str,
+    start_after: &str,
+    is_recursive: bool,
+    limit: u32,
+) {
+    let summarize = |item: ListedEntry| (item.path.to_string(), item.entry.blobs.first().copied());
+    let actual = group.list_entries(directory, name_prefix, start_after, is_recursive, limit);
+    assert_eq!(
+        actual
+            .map(|items| items.into_iter().map(summarize).collect())
+            .map_err(|error| get_variant_name(&error)),
+        model.list_entries(directory, name_prefix, start_after, is_recursive).map_err(String::from)
+    );
+}
+
+fn compare_state(group: &Group, model: &Model, blob_ids: &BTreeSet<BlobId>) {
+    compare_listing(group, model, "", "", "", true, 1000);
+    let files = || model.entries.values().flatten();
+    let retained = model.retained.iter().map(|(blob, _)| blob);
+    let live: BTreeMap<_, _> =
+        files().chain(retained).map(|blob| (blob.blob_id, blob.length)).collect();
+    for blob_id in blob_ids {
+        let expected = match (live.contains_key(blob_id), model.pending.contains_key(blob_id)) {
+            (true, _) => BlobStatus::Live,
+            (_, true) => BlobStatus::Pending,
+            _ => BlobStatus::Dead,
+        };
+        assert_eq!(group.get_blob_status(*blob_id), expected, "blob {blob_id}");
+    }
+    let expected_usage = Usage {
+        file_count: files().count() as u64,
+        directory_count: (model.entries.len() - files().count()) as u64,
+        file_bytes: files().map(|blob| blob.length).sum(),
+        retained_version_count: model.retained.len() as u64,
+        stored_bytes: live.values().sum(),
+        pending_upload_count: model.pending.len() as u64,
+        multipart_upload_count: 0,
+    };
+    assert_eq!(group.get_usage(), expected_usage);
+}
+
+proptest! {
+    #[test]
+    fn state_machine_matches_model(actions in prop::collection::vec(generate_action(), 1..60)) {
+        run_actions(actions);
+    }
+}
+
+fn run_actions(actions: Vec<Action>) {
+    let mut group = Group::create_volume();
+    group.apply_mutation(Mutation::SetRetention(Duration::from_mins(RETENTION_MINUTES))).unwrap();
+    let (mut model, mut blob_ids) = (Model::default(), BTreeSet::new());
+    for action in actions {
+        let attributes = Attributes::default();
+        let mutation = match action {
+            Action::Put { destination, length } => {
+                let blob_id = group.begin_upload();
+                assert!(blob_ids.insert(blob_id), "blob {blob_id} was allocated twice");
+                model.pending.insert(blob_id, model.minute + UPLOAD_MINUTES);
+                Mutation::Commit {
+                    destination,
+                    content: build_content(blob_id, length),
+                    attributes,
+                }
+            }
+            Action::CreateDirectory(destination) => {
+                Mutation::CreateDirectory { destination, attributes }
+            }
+            Action::Rename(source, destination) => {
+                Mutation::Rename { source: parse_path(&source), destination }
+            }
+            Action::Copy(source, destination) => Mutation::Copy {
+                source: parse_path(&source),
+                source_version: None,
+                destination,
+                attributes,
+            },
+            Action::Remove(path, mode) => build_remove(&path, mode),
+            Action::AdvanceMinutes(minutes) => {
+                group.advance_time(Duration::from_mins(minutes));
+                model.minute += minutes;
+                model.retained.retain(|&(_, expiry)| expiry > model.minute);
+                model.pending.retain(|_, expiry| *expiry > model.minute);
+                compare_state(&group, &model, &blob_ids);
+                continue;
+            }
+            Action::List { directory, name_prefix, start_after, is_recursive, limit } => {
+                compare_listing(
+                    &group,
+                    &model,
+                    &directory,
+                    &name_prefix,
+                    &start_after,
+                    is_recursive,
+                    limit,
+                );
+                continue;
+            }
+        };
+        let mut next_model = model.clone();
+        let expected = next_model.apply_mutation(&mutation);
+        let actual =
+            group.apply_mutation(mutation).map(drop).map_err(|error| get_variant_name(&error));
+        assert_eq!(actual, expected.map_err(String::from));
+        if expected.is_ok() {
+            model = next_model;
+        }
+        compare_state(&group, &model, &blob_ids);
+    }
+}

@@ -1,0 +1,92 @@
+//! Idempotent request IDs.
+
+use std::time::Duration;
+
+use heronfs_namespace::Operation;
+use heronfs_proto::index::*;
+
+use crate::fixture::*;
+
+#[test]
+fn retry_returns_the_first_outcome_and_changes_nothing() {
+    let mut group = Group::create_volume();
+    group.put_file("file", 1).unwrap();
+    let request_id = group.create_request_id();
+    let request = IndexRequest::Mutate {
+        request_id,
+        mutations: vec![build_remove("file", RemoveMode::File)],
+    };
+    assert_eq!(group.run_query(Query::Resolve(request_id)), Ok(Reply::Done));
+    let first_result = group.apply_request(request.clone());
+    let entry = group.put_file("file", 2);
+
+    assert_eq!(group.apply_request(request), first_result);
+    assert_eq!(group.apply_request(IndexRequest::Abort(request_id)), first_result);
+    assert_eq!(group.run_query(Query::Resolve(request_id)), first_result);
+    assert_eq!(group.get_entry("file"), entry);
+}
+
+#[test]
+fn aborted_request_is_never_applied() {
+    let mut group = Group::create_volume();
+    let request_id = group.create_request_id();
+    assert_eq!(group.apply_request(IndexRequest::Abort(request_id)), Err(IndexError::Aborted));
+    let mutations = vec![build_commit("file", Content::default())];
+    assert_eq!(
+        group.apply_request(IndexRequest::Mutate { request_id, mutations }),
+        Err(IndexError::Aborted)
+    );
+    assert!(group.get_entry("file").is_err());
+}
+
+#[test]
+fn retry_after_its_outcome_was_discarded_is_not_applied_again() {
+    let mut group = Group::create_volume();
+    group.put_file("file", 1).unwrap();
+    let request_id = group.create_request_id();
+    let request = IndexRequest::Mutate {
+        request_id,
+        mutations: vec![build_remove("file", RemoveMode::File)],
+    };
+    let first_result = group.apply_request(request.clone());
+    // Each refusal names the path, so these outcomes total 1.5 MB.
+    for _ in 0..24 {
+        group.apply_batch(vec![build_remove(&"a".repeat(250), RemoveMode::File); 250]);
+    }
+    assert_eq!(group.apply_request(request.clone()), first_result);
+
+    group.advance_time(Duration::from_mins(10));
+    let entry = group.put_file("file", 2);
+    assert_eq!(group.apply_request(request), Err(IndexError::RequestExpired));
+    assert_eq!(
+        group.apply_request(IndexRequest::Abort(request_id)),
+        Err(IndexError::RequestExpired)
+    );
+    assert_eq!(group.get_entry("file"), entry);
+}
+
+#[test]
+fn request_from_before_a_forced_recovery_has_an_unknown_outcome() {
+    let mut group = Group::create_volume();
+    let request_id = group.create_request_id();
+    group.apply_operation(Operation::StartEpoch(5)).unwrap();
+    assert_eq!(
+        group.apply_request(IndexRequest::Abort(request_id)),
+        Err(IndexError::RequestExpired)
+    );
+}
+
+#[test]
+fn oversized_requests_are_refused() {
+    let mut group = Group::create_volume();
+    let request_id = group.create_request_id();
+    let too_long = vec![Mutation::ConfirmRecovery; MAX_BATCH_LENGTH + 1];
+    let too_large = vec![Mutation::Revoke { name: "a".repeat(MAX_REQUEST_BYTES) }];
+    for request in [
+        IndexRequest::Mutate { request_id, mutations: too_long },
+        IndexRequest::Mutate { request_id, mutations: too_large },
+        IndexRequest::Upload(UploadRequest::Begin { blob_count: u32::MAX, expected_bytes: 0 }),
+    ] {
+        assert!(matches!(group.apply_request(request), Err(IndexError::LimitExceeded { .. })));
+    }
+}

@@ -1,0 +1,86 @@
+//! Snapshots, slots and checksums.
+
+use heronfs_namespace::{Namespace, StorageError};
+use heronfs_proto::RingKey;
+use heronfs_proto::index::*;
+use redb::{ReadableDatabase, ReadableTable, TableDefinition, TableHandle};
+
+use crate::fixture::*;
+
+fn create_populated_volume() -> Group {
+    let mut group = Group::create_volume();
+    for index in 0..20 {
+        group.put_file(&format!("{}/{}", index % 3, index % 4), index * CHUNK_BYTES).unwrap();
+    }
+    group
+}
+
+fn export_pages(group: &Group) -> Vec<Vec<u8>> {
+    let transaction = group.database.begin_read().unwrap();
+    let (mut pages, mut next) = (Vec::new(), Some(Vec::new()));
+    while let Some(cursor) = next {
+        let page = group.namespace.export_page(&transaction, &cursor, 1024).unwrap();
+        assert!(page.data.len() <= 1024);
+        pages.push(page.data);
+        next = page.next;
+    }
+    pages
+}
+
+#[test]
+fn imported_snapshot_continues_like_its_source_and_leaves_other_slots_alone() {
+    let (mut source, mut copy) = (create_populated_volume(), Group::create_volume());
+    let empty_pages = export_pages(&copy);
+    let empty_slot = std::mem::replace(&mut copy.namespace, Namespace::new(RingKey(1), 1));
+    let transaction = copy.database.begin_write().unwrap();
+    for page in export_pages(&source) {
+        copy.namespace.import_page(&transaction, &page).unwrap();
+    }
+    transaction.commit().unwrap();
+
+    let request = IndexRequest::Mutate {
+        request_id: source.create_request_id(),
+        mutations: vec![build_rename("0", "moved")],
+    };
+    assert_eq!(copy.apply_request(request.clone()), source.apply_request(request));
+    assert_eq!(export_pages(&copy), export_pages(&source));
+    copy.namespace = empty_slot;
+    assert_eq!(export_pages(&copy), empty_pages);
+}
+
+#[test]
+fn import_refuses_a_page_with_any_flipped_bit() {
+    let group = create_populated_volume();
+    let page = export_pages(&group).remove(0);
+    let transaction = group.database.begin_write().unwrap();
+    for index in 0..page.len() {
+        let mut corrupt_page = page.clone();
+        corrupt_page[index] ^= 1 << (index % 8);
+        assert!(group.namespace.import_page(&transaction, &corrupt_page).is_err(), "byte {index}");
+    }
+}
+
+#[test]
+fn corrupt_record_is_an_error_and_never_an_answer() {
+    let group = create_populated_volume();
+    let transaction = group.database.begin_write().unwrap();
+    let table_name = transaction.list_tables().unwrap().next().unwrap().name().to_owned();
+    let mut table =
+        transaction.open_table(TableDefinition::<&[u8], &[u8]>::new(&table_name)).unwrap();
+    let (key, mut record) = {
+        let (key, record) = table.iter().unwrap().nth(1).unwrap().unwrap();
+        (key.value().to_vec(), record.value().to_vec())
+    };
+    record[6] ^= 1;
+    table.insert(&key[..], &record[..]).unwrap();
+    drop(table);
+    transaction.commit().unwrap();
+
+    let transaction = group.database.begin_read().unwrap();
+    let query = Query::Stat { path: parse_path("0"), version: None };
+    assert!(matches!(
+        group.namespace.query(&transaction, &group.identity, &query),
+        Err(StorageError::Decode(_))
+    ));
+    assert!(group.namespace.export_page(&transaction, &[], usize::MAX).is_err());
+}
