@@ -74,7 +74,9 @@ impl FailureDetector {
     pub fn record_message(&mut self, now: BootTime, peer_id: PeerId) -> Vec<Contact> {
         self.heard_at.insert(peer_id, now);
         let Some(probe) = self.probes.remove(&peer_id) else { return Vec::new() };
-        if probe.is_suspected && !probe.is_confirmed {
+        // A reply that used half of its timeout lengthens the timeouts before any sweep starts.
+        let slow_reply_time = scale_timeout(SUSPICION_TIMEOUT, self.health_score) / 2;
+        if now - probe.started_at >= slow_reply_time && !probe.is_confirmed {
             self.degrade_health(now);
         }
         probe.requesters
@@ -114,7 +116,7 @@ impl FailureDetector {
     ) -> bool {
         let is_new = !self.probes.contains_key(&peer_id);
         let probe = self.get_or_start_probe(now, peer_id);
-        probe.is_confirmed |= is_new;
+        probe.is_confirmed = true;
         if probe.requesters.len() < MAX_REQUESTER_COUNT {
             probe.requesters.extend(requester.filter(|new| !probe.requesters.contains(new)));
         }
@@ -210,7 +212,7 @@ impl FailureDetector {
 impl Probe {
     /// Returns when the neighbor becomes suspected or, if it already is, down.
     fn get_deadline(&self, health_score: u32) -> BootTime {
-        let scale = |timeout: Duration| timeout * (2 + health_score) / 2;
+        let scale = |timeout| scale_timeout(timeout, health_score);
         match self.reached_indirectly_at {
             _ if !self.is_suspected => self.started_at + scale(SUSPICION_TIMEOUT),
             Some(reached_at) => {
@@ -220,4 +222,8 @@ impl Probe {
             None => self.started_at + scale(FAILURE_TIMEOUT),
         }
     }
+}
+
+fn scale_timeout(timeout: Duration, health_score: u32) -> Duration {
+    timeout * (2 + health_score) / 2
 }

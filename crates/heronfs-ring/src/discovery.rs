@@ -14,7 +14,7 @@ use crate::{MAX_NEIGHBOR_COUNT, View};
 
 /// The delay from a change of the view to the next exchange of neighbor lists.
 const MIN_EXCHANGE_INTERVAL: Duration = Duration::from_millis(100);
-/// The interval between exchanges triples while the view is unchanged, up to this.
+/// The interval between exchanges doubles while the view is unchanged, up to this.
 const MAX_EXCHANGE_INTERVAL: Duration = Duration::from_secs(20);
 /// The interval between searches through the seeds doubles from this after a start.
 const MIN_SEED_INTERVAL: Duration = Duration::from_millis(50);
@@ -29,7 +29,7 @@ const ISOLATED_SEED_COUNT: usize = 3;
 const RECENT_LOSS_DURATION: Duration = Duration::from_secs(60);
 /// After that, one lost peer is probed in each such interval.
 const LOST_PROBE_INTERVAL: Duration = Duration::from_secs(5);
-/// A candidate is not probed again within this period.
+/// A candidate that has not answered is not probed again within this period.
 const CANDIDATE_RETRY_INTERVAL: Duration = Duration::from_secs(1);
 /// Candidates above this number within that period wait for a later exchange.
 const MAX_CANDIDATE_COUNT: usize = 2 * MAX_NEIGHBOR_COUNT;
@@ -83,7 +83,7 @@ impl Discovery {
     pub fn take_due_exchange(&mut self, now: BootTime) -> bool {
         let is_due = now >= self.next_exchange_at;
         if is_due {
-            self.exchange_interval = MAX_EXCHANGE_INTERVAL.min(self.exchange_interval * 3);
+            self.exchange_interval = MAX_EXCHANGE_INTERVAL.min(self.exchange_interval * 2);
             self.next_exchange_at = now + self.exchange_interval;
         }
         is_due
@@ -91,7 +91,7 @@ impl Discovery {
 
     /// Returns whether the view was unchanged between the last two exchanges.
     pub fn is_view_quiet(&self) -> bool {
-        self.exchange_interval > MIN_EXCHANGE_INTERVAL * 3
+        self.exchange_interval > MIN_EXCHANGE_INTERVAL * 2
     }
 
     /// Returns the seeds through which to search for the local position now.
@@ -156,6 +156,11 @@ impl Discovery {
             self.candidate_probed_at.insert(contact, now);
         }
         is_admitted
+    }
+
+    /// Allows another probe of `contact`, which has answered but may be displaced again.
+    pub fn remove_candidate(&mut self, contact: Contact) {
+        self.candidate_probed_at.remove(&contact);
     }
 
     pub fn expire_candidates(&mut self, now: BootTime) {

@@ -16,8 +16,8 @@ impl Ring {
         peer.filter(|_| peer_id != self.view.local().peer_id())
     }
 
-    /// Records that `sender` is live. Fails with the contact of the process that represents its
-    /// peer ID if that is another process, or this one.
+    /// Records that `sender` is live. Fails if its message must be ignored, with the contact
+    /// that is counted for its peer ID.
     pub(super) fn record_sender(
         &mut self,
         now: BootTime,
@@ -41,6 +41,7 @@ impl Ring {
             _ => {}
         }
         if self.view.get_peer(sender_id).is_none() {
+            self.discovery.remove_candidate(sender.contact);
             self.offer_neighbor(now, self.long_links.get_peer(sender_id).unwrap_or(sender).clone());
         }
         if self.get_neighbor(sender_id).is_some() {
@@ -58,12 +59,9 @@ impl Ring {
         current: &Arc<PeerInfo>,
         sender: &Arc<PeerInfo>,
     ) -> Result<(), Contact> {
-        match self.clones.resolve_conflict(current, sender) {
-            Resolution::Replace => {
-                if current.contact != sender.contact {
-                    self.send(current.contact, RingBody::Probe);
-                }
-            }
+        match self.clones.resolve_conflict(now, current, sender) {
+            Resolution::Replace => {}
+            Resolution::Defer => return Err(sender.contact),
             Resolution::NewClone { is_sender_counted } => {
                 let (counted, ignored) = match is_sender_counted {
                     true => (sender.contact, current.contact),

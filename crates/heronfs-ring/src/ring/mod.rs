@@ -166,6 +166,9 @@ impl Ring {
     fn run_tick(&mut self, now: BootTime) {
         self.send_periodic_probes(now);
         self.discovery.expire_candidates(now);
+        for contact in self.clones.take_due_probes(now) {
+            self.send(contact, RingBody::Probe);
+        }
         if let Some(target) = self.discovery.take_due_lost_peer(now, &self.view) {
             self.send(target, RingBody::Probe);
         }

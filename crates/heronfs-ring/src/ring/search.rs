@@ -5,8 +5,7 @@
 
 use heronfs_proto::ring::RingBody;
 use heronfs_proto::{BootTime, Contact, PeerId, RingKey};
-use rand::RngExt;
-use rand::seq::IteratorRandom;
+use rand::seq::IndexedRandom;
 
 use super::Ring;
 use crate::{MAX_NEIGHBOR_COUNT, NEAR_NEIGHBORS_PER_SIDE};
@@ -26,14 +25,14 @@ impl Ring {
         }
     }
 
-    /// Asks an adjacent peer and a random neighbor for the peers around the local position, and
+    /// Asks the adjacent peers and a random neighbor for the peers around the local position, and
     /// searches for the missing long links.
     pub(super) fn exchange_neighbor_lists(&mut self) {
-        let adjacent_id = self.view.get_adjacent_ids()[usize::from(self.random.random::<bool>())];
-        let adjacent = self.get_neighbor(adjacent_id).map(|peer| peer.contact);
-        let other = self.view.list_contacts().filter(|&contact| Some(contact) != adjacent);
-        let other = other.choose(&mut self.random);
-        for contact in adjacent.into_iter().chain(other) {
+        let adjacent_ids = self.view.get_adjacent_ids();
+        let (mut contacts, others): (Vec<_>, Vec<_>) =
+            self.view.list_contacts().partition(|contact| adjacent_ids.contains(&contact.peer_id));
+        contacts.extend(others.choose(&mut self.random));
+        for contact in contacts {
             self.send(contact, RingBody::FindPeers { key: self.get_local_key() });
         }
         let Some((first_key, last_key)) = self.view.get_near_range() else { return };
@@ -57,13 +56,18 @@ impl Ring {
     pub(super) fn answer_search(&mut self, requester: Contact, key: RingKey) {
         let is_neighbor_list =
             key == requester.peer_id.ring_key() && self.view.get_peer(requester.peer_id).is_some();
-        let count_per_side =
-            if is_neighbor_list { NEAR_NEIGHBORS_PER_SIDE } else { ROUTING_CONTACTS_PER_SIDE };
-        let contacts = self
-            .view
-            .list_responsive_contacts()
-            .filter(|contact| contact.peer_id != requester.peer_id);
-        let contacts = select_around(key, contacts.collect(), count_per_side);
+        let select = |contacts: &mut dyn Iterator<Item = Contact>, count_per_side| {
+            let is_listed = |id| id != requester.peer_id && !self.view.is_suspected(id);
+            let contacts = contacts.filter(|contact| is_listed(contact.peer_id));
+            select_around(key, contacts.collect(), count_per_side)
+        };
+        // A failed long link is detected late, so near neighbors are listed even if links are nearer.
+        let mut contacts = select(
+            &mut self.view.list_neighbors().map(|peer| peer.contact),
+            if is_neighbor_list { NEAR_NEIGHBORS_PER_SIDE } else { ROUTING_CONTACTS_PER_SIDE },
+        );
+        let mut long_links = self.view.list_long_links().iter().copied();
+        contacts.extend(select(&mut long_links, ROUTING_CONTACTS_PER_SIDE));
         self.send(requester, RingBody::Peers { key, contacts });
     }
 

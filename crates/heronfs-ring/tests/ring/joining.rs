@@ -51,10 +51,8 @@ fn partitioned_rings_merge_without_a_seed() {
 #[test]
 fn rings_that_never_met_merge_through_the_seeds() {
     let mut cluster = Cluster::new(5, 120);
-    for index in 0..120 {
-        cluster.hosts[index].side = (index % 2) as u8;
-        cluster.start_peer(index);
-    }
+    (0..120).for_each(|index| cluster.hosts[index].side = (index % 2) as u8);
+    (0..120).for_each(|index| cluster.start_peer(index));
     cluster.wait_for_convergence(Duration::from_secs(10));
     cluster.advance_time(Duration::from_secs(100));
     cluster.hosts.iter_mut().for_each(|host| host.side = 0);

@@ -68,7 +68,7 @@ fn replay_events(cluster: &Cluster, index: usize) -> BTreeSet<(PeerId, Incarnati
 }
 
 proptest! {
-    #![proptest_config(ProptestConfig { cases: 48, ..ProptestConfig::default() })]
+    #![proptest_config(ProptestConfig { cases: 48, max_shrink_iters: 16, failure_persistence: None, ..ProptestConfig::default() })]
 
     #[test]
     fn ring_converges_after_any_faults_and_events_describe_the_view(
