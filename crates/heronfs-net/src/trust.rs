@@ -140,3 +140,85 @@ impl SignatureVerificationAlgorithm for CachingEd25519 {
         ED25519.signature_alg_id()
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use std::time::Duration;
+
+    use heronfs_proto::ClusterParameters;
+    use rcgen::{BasicConstraints, CertificateParams, DnType, IsCa, Issuer, KeyPair, PKCS_ED25519};
+
+    use super::*;
+    use crate::{Credential, NewCluster, create_cluster};
+
+    fn create_trust_store() -> (NewCluster, TrustStore) {
+        let cluster = create_cluster(ClusterParameters::default()).unwrap();
+        let trust_store = TrustStore::new(&cluster.admin.parts().authority_certificate).unwrap();
+        (cluster, trust_store)
+    }
+
+    /// Signs a certificate named "admin" with the key of `signer`, without the product's checks.
+    fn sign_certificate(
+        signer: &Credential,
+        dns_names: &[&str],
+        is_ca: IsCa,
+    ) -> CertificateDer<'static> {
+        let dns_names: Vec<_> = dns_names.iter().map(ToString::to_string).collect();
+        let mut description = CertificateParams::new(dns_names).unwrap();
+        description.distinguished_name.push(DnType::CommonName, "admin");
+        description.is_ca = is_ca;
+        let signer_key = KeyPair::try_from(signer.parts().key.as_slice()).unwrap();
+        let issuer = Issuer::from_ca_cert_der(&signer.parts().chain[0], signer_key).unwrap();
+        let key = KeyPair::generate_for(&PKCS_ED25519).unwrap();
+        description.signed_by(&key, &issuer).unwrap().der().clone()
+    }
+
+    #[test]
+    fn fleet_key_certifies_only_the_peer_role_under_the_fleet_name() {
+        let (cluster, trust_store) = create_trust_store();
+        let fleet_chain = &cluster.peer.parts().chain;
+        let verify = |dns_names: &[&str], is_ca| {
+            let leaf = sign_certificate(&cluster.peer, dns_names, is_ca);
+            trust_store.verify_chain(&leaf, fleet_chain, UnixTime::now())
+        };
+        let identity = verify(&["peer.heronfs.internal"], IsCa::NoCa).unwrap();
+        assert_eq!((identity.role, identity.name.as_str()), (Role::Peer, "peer"));
+        for dns_names in [
+            &[][..],
+            &["admin.heronfs.internal"],
+            &["user.heronfs.internal"],
+            &["*.heronfs.internal"],
+            &["peer.heronfs.internal", "admin.heronfs.internal"],
+        ] {
+            assert!(verify(dns_names, IsCa::NoCa).is_err(), "{dns_names:?}");
+        }
+        let authority = IsCa::Ca(BasicConstraints::Unconstrained);
+        assert!(verify(&["peer.heronfs.internal"], authority).is_err());
+    }
+
+    #[test]
+    fn user_key_and_another_fleet_certificate_certify_nothing() {
+        let (cluster, trust_store) = create_trust_store();
+        let user = cluster.admin.issue(Role::User, "helga").unwrap();
+        let other_fleet = cluster.admin.issue(Role::Peer, "other").unwrap();
+        for (signer, presented) in [(&user, &user), (&cluster.peer, &other_fleet)] {
+            let leaf = sign_certificate(signer, &["peer.heronfs.internal"], IsCa::NoCa);
+            let result = trust_store.verify_chain(&leaf, &presented.parts().chain, UnixTime::now());
+            assert!(result.is_err());
+        }
+    }
+
+    #[test]
+    fn new_certificate_is_valid_on_a_clock_that_is_a_year_behind_or_ahead() {
+        let (cluster, trust_store) = create_trust_store();
+        let peer = cluster.peer.derive_ephemeral_peer().unwrap();
+        let (leaf, intermediates) = peer.parts().chain.split_first().unwrap();
+        let verify_in_year = |year_offset: i64| {
+            let seconds = UnixTime::now().as_secs().strict_add_signed(year_offset * 365 * 86_400);
+            let time = UnixTime::since_unix_epoch(Duration::from_secs(seconds));
+            trust_store.verify_chain(leaf, intermediates, time).map(drop)
+        };
+        assert_eq!([-1, 1].map(verify_in_year), [Ok(()), Ok(())]);
+        assert_eq!(verify_in_year(11), Err(CertificateError::Expired));
+    }
+}

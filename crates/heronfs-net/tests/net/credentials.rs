@@ -1,0 +1,96 @@
+use std::fs;
+use std::os::unix::fs::PermissionsExt;
+use std::time::{Duration, SystemTime};
+
+use heronfs_net::{Credential, CredentialError, create_cluster};
+use heronfs_proto::{ChunkSize, ClusterParameters, Role};
+
+use crate::Cluster;
+
+#[test]
+fn saved_credential_is_private_and_keeps_identity_and_parameters() {
+    let parameters = ClusterParameters { chunk_size: ChunkSize::MIN, target_copies: 4 };
+    let cluster = create_cluster(parameters).unwrap();
+    let user = cluster.admin.issue(Role::User, "helga.brandt@lab").unwrap();
+    let directory = tempfile::tempdir().unwrap();
+    for credential in [&cluster.admin, &cluster.peer, &user] {
+        let path = directory.path().join(credential.name());
+        credential.save(&path).unwrap();
+        let loaded = Credential::load(&path).unwrap();
+        assert_eq!(fs::metadata(&path).unwrap().permissions().mode() & 0o777, 0o600);
+        assert_eq!(loaded.identity(), credential.identity());
+        assert_eq!(loaded.parameters(), parameters);
+        assert_eq!(loaded.has_authority_key(), credential.role() == Role::Admin);
+        assert!(credential.save(&path).is_err(), "save must not replace a file");
+    }
+}
+
+#[test]
+fn crlf_line_ends_and_byte_order_mark_are_accepted() {
+    let admin = Cluster::new().admin;
+    let file = tempfile::NamedTempFile::new().unwrap();
+    let text = admin.to_pem();
+    let without_comment = &text[text.find("-----BEGIN").unwrap()..];
+    for text in [text.as_str(), without_comment] {
+        fs::write(&file, format!("\u{feff}{}", text.replace('\n', "\r\n"))).unwrap();
+        assert_eq!(Credential::load(&file).unwrap().to_pem(), admin.to_pem());
+    }
+}
+
+#[test]
+fn damaged_file_is_refused_with_its_path() {
+    let text = Cluster::new().fleet.to_pem();
+    let file = tempfile::NamedTempFile::new().unwrap();
+    let truncations = (0..text.len() - 10).step_by(37).map(|length| text[..length].to_owned());
+    for damaged_text in truncations.chain(["x".repeat(1 << 20)]) {
+        fs::write(&file, damaged_text).unwrap();
+        let message = Credential::load(&file).unwrap_err().to_string();
+        assert!(message.contains(file.path().to_str().unwrap()), "{message}");
+    }
+}
+
+#[test]
+fn peer_id_depends_on_identity_file_and_survives_fleet_rotation() {
+    let cluster = Cluster::new();
+    let directory = tempfile::tempdir().unwrap();
+    let derive_identity = |fleet: &Credential, name: &str| {
+        fleet.derive_peer(&directory.path().join(name)).unwrap().identity().clone()
+    };
+    let first = derive_identity(&cluster.fleet, "a");
+    assert_eq!(first, derive_identity(&cluster.fleet, "a"));
+    assert_ne!(first.key_id, derive_identity(&cluster.fleet, "b").key_id);
+    let rotated = derive_identity(&cluster.admin.issue(Role::Peer, "fleet-2").unwrap(), "a");
+    assert_eq!((rotated.key_id, rotated.name.as_str()), (first.key_id, "fleet-2"));
+}
+
+#[test]
+fn only_the_authority_key_issues_credentials() {
+    let cluster = Cluster::new();
+    let second_admin = cluster.admin.issue(Role::Admin, "second").unwrap();
+    for credential in [&cluster.fleet, &second_admin] {
+        let result = credential.issue(Role::User, "helga");
+        assert!(matches!(result, Err(CredentialError::NoAuthorityKey)));
+    }
+    assert!(matches!(cluster.admin.derive_ephemeral_peer(), Err(CredentialError::NotFleet(_))));
+}
+
+#[test]
+fn invalid_names_are_refused() {
+    let admin = Cluster::new().admin;
+    for name in ["", "a b", "a/b", "a\n", &"x".repeat(65)] {
+        let result = admin.issue(Role::User, name);
+        assert!(matches!(result, Err(CredentialError::InvalidName(_))), "{name:?}");
+    }
+    assert_eq!(admin.issue(Role::User, "Jürgen_2").unwrap().name(), "Jürgen_2");
+}
+
+#[test]
+fn expiry_is_announced_ninety_days_ahead() {
+    let day = Duration::from_secs(86_400);
+    let fleet = Cluster::new().admin.issue_with_validity(Role::Peer, "fleet", 100 * day).unwrap();
+    let peer = fleet.derive_ephemeral_peer().unwrap();
+    let now = SystemTime::now();
+    assert_eq!(peer.get_expiry_warning(now + 9 * day), None);
+    assert!(peer.get_expiry_warning(now + 11 * day).unwrap().contains("expires on"));
+    assert!(peer.get_expiry_warning(now + 101 * day).unwrap().contains("expired on"));
+}

@@ -1,0 +1,207 @@
+use std::sync::Arc;
+
+use heronfs_net::{
+    ConnectionKind, ControlEvent, ControlPool, MAX_CALLS_PER_CONNECTION, MAX_CONTROL_MESSAGE_BYTES,
+    Network, Responder,
+};
+use heronfs_proto::control::{CallError, PeerMessage, Request, Response};
+use heronfs_proto::ring::{PeerInfo, RingBody, RingMessage};
+use heronfs_proto::{Contact, Incarnation, PeerId};
+use tokio::io::{AsyncReadExt, AsyncWriteExt};
+use tokio::sync::mpsc::Receiver;
+use tokio::task::{JoinHandle, JoinSet};
+use tokio_util::task::AbortOnDropHandle;
+
+use crate::{ANY_PORT, Cluster, await_with_timeout};
+
+struct TestPeer {
+    contact: Contact,
+    pool: ControlPool,
+    events: Receiver<ControlEvent>,
+    _accept_task: AbortOnDropHandle<()>,
+}
+
+impl TestPeer {
+    fn start(network: Network) -> Self {
+        let mut listener = network.listen(ANY_PORT).unwrap();
+        let address = listener.local_address();
+        let contact = Contact { peer_id: network.identity().key_id, address };
+        let (pool, events) = ControlPool::new(network);
+        pool.set_advertised_address(address);
+        let accepting_pool = pool.clone();
+        let accept_task = AbortOnDropHandle::new(tokio::spawn(async move {
+            loop {
+                accepting_pool.adopt(listener.accept().await);
+            }
+        }));
+        Self { contact, pool, events, _accept_task: accept_task }
+    }
+
+    fn build_message(&self, number: u128) -> PeerMessage {
+        let sender = Arc::new(PeerInfo::new(self.contact, Incarnation(0)));
+        PeerMessage::Ring(RingMessage { sender, body: RingBody::Reachable(PeerId(number)) })
+    }
+
+    async fn receive_event(&mut self) -> ControlEvent {
+        await_with_timeout(self.events.recv()).await.unwrap()
+    }
+
+    async fn receive_message(&mut self) -> (Contact, PeerMessage) {
+        match self.receive_event().await {
+            ControlEvent::Message { sender, message } => (sender, message),
+            event => panic!("expected a message, got {event:?}"),
+        }
+    }
+
+    async fn receive_request(&mut self) -> Responder {
+        match self.receive_event().await {
+            ControlEvent::Request { responder, .. } => responder,
+            event => panic!("expected a request, got {event:?}"),
+        }
+    }
+}
+
+fn spawn_call(pool: &ControlPool, contact: Contact) -> JoinHandle<Result<Response, CallError>> {
+    let pool = pool.clone();
+    tokio::spawn(async move { await_with_timeout(pool.call(contact, Request::GetStatus)).await })
+}
+
+#[tokio::test]
+async fn messages_arrive_in_order_and_replies_reuse_the_connection() {
+    let cluster = Cluster::new();
+    let [mut first, mut second] = [(); 2].map(|()| TestPeer::start(cluster.create_peer()));
+    for number in 0..2000 {
+        first.pool.send(second.contact.address, first.build_message(number));
+    }
+    for number in 0..2000 {
+        assert_eq!(second.receive_message().await, (first.contact, first.build_message(number)));
+    }
+    // Without a listener, only the existing connection can carry the reply.
+    first._accept_task.abort();
+    second.pool.send(first.contact, second.build_message(0));
+    assert_eq!(first.receive_message().await.0, second.contact);
+    first.pool.preconnect(second.contact);
+    assert_eq!((first.pool.count_connections(), second.pool.count_connections()), (1, 1));
+}
+
+#[tokio::test]
+async fn simultaneous_dials_and_a_dial_to_self_lose_no_message() {
+    let cluster = Cluster::new();
+    let [mut first, mut second] = [(); 2].map(|()| TestPeer::start(cluster.create_peer()));
+    for number in 0..3 {
+        first.pool.send(second.contact, first.build_message(number));
+        second.pool.send(first.contact, second.build_message(number));
+        assert_eq!(first.receive_message().await.1, second.build_message(number));
+        assert_eq!(second.receive_message().await.1, first.build_message(number));
+        first.pool.send(first.contact, first.build_message(number));
+        assert_eq!(first.receive_message().await.0, first.contact);
+    }
+}
+
+#[tokio::test]
+async fn ring_message_overtakes_a_large_response() {
+    let cluster = Cluster::new();
+    let [mut caller, mut callee] = [(); 2].map(|()| TestPeer::start(cluster.create_peer()));
+    let call = spawn_call(&caller.pool, callee.contact);
+    let response = Response::Failed("x".repeat(MAX_CONTROL_MESSAGE_BYTES - 100));
+    callee.receive_request().await.reply(response.clone());
+    tokio::task::yield_now().await;
+    callee.pool.send(caller.contact, callee.build_message(0));
+    caller.receive_message().await;
+    assert!(!call.is_finished());
+    assert!(call.await.unwrap().unwrap() == response);
+}
+
+#[tokio::test]
+async fn oversized_or_dropped_response_fails_only_its_call() {
+    let cluster = Cluster::new();
+    let mut peer = TestPeer::start(cluster.create_peer());
+    let (pool, _) = ControlPool::new(cluster.create_user("helga"));
+    let surviving_call = spawn_call(&pool, peer.contact);
+    let surviving_responder = peer.receive_request().await;
+
+    let call = spawn_call(&pool, peer.contact);
+    peer.receive_request().await.reply(Response::Failed("x".repeat(MAX_CONTROL_MESSAGE_BYTES)));
+    assert!(matches!(call.await.unwrap(), Err(CallError::Lost(cause)) if cause.contains("limit")));
+    let call = spawn_call(&pool, peer.contact);
+    drop(peer.receive_request().await);
+    assert!(matches!(call.await.unwrap(), Err(CallError::Lost(_))));
+
+    surviving_responder.reply(Response::Copies(vec![1]));
+    assert_eq!(surviving_call.await.unwrap(), Ok(Response::Copies(vec![1])));
+}
+
+#[tokio::test]
+async fn call_beyond_the_per_connection_limit_fails_at_once() {
+    let cluster = Cluster::new();
+    let mut peer = TestPeer::start(cluster.create_peer());
+    let (pool, _) = ControlPool::new(cluster.create_user("helga"));
+    let (mut calls, mut responders) = (JoinSet::new(), Vec::new());
+    for _ in 0..MAX_CALLS_PER_CONNECTION {
+        calls.spawn(spawn_call(&pool, peer.contact));
+        responders.push(peer.receive_request().await);
+    }
+    let error = spawn_call(&pool, peer.contact).await.unwrap().unwrap_err();
+    assert!(error.to_string().contains("unanswered"), "{error}");
+}
+
+#[tokio::test]
+async fn stopped_peer_causes_a_reset_hint_and_then_a_refused_hint() {
+    let cluster = Cluster::new();
+    let [mut first, mut second] = [(); 2].map(|()| TestPeer::start(cluster.create_peer()));
+    let contact = second.contact;
+    let call = spawn_call(&first.pool, contact);
+    let _responder = second.receive_request().await;
+    drop(second);
+    assert!(matches!(call.await.unwrap(), Err(CallError::Lost(_))));
+    assert!(matches!(first.receive_event().await, ControlEvent::Reset(hint) if hint == contact));
+    let result = spawn_call(&first.pool, contact).await.unwrap();
+    assert!(matches!(result, Err(CallError::Unreachable(_))));
+    assert!(matches!(first.receive_event().await, ControlEvent::Refused(hint) if hint == contact));
+    assert_eq!(first.pool.count_connections(), 0);
+}
+
+#[tokio::test]
+async fn idle_connection_closes_without_a_hint() {
+    let cluster = Cluster::new();
+    let [mut first, mut second] = [(); 2].map(|()| TestPeer::start(cluster.create_peer()));
+    first.pool.send(second.contact, first.build_message(0));
+    second.receive_message().await;
+    tokio::time::pause();
+    tokio::time::sleep(std::time::Duration::from_secs(140)).await;
+    assert_eq!((first.pool.count_connections(), second.pool.count_connections()), (0, 0));
+    assert!(first.events.try_recv().is_err() && second.events.try_recv().is_err());
+}
+
+#[tokio::test]
+async fn revoked_caller_is_rejected_with_the_cause() {
+    let cluster = Cluster::new();
+    let peer = TestPeer::start(cluster.create_peer());
+    peer.pool.network().add_revocations(["helga".to_owned()]);
+    let (pool, _) = ControlPool::new(cluster.create_user("helga"));
+    let result = spawn_call(&pool, peer.contact).await.unwrap();
+    assert!(matches!(&result, Err(CallError::Rejected(cause)) if cause.contains("revoked")));
+}
+
+#[tokio::test]
+async fn garbage_or_a_peer_message_from_a_user_closes_that_connection_only() {
+    let cluster = Cluster::new();
+    let mut peer = TestPeer::start(cluster.create_peer());
+    let user = cluster.create_user("helga");
+    let (pool, _) = ControlPool::new(user.clone());
+    let call = spawn_call(&pool, peer.contact);
+    let responder = peer.receive_request().await;
+
+    let mut connection = user.connect(peer.contact.into(), ConnectionKind::Control).await.unwrap();
+    connection.write_all(&[0xff; 64]).await.unwrap();
+    connection.flush().await.unwrap();
+    assert!(await_with_timeout(connection.read_u8()).await.is_err());
+
+    let (second_pool, mut events) = ControlPool::new(user);
+    second_pool.send(peer.contact, peer.build_message(0));
+    assert!(matches!(await_with_timeout(events.recv()).await, Some(ControlEvent::Reset(_))));
+    assert!(peer.events.try_recv().is_err());
+
+    responder.reply(Response::Copies(Vec::new()));
+    call.await.unwrap().unwrap();
+}
