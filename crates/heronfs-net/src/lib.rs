@@ -9,6 +9,7 @@ mod capability;
 mod certificate;
 mod connection;
 mod credential;
+mod key_exchange;
 mod listener;
 mod network;
 mod pool;

@@ -6,7 +6,7 @@ use std::sync::Arc;
 use heronfs_proto::codec::PROTOCOL_VERSION;
 use rustls::client::Resumption;
 use rustls::client::danger::{HandshakeSignatureValid, ServerCertVerified, ServerCertVerifier};
-use rustls::crypto::aws_lc_rs::{cipher_suite, default_provider, kx_group, sign};
+use rustls::crypto::aws_lc_rs::{cipher_suite, default_provider, sign};
 use rustls::crypto::{CryptoProvider, WebPkiSupportedAlgorithms, verify_tls13_signature};
 use rustls::pki_types::{CertificateDer, ServerName, UnixTime};
 use rustls::server::NoServerSessionStorage;
@@ -19,6 +19,7 @@ use rustls::{
 
 use crate::connection::ConnectionKind;
 use crate::credential::Credential;
+use crate::key_exchange::{KernelRandom, X25519};
 use crate::trust::TrustStore;
 
 static SIGNATURE_ALGORITHMS: WebPkiSupportedAlgorithms = WebPkiSupportedAlgorithms {
@@ -37,7 +38,8 @@ pub(crate) fn build_configs(
             cipher_suite::TLS13_AES_128_GCM_SHA256,
             cipher_suite::TLS13_AES_256_GCM_SHA384,
         ],
-        kx_groups: vec![kx_group::X25519],
+        kx_groups: vec![&X25519],
+        secure_random: &KernelRandom,
         signature_verification_algorithms: SIGNATURE_ALGORITHMS,
         ..default_provider()
     });
