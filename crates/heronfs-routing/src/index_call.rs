@@ -10,8 +10,9 @@ use heronfs_proto::{BootTime, Contact, RingKey, VolumeId};
 use crate::router::{Health, LatencyClass, MAX_HEDGE_DELAY};
 use crate::{CallId, CallSet, Lookup, Output, PendingCall, Procedure, Router, RoutingError};
 
-/// A silent call is cancelled after this long, so that the voter is dialed again.
-const CALL_TIMEOUT: Duration = Duration::from_secs(5);
+/// A silent call is cancelled after this long, so that the voter is dialed again. A voter holds
+/// a request for up to 5 s during an election.
+const CALL_TIMEOUT: Duration = Duration::from_secs(6);
 
 /// An index group.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -49,8 +50,9 @@ impl From<VolumeId> for Group {
 
 /// Sends a request to one voter after another until one of them answers it.
 ///
-/// The outcome never contains [`IndexError::NotVoter`] or [`IndexError::Unavailable`]: both are
-/// retried until the timeout. The request can reach the group several times.
+/// The outcome never contains [`IndexError::NotVoter`], [`IndexError::Refused`] or
+/// [`IndexError::Unavailable`]: they are retried until the timeout. The request can reach the
+/// group several times.
 #[derive(Debug)]
 pub struct IndexCall {
     router: Router,
@@ -174,7 +176,7 @@ impl IndexCall {
     fn start_lookup(&mut self, now: BootTime) {
         if self.lookup.is_none() && std::mem::take(&mut self.may_start_lookup) {
             // One peer's list may be what failed, so a retry merges the lists of several.
-            let answer_count = if self.delivery_count > 2 { 3 } else { 1 };
+            let answer_count = if self.last_error.is_some() { 3 } else { 1 };
             let (subject, timeout) = (Subject::Voters(self.key), self.deadline - now);
             self.lookup =
                 Some(Lookup::with_answer_count(now, &self.router, subject, timeout, answer_count));
@@ -231,7 +233,7 @@ impl IndexCall {
                 self.queue_voters(record.voters);
             }
             Ok(Err(IndexError::NoSuchVolume(name))) => {
-                self.handle_refusal(RoutingError::VolumeNotFound(name.to_string()));
+                self.handle_refusal(RoutingError::VolumeNotFound(name));
             }
             Err(RoutingError::Unavailable { cause, .. }) if self.delivery_count == 0 => {
                 self.last_error = Some(format!("no voter was found; {cause}"));
@@ -341,7 +343,9 @@ impl Procedure for IndexCall {
         };
         let cause = match result {
             Ok(Response::Index(response)) => match response.result {
-                Err(error @ (IndexError::NotVoter | IndexError::Unavailable(_))) => {
+                Err(error @ IndexError::Unavailable(_)) => error.to_string(),
+                Err(error @ (IndexError::NotVoter | IndexError::Refused(_))) => {
+                    self.delivery_count -= 1;
                     error.to_string()
                 }
                 _ => return self.handle_answer(now, call, response),

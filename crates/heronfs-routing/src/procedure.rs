@@ -4,6 +4,7 @@ use std::collections::{BTreeMap, VecDeque};
 
 use heronfs_proto::BootTime;
 use heronfs_proto::control::{CallError, Request, Response, Target};
+use heronfs_proto::path::Name;
 
 use crate::Router;
 
@@ -67,7 +68,7 @@ pub enum RoutingError {
     },
     /// The root group says that the volume does not exist.
     #[error("volume {0:?} does not exist")]
-    VolumeNotFound(String),
+    VolumeNotFound(Name),
     /// The seeds belong to another cluster, or refuse the credential.
     #[error("credential rejected: {0}")]
     Rejected(String),

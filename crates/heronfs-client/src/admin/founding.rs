@@ -1,0 +1,215 @@
+//! Bootstrap and volume creation. Each founds an index group exactly once.
+
+use std::io;
+use std::path::Path;
+use std::time::Duration;
+
+use futures::StreamExt;
+use futures::future::join_all;
+use futures::stream::FuturesUnordered;
+use heronfs_net::write_private_file;
+use heronfs_proto::consensus::{
+    GenesisRecord, GroupRequest, GroupResponse, MIN_VOTER_COUNT, TARGET_VOTER_COUNT,
+};
+use heronfs_proto::control::{Answer, Request, Response, Subject};
+use heronfs_proto::index::{IndexError, Mutation, Outcome, Query, Reply, VolumeRecord};
+use heronfs_proto::path::Name;
+use heronfs_proto::{BootTime, Contact, RingKey, Role, VolumeId};
+use heronfs_routing::Group;
+use tokio::time::{sleep, timeout};
+
+use super::{PEER_TIMEOUT, POLL_INTERVAL};
+use crate::error::expect_reply;
+use crate::{Client, Error, Result};
+
+const GENESIS_SIGNATURE_CONTEXT: &str = "genesis";
+/// The peers asked for a reservation: the voters, and spares for those that do not answer.
+const RESERVATION_COUNT: usize = TARGET_VOTER_COUNT + 3;
+/// After the first founder has succeeded, the others have this long. The leader adds the rest.
+const FOUNDER_GRACE_PERIOD: Duration = Duration::from_millis(500);
+
+impl Client {
+    /// Founds the root group once `min_peer_count` peers are in the ring, and returns false if it
+    /// was founded before. The timeout restarts whenever another peer appears.
+    ///
+    /// The signed genesis record is fsynced at `genesis_path` before it is sent. A repeat only
+    /// resends that record, so it never founds a second group.
+    pub async fn bootstrap(&self, genesis_path: &Path, min_peer_count: usize) -> Result<bool> {
+        self.require_admin_role()?;
+        if let Some(record) = self.load_genesis_record(genesis_path)? {
+            return self.found_group(record).await.map(|()| false);
+        }
+        self.wait_for_peers(min_peer_count.max(MIN_VOTER_COUNT)).await?;
+        let volume_id = VolumeId::new("", rand::random());
+        let Some(voters) = self.reserve_founders(volume_id).await? else {
+            return self.query(Group::Root, Query::GetSequence).await.map(|_| false);
+        };
+        let record = GenesisRecord { volume_id, name: None, voters };
+        write_private_file(genesis_path, &self.network().sign(GENESIS_SIGNATURE_CONTEXT, &record))
+            .map_err(|cause| Error::from_io(format!("cannot write {genesis_path:?}"), cause))?;
+        self.found_group(record).await.map(|()| true)
+    }
+
+    /// Creates the volume `name`, or completes a creation that was interrupted.
+    pub async fn create_volume(&self, name: &Name) -> Result<VolumeId> {
+        self.require_admin_role()?;
+        let record = match self.query(Group::Root, Query::GetVolume(name.clone())).await {
+            Err(Error::Index(IndexError::NoSuchVolume(_))) => self.register_volume(name).await?,
+            reply => Some(expect_reply!(reply?, Reply::Volume(record) => record)?),
+        };
+        let Some(VolumeRecord { volume_id, voters, is_founded: false, .. }) = record else {
+            return Err(IndexError::AlreadyExists(format!("/{name}")).into());
+        };
+        let founding = async {
+            self.found_group(GenesisRecord { volume_id, name: Some(name.clone()), voters }).await?;
+            self.mutate(Group::Root, Mutation::MarkVolumeFounded { name: name.clone() }).await
+        };
+        match founding.await {
+            Ok(_) => Ok(volume_id),
+            Err(error) => Err(Error::OutcomeUnknown(format!(
+                "volume {name:?} is registered but may be incomplete; repeat the command ({error})"
+            ))),
+        }
+    }
+
+    /// Returns the swarm of `key`, nearest first, as several of its members see it.
+    pub async fn look_up_swarm(&self, key: RingKey) -> Result<Vec<Contact>> {
+        let answer = self.look_up_merged(Subject::Swarm(key), MIN_VOTER_COUNT).await?;
+        let mut peers = expect_reply!(answer, Answer::Peers(peers) => peers)?;
+        peers.sort_by_key(|peer| peer.peer_id.ring_key().distance_to(key));
+        Ok(peers)
+    }
+
+    fn require_admin_role(&self) -> Result<()> {
+        let identity = self.network().identity();
+        match identity.role {
+            Role::Admin => Ok(()),
+            Role::Peer | Role::User => Err(IndexError::RoleDenied(identity.name.clone()).into()),
+        }
+    }
+
+    fn load_genesis_record(&self, path: &Path) -> Result<Option<GenesisRecord>> {
+        let wrap_error = |cause| Error::from_io(format!("cannot read {path:?}"), cause);
+        let signed_record = match std::fs::read(path) {
+            Err(error) if error.kind() == io::ErrorKind::NotFound => return Ok(None),
+            result => result.map_err(wrap_error)?,
+        };
+        match self.network().verify(GENESIS_SIGNATURE_CONTEXT, &signed_record) {
+            Ok((signer, record)) if signer.role == Role::Admin => Ok(Some(record)),
+            Ok(_) => Err(wrap_error(io::Error::other("the signer is not an administrator"))),
+            Err(error) => Err(wrap_error(io::Error::other(error))),
+        }
+    }
+
+    async fn wait_for_peers(&self, expected_count: usize) -> Result<()> {
+        let (mut best_count, mut deadline) = (0, BootTime::now() + self.timeout());
+        loop {
+            let peer_count = self.crawl_peers(expected_count).await?.peers.len();
+            if peer_count >= expected_count {
+                return Ok(());
+            } else if peer_count > best_count {
+                (best_count, deadline) = (peer_count, BootTime::now() + self.timeout());
+            } else if deadline <= BootTime::now() {
+                let cause =
+                    format!("{peer_count} peers are in the ring, expected {expected_count}");
+                return Err(Error::Unavailable(cause));
+            }
+            sleep(POLL_INTERVAL).await;
+        }
+    }
+
+    /// Commits the UUID and the founders in the root group. `None` means that the group exists.
+    async fn register_volume(&self, name: &Name) -> Result<Option<VolumeRecord>> {
+        let volume_id = VolumeId::new(name.as_str(), rand::random());
+        let Some(voters) = self.reserve_founders(volume_id).await? else { return Ok(None) };
+        let mutation = Mutation::CreateVolume { name: name.clone(), volume_id, voters };
+        expect_reply!(self.mutate(Group::Root, mutation).await?, Outcome::Volume(record) => Some(record))
+    }
+
+    /// Returns the peers that have reserved `volume_id`, or `None` if a group has its key.
+    async fn reserve_founders(&self, volume_id: VolumeId) -> Result<Option<Vec<Contact>>> {
+        let (key, deadline) = (volume_id.ring_key(), BootTime::now() + self.timeout());
+        let client = self.with_timeout(PEER_TIMEOUT);
+        loop {
+            let known_voters = self.look_up(Subject::Voters(key)).await?;
+            if known_voters != Answer::Peers(Vec::new()) {
+                return Ok(None);
+            }
+            let mut candidates = self.look_up_swarm(key).await?;
+            candidates.truncate(RESERVATION_COUNT);
+            let reserve = |&peer| client.call_group_member(peer, GroupRequest::Reserve(volume_id));
+            let responses = join_all(candidates.iter().map(reserve)).await;
+            let mut voters = Vec::new();
+            for (candidate, response) in candidates.into_iter().zip(responses) {
+                match response {
+                    Ok(GroupResponse::Reserved) => voters.push(candidate),
+                    Ok(GroupResponse::AlreadyExists(_)) => return Ok(None),
+                    Err(error @ Error::Denied(_)) => return Err(error),
+                    _ => {}
+                }
+            }
+            voters.truncate(TARGET_VOTER_COUNT);
+            if voters.len() >= MIN_VOTER_COUNT {
+                return Ok(Some(voters));
+            } else if deadline <= BootTime::now() {
+                let voter_count = voters.len();
+                return Err(Error::Unavailable(format!(
+                    "{voter_count} peers can host the index, but {MIN_VOTER_COUNT} are required"
+                )));
+            }
+            sleep(POLL_INTERVAL).await;
+        }
+    }
+
+    /// Sends `record` to all its voters until the group answers reads.
+    async fn found_group(&self, record: GenesisRecord) -> Result<()> {
+        let key = record.volume_id.ring_key();
+        let mut founders: FuturesUnordered<_> =
+            record.voters.iter().map(|&voter| self.send_genesis_record(voter, &record)).collect();
+        tokio::select! {
+            Some(result) = founders.next() => result?,
+            // Long after the founding, none of the founders may be left.
+            result = async {
+                sleep(POLL_INTERVAL).await;
+                self.query(Group::Key(key), Query::GetSequence).await
+            } => drop(result?),
+        }
+        let _ = timeout(FOUNDER_GRACE_PERIOD, founders.count()).await;
+        Ok(())
+    }
+
+    /// Retries until `voter` reports success or a final refusal.
+    async fn send_genesis_record(&self, mut voter: Contact, record: &GenesisRecord) -> Result<()> {
+        let client = self.with_timeout(2 * PEER_TIMEOUT);
+        loop {
+            match client.call_group_member(voter, GroupRequest::Found(record.clone())).await {
+                Ok(GroupResponse::Founded) => {
+                    let key = record.volume_id.ring_key();
+                    self.router().set_voters(BootTime::now(), key, record.voters.clone());
+                    return Ok(());
+                }
+                Err(error @ Error::Denied(_)) => return Err(error),
+                Err(_) => {
+                    // The peer may have a new address.
+                    let swarm = client.look_up_swarm(voter.peer_id.ring_key()).await;
+                    let mut peers = swarm.into_iter().flatten();
+                    voter = peers.find(|peer| peer.peer_id == voter.peer_id).unwrap_or(voter);
+                }
+                Ok(_) => {}
+            }
+            sleep(POLL_INTERVAL).await;
+        }
+    }
+
+    /// Sends `request` once to `peer`. [`GroupResponse::Denied`] becomes an error.
+    pub async fn call_group_member(
+        &self,
+        peer: Contact,
+        request: GroupRequest,
+    ) -> Result<GroupResponse> {
+        match self.call_peer(peer, Request::Group(request)).await? {
+            Response::Group(GroupResponse::Denied(cause)) => Err(Error::Denied(cause)),
+            response => expect_reply!(response, Response::Group(response) => response),
+        }
+    }
+}

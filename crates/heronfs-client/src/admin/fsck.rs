@@ -1,0 +1,167 @@
+//! The live copy count of every chunk of a set of files, from the holders themselves.
+
+use std::collections::BTreeSet;
+use std::sync::{Arc, Mutex, PoisonError};
+
+use futures::future::{Either, join_all, ready};
+use futures::{Stream, StreamExt, TryStreamExt, stream};
+use heronfs_proto::admin::COPY_HISTOGRAM_BUCKETS;
+use heronfs_proto::control::{Answer, Request, Response, Subject};
+use heronfs_proto::index::{Entry, ListedEntry};
+use heronfs_proto::path::RemotePath;
+use heronfs_proto::{CHUNKS_PER_SEGMENT, ChunkBitmap, Contact, MIN_COPIES, SegmentId};
+
+use super::PEER_TIMEOUT;
+use crate::error::expect_reply;
+use crate::{Client, Error, Result};
+
+const MAX_CONCURRENT_FILES: usize = 32;
+const MAX_CONCURRENT_SEGMENTS_PER_FILE: usize = 4;
+/// The views of this many swarm members are merged, so that one stale view hides no holder.
+const ANSWER_COUNT: usize = 3;
+
+/// Element `i` counts the chunks with `i` live copies, and the last also those with more.
+type CopyHistogram = [u64; COPY_HISTOGRAM_BUCKETS];
+
+/// The copy counts of one file.
+#[derive(Clone, Debug)]
+pub struct FileHealth {
+    /// The path.
+    pub path: RemotePath,
+    /// The version that was checked.
+    pub entry: Entry,
+    /// Element `i` counts the chunks with `i` live copies, and the last also those with more.
+    pub copy_histogram: CopyHistogram,
+}
+
+impl FileHealth {
+    /// Returns the copy count of the rarest chunk, or `None` for an empty file.
+    pub fn get_min_copy_count(&self) -> Option<usize> {
+        self.copy_histogram.iter().position(|&chunk_count| chunk_count > 0)
+    }
+
+    /// Returns whether a chunk has no live copy.
+    pub fn is_unreadable(&self) -> bool {
+        self.copy_histogram[0] > 0
+    }
+
+    /// Returns whether a chunk has fewer than 3 live copies. This includes unreadable files.
+    pub fn is_at_risk(&self) -> bool {
+        self.get_min_copy_count().is_some_and(|copy_count| copy_count < MIN_COPIES.into())
+    }
+}
+
+/// The totals of a set of [`FileHealth`] reports.
+#[derive(Clone, Debug, Default)]
+pub struct FsckSummary {
+    /// The number of files.
+    pub file_count: u64,
+    /// Their total size.
+    pub file_bytes: u64,
+    /// The sum of their histograms.
+    pub copy_histogram: CopyHistogram,
+    /// The number of files for which [`FileHealth::is_at_risk`] holds.
+    pub at_risk_file_count: u64,
+    /// The number of files for which [`FileHealth::is_unreadable`] holds.
+    pub unreadable_file_count: u64,
+}
+
+impl FsckSummary {
+    /// Adds `file` to the totals.
+    pub fn add_file(&mut self, file: &FileHealth) {
+        self.file_count += 1;
+        self.file_bytes += file.entry.size;
+        self.copy_histogram = add_histograms(self.copy_histogram, file.copy_histogram);
+        self.at_risk_file_count += u64::from(file.is_at_risk());
+        self.unreadable_file_count += u64::from(file.is_unreadable());
+    }
+}
+
+fn add_histograms(left: CopyHistogram, right: CopyHistogram) -> CopyHistogram {
+    std::array::from_fn(|index| left[index] + right[index])
+}
+
+#[derive(Clone)]
+struct FileChecker {
+    client: Client,
+    /// Each silent peer delays the check only once.
+    silent_peers: Arc<Mutex<BTreeSet<Contact>>>,
+}
+
+impl Client {
+    /// Counts the live copies of each chunk of the file `path`, or of every file below it.
+    ///
+    /// A copy counts if its holder answers and says that it has it. Nothing is re-hashed.
+    pub fn check_files(
+        &self,
+        path: &RemotePath,
+    ) -> impl Stream<Item = Result<FileHealth>> + Send + Unpin + use<> {
+        let (client, root) = (self.clone(), path.clone());
+        let entries = stream::once(async move {
+            let entry = client.stat(&root).await?;
+            Ok::<_, Error>(if entry.is_directory() {
+                Either::Left(client.list(&root, true))
+            } else {
+                Either::Right(stream::iter([Ok(ListedEntry { path: root.path, entry })]))
+            })
+        });
+        let checker = FileChecker { client: self.clone(), silent_peers: Arc::default() };
+        let root = path.clone();
+        let files = entries.try_flatten().try_filter(|listed| ready(listed.entry.is_file()));
+        let checks = files.map_ok(move |listed| {
+            checker.clone().check_file(root.with_path(listed.path), listed.entry)
+        });
+        Box::pin(checks.try_buffered(MAX_CONCURRENT_FILES))
+    }
+}
+
+impl FileChecker {
+    async fn check_file(self, path: RemotePath, entry: Entry) -> Result<FileHealth> {
+        let mut segments = Vec::new();
+        for blob in &entry.blobs {
+            let chunk_count = self.client.parameters().chunk_size.count_chunks(blob.length);
+            for index in 0..chunk_count.div_ceil(CHUNKS_PER_SEGMENT) {
+                let length = (chunk_count - index * CHUNKS_PER_SEGMENT).min(CHUNKS_PER_SEGMENT);
+                segments.push((SegmentId { blob_id: blob.blob_id, index }, length));
+            }
+        }
+        let copy_histogram = stream::iter(segments)
+            .map(|(segment_id, chunk_count)| self.check_segment(segment_id, chunk_count))
+            .buffer_unordered(MAX_CONCURRENT_SEGMENTS_PER_FILE)
+            .try_fold(CopyHistogram::default(), |sum, part| ready(Ok(add_histograms(sum, part))))
+            .await?;
+        Ok(FileHealth { path, entry, copy_histogram })
+    }
+
+    async fn check_segment(
+        &self,
+        segment_id: SegmentId,
+        chunk_count: u32,
+    ) -> Result<CopyHistogram> {
+        let answer = self.client.look_up_merged(Subject::Holders(segment_id), ANSWER_COUNT).await?;
+        let holders = expect_reply!(answer, Answer::Holders(holders) => holders)?;
+        let calls = holders.iter().map(|holder| self.ask_holder(holder.contact, segment_id));
+        let bitmaps = join_all(calls).await;
+        let mut histogram = CopyHistogram::default();
+        for bit in 0..chunk_count {
+            let copy_count = bitmaps.iter().filter(|&held| held >> bit & 1 == 1).count();
+            histogram[copy_count.min(COPY_HISTOGRAM_BUCKETS - 1)] += 1;
+        }
+        Ok(histogram)
+    }
+
+    async fn ask_holder(&self, holder: Contact, segment_id: SegmentId) -> ChunkBitmap {
+        let lock_silent_peers = || self.silent_peers.lock().unwrap_or_else(PoisonError::into_inner);
+        if lock_silent_peers().contains(&holder) {
+            return 0;
+        }
+        let request = Request::ConfirmCopies(vec![segment_id]);
+        match self.client.with_timeout(PEER_TIMEOUT).call_peer(holder, request).await {
+            Ok(Response::Copies(bitmaps)) => bitmaps.first().copied().unwrap_or(0),
+            _ => {
+                lock_silent_peers().insert(holder);
+                0
+            }
+        }
+    }
+}

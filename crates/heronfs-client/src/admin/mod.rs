@@ -1,0 +1,17 @@
+//! Administration: founding index groups, inspecting peers and checking files.
+
+mod crawl;
+mod founding;
+mod fsck;
+mod peers;
+mod volumes;
+
+use std::time::Duration;
+
+pub use crawl::RingCrawl;
+pub use fsck::{FileHealth, FsckSummary};
+
+/// The interval at which a long operation is polled or retried.
+const POLL_INTERVAL: Duration = Duration::from_millis(100);
+/// A survey of many peers counts one as dead after this long, as the failure detector does.
+const PEER_TIMEOUT: Duration = Duration::from_secs(3);

@@ -1,0 +1,190 @@
+//! The client handle, and the calls on which every operation is built.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+use std::time::Duration;
+
+use heronfs_net::{ControlPool, Credential, Network};
+use heronfs_proto::control::{Answer, CallError, Request, Response, Subject, Target};
+use heronfs_proto::index::{IndexRequest, Mutation, Outcome, Query, Reply};
+use heronfs_proto::{BootTime, ClusterParameters, SegmentId};
+use heronfs_routing::{Group, IndexCall, Lookup, Router, RoutingError};
+use tokio::runtime::Handle;
+use tokio_util::task::TaskTracker;
+
+use crate::driver::CallDriver;
+use crate::error::expect_reply;
+use crate::progress::Progress;
+use crate::sequence::{MutateCall, SegmentCopies};
+use crate::{ClientConfig, Error, ProgressSnapshot, Result};
+
+/// How long [`Client::close`] waits for cleanup. The index also cleans up by itself, later.
+const CLOSE_TIMEOUT: Duration = Duration::from_millis(250);
+
+/// A connection to a cluster. Clones share connections, caches and memory limits.
+#[derive(Clone)]
+pub struct Client {
+    shared: Arc<SharedState>,
+    timeout: Duration,
+}
+
+struct SharedState {
+    config: ClientConfig,
+    pool: ControlPool,
+    router: Router,
+    progress: Progress,
+    runtime: Handle,
+    cleanup_tasks: TaskTracker,
+}
+
+impl Client {
+    /// Creates a client on the current tokio runtime. It connects at its first operation.
+    pub fn new(credential: &Credential, config: ClientConfig) -> Result<Self> {
+        if config.seeds.is_empty() {
+            return Err(Error::InvalidArgument("at least one seed is required".to_owned()));
+        }
+        let network = Network::new(credential).map_err(|error| Error::Denied(error.to_string()))?;
+        let timeout = config.timeout;
+        let shared = SharedState {
+            pool: ControlPool::new(network.clone()).0,
+            router: Router::new(config.seeds.clone()),
+            progress: Progress::default(),
+            runtime: Handle::current(),
+            cleanup_tasks: TaskTracker::new(),
+            config,
+        };
+        Ok(Self { shared: Arc::new(shared), timeout })
+    }
+
+    /// Returns a clone whose operations fail after `timeout` without progress.
+    pub fn with_timeout(&self, timeout: Duration) -> Self {
+        Self { shared: self.shared.clone(), timeout }
+    }
+
+    /// Returns the timeout of this handle's operations.
+    pub fn timeout(&self) -> Duration {
+        self.timeout
+    }
+
+    /// Returns the settings that the client was created with.
+    pub fn config(&self) -> &ClientConfig {
+        &self.shared.config
+    }
+
+    /// Returns the chunk size and the copy target of the cluster.
+    pub fn parameters(&self) -> ClusterParameters {
+        self.network().parameters()
+    }
+
+    /// Returns the network, which holds the credential.
+    pub fn network(&self) -> &Network {
+        self.shared.pool.network()
+    }
+
+    /// Returns the transfer totals of this client and its clones.
+    pub fn get_progress(&self) -> ProgressSnapshot {
+        self.shared.progress.take_snapshot()
+    }
+
+    /// Waits briefly until the index knows of discarded uploads. Call it before the process exits.
+    pub async fn close(&self) {
+        self.shared.cleanup_tasks.close();
+        let _ = tokio::time::timeout(CLOSE_TIMEOUT, self.shared.cleanup_tasks.wait()).await;
+    }
+
+    /// Finds the peers responsible for `subject`. The answer is empty if the swarm knows none.
+    pub async fn look_up(&self, subject: Subject) -> Result<Answer> {
+        self.look_up_merged(subject, 1).await
+    }
+
+    /// Like [`Self::look_up`], but merges the answers of up to `answer_count` peers.
+    pub async fn look_up_merged(&self, subject: Subject, answer_count: usize) -> Result<Answer> {
+        let (now, router) = (BootTime::now(), self.router());
+        let lookup = Lookup::with_answer_count(now, router, subject, self.timeout, answer_count);
+        Ok(self.create_call_driver().run_procedure(lookup).await?)
+    }
+
+    /// Sends `request` to any voter of `group`. Use [`Self::mutate`] for mutations.
+    pub async fn call_index(
+        &self,
+        group: impl Into<Group>,
+        request: IndexRequest,
+    ) -> Result<Reply> {
+        let call =
+            IndexCall::new(BootTime::now(), self.router(), group.into(), request, self.timeout);
+        Ok(self.create_call_driver().run_procedure(call).await?.result?)
+    }
+
+    /// Performs a linearizable read of `group`.
+    pub async fn query(&self, group: impl Into<Group>, query: Query) -> Result<Reply> {
+        self.call_index(group, IndexRequest::from_query(query)).await
+    }
+
+    /// Applies `mutation` at most once. Content is committed by [`Self::commit`] instead, which
+    /// also confirms its copies.
+    pub async fn mutate(&self, group: impl Into<Group>, mutation: Mutation) -> Result<Outcome> {
+        let result = self.mutate_batch(group, vec![mutation]).await?.pop();
+        expect_reply!(result, Some(result) => result)?
+    }
+
+    /// Applies up to 256 `mutations` in order, in one log entry. Each has its own result.
+    pub async fn mutate_batch(
+        &self,
+        group: impl Into<Group>,
+        mutations: Vec<Mutation>,
+    ) -> Result<Vec<Result<Outcome>>> {
+        self.run_mutations(group.into(), mutations, BTreeMap::new()).await
+    }
+
+    /// Returns exactly one result for each of `mutations`.
+    pub(crate) async fn run_mutations(
+        &self,
+        group: Group,
+        mutations: Vec<Mutation>,
+        copies: BTreeMap<SegmentId, SegmentCopies>,
+    ) -> Result<Vec<Result<Outcome>>> {
+        let (now, mutation_count, nonce) = (BootTime::now(), mutations.len(), rand::random());
+        let call =
+            MutateCall::new(now, self.router(), group, mutations, copies, nonce, self.timeout);
+        let results = self.create_call_driver().run_procedure(call).await?;
+        if results.len() != mutation_count {
+            return Err(Error::from_unexpected_reply(results));
+        }
+        Ok(results.into_iter().map(|result| result.map_err(Error::from)).collect())
+    }
+
+    /// Sends `request` once to one peer. A refusal or a failure of the peer is an error.
+    pub async fn call_peer(&self, target: impl Into<Target>, request: Request) -> Result<Response> {
+        let target = target.into();
+        let result =
+            tokio::time::timeout(self.timeout, self.shared.pool.call(target, request)).await;
+        let cause = match result {
+            Ok(Ok(Response::Denied(cause))) => return Err(Error::Denied(cause)),
+            Ok(Ok(Response::Failed(cause))) => cause,
+            Ok(Ok(response)) => return Ok(response),
+            Ok(Err(CallError::Rejected(cause))) if target.peer_id.is_none() => {
+                return Err(RoutingError::Rejected(cause).into());
+            }
+            Ok(Err(error)) => error.to_string(),
+            Err(_) => format!("no reply in {:?}", self.timeout),
+        };
+        Err(Error::Unavailable(format!("peer {}: {cause}", target.address)))
+    }
+
+    pub(crate) fn router(&self) -> &Router {
+        &self.shared.router
+    }
+
+    pub(crate) fn progress(&self) -> &Progress {
+        &self.shared.progress
+    }
+
+    pub(crate) fn create_call_driver(&self) -> CallDriver<'_> {
+        CallDriver::new(&self.shared.pool)
+    }
+
+    /// Runs `cleanup` in the background. This works on any thread.
+    pub(crate) fn spawn_cleanup(&self, cleanup: impl Future<Output = ()> + Send + 'static) {
+        self.shared.cleanup_tasks.spawn_on(cleanup, &self.shared.runtime);
+    }
+}

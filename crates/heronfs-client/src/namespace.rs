@@ -1,0 +1,220 @@
+//! Operations on paths: everything except reading and writing content.
+
+use futures::stream::{self, Stream, TryStreamExt};
+use heronfs_proto::index::{
+    Attributes, Condition, Destination, Entry, ListedEntry, ListedVersion, MAX_PAGE_LENGTH,
+    Mutation, Outcome, Page, Query, RemoveMode, Reply, VersionId,
+};
+use heronfs_proto::path::{RemotePath, VolumePath};
+
+use crate::error::expect_reply;
+use crate::{Client, Error, Result};
+
+/// How an entry is created or replaced.
+#[derive(Clone, Debug)]
+pub struct WriteOptions {
+    /// The requirement on the entry that is replaced. The default is none.
+    pub condition: Condition,
+    /// Whether missing parent directories are created. The default is true.
+    pub create_parents: bool,
+    /// The attributes of the new entry.
+    pub attributes: Attributes,
+}
+
+impl Default for WriteOptions {
+    fn default() -> Self {
+        Self {
+            condition: Condition::Always,
+            create_parents: true,
+            attributes: Attributes::default(),
+        }
+    }
+}
+
+impl WriteOptions {
+    /// Returns the destination of a mutation that writes `path` with these options.
+    pub fn build_destination(&self, path: &RemotePath) -> Destination {
+        let Self { condition, create_parents, .. } = *self;
+        Destination { path: path.path.clone(), condition, create_parents }
+    }
+}
+
+impl Client {
+    /// Returns the current entry at `path`.
+    pub async fn stat(&self, path: &RemotePath) -> Result<Entry> {
+        self.stat_version(path, None).await
+    }
+
+    /// Returns a current or retained `version` of `path`, or the current entry if it is `None`.
+    pub async fn stat_version(
+        &self,
+        path: &RemotePath,
+        version: Option<VersionId>,
+    ) -> Result<Entry> {
+        let query = Query::Stat { path: path.path.clone(), version };
+        expect_reply!(self.query(&path.volume, query).await?, Reply::Entry(entry) => entry)
+    }
+
+    /// Lists the entries of `directory`, and their descendants if `is_recursive`, in key order.
+    ///
+    /// Each page of up to 1,000 entries is one linearizable read, fetched when it is needed.
+    pub fn list(
+        &self,
+        directory: &RemotePath,
+        is_recursive: bool,
+    ) -> impl Stream<Item = Result<ListedEntry>> + Send + Unpin + use<> {
+        let (client, directory) = (self.clone(), directory.clone());
+        flatten_pages(move |start_after: Option<String>| {
+            let (client, volume) = (client.clone(), directory.volume.clone());
+            let query = Query::List {
+                directory: directory.path.clone(),
+                name_prefix: String::new(),
+                start_after: start_after.unwrap_or_default(),
+                is_recursive,
+                limit: MAX_PAGE_LENGTH as u32,
+            };
+            async move {
+                expect_reply!(client.query(&volume, query).await?, Reply::Listing(page) => page)
+            }
+        })
+    }
+
+    /// Lists the current version of the file `path`, then the versions that were replaced or
+    /// removed there, newest first, then those below it if `is_recursive`.
+    pub fn list_versions(
+        &self,
+        path: &RemotePath,
+        is_recursive: bool,
+    ) -> impl Stream<Item = Result<ListedVersion>> + Send + Unpin + use<> {
+        let (client, path) = (self.clone(), path.clone());
+        flatten_pages(move |start_after| {
+            let (client, RemotePath { volume, path }) = (client.clone(), path.clone());
+            let limit = MAX_PAGE_LENGTH as u32;
+            let query = Query::ListVersions { path, is_recursive, start_after, limit };
+            async move {
+                expect_reply!(client.query(&volume, query).await?, Reply::Versions(page) => page)
+            }
+        })
+    }
+
+    /// Creates a directory. With [`Condition::Always`], an existing directory is a success.
+    pub async fn create_directory(
+        &self,
+        path: &RemotePath,
+        options: WriteOptions,
+    ) -> Result<Entry> {
+        let (destination, attributes) = (options.build_destination(path), options.attributes);
+        self.mutate_entry(path, Mutation::CreateDirectory { destination, attributes }).await
+    }
+
+    /// Creates a symbolic link whose text is `target`.
+    pub async fn create_symlink(
+        &self,
+        path: &RemotePath,
+        target: String,
+        options: WriteOptions,
+    ) -> Result<Entry> {
+        let (destination, attributes) = (options.build_destination(path), options.attributes);
+        self.mutate_entry(path, Mutation::CreateSymlink { destination, target, attributes }).await
+    }
+
+    /// Changes the attributes of the entry at `path`, which keeps its version.
+    pub async fn set_attributes(
+        &self,
+        path: &RemotePath,
+        condition: Condition,
+        attributes: Attributes,
+    ) -> Result<Entry> {
+        let mutation = Mutation::SetAttributes { path: path.path.clone(), condition, attributes };
+        self.mutate_entry(path, mutation).await
+    }
+
+    /// Moves `source` to `destination` atomically. Both must be in one volume. The attributes in
+    /// `options` are ignored.
+    pub async fn rename(
+        &self,
+        source: &RemotePath,
+        destination: &RemotePath,
+        options: WriteOptions,
+    ) -> Result<Entry> {
+        let mutation = Mutation::Rename {
+            source: require_same_volume(source, destination)?,
+            destination: options.build_destination(destination),
+        };
+        self.mutate_entry(destination, mutation).await
+    }
+
+    /// Copies a file or a link within a volume without transferring its bytes. A retained
+    /// `source_version` restores that version.
+    pub async fn copy(
+        &self,
+        source: &RemotePath,
+        source_version: Option<VersionId>,
+        destination: &RemotePath,
+        options: WriteOptions,
+    ) -> Result<Entry> {
+        let mutation = Mutation::Copy {
+            source: require_same_volume(source, destination)?,
+            source_version,
+            destination: options.build_destination(destination),
+            attributes: options.attributes,
+        };
+        self.mutate_entry(destination, mutation).await
+    }
+
+    /// Removes `path` and returns the number of removed entries. A large tree is removed in several
+    /// steps, so an error can leave part of it.
+    pub async fn remove(
+        &self,
+        path: &RemotePath,
+        mode: RemoveMode,
+        condition: Condition,
+    ) -> Result<u64> {
+        let mut removed_count = 0;
+        loop {
+            let mutation = Mutation::Remove { path: path.path.clone(), condition, mode };
+            let (entry_count, is_complete) = expect_reply!(
+                self.mutate(&path.volume, mutation).await?,
+                Outcome::Removed { entry_count, is_complete } => (entry_count, is_complete)
+            )?;
+            removed_count += entry_count;
+            if is_complete {
+                return Ok(removed_count);
+            }
+        }
+    }
+
+    async fn mutate_entry(&self, path: &RemotePath, mutation: Mutation) -> Result<Entry> {
+        expect_reply!(self.mutate(&path.volume, mutation).await?, Outcome::Entry(entry) => entry)
+    }
+}
+
+fn require_same_volume(source: &RemotePath, destination: &RemotePath) -> Result<VolumePath> {
+    if source.volume != destination.volume {
+        return Err(Error::InvalidArgument(format!(
+            "{source} and {destination} are in different volumes"
+        )));
+    }
+    Ok(source.path.clone())
+}
+
+/// Streams the items of every page. `fetch_page` receives the cursor of the previous page.
+pub(crate) fn flatten_pages<Item, Cursor, Fetch, Fetched>(
+    mut fetch_page: Fetch,
+) -> impl Stream<Item = Result<Item>> + Send + Unpin
+where
+    Item: Send,
+    Cursor: Send,
+    Fetch: FnMut(Option<Cursor>) -> Fetched + Send,
+    Fetched: Future<Output = Result<Page<Item, Cursor>>> + Send,
+{
+    let pages = stream::try_unfold(Some(None), move |next_cursor: Option<Option<Cursor>>| {
+        let fetched = next_cursor.map(&mut fetch_page);
+        async move {
+            let Some(fetched) = fetched else { return Ok::<_, Error>(None) };
+            let Page { items, next } = fetched.await?;
+            Ok(Some((stream::iter(items.into_iter().map(Ok)), next.map(Some))))
+        }
+    });
+    Box::pin(pages.try_flatten())
+}

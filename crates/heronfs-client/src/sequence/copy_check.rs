@@ -1,0 +1,189 @@
+//! The confirmation, just before a commit, that every chunk still has enough live holders.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
+
+use heronfs_proto::control::{
+    Answer, CallError, MAX_CONFIRMED_SEGMENTS, Request, Response, Subject, Target,
+};
+use heronfs_proto::{BootTime, ChunkBitmap, ChunkId, Contact, MIN_COPIES, PeerId, SegmentId};
+use heronfs_routing::{CallId, CallSet, Lookup, Output, Procedure, Router};
+
+use crate::{Error, Result};
+
+/// The interval at which the holders are asked again and new holders are looked up.
+const ROUND_INTERVAL: Duration = Duration::from_millis(500);
+/// Only replies to calls that are younger than this count, so the counted holders were alive
+/// at about the same time.
+const CONFIRMATION_LIFETIME: Duration = Duration::from_secs(2);
+/// The bound on concurrent lookups of segments that have too few confirmations.
+const MAX_LOOKUP_COUNT: usize = 32;
+
+/// The uploaded chunks of one segment, and the peers that stored any of them.
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
+pub struct SegmentCopies {
+    /// The chunks that must be confirmed.
+    pub chunks: ChunkBitmap,
+    /// The peers to ask first.
+    pub holders: BTreeSet<Contact>,
+}
+
+/// Asks holders directly until [`MIN_COPIES`] distinct peers have confirmed each chunk.
+#[derive(Debug)]
+pub(super) struct CopyCheck {
+    router: Router,
+    calls: CallSet<Result<()>>,
+    segments: BTreeMap<SegmentId, SegmentCopies>,
+    /// The segments in the pending call to each holder, in request order.
+    questions: BTreeMap<Target, Vec<SegmentId>>,
+    /// Each reply, with the time at which its call started.
+    confirmations: BTreeMap<SegmentId, BTreeMap<PeerId, (BootTime, ChunkBitmap)>>,
+    lookups: BTreeMap<SegmentId, Lookup>,
+    next_round_at: BootTime,
+    deadline: BootTime,
+}
+
+impl CopyCheck {
+    pub(super) fn new(
+        now: BootTime,
+        router: &Router,
+        segments: BTreeMap<SegmentId, SegmentCopies>,
+        deadline: BootTime,
+    ) -> Self {
+        let mut check = Self {
+            router: router.clone(),
+            calls: CallSet::new(router),
+            segments,
+            questions: BTreeMap::new(),
+            confirmations: BTreeMap::new(),
+            lookups: BTreeMap::new(),
+            next_round_at: now,
+            deadline,
+        };
+        check.ask_holders(now);
+        check.advance(now);
+        check
+    }
+
+    fn ask_holders(&mut self, now: BootTime) {
+        self.next_round_at = now + ROUND_INTERVAL;
+        for call in self.calls.cancel_calls(|call| now - call.started_at >= CONFIRMATION_LIFETIME) {
+            self.questions.remove(&call.target);
+        }
+        let mut questions = BTreeMap::<Target, Vec<SegmentId>>::new();
+        for (&segment_id, copies) in &self.segments {
+            for &holder in &copies.holders {
+                questions.entry(holder.into()).or_default().push(segment_id);
+            }
+        }
+        questions.retain(|target, _| !self.questions.contains_key(target));
+        for (target, mut segment_ids) in questions {
+            segment_ids.truncate(MAX_CONFIRMED_SEGMENTS);
+            self.calls.start_call(now, target, Request::ConfirmCopies(segment_ids.clone()));
+            self.questions.insert(target, segment_ids);
+        }
+    }
+
+    /// Returns, for each segment that has one, a chunk below the minimum and its copy count.
+    fn iter_shortages(&self, now: BootTime) -> impl Iterator<Item = (ChunkId, usize)> {
+        self.segments.iter().filter_map(move |(segment_id, copies)| {
+            let replies = self.confirmations.get(segment_id).into_iter().flat_map(BTreeMap::values);
+            let recent = replies.filter(|(asked_at, _)| now - *asked_at < CONFIRMATION_LIFETIME);
+            let count_copies = |chunk_id: ChunkId| {
+                (chunk_id, recent.clone().filter(|(_, held)| held & chunk_id.bit() != 0).count())
+            };
+            let mut counts = segment_id.list_chunks(copies.chunks).map(count_copies);
+            counts.find(|&(_, copy_count)| copy_count < MIN_COPIES.into())
+        })
+    }
+
+    /// Repair may have moved copies to peers that the writer has never seen.
+    fn start_lookups(&mut self, now: BootTime) {
+        let shortages: Vec<_> = self.iter_shortages(now).take(MAX_LOOKUP_COUNT).collect();
+        for segment_id in shortages.into_iter().map(|(chunk_id, _)| chunk_id.segment_id()) {
+            if self.lookups.len() < MAX_LOOKUP_COUNT {
+                let (subject, timeout) = (Subject::Holders(segment_id), self.deadline - now);
+                let start_lookup =
+                    || Lookup::with_answer_count(now, &self.router, subject, timeout, 2);
+                self.lookups.entry(segment_id).or_insert_with(start_lookup);
+            }
+        }
+    }
+
+    fn advance(&mut self, now: BootTime) {
+        self.lookups.retain(|segment_id, lookup| {
+            let outcome = self.calls.drain_child(lookup);
+            if let Some(Ok(Answer::Holders(holders))) = &outcome
+                && let Some(copies) = self.segments.get_mut(segment_id)
+            {
+                copies.holders.extend(holders.iter().map(|holder| holder.contact));
+            }
+            outcome.is_none()
+        });
+        let outcome = match self.iter_shortages(now).next() {
+            None => Ok(()),
+            Some(_) if now < self.deadline => return,
+            Some((chunk_id, copy_count)) => Err(Error::Unavailable(format!(
+                "{copy_count} live peers confirmed chunk {chunk_id}, but {MIN_COPIES} are required"
+            ))),
+        };
+        for mut lookup in std::mem::take(&mut self.lookups).into_values() {
+            lookup.abort();
+            self.calls.drain_child(&mut lookup);
+        }
+        self.calls.finish(outcome);
+    }
+}
+
+impl Procedure for CopyCheck {
+    type Outcome = Result<()>;
+
+    fn handle_response(
+        &mut self,
+        now: BootTime,
+        call_id: CallId,
+        result: Result<Response, CallError>,
+    ) {
+        let Some(call) = self.calls.complete_call(call_id) else {
+            for lookup in self.lookups.values_mut() {
+                lookup.handle_response(now, call_id, result.clone());
+            }
+            return self.advance(now);
+        };
+        let segment_ids = self.questions.remove(&call.target).unwrap_or_default();
+        let bitmaps = match result {
+            Ok(Response::Copies(bitmaps)) if bitmaps.len() == segment_ids.len() => bitmaps,
+            // A failure withdraws the holder's earlier confirmations.
+            _ => vec![0; segment_ids.len()],
+        };
+        for (segment_id, held) in segment_ids.into_iter().zip(bitmaps) {
+            let confirmation =
+                call.target.peer_id.map(|peer_id| (peer_id, (call.started_at, held)));
+            self.confirmations.entry(segment_id).or_default().extend(confirmation);
+        }
+        self.advance(now);
+    }
+
+    fn handle_timeout(&mut self, now: BootTime) {
+        if self.calls.is_finished() {
+            return;
+        }
+        for lookup in self.lookups.values_mut() {
+            lookup.handle_timeout(now);
+        }
+        if self.next_round_at <= now && now < self.deadline {
+            self.ask_holders(now);
+            self.start_lookups(now);
+        }
+        self.advance(now);
+    }
+
+    fn poll_timeout(&self) -> Option<BootTime> {
+        let own = (!self.calls.is_finished()).then_some(self.next_round_at.min(self.deadline));
+        self.lookups.values().filter_map(Lookup::poll_timeout).chain(own).min()
+    }
+
+    fn poll_output(&mut self) -> Option<Output<Self::Outcome>> {
+        self.calls.poll_output()
+    }
+}

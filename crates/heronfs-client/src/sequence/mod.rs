@@ -1,0 +1,12 @@
+//! The write sequence as sans-IO procedures, which the client and the simulator both run.
+//!
+//! 1. An [`IndexCall`](heronfs_routing::IndexCall) with `UploadRequest::Begin` gives an
+//!    [`Allocation`].
+//! 2. A [`BlobUpload`] places the segments, has each chunk transferred and keeps the blob alive.
+//! 3. A [`MutateCall`] confirms the copies again, commits, and aborts if the reply is lost.
+
+mod copy_check;
+mod mutate_call;
+
+pub use copy_check::SegmentCopies;
+pub use mutate_call::{MutateCall, MutationResults};

@@ -1,0 +1,206 @@
+//! One batch of mutations, from the last check of its copies to a final outcome.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use heronfs_proto::control::{CallError, Response};
+use heronfs_proto::index::{
+    IndexError, IndexRequest, IndexResponse, MAX_SEQUENCE_AGE, Mutation, Outcome, Query, Reply,
+    RequestId,
+};
+use heronfs_proto::{BootTime, SegmentId};
+use heronfs_routing::{CallId, CallSet, Group, IndexCall, Output, Procedure, Router, RoutingError};
+
+use super::SegmentCopies;
+use super::copy_check::CopyCheck;
+use crate::error::expect_reply;
+use crate::{Error, Result};
+
+/// Mutations are sent only to a group that had a quorum this recently. A group that is down then
+/// gives [`Error::Unavailable`] and not [`Error::OutcomeUnknown`].
+const MAX_PROBE_AGE: Duration = Duration::from_secs(1);
+/// The last part of the timeout, one in this many, is spent on the abort.
+const ABORT_TIMEOUT_DIVISOR: u32 = 4;
+
+/// One result for each mutation of a batch.
+pub type MutationResults = Vec<Result<Outcome, IndexError>>;
+
+#[derive(Debug)]
+enum Phase {
+    Probe(IndexCall),
+    Confirm(CopyCheck),
+    Mutate(IndexCall, RequestId),
+    Abort(IndexCall),
+    Finished,
+}
+
+/// Applies a batch of mutations at most once.
+///
+/// Every error except [`Error::OutcomeUnknown`] means that the batch is never applied: it was not
+/// sent, it was refused, or its abort was committed.
+#[derive(Debug)]
+pub struct MutateCall {
+    router: Router,
+    group: Group,
+    mutations: Vec<Mutation>,
+    copies: BTreeMap<SegmentId, SegmentCopies>,
+    nonce: u128,
+    timeout: Duration,
+    /// Bounds the probe and the confirmation together.
+    preparation_deadline: BootTime,
+    calls: CallSet<Result<MutationResults>>,
+    phase: Phase,
+}
+
+impl MutateCall {
+    /// Starts the call. `mutations` are sent once 3 live peers have confirmed each chunk in
+    /// `copies`. `nonce` must be random.
+    pub fn new(
+        now: BootTime,
+        router: &Router,
+        group: Group,
+        mutations: Vec<Mutation>,
+        copies: BTreeMap<SegmentId, SegmentCopies>,
+        nonce: u128,
+        timeout: Duration,
+    ) -> Self {
+        let mut call = Self {
+            router: router.clone(),
+            group,
+            mutations,
+            copies,
+            nonce,
+            timeout,
+            preparation_deadline: now + timeout,
+            calls: CallSet::new(router),
+            phase: Phase::Finished,
+        };
+        call.phase = match router.get_sequence(now, call.group.ring_key(), MAX_PROBE_AGE) {
+            Some(_) => call.start_confirmation(now),
+            None => call.start_probe(now),
+        };
+        call.advance(now);
+        call
+    }
+
+    fn start_index_call(
+        &self,
+        now: BootTime,
+        request: IndexRequest,
+        timeout: Duration,
+    ) -> IndexCall {
+        IndexCall::new(now, &self.router, self.group.clone(), request, timeout)
+    }
+
+    fn start_probe(&self, now: BootTime) -> Phase {
+        let request = IndexRequest::from_query(Query::GetSequence);
+        Phase::Probe(self.start_index_call(now, request, self.preparation_deadline - now))
+    }
+
+    fn start_confirmation(&self, now: BootTime) -> Phase {
+        let copies = self.copies.clone();
+        Phase::Confirm(CopyCheck::new(now, &self.router, copies, self.preparation_deadline))
+    }
+
+    fn start_mutation(&mut self, now: BootTime) -> Phase {
+        let Some(sequence) = self.router.get_sequence(now, self.group.ring_key(), MAX_SEQUENCE_AGE)
+        else {
+            return self.start_probe(now);
+        };
+        let request_id = RequestId { sequence, nonce: self.nonce };
+        let mutations = std::mem::take(&mut self.mutations);
+        let timeout = self.timeout - self.timeout / ABORT_TIMEOUT_DIVISOR;
+        let request = IndexRequest::Mutate { request_id, mutations };
+        Phase::Mutate(self.start_index_call(now, request, timeout), request_id)
+    }
+
+    /// Moves through the phases whose procedures have finished.
+    fn advance(&mut self, now: BootTime) {
+        while let Some(next_phase) = self.poll_phase(now) {
+            self.phase = next_phase;
+        }
+    }
+
+    fn poll_phase(&mut self, now: BootTime) -> Option<Phase> {
+        let outcome = match &mut self.phase {
+            Phase::Probe(call) => match self.calls.drain_child(call)? {
+                Ok(IndexResponse { result: Ok(_), .. }) => {
+                    return Some(self.start_confirmation(now));
+                }
+                Ok(IndexResponse { result: Err(error), .. }) => Err(error.into()),
+                Err(error) => Err(error.into()),
+            },
+            Phase::Confirm(check) => match self.calls.drain_child(check)? {
+                Ok(()) => return Some(self.start_mutation(now)),
+                Err(error) => Err(error),
+            },
+            Phase::Mutate(call, request_id) => match self.calls.drain_child(call)? {
+                Ok(response) => response.result.map_err(Error::from).and_then(extract_results),
+                Err(RoutingError::Unavailable { may_be_delivered: true, .. }) => {
+                    let request = IndexRequest::Abort(*request_id);
+                    let timeout = self.timeout / ABORT_TIMEOUT_DIVISOR;
+                    return Some(Phase::Abort(self.start_index_call(now, request, timeout)));
+                }
+                Err(error) => Err(error.into()),
+            },
+            Phase::Abort(call) => match self.calls.drain_child(call)?.map(|reply| reply.result) {
+                Ok(Ok(reply)) => extract_results(reply),
+                Ok(Err(IndexError::Aborted)) => {
+                    Err(Error::Unavailable("the commit timed out and was aborted".to_owned()))
+                }
+                Ok(Err(error)) => Err(Error::OutcomeUnknown(error.to_string())),
+                Err(error) => Err(Error::OutcomeUnknown(error.to_string())),
+            },
+            Phase::Finished => return None,
+        };
+        self.calls.finish(outcome);
+        Some(Phase::Finished)
+    }
+}
+
+fn extract_results(reply: Reply) -> Result<MutationResults> {
+    expect_reply!(reply, Reply::Outcomes(results) => results)
+}
+
+impl Procedure for MutateCall {
+    type Outcome = Result<MutationResults>;
+
+    fn handle_response(
+        &mut self,
+        now: BootTime,
+        call_id: CallId,
+        result: Result<Response, CallError>,
+    ) {
+        match &mut self.phase {
+            Phase::Probe(call) | Phase::Mutate(call, _) | Phase::Abort(call) => {
+                call.handle_response(now, call_id, result);
+            }
+            Phase::Confirm(check) => check.handle_response(now, call_id, result),
+            Phase::Finished => {}
+        }
+        self.advance(now);
+    }
+
+    fn handle_timeout(&mut self, now: BootTime) {
+        match &mut self.phase {
+            Phase::Probe(call) | Phase::Mutate(call, _) | Phase::Abort(call) => {
+                call.handle_timeout(now);
+            }
+            Phase::Confirm(check) => check.handle_timeout(now),
+            Phase::Finished => {}
+        }
+        self.advance(now);
+    }
+
+    fn poll_timeout(&self) -> Option<BootTime> {
+        match &self.phase {
+            Phase::Probe(call) | Phase::Mutate(call, _) | Phase::Abort(call) => call.poll_timeout(),
+            Phase::Confirm(check) => check.poll_timeout(),
+            Phase::Finished => None,
+        }
+    }
+
+    fn poll_output(&mut self) -> Option<Output<Self::Outcome>> {
+        self.calls.poll_output()
+    }
+}
