@@ -12,6 +12,7 @@ use heronfs_proto::codec::{decode_record, encode_record};
 use heronfs_proto::{ClusterParameters, Identity, PeerId, Role};
 use pem::{EncodeConfig, LineEnding, Pem};
 use rustls::pki_types::CertificateDer;
+use tempfile::{NamedTempFile, PersistError};
 use webpki::EndEntityCert;
 
 use crate::authority::MAX_CREDENTIAL_NAME_BYTES;
@@ -236,12 +237,25 @@ impl fmt::Debug for Credential {
 
 /// Atomically and durably creates `path` with mode 0600. Fails if `path` exists.
 pub fn write_private_file(path: &Path, contents: &[u8]) -> io::Result<()> {
+    write_through_temporary_file(path, contents, |file| file.persist_noclobber(path))
+}
+
+/// Like [`write_private_file`], but replaces an existing file.
+pub(crate) fn replace_private_file(path: &Path, contents: &[u8]) -> io::Result<()> {
+    write_through_temporary_file(path, contents, |file| file.persist(path))
+}
+
+fn write_through_temporary_file(
+    path: &Path,
+    contents: &[u8],
+    rename: impl FnOnce(NamedTempFile) -> Result<File, PersistError>,
+) -> io::Result<()> {
     let parent = path.parent().filter(|parent| !parent.as_os_str().is_empty());
     let directory = parent.unwrap_or(Path::new("."));
-    let mut file = tempfile::NamedTempFile::new_in(directory)?;
+    let mut file = NamedTempFile::new_in(directory)?;
     file.write_all(contents)?;
     file.as_file().sync_all()?;
-    file.persist_noclobber(path)?;
+    rename(file)?;
     File::open(directory)?.sync_all()
 }
 

@@ -15,6 +15,7 @@ mod network;
 mod pool;
 mod read_buffer;
 mod revocation;
+mod revocation_exchange;
 mod signature;
 mod tls;
 mod trust;
@@ -35,5 +36,6 @@ pub use network::{CONNECT_TIMEOUT, ConnectError, HANDSHAKE_TIMEOUT, Network};
 pub use pool::{
     ControlEvent, ControlPool, MAX_CALLS_PER_CONNECTION, MAX_CONTROL_MESSAGE_BYTES, Responder,
 };
+pub use revocation_exchange::{REVOCATION_SYNC_INTERVAL, RevocationExchange};
 pub use signature::SignatureError;
 pub use tls::describe_rejection;

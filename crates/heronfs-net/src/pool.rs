@@ -156,6 +156,15 @@ impl ControlPool {
         self.state.lock_links().len()
     }
 
+    /// Returns the peers that the pool is connected to or is dialing, the last heard from first.
+    pub fn list_targets(&self) -> Vec<Target> {
+        let mut targets: Vec<_> = (self.state.lock_links().iter())
+            .map(|(target, link)| (link.lock_state().last_received, *target))
+            .collect();
+        targets.sort_unstable();
+        targets.into_iter().rev().map(|(_, target)| target).collect()
+    }
+
     fn get_or_dial(&self, target: Target) -> Arc<Link> {
         let mut links = self.state.lock_links();
         if let Some((key, link)) = links.range(target..).next()

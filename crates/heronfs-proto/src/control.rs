@@ -86,6 +86,14 @@ pub enum Request {
     SetRetiring(bool),
     /// Founds, inspects or recovers an index group. The reply is [`Response::Group`].
     Group(GroupRequest),
+    /// Any role may ask. The reply is [`Response::Revocations`].
+    ListRevocations {
+        /// The hash of the caller's list. The reply is empty if the peer has the same list.
+        digest: [u8; 32],
+    },
+    /// Revokes credential names. For administrators and peers. The reply is an empty
+    /// [`Response::Revocations`].
+    AddRevocations(Vec<String>),
 }
 
 /// The reply to a [`Request`].
@@ -110,6 +118,8 @@ pub enum Response {
     Failed(String),
     /// The reply to [`Request::Group`].
     Group(GroupResponse),
+    /// Revoked credential names.
+    Revocations(Vec<String>),
 }
 
 /// A call ended without a [`Response`].

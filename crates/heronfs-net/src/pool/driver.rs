@@ -121,7 +121,7 @@ impl LinkDriver {
         let is_peer = remote.role == Role::Peer;
         let mut reader = FrameReader::new(reader, self.pool.get_memory_budget(remote.role));
         while let Some(frame) = reader.read_frame().await? {
-            self.link.lock_state().last_activity = Instant::now();
+            self.link.lock_state().last_received = Some(Instant::now());
             let event = match frame {
                 Frame::Hello { mut advertised_address } if is_peer && contact.is_none() => {
                     if advertised_address.ip().is_unspecified() {
@@ -167,8 +167,7 @@ impl LinkDriver {
         let idle_timeout = if self.link.is_dialed { IDLE_TIMEOUT } else { 2 * IDLE_TIMEOUT };
         loop {
             sleep(IDLE_CHECK_INTERVAL).await;
-            let state = self.link.lock_state();
-            if !state.has_open_calls() && state.last_activity.elapsed() >= idle_timeout {
+            if self.link.lock_state().is_idle_for(idle_timeout) {
                 return;
             }
         }

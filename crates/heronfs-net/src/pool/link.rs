@@ -2,6 +2,7 @@
 
 use std::collections::HashMap;
 use std::sync::{Arc, Mutex, MutexGuard};
+use std::time::Duration;
 
 use heronfs_proto::control::{CallError, Response};
 use tokio::sync::{Notify, oneshot};
@@ -23,15 +24,20 @@ pub(super) struct Link {
 
 pub(super) struct LinkState {
     pub send_queue: SendQueue,
-    pub last_activity: Instant,
+    pub last_sent: Instant,
+    pub last_received: Option<Instant>,
     outbound_calls: HashMap<u64, oneshot::Sender<CallResult>>,
     inbound_call_count: usize,
     failure: Option<CallError>,
 }
 
 impl LinkState {
-    pub fn has_open_calls(&self) -> bool {
-        !self.outbound_calls.is_empty() || self.inbound_call_count > 0
+    /// Returns whether no call is open and no frame was sent or received within `period`.
+    pub fn is_idle_for(&self, period: Duration) -> bool {
+        self.outbound_calls.is_empty()
+            && self.inbound_call_count == 0
+            && self.last_sent.elapsed() >= period
+            && self.last_received.is_none_or(|time| time.elapsed() >= period)
     }
 }
 
@@ -40,7 +46,8 @@ impl Link {
         let now = Instant::now();
         let state = Mutex::new(LinkState {
             send_queue: SendQueue::default(),
-            last_activity: now,
+            last_sent: now,
+            last_received: None,
             outbound_calls: HashMap::new(),
             inbound_call_count: 0,
             failure: None,
@@ -54,7 +61,7 @@ impl Link {
 
     pub fn queue_frame(&self, frame: EncodedFrame) -> Result<(), SendError> {
         let mut state = self.lock_state();
-        state.last_activity = Instant::now();
+        state.last_sent = Instant::now();
         state.send_queue.push_frame(frame)?;
         drop(state);
         self.frame_queued.notify_one();
