@@ -1,1 +1,128 @@
-//! The block exchange between a reader and a holder or another reader.
+//! The block exchange between a reader and a source: a holder or another reader.
+//!
+//! Blocks are numbered from the start of their blob. Every requested block gets exactly one reply,
+//! [`SourceMessage::Block`] or [`SourceMessage::Missing`].
+
+use std::net::SocketAddr;
+use std::ops::Range;
+
+use serde::{Deserialize, Serialize};
+
+use crate::{BlobId, Capability, Hash};
+
+/// The most blocks that one connection may have requested and not yet received.
+pub const MAX_QUEUED_BLOCKS: usize = 1024;
+/// The most blobs that may be open on one connection.
+pub const MAX_OPEN_BLOBS: usize = 4096;
+/// The longest zone name in a [`SharingReader`].
+pub const MAX_ZONE_BYTES: usize = 255;
+/// A sharing reader advertises this many 64-block words, from the word of the reader's position.
+pub const ADVERTISED_WORD_COUNT: u32 = 20;
+
+/// A reader that serves its verified blocks.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct SharingReader {
+    /// Where it listens. A source replaces an unspecified IP address with that of the connection.
+    pub address: SocketAddr,
+    /// Its zone; empty if it has none.
+    pub zone: String,
+}
+
+/// A message from a reader to a source.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum ReaderMessage {
+    /// Precedes the other messages about a blob. A repeat replaces the capability.
+    Open {
+        /// The blob.
+        blob_id: BlobId,
+        /// Permits reading it.
+        capability: Capability,
+    },
+    /// Ends the reader's interest in a blob.
+    Close(BlobId),
+    /// Joins the swarm of a blob's readers. A holder replies with [`SourceMessage::Readers`]; a
+    /// sharing reader may connect back.
+    Join {
+        /// The blob.
+        blob_id: BlobId,
+        /// The sender, if it shares blocks.
+        reader: Option<SharingReader>,
+    },
+    /// Asks a sharing reader for [`SourceMessage::Have`] from `position` on.
+    Subscribe {
+        /// The blob.
+        blob_id: BlobId,
+        /// The first block that the sender still needs.
+        position: u32,
+    },
+    /// Requests blocks.
+    Get {
+        /// The blob.
+        blob_id: BlobId,
+        /// The blocks.
+        blocks: Range<u32>,
+    },
+    /// Withdraws a request, unless the block is already on its way.
+    Cancel {
+        /// The blob.
+        blob_id: BlobId,
+        /// The block.
+        block_index: u32,
+    },
+    /// Reports that a block from this source failed verification.
+    ReportCorrupt {
+        /// The blob.
+        blob_id: BlobId,
+        /// The block.
+        block_index: u32,
+    },
+}
+
+/// A message from a source to a reader.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum SourceMessage {
+    /// A block, whose bytes follow the frame.
+    Block(BlockHeader),
+    /// The source does not have a block, or the request was cancelled.
+    Missing {
+        /// The blob.
+        blob_id: BlobId,
+        /// The block.
+        block_index: u32,
+        /// Whether this confirms a [`ReaderMessage::Cancel`] or a [`ReaderMessage::Close`].
+        is_cancelled: bool,
+    },
+    /// Other readers of a blob, the most useful first.
+    Readers {
+        /// The blob.
+        blob_id: BlobId,
+        /// The readers.
+        readers: Vec<SharingReader>,
+    },
+    /// Changes in the blocks that a sharing reader has.
+    Have {
+        /// The blob.
+        blob_id: BlobId,
+        /// Pairs of a word index and the new bitmap of the blocks from 64 times that index.
+        words: Vec<(u32, u64)>,
+    },
+    /// The capability for a blob is refused. The source closes the connection.
+    Denied(String),
+}
+
+/// Describes a block and proves that it belongs to its chunk.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct BlockHeader {
+    /// The blob.
+    pub blob_id: BlobId,
+    /// The block.
+    pub block_index: u32,
+    /// The number of bytes that follow, from 1 to [`crate::BLOCK_BYTES`].
+    pub length: u32,
+    /// The number of blocks in the block's chunk.
+    pub leaf_count: u32,
+    /// The sibling hashes from the block up to its chunk.
+    pub proof: Vec<Hash>,
+    /// The sender's clock in microseconds, modulo 2^32. Only differences of these are meaningful.
+    pub sent_at_micros: u32,
+}

@@ -1,0 +1,50 @@
+//! A block with the proof that ties it to its chunk.
+
+use bytes::Bytes;
+use heronfs_proto::read::BlockHeader;
+use heronfs_proto::{BlobId, BootTime, ChunkId, ChunkSize, Hash};
+
+/// A block of a blob.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
+pub(crate) struct BlockId {
+    pub blob_id: BlobId,
+    pub index: u32,
+}
+
+impl BlockId {
+    pub fn get_chunk_id(self, chunk_size: ChunkSize) -> ChunkId {
+        ChunkId { blob_id: self.blob_id, index: self.index / chunk_size.block_count() }
+    }
+
+    /// Returns the index of the block within its chunk.
+    pub fn get_leaf_index(self, chunk_size: ChunkSize) -> u32 {
+        self.index % chunk_size.block_count()
+    }
+}
+
+/// Everything that a source sends for one block.
+#[derive(Clone, Debug)]
+pub(crate) struct Block {
+    pub data: Bytes,
+    pub leaf_count: u32,
+    pub proof: Vec<Hash>,
+}
+
+impl Block {
+    pub fn into_frame(self, block_id: BlockId, now: BootTime) -> (BlockHeader, Bytes) {
+        let header = BlockHeader {
+            blob_id: block_id.blob_id,
+            block_index: block_id.index,
+            length: self.data.len() as u32,
+            leaf_count: self.leaf_count,
+            proof: self.proof,
+            sent_at_micros: to_wrapping_micros(now),
+        };
+        (header, self.data)
+    }
+}
+
+/// Returns the value of [`BlockHeader::sent_at_micros`] at `time`.
+pub(crate) fn to_wrapping_micros(time: BootTime) -> u32 {
+    (time - BootTime::ZERO).as_micros() as u32
+}
