@@ -1,12 +1,216 @@
 //! Bitmap gossip and the drop protocol.
 
+use std::net::SocketAddr;
+use std::ops::RangeInclusive;
+use std::sync::Arc;
+
 use serde::{Deserialize, Serialize};
 
-use crate::Incarnation;
+use crate::ring::PeerInfo;
+use crate::{ChunkBitmap, Contact, Incarnation, RingKey, SegmentId};
 
 /// A gossip or witness message.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct ReplicaMessage {
     /// The sending process.
     pub incarnation: Incarnation,
+    /// The content.
+    pub body: ReplicaBody,
+}
+
+/// The content of a [`ReplicaMessage`].
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum ReplicaBody {
+    /// Requests the receiver's segments in `range`: a snapshot, then deltas. A known `stream_id`
+    /// only changes the range of that stream.
+    Subscribe {
+        /// A random value.
+        stream_id: u64,
+        /// The keys of interest.
+        range: KeyRange,
+    },
+    /// A part of a snapshot, or a batch of deltas.
+    Update(Update),
+    /// The end of the sender's stream to the receiver, or `None` if there is no subscription.
+    Digest(Option<StreamDigest>),
+    /// The sender is a guest of a swarm that includes the receiver, but not its neighbor.
+    Register(Arc<PeerInfo>),
+    /// Tells a guest, which cannot count copies, that every chunk has reached the target count.
+    Filled(SegmentId),
+    /// Tells a guest to attempt a drop.
+    ProposeDrop(SegmentId, DropPlan),
+    /// Asks a holder to confirm its copies.
+    RequestWitness(WitnessRequest),
+    /// Answers [`Self::RequestWitness`].
+    Witness(WitnessReply),
+    /// Tells a witness that the sender has dropped its copy for a move, which starts the refill.
+    Moved(SegmentId),
+}
+
+/// One message of a gossip stream.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Update {
+    /// The subscription.
+    pub stream_id: u64,
+    /// The number of earlier updates in the stream.
+    pub sequence: u64,
+    /// The new state of each segment. The default state removes it.
+    pub segments: Vec<(SegmentId, SegmentState)>,
+    /// Present on the last update that answers a subscription: the stream now covers these keys.
+    pub coverage: Option<KeyRange>,
+}
+
+/// Lets a subscriber detect lost updates and drift.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct StreamDigest {
+    /// The subscription.
+    pub stream_id: u64,
+    /// The number of updates in the stream.
+    pub update_count: u64,
+    /// The XOR of the checksums of the current states.
+    pub checksum: u64,
+}
+
+/// What one peer advertises about one segment.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct SegmentState {
+    /// The chunks that are verified, fsynced and not marked for a drop.
+    pub held: ChunkBitmap,
+    /// The chunks that it will pull or is receiving.
+    pub pulling: ChunkBitmap,
+    /// The other facts.
+    pub flags: SegmentFlags,
+}
+
+/// The boolean fields of a [`SegmentState`].
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct SegmentFlags {
+    /// The segment should be brought to the target copy count.
+    pub is_filling: bool,
+    /// The peer has seen the segment below its target for the absence timeout.
+    pub is_overdue: bool,
+    /// The peer is receiving an upload, which it cannot cancel in favor of a pull.
+    pub is_uploading: bool,
+    /// The peer has marked chunks, or is deleting them.
+    pub is_dropping: bool,
+    /// The peer is outside the segment's swarm.
+    pub is_guest: bool,
+    /// The index has committed that the blob is dead.
+    pub is_dead: bool,
+}
+
+/// A drop that gossip proposes. Only the replies of the witnesses authorize it.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct DropPlan {
+    /// The chunks to drop.
+    pub chunks: ChunkBitmap,
+    /// The other holders, each with its chunks.
+    pub witnesses: Vec<(Contact, ChunkBitmap)>,
+    /// The number of witnesses that must confirm a chunk.
+    pub required_count: u8,
+    /// Another peer should replace the copy afterwards.
+    pub is_move: bool,
+}
+
+/// Asks a holder to confirm copies that the sender has marked.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct WitnessRequest {
+    /// Identifies the mark.
+    pub nonce: u64,
+    /// The segment.
+    pub segment_id: SegmentId,
+    /// The chunks to re-hash before the reply.
+    pub chunks_to_verify: ChunkBitmap,
+    /// The sender's address; a guest may not know it.
+    pub reply_address: SocketAddr,
+}
+
+/// The copies of a witness at a time after the mark.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub struct WitnessReply {
+    /// The nonce of the request.
+    pub nonce: u64,
+    /// The chunks that are fsynced and not marked.
+    pub confirmed: ChunkBitmap,
+    /// The chunks that were re-hashed for this request.
+    pub verified: ChunkBitmap,
+}
+
+/// The keys clockwise from `after`, exclusive, to `last`, inclusive. If the two are equal, all keys.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct KeyRange {
+    /// The key before the first.
+    pub after: RingKey,
+    /// The last key.
+    pub last: RingKey,
+}
+
+impl KeyRange {
+    /// The whole ring.
+    pub const ALL: Self = Self { after: RingKey(0), last: RingKey(0) };
+
+    /// Returns whether the range includes `key`.
+    pub fn contains(self, key: RingKey) -> bool {
+        let get_offset = |key| self.after.clockwise_distance_to(key).wrapping_sub(1);
+        get_offset(key) <= get_offset(self.last)
+    }
+
+    /// Returns whether the range includes every key of `other`.
+    pub fn covers(self, other: Self) -> bool {
+        other.subtract(Some(self)).is_empty()
+    }
+
+    /// Returns the keys that are not in `other`, as intervals that do not wrap.
+    pub fn subtract(self, other: Option<Self>) -> Vec<RangeInclusive<RingKey>> {
+        let complement = match other {
+            None => Self::ALL,
+            Some(other) if other.after == other.last => return Vec::new(),
+            Some(other) => Self { after: other.last, last: other.after },
+        };
+        let intersect = |(first, last): (u64, u64)| {
+            complement
+                .split_at_zero()
+                .map(move |other| RingKey(first.max(other.0))..=RingKey(last.min(other.1)))
+        };
+        self.split_at_zero().flat_map(intersect).filter(|keys| !keys.is_empty()).collect()
+    }
+
+    fn split_at_zero(self) -> impl Iterator<Item = (u64, u64)> {
+        let (first, last) = (self.after.0.wrapping_add(1), self.last.0);
+        let intervals = if first <= last {
+            [Some((first, last)), None]
+        } else {
+            [Some((0, last)), Some((first, u64::MAX))]
+        };
+        intervals.into_iter().flatten()
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use proptest::prelude::*;
+
+    use super::*;
+
+    /// Generates keys around zero, so that equal bounds and wrapping are frequent.
+    fn generate_key() -> impl Strategy<Value = RingKey> {
+        (-4..4i64).prop_map(|value| RingKey(value as u64))
+    }
+
+    fn generate_range() -> impl Strategy<Value = KeyRange> {
+        (generate_key(), generate_key()).prop_map(|(after, last)| KeyRange { after, last })
+    }
+
+    proptest! {
+        #[test]
+        fn difference_has_each_remaining_key_once(
+            range in generate_range(),
+            other in proptest::option::of(generate_range()),
+            key in generate_key(),
+        ) {
+            let match_count = range.subtract(other).iter().filter(|keys| keys.contains(&key)).count();
+            let is_expected = range.contains(key) && !other.is_some_and(|other| other.contains(key));
+            prop_assert_eq!(match_count, usize::from(is_expected));
+        }
+    }
 }

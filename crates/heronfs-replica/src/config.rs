@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use heronfs_proto::ClusterParameters;
+use heronfs_proto::{ClusterParameters, MIN_COPIES};
 
 /// The settings of replica control. Start from [`ReplicaConfig::new`].
 #[derive(Clone, Debug)]
@@ -16,12 +16,45 @@ pub struct ReplicaConfig {
     pub start_unix_seconds: u64,
     /// The seed of every random choice. It must differ between starts.
     pub random_seed: u64,
+    /// The rules. Every peer of a cluster must use the same.
+    pub policy: Policy,
 }
 
 impl ReplicaConfig {
     /// Returns the default settings.
     pub fn new(parameters: ClusterParameters, start_unix_seconds: u64, random_seed: u64) -> Self {
         let absence_timeout = Duration::from_secs(72 * 3600);
-        Self { parameters, absence_timeout, start_unix_seconds, random_seed }
+        Self {
+            parameters,
+            absence_timeout,
+            start_unix_seconds,
+            random_seed,
+            policy: Policy::default(),
+        }
+    }
+}
+
+/// The default rules and their alternatives, which `journal/replica-policies.md` compares.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub enum Policy {
+    /// The best-ranked peers pull below 3 copies, and witnesses authorize a drop above 6.
+    #[default]
+    PullBelowThree,
+    /// The same, but repair starts below 4 copies. It gains availability when peers leave silently
+    /// and at random, and is off because it multiplies the repair traffic. Use it where an
+    /// unreadable file costs more than that traffic.
+    PullBelowFour,
+    /// Every member that sees a shortage pulls, and every holder that sees a surplus deletes. It
+    /// gains nothing and loses data. Use it only in simulations, as the baseline.
+    Naive,
+}
+
+impl Policy {
+    /// Returns the copy count below which a segment that is not filling is repaired.
+    pub(crate) fn get_repair_threshold(self, target_copies: u8) -> u8 {
+        match self {
+            Self::PullBelowFour => target_copies.min(MIN_COPIES + 1),
+            Self::PullBelowThree | Self::Naive => MIN_COPIES,
+        }
     }
 }

@@ -1,17 +1,68 @@
-//! The state machine.
-#![allow(unused)]
+//! The state machine: dispatches inputs and timers, then evaluates the segments that they touched.
 
 use std::collections::BTreeMap;
+use std::time::Duration;
 
-use heronfs_proto::control::Holder;
-use heronfs_proto::{BootTime, ChunkBitmap, ChunkId, Contact, SegmentId};
-use heronfs_ring::View;
+use fixedbitset::FixedBitSet;
+use heronfs_proto::codec::decode;
+use heronfs_proto::replica::{KeyRange, ReplicaBody, ReplicaMessage};
+use heronfs_proto::{BootTime, ChunkBitmap, ChunkId, PeerId, RingKey, SegmentId};
+use heronfs_ring::{DownReason, RingEvent, SWARM_PEERS_PER_SIDE, View};
+use rand::{RngExt, SeedableRng};
+use rand_chacha::ChaCha8Rng;
 
-use crate::{CopySummary, ReplicaConfig, ReplicaInput, ReplicaOutput};
+use crate::backoff::Deadline;
+use crate::drop::Drops;
+use crate::gossip::{Publisher, Subscriber, get_local_range};
+use crate::guest::Guest;
+use crate::outbox::Outbox;
+use crate::plan::rank::PeerClass;
+use crate::pull::Pulls;
+use crate::reclaim::Reclaim;
+use crate::segment::FillState;
+use crate::table::SegmentTable;
+use crate::{DeleteReason, ReplicaConfig, ReplicaInput, ReplicaOutput};
+
+/// Copies move only after no peer has joined for this long, so that they move once.
+const MOVE_DELAY: Duration = Duration::from_secs(30);
+/// Changes to an unstable view are batched for this long, which saves subscriptions during a join.
+const UNSTABLE_VIEW_DELAY: Duration = Duration::from_millis(20);
+/// Changes that can affect the waiting segments are batched for this long.
+const NEWS_DELAY: Duration = Duration::from_millis(20);
+/// A leaving peer stays for this long, to hear of other holders that leave at the same time.
+const MIN_LEAVE_DURATION: Duration = Duration::from_millis(200);
 
 /// Bitmap gossip and replica control for one peer.
+///
+/// Pass every ring event before any other input that follows it, with the ring's current view.
 #[derive(Debug)]
-pub struct ReplicaControl {}
+pub struct ReplicaControl {
+    pub(crate) config: ReplicaConfig,
+    pub(crate) start_time: BootTime,
+    pub(crate) rng: ChaCha8Rng,
+    pub(crate) outbox: Outbox,
+    pub(crate) table: SegmentTable,
+    pub(crate) publisher: Publisher,
+    pub(crate) subscriber: Subscriber,
+    pub(crate) pulls: Pulls,
+    pub(crate) drops: Drops,
+    pub(crate) guest: Guest,
+    pub(crate) reclaim: Reclaim,
+    /// The keys whose swarms include the local peer.
+    pub(crate) member_range: KeyRange,
+    pub(crate) move_time: BootTime,
+    /// The segments whose decision depends on peers without a record.
+    pub(crate) waiting_segments: FixedBitSet,
+    /// The segments for which a leaving local peer is needed as a source.
+    pub(crate) segments_at_risk: FixedBitSet,
+    /// The earliest time at which a leaving local peer may exit.
+    pub(crate) exit_time: Option<BootTime>,
+    local_class: PeerClass,
+    /// Set while `member_range` lags behind the view. No segment is evaluated meanwhile.
+    view_deadline: Deadline,
+    news_deadline: Deadline,
+    exit_deadline: Deadline,
+}
 
 impl ReplicaControl {
     /// Starts from the durable chunks and the stored metadata of each segment.
@@ -22,43 +73,266 @@ impl ReplicaControl {
         inventory: BTreeMap<SegmentId, ChunkBitmap>,
         metadata: BTreeMap<SegmentId, Vec<u8>>,
     ) -> Self {
-        Self {}
+        let mut rng = ChaCha8Rng::seed_from_u64(config.random_seed ^ view.local().incarnation.0);
+        let mut control = Self {
+            config,
+            start_time: now,
+            subscriber: Subscriber::new(rng.random()),
+            rng,
+            outbox: Outbox::new(view.local().incarnation),
+            table: SegmentTable::default(),
+            publisher: Publisher::default(),
+            pulls: Pulls::default(),
+            drops: Drops::default(),
+            guest: Guest::default(),
+            reclaim: Reclaim::new(now),
+            member_range: KeyRange::ALL,
+            move_time: now + MOVE_DELAY,
+            waiting_segments: FixedBitSet::new(),
+            segments_at_risk: FixedBitSet::new(),
+            exit_time: None,
+            local_class: PeerClass::HasRoom,
+            view_deadline: Deadline(Some(now)),
+            news_deadline: Deadline::default(),
+            exit_deadline: Deadline::default(),
+        };
+        for (segment_id, held) in inventory {
+            let index = control.table.find_or_insert(segment_id);
+            control.table[index].held = held;
+        }
+        for (segment_id, bytes) in metadata {
+            let index = control.table.find_or_insert(segment_id);
+            // Filling is the safe replacement for metadata that cannot be read.
+            let filling = FillState { is_filling: true, below_target_since: None };
+            control.table[index].fill = decode(&bytes).unwrap_or(filling);
+        }
+        for peer in view.list_neighbors() {
+            control.handle_ring_event(now, view, RingEvent::Up(peer.clone()));
+        }
+        control.handle_local_change(now, view);
+        control.handle_timeout(now, view);
+        control
     }
+
     /// Applies one event.
-    pub fn handle_input(&mut self, now: BootTime, view: &View, input: ReplicaInput) {}
+    pub fn handle_input(&mut self, now: BootTime, view: &View, input: ReplicaInput) {
+        match input {
+            ReplicaInput::Ring(event) => self.handle_ring_event(now, view, event),
+            ReplicaInput::LocalChanged => self.handle_local_change(now, view),
+            ReplicaInput::Message(sender_id, message) => {
+                self.handle_message(now, view, sender_id, message)
+            }
+            ReplicaInput::UploadFinished { chunk_id, is_stored } => {
+                self.finish_upload(chunk_id, is_stored)
+            }
+            ReplicaInput::PullFinished { chunk_id, is_stored } => {
+                self.finish_pull(now, chunk_id, is_stored)
+            }
+            ReplicaInput::ChunkLost(chunk_id) => {
+                let index = self.table.find_or_insert(chunk_id.segment_id());
+                let chunks = self.table[index].get_stored_chunks() & chunk_id.bit();
+                self.delete_chunks(index, chunks, DeleteReason::Lost);
+            }
+            ReplicaInput::DeleteFinished(segment_id, chunks) => {
+                let index = self.table.find_or_insert(segment_id);
+                let activity = self.table[index].activity_mut();
+                let deferred = activity.deferred_deletes & chunks;
+                activity.deleting &= !chunks;
+                activity.deferred_deletes &= !chunks;
+                self.delete_chunks(index, deferred, DeleteReason::Lost);
+            }
+            ReplicaInput::VerifyFinished(verify_id, intact) => {
+                self.finish_verification(view, verify_id, intact)
+            }
+            ReplicaInput::BlobsChecked { blob_ids, dead_blob_ids } => {
+                self.finish_check(now, &blob_ids, &dead_blob_ids)
+            }
+            ReplicaInput::SwarmFound(key, members) => self.handle_swarm(now, view, key, &members),
+        }
+        self.run_pending_work(now, view);
+    }
+
     /// Runs the timers that are due at `now`. An early call has no effect.
-    pub fn handle_timeout(&mut self, now: BootTime, view: &View) {}
+    pub fn handle_timeout(&mut self, now: BootTime, view: &View) {
+        if self.view_deadline.take_if_due(now) {
+            self.update_ranges(now, view);
+        }
+        if self.news_deadline.take_if_due(now) {
+            self.table.mark_set_dirty(&self.waiting_segments);
+        }
+        self.exit_deadline.take_if_due(now);
+        self.table.handle_timeout(now);
+        self.expire_drops(now);
+        self.start_guest_round(now);
+        if self.reclaim.next_sweep_time <= now {
+            self.start_sweep(now, view);
+        }
+        self.run_pending_work(now, view);
+        self.publisher.handle_timeout(now, view.local(), &mut self.outbox);
+    }
+
     /// Returns the next action. Call it until `None` after every input.
     pub fn poll_output(&mut self) -> Option<ReplicaOutput> {
-        None
+        self.outbox.pop()
     }
+
     /// Returns the next deadline for [`Self::handle_timeout`].
     pub fn poll_timeout(&self) -> Option<BootTime> {
-        None
+        let deadlines = [
+            self.view_deadline.0,
+            self.news_deadline.0,
+            self.exit_deadline.0,
+            self.table.poll_timeout(),
+            self.subscriber.poll_timeout().filter(|_| self.view_deadline.0.is_none()),
+            Some(self.publisher.poll_timeout()),
+            self.drops.poll_timeout(),
+            self.guest.poll_timeout(),
+            Some(self.reclaim.next_sweep_time),
+        ];
+        deadlines.into_iter().flatten().min()
     }
+
     /// Announces an upload. Returns `false` if the upload must be refused, because the blob is dead
-    /// or a deletion of the chunk is in progress. Otherwise `UploadFinished` must follow.
+    /// or a drop of the chunk is in progress. Otherwise `UploadFinished` must follow.
     pub fn begin_upload(&mut self, now: BootTime, view: &View, chunk_id: ChunkId) -> bool {
-        true
+        let index = self.table.find_or_insert(chunk_id.segment_id());
+        let is_dead = self.table[index].is_dead;
+        let activity = self.table[index].activity_mut();
+        let blocked = activity.marked | activity.deleting | activity.invalidated;
+        let is_accepted = !is_dead && blocked & chunk_id.bit() == 0;
+        if is_accepted {
+            activity.uploads.push(chunk_id.bit());
+        }
+        self.run_pending_work(now, view);
+        is_accepted
     }
-    /// Returns the durable local chunks that are not marked for a drop.
-    pub fn get_held_chunks(&self, segment_id: SegmentId) -> ChunkBitmap {
-        0
+
+    fn finish_upload(&mut self, chunk_id: ChunkId, is_stored: bool) {
+        let index = self.table.find_or_insert(chunk_id.segment_id());
+        let uploads = &mut self.table[index].activity_mut().uploads;
+        if let Some(position) = uploads.iter().position(|&bit| bit == chunk_id.bit()) {
+            uploads.swap_remove(position);
+            self.finish_transfer(index, chunk_id.bit(), is_stored, true);
+        }
     }
-    /// Answers `Subject::Holders`, or returns `None` if this peer is neither a member nor a holder.
-    pub fn list_holders(&self, view: &View, segment_id: SegmentId) -> Option<Vec<Holder>> {
-        None
+
+    fn run_pending_work(&mut self, now: BootTime, view: &View) {
+        if self.view_deadline.0.is_some() {
+            return;
+        }
+        self.subscriber.handle_timeout(now, &mut self.table, &mut self.outbox);
+        if self.subscriber.take_news() && !self.waiting_segments.is_clear() {
+            self.news_deadline.schedule(now + NEWS_DELAY);
+        }
+        self.evaluate_dirty_segments(now, view);
+        self.start_drops(now, view);
+        self.evaluate_dirty_segments(now, view);
+        self.start_pulls(view);
+        self.reclaim.start_requests(&mut self.outbox);
     }
-    /// Answers `Subject::Placement`, or returns `None` if this peer is not a member.
-    pub fn list_placement(&self, view: &View, segment_id: SegmentId) -> Option<Vec<Contact>> {
-        None
+
+    fn evaluate_dirty_segments(&mut self, now: BootTime, view: &View) {
+        while let Some(index) = self.table.pop_dirty() {
+            self.evaluate_segment(now, view, index);
+        }
     }
-    /// Returns whether a leaving peer may exit: every chunk that it holds has enough other copies.
-    pub fn is_safe_to_exit(&self, now: BootTime) -> bool {
-        true
+
+    fn handle_ring_event(&mut self, now: BootTime, view: &View, event: RingEvent) {
+        match event {
+            RingEvent::Up(peer) | RingEvent::Restarted(peer) => {
+                // A neighbor that replaces a departed one at the edge of the view is not a join.
+                if get_local_range(view, SWARM_PEERS_PER_SIDE + 2)
+                    .contains(peer.peer_id().ring_key())
+                {
+                    self.move_time = now + MOVE_DELAY;
+                }
+                self.publisher.add_neighbor(peer.contact, &mut self.outbox);
+                self.subscriber.set_neighbor(now, peer, &mut self.table);
+            }
+            RingEvent::Down(peer, reason) => {
+                self.publisher.remove_neighbor(now, peer.peer_id());
+                let is_live = reason == DownReason::Displaced;
+                self.subscriber.remove_neighbor(now, peer.peer_id(), is_live, &mut self.table);
+            }
+            RingEvent::Changed(peer) => {
+                self.publisher.set_contact(peer.contact);
+                self.subscriber.set_neighbor(now, peer, &mut self.table);
+                // The view may already include later events.
+                return self.view_deadline.schedule(now);
+            }
+            RingEvent::StabilityChanged(_) => {}
+            RingEvent::CloneDetected { .. } => return,
+        }
+        let delay = if view.is_view_stable() { Duration::ZERO } else { UNSTABLE_VIEW_DELAY };
+        self.view_deadline.schedule(now + delay);
+        self.news_deadline.schedule(now + NEWS_DELAY);
     }
-    /// Counts copies for a status report. This visits every known segment.
-    pub fn summarize_copies(&self, view: &View) -> CopySummary {
-        CopySummary::default()
+
+    /// Queues the segments whose swarms the local peer has entered or left.
+    fn update_ranges(&mut self, now: BootTime, view: &View) {
+        let range = get_local_range(view, SWARM_PEERS_PER_SIDE);
+        let previous = std::mem::replace(&mut self.member_range, range);
+        for keys in [range.subtract(Some(previous)), previous.subtract(Some(range))].concat() {
+            self.table.mark_keys_dirty(keys);
+        }
+        self.subscriber.update_range(now, view);
+    }
+
+    fn handle_local_change(&mut self, now: BootTime, view: &View) {
+        let class = PeerClass::from(&**view.local());
+        if std::mem::replace(&mut self.local_class, class) != class {
+            self.exit_time = view.local().leaving.then(|| now + MIN_LEAVE_DURATION);
+            self.exit_deadline = Deadline(self.exit_time);
+            self.table.mark_keys_dirty(RingKey(0)..=RingKey(u64::MAX));
+            self.publisher.refresh_registrations(now);
+        }
+    }
+
+    fn handle_message(
+        &mut self,
+        now: BootTime,
+        view: &View,
+        sender_id: PeerId,
+        message: ReplicaMessage,
+    ) {
+        if let ReplicaBody::Register(peer) = message.body {
+            if peer.peer_id() == sender_id && sender_id != view.local().peer_id() {
+                self.subscriber.register_guest(now, peer, &mut self.table);
+            }
+            return;
+        }
+        // A clone of a peer, or an earlier process, speaks for neither its copies nor its streams.
+        let link = self.subscriber.find_link(sender_id);
+        if link.is_some_and(|link| link.peer.incarnation != message.incarnation) {
+            return;
+        }
+        match message.body {
+            ReplicaBody::Subscribe { stream_id, range } => {
+                self.publisher.handle_subscribe(now, sender_id, stream_id, range, &mut self.outbox);
+            }
+            ReplicaBody::Update(update) => {
+                self.subscriber.handle_update(now, sender_id, update, &mut self.table)
+            }
+            ReplicaBody::Digest(digest) => self.subscriber.handle_digest(now, sender_id, digest),
+            ReplicaBody::Register(_) => {}
+            ReplicaBody::Filled(segment_id) => self.set_filling(segment_id, false),
+            ReplicaBody::Moved(segment_id) => self.set_filling(segment_id, true),
+            ReplicaBody::ProposeDrop(segment_id, plan) => {
+                self.handle_drop_proposal(now, segment_id, plan)
+            }
+            ReplicaBody::RequestWitness(request) => {
+                self.handle_witness_request(view, sender_id, request)
+            }
+            ReplicaBody::Witness(reply) => self.handle_witness_reply(now, sender_id, reply),
+        }
+    }
+
+    fn set_filling(&mut self, segment_id: SegmentId, is_filling: bool) {
+        if let Some(index) =
+            self.table.find(segment_id).filter(|&index| self.table[index].held != 0)
+        {
+            self.set_fill_state(index, FillState { is_filling, below_target_since: None });
+            self.table.mark_dirty(index);
+        }
     }
 }

@@ -1,13 +1,32 @@
 //! Sans-IO bitmap gossip and replica control.
+//!
+//! `gossip` keeps a table of who holds which chunks near the local peer. Whenever the state of a
+//! segment changes, `plan` adds up its bitmaps and decides, without side effects, what the local
+//! peer should do. `pull`, `drop`, `guest` and `reclaim` carry that out.
 
+mod backoff;
 mod config;
 mod control;
+mod counts;
+mod drop;
+mod evaluate;
+mod gossip;
+mod guest;
 mod interface;
+mod mark;
+mod outbox;
+mod plan;
+mod pull;
+mod query;
+mod reclaim;
+mod segment;
+mod table;
 
-pub use config::ReplicaConfig;
+pub use config::{Policy, ReplicaConfig};
 pub use control::ReplicaControl;
 pub use heronfs_proto::replica::ReplicaMessage;
 pub use interface::{CopySummary, DeleteReason, ReplicaInput, ReplicaOutput, VerifyId};
+pub use plan::rank::{STABLE_UPTIME_PERCENT, rank_for_placement};
 
 /// The largest number of outstanding [`ReplicaOutput::Pull`]s.
 pub const MAX_ACTIVE_PULL_COUNT: usize = 8;

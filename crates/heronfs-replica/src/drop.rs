@@ -1,0 +1,242 @@
+//! Both ends of the drop protocol: mark, ask the witnesses, then delete or unmark.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use heronfs_proto::replica::{DropPlan, ReplicaBody, WitnessReply, WitnessRequest};
+use heronfs_proto::{
+    BootTime, CHUNKS_PER_SEGMENT, ChunkBitmap, Contact, MIN_COPIES, PeerId, SegmentId,
+};
+use heronfs_ring::View;
+use rand::RngExt;
+use rand::seq::SliceRandom;
+
+use crate::backoff::Backoff;
+use crate::counts::CopyCounts;
+use crate::mark::Mark;
+use crate::table::SegmentIndex;
+use crate::{DeleteReason, Policy, ReplicaControl, ReplicaOutput, VerifyId};
+
+/// Every reply must arrive within this time of the mark. A plan is discarded after the same time.
+const WITNESS_TIMEOUT: Duration = Duration::from_secs(10);
+/// No further drop starts while this many chunks are marked.
+const MAX_MARKED_CHUNK_COUNT: u32 = 64;
+/// A witness that has this many chunks to re-hash declines to re-hash more.
+const MAX_VERIFYING_CHUNK_COUNT: u32 = 256;
+
+#[derive(Debug, Default)]
+pub(crate) struct Drops {
+    /// The drops that wait for their turn, each with its expiry; at most one for each held segment.
+    queue: BTreeMap<SegmentIndex, (DropPlan, BootTime)>,
+    /// The attempts by nonce.
+    attempts: BTreeMap<u64, Attempt>,
+    verifications: BTreeMap<VerifyId, (Contact, WitnessRequest)>,
+    next_verify_id: u64,
+}
+
+#[derive(Debug)]
+struct Attempt {
+    index: SegmentIndex,
+    mark: Mark,
+    plan: DropPlan,
+    deadline: BootTime,
+}
+
+impl Drops {
+    /// Replaces the queued plan of a segment.
+    pub fn set_plan(&mut self, now: BootTime, index: SegmentIndex, plan: Option<DropPlan>) {
+        match plan {
+            Some(plan) => self.queue.insert(index, (plan, now + WITNESS_TIMEOUT)),
+            None => self.queue.remove(&index),
+        };
+    }
+
+    pub fn poll_timeout(&self) -> Option<BootTime> {
+        self.attempts.values().map(|attempt| attempt.deadline).min()
+    }
+
+    fn count_marked_chunks(&self) -> u32 {
+        self.attempts.values().map(|attempt| attempt.plan.chunks.count_ones()).sum()
+    }
+}
+
+/// Returns the `count` lowest bits of `chunks` that are set.
+fn take_chunks(chunks: ChunkBitmap, count: u32) -> ChunkBitmap {
+    chunks & !(0..count).fold(chunks, |rest, _| rest & rest.wrapping_sub(1))
+}
+
+impl ReplicaControl {
+    pub(crate) fn start_drops(&mut self, now: BootTime, view: &View) {
+        while !self.drops.queue.is_empty()
+            && self.drops.count_marked_chunks() < MAX_MARKED_CHUNK_COUNT
+        {
+            if let Some((index, (plan, expiry))) = self.drops.queue.pop_first()
+                && now < expiry
+                && !view.local().leaving
+            {
+                self.start_drop(now, view, index, plan);
+            }
+        }
+    }
+
+    fn start_drop(&mut self, now: BootTime, view: &View, index: SegmentIndex, mut plan: DropPlan) {
+        let segment = &mut self.table[index];
+        let activity = segment.activity();
+        let backoff = activity.drop_backoff;
+        // Each failure halves the batch, so that witnesses with slow disks can reply in time.
+        let batch_size = CHUNKS_PER_SEGMENT >> backoff.failure_count.min(6);
+        plan.chunks = take_chunks(
+            plan.chunks & segment.held & !activity.get_transferring_chunks(),
+            batch_size,
+        );
+        if plan.chunks == 0 || activity.marked != 0 || backoff.retry_time > now {
+            return;
+        }
+        if self.config.policy == Policy::Naive && plan.required_count == 0 {
+            return self.delete_chunks(index, plan.chunks, DeleteReason::Dropped);
+        }
+        segment.held &= !plan.chunks;
+        segment.activity_mut().marked = plan.chunks;
+        self.table.mark_dirty(index);
+
+        let local = view.local().contact;
+        plan.witnesses.retain(|(contact, _)| contact.peer_id != local.peer_id);
+        plan.witnesses.shuffle(&mut self.rng);
+        let (nonce, segment_id) = (self.rng.random(), self.table[index].id);
+        let mut verifier_counts = CopyCounts::default();
+        for &(contact, held) in &plan.witnesses {
+            let chunks_to_verify = plan.chunks & held & verifier_counts.select_below(MIN_COPIES);
+            verifier_counts.add(chunks_to_verify);
+            let request = WitnessRequest {
+                nonce,
+                segment_id,
+                chunks_to_verify,
+                reply_address: local.address,
+            };
+            self.outbox.send(contact, ReplicaBody::RequestWitness(request));
+        }
+        let witness_ids = plan.witnesses.iter().map(|(contact, _)| contact.peer_id).collect();
+        let mark = Mark::new(nonce, plan.chunks, plan.required_count, witness_ids);
+        self.drops
+            .attempts
+            .insert(nonce, Attempt { index, mark, plan, deadline: now + WITNESS_TIMEOUT });
+    }
+
+    pub(crate) fn handle_witness_reply(
+        &mut self,
+        now: BootTime,
+        witness_id: PeerId,
+        reply: WitnessReply,
+    ) {
+        // After a pause, the reply can arrive before the timer.
+        self.expire_drops(now);
+        let Some(attempt) = self.drops.attempts.get_mut(&reply.nonce) else { return };
+        attempt.mark.add_reply(witness_id, reply);
+        if let Some(chunks) = attempt.mark.get_decision() {
+            self.finish_drop(now, reply.nonce, chunks);
+        }
+    }
+
+    pub(crate) fn expire_drops(&mut self, now: BootTime) {
+        while let Some((&nonce, _)) =
+            self.drops.attempts.iter().find(|(_, attempt)| attempt.deadline <= now)
+        {
+            self.finish_drop(now, nonce, 0);
+        }
+    }
+
+    /// Unmarks the chunks of a segment, if it has any.
+    pub(crate) fn cancel_drop(&mut self, now: BootTime, index: SegmentIndex) {
+        if let Some((&nonce, _)) =
+            self.drops.attempts.iter().find(|(_, attempt)| attempt.index == index)
+        {
+            self.finish_drop(now, nonce, 0);
+        }
+    }
+
+    /// Deletes `confirmed_chunks`, which is final, and unmarks the other chunks of the attempt.
+    fn finish_drop(&mut self, now: BootTime, nonce: u64, confirmed_chunks: ChunkBitmap) {
+        let Some(Attempt { index, plan, .. }) = self.drops.attempts.remove(&nonce) else { return };
+        let segment = &mut self.table[index];
+        let activity = segment.activity_mut();
+        let marked = std::mem::take(&mut activity.marked);
+        if confirmed_chunks == plan.chunks {
+            activity.drop_backoff = Backoff::default();
+        } else {
+            activity.drop_backoff.record_failure(now, &mut self.rng);
+        }
+        segment.held |= marked;
+        let segment_id = segment.id;
+        self.delete_chunks(index, marked & confirmed_chunks, DeleteReason::Dropped);
+        if plan.is_move && confirmed_chunks != 0 {
+            // The witnesses must see the lower count first, or they end the refill at once.
+            self.publish_state(now, index);
+            self.publisher.flush(now, &mut self.outbox);
+            for (contact, _) in plan.witnesses {
+                self.outbox.send(contact, ReplicaBody::Moved(segment_id));
+            }
+        }
+    }
+
+    pub(crate) fn handle_drop_proposal(
+        &mut self,
+        now: BootTime,
+        segment_id: SegmentId,
+        plan: DropPlan,
+    ) {
+        if let Some(index) = self.table.find(segment_id) {
+            self.drops.set_plan(now, index, Some(plan));
+        }
+    }
+
+    pub(crate) fn handle_witness_request(
+        &mut self,
+        view: &View,
+        sender_id: PeerId,
+        mut request: WitnessRequest,
+    ) {
+        let contact = Contact { peer_id: sender_id, address: request.reply_address };
+        let verifications = self.drops.verifications.values();
+        let backlog: u32 =
+            verifications.map(|(_, request)| request.chunks_to_verify.count_ones()).sum();
+        request.chunks_to_verify &= self.get_held_chunks(request.segment_id);
+        if request.chunks_to_verify == 0 || backlog >= MAX_VERIFYING_CHUNK_COUNT {
+            return self.send_witness_reply(view, contact, request, 0);
+        }
+        let verify_id = VerifyId(self.drops.next_verify_id);
+        self.drops.next_verify_id += 1;
+        self.drops.verifications.insert(verify_id, (contact, request));
+        self.outbox.push(ReplicaOutput::Verify(
+            verify_id,
+            request.segment_id,
+            request.chunks_to_verify,
+        ));
+    }
+
+    pub(crate) fn finish_verification(
+        &mut self,
+        view: &View,
+        verify_id: VerifyId,
+        intact: ChunkBitmap,
+    ) {
+        if let Some((contact, request)) = self.drops.verifications.remove(&verify_id) {
+            self.send_witness_reply(view, contact, request, intact & request.chunks_to_verify);
+        }
+    }
+
+    /// Confirms the chunks that are unmarked now, except those that were not verified as requested.
+    fn send_witness_reply(
+        &mut self,
+        view: &View,
+        contact: Contact,
+        request: WitnessRequest,
+        verified: ChunkBitmap,
+    ) {
+        let held = if view.local().leaving { 0 } else { self.get_held_chunks(request.segment_id) };
+        let confirmed = held & (verified | !request.chunks_to_verify);
+        self.outbox.send(
+            contact,
+            ReplicaBody::Witness(WitnessReply { nonce: request.nonce, confirmed, verified }),
+        );
+    }
+}

@@ -1,0 +1,269 @@
+//! The evaluation of one segment: count, decide, act and publish.
+
+use std::time::Duration;
+
+use heronfs_proto::codec::encode;
+use heronfs_proto::replica::{DropPlan, ReplicaBody, SegmentFlags, SegmentState};
+use heronfs_proto::{BootTime, ChunkBitmap, Contact, MIN_COPIES};
+use heronfs_ring::View;
+
+use crate::plan::drop::plan_drops;
+use crate::plan::fill::plan_fill;
+use crate::plan::pull::{PullPlan, plan_pull};
+use crate::plan::rank::PeerClass;
+use crate::plan::{Census, Context, Schedule};
+use crate::segment::{FillState, Segment};
+use crate::table::{SegmentIndex, set_membership};
+use crate::{DeleteReason, ReplicaControl, ReplicaOutput};
+
+/// The primary repeats a proposal to a guest at most this often.
+const PROPOSAL_INTERVAL: Duration = Duration::from_secs(2);
+
+impl ReplicaControl {
+    pub(crate) fn evaluate_segment(&mut self, now: BootTime, view: &View, index: SegmentIndex) {
+        let mut schedule = Schedule::default();
+        let segment = &self.table[index];
+        let pull_plan = if segment.is_dead {
+            self.reclaim_segment(now, index, &mut schedule.deadline);
+            self.suspend_decisions(index);
+            PullPlan::default()
+        } else {
+            self.decide(now, view, index, &mut schedule)
+        };
+        self.apply_pull_plan(now, index, pull_plan, &mut schedule.deadline);
+        let is_at_risk = view.local().leaving && self.is_needed_as_source(now, view, index);
+        set_membership(&mut self.segments_at_risk, index, is_at_risk);
+        set_membership(&mut self.waiting_segments, index, schedule.depends_on_view || is_at_risk);
+
+        let segment = &mut self.table[index];
+        if segment.has_activity() {
+            segment.activity_mut().drop_backoff.expire(now, &mut schedule.deadline);
+            segment.release_idle_activity();
+        }
+        let is_stored = segment.get_stored_chunks() != 0;
+        let is_guest = is_stored && !self.member_range.contains(segment.key);
+        self.guest.set_segment(now, segment.key, index, is_guest);
+        if !is_stored {
+            self.set_fill_state(index, FillState::default());
+            self.drops.set_plan(now, index, None);
+        }
+        self.publish_state(now, index);
+        self.table.set_deadline(index, schedule.deadline);
+        let segment = &self.table[index];
+        if !is_stored && segment.records.is_empty() && !segment.has_activity() {
+            set_membership(&mut self.waiting_segments, index, false);
+            self.table.remove(index);
+        }
+    }
+
+    /// Applies the fill and drop decisions, and returns the pull decision.
+    fn decide(
+        &mut self,
+        now: BootTime,
+        view: &View,
+        index: SegmentIndex,
+        schedule: &mut Schedule,
+    ) -> PullPlan {
+        let segment = &self.table[index];
+        let swarm =
+            self.member_range.contains(segment.key).then(|| view.get_swarm(segment.key)).flatten();
+        let Some(swarm) = swarm.filter(|_| !view.local().leaving) else {
+            self.suspend_decisions(index);
+            return PullPlan::default();
+        };
+        if !view.is_view_stable() || !self.subscriber.has_all_records(segment.key, swarm) {
+            schedule.depends_on_view = true;
+            return self.select_feasible_claims(index);
+        }
+        let context = Context {
+            now,
+            unix_seconds: self.get_unix_seconds(now),
+            move_time: self.move_time,
+            config: &self.config,
+            view,
+            swarm,
+            subscriber: &self.subscriber,
+            segment,
+            census: self.take_census(now, view, segment),
+        };
+        let fill_plan = plan_fill(&context, schedule);
+        let pull_plan = plan_pull(&context, schedule);
+        let drop_plans = plan_drops(&context, schedule);
+
+        for guest in fill_plan.filled_guests {
+            self.outbox.send(guest, ReplicaBody::Filled(segment.id));
+        }
+        if segment.activity().filled_since != fill_plan.filled_since {
+            self.table[index].activity_mut().filled_since = fill_plan.filled_since;
+        }
+        if self.set_fill_state(index, fill_plan.state) {
+            self.table.mark_dirty(index);
+        }
+        self.apply_drop_plans(now, view, index, drop_plans);
+        pull_plan
+    }
+
+    /// Discards the timers of a member, because the local peer no longer decides for the segment.
+    fn suspend_decisions(&mut self, index: SegmentIndex) {
+        if self.table[index].has_activity() {
+            let activity = self.table[index].activity_mut();
+            (activity.filled_since, activity.next_proposal_time) = (None, BootTime::ZERO);
+        }
+    }
+
+    /// Returns the current pull plan without the chunks that are stored or have no source.
+    fn select_feasible_claims(&self, index: SegmentIndex) -> PullPlan {
+        let segment = &self.table[index];
+        let mut plan = segment.activity().pull.plan;
+        if plan.claimed == 0 {
+            return PullPlan::default();
+        }
+        let known = segment.records.iter().fold(0, |known, record| known | record.held);
+        plan.claimed &= known & !segment.get_stored_chunks() & !segment.activity().deleting;
+        plan
+    }
+
+    fn apply_drop_plans(
+        &mut self,
+        now: BootTime,
+        view: &View,
+        index: SegmentIndex,
+        mut plans: Vec<(Contact, DropPlan)>,
+    ) {
+        let local_id = view.local().peer_id();
+        let local_plan = plans.extract_if(.., |(contact, _)| contact.peer_id == local_id).next();
+        self.drops.set_plan(now, index, local_plan.map(|(_, plan)| plan));
+        let segment = &mut self.table[index];
+        if plans.is_empty() && segment.has_activity() {
+            segment.activity_mut().next_proposal_time = BootTime::ZERO;
+        } else if !plans.is_empty() && segment.activity().next_proposal_time <= now {
+            segment.activity_mut().next_proposal_time = now + PROPOSAL_INTERVAL;
+            for (guest, plan) in plans {
+                self.outbox.send(guest, ReplicaBody::ProposeDrop(segment.id, plan));
+            }
+        }
+    }
+
+    /// Returns whether a local chunk is below the minimum, and a peer that stays could pull it.
+    fn is_needed_as_source(&self, now: BootTime, view: &View, index: SegmentIndex) -> bool {
+        let segment = &self.table[index];
+        let census = self.take_census(now, view, segment);
+        let endangered = segment.held & census.select_below(MIN_COPIES);
+        let swarm = view.get_swarm(segment.key);
+        endangered != 0
+            && view.list_neighbors().any(|peer| {
+                PeerClass::from(&**peer) < PeerClass::Full
+                    && swarm.is_none_or(|swarm| swarm.contains(peer.peer_id()))
+                    && endangered & !census.get_state(peer.peer_id()).held != 0
+            })
+    }
+
+    pub(crate) fn take_census<'a>(
+        &'a self,
+        now: BootTime,
+        view: &'a View,
+        segment: &Segment,
+    ) -> Census<'a> {
+        Census::new(segment, view.local(), self.get_local_state(now, segment), &self.subscriber)
+    }
+
+    fn get_unix_seconds(&self, now: BootTime) -> u32 {
+        let seconds =
+            self.config.start_unix_seconds.saturating_add((now - self.start_time).as_secs());
+        u32::try_from(seconds).unwrap_or(u32::MAX)
+    }
+
+    /// Returns what the local peer advertises.
+    fn get_local_state(&self, now: BootTime, segment: &Segment) -> SegmentState {
+        if segment.held == 0 && !segment.has_activity() {
+            return SegmentState::default();
+        }
+        let activity = segment.activity();
+        if segment.is_dead {
+            let is_dead = activity.dead_notice_deadline.is_some();
+            return SegmentState {
+                flags: SegmentFlags { is_dead, ..SegmentFlags::default() },
+                ..SegmentState::default()
+            };
+        }
+        let remaining = segment
+            .fill
+            .get_remaining_absence(self.get_unix_seconds(now), self.config.absence_timeout);
+        let is_holder = segment.held != 0;
+        let flags = SegmentFlags {
+            is_filling: is_holder && segment.fill.is_filling,
+            is_overdue: is_holder && remaining == Some(Duration::ZERO),
+            is_uploading: !activity.uploads.is_empty(),
+            is_dropping: activity.marked | activity.deleting != 0,
+            is_guest: is_holder && !self.member_range.contains(segment.key),
+            is_dead: false,
+        };
+        let pulling =
+            (activity.pull.plan.claimed | activity.get_uploading_chunks()) & !segment.held;
+        SegmentState { held: segment.held, pulling, flags }
+    }
+
+    pub(crate) fn publish_state(&mut self, now: BootTime, index: SegmentIndex) {
+        let state = self.get_local_state(now, &self.table[index]);
+        let segment = &mut self.table[index];
+        let is_published = state != SegmentState::default();
+        if std::mem::replace(&mut segment.is_published, is_published) || is_published {
+            self.publisher.set_state(now, (segment.key, segment.id), state);
+        }
+    }
+
+    /// Sets and persists the fill state. Returns whether `is_filling` changed.
+    pub(crate) fn set_fill_state(&mut self, index: SegmentIndex, state: FillState) -> bool {
+        let segment = &mut self.table[index];
+        let previous = std::mem::replace(&mut segment.fill, state);
+        if previous != state {
+            let metadata = (state != FillState::default()).then(|| encode(&state));
+            self.outbox.push(ReplicaOutput::PersistMetadata(segment.id, metadata));
+        }
+        previous.is_filling != state.is_filling
+    }
+
+    /// Withdraws `chunks` and deletes them from the disk.
+    pub(crate) fn delete_chunks(
+        &mut self,
+        index: SegmentIndex,
+        chunks: ChunkBitmap,
+        reason: DeleteReason,
+    ) {
+        self.table.mark_dirty(index);
+        let segment = &mut self.table[index];
+        if chunks != 0 {
+            segment.held &= !chunks;
+            let activity = segment.activity_mut();
+            activity.marked &= !chunks;
+            activity.deleting |= chunks;
+            activity.invalidated |= chunks & activity.get_transferring_chunks();
+            self.outbox.push(ReplicaOutput::Delete(segment.id, chunks, reason));
+        }
+    }
+
+    /// Ends an upload or a pull of the chunk `bit`, which the caller has removed from the activity.
+    pub(crate) fn finish_transfer(
+        &mut self,
+        index: SegmentIndex,
+        bit: ChunkBitmap,
+        is_stored: bool,
+        is_filling: bool,
+    ) {
+        let segment = &mut self.table[index];
+        let activity = segment.activity_mut();
+        let is_invalidated = activity.invalidated & bit != 0;
+        activity.invalidated &= activity.get_transferring_chunks();
+        if is_stored && is_invalidated {
+            // The order of the commit and the earlier deletion is unknown.
+            activity.deferred_deletes |= bit & activity.deleting;
+            let chunks = bit & !activity.deleting;
+            self.delete_chunks(index, chunks, DeleteReason::Lost);
+        } else if is_stored {
+            segment.held |= bit;
+            let state =
+                FillState { is_filling: is_filling || segment.fill.is_filling, ..segment.fill };
+            self.set_fill_state(index, state);
+        }
+    }
+}

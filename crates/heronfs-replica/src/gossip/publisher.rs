@@ -1,0 +1,293 @@
+//! The outgoing streams: the local segment states, sent to neighbors and to a guest's hosts.
+
+use std::collections::BTreeMap;
+use std::ops::RangeInclusive;
+use std::sync::Arc;
+use std::time::Duration;
+
+use heronfs_proto::replica::{KeyRange, ReplicaBody, SegmentState, StreamDigest, Update};
+use heronfs_proto::ring::PeerInfo;
+use heronfs_proto::{BlobId, BootTime, Contact, PeerId, RingKey, SegmentId, VolumeId};
+
+use super::{GUEST_LEASE, compute_checksum};
+use crate::backoff::Deadline;
+use crate::outbox::Outbox;
+
+/// An update has at most this many segments, which is under 100 KiB.
+const MAX_SEGMENTS_PER_UPDATE: usize = 1024;
+/// A guest registers with at most this many peers. Further swarms wait until earlier moves finish.
+const MAX_STREAM_COUNT: usize = 4096;
+/// A change waits this long for others to join its batch.
+const BATCH_DELAY: Duration = Duration::from_millis(2);
+const MIN_BATCH_INTERVAL: Duration = Duration::from_millis(50);
+/// The progress of a pull waits longer, because subscribers already count on its result.
+const PROGRESS_BATCH_DELAY: Duration = Duration::from_millis(500);
+/// A stream that has been idle for one such interval gets a digest, which reveals a lost last update.
+const TICK_INTERVAL: Duration = Duration::from_secs(3);
+/// Every stream gets a digest at this interval.
+const DIGEST_INTERVAL: Duration = Duration::from_secs(60);
+
+// A guest's lease survives two lost registrations.
+const _: () = assert!(3 * TICK_INTERVAL.as_secs() < GUEST_LEASE.as_secs());
+
+type StateMap = BTreeMap<(RingKey, SegmentId), SegmentState>;
+
+#[derive(Debug, Default)]
+pub(crate) struct Publisher {
+    /// The states as the subscribers know them.
+    published: StateMap,
+    changes: StateMap,
+    streams: BTreeMap<PeerId, Stream>,
+    last_batch_time: BootTime,
+    batch_deadline: Deadline,
+    tick_deadline: Deadline,
+    next_digest_time: BootTime,
+}
+
+#[derive(Debug)]
+struct Stream {
+    contact: Contact,
+    is_neighbor: bool,
+    /// The local peer registers as a guest with this peer until this time.
+    host_deadline: BootTime,
+    subscription: Option<(KeyRange, StreamDigest)>,
+    /// The time of the last update, unless a digest has followed it.
+    unconfirmed_since: Option<BootTime>,
+}
+
+impl Stream {
+    fn new(contact: Contact) -> Self {
+        let host_deadline = BootTime::ZERO;
+        Self {
+            contact,
+            is_neighbor: false,
+            host_deadline,
+            subscription: None,
+            unconfirmed_since: None,
+        }
+    }
+
+    fn send_digest(&mut self, outbox: &mut Outbox) {
+        self.unconfirmed_since = None;
+        outbox.send(self.contact, ReplicaBody::Digest(self.subscription.map(|(_, digest)| digest)));
+    }
+
+    fn send_registration(&mut self, local: &Arc<PeerInfo>, outbox: &mut Outbox) {
+        outbox.send(self.contact, ReplicaBody::Register(local.clone()));
+        self.send_digest(outbox);
+    }
+
+    fn send_changes(
+        &mut self,
+        now: BootTime,
+        changes: impl Iterator<Item = Change>,
+        coverage: Option<KeyRange>,
+        outbox: &mut Outbox,
+    ) {
+        let Some((_, digest)) = &mut self.subscription else { return };
+        let mut changes = changes.peekable();
+        let mut is_finished = changes.peek().is_none() && coverage.is_none();
+        while !is_finished {
+            let batch = changes.by_ref().take(MAX_SEGMENTS_PER_UPDATE);
+            let segments = batch
+                .inspect(|change| digest.checksum ^= change.checksum_delta)
+                .map(|change| (change.segment_id, change.state))
+                .collect();
+            is_finished = changes.peek().is_none();
+            let (stream_id, sequence) = (digest.stream_id, digest.update_count);
+            let update = Update {
+                stream_id,
+                sequence,
+                segments,
+                coverage: coverage.filter(|_| is_finished),
+            };
+            outbox.send(self.contact, ReplicaBody::Update(update));
+            digest.update_count += 1;
+            self.unconfirmed_since = Some(now);
+        }
+    }
+}
+
+#[derive(Clone, Copy)]
+struct Change {
+    key: RingKey,
+    segment_id: SegmentId,
+    state: SegmentState,
+    checksum_delta: u64,
+}
+
+impl Change {
+    fn new(
+        (key, segment_id): (RingKey, SegmentId),
+        previous: SegmentState,
+        state: SegmentState,
+    ) -> Self {
+        let checksum_delta = compute_checksum(key, previous) ^ compute_checksum(key, state);
+        Self { key, segment_id, state, checksum_delta }
+    }
+}
+
+impl Publisher {
+    /// Starts or restarts the stream to a neighbor. The digest asks it to subscribe.
+    pub fn add_neighbor(&mut self, contact: Contact, outbox: &mut Outbox) {
+        let stream = self.streams.entry(contact.peer_id).or_insert_with(|| Stream::new(contact));
+        (stream.contact, stream.is_neighbor) = (contact, true);
+        stream.send_digest(outbox);
+    }
+
+    pub fn set_contact(&mut self, contact: Contact) {
+        self.streams.entry(contact.peer_id).and_modify(|stream| stream.contact = contact);
+    }
+
+    pub fn remove_neighbor(&mut self, now: BootTime, peer_id: PeerId) {
+        match self.streams.get_mut(&peer_id) {
+            Some(stream) if stream.host_deadline > now => {
+                stream.is_neighbor = false;
+                self.tick_deadline.schedule(now + TICK_INTERVAL);
+            }
+            _ => drop(self.streams.remove(&peer_id)),
+        }
+    }
+
+    /// Registers as a guest with `contact` until `deadline`. Returns whether it is a new host.
+    pub fn add_host(
+        &mut self,
+        now: BootTime,
+        local: &Arc<PeerInfo>,
+        contact: Contact,
+        deadline: BootTime,
+        outbox: &mut Outbox,
+    ) -> bool {
+        let is_new = !self.streams.contains_key(&contact.peer_id);
+        if is_new && self.streams.len() >= MAX_STREAM_COUNT {
+            return false;
+        }
+        let stream = self.streams.entry(contact.peer_id).or_insert_with(|| Stream::new(contact));
+        stream.host_deadline = deadline;
+        if !stream.is_neighbor {
+            stream.contact = contact;
+        }
+        if is_new {
+            stream.send_registration(local, outbox);
+            self.tick_deadline.schedule(now + TICK_INTERVAL);
+        }
+        is_new
+    }
+
+    /// Refreshes the registrations at `now`, because the local `PeerInfo` changed.
+    pub fn refresh_registrations(&mut self, now: BootTime) {
+        self.tick_deadline.schedule(now);
+    }
+
+    /// Queues the local state of a segment for the next batch, if it has changed.
+    pub fn set_state(&mut self, now: BootTime, entry: (RingKey, SegmentId), state: SegmentState) {
+        let previous = self.published.get(&entry).copied().unwrap_or_default();
+        if previous == state {
+            self.changes.remove(&entry);
+            return;
+        }
+        self.changes.insert(entry, state);
+        let is_only_progress = state.pulling != 0
+            && !state.flags.is_uploading
+            && state.flags == previous.flags
+            && state.held | state.pulling == previous.held | previous.pulling
+            && state.held > previous.held;
+        self.batch_deadline.schedule(if is_only_progress {
+            now + PROGRESS_BATCH_DELAY
+        } else {
+            (now + BATCH_DELAY).max(self.last_batch_time + MIN_BATCH_INTERVAL)
+        });
+    }
+
+    /// Sends the queued changes.
+    pub fn flush(&mut self, now: BootTime, outbox: &mut Outbox) {
+        self.batch_deadline = Deadline::default();
+        if self.changes.is_empty() {
+            return;
+        }
+        let publish = |(entry, state)| {
+            let previous = if state == SegmentState::default() {
+                self.published.remove(&entry)
+            } else {
+                self.published.insert(entry, state)
+            };
+            Change::new(entry, previous.unwrap_or_default(), state)
+        };
+        let changes: Vec<_> = std::mem::take(&mut self.changes).into_iter().map(publish).collect();
+        for stream in self.streams.values_mut() {
+            if let Some((range, _)) = stream.subscription {
+                let changes = changes.iter().filter(|change| range.contains(change.key));
+                stream.send_changes(now, changes.copied(), None, outbox);
+            }
+        }
+        self.last_batch_time = now;
+        self.tick_deadline.schedule(now + TICK_INTERVAL);
+    }
+
+    /// Sends the segments that enter the subscriber's range, and removes those that leave it.
+    pub fn handle_subscribe(
+        &mut self,
+        now: BootTime,
+        peer_id: PeerId,
+        stream_id: u64,
+        range: KeyRange,
+        outbox: &mut Outbox,
+    ) {
+        self.flush(now, outbox);
+        let Some(stream) = self.streams.get_mut(&peer_id) else { return };
+        let previous = stream.subscription.filter(|(_, digest)| digest.stream_id == stream_id);
+        let new_digest = StreamDigest { stream_id, update_count: 0, checksum: 0 };
+        stream.subscription = Some((range, previous.map_or(new_digest, |(_, digest)| digest)));
+        let previous_range = previous.map(|(range, _)| range);
+        let removed_keys = previous_range.map(|previous| previous.subtract(Some(range)));
+        let empty = SegmentState::default();
+        let additions = list_states(&self.published, range.subtract(previous_range))
+            .map(|(&entry, &state)| Change::new(entry, empty, state));
+        let removals = list_states(&self.published, removed_keys.unwrap_or_default())
+            .map(|(&entry, &state)| Change::new(entry, state, empty));
+        stream.send_changes(now, additions.chain(removals), Some(range), outbox);
+        // The subscriber repeats its request until the reply arrives, so this needs no digest.
+        stream.unconfirmed_since = stream.unconfirmed_since.filter(|_| previous.is_some());
+    }
+
+    pub fn handle_timeout(&mut self, now: BootTime, local: &Arc<PeerInfo>, outbox: &mut Outbox) {
+        if self.batch_deadline.take_if_due(now) {
+            self.flush(now, outbox);
+        }
+        let is_digest_due = self.next_digest_time <= now;
+        if !self.tick_deadline.take_if_due(now) && !is_digest_due {
+            return;
+        }
+        if is_digest_due {
+            self.next_digest_time = now + DIGEST_INTERVAL;
+        }
+        self.streams.retain(|_, stream| stream.is_neighbor || stream.host_deadline > now);
+        for stream in self.streams.values_mut() {
+            let is_idle = stream.unconfirmed_since.is_some_and(|time| time + TICK_INTERVAL <= now);
+            if !stream.is_neighbor {
+                stream.send_registration(local, outbox);
+            } else if is_digest_due || is_idle {
+                stream.send_digest(outbox);
+            }
+            if !stream.is_neighbor || stream.unconfirmed_since.is_some() {
+                self.tick_deadline.schedule(now + TICK_INTERVAL);
+            }
+        }
+    }
+
+    pub fn poll_timeout(&self) -> BootTime {
+        let deadlines = [self.batch_deadline.0, self.tick_deadline.0].into_iter().flatten();
+        deadlines.fold(self.next_digest_time, BootTime::min)
+    }
+}
+
+fn list_states(
+    states: &StateMap,
+    intervals: Vec<RangeInclusive<RingKey>>,
+) -> impl Iterator<Item = (&(RingKey, SegmentId), &SegmentState)> {
+    let blob_id = BlobId { volume_id: VolumeId(0), epoch: 0, sequence: 0 };
+    intervals.into_iter().flat_map(move |keys| {
+        let entries = states.range((*keys.start(), SegmentId { blob_id, index: 0 })..);
+        entries.take_while(move |((key, _), _)| key <= keys.end())
+    })
+}

@@ -1,0 +1,346 @@
+//! The incoming streams: one link to each neighbor and each registered guest.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
+use std::time::Duration;
+
+use fixedbitset::FixedBitSet;
+use heronfs_proto::replica::{KeyRange, ReplicaBody, SegmentState, StreamDigest, Update};
+use heronfs_proto::ring::PeerInfo;
+use heronfs_proto::{BootTime, PeerId, RingKey};
+use heronfs_ring::{NEAR_NEIGHBORS_PER_SIDE, SWARM_PEERS_PER_SIDE, Swarm, View};
+use rand::{RngExt, SeedableRng};
+use rand_chacha::ChaCha8Rng;
+use slab::Slab;
+
+use super::{GUEST_LEASE, compute_checksum, get_local_range};
+use crate::backoff::{Backoff, Deadline};
+use crate::outbox::Outbox;
+use crate::plan::rank::PeerClass;
+use crate::table::{SegmentIndex, SegmentTable, set_membership};
+
+/// Further guests are ignored until a lease ends.
+const MAX_LINK_COUNT: usize = 512;
+/// The subscription is wider than the swarms of the local peer, so that it already has the counts
+/// when a swarm slides over it. It changes only when it leaves these bounds, in peers per side.
+const MIN_RADIUS: usize = SWARM_PEERS_PER_SIDE + 1;
+const RADIUS: usize = SWARM_PEERS_PER_SIDE + 2;
+const MAX_RADIUS: usize = SWARM_PEERS_PER_SIDE + 5;
+/// Decisions wait at most this long for the snapshot of a live peer.
+const SNAPSHOT_TIMEOUT: Duration = Duration::from_secs(20);
+/// The pulling bits of a peer that stores no chunk for this long are ignored.
+const PROGRESS_TIMEOUT: Duration = Duration::from_secs(20);
+
+const _: () = assert!(MAX_RADIUS <= NEAR_NEIGHBORS_PER_SIDE);
+
+pub(crate) type LinkIndex = u16;
+
+#[derive(Debug)]
+pub(crate) struct Subscriber {
+    links: Slab<Link>,
+    indexes: BTreeMap<PeerId, usize>,
+    /// The links whose coverage differs from `range`.
+    pending: BTreeSet<usize>,
+    range: KeyRange,
+    deadline: Deadline,
+    /// A link has changed in a way that can let a waiting decision proceed.
+    has_news: bool,
+    rng: ChaCha8Rng,
+}
+
+#[derive(Debug)]
+pub(crate) struct Link {
+    pub peer: Arc<PeerInfo>,
+    /// Absent for a neighbor, whose liveness the ring decides.
+    lease_deadline: Option<BootTime>,
+    received: StreamDigest,
+    /// The keys for which the records of this link are complete.
+    coverage: Option<KeyRange>,
+    /// Decisions stop waiting for the snapshot at this time.
+    snapshot_deadline: Deadline,
+    subscribe_backoff: Backoff,
+    /// The segments with a record of this link.
+    segments: FixedBitSet,
+    /// Those whose record is from an earlier stream. It counts until the snapshot ends.
+    stale_segments: FixedBitSet,
+    /// The number of records with pulling bits.
+    claim_count: usize,
+    /// The pulling bits of this link count until this time.
+    pub progress_deadline: BootTime,
+}
+
+impl Link {
+    pub fn is_stalled(&self, now: BootTime) -> bool {
+        self.claim_count > 0 && self.progress_deadline <= now
+    }
+
+    fn set_record(
+        &mut self,
+        now: BootTime,
+        link_index: usize,
+        table: &mut SegmentTable,
+        index: SegmentIndex,
+        state: SegmentState,
+    ) {
+        table.mark_dirty(index);
+        let segment = &mut table[index];
+        let previous = segment.set_record(link_index as LinkIndex, state);
+        segment.is_dead |= state.flags.is_dead;
+        if self.stale_segments.contains(index) {
+            self.stale_segments.remove(index);
+        } else {
+            self.received.checksum ^= compute_checksum(segment.key, previous);
+        }
+        self.received.checksum ^= compute_checksum(segment.key, state);
+        set_membership(&mut self.segments, index, state != SegmentState::default());
+        if self.claim_count == 0 || state.held & !previous.held != 0 {
+            self.progress_deadline = now + PROGRESS_TIMEOUT;
+        }
+        self.claim_count += usize::from(state.pulling != 0);
+        self.claim_count -= usize::from(previous.pulling != 0);
+    }
+
+    fn remove_stale_records(&mut self, now: BootTime, link_index: usize, table: &mut SegmentTable) {
+        for index in self.stale_segments.clone().ones() {
+            self.set_record(now, link_index, table, index, SegmentState::default());
+        }
+        self.stale_segments = FixedBitSet::new();
+    }
+}
+
+impl Subscriber {
+    pub fn new(random_seed: u64) -> Self {
+        Self {
+            links: Slab::new(),
+            indexes: BTreeMap::new(),
+            pending: BTreeSet::new(),
+            range: KeyRange::ALL,
+            deadline: Deadline::default(),
+            has_news: false,
+            rng: ChaCha8Rng::seed_from_u64(random_seed),
+        }
+    }
+
+    pub fn get_link(&self, link_index: LinkIndex) -> &Link {
+        &self.links[usize::from(link_index)]
+    }
+
+    pub fn find_link(&self, peer_id: PeerId) -> Option<&Link> {
+        self.indexes.get(&peer_id).map(|&link_index| &self.links[link_index])
+    }
+
+    /// Returns whether every member of `swarm` and every guest has sent its state for `key`.
+    pub fn has_all_records(&self, key: RingKey, swarm: Swarm<'_>) -> bool {
+        self.pending.iter().map(|&link_index| &self.links[link_index]).all(|link| {
+            link.snapshot_deadline.0.is_none()
+                || link.coverage.is_some_and(|coverage| coverage.contains(key))
+                || link.lease_deadline.is_none() && !swarm.contains(link.peer.peer_id())
+        })
+    }
+
+    pub fn take_news(&mut self) -> bool {
+        std::mem::take(&mut self.has_news)
+    }
+
+    /// Adds a neighbor, or applies its new `PeerInfo`.
+    pub fn set_neighbor(&mut self, now: BootTime, peer: Arc<PeerInfo>, table: &mut SegmentTable) {
+        self.set_peer(now, peer, None, table);
+    }
+
+    /// Adds a guest, or renews its lease.
+    pub fn register_guest(&mut self, now: BootTime, peer: Arc<PeerInfo>, table: &mut SegmentTable) {
+        let is_accepted = match self.find_link(peer.peer_id()) {
+            Some(link) => link.lease_deadline.is_some(),
+            None => self.links.len() < MAX_LINK_COUNT,
+        };
+        if is_accepted {
+            self.set_peer(now, peer, Some(now + GUEST_LEASE), table);
+            self.deadline.schedule(now + GUEST_LEASE);
+        }
+    }
+
+    fn set_peer(
+        &mut self,
+        now: BootTime,
+        peer: Arc<PeerInfo>,
+        lease_deadline: Option<BootTime>,
+        table: &mut SegmentTable,
+    ) {
+        let Some(&link_index) = self.indexes.get(&peer.peer_id()) else {
+            let peer_id = peer.peer_id();
+            let link_index = self.links.insert(Link {
+                peer,
+                lease_deadline,
+                received: StreamDigest { stream_id: 0, update_count: 0, checksum: 0 },
+                coverage: None,
+                snapshot_deadline: Deadline::default(),
+                subscribe_backoff: Backoff::default(),
+                segments: FixedBitSet::new(),
+                stale_segments: FixedBitSet::new(),
+                claim_count: 0,
+                progress_deadline: now,
+            });
+            self.indexes.insert(peer_id, link_index);
+            return self.restart_stream(now, link_index);
+        };
+        let link = &mut self.links[link_index];
+        link.lease_deadline = lease_deadline;
+        let previous = std::mem::replace(&mut link.peer, peer);
+        if PeerClass::from(&*previous) != PeerClass::from(&*link.peer) {
+            table.mark_set_dirty(&link.segments);
+            self.has_news = true;
+        }
+        if previous.incarnation != link.peer.incarnation {
+            link.subscribe_backoff = Backoff::default();
+            self.restart_stream(now, link_index);
+        }
+    }
+
+    /// Removes a neighbor. One that `is_live` keeps its records for as long as a guest would, which
+    /// gives it time to register.
+    pub fn remove_neighbor(
+        &mut self,
+        now: BootTime,
+        peer_id: PeerId,
+        is_live: bool,
+        table: &mut SegmentTable,
+    ) {
+        let Some(&link_index) = self.indexes.get(&peer_id) else { return };
+        let has_room = self.links.len() < MAX_LINK_COUNT;
+        let link = &mut self.links[link_index];
+        if is_live && has_room && !link.segments.is_clear() {
+            link.lease_deadline = Some(now + GUEST_LEASE);
+            link.snapshot_deadline = Deadline::default();
+            self.deadline.schedule(now + GUEST_LEASE);
+        } else {
+            self.remove_link(now, link_index, table);
+        }
+    }
+
+    fn remove_link(&mut self, now: BootTime, link_index: usize, table: &mut SegmentTable) {
+        let mut link = self.links.remove(link_index);
+        link.stale_segments = link.segments.clone();
+        link.remove_stale_records(now, link_index, table);
+        self.indexes.remove(&link.peer.peer_id());
+        self.pending.remove(&link_index);
+        self.has_news = true;
+    }
+
+    /// Abandons the current stream of a link, and schedules the request for a snapshot.
+    fn restart_stream(&mut self, now: BootTime, link_index: usize) {
+        let link = &mut self.links[link_index];
+        link.received = StreamDigest { stream_id: self.rng.random(), update_count: 0, checksum: 0 };
+        link.stale_segments = link.segments.clone();
+        link.coverage = None;
+        self.schedule_subscribe(now, link_index);
+    }
+
+    fn schedule_subscribe(&mut self, now: BootTime, link_index: usize) {
+        let link = &mut self.links[link_index];
+        if self.pending.insert(link_index) {
+            link.snapshot_deadline = Deadline(Some(now + SNAPSHOT_TIMEOUT));
+        }
+        self.deadline.schedule(now.max(link.subscribe_backoff.retry_time));
+    }
+
+    /// Moves the subscription if the view has changed enough.
+    pub fn update_range(&mut self, now: BootTime, view: &View) {
+        if self.range.covers(get_local_range(view, MIN_RADIUS))
+            && get_local_range(view, MAX_RADIUS).covers(self.range)
+        {
+            return;
+        }
+        self.range = get_local_range(view, RADIUS);
+        for link_index in self.indexes.values().copied().collect::<Vec<_>>() {
+            let link = &mut self.links[link_index];
+            link.subscribe_backoff = Backoff::default();
+            // Decisions do not wait for a displaced neighbor, which no longer answers.
+            let is_guest = link.lease_deadline.is_some();
+            self.schedule_subscribe(now, link_index);
+            if is_guest {
+                self.links[link_index].snapshot_deadline = Deadline::default();
+            }
+        }
+    }
+
+    pub fn handle_update(
+        &mut self,
+        now: BootTime,
+        sender_id: PeerId,
+        update: Update,
+        table: &mut SegmentTable,
+    ) {
+        let Some(&link_index) = self.indexes.get(&sender_id) else { return };
+        let link = &mut self.links[link_index];
+        if update.stream_id != link.received.stream_id {
+            return;
+        }
+        if update.sequence != link.received.update_count {
+            return self.restart_stream(now, link_index);
+        }
+        link.received.update_count += 1;
+        for (segment_id, state) in update.segments {
+            let index = table.find_or_insert(segment_id);
+            link.set_record(now, link_index, table, index, state);
+        }
+        if update.coverage.is_some() {
+            link.coverage = update.coverage;
+            link.remove_stale_records(now, link_index, table);
+            self.has_news = true;
+            if update.coverage == Some(self.range) {
+                link.subscribe_backoff = Backoff::default();
+                self.pending.remove(&link_index);
+            } else {
+                self.schedule_subscribe(now, link_index);
+            }
+        }
+    }
+
+    pub fn handle_digest(
+        &mut self,
+        now: BootTime,
+        sender_id: PeerId,
+        digest: Option<StreamDigest>,
+    ) {
+        let Some(&link_index) = self.indexes.get(&sender_id) else { return };
+        let link = &mut self.links[link_index];
+        let is_current_stream =
+            digest.is_some_and(|digest| digest.stream_id == link.received.stream_id);
+        if !is_current_stream && link.received.update_count == 0 {
+            // The sender may have received the request before it knew this peer.
+            link.subscribe_backoff.retry_time = now;
+            self.deadline.schedule(now);
+        } else if digest != Some(link.received) {
+            self.restart_stream(now, link_index);
+        }
+    }
+
+    /// Sends the subscriptions that are due, and ends the leases that are.
+    pub fn handle_timeout(&mut self, now: BootTime, table: &mut SegmentTable, outbox: &mut Outbox) {
+        if !self.deadline.take_if_due(now) {
+            return;
+        }
+        let leases =
+            self.links.iter().filter_map(|(index, link)| Some((index, link.lease_deadline?)));
+        let expired: Vec<_> =
+            leases.filter(|&(_, time)| !self.deadline.wait_until(now, time)).collect();
+        for (link_index, _) in expired {
+            self.remove_link(now, link_index, table);
+        }
+        for &link_index in &self.pending {
+            let link = &mut self.links[link_index];
+            if link.subscribe_backoff.retry_time <= now {
+                let (stream_id, range) = (link.received.stream_id, self.range);
+                outbox.send(link.peer.contact, ReplicaBody::Subscribe { stream_id, range });
+                link.subscribe_backoff.record_failure(now, &mut self.rng);
+            }
+            self.has_news |= link.snapshot_deadline.take_if_due(now);
+            self.deadline.schedule(link.subscribe_backoff.retry_time);
+            link.snapshot_deadline.0.into_iter().for_each(|time| self.deadline.schedule(time));
+        }
+    }
+
+    pub fn poll_timeout(&self) -> Option<BootTime> {
+        self.deadline.0
+    }
+}

@@ -1,0 +1,104 @@
+//! Registration of a guest with the swarms of the segments that it holds.
+
+use std::collections::BTreeSet;
+use std::time::Duration;
+
+use heronfs_proto::{BootTime, Contact, RingKey};
+use heronfs_ring::{SWARM_PEERS_PER_SIDE, View};
+
+use crate::backoff::Deadline;
+use crate::table::SegmentIndex;
+use crate::{ReplicaControl, ReplicaOutput};
+
+/// A round of lookups starts this long after the local peer becomes the guest of another segment.
+const START_DELAY: Duration = Duration::from_millis(200);
+/// The pause between rounds doubles from the first value to the second while no swarm changes.
+const MIN_ROUND_INTERVAL: Duration = Duration::from_secs(1);
+const MAX_ROUND_INTERVAL: Duration = Duration::from_secs(8);
+/// A host that no lookup has returned for this long is forgotten.
+const HOST_TIMEOUT: Duration = Duration::from_secs(40);
+
+/// Looks up the swarms of the guest segments in rounds, one lookup at a time in key order.
+#[derive(Debug, Default)]
+pub(crate) struct Guest {
+    segments: BTreeSet<(RingKey, SegmentIndex)>,
+    is_round_running: bool,
+    round_interval: Duration,
+    deadline: Deadline,
+}
+
+impl Guest {
+    pub fn set_segment(
+        &mut self,
+        now: BootTime,
+        key: RingKey,
+        index: SegmentIndex,
+        is_guest: bool,
+    ) {
+        if !is_guest {
+            self.segments.remove(&(key, index));
+        } else if self.segments.insert((key, index)) {
+            self.round_interval = Duration::ZERO;
+            self.deadline.schedule(now + START_DELAY);
+        }
+    }
+
+    pub fn poll_timeout(&self) -> Option<BootTime> {
+        self.deadline.0.filter(|_| !self.is_round_running)
+    }
+
+    /// Returns the key of the lookup after the one of `key`, which returned `members`.
+    ///
+    /// Two swarms that overlap contain the swarm of every key between them, so the lookups skip to
+    /// the last key whose swarm overlaps this one.
+    fn find_next_key(&self, key: RingKey, members: &[Contact]) -> Option<RingKey> {
+        let mut distances: Vec<_> = members
+            .iter()
+            .map(|member| key.clockwise_distance_to(member.peer_id.ring_key()))
+            .collect();
+        distances.sort_unstable();
+        distances.truncate(SWARM_PEERS_PER_SIDE.min(distances.len() / 2));
+        let first_key =
+            RingKey(key.0.checked_add(*distances.first().unwrap_or(&0))?.checked_add(1)?);
+        let last_key =
+            RingKey(key.0.saturating_add(*distances.last().unwrap_or(&0))).max(first_key);
+        let overlapping =
+            self.segments.range((first_key, 0)..=(last_key, SegmentIndex::MAX)).next_back();
+        overlapping.or_else(|| self.segments.range((first_key, 0)..).next()).map(|entry| entry.0)
+    }
+}
+
+impl ReplicaControl {
+    pub(crate) fn start_guest_round(&mut self, now: BootTime) {
+        let guest = &mut self.guest;
+        if !guest.is_round_running
+            && guest.deadline.take_if_due(now)
+            && let Some(&(key, _)) = guest.segments.first()
+        {
+            guest.is_round_running = true;
+            self.outbox.push(ReplicaOutput::LookUpSwarm(key));
+        }
+    }
+
+    pub(crate) fn handle_swarm(
+        &mut self,
+        now: BootTime,
+        view: &View,
+        key: RingKey,
+        members: &[Contact],
+    ) {
+        let (guest, local) = (&mut self.guest, view.local());
+        for &member in members.iter().filter(|member| member.peer_id != local.peer_id()) {
+            if self.publisher.add_host(now, local, member, now + HOST_TIMEOUT, &mut self.outbox) {
+                guest.round_interval = Duration::ZERO;
+            }
+        }
+        if let Some(next_key) = guest.find_next_key(key, members) {
+            return self.outbox.push(ReplicaOutput::LookUpSwarm(next_key));
+        }
+        guest.is_round_running = false;
+        guest.round_interval =
+            (guest.round_interval * 2).clamp(MIN_ROUND_INTERVAL, MAX_ROUND_INTERVAL);
+        guest.deadline.schedule(now + guest.round_interval);
+    }
+}

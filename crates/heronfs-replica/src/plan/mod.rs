@@ -1,0 +1,142 @@
+//! The decisions about one segment, as pure functions of the sum of its bitmaps.
+
+pub(crate) mod drop;
+pub(crate) mod fill;
+pub(crate) mod pull;
+pub(crate) mod rank;
+
+use heronfs_proto::replica::{SegmentFlags, SegmentState};
+use heronfs_proto::ring::PeerInfo;
+use heronfs_proto::{BootTime, ChunkBitmap, PeerId};
+use heronfs_ring::{Swarm, View};
+
+use crate::ReplicaConfig;
+use crate::backoff::Deadline;
+use crate::counts::CopyCounts;
+use crate::gossip::Subscriber;
+use crate::segment::Segment;
+use rank::PeerClass;
+
+/// One peer's part in a segment.
+#[derive(Clone, Copy)]
+pub(crate) struct Replica<'a> {
+    pub peer: &'a PeerInfo,
+    pub state: SegmentState,
+    /// Its pulling bits count until this time. `None` for the local peer.
+    pub progress_deadline: Option<BootTime>,
+}
+
+impl Replica<'_> {
+    fn is_local(&self) -> bool {
+        self.progress_deadline.is_none()
+    }
+
+    fn is_offering(&self) -> bool {
+        self.state.flags.is_guest || PeerClass::from(self.peer) >= PeerClass::AboveOfferLimit
+    }
+}
+
+/// The replicas of one segment, and their sum.
+pub(crate) struct Census<'a> {
+    /// The peers that are not leaving.
+    pub replicas: Vec<Replica<'a>>,
+    pub counts: CopyCounts,
+    /// The chunks that have a source, which may be leaving.
+    pub known: ChunkBitmap,
+}
+
+impl<'a> Census<'a> {
+    pub fn new(
+        segment: &Segment,
+        local: &'a PeerInfo,
+        local_state: SegmentState,
+        subscriber: &'a Subscriber,
+    ) -> Self {
+        let remote_replicas = segment.records.iter().map(|record| {
+            let link = subscriber.get_link(record.link_index);
+            let progress_deadline = Some(link.progress_deadline);
+            Replica { peer: &link.peer, state: record.get_state(), progress_deadline }
+        });
+        let local_replica = (local_state != SegmentState::default()).then_some(Replica {
+            peer: local,
+            state: local_state,
+            progress_deadline: None,
+        });
+        let mut replicas: Vec<_> = remote_replicas.chain(local_replica).collect();
+        let known = replicas.iter().fold(0, |known, replica| known | replica.state.held);
+        replicas.retain(|replica| !replica.peer.leaving);
+        let counts = replicas.iter().map(|replica| replica.state.held).collect();
+        Self { replicas, counts, known }
+    }
+
+    /// Returns the known chunks with fewer than `count` copies.
+    pub fn select_below(&self, count: u8) -> ChunkBitmap {
+        self.known & self.counts.select_below(count)
+    }
+
+    pub fn list_holders(&self) -> impl Iterator<Item = &Replica<'a>> + Clone {
+        self.replicas.iter().filter(|replica| replica.state.held != 0)
+    }
+
+    pub fn get_state(&self, peer_id: PeerId) -> SegmentState {
+        let replica = self.replicas.iter().find(|replica| replica.peer.peer_id() == peer_id);
+        replica.map(|replica| replica.state).unwrap_or_default()
+    }
+
+    fn has_flag(&self, get_flag: impl Fn(SegmentFlags) -> bool) -> bool {
+        self.replicas.iter().any(|replica| get_flag(replica.state.flags))
+    }
+}
+
+/// The inputs of the decisions of a member that has heard from the whole swarm.
+pub(crate) struct Context<'a> {
+    pub now: BootTime,
+    pub unix_seconds: u32,
+    /// Guests keep their copies until this time, because peers are still joining.
+    pub move_time: BootTime,
+    pub config: &'a ReplicaConfig,
+    pub view: &'a View,
+    pub swarm: Swarm<'a>,
+    pub subscriber: &'a Subscriber,
+    pub segment: &'a Segment,
+    pub census: Census<'a>,
+}
+
+impl Context<'_> {
+    fn get_target_copies(&self) -> u8 {
+        self.config.parameters.target_copies
+    }
+
+    /// Returns an upper bound on the size of the segment.
+    fn estimate_segment_bytes(&self) -> u64 {
+        u64::from(self.census.known.count_ones()) * self.config.parameters.chunk_size.bytes()
+    }
+
+    /// Returns whether the local peer is the member that instructs the guests.
+    fn is_primary(&self) -> bool {
+        let primary = self.swarm.list_members().find(|peer| !peer.leaving);
+        primary.is_some_and(|peer| peer.peer_id() == self.view.local().peer_id())
+    }
+
+    /// Returns whether a transfer that makes progress is under way.
+    fn has_transfer(&self, schedule: &mut Schedule) -> bool {
+        self.census.replicas.iter().filter(|replica| replica.state.pulling != 0).any(|replica| {
+            replica
+                .progress_deadline
+                .is_none_or(|time| schedule.deadline.wait_until(self.now, time))
+        })
+    }
+
+    /// Returns whether guests may move.
+    fn is_ring_quiet(&self, schedule: &mut Schedule) -> bool {
+        !schedule.deadline.wait_until(self.now, self.move_time)
+    }
+}
+
+/// When to evaluate a segment again, other than when its own state changes.
+#[derive(Default)]
+pub(crate) struct Schedule {
+    pub deadline: Deadline,
+    /// The decision depends on peers that have no record, so any change of the view can alter it.
+    pub depends_on_view: bool,
+}

@@ -1,0 +1,218 @@
+//! Which chunks the local peer pulls.
+
+use std::time::Duration;
+
+use heronfs_proto::{BootTime, ChunkBitmap, MIN_COPIES};
+
+use super::rank::{PeerClass, Ranking, compute_rendezvous_hash};
+use super::{Context, Schedule, drop, fill};
+use crate::Policy;
+use crate::counts::CopyCounts;
+
+/// Each time this passes without a claim, the best remaining candidate is presumed unwilling.
+const RANK_DELAY: Duration = Duration::from_millis(1500);
+/// A filling segment is in flux, so a shortage must last this long before anyone pulls.
+const FILL_DELAY: Duration = Duration::from_secs(1);
+/// The same during an upload, whose last holders can lag behind the first.
+const UPLOAD_DELAY: Duration = Duration::from_secs(5);
+
+/// The local peer's share of the missing copies.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub(crate) struct PullPlan {
+    /// The chunks that it pulls, and advertises as pulling bits.
+    pub claimed: ChunkBitmap,
+    /// The claimed chunks with at most one copy.
+    pub last_copies: ChunkBitmap,
+    /// The claimed chunks below the repair threshold.
+    pub repairs: ChunkBitmap,
+    /// Chunks that it could pull but that nobody has claimed, and the time since when.
+    deficit: Option<(ChunkBitmap, BootTime)>,
+}
+
+pub(crate) fn plan_pull(context: &Context<'_>, schedule: &mut Schedule) -> PullPlan {
+    let Context { census, segment, config, .. } = context;
+    let activity = segment.activity();
+    let unavailable = activity.deleting | activity.get_uploading_chunks();
+    let missing = census.known & !segment.get_stored_chunks() & !unavailable;
+    if missing == 0 {
+        return PullPlan::default();
+    }
+    let target_copies = context.get_target_copies();
+    let repair_threshold = config.policy.get_repair_threshold(target_copies);
+    // A move at the minimum count pulls first, so the offered copy does not count.
+    let mover_id =
+        (target_copies == MIN_COPIES).then(|| drop::select_mover(context, schedule)).flatten();
+    let counts = match mover_id {
+        None => census.counts,
+        Some(mover_id) => {
+            let others = census.list_holders().filter(|holder| holder.peer.peer_id() != mover_id);
+            others.map(|holder| holder.state.held).collect()
+        }
+    };
+    if missing & counts.select_below(target_copies) == 0 {
+        return PullPlan::default();
+    }
+    let is_filling = fill::is_filling(context, schedule);
+    let threshold = if is_filling { target_copies } else { repair_threshold };
+    let shortage = missing & counts.select_below(threshold);
+    if shortage == 0 {
+        return PullPlan::default();
+    }
+    schedule.depends_on_view = true;
+    let repairs = census.select_below(repair_threshold);
+    let class = PeerClass::from(&**context.view.local());
+    if class >= PeerClass::Full || activity.pull.backoff.retry_time > context.now {
+        return PullPlan::default();
+    }
+    let mut planner = Planner { context, counts, threshold, repairs };
+    let mut plan = if config.policy == Policy::Naive && !is_filling {
+        PullPlan { claimed: shortage, ..PullPlan::default() }
+    } else {
+        planner.plan_claims(shortage, class, is_filling, schedule)
+    };
+    plan.last_copies = plan.claimed & census.select_below(2);
+    plan.repairs = plan.claimed & repairs;
+    plan
+}
+
+struct Planner<'a> {
+    context: &'a Context<'a>,
+    /// The copies, and the claims that were added so far.
+    counts: CopyCounts,
+    threshold: u8,
+    repairs: ChunkBitmap,
+}
+
+impl Planner<'_> {
+    fn plan_claims(
+        &mut self,
+        shortage: ChunkBitmap,
+        class: PeerClass,
+        is_filling: bool,
+        schedule: &mut Schedule,
+    ) -> PullPlan {
+        let Context { now, census, segment, .. } = self.context;
+        let previous = segment.activity().pull.plan;
+        let retainable =
+            if class < PeerClass::AboveOfferLimit { shortage } else { shortage & self.repairs };
+        let mut claimed = self.add_claims(previous.claimed & retainable, schedule);
+        let mut unclaimed = shortage & !claimed & self.select_needed(class);
+        if census.has_flag(|flags| flags.is_dropping) {
+            // The marked copy may be unmarked again.
+            unclaimed &= self.repairs;
+        }
+        let (deficit, since) = match previous.deficit {
+            Some((chunks, since)) if chunks & unclaimed != 0 => (chunks & unclaimed, since),
+            _ => (unclaimed, *now),
+        };
+        let start_time = if census.has_flag(|flags| flags.is_uploading) {
+            since + UPLOAD_DELAY
+        } else if is_filling {
+            since + FILL_DELAY
+        } else {
+            since
+        };
+        if deficit != 0 && !schedule.deadline.wait_until(*now, start_time) {
+            let round = (*now - start_time).div_duration_f64(RANK_DELAY) as u32;
+            claimed |= self.select_own_share(deficit, round, class);
+            if deficit & !claimed != 0 {
+                schedule.deadline.schedule(start_time + RANK_DELAY * (round + 1));
+            } else if unclaimed & !claimed != 0 {
+                schedule.deadline.schedule(*now);
+            }
+        }
+        let deficit = Some((deficit & !claimed, since)).filter(|(chunks, _)| *chunks != 0);
+        PullPlan { claimed, deficit, ..PullPlan::default() }
+    }
+
+    /// Adds every claim to the counts, and returns the part of `local_claim` that is still needed.
+    /// Of two competing claims, an upload or else the lower rendezvous hash wins.
+    fn add_claims(&mut self, local_claim: ChunkBitmap, schedule: &mut Schedule) -> ChunkBitmap {
+        let Context { now, census, segment, view, .. } = self.context;
+        let local_hash = compute_rendezvous_hash(segment.key, view.local().peer_id());
+        let mut inferior_claims = Vec::new();
+        for replica in census.replicas.iter().filter(|replica| replica.state.pulling != 0) {
+            if replica
+                .progress_deadline
+                .is_some_and(|time| schedule.deadline.wait_until(*now, time))
+            {
+                let claim = replica.state.pulling & !replica.state.held;
+                let hash = compute_rendezvous_hash(segment.key, replica.peer.peer_id());
+                if replica.state.flags.is_uploading || hash < local_hash {
+                    self.counts.add(claim);
+                } else {
+                    inferior_claims.push(claim);
+                }
+            }
+        }
+        let retained = local_claim & self.counts.select_below(self.threshold);
+        inferior_claims.into_iter().chain([retained]).for_each(|claim| self.counts.add(claim));
+        retained
+    }
+
+    /// Returns the chunks for which a further claim by a peer of `class` is needed.
+    fn select_needed(&self, class: PeerClass) -> ChunkBitmap {
+        let threshold = if class == PeerClass::HasRoom { self.threshold } else { MIN_COPIES };
+        let allowed = if class == PeerClass::HasRoom { ChunkBitmap::MAX } else { self.repairs };
+        allowed & self.counts.select_below(threshold)
+    }
+
+    /// Assigns `deficit` to the candidates in rank order, without the first `skip_count` others,
+    /// and returns the chunks that fall to the local peer.
+    fn select_own_share(
+        &mut self,
+        deficit: ChunkBitmap,
+        mut skip_count: u32,
+        class: PeerClass,
+    ) -> ChunkBitmap {
+        let Context { census, view, .. } = self.context;
+        for peer in self.rank_candidates(deficit) {
+            if peer.peer_id() == view.local().peer_id() {
+                break;
+            }
+            if skip_count > 0 {
+                skip_count -= 1;
+                continue;
+            }
+            let state = census.get_state(peer.peer_id());
+            self.counts.add(self.select_needed(peer.into()) & !(state.held | state.pulling));
+            if deficit & self.select_needed(class) == 0 {
+                break;
+            }
+        }
+        deficit & self.select_needed(class)
+    }
+}
+
+impl<'a> Planner<'a> {
+    fn rank_candidates(&self, deficit: ChunkBitmap) -> Ranking<'a> {
+        let Context { now, census, segment, view, swarm, subscriber, .. } = self.context;
+        let segment_bytes = self.context.estimate_segment_bytes();
+        let mut ranking = Ranking::new(segment.key);
+        for peer in swarm.list_members() {
+            let peer_id = peer.peer_id();
+            let state = census.get_state(peer_id);
+            let is_stalled =
+                subscriber.find_link(peer_id).is_some_and(|link| link.is_stalled(*now));
+            let is_able = PeerClass::from(&**peer) < PeerClass::Full
+                && !is_stalled
+                && !view.is_suspected(peer_id);
+            if is_able && deficit & !(state.held | state.pulling) != 0 {
+                let is_holder = state.held | state.pulling != 0;
+                ranking.add_receiver(
+                    peer,
+                    segment_bytes,
+                    swarm.is_placement_member(peer_id),
+                    is_holder,
+                );
+            }
+        }
+        for replica in &census.replicas {
+            let state = replica.state;
+            if deficit & !(state.held | state.pulling) == 0 && !state.flags.is_guest {
+                ranking.count_copy(replica.peer);
+            }
+        }
+        ranking
+    }
+}

@@ -1,0 +1,170 @@
+//! The order in which peers receive and keep the copies of a segment.
+
+use heronfs_proto::ring::PeerInfo;
+use heronfs_proto::{Contact, PeerId, RingKey};
+
+/// A peer whose `stability` is at least this is stable.
+pub const STABLE_UPTIME_PERCENT: u8 = 90;
+/// Stable peers come first until this many hold a copy.
+const STABLE_COPY_COUNT: usize = 3;
+/// A peer pulls only below this share of its capacity, unless a chunk is below the minimum.
+const PULL_LIMIT_PERCENT: u64 = 85;
+/// A peer offers its copies above this share of its capacity.
+const OFFER_LIMIT_PERCENT: u64 = 90;
+
+/// The finalizer of SplitMix64.
+pub(crate) fn mix_hash(value: u64) -> u64 {
+    let value = value.wrapping_add(0x9e37_79b9_7f4a_7c15);
+    let value = (value ^ value >> 30).wrapping_mul(0xbf58_476d_1ce4_e5b9);
+    let value = (value ^ value >> 27).wrapping_mul(0x94d0_49bb_1331_11eb);
+    value ^ value >> 31
+}
+
+/// Returns the rendezvous hash, on which all views agree. Lower is better.
+pub(crate) fn compute_rendezvous_hash(key: RingKey, peer_id: PeerId) -> u64 {
+    mix_hash(mix_hash(key.0) ^ peer_id.ring_key().0)
+}
+
+/// Returns the bytes that `peer` may still pull in the background.
+pub(crate) fn get_free_bytes(peer: &PeerInfo) -> u64 {
+    (peer.capacity_bytes / 100 * PULL_LIMIT_PERCENT).saturating_sub(peer.used_bytes)
+}
+
+/// Combines disadvantages, the most significant first, into a tier. Lower is better.
+pub(crate) fn compute_tier(criteria: [bool; 4]) -> u8 {
+    criteria.into_iter().fold(0, |tier, is_worse| tier << 1 | u8::from(is_worse))
+}
+
+/// The facts about a peer whose change requires new decisions.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub(crate) enum PeerClass {
+    HasRoom,
+    AbovePullLimit,
+    AboveOfferLimit,
+    Full,
+    Retiring,
+    Leaving,
+}
+
+impl From<&PeerInfo> for PeerClass {
+    fn from(peer: &PeerInfo) -> Self {
+        if peer.leaving {
+            Self::Leaving
+        } else if peer.retiring {
+            Self::Retiring
+        } else if get_free_bytes(peer) > 0 {
+            Self::HasRoom
+        } else if peer.used_bytes >= peer.capacity_bytes {
+            Self::Full
+        } else if peer.used_bytes > peer.capacity_bytes / 100 * OFFER_LIMIT_PERCENT {
+            Self::AboveOfferLimit
+        } else {
+            Self::AbovePullLimit
+        }
+    }
+}
+
+/// Yields candidates best first: by tier, then by the copies already on their host and in their
+/// zone, then by link load, stability and score. Each one that it yields counts as a holder.
+pub(crate) struct Ranking<'a> {
+    key: RingKey,
+    candidates: Vec<Candidate<'a>>,
+    stable_count: usize,
+}
+
+struct Candidate<'a> {
+    peer: &'a PeerInfo,
+    tier: u8,
+    host_copy_count: u8,
+    zone_copy_count: u8,
+    is_link_busy: bool,
+    score: u64,
+}
+
+impl<'a> Ranking<'a> {
+    pub fn new(key: RingKey) -> Self {
+        Self { key, candidates: Vec::new(), stable_count: 0 }
+    }
+
+    /// Adds a peer that may receive `segment_bytes`. Its chance is proportional to its free space.
+    /// `is_preferred` is false for a peer at the edge of the swarm or one that has missed a probe.
+    pub fn add_receiver(
+        &mut self,
+        peer: &'a PeerInfo,
+        segment_bytes: u64,
+        is_preferred: bool,
+        is_holder: bool,
+    ) {
+        let free_bytes = get_free_bytes(peer);
+        let criteria = [free_bytes == 0, !is_holder, free_bytes < segment_bytes, !is_preferred];
+        let tier = compute_tier(criteria);
+        let hash = compute_rendezvous_hash(self.key, peer.peer_id());
+        let uniform = (hash >> 11) as f64 / (1u64 << 53) as f64;
+        // The bits of non-negative floats have the same order as their values.
+        let score = ((-uniform).ln_1p().abs() / free_bytes.max(1) as f64).to_bits();
+        self.push(peer, tier, peer.link_busy, score);
+    }
+
+    /// Adds a holder that may keep its copy. Only facts that change rarely affect its rank, so
+    /// that the holders agree on which one drops.
+    pub fn add_keeper(&mut self, peer: &'a PeerInfo, tier: u8) {
+        self.push(peer, tier, false, compute_rendezvous_hash(self.key, peer.peer_id()));
+    }
+
+    fn push(&mut self, peer: &'a PeerInfo, tier: u8, is_link_busy: bool, score: u64) {
+        let (host_copy_count, zone_copy_count) = (0, 0);
+        self.candidates.push(Candidate {
+            peer,
+            tier,
+            host_copy_count,
+            zone_copy_count,
+            is_link_busy,
+            score,
+        });
+    }
+
+    /// Counts an existing copy against the candidates added so far.
+    pub fn count_copy(&mut self, holder: &PeerInfo) {
+        self.stable_count += usize::from(holder.stability >= STABLE_UPTIME_PERCENT);
+        for candidate in &mut self.candidates {
+            let is_same_host = candidate.peer.host_id == holder.host_id;
+            let is_same_zone = !holder.zone.is_empty() && candidate.peer.zone == holder.zone;
+            candidate.host_copy_count =
+                candidate.host_copy_count.saturating_add(is_same_host.into());
+            candidate.zone_copy_count =
+                candidate.zone_copy_count.saturating_add(is_same_zone.into());
+        }
+    }
+}
+
+impl<'a> Iterator for Ranking<'a> {
+    type Item = &'a PeerInfo;
+
+    fn next(&mut self) -> Option<Self::Item> {
+        let needs_stable = self.stable_count < STABLE_COPY_COUNT;
+        let (position, _) = self.candidates.iter().enumerate().min_by_key(|(_, candidate)| {
+            let Candidate { peer, tier, host_copy_count, zone_copy_count, is_link_busy, score } =
+                candidate;
+            let is_unstable = needs_stable && peer.stability < STABLE_UPTIME_PERCENT;
+            (tier, host_copy_count, zone_copy_count, is_link_busy, is_unstable, score)
+        })?;
+        let peer = self.candidates.swap_remove(position).peer;
+        self.count_copy(peer);
+        Some(peer)
+    }
+}
+
+/// Returns the peers that can store a new segment at `key`, best first. Each of `members` has a
+/// flag that is true if it is an unsuspected placement member.
+pub fn rank_for_placement<'a>(
+    key: RingKey,
+    members: impl IntoIterator<Item = (&'a PeerInfo, bool)>,
+) -> impl Iterator<Item = Contact> {
+    let mut ranking = Ranking::new(key);
+    for (peer, is_preferred) in members {
+        if PeerClass::from(peer) < PeerClass::Full {
+            ranking.add_receiver(peer, 0, is_preferred, false);
+        }
+    }
+    ranking.map(|peer| peer.contact)
+}

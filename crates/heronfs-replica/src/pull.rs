@@ -1,0 +1,179 @@
+//! The queue of claimed chunks, and the pulls in progress.
+
+use std::collections::BTreeSet;
+use std::time::Duration;
+
+use heronfs_proto::transfer::TrafficClass;
+use heronfs_proto::{BootTime, CHUNKS_PER_SEGMENT, ChunkBitmap, ChunkId, Contact};
+use heronfs_ring::View;
+use rand::RngExt;
+
+use crate::backoff::{Backoff, Deadline};
+use crate::plan::pull::PullPlan;
+use crate::table::SegmentIndex;
+use crate::{MAX_ACTIVE_PULL_COUNT, ReplicaControl, ReplicaOutput};
+
+/// Background pulls are slow, so they leave the other slots free for repair.
+const MAX_BACKGROUND_PULL_COUNT: usize = MAX_ACTIVE_PULL_COUNT / 2;
+/// A pull starts after this time if the index has not said whether the blob is dead.
+const INDEX_TIMEOUT: Duration = Duration::from_secs(1);
+
+/// The pulls of one segment.
+#[derive(Debug, Default, PartialEq, Eq)]
+pub(crate) struct PullState {
+    pub plan: PullPlan,
+    /// The chunks with an outstanding [`ReplicaOutput::Pull`].
+    pub active: ChunkBitmap,
+    /// Those that were cancelled.
+    cancelled: ChunkBitmap,
+    /// Those of the background class.
+    background: ChunkBitmap,
+    pub backoff: Backoff,
+    /// The time of the claim, and the time at which the wait for the index ends.
+    times: Option<(BootTime, BootTime)>,
+    queue_entry: Option<QueueEntry>,
+}
+
+impl PullState {
+    /// Lets the pulls start, because the index has answered.
+    pub fn end_index_wait(&mut self) {
+        self.times = self.times.map(|(claim_time, _)| (claim_time, claim_time));
+    }
+
+    /// Returns whether at least one claimed chunk of the segment still has to be fetched.
+    pub fn has_claim(&self) -> bool {
+        self.plan.claimed != 0
+    }
+
+    /// Returns the rarest chunks that have no pull yet.
+    fn select_waiting(&self) -> Option<(TrafficClass, ChunkBitmap)> {
+        let PullPlan { claimed, last_copies, repairs, .. } = self.plan;
+        let classes = [
+            (TrafficClass::LastCopy, last_copies),
+            (TrafficClass::Repair, repairs),
+            (TrafficClass::Background, claimed),
+        ];
+        let waiting = classes.map(|(class, chunks)| (class, chunks & claimed & !self.active));
+        waiting.into_iter().find(|&(_, chunks)| chunks != 0)
+    }
+}
+
+type QueueEntry = (TrafficClass, BootTime, SegmentIndex);
+
+#[derive(Debug, Default)]
+pub(crate) struct Pulls {
+    /// The segments with waiting chunks: the rarest first, then the oldest claim.
+    queue: BTreeSet<QueueEntry>,
+    active_count: usize,
+}
+
+impl Pulls {
+    fn update_queue(&mut self, index: SegmentIndex, state: &mut PullState, is_ready: bool) {
+        let waiting = state.select_waiting().zip(state.times).filter(|_| is_ready);
+        let entry = waiting.map(|((class, _), (claim_time, _))| (class, claim_time, index));
+        if let Some(previous) = std::mem::replace(&mut state.queue_entry, entry) {
+            self.queue.remove(&previous);
+        }
+        self.queue.extend(entry);
+    }
+}
+
+impl ReplicaControl {
+    /// Adopts `plan`: cancels the pulls that it no longer claims, and queues the new ones.
+    pub(crate) fn apply_pull_plan(
+        &mut self,
+        now: BootTime,
+        index: SegmentIndex,
+        plan: PullPlan,
+        deadline: &mut Deadline,
+    ) {
+        let segment = &mut self.table[index];
+        if plan == PullPlan::default() && !segment.has_activity() {
+            return;
+        }
+        let segment_id = segment.id;
+        let state = &mut segment.activity_mut().pull;
+        state.plan = plan;
+        let unclaimed = state.active & !plan.claimed & !state.cancelled;
+        state.cancelled |= unclaimed;
+        for chunk_id in segment_id.list_chunks(unclaimed) {
+            self.outbox.push(ReplicaOutput::CancelPull(chunk_id));
+        }
+        if !state.has_claim() {
+            state.times = None;
+        } else if state.times.is_none() {
+            state.times = Some((now, now + INDEX_TIMEOUT));
+            self.reclaim.request_urgent_check(segment_id);
+        }
+        let is_ready = state.times.is_some_and(|(_, time)| !deadline.wait_until(now, time));
+        self.pulls.update_queue(index, state, is_ready);
+        state.backoff.expire(now, deadline);
+    }
+
+    pub(crate) fn start_pulls(&mut self, view: &View) {
+        while let Some(&(class, claim_time, index)) = self.pulls.queue.first() {
+            let is_background = class == TrafficClass::Background;
+            let limit =
+                if is_background { MAX_BACKGROUND_PULL_COUNT } else { MAX_ACTIVE_PULL_COUNT };
+            if self.pulls.active_count >= limit {
+                return;
+            }
+            let segment_id = self.table[index].id;
+            let state = &mut self.table[index].activity_mut().pull;
+            let (_, waiting) =
+                state.select_waiting().expect("a queued segment has a waiting chunk");
+            // Peers that pull from one source start at different chunks, and then serve each other.
+            let seed = view.local().peer_id().ring_key().0
+                ^ (claim_time - BootTime::ZERO).as_nanos() as u64;
+            let offset = crate::plan::rank::mix_hash(seed) as u32 % CHUNKS_PER_SEGMENT;
+            let bit = 1u64.rotate_left(waiting.rotate_right(offset).trailing_zeros() + offset);
+            state.active |= bit;
+            state.background |= if is_background { bit } else { 0 };
+            self.pulls.update_queue(index, state, true);
+            self.pulls.active_count += 1;
+            let chunk_id = segment_id.list_chunks(bit).next().expect("one bit is set");
+            let sources = self.list_sources(view, index, bit);
+            self.outbox.push(ReplicaOutput::Pull { chunk_id, sources, class });
+        }
+    }
+
+    /// Returns the holders of a chunk: responsive ones first, then those with an idle link, then
+    /// those in the local zone, and otherwise in random order.
+    fn list_sources(&mut self, view: &View, index: SegmentIndex, bit: ChunkBitmap) -> Vec<Contact> {
+        let records = self.table[index].records.iter().filter(|record| record.held & bit != 0);
+        let mut peers: Vec<_> =
+            records.map(|record| &self.subscriber.get_link(record.link_index).peer).collect();
+        peers.sort_by_cached_key(|peer| {
+            let is_remote_zone = peer.zone != view.local().zone;
+            (
+                view.is_suspected(peer.peer_id()),
+                peer.link_busy,
+                is_remote_zone,
+                self.rng.random::<u32>(),
+            )
+        });
+        peers.into_iter().map(|peer| peer.contact).collect()
+    }
+
+    pub(crate) fn finish_pull(&mut self, now: BootTime, chunk_id: ChunkId, is_stored: bool) {
+        let index = self.table.find_or_insert(chunk_id.segment_id());
+        let (state, bit) = (&mut self.table[index].activity_mut().pull, chunk_id.bit());
+        if state.active & bit == 0 {
+            return;
+        }
+        self.pulls.active_count -= 1;
+        let is_background = state.background & bit != 0;
+        if is_stored {
+            state.backoff = Backoff::default();
+            state.plan.claimed &= !bit;
+        } else if state.cancelled & bit == 0 && state.backoff.retry_time <= now {
+            // The claim is released for the duration, so that another peer can take over.
+            state.backoff.record_failure(now, &mut self.rng);
+            state.plan = PullPlan::default();
+        }
+        state.active &= !bit;
+        state.cancelled &= !bit;
+        state.background &= !bit;
+        self.finish_transfer(index, bit, is_stored, is_background);
+    }
+}

@@ -1,0 +1,83 @@
+//! The answers to lookups and status requests.
+
+use heronfs_proto::admin::{MAX_SEGMENTS_AT_RISK, SegmentAtRisk};
+use heronfs_proto::control::Holder;
+use heronfs_proto::ring::PeerInfo;
+use heronfs_proto::{BootTime, ChunkBitmap, Contact, MIN_COPIES, SegmentId};
+use heronfs_ring::View;
+
+use crate::counts::MAX_COUNT;
+use crate::{CopySummary, ReplicaControl, rank_for_placement};
+
+impl ReplicaControl {
+    /// Returns the durable local chunks that are not marked for a drop.
+    pub fn get_held_chunks(&self, segment_id: SegmentId) -> ChunkBitmap {
+        self.table.find(segment_id).map_or(0, |index| self.table[index].held)
+    }
+
+    /// Answers `Subject::Holders`, with suspected holders last. Returns `None` if this peer is
+    /// neither a holder nor a member, or knows no holder and has not heard from all members yet.
+    pub fn list_holders(&self, view: &View, segment_id: SegmentId) -> Option<Vec<Holder>> {
+        let key = segment_id.ring_key();
+        let swarm = view.get_swarm(key);
+        let mut holders = Vec::new();
+        let mut add_holder = |peer: &PeerInfo, held| {
+            if held != 0 {
+                holders.push(Holder { contact: peer.contact, zone: peer.zone.clone(), held });
+            }
+        };
+        if let Some(segment) = self.table.find(segment_id).map(|index| &self.table[index])
+            && (swarm.is_some() || segment.held != 0)
+        {
+            add_holder(view.local(), segment.held);
+            for record in &segment.records {
+                add_holder(&self.subscriber.get_link(record.link_index).peer, record.held);
+            }
+        }
+        holders.sort_by_key(|holder| view.is_suspected(holder.contact.peer_id));
+        let is_informed = swarm.is_some_and(|swarm| self.subscriber.has_all_records(key, swarm));
+        (is_informed || !holders.is_empty()).then_some(holders)
+    }
+
+    /// Answers `Subject::Placement`, or returns `None` if this peer is not a member.
+    pub fn list_placement(&self, view: &View, segment_id: SegmentId) -> Option<Vec<Contact>> {
+        let key = segment_id.ring_key();
+        let swarm = view.get_swarm(key)?;
+        let members = swarm.list_members().map(|peer| {
+            let peer_id = peer.peer_id();
+            (&**peer, swarm.is_placement_member(peer_id) && !view.is_suspected(peer_id))
+        });
+        Some(rank_for_placement(key, members).collect())
+    }
+
+    /// Returns whether a leaving peer may exit: every chunk that it holds has enough other copies,
+    /// or no peer could take one.
+    pub fn is_safe_to_exit(&self, now: BootTime) -> bool {
+        self.exit_time.is_some_and(|time| time <= now) && self.segments_at_risk.is_clear()
+    }
+
+    /// Counts copies for a status report. This visits every known segment.
+    pub fn summarize_copies(&self, view: &View) -> CopySummary {
+        let mut summary = CopySummary::default();
+        let is_nearest = |key| {
+            let nearest = view.get_swarm(key).and_then(|swarm| swarm.list_members().next());
+            nearest.is_some_and(|peer| peer.peer_id() == view.local().peer_id())
+        };
+        for segment in
+            self.table.list_segments().filter(|segment| !segment.is_dead && is_nearest(segment.key))
+        {
+            let census = self.take_census(self.start_time, view, segment);
+            for (count, total) in (0..=MAX_COUNT).zip(&mut summary.copy_histogram) {
+                let chunks = census.select_below(count + 1) & census.counts.select_at_least(count);
+                *total += u64::from(chunks.count_ones());
+            }
+            if let Some(copy_count) =
+                (0..MIN_COPIES).find(|count| census.select_below(count + 1) != 0)
+                && summary.segments_at_risk.len() < MAX_SEGMENTS_AT_RISK
+            {
+                summary.segments_at_risk.push(SegmentAtRisk { segment_id: segment.id, copy_count });
+            }
+        }
+        summary
+    }
+}

@@ -1,0 +1,149 @@
+//! Asks the index which blobs are dead. The answer then spreads as a flag in the bitmap gossip, so
+//! that no member sees a copy disappear without also learning why.
+
+use std::collections::BTreeSet;
+use std::time::Duration;
+
+use heronfs_proto::{BlobId, BootTime, SegmentId};
+use heronfs_ring::View;
+use rand::RngExt;
+
+use crate::backoff::Deadline;
+use crate::outbox::Outbox;
+use crate::plan::rank::compute_rendezvous_hash;
+use crate::segment::Segment;
+use crate::table::SegmentIndex;
+use crate::{DeleteReason, MAX_CHECKED_BLOB_COUNT, ReplicaControl, ReplicaOutput};
+
+const MIN_SWEEP_INTERVAL: Duration = Duration::from_secs(15);
+/// The interval grows with the cluster, so that the request rate at an index group does not.
+const SWEEP_INTERVAL_PER_PEER: Duration = Duration::from_millis(250);
+/// It also grows with the number of segments, which bounds the traffic of an idle peer.
+const SWEEP_INTERVAL_PER_SEGMENT: Duration = Duration::from_millis(20);
+const MAX_REQUEST_COUNT: usize = 8;
+/// A sweep leaves the other requests free for the checks that precede a pull.
+const MAX_SWEEP_REQUEST_COUNT: usize = 2;
+/// A peer advertises for this long that a blob is dead.
+const DEAD_NOTICE_DURATION: Duration = Duration::from_secs(30);
+
+#[derive(Debug)]
+pub(crate) struct Reclaim {
+    urgent_queue: BTreeSet<SegmentId>,
+    sweep_queue: BTreeSet<SegmentId>,
+    /// The segments whose blobs are in an outstanding request.
+    requested: BTreeSet<SegmentId>,
+    request_count: usize,
+    pub next_sweep_time: BootTime,
+}
+
+impl Reclaim {
+    pub fn new(now: BootTime) -> Self {
+        Self {
+            urgent_queue: BTreeSet::new(),
+            sweep_queue: BTreeSet::new(),
+            requested: BTreeSet::new(),
+            request_count: 0,
+            next_sweep_time: now + MIN_SWEEP_INTERVAL,
+        }
+    }
+
+    pub fn request_urgent_check(&mut self, segment_id: SegmentId) {
+        self.urgent_queue.insert(segment_id);
+    }
+
+    pub fn start_requests(&mut self, outbox: &mut Outbox) {
+        let queues = [
+            (&mut self.urgent_queue, MAX_REQUEST_COUNT),
+            (&mut self.sweep_queue, MAX_SWEEP_REQUEST_COUNT),
+        ];
+        for (queue, limit) in queues {
+            while self.request_count < limit
+                && let Some(volume_id) = queue.first().map(|first| first.blob_id.volume_id)
+            {
+                let batch =
+                    queue.iter().take_while(|segment_id| segment_id.blob_id.volume_id == volume_id);
+                let batch: Vec<_> = batch.take(MAX_CHECKED_BLOB_COUNT).copied().collect();
+                let mut blob_ids: Vec<_> =
+                    batch.iter().map(|segment_id| segment_id.blob_id).collect();
+                blob_ids.dedup();
+                for segment_id in batch {
+                    queue.remove(&segment_id);
+                    self.requested.insert(segment_id);
+                }
+                self.request_count += 1;
+                outbox.push(ReplicaOutput::CheckBlobs(blob_ids));
+            }
+        }
+    }
+}
+
+impl ReplicaControl {
+    /// Queues a check of each segment for which the local peer is responsible.
+    pub(crate) fn start_sweep(&mut self, now: BootTime, view: &View) {
+        let segments = self.table.list_segments().filter(|segment| self.is_checker(view, segment));
+        self.reclaim.sweep_queue = segments.map(|segment| segment.id).collect();
+        let scale =
+            |interval: Duration, count: usize| interval.saturating_mul(count.min(1 << 16) as u32);
+        let interval = MIN_SWEEP_INTERVAL
+            .max(scale(SWEEP_INTERVAL_PER_PEER, view.estimate_peer_count()))
+            .max(scale(SWEEP_INTERVAL_PER_SEGMENT, self.reclaim.sweep_queue.len()));
+        self.reclaim.next_sweep_time = now + interval.mul_f64(self.rng.random_range(0.5..1.5));
+    }
+
+    /// One holder asks for the whole swarm. A guest receives no gossip, so it asks for itself.
+    fn is_checker(&self, view: &View, segment: &Segment) -> bool {
+        let local_hash = compute_rendezvous_hash(segment.key, view.local().peer_id());
+        let mut holders = segment.records.iter().filter(|record| record.held != 0);
+        segment.held != 0
+            && (!self.member_range.contains(segment.key)
+                || holders.all(|record| {
+                    let peer_id = self.subscriber.get_link(record.link_index).peer.peer_id();
+                    compute_rendezvous_hash(segment.key, peer_id) > local_hash
+                }))
+    }
+
+    pub(crate) fn finish_check(
+        &mut self,
+        now: BootTime,
+        blob_ids: &[BlobId],
+        dead_blob_ids: &[BlobId],
+    ) {
+        self.reclaim.request_count = self.reclaim.request_count.saturating_sub(1);
+        for &blob_id in blob_ids {
+            let range = SegmentId { blob_id, index: 0 }..=SegmentId { blob_id, index: u32::MAX };
+            let segment_ids = self.reclaim.requested.extract_if(range, |_| true);
+            for index in segment_ids.filter_map(|id| self.table.find(id)).collect::<Vec<_>>() {
+                let segment = &mut self.table[index];
+                if dead_blob_ids.contains(&blob_id) {
+                    segment.is_dead = true;
+                    segment.activity_mut().dead_notice_deadline = Some(now + DEAD_NOTICE_DURATION);
+                } else if segment.activity().pull.has_claim() {
+                    segment.activity_mut().pull.end_index_wait();
+                } else {
+                    continue;
+                }
+                self.table.mark_dirty(index);
+            }
+        }
+    }
+
+    /// Deletes the local chunks of a dead segment.
+    pub(crate) fn reclaim_segment(
+        &mut self,
+        now: BootTime,
+        index: SegmentIndex,
+        deadline: &mut Deadline,
+    ) {
+        self.cancel_drop(now, index);
+        let segment = &mut self.table[index];
+        let held = segment.held;
+        let notice_deadline = &mut segment.activity_mut().dead_notice_deadline;
+        if held != 0 {
+            *notice_deadline = Some(now + DEAD_NOTICE_DURATION);
+        }
+        notice_deadline.take_if(|time| !deadline.wait_until(now, *time));
+        if held != 0 {
+            self.delete_chunks(index, held, DeleteReason::Reclaimed);
+        }
+    }
+}
