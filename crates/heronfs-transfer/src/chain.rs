@@ -1,0 +1,143 @@
+//! The choice of holders for each chunk, from a segment's placement and recent failures.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+use std::time::Duration;
+
+use heronfs_proto::transfer::{MAX_CHAIN_LENGTH, UploadFailure};
+use heronfs_proto::{BootTime, Contact, PeerId};
+
+/// A failed holder is not chosen for this long, unless there is no other candidate.
+const FAILURE_PENALTY: Duration = Duration::from_secs(5);
+/// The same for a slow holder. It is longer because detecting one again costs a whole window.
+const SLOW_PENALTY: Duration = Duration::from_secs(30);
+
+/// The candidates for the holders of one segment.
+#[derive(Clone, Debug)]
+pub struct Chain {
+    candidates: Arc<[Contact]>,
+    target_copies: usize,
+}
+
+impl Chain {
+    /// `candidates` are in order of preference. Those after the first `target_copies` are spares.
+    pub fn new(mut candidates: Vec<Contact>, target_copies: u8) -> Self {
+        let mut seen_ids = std::collections::BTreeSet::new();
+        candidates.retain(|contact| seen_ids.insert(contact.peer_id));
+        let target_copies = usize::from(target_copies).min(MAX_CHAIN_LENGTH);
+        Self { candidates: candidates.into(), target_copies }
+    }
+}
+
+/// The holders that a writer avoids. It has at most one entry for each peer that failed within
+/// [`SLOW_PENALTY`].
+#[derive(Debug, Default)]
+pub(crate) struct Penalties {
+    expiries: BTreeMap<PeerId, BootTime>,
+    /// The sender and the receiver of the last hop that was slow.
+    last_slow_hop: Option<(PeerId, PeerId)>,
+}
+
+impl Penalties {
+    pub(crate) fn is_penalized(&self, now: BootTime, peer_id: PeerId) -> bool {
+        self.expiries.get(&peer_id).is_some_and(|expiry| now < *expiry)
+    }
+
+    pub(crate) fn add_failure(&mut self, now: BootTime, peer_id: PeerId, failure: UploadFailure) {
+        self.expiries.retain(|_, expiry| now < *expiry);
+        let penalty = if failure == UploadFailure::Slow { SLOW_PENALTY } else { FAILURE_PENALTY };
+        let expiry = self.expiries.entry(peer_id).or_default();
+        *expiry = (*expiry).max(now + penalty);
+    }
+
+    /// Penalizes the receiver of a slow hop, or its sender if that was slow to another one too.
+    pub(crate) fn add_slow_hop(&mut self, now: BootTime, sender_id: PeerId, receiver_id: PeerId) {
+        if self.is_penalized(now, sender_id) || self.is_penalized(now, receiver_id) {
+            return;
+        }
+        let slow_id = match self.last_slow_hop.replace((sender_id, receiver_id)) {
+            Some((last_sender_id, last_receiver_id))
+                if last_sender_id == sender_id && last_receiver_id != receiver_id =>
+            {
+                self.expiries.remove(&last_receiver_id);
+                sender_id
+            }
+            _ => receiver_id,
+        };
+        self.add_failure(now, slow_id, UploadFailure::Slow);
+    }
+
+    /// Returns whether `chain` has a candidate without a penalty that is not in `used_ids`.
+    pub(crate) fn has_spare(&self, now: BootTime, chain: &Chain, used_ids: &[PeerId]) -> bool {
+        let mut peer_ids = chain.candidates.iter().map(|contact| contact.peer_id);
+        peer_ids.any(|peer_id| !used_ids.contains(&peer_id) && !self.is_penalized(now, peer_id))
+    }
+
+    /// Returns the chain for a chunk that `stored` already hold.
+    ///
+    /// The head rotates with `chunk_index`, so the writer's link carries several TCP flows, each
+    /// holder's uplink has slack, and a slow holder also appears behind a faster one, where it can
+    /// be detected. Penalized holders are used only to reach the target, and come last.
+    pub(crate) fn select_holders(
+        &self,
+        now: BootTime,
+        chain: &Chain,
+        chunk_index: u32,
+        stored: &[Contact],
+    ) -> Vec<Contact> {
+        let missing_count = chain.target_copies.saturating_sub(stored.len());
+        let (mut penalized, mut holders): (Vec<Contact>, Vec<Contact>) = chain
+            .candidates
+            .iter()
+            .filter(|contact| !stored.contains(contact))
+            .partition(|contact| self.is_penalized(now, contact.peer_id));
+        holders.truncate(missing_count);
+        if !holders.is_empty() {
+            let head_index = chunk_index as usize % holders.len();
+            holders.rotate_left(head_index);
+        }
+        penalized.sort_by_key(|contact| self.expiries[&contact.peer_id]);
+        holders.extend(penalized);
+        holders.truncate(missing_count);
+        holders
+    }
+}
+
+#[cfg(test)]
+pub(crate) mod tests {
+    use super::*;
+
+    pub(crate) fn build_contact(id: u128) -> Contact {
+        Contact { peer_id: PeerId(id), address: ([127, 0, 0, 1], 1).into() }
+    }
+
+    fn select_ids(penalties: &Penalties, now: BootTime, count: u128, index: u32) -> Vec<u128> {
+        let chain = Chain::new((0..count).map(build_contact).collect(), 4);
+        let holders = penalties.select_holders(now, &chain, index, &[]);
+        holders.iter().map(|contact| contact.peer_id.0).collect()
+    }
+
+    #[test]
+    fn failed_holder_is_replaced_by_a_spare_until_its_penalty_expires() {
+        let mut penalties = Penalties::default();
+        penalties.add_failure(BootTime::ZERO, PeerId(1), UploadFailure::Unreachable);
+        assert_eq!(select_ids(&penalties, BootTime::ZERO, 6, 1), [2, 3, 4, 0]);
+        assert_eq!(select_ids(&penalties, BootTime::ZERO + FAILURE_PENALTY, 6, 1), [1, 2, 3, 0]);
+    }
+
+    #[test]
+    fn failed_holder_comes_last_if_there_is_no_spare() {
+        let mut penalties = Penalties::default();
+        penalties.add_failure(BootTime::ZERO, PeerId(1), UploadFailure::Slow);
+        assert_eq!(select_ids(&penalties, BootTime::ZERO, 4, 1), [2, 3, 0, 1]);
+    }
+
+    #[test]
+    fn sender_that_is_slow_to_two_receivers_is_replaced_instead_of_them() {
+        let mut penalties = Penalties::default();
+        penalties.add_slow_hop(BootTime::ZERO, PeerId(0), PeerId(1));
+        assert_eq!(select_ids(&penalties, BootTime::ZERO, 6, 0), [0, 2, 3, 4]);
+        penalties.add_slow_hop(BootTime::ZERO, PeerId(0), PeerId(2));
+        assert_eq!(select_ids(&penalties, BootTime::ZERO, 6, 0), [1, 2, 3, 4]);
+    }
+}

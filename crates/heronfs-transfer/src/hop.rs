@@ -1,0 +1,266 @@
+//! Pooled upload connections, one for each holder, and the detection of a silent holder.
+
+use std::collections::HashMap;
+use std::io;
+use std::sync::atomic::{AtomicBool, Ordering};
+use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
+use std::time::Duration;
+
+use bytes::Bytes;
+use heronfs_net::{ConnectionKind, ConnectionReader, ConnectionWriter, Network};
+use heronfs_proto::Contact;
+use heronfs_proto::transfer::{
+    ChunkHeader, HolderEvent, MAX_CHAIN_LENGTH, MAX_TRANSFER_FRAME_BYTES, StreamId, TransferMode,
+    UploadFrame, UploadReply,
+};
+use tokio::io::AsyncWriteExt;
+use tokio::sync::{Notify, mpsc};
+use tokio::time::{Instant, MissedTickBehavior};
+
+/// The interval of a holder's heartbeats, and of the sender's check for them.
+pub(crate) const HEARTBEAT_INTERVAL: Duration = Duration::from_millis(100);
+/// A hop that owes a reply and is silent for this long, plus its handshake time, is bypassed.
+/// The value exceeds TCP's minimum retransmission timeout and one backoff.
+const STALL_TIMEOUT: Duration = Duration::from_millis(700);
+/// A hop that owes a reply and is silent for this long is closed, so the next chunk reconnects.
+const DEAD_TIMEOUT: Duration = Duration::from_secs(4);
+/// A connection without uploads is closed after this long, which frees its buffers.
+const IDLE_TIMEOUT: Duration = Duration::from_secs(5);
+/// Frames queued for one connection. At the bound, senders wait in turn.
+const FRAME_QUEUE_LENGTH: usize = 16;
+/// Each holder of a chain causes at most three events: received, stored and failed.
+const EVENT_QUEUE_LENGTH: usize = 4 * (MAX_CHAIN_LENGTH + 1);
+
+pub(crate) fn lock<T>(mutex: &Mutex<T>) -> MutexGuard<'_, T> {
+    mutex.lock().unwrap_or_else(PoisonError::into_inner)
+}
+
+/// The next holder closed the connection or stopped responding.
+#[derive(Debug)]
+pub(crate) struct HopFailed;
+
+/// The upload connections of one process.
+#[derive(Clone)]
+pub(crate) struct HopPool {
+    network: Network,
+    hops: Arc<Mutex<HashMap<Contact, Arc<Hop>>>>,
+}
+
+struct Hop {
+    frames: mpsc::Sender<(UploadFrame, Bytes)>,
+    has_cancellations: Notify,
+    state: Mutex<HopState>,
+}
+
+struct HopState {
+    next_stream_id: u64,
+    /// Receives each event of an open stream, then `None` for its end.
+    streams: HashMap<StreamId, mpsc::Sender<Option<HolderEvent>>>,
+    /// Streams whose `Begin` was queued and whose `Cancel` is not written yet.
+    cancelled_ids: Vec<StreamId>,
+    /// The time of the last reply, or of the first stream after an idle period.
+    last_activity: Instant,
+    handshake_duration: Duration,
+    is_stalled: bool,
+}
+
+/// One chunk on one hop. Dropping it before its end cancels it.
+pub(crate) struct HopStream {
+    hop: Arc<Hop>,
+    stream_id: StreamId,
+    needs_cancel: AtomicBool,
+}
+
+/// The events of a [`HopStream`].
+pub(crate) struct HopEvents(mpsc::Receiver<Option<HolderEvent>>);
+
+impl HopPool {
+    pub(crate) fn new(network: Network) -> Self {
+        Self { network, hops: Arc::default() }
+    }
+
+    /// Opens a stream to `holder`, connecting if necessary. Fails at once while it is stalled.
+    pub(crate) fn open_stream(&self, holder: Contact) -> Result<(HopStream, HopEvents), HopFailed> {
+        let mut hops = lock(&self.hops);
+        let hop = hops.entry(holder).or_insert_with(|| self.spawn_hop(holder));
+        let mut state = lock(&hop.state);
+        if state.is_stalled {
+            return Err(HopFailed);
+        }
+        if state.streams.is_empty() {
+            state.last_activity = Instant::now();
+        }
+        let stream_id = StreamId(state.next_stream_id);
+        state.next_stream_id += 1;
+        let (sender, receiver) = mpsc::channel(EVENT_QUEUE_LENGTH);
+        state.streams.insert(stream_id, sender);
+        let stream = HopStream { hop: hop.clone(), stream_id, needs_cancel: false.into() };
+        Ok((stream, HopEvents(receiver)))
+    }
+
+    fn spawn_hop(&self, holder: Contact) -> Arc<Hop> {
+        let (frames, frame_receiver) = mpsc::channel(FRAME_QUEUE_LENGTH);
+        let state = Mutex::new(HopState {
+            next_stream_id: 0,
+            streams: HashMap::new(),
+            cancelled_ids: Vec::new(),
+            last_activity: Instant::now(),
+            handshake_duration: Duration::ZERO,
+            is_stalled: false,
+        });
+        let hop = Arc::new(Hop { frames, has_cancellations: Notify::new(), state });
+        tokio::spawn(self.clone().run_hop(holder, hop.clone(), frame_receiver));
+        hop
+    }
+
+    async fn run_hop(
+        self,
+        holder: Contact,
+        hop: Arc<Hop>,
+        frames: mpsc::Receiver<(UploadFrame, Bytes)>,
+    ) {
+        tokio::select! {
+            // Replies are read first, so that a pause of this process is not taken for silence.
+            biased;
+            Err(error) = self.exchange_frames(holder, &hop, frames) => {
+                tracing::debug!(holder = %holder.address, %error, "upload connection failed");
+                lock(&self.hops).remove(&holder);
+            }
+            () = self.monitor_hop(holder, &hop) => {}
+        }
+        lock(&hop.state).streams.clear();
+    }
+
+    async fn exchange_frames(
+        &self,
+        holder: Contact,
+        hop: &Hop,
+        frames: mpsc::Receiver<(UploadFrame, Bytes)>,
+    ) -> io::Result<()> {
+        let start = Instant::now();
+        let connecting = self.network.connect(holder.into(), ConnectionKind::Transfer);
+        let (reader, writer) = connecting.await.map_err(io::Error::other)?.split();
+        {
+            let mut state = lock(&hop.state);
+            state.handshake_duration = start.elapsed().min(STALL_TIMEOUT);
+            state.record_reply();
+        }
+        tokio::try_join!(hop.read_replies(reader), hop.write_frames(writer, frames)).map(drop)
+    }
+
+    /// Fails the streams of a stalled hop. Returns after it removes a dead or idle hop.
+    async fn monitor_hop(&self, holder: Contact, hop: &Hop) {
+        let mut interval = tokio::time::interval(HEARTBEAT_INTERVAL);
+        interval.set_missed_tick_behavior(MissedTickBehavior::Delay);
+        loop {
+            interval.tick().await;
+            let mut hops = lock(&self.hops);
+            let mut state = lock(&hop.state);
+            let silence = state.last_activity.elapsed();
+            let is_idle = state.streams.is_empty() && silence > IDLE_TIMEOUT;
+            if is_idle || (state.is_stalled && silence > DEAD_TIMEOUT) {
+                hops.remove(&holder);
+                return;
+            }
+            if !state.streams.is_empty() && silence > STALL_TIMEOUT + state.handshake_duration {
+                tracing::debug!(holder = %holder.address, ?silence, "upload connection stalled");
+                state.is_stalled = true;
+                state.streams.clear();
+            }
+        }
+    }
+}
+
+impl HopState {
+    fn record_reply(&mut self) {
+        self.last_activity = Instant::now();
+        self.is_stalled = false;
+    }
+}
+
+impl Hop {
+    async fn read_replies(&self, mut reader: ConnectionReader) -> io::Result<()> {
+        loop {
+            let reply = reader.read_frame(MAX_TRANSFER_FRAME_BYTES).await?;
+            let mut state = lock(&self.state);
+            state.record_reply();
+            let (sender, event) = match reply {
+                UploadReply::Heartbeat => continue,
+                UploadReply::Event(id, event) => (state.streams.get(&id).cloned(), Some(event)),
+                UploadReply::End(id) => (state.streams.remove(&id), None),
+            };
+            if let Some(Err(mpsc::error::TrySendError::Full(_))) =
+                sender.map(|sender| sender.try_send(event))
+            {
+                return Err(io::Error::other("the holder sent too many events for one chunk"));
+            }
+        }
+    }
+
+    async fn write_frames(
+        &self,
+        mut writer: ConnectionWriter,
+        mut frames: mpsc::Receiver<(UploadFrame, Bytes)>,
+    ) -> io::Result<()> {
+        writer.write_frame(&TransferMode::Upload).await?;
+        let mut batch = Vec::new();
+        loop {
+            tokio::select! {
+                _ = frames.recv_many(&mut batch, FRAME_QUEUE_LENGTH) => {}
+                () = self.has_cancellations.notified() => {}
+            }
+            // A `Cancel` must follow its `Begin`, which may still be in the queue.
+            let cancelled_ids = std::mem::take(&mut lock(&self.state).cancelled_ids);
+            if !cancelled_ids.is_empty() {
+                batch.extend(std::iter::from_fn(|| frames.try_recv().ok()));
+                batch.extend(
+                    cancelled_ids.into_iter().map(|id| (UploadFrame::Cancel(id), Bytes::new())),
+                );
+            }
+            for (frame, payload) in batch.drain(..) {
+                writer.write_frame(&frame).await?;
+                writer.write_all(&payload).await?;
+            }
+            writer.flush().await?;
+        }
+    }
+}
+
+impl HopStream {
+    pub(crate) async fn send_header(&self, header: ChunkHeader) -> Result<(), HopFailed> {
+        self.send_frame(UploadFrame::Begin(self.stream_id, header), Bytes::new()).await?;
+        self.needs_cancel.store(true, Ordering::Relaxed);
+        Ok(())
+    }
+
+    pub(crate) async fn send_block(&self, block: Bytes) -> Result<(), HopFailed> {
+        self.send_frame(UploadFrame::Block(self.stream_id, block.len() as u32), block).await
+    }
+
+    async fn send_frame(&self, frame: UploadFrame, payload: Bytes) -> Result<(), HopFailed> {
+        self.hop.frames.send((frame, payload)).await.map_err(|_| HopFailed)
+    }
+
+    /// Records that the holder ended the stream, so there is nothing to cancel.
+    pub(crate) fn finish(mut self) {
+        *self.needs_cancel.get_mut() = false;
+    }
+}
+
+impl Drop for HopStream {
+    fn drop(&mut self) {
+        let mut state = lock(&self.hop.state);
+        state.streams.remove(&self.stream_id);
+        if *self.needs_cancel.get_mut() {
+            state.cancelled_ids.push(self.stream_id);
+            self.hop.has_cancellations.notify_one();
+        }
+    }
+}
+
+impl HopEvents {
+    /// Returns the next event, or `None` at the end of the stream.
+    pub(crate) async fn receive_event(&mut self) -> Result<Option<HolderEvent>, HopFailed> {
+        self.0.recv().await.ok_or(HopFailed)
+    }
+}

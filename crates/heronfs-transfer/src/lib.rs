@@ -1,0 +1,27 @@
+//! Chunk uploads along a chain of holders.
+//!
+//! A writer sends each chunk once, with an [`Uploader`]. Each holder's [`UploadServer`] verifies
+//! every block, forwards it at once to the next holder, and stores the complete chunk. Events
+//! travel back along the chain, so the writer learns who has the chunk and who is slow.
+//!
+//! A holder never applies TCP backpressure: it buffers whole chunks, within a budget, and the
+//! writer's window bounds the bytes in flight. A silent hop is therefore the fault of that hop
+//! alone, and its sender bypasses it.
+
+mod chain;
+mod digest;
+mod forward;
+mod hop;
+mod progress;
+mod server;
+mod uploader;
+
+pub use chain::Chain;
+pub use digest::BlockVerifier;
+pub use server::{ChunkSink, UploadServer, read_block};
+pub use uploader::{OutgoingChunk, UploadError, Uploader};
+
+/// The bytes of [`Uploader::upload_chunk`] calls that a writer should keep in flight.
+pub const UPLOAD_WINDOW_BYTES: usize = 64 << 20;
+/// The largest number of [`Uploader::upload_chunk`] calls that a writer should keep in flight.
+pub const MAX_CONCURRENT_CHUNKS: usize = 512;

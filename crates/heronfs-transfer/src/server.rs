@@ -1,0 +1,295 @@
+//! A holder's end of a chain: it verifies, forwards and stores uploaded chunks.
+
+use std::collections::HashMap;
+use std::io;
+use std::sync::Arc;
+use std::time::Duration;
+
+use bytes::{Bytes, BytesMut};
+use heronfs_net::{Connection, ConnectionReader, ConnectionWriter, Network};
+use heronfs_proto::transfer::{
+    ChunkDigest, ChunkHeader, CopyState, HolderEvent, MAX_CHAIN_LENGTH, MAX_TRANSFER_FRAME_BYTES,
+    StreamId, UploadFailure, UploadFrame, UploadReply,
+};
+use heronfs_proto::{BLOCK_BYTES, Capability, ChunkId, ChunkSize, Identity, PeerId};
+use tokio::io::{AsyncReadExt, AsyncWriteExt};
+use tokio::sync::{OwnedSemaphorePermit, Semaphore, mpsc, watch};
+use tokio_util::sync::{CancellationToken, DropGuard};
+
+use crate::digest::BlockVerifier;
+use crate::forward::{BlockList, forward_chunk};
+use crate::hop::{HEARTBEAT_INTERVAL, HopPool, lock};
+
+/// The bytes of all uploads in progress. At the bound, an upload fails with `Busy`.
+const BUFFER_BUDGET_BYTES: usize = 256 << 20;
+/// An upload takes at least this much of the budget, which bounds the number of uploads.
+const MIN_UPLOAD_COST_BYTES: u32 = 64 << 10;
+/// Replies queued for one connection. At the bound the sender is not reading, and is disconnected.
+const REPLY_QUEUE_LENGTH: usize = 1 << 15;
+/// A connection that delivers no frame for this long is closed, and its uploads are discarded.
+const RECEIVE_TIMEOUT: Duration = Duration::from_secs(30);
+
+/// Where an [`UploadServer`] stores chunks.
+pub trait ChunkSink: Send + Sync + 'static {
+    /// Represents an accepted upload. It is dropped if the upload does not complete.
+    type Upload: Send + 'static;
+
+    /// Decides whether `sender` may upload the chunk, and whether there is room for it.
+    fn begin_upload(
+        &self,
+        sender: &Identity,
+        header: &ChunkHeader,
+    ) -> Result<Self::Upload, UploadFailure>;
+
+    /// Stores verified `blocks`. It returns `Ok` only after the chunk is fsynced.
+    fn store_chunk(
+        &self,
+        upload: Self::Upload,
+        chunk_id: ChunkId,
+        digest: ChunkDigest,
+        blocks: Vec<Bytes>,
+    ) -> impl Future<Output = Result<(), UploadFailure>> + Send;
+
+    /// Resolves when `byte_count` more bytes may be received.
+    fn wait_for_bandwidth(&self, _byte_count: usize) -> impl Future<Output = ()> + Send {
+        async {}
+    }
+}
+
+/// Serves the upload connections of one peer.
+pub struct UploadServer<S> {
+    local_id: PeerId,
+    chunk_size: ChunkSize,
+    sink: Arc<S>,
+    pool: HopPool,
+    buffer_budget: Arc<Semaphore>,
+}
+
+/// An upload that has not ended.
+struct OpenStream {
+    /// Present until the last block has arrived.
+    receiving: Option<(BlockVerifier, watch::Sender<Vec<Bytes>>)>,
+    _stop_forwarding: DropGuard,
+}
+
+/// The state that the tasks of one connection share.
+struct Session {
+    local_id: PeerId,
+    streams: std::sync::Mutex<HashMap<StreamId, OpenStream>>,
+    replies: mpsc::Sender<UploadReply>,
+    overflow: CancellationToken,
+}
+
+impl Session {
+    fn send_reply(&self, reply: UploadReply) {
+        if self.replies.try_send(reply).is_err() {
+            self.overflow.cancel();
+        }
+    }
+
+    fn report_state(&self, stream_id: StreamId, state: CopyState) {
+        let event = HolderEvent { peer_id: self.local_id, state };
+        self.send_reply(UploadReply::Event(stream_id, event));
+    }
+
+    fn end_stream(&self, stream_id: StreamId) {
+        lock(&self.streams).remove(&stream_id);
+        self.send_reply(UploadReply::End(stream_id));
+    }
+
+    fn fail_stream(&self, stream_id: StreamId, failure: UploadFailure) {
+        self.report_state(stream_id, CopyState::Failed(failure));
+        self.end_stream(stream_id);
+    }
+
+    /// Ignores a block of a stream that has ended: the sender may not know that yet.
+    fn handle_block(&self, stream_id: StreamId, block: Bytes) {
+        let get_receiving = || lock(&self.streams).get_mut(&stream_id)?.receiving.take();
+        let Some((mut verifier, blocks)) = get_receiving() else { return };
+        if !verifier.verify_next(&block) {
+            return self.fail_stream(stream_id, UploadFailure::Invalid);
+        }
+        blocks.send_modify(|blocks| blocks.push(block));
+        if verifier.count_remaining_blocks() > 0
+            && let Some(stream) = lock(&self.streams).get_mut(&stream_id)
+        {
+            stream.receiving = Some((verifier, blocks));
+        }
+    }
+
+    async fn write_replies(
+        &self,
+        mut writer: ConnectionWriter,
+        mut replies: mpsc::Receiver<UploadReply>,
+    ) -> io::Result<()> {
+        let mut batch = Vec::new();
+        loop {
+            let receiving = replies.recv_many(&mut batch, REPLY_QUEUE_LENGTH);
+            if tokio::time::timeout(HEARTBEAT_INTERVAL, receiving).await.is_err()
+                && !lock(&self.streams).is_empty()
+            {
+                batch.push(UploadReply::Heartbeat);
+            }
+            for reply in batch.drain(..) {
+                writer.write_frame(&reply).await?;
+            }
+            writer.flush().await?;
+        }
+    }
+}
+
+/// Ends every stream of a connection when its task returns or is dropped.
+struct SessionGuard(Arc<Session>);
+
+impl Drop for SessionGuard {
+    fn drop(&mut self) {
+        lock(&self.0.streams).clear();
+    }
+}
+
+impl<S: ChunkSink> UploadServer<S> {
+    /// Creates the server of the peer `local_id`, which forwards chunks through `network`.
+    pub fn new(network: Network, local_id: PeerId, chunk_size: ChunkSize, sink: Arc<S>) -> Self {
+        let buffer_budget = Arc::new(Semaphore::new(BUFFER_BUDGET_BYTES));
+        Self { local_id, chunk_size, sink, pool: HopPool::new(network), buffer_budget }
+    }
+
+    /// Serves `connection`, whose first frame was `TransferMode::Upload`, until it fails or closes.
+    pub async fn serve_connection(&self, connection: Connection) -> io::Result<()> {
+        let sender = connection.identity().clone();
+        let (reader, writer) = connection.split();
+        let (replies, reply_receiver) = mpsc::channel(REPLY_QUEUE_LENGTH);
+        let guard = SessionGuard(Arc::new(Session {
+            local_id: self.local_id,
+            streams: Default::default(),
+            replies,
+            overflow: CancellationToken::new(),
+        }));
+        let session = &guard.0;
+        tokio::select! {
+            result = self.read_frames(reader, &sender, session) => result,
+            result = session.write_replies(writer, reply_receiver) => result,
+            () = session.overflow.cancelled() => Err(io::Error::other("the sender reads no replies")),
+        }
+    }
+
+    async fn read_frames(
+        &self,
+        mut reader: ConnectionReader,
+        sender: &Identity,
+        session: &Arc<Session>,
+    ) -> io::Result<()> {
+        loop {
+            let receiving = self.read_frame(&mut reader, sender, session);
+            tokio::time::timeout(RECEIVE_TIMEOUT, receiving).await??;
+        }
+    }
+
+    async fn read_frame(
+        &self,
+        reader: &mut ConnectionReader,
+        sender: &Identity,
+        session: &Arc<Session>,
+    ) -> io::Result<()> {
+        match reader.read_frame(MAX_TRANSFER_FRAME_BYTES).await? {
+            UploadFrame::Begin(stream_id, header) => {
+                if lock(&session.streams).contains_key(&stream_id) {
+                    return Err(io::Error::other(format!("{stream_id:?} is already open")));
+                }
+                if let Err(failure) = self.begin_stream(sender, session, stream_id, header) {
+                    session.fail_stream(stream_id, failure);
+                }
+            }
+            UploadFrame::Block(stream_id, length) => {
+                let block = read_block(reader, length).await?;
+                self.sink.wait_for_bandwidth(block.len()).await;
+                session.handle_block(stream_id, block);
+            }
+            UploadFrame::Cancel(stream_id) => session.end_stream(stream_id),
+        }
+        Ok(())
+    }
+
+    fn begin_stream(
+        &self,
+        sender: &Identity,
+        session: &Arc<Session>,
+        stream_id: StreamId,
+        mut header: ChunkHeader,
+    ) -> Result<(), UploadFailure> {
+        let verifier = BlockVerifier::new(self.chunk_size, header.chunk_id, header.digest.clone())
+            .filter(|_| header.downstream.len() <= MAX_CHAIN_LENGTH)
+            .ok_or(UploadFailure::Invalid)?;
+        let cost_bytes = header.digest.length.max(MIN_UPLOAD_COST_BYTES);
+        let budget = self.buffer_budget.clone();
+        let permit = budget.try_acquire_many_owned(cost_bytes).map_err(|_| UploadFailure::Busy)?;
+        let upload = self.sink.begin_upload(sender, &header)?;
+
+        header.capability = Capability::default();
+        header.downstream.retain(|holder| holder.peer_id != self.local_id);
+        let (block_sender, blocks) = watch::channel(Vec::new());
+        let cancellation = CancellationToken::new();
+        let stream = OpenStream {
+            receiving: Some((verifier, block_sender)),
+            _stop_forwarding: cancellation.clone().drop_guard(),
+        };
+        lock(&session.streams).insert(stream_id, stream);
+        let task = StreamTask {
+            sink: self.sink.clone(),
+            pool: self.pool.clone(),
+            session: session.clone(),
+            stream_id,
+            cancellation,
+            _permit: permit,
+        };
+        tokio::spawn(task.run(upload, header, blocks));
+        Ok(())
+    }
+}
+
+/// Stores and forwards one chunk.
+struct StreamTask<S> {
+    sink: Arc<S>,
+    pool: HopPool,
+    session: Arc<Session>,
+    stream_id: StreamId,
+    cancellation: CancellationToken,
+    _permit: OwnedSemaphorePermit,
+}
+
+impl<S: ChunkSink> StreamTask<S> {
+    async fn run(self, upload: S::Upload, header: ChunkHeader, mut blocks: BlockList) {
+        let (chunk_id, digest) = (header.chunk_id, header.digest.clone());
+        let relay_event = |event| self.session.send_reply(UploadReply::Event(self.stream_id, event));
+        let forwarding = forward_chunk(&self.pool, header, blocks.clone(), relay_event);
+        let storing = async {
+            let block_count = digest.block_hashes.len();
+            let complete = blocks.wait_for(|blocks| blocks.len() == block_count).await;
+            let Some(blocks) = complete.ok().map(|blocks| blocks.clone()) else { return };
+            self.session.report_state(self.stream_id, CopyState::Received);
+            let result = self.sink.store_chunk(upload, chunk_id, digest, blocks).await;
+            let state = result.map_or_else(CopyState::Failed, |()| CopyState::Stored);
+            self.session.report_state(self.stream_id, state);
+        };
+        tokio::join!(storing, self.cancellation.run_until_cancelled(forwarding));
+        if !self.cancellation.is_cancelled() {
+            self.session.end_stream(self.stream_id);
+        }
+    }
+}
+
+/// Reads the `length` payload bytes that follow a block frame.
+pub async fn read_block(reader: &mut ConnectionReader, length: u32) -> io::Result<Bytes> {
+    let length = length as usize;
+    if length > BLOCK_BYTES {
+        return Err(io::Error::other(format!("block has {length} bytes, limit {BLOCK_BYTES}")));
+    }
+    let mut block = BytesMut::with_capacity(length);
+    let mut payload = reader.take(length as u64);
+    while block.len() < length {
+        if payload.read_buf(&mut block).await? == 0 {
+            return Err(io::ErrorKind::UnexpectedEof.into());
+        }
+    }
+    Ok(block.freeze())
+}
