@@ -134,8 +134,10 @@ pub enum TrafficClass {
 pub enum PullRequest {
     /// Selects a chunk. The reply is [`PullReply::Opened`] or [`PullReply::Missing`].
     Open(ChunkId, TrafficClass),
-    /// Requests this many further blocks of the selected chunk, so the receiver sets the rate.
-    Blocks(u32),
+    /// Requests the block at this index of the selected chunk, so the receiver sets the rate.
+    Block(u32),
+    /// A block did not match its hash. The source re-hashes the selected chunk.
+    ReportCorruption,
 }
 
 /// A frame from the source of a pull.
@@ -145,7 +147,7 @@ pub enum PullReply {
     Opened(ChunkDigest),
     /// The source has no readable copy.
     Missing,
-    /// The next block. The given number of payload bytes follow the frame.
+    /// A requested block. The given number of payload bytes follow the frame.
     Block(u32),
     /// The source is alive, but its rate limit delays the next block.
     Throttled,

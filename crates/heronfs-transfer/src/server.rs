@@ -31,23 +31,17 @@ const RECEIVE_TIMEOUT: Duration = Duration::from_secs(30);
 
 /// Where an [`UploadServer`] stores chunks.
 pub trait ChunkSink: Send + Sync + 'static {
-    /// Represents an accepted upload. It is dropped if the upload does not complete.
-    type Upload: Send + 'static;
+    /// Returns whether `sender` may upload the chunk of `header`.
+    fn is_authorized(&self, sender: &Identity, header: &ChunkHeader) -> bool;
 
-    /// Decides whether `sender` may upload the chunk, and whether there is room for it.
-    fn begin_upload(
-        &self,
-        sender: &Identity,
-        header: &ChunkHeader,
-    ) -> Result<Self::Upload, UploadFailure>;
-
-    /// Stores verified `blocks`. It returns `Ok` only after the chunk is fsynced.
+    /// Stores a chunk whose first block may not have arrived yet, and returns `Ok` only after it
+    /// is fsynced. `blocks` yields the verified blocks, or `None` if the upload is cancelled.
+    /// The future is polled to completion. A chunk that is refused is still forwarded.
     fn store_chunk(
         &self,
-        upload: Self::Upload,
         chunk_id: ChunkId,
-        digest: ChunkDigest,
-        blocks: Vec<Bytes>,
+        digest: &ChunkDigest,
+        blocks: impl Future<Output = Option<Vec<Bytes>>> + Send,
     ) -> impl Future<Output = Result<(), UploadFailure>> + Send;
 
     /// Resolves when `byte_count` more bytes may be received.
@@ -223,7 +217,9 @@ impl<S: ChunkSink> UploadServer<S> {
         let cost_bytes = header.digest.length.max(MIN_UPLOAD_COST_BYTES);
         let budget = self.buffer_budget.clone();
         let permit = budget.try_acquire_many_owned(cost_bytes).map_err(|_| UploadFailure::Busy)?;
-        let upload = self.sink.begin_upload(sender, &header)?;
+        if !self.sink.is_authorized(sender, &header) {
+            return Err(UploadFailure::Denied);
+        }
 
         header.capability = Capability::default();
         header.downstream.retain(|holder| holder.peer_id != self.local_id);
@@ -242,7 +238,7 @@ impl<S: ChunkSink> UploadServer<S> {
             cancellation,
             _permit: permit,
         };
-        tokio::spawn(task.run(upload, header, blocks));
+        tokio::spawn(task.run(header, blocks));
         Ok(())
     }
 }
@@ -258,16 +254,18 @@ struct StreamTask<S> {
 }
 
 impl<S: ChunkSink> StreamTask<S> {
-    async fn run(self, upload: S::Upload, header: ChunkHeader, mut blocks: BlockList) {
+    async fn run(self, header: ChunkHeader, mut blocks: BlockList) {
         let (chunk_id, digest) = (header.chunk_id, header.digest.clone());
         let relay_event = |event| self.session.send_reply(UploadReply::Event(self.stream_id, event));
         let forwarding = forward_chunk(&self.pool, header, blocks.clone(), relay_event);
-        let storing = async {
+        let receiving = async {
             let block_count = digest.block_hashes.len();
-            let complete = blocks.wait_for(|blocks| blocks.len() == block_count).await;
-            let Some(blocks) = complete.ok().map(|blocks| blocks.clone()) else { return };
+            let blocks = blocks.wait_for(|blocks| blocks.len() == block_count).await.ok()?.clone();
             self.session.report_state(self.stream_id, CopyState::Received);
-            let result = self.sink.store_chunk(upload, chunk_id, digest, blocks).await;
+            Some(blocks)
+        };
+        let storing = async {
+            let result = self.sink.store_chunk(chunk_id, &digest, receiving).await;
             let state = result.map_or_else(CopyState::Failed, |()| CopyState::Stored);
             self.session.report_state(self.stream_id, state);
         };

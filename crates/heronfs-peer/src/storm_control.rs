@@ -1,0 +1,286 @@
+//! Sans-IO rate limits for repair traffic, from the measured capacity and use of the host's link.
+//!
+//! The input is the byte counters of the network interface, so traffic of every process on the
+//! host counts. *Foreground* traffic is whatever the counters show beyond this peer's own pulls.
+
+use std::time::Duration;
+
+use heronfs_proto::transfer::TrafficClass;
+use heronfs_proto::{BLOCK_BYTES, BootTime};
+
+/// The interval of counter samples while a pull is active. It bounds the reaction time.
+pub const SAMPLE_INTERVAL: Duration = Duration::from_millis(40);
+/// The capacity estimate is never lower: 20 Mbit/s.
+const MIN_CAPACITY: f64 = 2.5e6;
+/// The time constant with which the capacity estimate forgets a peak.
+const CAPACITY_DECAY: Duration = Duration::from_secs(24 * 3600);
+/// The time constant with which the foreground rate forgets a peak. It bridges the gap between
+/// two reads of one job.
+const FOREGROUND_DECAY: Duration = Duration::from_secs(1);
+/// Wire bytes for each payload byte, with TLS, TCP, IP and Ethernet headers.
+const WIRE_OVERHEAD: f64 = 1.05;
+/// Acknowledgement bytes in the opposite direction for each payload byte.
+const ACK_OVERHEAD: f64 = 0.025;
+/// Repair gives up this many bytes for each foreground byte, so a competing flow can grow.
+const YIELD_FACTOR: f64 = 1.5;
+/// Below this share of foreground traffic the link is idle, and repair is sent in bursts.
+const IDLE_SHARE: f64 = 0.1;
+/// On an idle link the budget of this period is granted at once. The burst runs at link rate,
+/// which is how the capacity is measured although the ceiling is below it.
+const BURST_PERIOD: Duration = Duration::from_millis(200);
+/// `link_busy` is set above the first share of foreground traffic and cleared below the second.
+const BUSY_SHARES: (f64, f64) = (0.5, 0.2);
+/// The floor of [`TrafficClass::Repair`] rises to [`ESCALATED_REPAIR_FLOOR`] between these ages
+/// of an uninterrupted backlog. A short repair is then invisible to readers, and a long one ends
+/// within the promised time.
+const ESCALATION_AGES: (Duration, Duration) = (Duration::from_secs(60), Duration::from_secs(120));
+const ESCALATED_REPAIR_FLOOR: f64 = 0.25;
+/// A class that requests nothing for this long has no backlog.
+const BACKLOG_GAP: Duration = Duration::from_secs(3);
+
+/// Returns the shares of the link that `class` gets at least and at most.
+fn get_share_range(class: TrafficClass) -> (f64, f64) {
+    match class {
+        TrafficClass::LastCopy => (0.5, 0.8),
+        TrafficClass::Repair => (0.04, 0.6),
+        TrafficClass::Background => (0.01, 0.4),
+    }
+}
+
+/// A direction of the link.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Direction {
+    /// From this host.
+    Send,
+    /// To this host.
+    Receive,
+}
+
+/// The total bytes of an interface, indexed by [`Direction`].
+pub type LinkCounters = [u64; 2];
+
+#[derive(Clone, Copy, Debug, Default)]
+struct ClassState {
+    /// The bytes that may be granted. It is negative after a grant that exceeded it.
+    budget: f64,
+    last_refill: BootTime,
+    last_request: Option<BootTime>,
+    backlog_start: BootTime,
+}
+
+#[derive(Clone, Copy, Debug, Default)]
+struct DirectionState {
+    foreground_rate: f64,
+    /// The pull payload since the last sample.
+    pulled_bytes: f64,
+    /// Pull bytes that were recorded but that the counters have not shown yet, or the reverse.
+    unmatched_bytes: f64,
+    classes: [ClassState; 3],
+}
+
+/// The repair budget of one host link. Rates are in bytes per second.
+#[derive(Clone, Debug)]
+pub struct StormControl {
+    capacity: f64,
+    directions: [DirectionState; 2],
+    last_sample: Option<(BootTime, LinkCounters)>,
+    is_link_busy: bool,
+}
+
+impl Default for StormControl {
+    fn default() -> Self {
+        let directions = Default::default();
+        Self { capacity: MIN_CAPACITY, directions, last_sample: None, is_link_busy: false }
+    }
+}
+
+fn decay(value: f64, elapsed: Duration, time_constant: Duration) -> f64 {
+    value * (-elapsed.div_duration_f64(time_constant)).exp()
+}
+
+impl StormControl {
+    /// Returns the highest rate that the link has recently shown in either direction.
+    pub fn capacity(&self) -> f64 {
+        self.capacity
+    }
+
+    /// Returns whether foreground traffic uses much of the link in either direction.
+    pub fn is_link_busy(&self) -> bool {
+        self.is_link_busy
+    }
+
+    /// Returns whether [`SAMPLE_INTERVAL`] has passed since the last sample.
+    pub fn needs_sample(&self, now: BootTime) -> bool {
+        self.last_sample.is_none_or(|(time, _)| now - time >= SAMPLE_INTERVAL)
+    }
+
+    /// Updates the estimates. Call it only if [`Self::needs_sample`].
+    pub fn handle_sample(&mut self, now: BootTime, counters: LinkCounters) {
+        let pulled_bytes = self.directions.map(|state| state.pulled_bytes);
+        self.directions.iter_mut().for_each(|state| state.pulled_bytes = 0.0);
+        let Some((last_time, last_counters)) = self.last_sample.replace((now, counters)) else {
+            return;
+        };
+        let elapsed = now - last_time;
+        self.capacity = decay(self.capacity, elapsed, CAPACITY_DECAY).max(MIN_CAPACITY);
+        for (index, state) in self.directions.iter_mut().enumerate() {
+            let total_bytes = counters[index].saturating_sub(last_counters[index]) as f64;
+            self.capacity = self.capacity.max(total_bytes / elapsed.as_secs_f64());
+            // Pull bytes are recorded when requested, so the counters may show them a sample later.
+            let expected_bytes = state.unmatched_bytes
+                + pulled_bytes[index] * WIRE_OVERHEAD
+                + pulled_bytes[1 - index] * ACK_OVERHEAD;
+            state.unmatched_bytes =
+                decay((expected_bytes - total_bytes).max(0.0), elapsed, FOREGROUND_DECAY);
+            let rate = (total_bytes - expected_bytes) / elapsed.as_secs_f64();
+            state.foreground_rate =
+                decay(state.foreground_rate, elapsed, FOREGROUND_DECAY).max(rate);
+        }
+        let rates = self.directions.map(|state| state.foreground_rate);
+        let threshold = if self.is_link_busy { BUSY_SHARES.1 } else { BUSY_SHARES.0 };
+        self.is_link_busy = rates[0].max(rates[1]) > threshold * self.capacity;
+    }
+
+    /// Returns the current rate limit of `class`.
+    pub fn get_rate_limit(&self, now: BootTime, direction: Direction, class: TrafficClass) -> f64 {
+        let state = &self.directions[direction as usize];
+        let (mut floor, ceiling) = get_share_range(class);
+        if class == TrafficClass::Repair {
+            let age = now - state.classes[class as usize].backlog_start;
+            let (start, end) = ESCALATION_AGES;
+            let progress = age.saturating_sub(start).div_duration_f64(end - start).min(1.0);
+            floor += (ESCALATED_REPAIR_FLOOR - floor) * progress;
+        }
+        let is_preempted = state.classes[..class as usize]
+            .iter()
+            .any(|higher| higher.last_request.is_some_and(|time| now - time < 2 * BURST_PERIOD));
+        let spare_rate = ceiling * self.capacity - YIELD_FACTOR * state.foreground_rate;
+        (floor * self.capacity).max(if is_preempted { 0.0 } else { spare_rate })
+    }
+
+    /// Grants `byte_count` bytes of pull payload, or returns the delay before the next attempt.
+    pub fn request_bytes(
+        &mut self,
+        now: BootTime,
+        direction: Direction,
+        class: TrafficClass,
+        byte_count: usize,
+    ) -> Result<(), Duration> {
+        let class_state = &mut self.directions[direction as usize].classes[class as usize];
+        if class_state.last_request.replace(now).is_none_or(|time| now - time > BACKLOG_GAP) {
+            class_state.backlog_start = now;
+        }
+        let rate = self.get_rate_limit(now, direction, class);
+        let state = &mut self.directions[direction as usize];
+        let is_idle = state.foreground_rate < IDLE_SHARE * self.capacity;
+        let class_state = &mut state.classes[class as usize];
+        let period = if is_idle { BURST_PERIOD } else { Duration::from_millis(2) };
+        let elapsed = now - class_state.last_refill;
+        if elapsed >= period {
+            class_state.budget += rate * elapsed.as_secs_f64();
+            class_state.last_refill = now;
+        }
+        let max_budget = (rate * period.as_secs_f64() * 1.25).max(BLOCK_BYTES as f64);
+        class_state.budget = class_state.budget.min(max_budget);
+        if class_state.budget <= 0.0 {
+            let refill_delay = (class_state.last_refill + period) - now;
+            let debt_delay = Duration::from_secs_f64(-class_state.budget / rate);
+            return Err(refill_delay.max(debt_delay).min(SAMPLE_INTERVAL));
+        }
+        class_state.budget -= byte_count as f64;
+        state.pulled_bytes += byte_count as f64;
+        Ok(())
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use TrafficClass::{Background, LastCopy, Repair};
+
+    use super::*;
+
+    const LINK_RATE: f64 = 25e6;
+    const STEP: Duration = Duration::from_millis(1);
+
+    /// A receiving link that a reader, if there is one, fills with whatever pulls leave.
+    #[derive(Default)]
+    struct Link {
+        control: StormControl,
+        now: BootTime,
+        received_bytes: f64,
+        requested_bytes: f64,
+    }
+
+    impl Link {
+        /// Returns the share of the link that each of `classes` got.
+        fn run(&mut self, seconds: u32, has_reader: bool, classes: &[TrafficClass]) -> Vec<f64> {
+            let step_bytes = LINK_RATE * STEP.as_secs_f64();
+            let mut shares = vec![0.0; classes.len()];
+            for _ in 0..seconds * 1000 {
+                self.now += STEP;
+                if self.control.needs_sample(self.now) {
+                    self.control.handle_sample(self.now, [0, self.received_bytes as u64]);
+                }
+                for (class, share) in classes.iter().zip(&mut shares) {
+                    if self.requested_bytes < 8.0 * BLOCK_BYTES as f64
+                        && self
+                            .control
+                            .request_bytes(self.now, Direction::Receive, *class, BLOCK_BYTES)
+                            .is_ok()
+                    {
+                        self.requested_bytes += BLOCK_BYTES as f64 * WIRE_OVERHEAD;
+                        *share += BLOCK_BYTES as f64 / LINK_RATE / f64::from(seconds);
+                    }
+                }
+                let available_bytes = if has_reader { step_bytes / 2.0 } else { step_bytes };
+                let pulled_bytes = self.requested_bytes.min(available_bytes);
+                self.requested_bytes -= pulled_bytes;
+                self.received_bytes += if has_reader { step_bytes } else { pulled_bytes };
+            }
+            shares
+        }
+    }
+
+    #[track_caller]
+    fn assert_share(share: f64, min: f64, max: f64) {
+        assert!((min..=max).contains(&share), "share is {share}, expected {min} to {max}");
+    }
+
+    #[test]
+    fn repair_on_an_idle_link_measures_the_capacity_and_stays_below_the_ceiling() {
+        let mut link = Link::default();
+        link.run(2, false, &[Repair]);
+        assert_share(link.control.capacity() / LINK_RATE, 0.95, 1.05);
+        assert_share(link.run(10, false, &[Repair])[0], 0.55, 0.62);
+        assert!(!link.control.is_link_busy());
+    }
+
+    #[test]
+    fn repair_yields_to_a_reader_and_keeps_its_floor() {
+        let mut link = Link::default();
+        link.run(5, false, &[Repair]);
+        assert_share(link.run(1, true, &[Repair])[0], 0.03, 0.12);
+        assert_share(link.run(10, true, &[Repair])[0], 0.035, 0.045);
+        assert!(link.control.is_link_busy());
+        link.run(4, false, &[Repair]);
+        assert!(!link.control.is_link_busy());
+    }
+
+    #[test]
+    fn floor_rises_while_a_repair_backlog_lasts() {
+        let mut link = Link::default();
+        link.run(120, true, &[Repair]);
+        assert_share(link.run(10, true, &[Repair])[0], 0.23, 0.27);
+    }
+
+    #[test]
+    fn last_copy_precedes_a_reader_and_repair_precedes_background() {
+        let mut link = Link::default();
+        link.run(1, true, &[]);
+        assert_share(link.run(10, true, &[LastCopy])[0], 0.45, 0.52);
+        link.run(5, false, &[]);
+        let shares = link.run(10, false, &[Background, Repair]);
+        assert_share(shares[0], 0.005, 0.03);
+        assert_share(shares[1], 0.55, 0.62);
+    }
+}
