@@ -42,6 +42,11 @@ impl BlockVerifier {
     }
 
     /// Returns the digest.
+    pub fn digest(&self) -> &ChunkDigest {
+        &self.digest
+    }
+
+    /// Returns the digest.
     pub fn into_digest(self) -> ChunkDigest {
         self.digest
     }

@@ -1,0 +1,185 @@
+//! The state that transfers, reads and disk work share. None of it runs on the control thread.
+
+use std::sync::Arc;
+
+use bytes::Bytes;
+use heronfs_net::Network;
+use heronfs_proto::hash_tree::merge_hashes;
+use heronfs_proto::transfer::{ChunkDigest, ChunkHeader, UploadFailure};
+use heronfs_proto::{Access, BootTime, ChunkBitmap, ChunkId, Identity, SegmentId};
+use heronfs_replica::VerifyId;
+use heronfs_store::{Store, StoreError};
+use heronfs_transfer::ChunkSink;
+use tokio::sync::{mpsc, oneshot};
+
+use super::disk::{Disk, Priority};
+use super::limiter::Limiter;
+use super::pull::PullConnections;
+use crate::storm_control::Direction;
+use crate::{PeerCore, PeerInput};
+
+/// Work for the control thread, which owns the [`PeerCore`].
+pub(super) enum CoreCommand {
+    Input(PeerInput),
+    Access(Box<dyn FnOnce(&mut PeerCore) + Send>),
+}
+
+/// The way from other threads to the [`PeerCore`]. Senders wait while its queue is full.
+#[derive(Clone)]
+pub(super) struct CoreHandle(pub mpsc::Sender<CoreCommand>);
+
+impl CoreHandle {
+    /// Queues `input`. It is lost only if the peer is exiting.
+    pub(super) async fn send_input(&self, input: PeerInput) {
+        let _ = self.0.send(CoreCommand::Input(input)).await;
+    }
+
+    /// Runs `operation` on the control thread. Returns `None` if the peer is exiting.
+    pub(super) async fn access_core<T: Send + 'static>(
+        &self,
+        operation: impl FnOnce(&mut PeerCore) -> T + Send + 'static,
+    ) -> Option<T> {
+        let (sender, receiver) = oneshot::channel();
+        let operation = move |core: &mut PeerCore| drop(sender.send(operation(core)));
+        self.0.send(CoreCommand::Access(Box::new(operation))).await.ok()?;
+        receiver.await.ok()
+    }
+}
+
+pub(super) struct DataPlane {
+    pub network: Network,
+    pub core: CoreHandle,
+    pub disk: Disk,
+    pub limiter: Limiter,
+    pub pull_connections: PullConnections,
+}
+
+impl DataPlane {
+    /// Stores verified `blocks`, and returns after the fsync.
+    pub(super) async fn write_chunk(
+        &self,
+        priority: Priority,
+        chunk_id: ChunkId,
+        digest: &ChunkDigest,
+        blocks: Vec<Bytes>,
+    ) -> Result<(), UploadFailure> {
+        let chunk_hash = merge_hashes(&digest.block_hashes);
+        let write = move |store: &Store| {
+            // A write capability outlives the commit, and must not change committed content.
+            if store.open_chunk(chunk_id).is_ok_and(|file| file.chunk_hash() != chunk_hash) {
+                return Err(UploadFailure::Invalid);
+            }
+            let result = store.create_chunk(chunk_id).and_then(|mut writer| {
+                blocks.iter().try_for_each(|block| writer.write(block))?;
+                writer.commit(chunk_hash)
+            });
+            result.map_err(|error| {
+                tracing::warn!(%chunk_id, %error, "cannot store a chunk");
+                match error {
+                    StoreError::Full { .. } => UploadFailure::NoSpace,
+                    _ => UploadFailure::Disk,
+                }
+            })
+        };
+        self.disk.run_blocking(priority, write).await
+    }
+
+    /// Re-hashes a chunk from the disk, and withdraws it if it is corrupt or its file is missing.
+    pub(super) async fn verify_chunk(&self, priority: Priority, chunk_id: ChunkId) -> Verdict {
+        let verify = move |store: &Store| match store.verify_chunk(chunk_id) {
+            Ok(()) => Verdict::Intact,
+            Err(StoreError::NotFound(_)) if store.get_chunk_length(chunk_id).is_none() => {
+                Verdict::Unknown
+            }
+            // A shortage of descriptors or memory says nothing about the chunk.
+            Err(StoreError::Io { cause, .. }) if !is_media_error(&cause) => {
+                tracing::warn!(%chunk_id, error = %cause, "cannot re-hash a chunk");
+                Verdict::Unknown
+            }
+            Err(error) => {
+                tracing::error!(%chunk_id, %error, "withdrawing a corrupt or missing chunk");
+                Verdict::Lost
+            }
+        };
+        let verdict = self.disk.run_blocking(priority, verify).await;
+        if verdict == Verdict::Lost {
+            self.core.send_input(PeerInput::ChunkLost(chunk_id)).await;
+        }
+        verdict
+    }
+
+    pub(super) async fn verify_chunks(
+        self: Arc<Self>,
+        verify_id: VerifyId,
+        segment_id: SegmentId,
+        chunks: ChunkBitmap,
+    ) {
+        let mut intact = 0;
+        for chunk_id in segment_id.list_chunks(chunks) {
+            if self.verify_chunk(Priority::Background, chunk_id).await == Verdict::Intact {
+                intact |= chunk_id.bit();
+            }
+        }
+        self.core.send_input(PeerInput::VerifyFinished(verify_id, intact)).await;
+    }
+
+    pub(super) async fn delete_chunks(self: Arc<Self>, segment_id: SegmentId, chunks: ChunkBitmap) {
+        let delete = move |store: &Store| {
+            for chunk_id in segment_id.list_chunks(chunks) {
+                if let Err(error) = store.delete_chunk(chunk_id) {
+                    tracing::warn!(%chunk_id, %error, "cannot delete a chunk");
+                }
+            }
+        };
+        self.disk.run_blocking(Priority::Background, delete).await;
+        self.core.send_input(PeerInput::DeleteFinished(segment_id, chunks)).await;
+    }
+}
+
+/// The result of a re-hash.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(super) enum Verdict {
+    Intact,
+    /// The chunk is corrupt, unreadable or missing, and has been withdrawn.
+    Lost,
+    /// The chunk was deleted meanwhile, or the re-hash could not run.
+    Unknown,
+}
+
+fn is_media_error(error: &std::io::Error) -> bool {
+    use rustix::io::Errno;
+    let media_errors = [Errno::IO, Errno::UCLEAN, Errno::BADMSG, Errno::ISDIR, Errno::NOTDIR];
+    Errno::from_io_error(error).is_some_and(|errno| media_errors.contains(&errno))
+}
+
+impl ChunkSink for DataPlane {
+    fn is_authorized(&self, sender: &Identity, header: &ChunkHeader) -> bool {
+        let blob_id = header.chunk_id.blob_id;
+        self.network.verify_capability(&header.capability, sender, blob_id, Access::Write).is_ok()
+    }
+
+    async fn store_chunk(
+        &self,
+        chunk_id: ChunkId,
+        digest: &ChunkDigest,
+        blocks: impl Future<Output = Option<Vec<Bytes>>> + Send,
+    ) -> Result<(), UploadFailure> {
+        let begin_upload =
+            move |core: &mut PeerCore| core.begin_upload(BootTime::now(), chunk_id);
+        self.core.access_core(begin_upload).await.unwrap_or(Err(UploadFailure::Leaving))?;
+        let result = match blocks.await {
+            Some(blocks) => self.write_chunk(Priority::Foreground, chunk_id, digest, blocks).await,
+            None => Err(UploadFailure::Unreachable),
+        };
+        // The writer's `ConfirmCopies` must find the chunk, so wait until the core has applied this.
+        let input = PeerInput::UploadFinished(chunk_id, result.ok().map(|()| digest.length));
+        let finish_upload =
+            move |core: &mut PeerCore| core.handle_input(BootTime::now(), input);
+        self.core.access_core(finish_upload).await.ok_or(UploadFailure::Leaving)?;
+        result
+    }
+
+    async fn wait_for_bandwidth(&self, byte_count: usize) {
+        self.limiter.wait_for_bandwidth(Direction::Receive, byte_count).await;
+    }
+}

@@ -1,0 +1,155 @@
+//! Applies storm control and the optional bandwidth limit to transfers.
+
+use std::collections::BTreeSet;
+use std::sync::Mutex;
+use std::time::Duration;
+
+use heronfs_proto::BootTime;
+use heronfs_proto::transfer::TrafficClass;
+use tokio::sync::Notify;
+
+use super::host::Interface;
+use super::lock;
+use crate::storm_control::{Direction, StormControl};
+
+/// The bandwidth limit permits a burst of this duration.
+const BANDWIDTH_BURST: Duration = Duration::from_millis(50);
+
+/// The rate limits of one peer.
+pub(super) struct Limiter {
+    bandwidth_limit: Option<u64>,
+    state: Mutex<LimiterState>,
+    waiter_left: Notify,
+}
+
+#[derive(Default)]
+struct LimiterState {
+    /// `None` on loopback, where there is no link to protect.
+    link: Option<(Interface, StormControl)>,
+    /// The pulls that wait, by direction. The oldest of a class goes first, so that chunks
+    /// complete one after the other instead of all at the end.
+    waiters: [BTreeSet<PullTicket>; 2],
+    ticket_count: u64,
+    /// The time at which the bandwidth limit has paid for all granted bytes, by direction.
+    paid_until: [BootTime; 2],
+}
+
+/// The priority of one chunk's pull.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub(super) struct PullTicket {
+    class: TrafficClass,
+    sequence: u64,
+}
+
+/// The measured state of the link.
+#[derive(Clone, Copy, Debug, Default)]
+pub(super) struct LinkState {
+    pub is_busy: bool,
+    /// In bytes per second.
+    pub capacity: f64,
+}
+
+struct Waiter<'a> {
+    limiter: &'a Limiter,
+    direction: Direction,
+    ticket: PullTicket,
+}
+
+impl Drop for Waiter<'_> {
+    fn drop(&mut self) {
+        lock(&self.limiter.state).waiters[self.direction as usize].remove(&self.ticket);
+        self.limiter.waiter_left.notify_waiters();
+    }
+}
+
+impl LimiterState {
+    fn sample_link(&mut self, now: BootTime) -> Option<&mut StormControl> {
+        let (interface, control) = self.link.as_mut()?;
+        if control.needs_sample(now)
+            && let Some(counters) = interface.read_counters()
+        {
+            control.handle_sample(now, counters);
+        }
+        Some(control)
+    }
+}
+
+impl Limiter {
+    pub(super) fn new(bandwidth_limit: Option<u64>) -> Self {
+        Self { bandwidth_limit, state: Mutex::default(), waiter_left: Notify::new() }
+    }
+
+    /// Selects the interface to measure. A change discards the estimates.
+    pub(super) fn set_interface(&self, name: Option<String>) {
+        let link = &mut lock(&self.state).link;
+        if link.as_ref().map(|(interface, _)| interface.name()) != name.as_deref() {
+            *link = name.and_then(Interface::open).map(|interface| (interface, Default::default()));
+        }
+    }
+
+    pub(super) fn measure_link(&self) -> LinkState {
+        let mut state = lock(&self.state);
+        let control = state.sample_link(BootTime::now());
+        control.map_or_else(LinkState::default, |control| LinkState {
+            is_busy: control.is_link_busy(),
+            capacity: control.capacity(),
+        })
+    }
+
+    pub(super) fn issue_ticket(&self, class: TrafficClass) -> PullTicket {
+        let mut state = lock(&self.state);
+        state.ticket_count += 1;
+        PullTicket { class, sequence: state.ticket_count }
+    }
+
+    /// Resolves when the pull of `ticket` may move `byte_count` more bytes.
+    pub(super) async fn wait_for_pull(
+        &self,
+        direction: Direction,
+        ticket: PullTicket,
+        byte_count: usize,
+    ) {
+        lock(&self.state).waiters[direction as usize].insert(ticket);
+        let _waiter = Waiter { limiter: self, direction, ticket };
+        loop {
+            let waiter_left = self.waiter_left.notified();
+            match self.request_pull_bytes(direction, ticket, byte_count) {
+                Some(Ok(())) => break,
+                Some(Err(delay)) => tokio::time::sleep(delay).await,
+                None => waiter_left.await,
+            }
+        }
+        self.wait_for_bandwidth(direction, byte_count).await;
+    }
+
+    /// Returns `None` if an older pull of the same class waits.
+    fn request_pull_bytes(
+        &self,
+        direction: Direction,
+        ticket: PullTicket,
+        byte_count: usize,
+    ) -> Option<Result<(), Duration>> {
+        let (now, mut state) = (BootTime::now(), lock(&self.state));
+        let older_tickets = PullTicket { sequence: 0, ..ticket }..ticket;
+        if state.waiters[direction as usize].range(older_tickets).next().is_some() {
+            return None;
+        }
+        let control = state.sample_link(now);
+        Some(control.map_or(Ok(()), |it| it.request_bytes(now, direction, ticket.class, byte_count)))
+    }
+
+    /// Resolves when the bandwidth limit permits `byte_count` more bytes.
+    pub(super) async fn wait_for_bandwidth(&self, direction: Direction, byte_count: usize) {
+        let Some(limit) = self.bandwidth_limit else { return };
+        let now = BootTime::now();
+        let delay = {
+            let paid_until = &mut lock(&self.state).paid_until[direction as usize];
+            let duration = Duration::from_secs_f64(byte_count as f64 / limit.max(1) as f64);
+            *paid_until = now.max(*paid_until) + duration;
+            (*paid_until - now).saturating_sub(BANDWIDTH_BURST)
+        };
+        if !delay.is_zero() {
+            tokio::time::sleep(delay).await;
+        }
+    }
+}

@@ -1,0 +1,66 @@
+//! The background scrub, and the scrub that an administrator requests.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use heronfs_proto::ChunkId;
+use heronfs_proto::admin::ScrubProgress;
+use heronfs_store::Store;
+
+use super::data_plane::{DataPlane, Verdict};
+use super::disk::Priority;
+use super::state_file::StateWriter;
+use crate::PeerInput;
+
+/// The background scrub never reads faster than this, in bytes per second, whatever its period.
+const MAX_BACKGROUND_RATE: f64 = 16e6;
+/// The background scrub wakes at least this often, to notice that the store has grown.
+const MAX_SCRUB_DELAY: Duration = Duration::from_secs(3600);
+/// The number of chunks that the background scrub takes from one listing.
+const BATCH_LENGTH: usize = 64;
+
+/// Returns the stored chunks in increasing order.
+fn list_chunks(store: &Store) -> impl Iterator<Item = ChunkId> + use<> {
+    store.get_inventory().into_iter().flat_map(|(segment_id, held)| segment_id.list_chunks(held))
+}
+
+/// Re-hashes every chunk at once, at low priority.
+pub(super) async fn run_requested_scrub(plane: Arc<DataPlane>) {
+    let chunk_ids: Vec<_> = list_chunks(plane.disk.store()).collect();
+    let total_chunk_count = chunk_ids.len() as u64;
+    let mut progress = ScrubProgress { total_chunk_count, is_running: true, ..Default::default() };
+    for chunk_id in chunk_ids {
+        plane.core.send_input(PeerInput::ScrubProgress(progress)).await;
+        let verdict = plane.verify_chunk(Priority::Background, chunk_id).await;
+        progress.checked_chunk_count += 1;
+        progress.corrupt_chunk_count += u64::from(verdict == Verdict::Lost);
+    }
+    let progress = ScrubProgress { is_running: false, is_finished: true, ..progress };
+    tracing::info!(total_chunk_count, progress.corrupt_chunk_count, "scrub finished");
+    plane.core.send_input(PeerInput::ScrubProgress(progress)).await;
+}
+
+/// Re-hashes each chunk once in `period`, evenly spread. The position survives a restart.
+pub(super) async fn run_background_scrub(
+    plane: Arc<DataPlane>,
+    state: Arc<StateWriter>,
+    period: Duration,
+) {
+    let store = plane.disk.store();
+    let min_delay = Duration::from_secs_f64(store.chunk_size().bytes() as f64 / MAX_BACKGROUND_RATE);
+    loop {
+        let cursor = state.update_state(|state| state.scrub_cursor);
+        let chunk_count = list_chunks(store).count().max(1);
+        let delay = period.div_f64(chunk_count as f64).clamp(min_delay, MAX_SCRUB_DELAY);
+        let remaining_ids = list_chunks(store).filter(|chunk_id| Some(*chunk_id) > cursor);
+        let batch: Vec<_> = remaining_ids.take(BATCH_LENGTH).collect();
+        if batch.is_empty() && state.update_state(|state| state.scrub_cursor.take()).is_none() {
+            tokio::time::sleep(delay).await;
+        }
+        for chunk_id in batch {
+            tokio::time::sleep(delay).await;
+            plane.verify_chunk(Priority::Background, chunk_id).await;
+            state.update_state(|state| state.scrub_cursor = Some(chunk_id));
+        }
+    }
+}

@@ -1,0 +1,119 @@
+//! The hints that a peer keeps across restarts. Any of them may be lost or old.
+
+use std::collections::BTreeMap;
+use std::path::{Path, PathBuf};
+use std::sync::{Arc, Mutex};
+use std::time::Duration;
+
+use heronfs_proto::codec::{decode_record, encode_record};
+use heronfs_proto::{ChunkId, Contact, SegmentId};
+use heronfs_store::{Store, write_file_atomically};
+use serde::{Deserialize, Serialize};
+use tokio::sync::Notify;
+
+use super::disk::{Disk, Priority};
+use super::host::get_unix_seconds;
+use super::lock;
+use crate::uptime::UptimeHistory;
+
+const STATE_FILE: &str = "peer.state";
+/// The state is written at least this often, which bounds the uptime that a crash forgets.
+const PERIODIC_WRITE_INTERVAL: Duration = Duration::from_secs(300);
+/// Updates within this period share one write.
+const MIN_WRITE_INTERVAL: Duration = Duration::from_millis(100);
+
+/// The content of the state file.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(super) struct PeerState {
+    pub recent_neighbors: Vec<Contact>,
+    pub is_retiring: bool,
+    pub uptime: UptimeHistory,
+    /// The last chunk that the background scrub checked.
+    pub scrub_cursor: Option<ChunkId>,
+}
+
+/// Writes the state file and segment metadata behind the control thread. A later update replaces
+/// an earlier one that is not written yet, so a slow disk does not grow a queue.
+pub(super) struct StateWriter {
+    path: PathBuf,
+    pending: Mutex<Pending>,
+    has_updates: Notify,
+    /// Keeps writes in order.
+    write_lock: Mutex<()>,
+}
+
+struct Pending {
+    state: PeerState,
+    is_state_changed: bool,
+    metadata: BTreeMap<SegmentId, Option<Vec<u8>>>,
+}
+
+impl StateWriter {
+    /// Reads the state in `data_directory`. A missing or corrupt file gives the initial state.
+    pub(super) fn load(data_directory: &Path) -> Self {
+        let path = data_directory.join(STATE_FILE);
+        let stored_state = std::fs::read(&path).ok().and_then(|record| {
+            let result = decode_record(&record);
+            result.inspect_err(|error| tracing::warn!(?path, %error, "ignoring the state file")).ok()
+        });
+        let state = stored_state.unwrap_or_else(|| PeerState {
+            recent_neighbors: Vec::new(),
+            is_retiring: false,
+            uptime: UptimeHistory::new(get_unix_seconds()),
+            scrub_cursor: None,
+        });
+        let pending = Pending { state, is_state_changed: false, metadata: BTreeMap::new() };
+        Self { path, pending: pending.into(), has_updates: Notify::new(), write_lock: ().into() }
+    }
+
+    /// Reads or changes the state. A change is written with the next periodic write.
+    pub(super) fn update_state<T>(&self, update: impl FnOnce(&mut PeerState) -> T) -> T {
+        update(&mut lock(&self.pending).state)
+    }
+
+    /// Changes the state and writes it soon.
+    pub(super) fn persist_state(&self, update: impl FnOnce(&mut PeerState)) {
+        let mut pending = lock(&self.pending);
+        update(&mut pending.state);
+        pending.is_state_changed = true;
+        self.has_updates.notify_one();
+    }
+
+    pub(super) fn persist_metadata(&self, segment_id: SegmentId, value: Option<Vec<u8>>) {
+        lock(&self.pending).metadata.insert(segment_id, value);
+        self.has_updates.notify_one();
+    }
+
+    pub(super) async fn run(self: Arc<Self>, disk: Disk) {
+        let mut periodic_write = tokio::time::interval_at(
+            tokio::time::Instant::now() + PERIODIC_WRITE_INTERVAL,
+            PERIODIC_WRITE_INTERVAL,
+        );
+        loop {
+            tokio::select! {
+                () = self.has_updates.notified() => {}
+                _ = periodic_write.tick() => lock(&self.pending).is_state_changed = true,
+            }
+            let writer = self.clone();
+            disk.run_blocking(Priority::Background, move |store| writer.write_updates(store)).await;
+            tokio::time::sleep(MIN_WRITE_INTERVAL).await;
+        }
+    }
+
+    /// Writes what has changed, which blocks. A failure only loses hints, so it is logged.
+    pub(super) fn write_updates(&self, store: &Store) {
+        let _guard = lock(&self.write_lock);
+        let (record, metadata) = {
+            let mut pending = lock(&self.pending);
+            let is_changed = std::mem::take(&mut pending.is_state_changed);
+            (is_changed.then(|| encode_record(&pending.state)), std::mem::take(&mut pending.metadata))
+        };
+        let metadata_result = metadata
+            .into_iter()
+            .try_for_each(|(segment_id, value)| store.set_segment_metadata(segment_id, value.as_deref()));
+        let state_result = record.map_or(Ok(()), |record| write_file_atomically(&self.path, &record));
+        if let Err(error) = metadata_result.and(state_result) {
+            tracing::warn!(%error, "cannot write the peer's state");
+        }
+    }
+}

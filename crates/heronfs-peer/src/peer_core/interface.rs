@@ -1,0 +1,119 @@
+//! The inputs and outputs of [`super::PeerCore`].
+
+use std::net::SocketAddr;
+use std::time::Duration;
+
+use heronfs_index::{IndexInput, IndexOutput};
+use heronfs_proto::admin::ScrubProgress;
+use heronfs_proto::control::{CallError, PeerMessage, Request, Response, Target};
+use heronfs_proto::transfer::TrafficClass;
+use heronfs_proto::{ChunkBitmap, ChunkId, Contact, Identity, SegmentId};
+use heronfs_replica::{ReplicaConfig, VerifyId};
+use heronfs_ring::{ConnectionFailure, RingConfig};
+use heronfs_routing::CallId;
+
+/// The inputs of [`super::PeerCore::new`].
+#[derive(Clone, Debug)]
+pub struct CoreConfig {
+    /// The local peer, its seeds and its stored neighbors.
+    pub ring: RingConfig,
+    /// The settings of replica control.
+    pub replica: ReplicaConfig,
+    /// The longest time between [`PeerInput::Leave`] and [`PeerOutput::Exit`].
+    pub leave_timeout: Duration,
+}
+
+/// Matches a [`PeerOutput::Reply`] to its [`PeerInput::Request`]. The driver chooses it, below 2^63.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
+pub struct RequestToken(pub u64);
+
+/// What the driver measures about the host. The core decides when neighbors need to hear of it.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct HostState {
+    /// The advertised address.
+    pub address: SocketAddr,
+    /// The disk space of the chunks.
+    pub used_bytes: u64,
+    /// The disk space that chunks may use.
+    pub capacity_bytes: u64,
+    /// The overnight uptime in percent.
+    pub stability: u8,
+    /// Foreground traffic uses much of the link.
+    pub is_link_busy: bool,
+}
+
+/// An event for [`super::PeerCore::handle_input`].
+#[derive(Debug)]
+pub enum PeerInput {
+    /// A one-way message from an authenticated sender of any role.
+    Message(Identity, PeerMessage),
+    /// A call from an authenticated caller. At most one [`PeerOutput::Reply`] follows.
+    Request(RequestToken, Identity, Request),
+    /// Ends a [`PeerOutput::Call`].
+    Response(CallId, Result<Response, CallError>),
+    /// The control connection to a peer failed.
+    ConnectionFailure(Contact, ConnectionFailure),
+    /// An output of this peer's `IndexService`.
+    Index(IndexOutput),
+    /// Ends an upload that [`super::PeerCore::begin_upload`] accepted, with the length of the
+    /// chunk if it is verified and fsynced. The upload is acknowledged only after this input.
+    UploadFinished(ChunkId, Option<u32>),
+    /// Ends a [`PeerOutput::Pull`], also a cancelled one, with the length of the chunk if it is
+    /// verified and fsynced.
+    PullFinished(ChunkId, Option<u32>),
+    /// A stored chunk is corrupt or missing.
+    ChunkLost(ChunkId),
+    /// Ends a [`PeerOutput::Delete`].
+    DeleteFinished(SegmentId, ChunkBitmap),
+    /// Ends a [`PeerOutput::Verify`], with the chunks that are intact. Report each corrupt one
+    /// with [`Self::ChunkLost`] first.
+    VerifyFinished(VerifyId, ChunkBitmap),
+    /// The progress of a [`PeerOutput::StartScrub`].
+    ScrubProgress(ScrubProgress),
+    /// A new measurement of the host.
+    HostState(HostState),
+    /// The seeds resolve to these addresses now.
+    Seeds(Vec<SocketAddr>),
+    /// Starts a graceful leave, which ends with [`PeerOutput::Exit`].
+    Leave,
+}
+
+/// An action for the driver of a [`super::PeerCore`].
+#[derive(Debug)]
+pub enum PeerOutput {
+    /// Send the message at most once.
+    Send(Target, PeerMessage),
+    /// Answer a request. The driver signs the capability in an index response first.
+    Reply(RequestToken, Response),
+    /// Make a call, which may be to this peer, and pass its result as [`PeerInput::Response`].
+    Call(CallId, Target, Request),
+    /// The result of a call is no longer needed.
+    CancelCall(CallId),
+    /// Pass this to this peer's `IndexService`, in order.
+    Index(IndexInput),
+    /// Fetch a chunk from the first of `sources` that has it, verify it and store it.
+    Pull {
+        /// The chunk.
+        chunk_id: ChunkId,
+        /// Its holders, best first.
+        sources: Vec<Contact>,
+        /// The priority at both ends.
+        class: TrafficClass,
+    },
+    /// Abort a pull. [`PeerInput::PullFinished`] must still follow.
+    CancelPull(ChunkId),
+    /// Delete chunks from the disk.
+    Delete(SegmentId, ChunkBitmap),
+    /// Re-hash chunks from the disk.
+    Verify(VerifyId, SegmentId, ChunkBitmap),
+    /// Re-hash every chunk, and report [`PeerInput::ScrubProgress`].
+    StartScrub,
+    /// Store a segment's metadata, or remove it if `None`.
+    PersistMetadata(SegmentId, Option<Vec<u8>>),
+    /// Store these contacts as `recent_neighbors` of the next start.
+    PersistNeighbors(Vec<Contact>),
+    /// Store `retiring` of the local peer for the next start.
+    PersistRetiring(bool),
+    /// The leave is complete. Flush the messages before this output, then end the process.
+    Exit,
+}

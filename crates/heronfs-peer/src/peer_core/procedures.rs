@@ -1,0 +1,192 @@
+//! The lookups and index calls that a peer makes for itself.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use heronfs_proto::control::{Answer, CallError, Response, Subject};
+use heronfs_proto::index::{BlobStatus, Consistency, IndexRequest, IndexResponse, Query, Reply};
+use heronfs_proto::{BlobId, BootTime, Contact, RingKey};
+use heronfs_ring::View;
+use heronfs_routing::{CallId, Group, IndexCall, Lookup, Output, Procedure, Router, RoutingError};
+
+use super::PeerOutput;
+
+/// A lookup or an index call fails after this long.
+const PROCEDURE_TIMEOUT: Duration = Duration::from_secs(3);
+
+/// The outcome of a procedure.
+#[derive(Debug)]
+pub(super) enum Completion {
+    /// The members of a key's swarm; empty if the lookup failed.
+    Swarm(SwarmUser, RingKey, Vec<Contact>),
+    /// The blobs of a query, and those that the index declared dead.
+    Blobs { blob_ids: Vec<BlobId>, dead_blob_ids: Vec<BlobId> },
+}
+
+/// The component that asked for a swarm.
+#[derive(Clone, Copy, Debug)]
+pub(super) enum SwarmUser {
+    Replica,
+    VoterRegistration,
+    Index,
+}
+
+#[derive(Debug)]
+enum Task {
+    Swarm(SwarmUser, RingKey, Lookup),
+    Blobs(Vec<BlobId>, IndexCall),
+}
+
+/// The running procedures. Each user bounds its own number of them.
+#[derive(Debug)]
+pub(super) struct Procedures {
+    router: Router,
+    tasks: BTreeMap<u64, Task>,
+    task_ids: BTreeMap<CallId, u64>,
+    next_task_id: u64,
+    /// The tasks that may have outputs.
+    ready_ids: Vec<u64>,
+}
+
+impl Procedures {
+    pub(super) fn new() -> Self {
+        Self {
+            router: Router::new(Vec::new()),
+            tasks: BTreeMap::new(),
+            task_ids: BTreeMap::new(),
+            next_task_id: 0,
+            ready_ids: Vec::new(),
+        }
+    }
+
+    pub(super) fn find_swarm(&mut self, now: BootTime, view: &View, user: SwarmUser, key: RingKey) {
+        self.add_contacts(now, view, key);
+        let lookup = Lookup::new(now, &self.router, Subject::Swarm(key), PROCEDURE_TIMEOUT);
+        self.insert_task(Task::Swarm(user, key, lookup));
+    }
+
+    /// Asks the index about `blob_ids`, which are of one volume and not empty.
+    pub(super) fn check_blobs(&mut self, now: BootTime, view: &View, blob_ids: Vec<BlobId>) {
+        let group = Group::from(blob_ids[0].volume_id);
+        self.add_contacts(now, view, group.ring_key());
+        // A follower applies only committed entries and `Dead` is final, so it may answer.
+        let query = Query::GetBlobStatuses(blob_ids.clone());
+        let request = IndexRequest::Query { query, consistency: Consistency::Tentative };
+        let call = IndexCall::new(now, &self.router, group, request, PROCEDURE_TIMEOUT);
+        self.insert_task(Task::Blobs(blob_ids, call));
+    }
+
+    fn add_contacts(&self, now: BootTime, view: &View, key: RingKey) {
+        let local = view.local().contact;
+        self.router.add_contacts(now, view.list_nearest(key).into_iter().chain([local]));
+    }
+
+    fn insert_task(&mut self, task: Task) {
+        self.next_task_id += 1;
+        self.tasks.insert(self.next_task_id, task);
+        self.ready_ids.push(self.next_task_id);
+    }
+
+    pub(super) fn handle_response(
+        &mut self,
+        now: BootTime,
+        call_id: CallId,
+        result: Result<Response, CallError>,
+    ) {
+        let Some(task_id) = self.task_ids.remove(&call_id) else { return };
+        match self.tasks.get_mut(&task_id) {
+            Some(Task::Swarm(.., lookup)) => lookup.handle_response(now, call_id, result),
+            Some(Task::Blobs(_, call)) => call.handle_response(now, call_id, result),
+            None => return,
+        }
+        self.ready_ids.push(task_id);
+    }
+
+    pub(super) fn handle_timeout(&mut self, now: BootTime) {
+        for (task_id, task) in &mut self.tasks {
+            if task.poll_timeout().is_some_and(|deadline| deadline <= now) {
+                match task {
+                    Task::Swarm(.., lookup) => lookup.handle_timeout(now),
+                    Task::Blobs(_, call) => call.handle_timeout(now),
+                }
+                self.ready_ids.push(*task_id);
+            }
+        }
+    }
+
+    pub(super) fn poll_timeout(&self) -> Option<BootTime> {
+        self.tasks.values().filter_map(Task::poll_timeout).min()
+    }
+
+    /// Appends calls and cancellations to `outputs` until a procedure finishes.
+    pub(super) fn poll_completion(
+        &mut self,
+        outputs: &mut impl Extend<PeerOutput>,
+    ) -> Option<Completion> {
+        while let Some(task_id) = self.ready_ids.pop() {
+            let task_ids = &mut self.task_ids;
+            let completion = match self.tasks.get_mut(&task_id) {
+                Some(Task::Swarm(user, key, lookup)) => {
+                    drain_outputs(lookup, task_id, task_ids, outputs).map(|answer| match answer {
+                        Ok(Answer::Peers(members)) => Completion::Swarm(*user, *key, members),
+                        _ => Completion::Swarm(*user, *key, Vec::new()),
+                    })
+                }
+                Some(Task::Blobs(blob_ids, call)) => drain_outputs(call, task_id, task_ids, outputs)
+                    .map(|result| complete_blob_check(std::mem::take(blob_ids), result)),
+                None => None,
+            };
+            if completion.is_some() {
+                self.tasks.remove(&task_id);
+                return completion;
+            }
+        }
+        None
+    }
+}
+
+impl Task {
+    fn poll_timeout(&self) -> Option<BootTime> {
+        match self {
+            Self::Swarm(.., lookup) => lookup.poll_timeout(),
+            Self::Blobs(_, call) => call.poll_timeout(),
+        }
+    }
+}
+
+fn drain_outputs<P: Procedure>(
+    procedure: &mut P,
+    task_id: u64,
+    task_ids: &mut BTreeMap<CallId, u64>,
+    outputs: &mut impl Extend<PeerOutput>,
+) -> Option<P::Outcome> {
+    loop {
+        outputs.extend([match procedure.poll_output()? {
+            Output::Call { call_id, target, request } => {
+                task_ids.insert(call_id, task_id);
+                PeerOutput::Call(call_id, target, request)
+            }
+            Output::Cancel(call_id) => {
+                task_ids.remove(&call_id);
+                PeerOutput::CancelCall(call_id)
+            }
+            Output::Finished(outcome) => return Some(outcome),
+        }]);
+    }
+}
+
+/// A blob is dead only if the index says so: an error or a malformed reply declares none dead.
+fn complete_blob_check(
+    blob_ids: Vec<BlobId>,
+    result: Result<IndexResponse, RoutingError>,
+) -> Completion {
+    let dead_blob_ids = match result.map(|response| response.result) {
+        Ok(Ok(Reply::BlobStatuses(statuses))) if statuses.len() == blob_ids.len() => blob_ids
+            .iter()
+            .zip(statuses)
+            .filter_map(|(blob_id, status)| (status == BlobStatus::Dead).then_some(*blob_id))
+            .collect(),
+        _ => Vec::new(),
+    };
+    Completion::Blobs { blob_ids, dead_blob_ids }
+}
