@@ -22,7 +22,7 @@ pub struct PeerConfig {
     pub zone: String,
     /// The largest number of bytes in chunks. The default is half of the file system.
     pub capacity_bytes: Option<u64>,
-    /// The free space that the peer leaves to the owner of the disk. The default is a tenth of the
+    /// The free space that the peer leaves to the owner of the disk. The default is 5% of the
     /// file system, at most 10 GiB.
     pub reserve_bytes: Option<u64>,
     /// The largest rate of chunk traffic in each direction, in bytes per second.

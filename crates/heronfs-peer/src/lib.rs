@@ -1,20 +1,14 @@
 //! The peer daemon: a sans-IO core and its socket, disk and timer driver.
+//!
+//! [`PeerCore`] joins the ring, replica control, routing and the index, and makes every protocol
+//! decision. [`run`] drives it with real sockets and disks; a simulator can drive it too.
 
 mod config;
+mod driver;
+mod peer_core;
+pub mod storm_control;
+pub mod uptime;
 
 pub use config::PeerConfig;
-use heronfs_proto::Contact;
-
-/// The peer cannot start or continue.
-#[derive(Debug, thiserror::Error)]
-pub enum PeerError {
-    /// This build has no driver.
-    #[error("the peer daemon is not implemented yet")]
-    Unimplemented,
-}
-
-/// Runs a peer on threads of its own until SIGTERM or SIGINT, then leaves the ring and returns.
-/// Calls `on_ready` with the peer's ID and advertised address once it accepts connections.
-pub fn run(_config: PeerConfig, _on_ready: impl FnOnce(Contact)) -> Result<(), PeerError> {
-    Err(PeerError::Unimplemented)
-}
+pub use driver::{PeerError, run};
+pub use peer_core::{CoreConfig, HostState, PeerCore, PeerInput, PeerOutput, RequestToken};

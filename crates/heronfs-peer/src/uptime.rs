@@ -59,7 +59,8 @@ impl UptimeHistory {
             *up_total += u64::from(*seconds);
             *observed_total += count_overlap(hour, self.start_time, self.end_time);
         }
-        let percentages = totals.iter().filter_map(|(up, observed)| (100 * up).checked_div(*observed));
+        let percentages =
+            totals.iter().filter_map(|(up, observed)| (100 * up).checked_div(*observed));
         let worst = percentages.min().unwrap_or(100).min(100) as u8;
         let has_whole_day = self.end_time - self.start_time >= HOURS_PER_DAY as u64 * HOUR_SECONDS;
         if has_whole_day { worst } else { worst / 2 }

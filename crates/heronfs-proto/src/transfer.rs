@@ -6,8 +6,6 @@ use serde::{Deserialize, Serialize};
 
 use crate::{Capability, ChunkId, Contact, Hash, PeerId};
 
-/// The largest encoded frame. Payload bytes follow a frame and do not count.
-pub const MAX_TRANSFER_FRAME_BYTES: usize = 256 << 10;
 /// The largest number of holders in [`ChunkHeader::downstream`].
 pub const MAX_CHAIN_LENGTH: usize = 8;
 

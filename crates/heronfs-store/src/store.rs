@@ -61,6 +61,7 @@ struct Shared {
     /// Held while an inventory entry and its file change together.
     mutation_lock: Mutex<()>,
     used_bytes: AtomicU64,
+    reserve_bytes: AtomicU64,
     next_partial_number: AtomicU64,
     metadata_log: Mutex<MetadataLog>,
 }
@@ -109,6 +110,7 @@ impl Store {
             used_bytes: AtomicU64::new(inventory.values().copied().map(get_footprint).sum()),
             inventory: Mutex::new(inventory),
             mutation_lock: Mutex::new(()),
+            reserve_bytes: AtomicU64::new(0),
             next_partial_number: AtomicU64::new(0),
             metadata_log: Mutex::new(metadata_log),
         })))
@@ -133,13 +135,20 @@ impl Store {
         lock(&self.0.inventory).get(&chunk_id).copied()
     }
 
+    /// Makes chunks leave at least `reserve_bytes` of the file system free for other users.
+    pub fn set_reserve(&self, reserve_bytes: u64) {
+        self.0.reserve_bytes.store(reserve_bytes, Ordering::Relaxed);
+    }
+
     /// Returns the used space and the capacity, at the cost of one `fstatvfs`.
     pub fn get_usage(&self) -> Usage {
         let used_bytes = self.0.used_bytes.load(Ordering::Relaxed);
         let free_bytes = rustix::fs::fstatvfs(&self.0.locked_directory).map_or(0, |statistics| {
             let total_bytes = statistics.f_blocks.saturating_mul(statistics.f_frsize);
             let available_bytes = statistics.f_bavail.saturating_mul(statistics.f_frsize);
-            available_bytes.saturating_sub(RESERVED_FREE_BYTES.min(total_bytes / 20))
+            let reserve_bytes = self.0.reserve_bytes.load(Ordering::Relaxed);
+            available_bytes
+                .saturating_sub(RESERVED_FREE_BYTES.min(total_bytes / 20).max(reserve_bytes))
         });
         Usage {
             chunk_count: lock(&self.0.inventory).len() as u64,

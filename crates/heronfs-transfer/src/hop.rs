@@ -6,12 +6,11 @@ use std::sync::atomic::{AtomicBool, Ordering};
 use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
 use std::time::Duration;
 
-use bytes::Bytes;
+use bytes::{Buf, Bytes};
 use heronfs_net::{ConnectionKind, ConnectionReader, ConnectionWriter, Network};
 use heronfs_proto::Contact;
 use heronfs_proto::transfer::{
-    ChunkHeader, HolderEvent, MAX_CHAIN_LENGTH, MAX_TRANSFER_FRAME_BYTES, StreamId, TransferMode,
-    UploadFrame, UploadReply,
+    ChunkHeader, HolderEvent, MAX_CHAIN_LENGTH, StreamId, TransferMode, UploadFrame, UploadReply,
 };
 use tokio::io::AsyncWriteExt;
 use tokio::sync::{Notify, mpsc};
@@ -139,7 +138,7 @@ impl HopPool {
     ) -> io::Result<()> {
         let start = Instant::now();
         let connecting = self.network.connect(holder.into(), ConnectionKind::Transfer);
-        let (reader, writer) = connecting.await.map_err(io::Error::other)?.split();
+        let (reader, writer) = connecting.await.map_err(io::Error::other)?.into_split();
         {
             let mut state = lock(&hop.state);
             state.handshake_duration = start.elapsed().min(STALL_TIMEOUT);
@@ -181,7 +180,7 @@ impl HopState {
 impl Hop {
     async fn read_replies(&self, mut reader: ConnectionReader) -> io::Result<()> {
         loop {
-            let reply = reader.read_frame(MAX_TRANSFER_FRAME_BYTES).await?;
+            let reply = reader.read_frame().await?;
             let mut state = lock(&self.state);
             state.record_reply();
             let (sender, event) = match reply {
@@ -203,7 +202,7 @@ impl Hop {
         mut frames: mpsc::Receiver<(UploadFrame, Bytes)>,
     ) -> io::Result<()> {
         writer.write_frame(&TransferMode::Upload).await?;
-        let mut batch = Vec::new();
+        let (mut batch, mut encoded) = (Vec::new(), Vec::new());
         loop {
             tokio::select! {
                 _ = frames.recv_many(&mut batch, FRAME_QUEUE_LENGTH) => {}
@@ -218,9 +217,14 @@ impl Hop {
                 );
             }
             for (frame, payload) in batch.drain(..) {
-                writer.write_frame(&frame).await?;
-                writer.write_all(&payload).await?;
+                ConnectionWriter::encode_frame(&frame, &mut encoded)?;
+                if !payload.is_empty() {
+                    writer.write_all_buf(&mut Buf::chain(encoded.as_slice(), payload)).await?;
+                    encoded.clear();
+                }
             }
+            writer.write_all(&encoded).await?;
+            encoded.clear();
             writer.flush().await?;
         }
     }

@@ -5,14 +5,14 @@ use std::io;
 use std::sync::Arc;
 use std::time::Duration;
 
-use bytes::{Bytes, BytesMut};
+use bytes::Bytes;
 use heronfs_net::{Connection, ConnectionReader, ConnectionWriter, Network};
 use heronfs_proto::transfer::{
-    ChunkDigest, ChunkHeader, CopyState, HolderEvent, MAX_CHAIN_LENGTH, MAX_TRANSFER_FRAME_BYTES,
-    StreamId, UploadFailure, UploadFrame, UploadReply,
+    ChunkDigest, ChunkHeader, CopyState, HolderEvent, MAX_CHAIN_LENGTH, StreamId, UploadFailure,
+    UploadFrame, UploadReply,
 };
 use heronfs_proto::{BLOCK_BYTES, Capability, ChunkId, ChunkSize, Identity, PeerId};
-use tokio::io::{AsyncReadExt, AsyncWriteExt};
+use tokio::io::AsyncWriteExt;
 use tokio::sync::{OwnedSemaphorePermit, Semaphore, mpsc, watch};
 use tokio_util::sync::{CancellationToken, DropGuard};
 
@@ -124,9 +124,11 @@ impl Session {
             {
                 batch.push(UploadReply::Heartbeat);
             }
+            let mut encoded = Vec::new();
             for reply in batch.drain(..) {
-                writer.write_frame(&reply).await?;
+                ConnectionWriter::encode_frame(&reply, &mut encoded)?;
             }
+            writer.write_all(&encoded).await?;
             writer.flush().await?;
         }
     }
@@ -142,16 +144,17 @@ impl Drop for SessionGuard {
 }
 
 impl<S: ChunkSink> UploadServer<S> {
-    /// Creates the server of the peer `local_id`, which forwards chunks through `network`.
-    pub fn new(network: Network, local_id: PeerId, chunk_size: ChunkSize, sink: Arc<S>) -> Self {
+    /// Creates the server of the peer that `network` belongs to.
+    pub fn new(network: Network, sink: Arc<S>) -> Self {
+        let (local_id, chunk_size) = (network.identity().key_id, network.parameters().chunk_size);
         let buffer_budget = Arc::new(Semaphore::new(BUFFER_BUDGET_BYTES));
         Self { local_id, chunk_size, sink, pool: HopPool::new(network), buffer_budget }
     }
 
     /// Serves `connection`, whose first frame was `TransferMode::Upload`, until it fails or closes.
     pub async fn serve_connection(&self, connection: Connection) -> io::Result<()> {
-        let sender = connection.identity().clone();
-        let (reader, writer) = connection.split();
+        let sender = connection.remote_identity().clone();
+        let (reader, writer) = connection.into_split();
         let (replies, reply_receiver) = mpsc::channel(REPLY_QUEUE_LENGTH);
         let guard = SessionGuard(Arc::new(Session {
             local_id: self.local_id,
@@ -185,7 +188,7 @@ impl<S: ChunkSink> UploadServer<S> {
         sender: &Identity,
         session: &Arc<Session>,
     ) -> io::Result<()> {
-        match reader.read_frame(MAX_TRANSFER_FRAME_BYTES).await? {
+        match reader.read_frame().await? {
             UploadFrame::Begin(stream_id, header) => {
                 if lock(&session.streams).contains_key(&stream_id) {
                     return Err(io::Error::other(format!("{stream_id:?} is already open")));
@@ -256,7 +259,8 @@ struct StreamTask<S> {
 impl<S: ChunkSink> StreamTask<S> {
     async fn run(self, header: ChunkHeader, mut blocks: BlockList) {
         let (chunk_id, digest) = (header.chunk_id, header.digest.clone());
-        let relay_event = |event| self.session.send_reply(UploadReply::Event(self.stream_id, event));
+        let relay_event =
+            |event| self.session.send_reply(UploadReply::Event(self.stream_id, event));
         let forwarding = forward_chunk(&self.pool, header, blocks.clone(), relay_event);
         let receiving = async {
             let block_count = digest.block_hashes.len();
@@ -282,12 +286,5 @@ pub async fn read_block(reader: &mut ConnectionReader, length: u32) -> io::Resul
     if length > BLOCK_BYTES {
         return Err(io::Error::other(format!("block has {length} bytes, limit {BLOCK_BYTES}")));
     }
-    let mut block = BytesMut::with_capacity(length);
-    let mut payload = reader.take(length as u64);
-    while block.len() < length {
-        if payload.read_buf(&mut block).await? == 0 {
-            return Err(io::ErrorKind::UnexpectedEof.into());
-        }
-    }
-    Ok(block.freeze())
+    Ok(reader.read_payload(length).await?)
 }

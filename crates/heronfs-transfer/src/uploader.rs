@@ -180,7 +180,12 @@ impl UploaderState {
     }
 
     /// Penalizes a holder that lags, and returns whether to stop waiting for it.
-    fn should_end_attempt(&self, now: BootTime, progress: &ChunkProgress, attempt: Attempt) -> bool {
+    fn should_end_attempt(
+        &self,
+        now: BootTime,
+        progress: &ChunkProgress,
+        attempt: Attempt,
+    ) -> bool {
         let is_safe = attempt.stored_count >= MIN_COPIES.into();
         let mut penalties = lock(&self.penalties);
         if is_safe && progress.list_pending().all(|peer_id| penalties.is_penalized(now, peer_id)) {

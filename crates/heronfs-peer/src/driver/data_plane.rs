@@ -164,8 +164,7 @@ impl ChunkSink for DataPlane {
         digest: &ChunkDigest,
         blocks: impl Future<Output = Option<Vec<Bytes>>> + Send,
     ) -> Result<(), UploadFailure> {
-        let begin_upload =
-            move |core: &mut PeerCore| core.begin_upload(BootTime::now(), chunk_id);
+        let begin_upload = move |core: &mut PeerCore| core.begin_upload(BootTime::now(), chunk_id);
         self.core.access_core(begin_upload).await.unwrap_or(Err(UploadFailure::Leaving))?;
         let result = match blocks.await {
             Some(blocks) => self.write_chunk(Priority::Foreground, chunk_id, digest, blocks).await,
@@ -173,8 +172,7 @@ impl ChunkSink for DataPlane {
         };
         // The writer's `ConfirmCopies` must find the chunk, so wait until the core has applied this.
         let input = PeerInput::UploadFinished(chunk_id, result.ok().map(|()| digest.length));
-        let finish_upload =
-            move |core: &mut PeerCore| core.handle_input(BootTime::now(), input);
+        let finish_upload = move |core: &mut PeerCore| core.handle_input(BootTime::now(), input);
         self.core.access_core(finish_upload).await.ok_or(UploadFailure::Leaving)?;
         result
     }

@@ -52,7 +52,8 @@ pub(super) fn find_advertised_address(
     }
     let routed_ips = remotes.iter().filter_map(|remote| find_source_ip(*remote));
     let interfaces = if_addrs::get_if_addrs().unwrap_or_default();
-    let interface_ips = interfaces.iter().filter(|each| !each.is_link_local()).map(|each| each.ip());
+    let interface_ips =
+        interfaces.iter().filter(|each| !each.is_link_local()).map(|each| each.ip());
     let ips = routed_ips.chain(interface_ips).filter(|ip| is_usable(*ip));
     ips.min_by_key(IpAddr::is_loopback).map(|ip| SocketAddr::new(ip, bound_address.port()))
 }
@@ -102,7 +103,8 @@ impl Interface {
 }
 
 fn parse_counters(table: &str, name: &str) -> Option<LinkCounters> {
-    let row = table.lines().find_map(|line| line.trim_start().strip_prefix(name)?.strip_prefix(':'));
+    let row =
+        table.lines().find_map(|line| line.trim_start().strip_prefix(name)?.strip_prefix(':'));
     let mut fields = row?.split_whitespace();
     let received_bytes = fields.next()?.parse().ok()?;
     Some([fields.nth(7)?.parse().ok()?, received_bytes])

@@ -135,7 +135,9 @@ impl Limiter {
             return None;
         }
         let control = state.sample_link(now);
-        Some(control.map_or(Ok(()), |it| it.request_bytes(now, direction, ticket.class, byte_count)))
+        Some(
+            control.map_or(Ok(()), |it| it.request_bytes(now, direction, ticket.class, byte_count)),
+        )
     }
 
     /// Resolves when the bandwidth limit permits `byte_count` more bytes.

@@ -6,14 +6,11 @@ use std::sync::{Arc, Mutex};
 use std::time::Duration;
 
 use bytes::Bytes;
-use heronfs_net::{ConnectionKind, ConnectionReader, ConnectionWriter};
-use heronfs_proto::transfer::{
-    ChunkDigest, MAX_TRANSFER_FRAME_BYTES, PullReply, PullRequest, TrafficClass, TransferMode,
-};
+use heronfs_net::{ConnectionKind, ConnectionReader, ConnectionWriter, FrameError};
+use heronfs_proto::transfer::{ChunkDigest, PullReply, PullRequest, TrafficClass, TransferMode};
 use heronfs_proto::{BLOCK_BYTES, BootTime, ChunkId, Contact};
 use heronfs_replica::MAX_ACTIVE_PULL_COUNT;
 use heronfs_transfer::{BlockVerifier, read_block};
-use tokio::io::AsyncWriteExt;
 use tokio::sync::Semaphore;
 use tokio::time::timeout;
 use tokio_util::sync::CancellationToken;
@@ -75,6 +72,8 @@ pub(super) struct Pull {
 enum PullError {
     #[error(transparent)]
     Io(#[from] io::Error),
+    #[error(transparent)]
+    Frame(#[from] FrameError),
     #[error("no reply within {SOURCE_TIMEOUT:?}")]
     Timeout(#[from] tokio::time::error::Elapsed),
     #[error("the source has no readable copy")]
@@ -95,13 +94,15 @@ impl Pull {
     /// `cancellation` has no effect, so the report always matches the disk.
     pub(super) async fn run(mut self, sources: Vec<Contact>, cancellation: CancellationToken) {
         let mut stored_length = None;
-        if let Some(Some(digest)) = cancellation.run_until_cancelled(self.fetch_chunk(sources)).await
+        if let Some(Some(digest)) =
+            cancellation.run_until_cancelled(self.fetch_chunk(sources)).await
         {
             let priority = match self.class {
                 TrafficClass::Background => Priority::Background,
                 TrafficClass::LastCopy | TrafficClass::Repair => Priority::Foreground,
             };
-            let result = self.plane.write_chunk(priority, self.chunk_id, &digest, self.blocks).await;
+            let result =
+                self.plane.write_chunk(priority, self.chunk_id, &digest, self.blocks).await;
             stored_length = result.ok().map(|()| digest.length);
         }
         self.plane.core.send_input(PeerInput::PullFinished(self.chunk_id, stored_length)).await;
@@ -109,8 +110,7 @@ impl Pull {
 
     /// Tries each source in order. Those that were throttled get a second attempt, which waits.
     async fn fetch_chunk(&mut self, sources: Vec<Contact>) -> Option<ChunkDigest> {
-        let mut attempts: VecDeque<_> =
-            sources.into_iter().map(|source| (source, true)).collect();
+        let mut attempts: VecDeque<_> = sources.into_iter().map(|source| (source, true)).collect();
         while let Some((source, is_first_attempt)) = attempts.pop_front() {
             let may_switch_source = is_first_attempt && !attempts.is_empty();
             match self.fetch_from_source(source, may_switch_source).await {
@@ -147,18 +147,22 @@ impl Pull {
         result
     }
 
-    async fn open_chunk(&self, source: Contact) -> Result<(PullConnection, ChunkDigest), PullError> {
+    async fn open_chunk(
+        &self,
+        source: Contact,
+    ) -> Result<(PullConnection, ChunkDigest), PullError> {
         let (mut reader, mut writer) = match self.plane.pull_connections.take_connection(source) {
             Some(connection) => connection,
             None => {
-                let connecting = self.plane.network.connect(source.into(), ConnectionKind::Transfer);
-                let (reader, mut writer) = connecting.await.map_err(io::Error::other)?.split();
+                let connecting =
+                    self.plane.network.connect(source.into(), ConnectionKind::Transfer);
+                let (reader, mut writer) = connecting.await.map_err(io::Error::other)?.into_split();
                 writer.write_frame(&TransferMode::Pull).await?;
                 (reader, writer)
             }
         };
-        send_request(&mut writer, PullRequest::Open(self.chunk_id, self.class)).await?;
-        match reader.read_frame(MAX_TRANSFER_FRAME_BYTES).await? {
+        writer.write_frame(&PullRequest::Open(self.chunk_id, self.class)).await?;
+        match reader.read_frame().await? {
             PullReply::Opened(digest) => Ok(((reader, writer), digest)),
             _ => Err(PullError::Missing),
         }
@@ -172,13 +176,14 @@ impl Pull {
         let verifier = self.verifier.as_mut().ok_or(PullError::Corrupt)?;
         let length = verifier.digest().length as usize;
         let leaf_indexes = self.blocks.len()..verifier.digest().block_hashes.len();
-        let (free_slots, requested_blocks) = (Semaphore::new(PULL_WINDOW_BLOCKS), Semaphore::new(0));
+        let (free_slots, requested_blocks) =
+            (Semaphore::new(PULL_WINDOW_BLOCKS), Semaphore::new(0));
         let request_blocks = async {
             for leaf_index in leaf_indexes {
                 free_slots.acquire().await.map_err(io::Error::other)?.forget();
                 let byte_count = (length - leaf_index * BLOCK_BYTES).min(BLOCK_BYTES);
                 self.plane.limiter.wait_for_pull(Direction::Receive, self.ticket, byte_count).await;
-                send_request(writer, PullRequest::Block(leaf_index as u32)).await?;
+                writer.write_frame(&PullRequest::Block(leaf_index as u32)).await?;
                 requested_blocks.add_permits(1);
             }
             Ok(())
@@ -199,17 +204,12 @@ impl Pull {
     }
 }
 
-async fn send_request(writer: &mut ConnectionWriter, request: PullRequest) -> io::Result<()> {
-    writer.write_frame(&request).await?;
-    writer.flush().await
-}
-
 async fn receive_block(
     reader: &mut ConnectionReader,
     may_switch_source: bool,
 ) -> Result<Bytes, PullError> {
     loop {
-        match timeout(SOURCE_TIMEOUT, reader.read_frame(MAX_TRANSFER_FRAME_BYTES)).await?? {
+        match timeout(SOURCE_TIMEOUT, reader.read_frame()).await?? {
             PullReply::Block(length) => {
                 return Ok(timeout(SOURCE_TIMEOUT, read_block(reader, length)).await??);
             }
@@ -222,7 +222,7 @@ async fn receive_block(
 
 /// Waits for the source to close, because closing first could reset the unread report.
 async fn report_corruption((mut reader, mut writer): PullConnection) -> io::Result<()> {
-    send_request(&mut writer, PullRequest::ReportCorruption).await?;
+    writer.write_frame(&PullRequest::ReportCorruption).await?;
     let _ = tokio::io::copy(&mut reader, &mut tokio::io::sink()).await;
     Ok(())
 }

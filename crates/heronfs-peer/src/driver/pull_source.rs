@@ -6,10 +6,9 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use heronfs_net::{Connection, ConnectionWriter};
-use heronfs_proto::transfer::{ChunkDigest, MAX_TRANSFER_FRAME_BYTES, PullReply, PullRequest};
+use heronfs_proto::transfer::{ChunkDigest, PullReply, PullRequest};
 use heronfs_proto::{BLOCK_BYTES, ChunkId};
 use heronfs_store::{ChunkFile, StoreError};
-use tokio::io::AsyncWriteExt;
 use tokio::time::timeout;
 
 use super::data_plane::DataPlane;
@@ -31,10 +30,10 @@ struct OpenChunk {
 
 /// Serves `connection`, whose first frame was `TransferMode::Pull`, until it fails or closes.
 pub(super) async fn serve_pulls(plane: &DataPlane, connection: Connection) -> io::Result<()> {
-    let (mut reader, mut writer) = connection.split();
+    let (mut reader, mut writer) = connection.into_split();
     let mut chunk = None;
     loop {
-        let request = timeout(RECEIVER_TIMEOUT, reader.read_frame(MAX_TRANSFER_FRAME_BYTES));
+        let request = timeout(RECEIVER_TIMEOUT, reader.read_frame());
         let (chunk_id, result) = match (request.await??, &chunk) {
             (PullRequest::Open(chunk_id, class), _) => {
                 let opening = plane.disk.run_blocking(Priority::Foreground, move |store| {
@@ -77,7 +76,10 @@ async fn read_block(
     let offset = u64::from(leaf_index) * BLOCK_BYTES as u64;
     let length = chunk.file.length().saturating_sub(offset).min(BLOCK_BYTES as u64) as usize;
     if length == 0 {
-        return Err(io::Error::other(format!("chunk {} has no block {leaf_index}", chunk.chunk_id)));
+        return Err(io::Error::other(format!(
+            "chunk {} has no block {leaf_index}",
+            chunk.chunk_id
+        )));
     }
     let mut grant = pin!(plane.limiter.wait_for_pull(Direction::Send, chunk.ticket, length));
     while timeout(THROTTLE_NOTICE_INTERVAL, &mut grant).await.is_err() {
@@ -96,10 +98,5 @@ async fn send_reply(
     reply: PullReply,
     payload: &[u8],
 ) -> io::Result<()> {
-    let sending = async {
-        writer.write_frame(&reply).await?;
-        writer.write_all(payload).await?;
-        writer.flush().await
-    };
-    timeout(RECEIVER_TIMEOUT, sending).await?
+    Ok(timeout(RECEIVER_TIMEOUT, writer.write_frame_with_payload(&reply, payload)).await??)
 }

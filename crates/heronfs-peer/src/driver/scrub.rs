@@ -47,7 +47,8 @@ pub(super) async fn run_background_scrub(
     period: Duration,
 ) {
     let store = plane.disk.store();
-    let min_delay = Duration::from_secs_f64(store.chunk_size().bytes() as f64 / MAX_BACKGROUND_RATE);
+    let min_delay =
+        Duration::from_secs_f64(store.chunk_size().bytes() as f64 / MAX_BACKGROUND_RATE);
     loop {
         let cursor = state.update_state(|state| state.scrub_cursor);
         let chunk_count = list_chunks(store).count().max(1);

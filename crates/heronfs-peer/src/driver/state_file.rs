@@ -1,6 +1,7 @@
 //! The hints that a peer keeps across restarts. Any of them may be lost or old.
 
 use std::collections::BTreeMap;
+use std::net::SocketAddr;
 use std::path::{Path, PathBuf};
 use std::sync::{Arc, Mutex};
 use std::time::Duration;
@@ -17,6 +18,7 @@ use super::lock;
 use crate::uptime::UptimeHistory;
 
 const STATE_FILE: &str = "peer.state";
+const MAX_REMOTE_ADDRESS_COUNT: usize = 8;
 /// The state is written at least this often, which bounds the uptime that a crash forgets.
 const PERIODIC_WRITE_INTERVAL: Duration = Duration::from_secs(300);
 /// Updates within this period share one write.
@@ -30,6 +32,14 @@ pub(super) struct PeerState {
     pub uptime: UptimeHistory,
     /// The last chunk that the background scrub checked.
     pub scrub_cursor: Option<ChunkId>,
+}
+
+impl PeerState {
+    /// Returns addresses of the ring, for the choice of a source address.
+    pub(super) fn list_remote_addresses(&self, seeds: &[SocketAddr]) -> Vec<SocketAddr> {
+        let neighbor_addresses = self.recent_neighbors.iter().map(|contact| contact.address);
+        seeds.iter().copied().chain(neighbor_addresses).take(MAX_REMOTE_ADDRESS_COUNT).collect()
+    }
 }
 
 /// Writes the state file and segment metadata behind the control thread. A later update replaces
@@ -54,7 +64,9 @@ impl StateWriter {
         let path = data_directory.join(STATE_FILE);
         let stored_state = std::fs::read(&path).ok().and_then(|record| {
             let result = decode_record(&record);
-            result.inspect_err(|error| tracing::warn!(?path, %error, "ignoring the state file")).ok()
+            result
+                .inspect_err(|error| tracing::warn!(?path, %error, "ignoring the state file"))
+                .ok()
         });
         let state = stored_state.unwrap_or_else(|| PeerState {
             recent_neighbors: Vec::new(),
@@ -106,12 +118,16 @@ impl StateWriter {
         let (record, metadata) = {
             let mut pending = lock(&self.pending);
             let is_changed = std::mem::take(&mut pending.is_state_changed);
-            (is_changed.then(|| encode_record(&pending.state)), std::mem::take(&mut pending.metadata))
+            (
+                is_changed.then(|| encode_record(&pending.state)),
+                std::mem::take(&mut pending.metadata),
+            )
         };
-        let metadata_result = metadata
-            .into_iter()
-            .try_for_each(|(segment_id, value)| store.set_segment_metadata(segment_id, value.as_deref()));
-        let state_result = record.map_or(Ok(()), |record| write_file_atomically(&self.path, &record));
+        let metadata_result = metadata.into_iter().try_for_each(|(segment_id, value)| {
+            store.set_segment_metadata(segment_id, value.as_deref())
+        });
+        let state_result =
+            record.map_or(Ok(()), |record| write_file_atomically(&self.path, &record));
         if let Err(error) = metadata_result.and(state_result) {
             tracing::warn!(%error, "cannot write the peer's state");
         }

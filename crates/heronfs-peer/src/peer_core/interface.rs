@@ -7,7 +7,7 @@ use heronfs_index::{IndexInput, IndexOutput};
 use heronfs_proto::admin::ScrubProgress;
 use heronfs_proto::control::{CallError, PeerMessage, Request, Response, Target};
 use heronfs_proto::transfer::TrafficClass;
-use heronfs_proto::{ChunkBitmap, ChunkId, Contact, Identity, SegmentId};
+use heronfs_proto::{ChunkBitmap, ChunkId, Contact, Identity, PeerId, SegmentId};
 use heronfs_replica::{ReplicaConfig, VerifyId};
 use heronfs_ring::{ConnectionFailure, RingConfig};
 use heronfs_routing::CallId;
@@ -19,11 +19,13 @@ pub struct CoreConfig {
     pub ring: RingConfig,
     /// The settings of replica control.
     pub replica: ReplicaConfig,
+    /// The index database exists, so the `IndexService` must run from the start.
+    pub has_index_database: bool,
     /// The longest time between [`PeerInput::Leave`] and [`PeerOutput::Exit`].
     pub leave_timeout: Duration,
 }
 
-/// Matches a [`PeerOutput::Reply`] to its [`PeerInput::Request`]. The driver chooses it, below 2^63.
+/// Matches a [`PeerOutput::Reply`] to its [`PeerInput::Request`]. The driver chooses it.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub struct RequestToken(pub u64);
 
@@ -45,8 +47,8 @@ pub struct HostState {
 /// An event for [`super::PeerCore::handle_input`].
 #[derive(Debug)]
 pub enum PeerInput {
-    /// A one-way message from an authenticated sender of any role.
-    Message(Identity, PeerMessage),
+    /// A one-way message from an authenticated peer. The transport accepts none from other roles.
+    Message(PeerId, PeerMessage),
     /// A call from an authenticated caller. At most one [`PeerOutput::Reply`] follows.
     Request(RequestToken, Identity, Request),
     /// Ends a [`PeerOutput::Call`].
@@ -89,7 +91,7 @@ pub enum PeerOutput {
     Call(CallId, Target, Request),
     /// The result of a call is no longer needed.
     CancelCall(CallId),
-    /// Pass this to this peer's `IndexService`, in order.
+    /// Pass this to this peer's `IndexService`, in order. Create the service at the first one.
     Index(IndexInput),
     /// Fetch a chunk from the first of `sources` that has it, verify it and store it.
     Pull {

@@ -17,23 +17,28 @@ const PROCEDURE_TIMEOUT: Duration = Duration::from_secs(3);
 /// The outcome of a procedure.
 #[derive(Debug)]
 pub(super) enum Completion {
-    /// The members of a key's swarm; empty if the lookup failed.
-    Swarm(SwarmUser, RingKey, Vec<Contact>),
+    /// The swarm or the voters of a key; empty if the lookup failed.
+    Peers(LookupUser, RingKey, Vec<Contact>),
     /// The blobs of a query, and those that the index declared dead.
     Blobs { blob_ids: Vec<BlobId>, dead_blob_ids: Vec<BlobId> },
 }
 
-/// The component that asked for a swarm.
-#[derive(Clone, Copy, Debug)]
-pub(super) enum SwarmUser {
+/// The purpose of a lookup.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(super) enum LookupUser {
+    /// The swarm at which a guest holder registers.
     Replica,
+    /// The swarm at which a guest voter registers.
     VoterRegistration,
-    Index,
+    /// The candidates for the voters of a group.
+    IndexSwarm,
+    /// The registered voters of a group.
+    IndexVoters,
 }
 
 #[derive(Debug)]
 enum Task {
-    Swarm(SwarmUser, RingKey, Lookup),
+    Lookup(LookupUser, RingKey, Lookup),
     Blobs(Vec<BlobId>, IndexCall),
 }
 
@@ -59,10 +64,20 @@ impl Procedures {
         }
     }
 
-    pub(super) fn find_swarm(&mut self, now: BootTime, view: &View, user: SwarmUser, key: RingKey) {
+    pub(super) fn start_lookup(
+        &mut self,
+        now: BootTime,
+        view: &View,
+        user: LookupUser,
+        key: RingKey,
+    ) {
         self.add_contacts(now, view, key);
-        let lookup = Lookup::new(now, &self.router, Subject::Swarm(key), PROCEDURE_TIMEOUT);
-        self.insert_task(Task::Swarm(user, key, lookup));
+        let subject = match user {
+            LookupUser::IndexVoters => Subject::Voters(key),
+            _ => Subject::Swarm(key),
+        };
+        let lookup = Lookup::new(now, &self.router, subject, PROCEDURE_TIMEOUT);
+        self.insert_task(Task::Lookup(user, key, lookup));
     }
 
     /// Asks the index about `blob_ids`, which are of one volume and not empty.
@@ -95,7 +110,7 @@ impl Procedures {
     ) {
         let Some(task_id) = self.task_ids.remove(&call_id) else { return };
         match self.tasks.get_mut(&task_id) {
-            Some(Task::Swarm(.., lookup)) => lookup.handle_response(now, call_id, result),
+            Some(Task::Lookup(.., lookup)) => lookup.handle_response(now, call_id, result),
             Some(Task::Blobs(_, call)) => call.handle_response(now, call_id, result),
             None => return,
         }
@@ -106,7 +121,7 @@ impl Procedures {
         for (task_id, task) in &mut self.tasks {
             if task.poll_timeout().is_some_and(|deadline| deadline <= now) {
                 match task {
-                    Task::Swarm(.., lookup) => lookup.handle_timeout(now),
+                    Task::Lookup(.., lookup) => lookup.handle_timeout(now),
                     Task::Blobs(_, call) => call.handle_timeout(now),
                 }
                 self.ready_ids.push(*task_id);
@@ -126,14 +141,16 @@ impl Procedures {
         while let Some(task_id) = self.ready_ids.pop() {
             let task_ids = &mut self.task_ids;
             let completion = match self.tasks.get_mut(&task_id) {
-                Some(Task::Swarm(user, key, lookup)) => {
+                Some(Task::Lookup(user, key, lookup)) => {
                     drain_outputs(lookup, task_id, task_ids, outputs).map(|answer| match answer {
-                        Ok(Answer::Peers(members)) => Completion::Swarm(*user, *key, members),
-                        _ => Completion::Swarm(*user, *key, Vec::new()),
+                        Ok(Answer::Peers(members)) => Completion::Peers(*user, *key, members),
+                        _ => Completion::Peers(*user, *key, Vec::new()),
                     })
                 }
-                Some(Task::Blobs(blob_ids, call)) => drain_outputs(call, task_id, task_ids, outputs)
-                    .map(|result| complete_blob_check(std::mem::take(blob_ids), result)),
+                Some(Task::Blobs(blob_ids, call)) => {
+                    drain_outputs(call, task_id, task_ids, outputs)
+                        .map(|result| complete_blob_check(std::mem::take(blob_ids), result))
+                }
                 None => None,
             };
             if completion.is_some() {
@@ -148,7 +165,7 @@ impl Procedures {
 impl Task {
     fn poll_timeout(&self) -> Option<BootTime> {
         match self {
-            Self::Swarm(.., lookup) => lookup.poll_timeout(),
+            Self::Lookup(.., lookup) => lookup.poll_timeout(),
             Self::Blobs(_, call) => call.poll_timeout(),
         }
     }

@@ -1,0 +1,65 @@
+//! Dispatches accepted connections by kind.
+
+use std::io;
+use std::sync::Arc;
+use std::time::Duration;
+
+use heronfs_net::{Connection, ConnectionKind, ControlPool, Listener};
+use heronfs_proto::Role;
+use heronfs_proto::transfer::TransferMode;
+use heronfs_transfer::UploadServer;
+use tokio::runtime::Handle;
+
+use super::data_plane::DataPlane;
+use super::pull_source::serve_pulls;
+
+/// A transfer connection must send its mode within this time.
+const MODE_TIMEOUT: Duration = Duration::from_secs(10);
+
+/// The servers of the connections that carry chunk data.
+pub(super) struct BulkServers {
+    plane: Arc<DataPlane>,
+    uploads: UploadServer<DataPlane>,
+}
+
+impl BulkServers {
+    pub(super) fn new(plane: Arc<DataPlane>) -> Self {
+        Self { uploads: UploadServer::new(plane.network.clone(), plane.clone()), plane }
+    }
+
+    async fn serve_connection(&self, mut connection: Connection) -> io::Result<()> {
+        connection.reregister()?;
+        if connection.kind() == ConnectionKind::Read {
+            return Ok(());
+        }
+        match tokio::time::timeout(MODE_TIMEOUT, connection.read_frame()).await?? {
+            TransferMode::Upload => self.uploads.serve_connection(connection).await,
+            TransferMode::Pull if connection.remote_identity().role == Role::Peer => {
+                serve_pulls(&self.plane, connection).await
+            }
+            TransferMode::Pull => Err(io::Error::other("only a peer may pull chunks")),
+        }
+    }
+}
+
+/// Keeps control connections on the current runtime, and moves the others to `bulk_runtime`.
+pub(super) async fn accept_connections(
+    mut listener: Listener,
+    pool: ControlPool,
+    servers: Arc<BulkServers>,
+    bulk_runtime: Handle,
+) {
+    loop {
+        let connection = listener.accept().await;
+        if connection.kind() == ConnectionKind::Control {
+            pool.adopt(connection);
+            continue;
+        }
+        let (servers, address) = (servers.clone(), connection.remote_address());
+        bulk_runtime.spawn(async move {
+            if let Err(error) = servers.serve_connection(connection).await {
+                tracing::debug!(%address, %error, "data connection ended");
+            }
+        });
+    }
+}

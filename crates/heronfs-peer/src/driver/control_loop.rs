@@ -1,0 +1,269 @@
+//! The control thread: it feeds the [`PeerCore`] and performs its outputs, and never blocks.
+
+use std::collections::HashMap;
+use std::path::PathBuf;
+use std::sync::Arc;
+use std::time::{Duration, SystemTime};
+
+use heronfs_index::{FileStorage, IndexConfig, IndexInput};
+use heronfs_net::{ControlEvent, ControlPool, Responder};
+use heronfs_proto::consensus::GroupResponse;
+use heronfs_proto::control::{Request, Response, Target};
+use heronfs_proto::index::IndexError;
+use heronfs_proto::{BootTime, ChunkId, Identity};
+use heronfs_ring::ConnectionFailure;
+use heronfs_routing::CallId;
+use tokio::runtime::Handle;
+use tokio::sync::mpsc;
+use tokio_util::sync::CancellationToken;
+use tokio_util::task::AbortOnDropHandle;
+
+use super::PeerError;
+use super::data_plane::{CoreCommand, DataPlane};
+use super::index_thread::IndexThread;
+use super::pull::Pull;
+use super::scrub::run_requested_scrub;
+use super::state_file::StateWriter;
+use crate::{PeerCore, PeerInput, PeerOutput, RequestToken};
+
+/// Timers do not count suspend, so the clock is read again after at most this long.
+const MAX_SLEEP: Duration = Duration::from_secs(1);
+
+/// The receiver of a reply.
+enum Caller {
+    Remote(Identity, Responder),
+    /// A call of the core to itself.
+    Local(CallId),
+}
+
+pub(super) struct ControlLoop {
+    core: PeerCore,
+    pool: ControlPool,
+    plane: Arc<DataPlane>,
+    state: Arc<StateWriter>,
+    bulk_runtime: Handle,
+    index_path: PathBuf,
+    index_thread: Option<IndexThread>,
+    /// The pool bounds the calls of each connection, and the index answers each within seconds.
+    callers: HashMap<RequestToken, Caller>,
+    request_count: u64,
+    calls: HashMap<CallId, AbortOnDropHandle<()>>,
+    pulls: HashMap<ChunkId, CancellationToken>,
+    has_exited: bool,
+}
+
+impl ControlLoop {
+    pub(super) fn new(
+        core: PeerCore,
+        pool: ControlPool,
+        plane: Arc<DataPlane>,
+        state: Arc<StateWriter>,
+        bulk_runtime: Handle,
+        index_path: PathBuf,
+    ) -> Self {
+        Self {
+            core,
+            pool,
+            plane,
+            state,
+            bulk_runtime,
+            index_path,
+            index_thread: None,
+            callers: HashMap::new(),
+            request_count: 0,
+            calls: HashMap::new(),
+            pulls: HashMap::new(),
+            has_exited: false,
+        }
+    }
+
+    /// Runs until the core has left the ring. Returns the index thread, if it was started.
+    pub(super) async fn run(
+        mut self,
+        mut events: mpsc::Receiver<ControlEvent>,
+        mut commands: mpsc::Receiver<CoreCommand>,
+    ) -> Result<Option<IndexThread>, PeerError> {
+        let mut timer = std::pin::pin!(tokio::time::sleep(Duration::ZERO));
+        let mut timer_deadline = BootTime::ZERO;
+        loop {
+            while let Some(output) = self.core.poll_output() {
+                self.perform_output(output)?;
+            }
+            if self.has_exited {
+                return Ok(self.index_thread);
+            }
+            let now = BootTime::now();
+            let deadline = self.core.poll_timeout().unwrap_or(now + MAX_SLEEP).min(now + MAX_SLEEP);
+            // An early timer is harmless, so it is moved only if it has fired or would be late.
+            if timer.is_elapsed() || deadline < timer_deadline {
+                timer.as_mut().reset(tokio::time::Instant::now() + (deadline - now));
+                timer_deadline = deadline;
+            }
+            tokio::select! {
+                Some(event) = events.recv() => self.handle_event(event),
+                Some(command) = commands.recv() => self.handle_command(command),
+                () = &mut timer => {}
+            }
+            if deadline <= BootTime::now() {
+                self.core.handle_timeout(BootTime::now());
+            }
+        }
+    }
+
+    fn handle_event(&mut self, event: ControlEvent) {
+        let input = match event {
+            ControlEvent::Message { sender, message } => {
+                PeerInput::Message(sender.peer_id, message)
+            }
+            ControlEvent::Request { identity, request, responder, .. } => {
+                let token = self.register_caller(Caller::Remote(identity.clone(), responder));
+                PeerInput::Request(token, identity, request)
+            }
+            ControlEvent::Refused(contact) => {
+                PeerInput::ConnectionFailure(contact, ConnectionFailure::Refused)
+            }
+            ControlEvent::Reset(contact) => {
+                PeerInput::ConnectionFailure(contact, ConnectionFailure::Reset)
+            }
+        };
+        self.core.handle_input(BootTime::now(), input);
+    }
+
+    fn handle_command(&mut self, command: CoreCommand) {
+        let input = match command {
+            CoreCommand::Input(input) => input,
+            CoreCommand::Access(operation) => return operation(&mut self.core),
+        };
+        match &input {
+            PeerInput::Response(call_id, _) => drop(self.calls.remove(call_id)),
+            PeerInput::PullFinished(chunk_id, _) => drop(self.pulls.remove(chunk_id)),
+            PeerInput::HostState(host) => self.pool.set_advertised_address(host.address),
+            _ => {}
+        }
+        self.core.handle_input(BootTime::now(), input);
+    }
+
+    fn register_caller(&mut self, caller: Caller) -> RequestToken {
+        self.request_count += 1;
+        self.callers.insert(RequestToken(self.request_count), caller);
+        RequestToken(self.request_count)
+    }
+
+    fn perform_output(&mut self, output: PeerOutput) -> Result<(), PeerError> {
+        match output {
+            PeerOutput::Send(target, message) => self.pool.send(target, message),
+            PeerOutput::Reply(token, response) => self.send_reply(token, response),
+            PeerOutput::Call(call_id, target, request) => self.start_call(call_id, target, request),
+            PeerOutput::CancelCall(call_id) => drop(self.calls.remove(&call_id)),
+            PeerOutput::Index(input) => self.send_to_index(input)?,
+            PeerOutput::Pull { chunk_id, sources, class } => {
+                let cancellation = CancellationToken::new();
+                self.pulls.insert(chunk_id, cancellation.clone());
+                let pull = Pull::new(self.plane.clone(), chunk_id, class);
+                self.bulk_runtime.spawn(pull.run(sources, cancellation));
+            }
+            PeerOutput::CancelPull(chunk_id) => {
+                self.pulls.get(&chunk_id).inspect(|cancellation| cancellation.cancel());
+            }
+            PeerOutput::Delete(segment_id, chunks) => {
+                self.bulk_runtime.spawn(self.plane.clone().delete_chunks(segment_id, chunks));
+            }
+            PeerOutput::Verify(verify_id, segment_id, chunks) => {
+                let verifying = self.plane.clone().verify_chunks(verify_id, segment_id, chunks);
+                self.bulk_runtime.spawn(verifying);
+            }
+            PeerOutput::StartScrub => {
+                self.bulk_runtime.spawn(run_requested_scrub(self.plane.clone()));
+            }
+            PeerOutput::PersistMetadata(segment_id, value) => {
+                self.state.persist_metadata(segment_id, value);
+            }
+            PeerOutput::PersistNeighbors(contacts) => {
+                self.state.persist_state(|state| state.recent_neighbors = contacts);
+            }
+            PeerOutput::PersistRetiring(is_retiring) => {
+                self.state.persist_state(|state| state.is_retiring = is_retiring);
+            }
+            PeerOutput::Exit => self.has_exited = true,
+        }
+        Ok(())
+    }
+
+    fn send_reply(&mut self, token: RequestToken, mut response: Response) {
+        match self.callers.remove(&token) {
+            Some(Caller::Remote(identity, responder)) => {
+                self.complete_response(&identity, &mut response);
+                responder.reply(response);
+            }
+            Some(Caller::Local(call_id)) => {
+                self.core.handle_input(BootTime::now(), PeerInput::Response(call_id, Ok(response)));
+            }
+            None => {}
+        }
+    }
+
+    /// Adds the parts of a response that need the credential.
+    fn complete_response(&self, caller: &Identity, response: &mut Response) {
+        let network = &self.plane.network;
+        match response {
+            Response::Index(response) => {
+                if let Some((capability, blob_ids, access)) = response.get_capability_mut() {
+                    *capability = network.issue_capability(caller, &blob_ids, access);
+                }
+            }
+            Response::Status(status) => {
+                status.warnings.extend(network.credential().get_expiry_warning(SystemTime::now()));
+            }
+            _ => {}
+        }
+    }
+
+    fn start_call(&mut self, call_id: CallId, target: Target, request: Request) {
+        let identity = self.plane.network.identity().clone();
+        if target.peer_id == Some(identity.key_id) {
+            let token = self.register_caller(Caller::Local(call_id));
+            self.core.handle_input(BootTime::now(), PeerInput::Request(token, identity, request));
+            return;
+        }
+        let (pool, core) = (self.pool.clone(), self.plane.core.clone());
+        let task = tokio::spawn(async move {
+            let result = pool.call(target, request).await;
+            core.send_input(PeerInput::Response(call_id, result)).await;
+        });
+        self.calls.insert(call_id, AbortOnDropHandle::new(task));
+    }
+
+    fn send_to_index(&mut self, input: IndexInput) -> Result<(), PeerError> {
+        let thread = match &self.index_thread {
+            Some(thread) => thread,
+            None => {
+                let config = IndexConfig {
+                    local: self.core.view().local().contact,
+                    chunk_size: self.plane.network.parameters().chunk_size,
+                    seed: rand::random(),
+                };
+                let storage = FileStorage::new(self.index_path.clone());
+                let thread = IndexThread::spawn(config, storage, self.plane.core.clone());
+                self.index_thread.insert(thread.map_err(PeerError::Runtime)?)
+            }
+        };
+        let token = match input {
+            IndexInput::Request { token, .. } | IndexInput::GroupRequest { token, .. } => {
+                Some(token)
+            }
+            _ => None,
+        };
+        let is_group_request = matches!(input, IndexInput::GroupRequest { .. });
+        if !thread.send_input(input)
+            && let Some(token) = token
+        {
+            let cause = "the peer's index queue is full".to_owned();
+            let response = match is_group_request {
+                true => Response::Group(GroupResponse::Unavailable(cause)),
+                false => Response::Index(IndexError::Refused(cause).into()),
+            };
+            self.send_reply(RequestToken(token), response);
+        }
+        Ok(())
+    }
+}

@@ -1,0 +1,97 @@
+//! Runs the `IndexService` on a thread of its own, so that its fsyncs delay nothing else.
+
+use std::io;
+use std::sync::atomic::{AtomicUsize, Ordering};
+use std::sync::{Arc, mpsc};
+use std::thread::JoinHandle;
+use std::time::{Duration, SystemTime};
+
+use heronfs_index::{FileStorage, IndexConfig, IndexInput, IndexService};
+use heronfs_proto::BootTime;
+
+use super::data_plane::{CoreCommand, CoreHandle};
+use crate::PeerInput;
+
+/// Calls are refused while this many inputs are queued.
+const MAX_QUEUED_REQUESTS: usize = 2048;
+/// Messages and hints are dropped while this many inputs are queued. The bound is higher, so that
+/// callers cannot starve Raft.
+const MAX_QUEUED_MESSAGES: usize = 8192;
+/// The number of inputs that share one fsync at most.
+const MAX_BATCH_LENGTH: usize = 1024;
+
+pub(super) struct IndexThread {
+    inputs: mpsc::Sender<IndexInput>,
+    queue_length: Arc<AtomicUsize>,
+    thread: JoinHandle<()>,
+}
+
+impl IndexThread {
+    pub(super) fn spawn(
+        config: IndexConfig,
+        storage: FileStorage,
+        core: CoreHandle,
+    ) -> io::Result<Self> {
+        let (inputs, receiver) = mpsc::channel();
+        let queue_length = Arc::new(AtomicUsize::new(0));
+        let shared_length = queue_length.clone();
+        let thread = std::thread::Builder::new().name("index".to_owned()).spawn(move || {
+            let service = IndexService::new(config, Box::new(storage));
+            run_service(service, &receiver, &shared_length, &core);
+        })?;
+        Ok(Self { inputs, queue_length, thread })
+    }
+
+    /// Queues `input`. Returns `false` if it was discarded because the queue is full.
+    pub(super) fn send_input(&self, input: IndexInput) -> bool {
+        let limit = match input {
+            IndexInput::Request { .. } | IndexInput::GroupRequest { .. } => MAX_QUEUED_REQUESTS,
+            IndexInput::Message { .. } | IndexInput::PeerDown(_) | IndexInput::Peers { .. } => {
+                MAX_QUEUED_MESSAGES
+            }
+            // State changes are rare, and must not be lost.
+            _ => usize::MAX,
+        };
+        if self.queue_length.load(Ordering::Relaxed) >= limit {
+            return false;
+        }
+        self.queue_length.fetch_add(1, Ordering::Relaxed);
+        self.inputs.send(input).is_ok()
+    }
+
+    /// Closes the database, so that the next start needs no repair. Drop the core's queue first.
+    pub(super) fn join(self) {
+        drop(self.inputs);
+        if self.thread.join().is_err() {
+            tracing::error!("the index thread panicked");
+        }
+    }
+}
+
+fn run_service(
+    mut service: IndexService,
+    inputs: &mpsc::Receiver<IndexInput>,
+    queue_length: &AtomicUsize,
+    core: &CoreHandle,
+) {
+    loop {
+        let delay = service.poll_timeout().map_or(Duration::MAX, |at| at - BootTime::now());
+        let first_input = match inputs.recv_timeout(delay) {
+            Err(mpsc::RecvTimeoutError::Disconnected) => return,
+            result => result.ok(),
+        };
+        for input in first_input.into_iter().chain(inputs.try_iter()).take(MAX_BATCH_LENGTH) {
+            queue_length.fetch_sub(1, Ordering::Relaxed);
+            service.handle_input(BootTime::now(), SystemTime::now().into(), input);
+        }
+        let now = BootTime::now();
+        if service.poll_timeout().is_some_and(|deadline| deadline <= now) {
+            service.handle_timeout(now, SystemTime::now().into());
+        }
+        while let Some(output) = service.poll_output() {
+            if core.0.blocking_send(CoreCommand::Input(PeerInput::Index(output))).is_err() {
+                return;
+            }
+        }
+    }
+}

@@ -1,0 +1,117 @@
+//! The Prometheus endpoint.
+
+use std::sync::Arc;
+use std::time::UNIX_EPOCH;
+
+use axum::Router;
+use axum::extract::State;
+use axum::http::StatusCode;
+use axum::http::header::CONTENT_TYPE;
+use axum::response::IntoResponse;
+use axum::routing::get;
+use heronfs_proto::BootTime;
+use heronfs_proto::admin::PeerStatus;
+use prometheus_client::encoding::text::encode;
+use prometheus_client::metrics::counter::ConstCounter;
+use prometheus_client::metrics::family::Family;
+use prometheus_client::metrics::gauge::{ConstGauge, Gauge};
+use prometheus_client::metrics::info::Info;
+use prometheus_client::registry::Registry;
+use tokio::net::TcpListener;
+
+use super::data_plane::DataPlane;
+
+const OPENMETRICS_TYPE: &str = "application/openmetrics-text; version=1.0.0; charset=utf-8";
+
+pub(super) async fn serve_metrics(listener: TcpListener, plane: Arc<DataPlane>) {
+    let router = Router::new().route("/metrics", get(get_metrics)).with_state(plane);
+    if let Err(error) = axum::serve(listener, router).await {
+        tracing::error!(%error, "the metrics endpoint failed");
+    }
+}
+
+async fn get_metrics(State(plane): State<Arc<DataPlane>>) -> Result<impl IntoResponse, StatusCode> {
+    let status = plane.core.access_core(|core| core.get_status(BootTime::now())).await;
+    let status = status.ok_or(StatusCode::SERVICE_UNAVAILABLE)?;
+    let mut registry = Registry::with_prefix("heronfs");
+    register_gauges(&mut registry, &status, &plane);
+    register_counters(&mut registry, &status);
+    register_labelled_metrics(&mut registry, &status);
+    let mut text = String::new();
+    encode(&mut text, &registry).map_err(|_| StatusCode::INTERNAL_SERVER_ERROR)?;
+    Ok(([(CONTENT_TYPE, OPENMETRICS_TYPE)], text))
+}
+
+fn register_gauges(registry: &mut Registry, status: &PeerStatus, plane: &DataPlane) {
+    let summary = &status.summary;
+    let local_id = Some(summary.contact.peer_id);
+    let count_groups =
+        |leader_id| status.groups.iter().filter(|g| g.leader_id == leader_id).count();
+    let expiry = plane.network.credential().expires_at().duration_since(UNIX_EPOCH);
+    let link_capacity = plane.limiter.measure_link().capacity as u64;
+    let gauges = [
+        ("uptime_seconds", "Time since the process started", status.uptime_seconds),
+        ("neighbors", "Live neighbors", status.neighbors.len() as u64),
+        ("view_stable", "1 unless repair is held back", status.is_view_stable.into()),
+        ("chunks", "Stored chunks", status.chunk_count),
+        ("used_bytes", "Disk space of the chunks", summary.used_bytes),
+        ("capacity_bytes", "Disk space that chunks may use", summary.capacity_bytes),
+        ("active_pulls", "Pulls in progress", status.active_pull_count),
+        (
+            "segments_at_risk",
+            "Nearest segments below 3 copies",
+            status.segments_at_risk.len() as u64,
+        ),
+        ("index_groups", "Index groups with this peer as a voter", status.groups.len() as u64),
+        (
+            "index_groups_led",
+            "Index groups with this peer as leader",
+            count_groups(local_id) as u64,
+        ),
+        ("index_groups_leaderless", "Index groups without a leader", count_groups(None) as u64),
+        ("link_busy", "1 if foreground traffic uses much of the link", summary.is_link_busy.into()),
+        ("link_capacity_bytes_per_second", "Measured link capacity; 0 on loopback", link_capacity),
+        ("stable", "1 if the peer usually stays on overnight", summary.is_stable.into()),
+        ("leaving", "1 during a graceful leave", summary.is_leaving.into()),
+        ("retiring", "1 while the peer retires", summary.is_retiring.into()),
+        ("warnings", "Warnings in the status report", status.warnings.len() as u64),
+        (
+            "credential_expiry_timestamp_seconds",
+            "Unix time at which the credential expires",
+            expiry.unwrap_or_default().as_secs(),
+        ),
+    ];
+    for (name, help, value) in gauges {
+        registry.register(name, help, ConstGauge::new(value as f64));
+    }
+}
+
+fn register_counters(registry: &mut Registry, status: &PeerStatus) {
+    let counters = &status.counters;
+    let counters = [
+        ("pulled_chunks", "Chunks stored by a pull", counters.pulled_chunk_count),
+        ("pulled_bytes", "Bytes stored by a pull", counters.pulled_bytes),
+        ("uploaded_chunks", "Chunks stored by an upload", counters.uploaded_chunk_count),
+        ("uploaded_bytes", "Bytes stored by an upload", counters.uploaded_bytes),
+        ("dropped_chunks", "Surplus or moved chunks deleted", counters.dropped_chunk_count),
+        ("reclaimed_chunks", "Chunks of dead blobs deleted", counters.reclaimed_chunk_count),
+        ("corrupt_chunks", "Corrupt or missing chunks withdrawn", counters.corrupt_chunk_count),
+    ];
+    for (name, help, value) in counters {
+        registry.register(name, help, ConstCounter::new(value));
+    }
+}
+
+fn register_labelled_metrics(registry: &mut Registry, status: &PeerStatus) {
+    let histogram = Family::<[(&str, usize); 1], Gauge>::default();
+    for (copy_count, chunk_count) in status.copy_histogram.into_iter().enumerate().skip(1) {
+        histogram.get_or_create(&[("copies", copy_count)]).set(chunk_count as i64);
+    }
+    let help = "Chunks by live copies; a sum over all peers counts each chunk once";
+    registry.register("chunks_by_copy_count", help, histogram);
+    // The encoder does not escape label values.
+    let zone = status.summary.zone.replace('\\', "\\\\").replace('"', "\\\"").replace('\n', "\\n");
+    let peer_id = status.summary.contact.peer_id.to_string();
+    let labels = vec![("peer_id", peer_id), ("version", status.version.clone()), ("zone", zone)];
+    registry.register("peer", "The identity of the peer", Info::new(labels));
+}

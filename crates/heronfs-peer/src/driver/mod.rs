@@ -1,0 +1,179 @@
+//! The driver of a [`PeerCore`]: sockets, timers, the disk and signals.
+//!
+//! | threads | work |
+//! |---|---|
+//! | the caller's | The core, control connections and handshakes. It never blocks. |
+//! | 2 bulk workers | TLS and hashing for reads, uploads and pulls. |
+//! | 1 index thread, on voters only | The `IndexService` and its fsyncs. |
+//! | blocking threads, while in use | Chunk I/O, at normal or low priority. |
+
+mod connections;
+mod control_loop;
+mod data_plane;
+mod disk;
+mod host;
+mod host_monitor;
+mod index_thread;
+mod limiter;
+mod metrics;
+mod pull;
+mod pull_source;
+mod scrub;
+mod startup;
+mod state_file;
+
+use std::io;
+use std::net::SocketAddr;
+use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
+use std::time::Duration;
+
+use heronfs_net::{ControlPool, CredentialError};
+use heronfs_proto::Contact;
+use heronfs_store::StoreError;
+use tokio::runtime::{Builder, Handle};
+use tokio::signal::unix::{SignalKind, signal};
+use tokio::sync::mpsc;
+
+use self::connections::{BulkServers, accept_connections};
+use self::control_loop::ControlLoop;
+use self::data_plane::{CoreHandle, DataPlane};
+use self::disk::{Disk, THREAD_KEEP_ALIVE, build_background_runtime};
+use self::host_monitor::HostMonitor;
+use self::index_thread::IndexThread;
+use self::limiter::Limiter;
+use self::startup::Resources;
+use crate::{PeerConfig, PeerInput};
+
+/// Two workers encrypt more than 10 Gbit/s, and keep the thread count of 4,000 peers on one
+/// machine below the kernel's default limit.
+const BULK_WORKER_COUNT: usize = 2;
+/// The fsyncs and disk reads that may overlap.
+const MAX_DISK_THREAD_COUNT: usize = 16;
+/// The commands that other threads may queue for the core. At the bound they wait.
+const COMMAND_QUEUE_LENGTH: usize = 1024;
+/// The time that the last messages get to leave their queues.
+const EXIT_FLUSH_DELAY: Duration = Duration::from_millis(30);
+/// The time that running disk operations get at exit. An unfinished one is harmless.
+const DISK_SHUTDOWN_TIMEOUT: Duration = Duration::from_secs(1);
+
+/// The peer cannot start or continue.
+#[derive(Debug, thiserror::Error)]
+pub enum PeerError {
+    /// The credential or the identity file is missing or invalid.
+    #[error(transparent)]
+    Credential(#[from] CredentialError),
+    /// The data directory is locked, has a newer format, or cannot be accessed.
+    #[error(transparent)]
+    Store(#[from] StoreError),
+    /// A listening socket cannot be bound.
+    #[error("cannot listen on {address}: {cause}")]
+    Listen {
+        /// The address.
+        address: SocketAddr,
+        /// The error of the system call.
+        cause: io::Error,
+    },
+    /// A setting is invalid. The text names it.
+    #[error("{0}")]
+    InvalidSetting(String),
+    /// A thread, an event loop or a signal handler cannot be created.
+    #[error("cannot start the peer's threads: {0}")]
+    Runtime(io::Error),
+}
+
+fn lock<T>(mutex: &Mutex<T>) -> MutexGuard<'_, T> {
+    mutex.lock().unwrap_or_else(PoisonError::into_inner)
+}
+
+/// Runs a peer until SIGTERM or SIGINT, then leaves the ring and returns. A second signal ends
+/// the leave at once. Calls `on_ready` with the peer's ID and advertised address once it accepts
+/// connections. Must not be called inside an async runtime.
+pub fn run(config: PeerConfig, on_ready: impl FnOnce(Contact)) -> Result<(), PeerError> {
+    let resources = Resources::open(&config)?;
+    let (store, state) = (resources.store.clone(), resources.state.clone());
+    let control_runtime = Builder::new_current_thread().enable_all().build();
+    let control_runtime = control_runtime.map_err(PeerError::Runtime)?;
+    let background_runtime = build_background_runtime().map_err(PeerError::Runtime)?;
+    let bulk_runtime = Builder::new_multi_thread()
+        .thread_name("bulk")
+        .worker_threads(BULK_WORKER_COUNT)
+        .max_blocking_threads(MAX_DISK_THREAD_COUNT)
+        .thread_keep_alive(THREAD_KEEP_ALIVE)
+        .enable_all()
+        .build()
+        .map_err(PeerError::Runtime)?;
+    let bulk = bulk_runtime.handle().clone();
+    let disk = Disk::new(store.clone(), bulk.clone(), background_runtime.handle().clone());
+
+    let result = control_runtime.block_on(run_peer(config, resources, disk, bulk, on_ready));
+    drop(control_runtime);
+    bulk_runtime.shutdown_timeout(DISK_SHUTDOWN_TIMEOUT);
+    background_runtime.shutdown_timeout(DISK_SHUTDOWN_TIMEOUT);
+    if let Some(index_thread) = result? {
+        index_thread.join();
+    }
+    state.persist_state(|_| {});
+    state.write_updates(&store);
+    Ok(())
+}
+
+async fn run_peer(
+    config: PeerConfig,
+    resources: Resources,
+    disk: Disk,
+    bulk: Handle,
+    on_ready: impl FnOnce(Contact),
+) -> Result<Option<IndexThread>, PeerError> {
+    let (network, state) = (resources.network.clone(), resources.state.clone());
+    let address = config.listen_address;
+    let listener = network.listen(address).map_err(|cause| PeerError::Listen { address, cause })?;
+    let bound_address = listener.local_address();
+    let seeds = host::resolve_seeds(&config.seeds);
+    let host_state = resources.measure_host(&config, bound_address, &seeds)?;
+    let core = resources.build_core(&config, host_state, seeds.clone())?;
+    let contact = core.view().local().contact;
+
+    let (pool, events) = ControlPool::new(network.clone());
+    pool.set_advertised_address(contact.address);
+    let (command_sender, commands) = mpsc::channel(COMMAND_QUEUE_LENGTH);
+    let plane = Arc::new(DataPlane {
+        network,
+        core: CoreHandle(command_sender),
+        disk: disk.clone(),
+        limiter: Limiter::new(config.bandwidth_limit),
+        pull_connections: Default::default(),
+    });
+    if let Some(address) = config.metrics_address {
+        let binding = tokio::net::TcpListener::bind(address).await;
+        let listener = binding.map_err(|cause| PeerError::Listen { address, cause })?;
+        tracing::info!(address = %listener.local_addr().unwrap_or(address), "serving metrics");
+        tokio::spawn(metrics::serve_metrics(listener, plane.clone()));
+    }
+    forward_signals(&plane.core).map_err(PeerError::Runtime)?;
+    let servers = Arc::new(BulkServers::new(plane.clone()));
+    tokio::spawn(accept_connections(listener, pool.clone(), servers, bulk.clone()));
+    bulk.spawn(state.clone().run(disk));
+    bulk.spawn(scrub::run_background_scrub(plane.clone(), state.clone(), config.scrub_period));
+    let config = Arc::new(config);
+    let monitor = HostMonitor { config, plane: plane.clone(), state: state.clone(), bound_address };
+    bulk.spawn(monitor.run(host_state, seeds));
+
+    tracing::info!(peer_id = %contact.peer_id, address = %contact.address, "peer started");
+    on_ready(contact);
+    let control_loop = ControlLoop::new(core, pool, plane, state, bulk, resources.index_path);
+    let index_thread = control_loop.run(events, commands).await?;
+    tokio::time::sleep(EXIT_FLUSH_DELAY).await;
+    Ok(index_thread)
+}
+
+fn forward_signals(core: &CoreHandle) -> io::Result<()> {
+    for kind in [SignalKind::terminate(), SignalKind::interrupt()] {
+        let (mut signals, core) = (signal(kind)?, core.clone());
+        tokio::spawn(async move {
+            while signals.recv().await.is_some() {
+                core.send_input(PeerInput::Leave).await;
+            }
+        });
+    }
+    Ok(())
+}

@@ -1,0 +1,130 @@
+//! Opens the data directory and builds the core from it.
+
+use std::net::SocketAddr;
+use std::path::PathBuf;
+use std::sync::Arc;
+use std::time::SystemTime;
+
+use heronfs_index::{FileStorage, IndexStorage};
+use heronfs_net::{Credential, Network};
+use heronfs_proto::ring::PeerInfo;
+use heronfs_proto::{BootTime, Contact, Incarnation};
+use heronfs_replica::ReplicaConfig;
+use heronfs_ring::RingConfig;
+use heronfs_store::{Store, StoreOptions, create_private_directory};
+use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
+
+use super::PeerError;
+use super::host::{find_advertised_address, get_host_id, get_unix_seconds};
+use super::state_file::StateWriter;
+use crate::{CoreConfig, HostState, PeerConfig, PeerCore};
+
+const INDEX_FILE: &str = "index.redb";
+/// The default reserve is a twentieth of the file system, and at most this.
+const MAX_DEFAULT_RESERVE_BYTES: u64 = 10 << 30;
+/// The zone is part of every ring message.
+const MAX_ZONE_BYTES: usize = 64;
+
+/// What a peer holds before it listens.
+pub(super) struct Resources {
+    pub network: Network,
+    pub store: Store,
+    pub state: Arc<StateWriter>,
+    pub index_path: PathBuf,
+}
+
+impl Resources {
+    pub(super) fn open(config: &PeerConfig) -> Result<Self, PeerError> {
+        if config.zone.len() > MAX_ZONE_BYTES {
+            let length = config.zone.len();
+            let cause = format!("zone has {length} bytes, the limit is {MAX_ZONE_BYTES}");
+            return Err(PeerError::InvalidSetting(cause));
+        }
+        raise_descriptor_limit();
+        let fleet_credential = Credential::load(&config.credential_path)?;
+        if let Some(warning) = fleet_credential.get_expiry_warning(SystemTime::now()) {
+            tracing::warn!("{warning}");
+        }
+        let directory = &config.data_directory;
+        create_private_directory(directory)?;
+        let disk_bytes = rustix::fs::statvfs(directory)
+            .map_or(u64::MAX, |statistics| statistics.f_blocks.saturating_mul(statistics.f_frsize));
+        let options = StoreOptions {
+            chunk_size: fleet_credential.parameters().chunk_size,
+            capacity_bytes: Some(config.capacity_bytes.unwrap_or(disk_bytes / 2)),
+        };
+        let store = Store::open(directory, options)?;
+        let default_reserve_bytes = (disk_bytes / 20).min(MAX_DEFAULT_RESERVE_BYTES);
+        store.set_reserve(config.reserve_bytes.unwrap_or(default_reserve_bytes));
+        Ok(Self {
+            network: Network::new(&fleet_credential.derive_peer(directory)?)?,
+            store,
+            state: Arc::new(StateWriter::load(directory)),
+            index_path: directory.join(INDEX_FILE),
+        })
+    }
+
+    pub(super) fn measure_host(
+        &self,
+        config: &PeerConfig,
+        bound_address: SocketAddr,
+        seeds: &[SocketAddr],
+    ) -> Result<HostState, PeerError> {
+        let (remotes, stability) = self.state.update_state(|state| {
+            state.uptime.record_uptime(get_unix_seconds(), 0);
+            (state.list_remote_addresses(seeds), state.uptime.get_stability())
+        });
+        let address =
+            find_advertised_address(config, bound_address, &remotes).ok_or_else(|| {
+                PeerError::InvalidSetting(match &config.advertised_address {
+                    Some(name) => {
+                        format!("advertised address {name:?} is not a resolvable HOST:PORT")
+                    }
+                    None => format!("no interface has an address to advertise for {bound_address}"),
+                })
+            })?;
+        let usage = self.store.get_usage();
+        let (used_bytes, capacity_bytes) = (usage.used_bytes, usage.capacity_bytes);
+        Ok(HostState { address, used_bytes, capacity_bytes, stability, is_link_busy: false })
+    }
+
+    pub(super) fn build_core(
+        &self,
+        config: &PeerConfig,
+        host: HostState,
+        seeds: Vec<SocketAddr>,
+    ) -> Result<PeerCore, PeerError> {
+        let state = self.state.update_state(|state| state.clone());
+        let contact = Contact { peer_id: self.network.identity().key_id, address: host.address };
+        let defaults = PeerInfo::new(contact, Incarnation(rand::random()));
+        let local = PeerInfo {
+            zone: config.zone.clone(),
+            host_id: get_host_id().unwrap_or(defaults.host_id),
+            retiring: state.is_retiring,
+            used_bytes: host.used_bytes,
+            capacity_bytes: host.capacity_bytes,
+            stability: host.stability,
+            ..defaults
+        };
+        let mut replica =
+            ReplicaConfig::new(self.network.parameters(), get_unix_seconds(), rand::random());
+        replica.absence_timeout = config.absence_timeout;
+        let recent_neighbors = state.recent_neighbors;
+        let core_config = CoreConfig {
+            ring: RingConfig { local, seeds, recent_neighbors, random_seed: rand::random() },
+            replica,
+            has_index_database: FileStorage::new(self.index_path.clone()).exists(),
+            leave_timeout: config.leave_timeout,
+        };
+        let metadata = self.store.load_segment_metadata()?;
+        Ok(PeerCore::new(BootTime::now(), core_config, self.store.get_inventory(), metadata))
+    }
+}
+
+/// The usual soft limit of 1,024 descriptors is below the listener's connection limits.
+fn raise_descriptor_limit() {
+    let maximum = getrlimit(Resource::Nofile).maximum;
+    if let Err(error) = setrlimit(Resource::Nofile, Rlimit { current: maximum, maximum }) {
+        tracing::debug!(%error, "cannot raise the limit on open files");
+    }
+}

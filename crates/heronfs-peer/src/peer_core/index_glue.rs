@@ -1,0 +1,110 @@
+//! The exchange between the core and this peer's `IndexService`.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
+use heronfs_index::{IndexInput, IndexOutput};
+use heronfs_proto::consensus::Availability;
+use heronfs_proto::control::PeerMessage;
+use heronfs_proto::ring::PeerInfo;
+use heronfs_proto::{BootTime, Contact, Incarnation, PeerId, RingKey};
+
+use super::procedures::LookupUser;
+use super::{PeerCore, PeerOutput, RequestToken};
+
+/// What the core knows of the `IndexService`.
+#[derive(Debug, Default)]
+pub(super) struct IndexState {
+    /// Most peers are never voters, and then have no service, thread or database.
+    pub is_started: bool,
+    pub is_handover_complete: bool,
+    /// The `FindPeers` requests for groups whose swarm this peer is not in, one for each group.
+    searches: BTreeMap<RingKey, PeerSearch>,
+}
+
+#[derive(Debug, Default)]
+struct PeerSearch {
+    swarm: Option<Vec<Contact>>,
+    voters: Option<Vec<Contact>>,
+}
+
+impl PeerCore {
+    pub(super) fn start_index(&mut self) {
+        if !std::mem::replace(&mut self.index.is_started, true) {
+            self.report_availability();
+        }
+    }
+
+    pub(super) fn send_to_index(&mut self, input: IndexInput) {
+        self.start_index();
+        self.outputs.push_back(PeerOutput::Index(input));
+    }
+
+    /// Passes on `input` only if the service runs, because otherwise it has no effect.
+    pub(super) fn notify_index(&mut self, input: IndexInput) {
+        if self.index.is_started {
+            self.outputs.push_back(PeerOutput::Index(input));
+        }
+    }
+
+    pub(super) fn report_availability(&mut self) {
+        let local = self.view().local();
+        self.notify_index(IndexInput::SetAvailability(match (local.leaving, local.retiring) {
+            (true, _) => Availability::Leaving,
+            (false, true) => Availability::Retiring,
+            (false, false) => Availability::Available,
+        }));
+    }
+
+    pub(super) fn report_peer_down(&mut self, peer_id: PeerId) {
+        self.notify_index(IndexInput::PeerDown(peer_id));
+    }
+
+    pub(super) fn handle_index_output(&mut self, now: BootTime, output: IndexOutput) {
+        match output {
+            IndexOutput::Send { to, message } => {
+                self.outputs
+                    .push_back(PeerOutput::Send(to.into(), PeerMessage::Consensus(message)));
+            }
+            IndexOutput::Reply { token, response } => {
+                self.outputs.push_back(PeerOutput::Reply(RequestToken(token), response));
+            }
+            IndexOutput::FindPeers(group) => self.find_group_peers(now, group),
+            IndexOutput::Hosting { group, status } => self.update_hosted_group(now, group, status),
+            IndexOutput::HandoverComplete => self.index.is_handover_complete = true,
+        }
+    }
+
+    fn find_group_peers(&mut self, now: BootTime, group: RingKey) {
+        if let Some(swarm) = self.ring.view().get_swarm(group) {
+            let swarm = swarm.list_members().cloned().collect();
+            let voters = self.list_voters(now, group);
+            self.notify_index(IndexInput::Peers { group, swarm, voters });
+        } else if !self.index.searches.contains_key(&group) {
+            self.index.searches.insert(group, PeerSearch::default());
+            self.start_lookup(now, LookupUser::IndexSwarm, group);
+            self.start_lookup(now, LookupUser::IndexVoters, group);
+        }
+    }
+
+    pub(super) fn finish_peer_search(
+        &mut self,
+        user: LookupUser,
+        group: RingKey,
+        found: Vec<Contact>,
+    ) {
+        let Some(mut search) = self.index.searches.remove(&group) else { return };
+        *if user == LookupUser::IndexSwarm { &mut search.swarm } else { &mut search.voters } =
+            Some(found);
+        let PeerSearch { swarm: Some(members), voters: Some(voters) } = search else {
+            self.index.searches.insert(group, search);
+            return;
+        };
+        let describe_peer = |contact: Contact| match self.view().get_peer(contact.peer_id) {
+            Some(peer) => peer.clone(),
+            None => Arc::new(PeerInfo::new(contact, Incarnation(0))),
+        };
+        let swarm = members.into_iter().map(describe_peer).collect();
+        self.notify_index(IndexInput::Peers { group, swarm, voters });
+    }
+}

@@ -1,0 +1,363 @@
+//! The sans-IO state machine of one peer.
+
+mod index_glue;
+mod interface;
+mod lifecycle;
+mod procedures;
+mod requests;
+mod status;
+mod voters;
+
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::time::Duration;
+
+use heronfs_index::IndexInput;
+use heronfs_proto::admin::{PeerCounters, ScrubProgress};
+use heronfs_proto::control::PeerMessage;
+use heronfs_proto::transfer::UploadFailure;
+use heronfs_proto::{BootTime, ChunkBitmap, ChunkId, Contact, PeerId, RingKey, SegmentId};
+use heronfs_replica::{DeleteReason, ReplicaControl, ReplicaInput, ReplicaOutput};
+use heronfs_ring::{ConnectionFailure, DownReason, Ring, RingEvent, RingOutput, View};
+
+use self::index_glue::IndexState;
+pub use self::interface::*;
+use self::lifecycle::Phase;
+use self::procedures::{Completion, LookupUser, Procedures};
+use self::voters::{HostedGroups, VoterRecords};
+
+/// Joins the ring, replica control, routing and the index of one peer.
+///
+/// Call [`Self::poll_output`] until it returns `None` after construction and after every input.
+pub struct PeerCore {
+    ring: Ring,
+    replica: ReplicaControl,
+    procedures: Procedures,
+    index: IndexState,
+    hosted_groups: HostedGroups,
+    voter_records: VoterRecords,
+    phase: Phase,
+    leave_timeout: Duration,
+    host: HostState,
+    /// The last time at which neighbors were told the used space.
+    usage_announced_at: BootTime,
+    started_at: BootTime,
+    /// The chunks on disk, those that are marked or being deleted included.
+    inventory: BTreeMap<SegmentId, ChunkBitmap>,
+    active_pulls: BTreeSet<ChunkId>,
+    counters: PeerCounters,
+    scrub: ScrubProgress,
+    /// The time of the last report of two live processes with one ID, and those processes.
+    last_clone: Option<(BootTime, Contact, Contact)>,
+    outputs: VecDeque<PeerOutput>,
+}
+
+impl PeerCore {
+    /// Starts from the durable chunks and the stored metadata of each segment.
+    pub fn new(
+        now: BootTime,
+        config: CoreConfig,
+        inventory: BTreeMap<SegmentId, ChunkBitmap>,
+        metadata: BTreeMap<SegmentId, Vec<u8>>,
+    ) -> Self {
+        let ring = Ring::new(now, config.ring);
+        let local = ring.view().local().clone();
+        let mut core = Self {
+            replica: ReplicaControl::new(
+                now,
+                ring.view(),
+                config.replica,
+                inventory.clone(),
+                metadata,
+            ),
+            ring,
+            procedures: Procedures::new(),
+            index: IndexState::default(),
+            hosted_groups: HostedGroups::default(),
+            voter_records: VoterRecords::default(),
+            phase: Phase::Running,
+            leave_timeout: config.leave_timeout,
+            host: HostState {
+                address: local.contact.address,
+                used_bytes: local.used_bytes,
+                capacity_bytes: local.capacity_bytes,
+                stability: local.stability,
+                is_link_busy: local.link_busy,
+            },
+            usage_announced_at: now,
+            started_at: now,
+            inventory,
+            active_pulls: BTreeSet::new(),
+            counters: PeerCounters::default(),
+            scrub: ScrubProgress::default(),
+            last_clone: None,
+            outputs: VecDeque::new(),
+        };
+        if config.has_index_database {
+            core.start_index();
+        }
+        core.drain_components(now);
+        core
+    }
+
+    /// Returns the view of the ring.
+    pub fn view(&self) -> &View {
+        self.ring.view()
+    }
+
+    /// Returns replica control, for inspection.
+    pub fn replica(&self) -> &ReplicaControl {
+        &self.replica
+    }
+
+    /// Returns the totals since the start.
+    pub fn counters(&self) -> PeerCounters {
+        self.counters
+    }
+
+    /// Decides whether to store an upload. After `Ok`, [`PeerInput::UploadFinished`] must follow.
+    pub fn begin_upload(&mut self, now: BootTime, chunk_id: ChunkId) -> Result<(), UploadFailure> {
+        if self.phase != Phase::Running || self.view().local().retiring {
+            return Err(UploadFailure::Leaving);
+        }
+        if self.host.used_bytes >= self.host.capacity_bytes {
+            return Err(UploadFailure::NoSpace);
+        }
+        let is_accepted = self.replica.begin_upload(now, self.ring.view(), chunk_id);
+        self.drain_components(now);
+        if is_accepted { Ok(()) } else { Err(UploadFailure::Busy) }
+    }
+
+    /// Applies one event. After [`PeerOutput::Exit`] it has no effect.
+    pub fn handle_input(&mut self, now: BootTime, input: PeerInput) {
+        if self.phase == Phase::Exited {
+            return;
+        }
+        match input {
+            PeerInput::Message(sender_id, message) => self.handle_message(now, sender_id, message),
+            PeerInput::Request(token, caller, request) => {
+                self.handle_request(now, token, caller, request);
+            }
+            PeerInput::Response(call_id, result) => {
+                self.procedures.handle_response(now, call_id, result);
+            }
+            PeerInput::ConnectionFailure(contact, failure) => {
+                self.ring.handle_connection_failure(now, contact, failure);
+                if failure == ConnectionFailure::Refused {
+                    self.report_peer_down(contact.peer_id);
+                }
+            }
+            PeerInput::Index(output) => self.handle_index_output(now, output),
+            PeerInput::UploadFinished(chunk_id, length) => {
+                self.counters.uploaded_chunk_count += u64::from(length.is_some());
+                self.counters.uploaded_bytes += length.map_or(0, u64::from);
+                let is_stored = self.record_stored_chunk(chunk_id, length);
+                self.notify_replica(now, ReplicaInput::UploadFinished { chunk_id, is_stored });
+            }
+            PeerInput::PullFinished(chunk_id, length) => {
+                self.active_pulls.remove(&chunk_id);
+                self.counters.pulled_chunk_count += u64::from(length.is_some());
+                self.counters.pulled_bytes += length.map_or(0, u64::from);
+                let is_stored = self.record_stored_chunk(chunk_id, length);
+                self.notify_replica(now, ReplicaInput::PullFinished { chunk_id, is_stored });
+            }
+            PeerInput::ChunkLost(chunk_id) => {
+                self.notify_replica(now, ReplicaInput::ChunkLost(chunk_id));
+            }
+            PeerInput::DeleteFinished(segment_id, chunks) => {
+                if let Some(held) = self.inventory.remove(&segment_id)
+                    && held & !chunks != 0
+                {
+                    self.inventory.insert(segment_id, held & !chunks);
+                }
+                self.notify_replica(now, ReplicaInput::DeleteFinished(segment_id, chunks));
+            }
+            PeerInput::VerifyFinished(verify_id, intact) => {
+                self.notify_replica(now, ReplicaInput::VerifyFinished(verify_id, intact));
+            }
+            PeerInput::ScrubProgress(progress) => self.scrub = progress,
+            PeerInput::HostState(host) => self.update_host_state(now, host),
+            PeerInput::Seeds(seeds) => self.ring.set_seeds(seeds),
+            PeerInput::Leave => self.begin_leave(now),
+        }
+        self.drain_components(now);
+    }
+
+    /// Runs the timers that are due at `now`. An early call has no effect.
+    pub fn handle_timeout(&mut self, now: BootTime) {
+        if self.phase == Phase::Exited {
+            return;
+        }
+        let is_due = |deadline: Option<BootTime>| deadline.is_some_and(|deadline| deadline <= now);
+        if is_due(self.ring.poll_timeout()) {
+            self.ring.handle_timeout(now);
+            self.drain_components(now);
+        }
+        if is_due(self.replica.poll_timeout()) {
+            self.replica.handle_timeout(now, self.ring.view());
+        }
+        self.procedures.handle_timeout(now);
+        self.refresh_registrations(now);
+        self.drain_components(now);
+        self.check_leave(now);
+    }
+
+    /// Returns the next action.
+    pub fn poll_output(&mut self) -> Option<PeerOutput> {
+        self.outputs.pop_front()
+    }
+
+    /// Returns the next deadline for [`Self::handle_timeout`]. It can be in the past.
+    pub fn poll_timeout(&self) -> Option<BootTime> {
+        let leave_check = match self.phase {
+            Phase::Running => None,
+            Phase::Leaving { next_check, .. } => Some(next_check),
+            Phase::Exited => return None,
+        };
+        let deadlines = [
+            self.ring.poll_timeout(),
+            self.replica.poll_timeout(),
+            self.procedures.poll_timeout(),
+            self.hosted_groups.poll_timeout(),
+            leave_check,
+        ];
+        deadlines.into_iter().flatten().min()
+    }
+
+    fn handle_message(&mut self, now: BootTime, sender_id: PeerId, message: PeerMessage) {
+        match message {
+            PeerMessage::Ring(message) => self.ring.handle_message(now, sender_id, message),
+            PeerMessage::Replica(message) => {
+                self.notify_replica(now, ReplicaInput::Message(sender_id, message));
+            }
+            PeerMessage::Consensus(message) => {
+                self.send_to_index(IndexInput::Message { sender: sender_id, message });
+            }
+            PeerMessage::VoterRegistration(registration) => {
+                self.voter_records.insert_record(now, sender_id, &registration);
+            }
+        }
+    }
+
+    fn record_stored_chunk(&mut self, chunk_id: ChunkId, length: Option<u32>) -> bool {
+        if length.is_some() {
+            *self.inventory.entry(chunk_id.segment_id()).or_default() |= chunk_id.bit();
+        }
+        length.is_some()
+    }
+
+    fn count_chunks(&self) -> u64 {
+        self.inventory.values().map(|held| u64::from(held.count_ones())).sum()
+    }
+
+    fn notify_replica(&mut self, now: BootTime, input: ReplicaInput) {
+        self.replica.handle_input(now, self.ring.view(), input);
+    }
+
+    /// Passes outputs between the components, and to the driver, until none is left.
+    fn drain_components(&mut self, now: BootTime) {
+        loop {
+            if let Some(output) = self.ring.poll_output() {
+                self.handle_ring_output(now, output);
+            } else if let Some(output) = self.replica.poll_output() {
+                self.handle_replica_output(now, output);
+            } else if let Some(completion) = self.procedures.poll_completion(&mut self.outputs) {
+                self.handle_completion(now, completion);
+            } else {
+                return;
+            }
+        }
+    }
+
+    fn handle_ring_output(&mut self, now: BootTime, output: RingOutput) {
+        match output {
+            RingOutput::Send { target, message } => {
+                self.outputs.push_back(PeerOutput::Send(target, PeerMessage::Ring(message)));
+            }
+            RingOutput::Persist(contacts) => {
+                self.outputs.push_back(PeerOutput::PersistNeighbors(contacts));
+            }
+            RingOutput::Event(event) => {
+                self.handle_ring_event(now, &event);
+                self.notify_replica(now, ReplicaInput::Ring(event));
+            }
+        }
+    }
+
+    fn handle_ring_event(&mut self, now: BootTime, event: &RingEvent) {
+        match event {
+            RingEvent::Up(peer) | RingEvent::Restarted(peer) => {
+                tracing::debug!(peer_id = %peer.peer_id(), address = %peer.contact.address, "neighbor is up");
+                self.register_at_neighbor(peer.contact);
+            }
+            RingEvent::Down(peer, reason) => {
+                tracing::debug!(peer_id = %peer.peer_id(), ?reason, "neighbor is down");
+                if *reason != DownReason::Displaced {
+                    self.voter_records.remove_peer(peer.peer_id());
+                    self.report_peer_down(peer.peer_id());
+                }
+            }
+            RingEvent::CloneDetected { counted, ignored } => {
+                tracing::warn!("{}", status::describe_clone(*counted, *ignored));
+                self.last_clone = Some((now, *counted, *ignored));
+            }
+            RingEvent::StabilityChanged(is_stable) => {
+                let neighbor_count = self.view().count_neighbors();
+                tracing::info!(is_stable, neighbor_count, "stability of the ring view changed");
+            }
+            RingEvent::Changed(_) => {}
+        }
+    }
+
+    fn handle_replica_output(&mut self, now: BootTime, output: ReplicaOutput) {
+        let output = match output {
+            ReplicaOutput::Send(contact, message) => {
+                PeerOutput::Send(contact.into(), PeerMessage::Replica(message))
+            }
+            ReplicaOutput::Pull { chunk_id, sources, class } => {
+                self.active_pulls.insert(chunk_id);
+                PeerOutput::Pull { chunk_id, sources, class }
+            }
+            ReplicaOutput::CancelPull(chunk_id) => PeerOutput::CancelPull(chunk_id),
+            ReplicaOutput::Delete(segment_id, chunks, reason) => {
+                *match reason {
+                    DeleteReason::Dropped => &mut self.counters.dropped_chunk_count,
+                    DeleteReason::Reclaimed => &mut self.counters.reclaimed_chunk_count,
+                    DeleteReason::Lost => &mut self.counters.corrupt_chunk_count,
+                } += u64::from(chunks.count_ones());
+                PeerOutput::Delete(segment_id, chunks)
+            }
+            ReplicaOutput::Verify(verify_id, segment_id, chunks) => {
+                PeerOutput::Verify(verify_id, segment_id, chunks)
+            }
+            ReplicaOutput::PersistMetadata(segment_id, value) => {
+                PeerOutput::PersistMetadata(segment_id, value)
+            }
+            ReplicaOutput::CheckBlobs(blob_ids) => {
+                return self.procedures.check_blobs(now, self.ring.view(), blob_ids);
+            }
+            ReplicaOutput::LookUpSwarm(key) => {
+                return self.start_lookup(now, LookupUser::Replica, key);
+            }
+        };
+        self.outputs.push_back(output);
+    }
+
+    fn start_lookup(&mut self, now: BootTime, user: LookupUser, key: RingKey) {
+        self.procedures.start_lookup(now, self.ring.view(), user, key);
+    }
+
+    fn handle_completion(&mut self, now: BootTime, completion: Completion) {
+        match completion {
+            Completion::Blobs { blob_ids, dead_blob_ids } => {
+                self.notify_replica(now, ReplicaInput::BlobsChecked { blob_ids, dead_blob_ids });
+            }
+            Completion::Peers(LookupUser::Replica, key, members) => {
+                self.notify_replica(now, ReplicaInput::SwarmFound(key, members));
+            }
+            Completion::Peers(LookupUser::VoterRegistration, key, members) => {
+                self.send_registration(key, members);
+            }
+            Completion::Peers(user, key, contacts) => self.finish_peer_search(user, key, contacts),
+        }
+    }
+}

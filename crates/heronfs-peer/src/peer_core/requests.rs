@@ -1,0 +1,118 @@
+//! The answers to calls, and the role that each one requires.
+
+use heronfs_index::IndexInput;
+use heronfs_proto::admin::{RetireProgress, ScrubProgress};
+use heronfs_proto::consensus::GroupRequest;
+use heronfs_proto::control::{
+    Answer, Location, MAX_CONFIRMED_SEGMENTS, Request, Response, Subject,
+};
+use heronfs_proto::index::IndexError;
+use heronfs_proto::{BootTime, Identity, Role, SegmentId};
+
+use super::{PeerCore, PeerOutput, Phase, RequestToken};
+
+/// The index checks its own requests against the caller's role and grants.
+fn requires_admin(request: &Request) -> bool {
+    match request {
+        Request::Locate(_)
+        | Request::Index { .. }
+        | Request::ConfirmCopies(_)
+        | Request::GetStatus
+        | Request::ListRevocations { .. }
+        | Request::AddRevocations(_)
+        | Request::Group(GroupRequest::GetStatus(_)) => false,
+        Request::StartScrub
+        | Request::GetScrubProgress
+        | Request::SetRetiring(_)
+        | Request::Group(_) => true,
+    }
+}
+
+impl PeerCore {
+    pub(super) fn handle_request(
+        &mut self,
+        now: BootTime,
+        token: RequestToken,
+        identity: Identity,
+        request: Request,
+    ) {
+        let response = match request {
+            _ if requires_admin(&request) && identity.role != Role::Admin => {
+                Response::Denied(format!(
+                    "permission denied: credential {:?} has role {:?}, expected Admin",
+                    identity.name, identity.role
+                ))
+            }
+            Request::Locate(subject) => Response::Location(self.locate_subject(now, subject)),
+            Request::Index { .. } if !self.index.is_started => {
+                Response::Index(IndexError::NotVoter.into())
+            }
+            Request::Index { group, request } => {
+                let token = token.0;
+                return self.send_to_index(IndexInput::Request { token, identity, group, request });
+            }
+            Request::Group(request) => {
+                let token = token.0;
+                return self.send_to_index(IndexInput::GroupRequest { token, identity, request });
+            }
+            Request::ListRevocations { .. } | Request::AddRevocations(_) => {
+                Response::Failed("the transport answers requests about revocations".to_owned())
+            }
+            Request::ConfirmCopies(segment_ids) => self.confirm_copies(&segment_ids),
+            Request::GetStatus => Response::Status(Box::new(self.get_status(now))),
+            Request::StartScrub => Response::Scrub(self.start_scrub()),
+            Request::GetScrubProgress => Response::Scrub(self.scrub),
+            Request::SetRetiring(is_retiring) => {
+                self.set_retiring(now, is_retiring);
+                Response::Retire(RetireProgress {
+                    chunk_count: self.count_chunks() + self.active_pulls.len() as u64,
+                    group_count: self.hosted_groups.list_summaries().len() as u64,
+                })
+            }
+        };
+        self.outputs.push_back(PeerOutput::Reply(token, response));
+    }
+
+    fn locate_subject(&self, now: BootTime, subject: Subject) -> Location {
+        let (view, key) = (self.view(), subject.ring_key());
+        let answer = match subject {
+            Subject::Swarm(_) => view.get_swarm(key).map(|swarm| {
+                Answer::Peers(swarm.list_members().map(|peer| peer.contact).collect())
+            }),
+            Subject::Holders(segment_id) => {
+                self.replica.list_holders(view, segment_id).map(Answer::Holders)
+            }
+            Subject::Placement(segment_id) => {
+                self.replica.list_placement(view, segment_id).map(Answer::Peers)
+            }
+            Subject::Voters(_) => (view.get_swarm(key).is_some()
+                || self.hosted_groups.contains(key))
+            .then(|| Answer::Peers(self.list_voters(now, key))),
+        };
+        Location { responder: view.local().contact, nearest: view.list_nearest(key), answer }
+    }
+
+    fn confirm_copies(&self, segment_ids: &[SegmentId]) -> Response {
+        if segment_ids.len() > MAX_CONFIRMED_SEGMENTS {
+            return Response::Failed(format!(
+                "the request names {} segments, the limit is {MAX_CONFIRMED_SEGMENTS}",
+                segment_ids.len()
+            ));
+        }
+        let get_bitmap = |segment_id: &SegmentId| match self.phase {
+            Phase::Running => self.replica.get_held_chunks(*segment_id),
+            Phase::Leaving { .. } | Phase::Exited => 0,
+        };
+        Response::Copies(segment_ids.iter().map(get_bitmap).collect())
+    }
+
+    fn start_scrub(&mut self) -> ScrubProgress {
+        if !self.scrub.is_running {
+            let total_chunk_count = self.count_chunks();
+            self.scrub =
+                ScrubProgress { total_chunk_count, is_running: true, ..Default::default() };
+            self.outputs.push_back(PeerOutput::StartScrub);
+        }
+        self.scrub
+    }
+}

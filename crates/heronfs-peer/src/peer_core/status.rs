@@ -1,0 +1,85 @@
+//! The status report.
+
+use std::time::Duration;
+
+use heronfs_proto::admin::{PeerStatus, PeerSummary};
+use heronfs_proto::ring::PeerInfo;
+use heronfs_proto::{BootTime, Contact};
+
+use super::PeerCore;
+
+/// A clone stays in the warnings for this long after its last detection.
+const CLONE_WARNING_LIFETIME: Duration = Duration::from_secs(600);
+/// A peer with this overnight uptime, in percent, is reported as stable.
+const STABLE_PERCENT: u8 = 80;
+
+fn summarize_peer(peer: &PeerInfo) -> PeerSummary {
+    PeerSummary {
+        contact: peer.contact,
+        zone: peer.zone.clone(),
+        used_bytes: peer.used_bytes,
+        capacity_bytes: peer.capacity_bytes,
+        is_stable: peer.stability >= STABLE_PERCENT,
+        is_link_busy: peer.link_busy,
+        is_leaving: peer.leaving,
+        is_retiring: peer.retiring,
+    }
+}
+
+pub(super) fn describe_clone(counted: Contact, ignored: Contact) -> String {
+    format!(
+        "peer {} runs at both {} and {}, which count as one copy: the data directory was cloned; \
+         stop one of them and delete its data directory",
+        counted.peer_id, counted.address, ignored.address
+    )
+}
+
+impl PeerCore {
+    /// Returns this peer's own view. This visits every known segment.
+    pub fn get_status(&self, now: BootTime) -> PeerStatus {
+        let view = self.view();
+        let copies = self.replica.summarize_copies(view);
+        let neighbors = view.list_peers().filter(|peer| peer.peer_id() != view.local().peer_id());
+        PeerStatus {
+            summary: PeerSummary {
+                used_bytes: self.host.used_bytes,
+                capacity_bytes: self.host.capacity_bytes,
+                ..summarize_peer(view.local())
+            },
+            incarnation: view.local().incarnation,
+            version: env!("CARGO_PKG_VERSION").to_owned(),
+            uptime_seconds: (now - self.started_at).as_secs(),
+            is_view_stable: view.is_view_stable(),
+            neighbors: neighbors.map(|peer| summarize_peer(peer)).collect(),
+            chunk_count: self.count_chunks(),
+            active_pull_count: self.active_pulls.len() as u64,
+            counters: self.counters,
+            copy_histogram: copies.copy_histogram,
+            segments_at_risk: copies.segments_at_risk,
+            groups: self.hosted_groups.list_summaries().collect(),
+            warnings: self.list_warnings(now),
+        }
+    }
+
+    fn list_warnings(&self, now: BootTime) -> Vec<String> {
+        let mut warnings = Vec::new();
+        if let Some((detected_at, counted, ignored)) = self.last_clone
+            && now - detected_at < CLONE_WARNING_LIFETIME
+        {
+            warnings.push(describe_clone(counted, ignored));
+        }
+        let (used_bytes, capacity_bytes) = (self.host.used_bytes, self.host.capacity_bytes);
+        if used_bytes >= capacity_bytes - capacity_bytes / 10 {
+            warnings.push(format!(
+                "the disk is nearly full: chunks use {used_bytes} of {capacity_bytes} bytes"
+            ));
+        }
+        if self.counters.corrupt_chunk_count > 0 {
+            warnings.push(format!(
+                "{} corrupt or missing chunks were withdrawn since the start; check the disk",
+                self.counters.corrupt_chunk_count
+            ));
+        }
+        warnings
+    }
+}

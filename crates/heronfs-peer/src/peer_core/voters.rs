@@ -1,0 +1,176 @@
+//! Voter registration, by which a lookup finds an index group whose voters have left its swarm.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use heronfs_index::HostedGroup;
+use heronfs_proto::admin::GroupSummary;
+use heronfs_proto::control::{PeerMessage, VoterRegistration};
+use heronfs_proto::{BootTime, Contact, PeerId, RingKey};
+
+use super::procedures::LookupUser;
+use super::{PeerCore, PeerOutput};
+
+/// A voter in its group's swarm refreshes rarely: the ring reports its failure and new members.
+const MEMBER_REFRESH_INTERVAL: Duration = Duration::from_secs(20);
+const GUEST_REFRESH_INTERVAL: Duration = Duration::from_secs(3);
+/// A record of a neighbor, and of any other peer, is ignored after this long.
+const NEIGHBOR_RECORD_LIFETIME: Duration = Duration::from_secs(45);
+const GUEST_RECORD_LIFETIME: Duration = Duration::from_secs(10);
+/// At the bound, expired records are removed, and new ones are ignored if there are none.
+const MAX_VOTER_RECORD_COUNT: usize = 16_384;
+
+/// The groups in which this peer is a voter, and when each is registered next.
+#[derive(Debug, Default)]
+pub(super) struct HostedGroups(BTreeMap<RingKey, (HostedGroup, BootTime)>);
+
+impl HostedGroups {
+    pub(super) fn poll_timeout(&self) -> Option<BootTime> {
+        self.0.values().map(|(_, refresh_at)| *refresh_at).min()
+    }
+
+    pub(super) fn contains(&self, group: RingKey) -> bool {
+        self.0.contains_key(&group)
+    }
+
+    pub(super) fn list_summaries(&self) -> impl ExactSizeIterator<Item = GroupSummary> {
+        self.0.iter().map(|(group, (hosted, _))| GroupSummary {
+            group: *group,
+            voters: hosted.voters.clone(),
+            leader_id: hosted.leader,
+        })
+    }
+}
+
+#[derive(Debug)]
+struct VoterRecord {
+    contact: Contact,
+    is_leader: bool,
+    received_at: BootTime,
+}
+
+/// The registrations that this peer has received.
+#[derive(Debug, Default)]
+pub(super) struct VoterRecords(BTreeMap<(RingKey, PeerId), VoterRecord>);
+
+impl VoterRecords {
+    pub(super) fn insert_record(
+        &mut self,
+        now: BootTime,
+        peer_id: PeerId,
+        message: &VoterRegistration,
+    ) {
+        let key = (message.group, peer_id);
+        if !self.0.contains_key(&key) {
+            self.0.retain(|_, record| now - record.received_at < NEIGHBOR_RECORD_LIFETIME);
+            if self.0.len() >= MAX_VOTER_RECORD_COUNT {
+                return;
+            }
+        }
+        let contact = Contact { peer_id, address: message.address };
+        self.0.insert(key, VoterRecord { contact, is_leader: message.is_leader, received_at: now });
+    }
+
+    pub(super) fn remove_peer(&mut self, removed_id: PeerId) {
+        self.0.retain(|(_, peer_id), _| *peer_id != removed_id);
+    }
+}
+
+impl PeerCore {
+    /// Returns the known voters of `group`: the leader first, and suspected peers last.
+    pub(super) fn list_voters(&self, now: BootTime, group: RingKey) -> Vec<Contact> {
+        let view = self.view();
+        let records = self.voter_records.0.range((group, PeerId(0))..=(group, PeerId(u128::MAX)));
+        let mut records: Vec<_> = records
+            .map(|(_, record)| record)
+            .filter(|record| {
+                let is_neighbor = view.get_peer(record.contact.peer_id).is_some();
+                let lifetime =
+                    if is_neighbor { NEIGHBOR_RECORD_LIFETIME } else { GUEST_RECORD_LIFETIME };
+                now - record.received_at < lifetime
+            })
+            .collect();
+        records.sort_by_key(|record| (!record.is_leader, now - record.received_at));
+        let mut voters = self
+            .hosted_groups
+            .0
+            .get(&group)
+            .map_or(Vec::new(), |(hosted, _)| hosted.voters.clone());
+        for record in records {
+            match voters.iter_mut().find(|voter| voter.peer_id == record.contact.peer_id) {
+                Some(voter) => *voter = record.contact,
+                None => voters.push(record.contact),
+            }
+        }
+        for voter in &mut voters {
+            *voter = view.get_peer(voter.peer_id).map_or(*voter, |peer| peer.contact);
+        }
+        voters.sort_by_key(|voter| view.is_suspected(voter.peer_id));
+        voters
+    }
+
+    pub(super) fn update_hosted_group(
+        &mut self,
+        now: BootTime,
+        group: RingKey,
+        status: Option<HostedGroup>,
+    ) {
+        let local_id = Some(self.view().local().peer_id());
+        let previous = self.hosted_groups.0.remove(&group);
+        let was_leader = previous.as_ref().map(|(hosted, _)| hosted.leader == local_id);
+        let is_leader = status.as_ref().map(|hosted| hosted.leader == local_id);
+        if is_leader != was_leader {
+            let role = is_leader.map_or("none", |is| if is { "leader" } else { "voter" });
+            tracing::info!(group = format_args!("{:016x}", group.0), role, "index role changed");
+        }
+        if let Some(hosted) = status {
+            let refresh_at = previous.filter(|_| is_leader == was_leader).map_or(now, |(_, at)| at);
+            self.hosted_groups.0.insert(group, (hosted, refresh_at));
+            self.refresh_registrations(now);
+        }
+    }
+
+    /// Makes every registration due, because the advertised address has changed.
+    pub(super) fn expire_registrations(&mut self, now: BootTime) {
+        self.hosted_groups.0.values_mut().for_each(|(_, refresh_at)| *refresh_at = now);
+    }
+
+    pub(super) fn refresh_registrations(&mut self, now: BootTime) {
+        let mut due_groups = Vec::new();
+        for (group, (_, refresh_at)) in &mut self.hosted_groups.0 {
+            if *refresh_at <= now {
+                let members: Option<Vec<_>> = (self.ring.view().get_swarm(*group))
+                    .map(|swarm| swarm.list_members().map(|peer| peer.contact).collect());
+                let is_member = members.is_some();
+                *refresh_at =
+                    now + if is_member { MEMBER_REFRESH_INTERVAL } else { GUEST_REFRESH_INTERVAL };
+                due_groups.push((*group, members));
+            }
+        }
+        for (group, members) in due_groups {
+            match members {
+                Some(members) => self.send_registration(group, members),
+                None => self.start_lookup(now, LookupUser::VoterRegistration, group),
+            }
+        }
+    }
+
+    /// Registers at a new or restarted neighbor that is, or may soon be, in a group's swarm.
+    pub(super) fn register_at_neighbor(&mut self, neighbor: Contact) {
+        for group in self.hosted_groups.0.keys().copied().collect::<Vec<_>>() {
+            if self.view().get_swarm(group).is_none_or(|swarm| swarm.contains(neighbor.peer_id)) {
+                self.send_registration(group, vec![neighbor]);
+            }
+        }
+    }
+
+    pub(super) fn send_registration(&mut self, group: RingKey, receivers: Vec<Contact>) {
+        let Some((hosted, _)) = self.hosted_groups.0.get(&group) else { return };
+        let Contact { peer_id: local_id, address } = self.view().local().contact;
+        let is_leader = hosted.leader == Some(local_id);
+        let message =
+            PeerMessage::VoterRegistration(VoterRegistration { group, address, is_leader });
+        let receivers = receivers.into_iter().filter(|receiver| receiver.peer_id != local_id);
+        self.outputs.extend(receivers.map(|to| PeerOutput::Send(to.into(), message.clone())));
+    }
+}
