@@ -4,6 +4,7 @@ use std::io;
 use std::sync::Arc;
 use std::time::Duration;
 
+use heronfs_exchange::BlockServer;
 use heronfs_net::{Connection, ConnectionKind, ControlPool, Listener};
 use heronfs_proto::Role;
 use heronfs_proto::transfer::TransferMode;
@@ -12,6 +13,7 @@ use tokio::runtime::Handle;
 
 use super::data_plane::DataPlane;
 use super::pull_source::serve_pulls;
+use super::reads::StoredChunks;
 
 /// A transfer connection must send its mode within this time.
 const MODE_TIMEOUT: Duration = Duration::from_secs(10);
@@ -20,16 +22,31 @@ const MODE_TIMEOUT: Duration = Duration::from_secs(10);
 pub(super) struct BulkServers {
     plane: Arc<DataPlane>,
     uploads: UploadServer<DataPlane>,
+    reads: Arc<BlockServer<StoredChunks>>,
 }
 
 impl BulkServers {
     pub(super) fn new(plane: Arc<DataPlane>) -> Self {
-        Self { uploads: UploadServer::new(plane.network.clone(), plane.clone()), plane }
+        Self {
+            uploads: UploadServer::new(plane.network.clone(), plane.clone()),
+            reads: BlockServer::new(plane.network.clone(), StoredChunks::new(plane.clone())),
+            plane,
+        }
+    }
+
+    pub(super) fn plane(&self) -> &DataPlane {
+        &self.plane
+    }
+
+    /// Returns the bytes sent to readers since the start.
+    pub(super) fn get_served_bytes(&self) -> u64 {
+        self.reads.get_served_bytes()
     }
 
     async fn serve_connection(&self, mut connection: Connection) -> io::Result<()> {
         connection.reregister()?;
         if connection.kind() == ConnectionKind::Read {
+            self.reads.clone().serve_connection(connection).await;
             return Ok(());
         }
         match tokio::time::timeout(MODE_TIMEOUT, connection.read_frame()).await?? {

@@ -19,6 +19,7 @@ use crate::storm_control::Direction;
 use crate::{PeerCore, PeerInput};
 
 /// Work for the control thread, which owns the [`PeerCore`].
+#[expect(clippy::large_enum_variant, reason = "the large variant is the frequent one")]
 pub(super) enum CoreCommand {
     Input(PeerInput),
     Access(Box<dyn FnOnce(&mut PeerCore) + Send>),

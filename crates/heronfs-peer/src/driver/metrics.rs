@@ -19,23 +19,27 @@ use prometheus_client::metrics::info::Info;
 use prometheus_client::registry::Registry;
 use tokio::net::TcpListener;
 
+use super::connections::BulkServers;
 use super::data_plane::DataPlane;
 
 const OPENMETRICS_TYPE: &str = "application/openmetrics-text; version=1.0.0; charset=utf-8";
 
-pub(super) async fn serve_metrics(listener: TcpListener, plane: Arc<DataPlane>) {
-    let router = Router::new().route("/metrics", get(get_metrics)).with_state(plane);
+pub(super) async fn serve_metrics(listener: TcpListener, servers: Arc<BulkServers>) {
+    let router = Router::new().route("/metrics", get(get_metrics)).with_state(servers);
     if let Err(error) = axum::serve(listener, router).await {
         tracing::error!(%error, "the metrics endpoint failed");
     }
 }
 
-async fn get_metrics(State(plane): State<Arc<DataPlane>>) -> Result<impl IntoResponse, StatusCode> {
+async fn get_metrics(
+    State(servers): State<Arc<BulkServers>>,
+) -> Result<impl IntoResponse, StatusCode> {
+    let plane = servers.plane();
     let status = plane.core.access_core(|core| core.get_status(BootTime::now())).await;
     let status = status.ok_or(StatusCode::SERVICE_UNAVAILABLE)?;
     let mut registry = Registry::with_prefix("heronfs");
-    register_gauges(&mut registry, &status, &plane);
-    register_counters(&mut registry, &status);
+    register_gauges(&mut registry, &status, plane);
+    register_counters(&mut registry, &status, servers.get_served_bytes());
     register_labelled_metrics(&mut registry, &status);
     let mut text = String::new();
     encode(&mut text, &registry).map_err(|_| StatusCode::INTERNAL_SERVER_ERROR)?;
@@ -86,9 +90,10 @@ fn register_gauges(registry: &mut Registry, status: &PeerStatus, plane: &DataPla
     }
 }
 
-fn register_counters(registry: &mut Registry, status: &PeerStatus) {
+fn register_counters(registry: &mut Registry, status: &PeerStatus, served_bytes: u64) {
     let counters = &status.counters;
     let counters = [
+        ("served_bytes", "Bytes sent to readers", served_bytes),
         ("pulled_chunks", "Chunks stored by a pull", counters.pulled_chunk_count),
         ("pulled_bytes", "Bytes stored by a pull", counters.pulled_bytes),
         ("uploaded_chunks", "Chunks stored by an upload", counters.uploaded_chunk_count),

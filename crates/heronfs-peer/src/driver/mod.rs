@@ -18,6 +18,7 @@ mod limiter;
 mod metrics;
 mod pull;
 mod pull_source;
+mod reads;
 mod scrub;
 mod startup;
 mod state_file;
@@ -143,14 +144,14 @@ async fn run_peer(
         limiter: Limiter::new(config.bandwidth_limit),
         pull_connections: Default::default(),
     });
+    let servers = Arc::new(BulkServers::new(plane.clone()));
     if let Some(address) = config.metrics_address {
         let binding = tokio::net::TcpListener::bind(address).await;
         let listener = binding.map_err(|cause| PeerError::Listen { address, cause })?;
         tracing::info!(address = %listener.local_addr().unwrap_or(address), "serving metrics");
-        tokio::spawn(metrics::serve_metrics(listener, plane.clone()));
+        tokio::spawn(metrics::serve_metrics(listener, servers.clone()));
     }
     forward_signals(&plane.core).map_err(PeerError::Runtime)?;
-    let servers = Arc::new(BulkServers::new(plane.clone()));
     tokio::spawn(accept_connections(listener, pool.clone(), servers, bulk.clone()));
     bulk.spawn(state.clone().run(disk));
     bulk.spawn(scrub::run_background_scrub(plane.clone(), state.clone(), config.scrub_period));

@@ -1,6 +1,7 @@
 //! The exchange between the core and this peer's `IndexService`.
 
 use std::collections::BTreeMap;
+use std::collections::btree_map::Entry;
 use std::sync::Arc;
 
 use heronfs_index::{IndexInput, IndexOutput};
@@ -80,8 +81,8 @@ impl PeerCore {
             let swarm = swarm.list_members().cloned().collect();
             let voters = self.list_voters(now, group);
             self.notify_index(IndexInput::Peers { group, swarm, voters });
-        } else if !self.index.searches.contains_key(&group) {
-            self.index.searches.insert(group, PeerSearch::default());
+        } else if let Entry::Vacant(entry) = self.index.searches.entry(group) {
+            entry.insert(PeerSearch::default());
             self.start_lookup(now, LookupUser::IndexSwarm, group);
             self.start_lookup(now, LookupUser::IndexVoters, group);
         }

@@ -15,6 +15,15 @@ const USAGE_CHANGE_DIVISOR: u64 = 100;
 /// They hear of a smaller change in the used space after at most this long.
 const USAGE_ANNOUNCEMENT_INTERVAL: Duration = Duration::from_secs(30);
 
+/// The percentages of the capacity at which replica control stops pulls, offers copies and stops
+/// placement. Neighbors hear of a crossing at once.
+const USAGE_THRESHOLDS: [u128; 3] = [85, 90, 100];
+
+fn count_exceeded_thresholds(used_bytes: u64, capacity_bytes: u64) -> usize {
+    let (used_bytes, capacity_bytes) = (u128::from(used_bytes), u128::from(capacity_bytes));
+    USAGE_THRESHOLDS.partition_point(|percent| 100 * used_bytes >= percent * capacity_bytes)
+}
+
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(super) enum Phase {
     Running,
@@ -36,6 +45,8 @@ impl PeerCore {
         let is_usage_due = now - self.usage_announced_at >= USAGE_ANNOUNCEMENT_INTERVAL;
         let is_moved = host.address != local.contact.address;
         let is_changed = is_moved
+            || count_exceeded_thresholds(host.used_bytes, host.capacity_bytes)
+                != count_exceeded_thresholds(local.used_bytes, local.capacity_bytes)
             || host.is_link_busy != local.link_busy
             || host.stability != local.stability
             || host.capacity_bytes.abs_diff(local.capacity_bytes) > tolerance

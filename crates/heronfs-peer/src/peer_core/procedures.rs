@@ -38,8 +38,8 @@ pub(super) enum LookupUser {
 
 #[derive(Debug)]
 enum Task {
-    Lookup(LookupUser, RingKey, Lookup),
-    Blobs(Vec<BlobId>, IndexCall),
+    Lookup(LookupUser, RingKey, Box<Lookup>),
+    Blobs(Vec<BlobId>, Box<IndexCall>),
 }
 
 /// The running procedures. Each user bounds its own number of them.
@@ -77,7 +77,7 @@ impl Procedures {
             _ => Subject::Swarm(key),
         };
         let lookup = Lookup::new(now, &self.router, subject, PROCEDURE_TIMEOUT);
-        self.insert_task(Task::Lookup(user, key, lookup));
+        self.insert_task(Task::Lookup(user, key, lookup.into()));
     }
 
     /// Asks the index about `blob_ids`, which are of one volume and not empty.
@@ -88,7 +88,7 @@ impl Procedures {
         let query = Query::GetBlobStatuses(blob_ids.clone());
         let request = IndexRequest::Query { query, consistency: Consistency::Tentative };
         let call = IndexCall::new(now, &self.router, group, request, PROCEDURE_TIMEOUT);
-        self.insert_task(Task::Blobs(blob_ids, call));
+        self.insert_task(Task::Blobs(blob_ids, call.into()));
     }
 
     fn add_contacts(&self, now: BootTime, view: &View, key: RingKey) {
@@ -142,13 +142,15 @@ impl Procedures {
             let task_ids = &mut self.task_ids;
             let completion = match self.tasks.get_mut(&task_id) {
                 Some(Task::Lookup(user, key, lookup)) => {
-                    drain_outputs(lookup, task_id, task_ids, outputs).map(|answer| match answer {
-                        Ok(Answer::Peers(members)) => Completion::Peers(*user, *key, members),
-                        _ => Completion::Peers(*user, *key, Vec::new()),
+                    drain_outputs(&mut **lookup, task_id, task_ids, outputs).map(|answer| {
+                        match answer {
+                            Ok(Answer::Peers(members)) => Completion::Peers(*user, *key, members),
+                            _ => Completion::Peers(*user, *key, Vec::new()),
+                        }
                     })
                 }
                 Some(Task::Blobs(blob_ids, call)) => {
-                    drain_outputs(call, task_id, task_ids, outputs)
+                    drain_outputs(&mut **call, task_id, task_ids, outputs)
                         .map(|result| complete_blob_check(std::mem::take(blob_ids), result))
                 }
                 None => None,

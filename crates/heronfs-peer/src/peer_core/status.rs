@@ -5,13 +5,12 @@ use std::time::Duration;
 use heronfs_proto::admin::{PeerStatus, PeerSummary};
 use heronfs_proto::ring::PeerInfo;
 use heronfs_proto::{BootTime, Contact};
+use heronfs_replica::STABLE_UPTIME_PERCENT;
 
 use super::PeerCore;
 
 /// A clone stays in the warnings for this long after its last detection.
 const CLONE_WARNING_LIFETIME: Duration = Duration::from_secs(600);
-/// A peer with this overnight uptime, in percent, is reported as stable.
-const STABLE_PERCENT: u8 = 80;
 
 fn summarize_peer(peer: &PeerInfo) -> PeerSummary {
     PeerSummary {
@@ -19,7 +18,7 @@ fn summarize_peer(peer: &PeerInfo) -> PeerSummary {
         zone: peer.zone.clone(),
         used_bytes: peer.used_bytes,
         capacity_bytes: peer.capacity_bytes,
-        is_stable: peer.stability >= STABLE_PERCENT,
+        is_stable: peer.stability >= STABLE_UPTIME_PERCENT,
         is_link_busy: peer.link_busy,
         is_leaving: peer.leaving,
         is_retiring: peer.retiring,
