@@ -3,6 +3,9 @@
 //! Of all completed drops of a chunk, take the one that was marked last. Its witnesses were unmarked
 //! after that moment, so none of them is among the completed drops, and their copies remain.
 
+#[cfg(test)]
+mod model_check;
+
 use std::collections::BTreeSet;
 
 use heronfs_proto::replica::WitnessReply;

@@ -1,0 +1,120 @@
+//! The drop protocol under stale views and delays.
+
+use std::time::Duration;
+
+use heronfs_proto::replica::{DropPlan, ReplicaBody, ReplicaMessage};
+use heronfs_proto::{Incarnation, SegmentId};
+use heronfs_replica::ReplicaInput;
+use rand::{RngExt, SeedableRng};
+use rand_chacha::ChaCha8Rng;
+
+use crate::cluster::*;
+
+/// Makes `holder` attempt a drop with `required_count` witnesses, whatever its own view says.
+fn propose_drop(
+    cluster: &mut Cluster,
+    segment_id: SegmentId,
+    holder: usize,
+    holders: &[usize],
+    required_count: u8,
+) {
+    let witnesses =
+        holders.iter().map(|&index| (cluster.peers[index].info.contact, CHUNKS)).collect();
+    let plan = DropPlan { chunks: CHUNKS, witnesses, required_count, is_move: false };
+    let message = ReplicaMessage {
+        incarnation: Incarnation(0),
+        body: ReplicaBody::ProposeDrop(segment_id, plan),
+    };
+    cluster.deliver(holder, ReplicaInput::Message(heronfs_proto::PeerId(0), message));
+}
+
+/// Stops the bitmap gossip, so that every view stays as it is and nothing is repaired.
+fn freeze_gossip(cluster: &mut Cluster, mut get_delay: impl FnMut() -> Duration + 'static) {
+    cluster.advance_time(seconds(1));
+    cluster.message_filter = Box::new(move |_, _, body| {
+        matches!(body, ReplicaBody::RequestWitness(_) | ReplicaBody::Witness(_))
+            .then(&mut get_delay)
+    });
+}
+
+#[test]
+fn ten_copies_fall_to_six_and_never_rise() {
+    for seed in 0..20 {
+        let (mut cluster, segment_id, _) = start_with_segment(seed, 30, 10);
+        cluster.advance_time(seconds(120));
+        cluster.assert_copy_count(segment_id, 6);
+        assert!(cluster.histories.values().all(|history| history == &[9, 8, 7, 6]));
+    }
+}
+
+#[test]
+fn concurrent_drops_of_one_surplus_copy_keep_six_copies() {
+    let (mut cluster, segment_id, holders) = start_with_segment(1, 18, 7);
+    cluster.message_filter =
+        Box::new(|_, _, body| (!matches!(body, ReplicaBody::Update(_))).then_some(seconds(1)));
+    for &holder in &holders {
+        propose_drop(&mut cluster, segment_id, holder, &holders, 6);
+    }
+    cluster.advance_time(seconds(100));
+    assert!(cluster.list_holders(segment_id).len() >= 6);
+}
+
+/// Replies outlive their marks, and unlinks stay queued for longer than the witness timeout.
+#[test]
+fn late_replies_and_slow_unlinks_never_take_four_copies_below_three() {
+    let mut drop_count = 0;
+    for seed in 0..100 {
+        let (mut cluster, segment_id, holders) = start_with_segment(seed, 4, 4);
+        let mut rng = ChaCha8Rng::seed_from_u64(seed);
+        freeze_gossip(&mut cluster, move || {
+            seconds(if rng.random_bool(0.2) { rng.random_range(0..40) } else { 0 })
+        });
+        cluster.delete_duration = seconds(100);
+        for _ in 0..100 {
+            let holder = holders[cluster.rng.random_range(0..4)];
+            propose_drop(&mut cluster, segment_id, holder, &holders, 0);
+            let pause = seconds(cluster.rng.random_range(0..12));
+            cluster.advance_time(pause);
+        }
+        cluster.advance_time(seconds(200));
+        assert!(cluster.histories.values().flatten().all(|&count| count >= 3), "seed {seed}");
+        drop_count += cluster.drop_count;
+    }
+    assert!(drop_count > 0);
+}
+
+#[test]
+fn replies_older_than_the_witness_timeout_do_not_count() {
+    let (mut cluster, segment_id, holders) = start_with_segment(2, 6, 6);
+    freeze_gossip(&mut cluster, || seconds(6));
+    propose_drop(&mut cluster, segment_id, holders[0], &holders, 3);
+    cluster.advance_time(seconds(60));
+    assert_eq!(cluster.drop_count, 0);
+    assert_eq!(
+        cluster.peers[holders[0]].process.as_ref().unwrap().0.get_held_chunks(segment_id),
+        CHUNKS
+    );
+}
+
+#[test]
+fn corrupt_witness_prevents_a_drop() {
+    let (mut cluster, segment_id, holders) = start_with_segment(3, 4, 4);
+    cluster.peers[holders[1]].corrupt.insert(segment_id);
+    propose_drop(&mut cluster, segment_id, holders[0], &holders, 3);
+    cluster.advance_time(seconds(60));
+    assert_eq!(cluster.drop_count, 0);
+}
+
+#[test]
+fn marked_chunk_is_neither_confirmed_nor_overwritten() {
+    let (mut cluster, segment_id, holders) = start_with_segment(4, 6, 6);
+    freeze_gossip(&mut cluster, || seconds(1));
+    propose_drop(&mut cluster, segment_id, holders[0], &holders, 3);
+    let (control, view) = cluster.peers[holders[0]].process.as_mut().unwrap();
+    assert_eq!(control.get_held_chunks(segment_id), 0);
+    assert!(!control.begin_upload(
+        cluster.now,
+        view,
+        segment_id.list_chunks(CHUNKS).next().unwrap()
+    ));
+}

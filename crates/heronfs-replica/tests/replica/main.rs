@@ -1,0 +1,10 @@
+//! Replica control on a small cluster in virtual time, with exact ring views.
+
+mod cluster;
+mod drops;
+mod fill;
+mod gossip;
+mod moves;
+mod rank;
+mod reclaim;
+mod repair;

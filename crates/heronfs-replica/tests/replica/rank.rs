@@ -1,0 +1,67 @@
+//! The order of the placement answer and of repair candidates.
+
+use std::collections::BTreeSet;
+
+use heronfs_proto::ring::PeerInfo;
+
+use crate::cluster::*;
+
+/// Returns the first 6 peers of the placement of each of 500 segments on 16 peers.
+fn place_segments(configure: impl Fn(usize, &mut PeerInfo)) -> Vec<Vec<usize>> {
+    let mut cluster = Cluster::new(1, 16);
+    cluster.peers.iter_mut().enumerate().for_each(|(index, peer)| configure(index, &mut peer.info));
+    cluster.start_all();
+    (0..500)
+        .map(|sequence| cluster.list_placement(create_segment_id(sequence))[..6].to_vec())
+        .collect()
+}
+
+fn count_below(indexes: &[usize], limit: usize) -> usize {
+    indexes.iter().filter(|&&index| index < limit).count()
+}
+
+#[test]
+fn copies_go_to_distinct_hosts() {
+    for holders in place_segments(|index, info| info.host_id = index.min(5) as u64) {
+        assert_eq!(holders.iter().map(|index| index.min(&5)).collect::<BTreeSet<_>>().len(), 6);
+    }
+}
+
+#[test]
+fn copies_spread_evenly_over_two_zones_of_one_host() {
+    let placements =
+        place_segments(|index, info| (info.host_id, info.zone) = (0, (index < 4).to_string()));
+    assert!(placements.iter().all(|holders| count_below(holders, 4) == 3));
+}
+
+#[test]
+fn three_copies_go_to_stable_peers_and_the_others_anywhere() {
+    let placements =
+        place_segments(|index, info| info.stability = if index < 5 { 100 } else { 20 });
+    let stable_counts: Vec<_> = placements.iter().map(|holders| count_below(holders, 5)).collect();
+    assert_eq!(stable_counts.iter().min(), Some(&3));
+    assert!(stable_counts.iter().sum::<usize>() < 4 * 500);
+}
+
+#[test]
+fn peers_with_more_free_space_receive_more_copies() {
+    let placements = place_segments(|index, info| {
+        info.capacity_bytes = if index < 8 { 4 << 40 } else { 1 << 40 }
+    });
+    let large_count: usize = placements.iter().map(|holders| count_below(holders, 8)).sum();
+    assert!(large_count > 4 * 500, "{large_count} of 3000 copies are on the large peers");
+}
+
+#[test]
+fn peer_with_an_idle_link_repairs_first() {
+    for seed in 0..10 {
+        let (mut cluster, segment_id, holders) = start_with_segment(seed, 12, 3);
+        let idle_index = (0..12).find(|index| !holders.contains(index)).unwrap();
+        (0..12).for_each(|index| {
+            cluster.update_peer(index, |info| info.link_busy = index != idle_index)
+        });
+        cluster.stop_peers([holders[0]]);
+        cluster.advance_time(seconds(10));
+        assert!(cluster.list_holders(segment_id).contains(&idle_index));
+    }
+}
