@@ -16,6 +16,7 @@ use crate::driver::CallDriver;
 use crate::error::expect_reply;
 use crate::progress::Progress;
 use crate::sequence::{MutateCall, SegmentCopies};
+use crate::write::WriteState;
 use crate::{ClientConfig, Error, ProgressSnapshot, Result};
 
 /// How long [`Client::close`] waits for cleanup. The index also cleans up by itself, later.
@@ -33,6 +34,7 @@ struct SharedState {
     pool: ControlPool,
     router: Router,
     progress: Progress,
+    write_state: WriteState,
     runtime: Handle,
     cleanup_tasks: TaskTracker,
 }
@@ -49,6 +51,7 @@ impl Client {
             pool: ControlPool::new(network.clone()).0,
             router: Router::new(config.seeds.clone()),
             progress: Progress::default(),
+            write_state: WriteState::new(network),
             runtime: Handle::current(),
             cleanup_tasks: TaskTracker::new(),
             config,
@@ -177,6 +180,10 @@ impl Client {
 
     pub(crate) fn progress(&self) -> &Progress {
         &self.shared.progress
+    }
+
+    pub(crate) fn write_state(&self) -> &WriteState {
+        &self.shared.write_state
     }
 
     pub(crate) fn create_call_driver(&self) -> CallDriver<'_> {

@@ -8,6 +8,7 @@ mod error;
 mod namespace;
 mod progress;
 pub mod sequence;
+mod write;
 
 pub use admin::{FileHealth, FsckSummary, RingCrawl};
 pub use client::Client;
@@ -19,3 +20,4 @@ pub use heronfs_proto::path::{Name, RemotePath};
 pub use heronfs_routing::Group;
 pub use namespace::WriteOptions;
 pub use progress::ProgressSnapshot;
+pub use write::{PutItem, PutSource, StoredContent, Upload};

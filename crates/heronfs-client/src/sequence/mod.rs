@@ -5,8 +5,10 @@
 //! 2. A [`BlobUpload`] places the segments, has each chunk transferred and keeps the blob alive.
 //! 3. A [`MutateCall`] confirms the copies again, commits, and aborts if the reply is lost.
 
+mod blob_upload;
 mod copy_check;
 mod mutate_call;
 
+pub use blob_upload::{Allocation, BlobUpload, ChunkTransfer, StoredBlob};
 pub use copy_check::SegmentCopies;
 pub use mutate_call::{MutateCall, MutationResults};

@@ -1,0 +1,361 @@
+//! The upload of one blob: placement, retries, keep-alives and the list of chunk hashes.
+
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::sync::Arc;
+use std::time::Duration;
+
+use heronfs_proto::control::{Answer, CallError, Response, Subject};
+use heronfs_proto::index::{
+    BlobManifest, ChunkHashes, IndexError, IndexRequest, IndexResponse, MAX_HASH_COUNT, Reply,
+    UPLOAD_KEEP_ALIVE_INTERVAL, UploadRequest,
+};
+use heronfs_proto::{BlobId, BootTime, Capability, ChunkId, Contact, Hash, MIN_COPIES, SegmentId};
+use heronfs_routing::{
+    CallId, CallSet, IndexCall, Lookup, Output, Procedure, Router, RoutingError,
+};
+use heronfs_transfer::UploadError;
+
+use super::SegmentCopies;
+use crate::{Error, Result};
+
+/// The delay before a segment whose placement failed is placed again.
+const PLACEMENT_RETRY_DELAY: Duration = Duration::from_millis(200);
+
+/// A pending upload that the index has allocated.
+#[derive(Clone, Debug)]
+pub struct Allocation {
+    /// The blob.
+    pub blob_id: BlobId,
+    /// Permits writing the blob.
+    pub capability: Capability,
+    /// The time at which the request that allocated the blob was sent.
+    pub requested_at: BootTime,
+}
+
+/// An instruction to send one chunk. Its result goes to [`BlobUpload::handle_transfer_result`].
+#[derive(Clone, Debug)]
+pub struct ChunkTransfer {
+    /// The chunk.
+    pub chunk_id: ChunkId,
+    /// The peers that should store the chunk's segment, best first.
+    pub candidates: Arc<[Contact]>,
+    /// Permits writing the chunk.
+    pub capability: Capability,
+}
+
+/// A blob whose chunks have all been stored.
+#[derive(Clone, Debug)]
+pub struct StoredBlob {
+    /// The description to commit.
+    pub manifest: BlobManifest,
+    /// The copies to confirm before the commit.
+    pub copies: BTreeMap<SegmentId, SegmentCopies>,
+}
+
+#[derive(Debug)]
+enum Placement {
+    Scheduled(BootTime),
+    Locating(Box<Lookup>),
+}
+
+/// Has every chunk of a blob stored on at least 3 peers. It never sees the bytes.
+///
+/// After every input, also call [`Self::poll_transfer`] until it returns `None`.
+#[derive(Debug)]
+pub struct BlobUpload {
+    router: Router,
+    allocation: Allocation,
+    timeout: Duration,
+    calls: CallSet<Result<StoredBlob>>,
+    /// The hashes that the index does not have yet.
+    manifest: BlobManifest,
+    chunk_count: u32,
+    is_input_complete: bool,
+    /// The chunks that wait for the candidates of their segment.
+    unplaced_chunks: BTreeSet<ChunkId>,
+    placements: BTreeMap<SegmentId, Placement>,
+    candidates: BTreeMap<SegmentId, Arc<[Contact]>>,
+    transfers: VecDeque<ChunkTransfer>,
+    unstored_chunk_count: u32,
+    copies: BTreeMap<SegmentId, SegmentCopies>,
+    keep_alive: Option<IndexCall>,
+    keep_alive_at: BootTime,
+    hash_append: Option<IndexCall>,
+    /// The most recent failure, unless a chunk has been stored since.
+    last_error: Option<String>,
+    progress_at: BootTime,
+}
+
+impl BlobUpload {
+    /// Starts an upload that fails once a chunk has waited for `timeout` without any progress.
+    pub fn new(now: BootTime, router: &Router, allocation: Allocation, timeout: Duration) -> Self {
+        let blob_id = allocation.blob_id;
+        let chunk_hashes = ChunkHashes { blob_id, first_chunk_index: 0, hashes: Vec::new() };
+        Self {
+            router: router.clone(),
+            keep_alive_at: allocation.requested_at + UPLOAD_KEEP_ALIVE_INTERVAL,
+            allocation,
+            timeout,
+            calls: CallSet::new(router),
+            manifest: BlobManifest { chunk_hashes, length: 0 },
+            chunk_count: 0,
+            is_input_complete: false,
+            unplaced_chunks: BTreeSet::new(),
+            placements: BTreeMap::new(),
+            candidates: BTreeMap::new(),
+            transfers: VecDeque::new(),
+            unstored_chunk_count: 0,
+            copies: BTreeMap::new(),
+            keep_alive: None,
+            hash_append: None,
+            last_error: None,
+            progress_at: now,
+        }
+    }
+
+    /// Appends a chunk of `length` bytes. The caller keeps its bytes until it is stored.
+    pub fn add_chunk(&mut self, now: BootTime, chunk_hash: Hash, length: u64) -> ChunkId {
+        let chunk_id = ChunkId { blob_id: self.allocation.blob_id, index: self.chunk_count };
+        if self.unstored_chunk_count == 0 {
+            self.progress_at = now;
+        }
+        self.chunk_count += 1;
+        self.unstored_chunk_count += 1;
+        self.manifest.chunk_hashes.hashes.push(chunk_hash);
+        self.manifest.length += length;
+        self.queue_chunk(chunk_id, now);
+        self.advance(now);
+        chunk_id
+    }
+
+    /// Declares that no chunk follows.
+    pub fn end_input(&mut self, now: BootTime) {
+        self.is_input_complete = true;
+        self.advance(now);
+    }
+
+    /// Returns the next chunk to send.
+    pub fn poll_transfer(&mut self) -> Option<ChunkTransfer> {
+        self.transfers.pop_front()
+    }
+
+    /// Applies the result of a transfer: the holders that fsynced `chunk_id`, or an error, after
+    /// which the segment is placed again and the transfer repeated.
+    pub fn handle_transfer_result(
+        &mut self,
+        now: BootTime,
+        chunk_id: ChunkId,
+        result: Result<Vec<Contact>, UploadError>,
+    ) {
+        match result {
+            Ok(holders) => {
+                let copies = self.copies.entry(chunk_id.segment_id()).or_default();
+                copies.chunks |= chunk_id.bit();
+                copies.holders.extend(holders);
+                self.unstored_chunk_count -= 1;
+                self.last_error = None;
+                self.progress_at = now;
+            }
+            Err(error @ UploadError::Denied(_)) => {
+                self.finish(Err(Error::Denied(error.to_string())))
+            }
+            Err(error) => {
+                self.last_error = Some(error.to_string());
+                self.candidates.remove(&chunk_id.segment_id());
+                self.queue_chunk(chunk_id, now + PLACEMENT_RETRY_DELAY);
+            }
+        }
+        self.advance(now);
+    }
+
+    /// Reports that another upload of this writer stored a chunk. Unless this upload is failing,
+    /// its chunks are only queued behind the other's, so its timeout restarts.
+    pub fn handle_link_progress(&mut self, now: BootTime) {
+        if self.last_error.is_none() && self.placements.is_empty() {
+            self.progress_at = now;
+        }
+    }
+
+    /// Queues the transfer of `chunk_id`, or schedules the placement of its segment at `place_at`.
+    fn queue_chunk(&mut self, chunk_id: ChunkId, place_at: BootTime) {
+        if let Some(candidates) = self.candidates.get(&chunk_id.segment_id()).cloned() {
+            let capability = self.allocation.capability.clone();
+            self.transfers.push_back(ChunkTransfer { chunk_id, candidates, capability });
+        } else {
+            self.unplaced_chunks.insert(chunk_id);
+            self.placements.entry(chunk_id.segment_id()).or_insert(Placement::Scheduled(place_at));
+        }
+    }
+
+    fn advance_placements(&mut self, now: BootTime) {
+        let mut outcomes = Vec::new();
+        for (&segment_id, placement) in &mut self.placements {
+            if matches!(placement, Placement::Scheduled(start_at) if *start_at <= now) {
+                // After a failure one peer's view may be stale, so several views are merged.
+                let answer_count = if self.last_error.is_some() { 3 } else { 1 };
+                let (subject, timeout) = (Subject::Placement(segment_id), self.timeout);
+                let lookup =
+                    Lookup::with_answer_count(now, &self.router, subject, timeout, answer_count);
+                *placement = Placement::Locating(Box::new(lookup));
+            }
+            if let Placement::Locating(lookup) = placement {
+                outcomes.extend(self.calls.drain_child(&mut **lookup).map(|end| (segment_id, end)));
+            }
+        }
+        for (segment_id, outcome) in outcomes {
+            self.placements.remove(&segment_id);
+            match outcome {
+                Ok(Answer::Peers(peers)) if peers.len() >= MIN_COPIES.into() => {
+                    self.candidates.insert(segment_id, peers.into());
+                }
+                Ok(_) => {
+                    let cause = format!("fewer than {MIN_COPIES} live peers have free space");
+                    self.last_error = Some(cause);
+                }
+                Err(error) => self.last_error = Some(error.to_string()),
+            }
+            let waiting = self.unplaced_chunks.extract_if(.., |id| id.segment_id() == segment_id);
+            for chunk_id in waiting.collect::<Vec<_>>() {
+                self.queue_chunk(chunk_id, now + PLACEMENT_RETRY_DELAY);
+            }
+        }
+    }
+
+    fn start_index_call(&self, now: BootTime, request: UploadRequest) -> IndexCall {
+        let group = self.allocation.blob_id.volume_id.into();
+        IndexCall::new(now, &self.router, group, IndexRequest::Upload(request), self.timeout)
+    }
+
+    /// A keep-alive that times out is repeated later: the blob outlives several of them.
+    fn advance_keep_alive(&mut self, now: BootTime) -> Result<()> {
+        let blob_id = self.allocation.blob_id;
+        if self.keep_alive_at <= now {
+            self.keep_alive_at = now + UPLOAD_KEEP_ALIVE_INTERVAL;
+            if self.keep_alive.is_none() {
+                let request = UploadRequest::KeepAlive(vec![blob_id]);
+                self.keep_alive = Some(self.start_index_call(now, request));
+            }
+        }
+        if let Some(Ok(response)) = drain_index_call(&mut self.calls, &mut self.keep_alive) {
+            match response.result? {
+                Reply::Uploads { blob_ids, capability } if blob_ids.contains(&blob_id) => {
+                    self.allocation.capability = capability;
+                }
+                _ => return Err(IndexError::UploadExpired(blob_id).into()),
+            }
+        }
+        Ok(())
+    }
+
+    fn advance_hash_append(&mut self, now: BootTime) -> Result<()> {
+        loop {
+            let unsent = &mut self.manifest.chunk_hashes;
+            if self.hash_append.is_none() && unsent.hashes.len() > MAX_HASH_COUNT {
+                let hashes = unsent.hashes.drain(..MAX_HASH_COUNT).collect();
+                let request = UploadRequest::AppendHashes(ChunkHashes { hashes, ..*unsent });
+                unsent.first_chunk_index += MAX_HASH_COUNT as u32;
+                self.hash_append = Some(self.start_index_call(now, request));
+            }
+            match drain_index_call(&mut self.calls, &mut self.hash_append) {
+                Some(outcome) => outcome?.result?,
+                None => return Ok(()),
+            };
+        }
+    }
+
+    fn advance(&mut self, now: BootTime) {
+        if self.calls.is_finished() {
+            return;
+        }
+        self.advance_placements(now);
+        if let Err(error) = self.advance_keep_alive(now).and(self.advance_hash_append(now)) {
+            self.finish(Err(error));
+        } else if self.get_stall_deadline().is_some_and(|deadline| deadline <= now) {
+            let cause = self.last_error.take().unwrap_or("no peer answered".to_owned());
+            let timeout = self.timeout;
+            self.finish(Err(Error::Unavailable(format!(
+                "no chunk was stored in {timeout:?}: {cause}"
+            ))));
+        } else if self.is_input_complete
+            && self.unstored_chunk_count == 0
+            && self.hash_append.is_none()
+        {
+            let copies = std::mem::take(&mut self.copies);
+            self.finish(Ok(StoredBlob { manifest: self.manifest.clone(), copies }));
+        }
+    }
+
+    fn get_stall_deadline(&self) -> Option<BootTime> {
+        (self.unstored_chunk_count > 0).then(|| self.progress_at + self.timeout)
+    }
+
+    fn finish(&mut self, outcome: Result<StoredBlob>) {
+        for placement in std::mem::take(&mut self.placements).into_values() {
+            if let Placement::Locating(mut lookup) = placement {
+                lookup.abort();
+                self.calls.drain_child(&mut *lookup);
+            }
+        }
+        for mut call in [self.keep_alive.take(), self.hash_append.take()].into_iter().flatten() {
+            call.abort();
+            self.calls.drain_child(&mut call);
+        }
+        self.transfers.clear();
+        self.calls.finish(outcome);
+    }
+}
+
+/// Forwards the outputs of the call in `slot`, and empties `slot` when the call finishes.
+fn drain_index_call<T>(
+    calls: &mut CallSet<T>,
+    slot: &mut Option<IndexCall>,
+) -> Option<Result<IndexResponse, RoutingError>> {
+    calls.drain_child(slot.as_mut()?).inspect(|_| *slot = None)
+}
+
+impl Procedure for BlobUpload {
+    type Outcome = Result<StoredBlob>;
+
+    fn handle_response(
+        &mut self,
+        now: BootTime,
+        call_id: CallId,
+        result: Result<Response, CallError>,
+    ) {
+        for placement in self.placements.values_mut() {
+            if let Placement::Locating(lookup) = placement {
+                lookup.handle_response(now, call_id, result.clone());
+            }
+        }
+        for call in self.keep_alive.iter_mut().chain(&mut self.hash_append) {
+            call.handle_response(now, call_id, result.clone());
+        }
+        self.advance(now);
+    }
+
+    fn handle_timeout(&mut self, now: BootTime) {
+        for placement in self.placements.values_mut() {
+            if let Placement::Locating(lookup) = placement {
+                lookup.handle_timeout(now);
+            }
+        }
+        for call in self.keep_alive.iter_mut().chain(&mut self.hash_append) {
+            call.handle_timeout(now);
+        }
+        self.advance(now);
+    }
+
+    fn poll_timeout(&self) -> Option<BootTime> {
+        let placements = self.placements.values().map(|placement| match placement {
+            Placement::Scheduled(start_at) => Some(*start_at),
+            Placement::Locating(lookup) => lookup.poll_timeout(),
+        });
+        let calls = self.keep_alive.iter().chain(&self.hash_append).map(IndexCall::poll_timeout);
+        let own = [Some(self.keep_alive_at), self.get_stall_deadline()];
+        placements.chain(calls).chain(own).flatten().min().filter(|_| !self.calls.is_finished())
+    }
+
+    fn poll_output(&mut self) -> Option<Output<Self::Outcome>> {
+        self.calls.poll_output()
+    }
+}

@@ -1,0 +1,144 @@
+//! Many small writes at once: concurrent uploads, and commits that share a log entry.
+
+use std::fs::File;
+use std::path::PathBuf;
+
+use bytes::Bytes;
+use futures::{Stream, StreamExt, stream};
+use heronfs_proto::codec::encode;
+use heronfs_proto::index::{Entry, MAX_BATCH_LENGTH, MAX_REQUEST_BYTES, Mutation};
+use heronfs_proto::path::RemotePath;
+use tokio_util::task::AbortOnDropHandle;
+
+use super::StoredContent;
+use super::commit::extract_entry;
+use super::upload::join_task;
+use crate::{Client, Error, Result, WriteOptions};
+
+/// The bound on concurrent uploads, and so on open files.
+const MAX_CONCURRENT_ITEMS: usize = 256;
+/// Leaves room for the envelope of a request.
+const MAX_BATCH_BYTES: usize = MAX_REQUEST_BYTES - (4 << 10);
+
+/// What a [`PutItem`] stores.
+#[derive(Clone, Debug)]
+pub enum PutSource {
+    /// A file with the content of this local file.
+    File(PathBuf),
+    /// A file with this content.
+    Bytes(Bytes),
+    /// A directory.
+    Directory,
+    /// A symbolic link with this text.
+    Symlink(String),
+}
+
+/// One write of [`Client::put_batch`].
+#[derive(Clone, Debug)]
+pub struct PutItem {
+    /// The destination.
+    pub path: RemotePath,
+    /// What to store.
+    pub source: PutSource,
+    /// The condition and the attributes.
+    pub options: WriteOptions,
+}
+
+/// An item whose content is stored.
+struct PreparedItem {
+    path: RemotePath,
+    mutation: Mutation,
+    content: StoredContent,
+}
+
+impl Client {
+    /// Writes `items` concurrently, and yields each path with its result in order of completion.
+    ///
+    /// Each item succeeds or fails by itself, with the guarantees of [`Self::put`].
+    pub fn put_batch<Items>(
+        &self,
+        items: Items,
+    ) -> impl Stream<Item = (RemotePath, Result<Entry>)> + Send + Unpin + use<Items>
+    where
+        Items: Stream<Item = PutItem> + Send,
+    {
+        let (uploading_client, committing_client) = (self.clone(), self.clone());
+        // Uploads are tasks, so they continue while a commit is in flight.
+        let prepared = items.map(move |item| {
+            let path = item.path.clone();
+            let task =
+                AbortOnDropHandle::new(tokio::spawn(uploading_client.clone().prepare_item(item)));
+            async move { join_task(task.await).flatten().map_err(|error| (path, error)) }
+        });
+        let batches =
+            prepared.buffer_unordered(MAX_CONCURRENT_ITEMS).ready_chunks(MAX_BATCH_LENGTH);
+        let results = batches.then(move |batch| committing_client.clone().commit_items(batch));
+        Box::pin(results.flat_map(stream::iter))
+    }
+
+    async fn prepare_item(self, item: PutItem) -> Result<PreparedItem> {
+        let PutItem { path, source, options } = item;
+        let content = match &source {
+            PutSource::File(local_path) => {
+                let wrap_error =
+                    |cause| Error::from_io(format!("cannot open {local_path:?}"), cause);
+                self.store_file(&path.volume, File::open(local_path).map_err(wrap_error)?).await?
+            }
+            PutSource::Bytes(data) => {
+                let mut upload = self.start_upload(&path.volume, data.len() as u64);
+                upload.write(data).await?;
+                upload.finish().await?
+            }
+            PutSource::Directory | PutSource::Symlink(_) => StoredContent::new_empty(),
+        };
+        let (destination, attributes) =
+            (options.build_destination(&path), options.attributes.clone());
+        let mutation = match source {
+            PutSource::File(_) | PutSource::Bytes(_) => content.build_commit(&path, options),
+            PutSource::Directory => Mutation::CreateDirectory { destination, attributes },
+            PutSource::Symlink(target) => {
+                Mutation::CreateSymlink { destination, target, attributes }
+            }
+        };
+        Ok(PreparedItem { path, mutation, content })
+    }
+
+    async fn commit_items(
+        self,
+        items: Vec<Result<PreparedItem, (RemotePath, Error)>>,
+    ) -> Vec<(RemotePath, Result<Entry>)> {
+        let mut results = Vec::new();
+        let mut batches: Vec<Vec<PreparedItem>> = Vec::new();
+        let mut batch_bytes = 0;
+        for item in items {
+            let item = match item {
+                Ok(item) => item,
+                Err((path, error)) => {
+                    results.push((path, Err(error)));
+                    continue;
+                }
+            };
+            let item_bytes = encode(&item.mutation).len();
+            batch_bytes += item_bytes;
+            match batches.last_mut() {
+                Some(batch)
+                    if batch[0].path.volume == item.path.volume
+                        && batch_bytes <= MAX_BATCH_BYTES =>
+                {
+                    batch.push(item);
+                }
+                _ => {
+                    batches.push(vec![item]);
+                    batch_bytes = item_bytes;
+                }
+            }
+        }
+        for batch in batches {
+            let (paths, mutations, contents): (Vec<_>, _, _) =
+                batch.into_iter().map(|item| (item.path, item.mutation, item.content)).collect();
+            let outcomes = self.commit_all(&paths[0].volume, mutations, contents).await;
+            results.extend(paths.into_iter().zip(outcomes.into_iter().map(extract_entry)));
+        }
+        results
+    }
+}

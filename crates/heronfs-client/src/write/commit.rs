@@ -1,0 +1,159 @@
+//! The commit of stored content, which makes it visible.
+
+use std::collections::BTreeMap;
+use std::fs::File;
+
+use heronfs_proto::Hash;
+use heronfs_proto::hash_tree::hash_content;
+use heronfs_proto::index::{Content, Entry, MultipartId, Mutation, Outcome};
+use heronfs_proto::path::{Name, RemotePath};
+use tokio::io::AsyncRead;
+
+use super::allocation::PendingBlob;
+use crate::error::expect_reply;
+use crate::sequence::StoredBlob;
+use crate::{Client, Error, Result, WriteOptions};
+
+/// Content that peers store but that is not yet committed. Dropping it discards it, and so does
+/// the index after some minutes.
+pub struct StoredContent {
+    /// The ETag to commit, without quotes.
+    pub etag: Option<String>,
+    blake3: Hash,
+    /// An empty file has no blob.
+    blob: Option<(StoredBlob, PendingBlob)>,
+}
+
+impl StoredContent {
+    pub(super) fn new(blob: StoredBlob, blake3: Hash, pending_blob: PendingBlob) -> Self {
+        Self { etag: None, blake3, blob: Some((blob, pending_blob)) }
+    }
+
+    pub(super) fn new_empty() -> Self {
+        Self { etag: None, blake3: hash_content(&[]), blob: None }
+    }
+
+    /// Returns the length in bytes.
+    pub fn length(&self) -> u64 {
+        self.blob.as_ref().map_or(0, |(blob, _)| blob.manifest.length)
+    }
+
+    /// Returns the BLAKE3 hash.
+    pub fn blake3(&self) -> Hash {
+        self.blake3
+    }
+
+    fn build_content(&self) -> Content {
+        let blobs = self.blob.iter().map(|(blob, _)| blob.manifest.clone()).collect();
+        Content { blobs, blake3: Some(self.blake3), etag: self.etag.clone() }
+    }
+
+    /// Returns the mutation that commits this content as a version of `path`.
+    pub(super) fn build_commit(&self, path: &RemotePath, options: WriteOptions) -> Mutation {
+        let destination = options.build_destination(path);
+        Mutation::Commit {
+            destination,
+            content: self.build_content(),
+            attributes: options.attributes,
+        }
+    }
+}
+
+impl Client {
+    /// Stores everything that `reader` yields as a new version of `path`.
+    ///
+    /// On success the write is acknowledged: every chunk is on 3 live peers and in the index.
+    pub async fn put(
+        &self,
+        path: &RemotePath,
+        reader: impl AsyncRead + Unpin,
+        options: WriteOptions,
+    ) -> Result<Entry> {
+        let mut upload = self.start_upload(&path.volume, 0);
+        upload.write_from(reader).await?;
+        self.commit(path, upload.finish().await?, options).await
+    }
+
+    /// Like [`Self::put`], with one copy less, for a local file or a pipe.
+    pub async fn put_file(
+        &self,
+        path: &RemotePath,
+        file: File,
+        options: WriteOptions,
+    ) -> Result<Entry> {
+        self.commit(path, self.store_file(&path.volume, file).await?, options).await
+    }
+
+    pub(super) async fn store_file(&self, volume: &Name, file: File) -> Result<StoredContent> {
+        let expected_bytes = file.metadata().map_or(0, |metadata| metadata.len());
+        self.start_upload(volume, expected_bytes).finish_with_file(file).await
+    }
+
+    /// Commits `content`, which was uploaded to the volume of `path`, as a new version of `path`.
+    pub async fn commit(
+        &self,
+        path: &RemotePath,
+        content: StoredContent,
+        options: WriteOptions,
+    ) -> Result<Entry> {
+        let mutation = content.build_commit(path, options);
+        extract_entry(self.commit_one(&path.volume, mutation, content).await)
+    }
+
+    /// Commits `content` as the part `part_number` of a multipart upload to `path`. The other
+    /// multipart operations carry no content, so they go through [`Self::mutate`].
+    pub async fn commit_part(
+        &self,
+        path: &RemotePath,
+        upload_id: MultipartId,
+        part_number: u32,
+        content: StoredContent,
+    ) -> Result<()> {
+        let mutation = Mutation::CommitPart {
+            path: path.path.clone(),
+            upload_id,
+            part_number,
+            content: content.build_content(),
+        };
+        self.commit_one(&path.volume, mutation, content).await.map(drop)
+    }
+
+    async fn commit_one(
+        &self,
+        volume: &Name,
+        mutation: Mutation,
+        content: StoredContent,
+    ) -> Result<Outcome> {
+        let result = self.commit_all(volume, vec![mutation], vec![content]).await.pop();
+        expect_reply!(result, Some(result) => result)?
+    }
+
+    /// Applies `mutations`, each of which commits the element of `contents` at the same index.
+    pub(super) async fn commit_all(
+        &self,
+        volume: &Name,
+        mutations: Vec<Mutation>,
+        mut contents: Vec<StoredContent>,
+    ) -> Vec<Result<Outcome>> {
+        let mut copies = BTreeMap::new();
+        for (blob, _) in contents.iter_mut().filter_map(|content| content.blob.as_mut()) {
+            copies.append(&mut blob.copies);
+        }
+        let results = match self.run_mutations(volume.into(), mutations, copies).await {
+            Ok(results) => results,
+            Err(error) => vec![Err(error); contents.len()],
+        };
+        for (content, result) in contents.iter_mut().zip(&results) {
+            if let Some((_, pending_blob)) = &mut content.blob
+                && matches!(result, Ok(_) | Err(Error::OutcomeUnknown(_)))
+            {
+                pending_blob.disarm();
+            }
+        }
+        results
+    }
+}
+
+pub(super) fn extract_entry(result: Result<Outcome>) -> Result<Entry> {
+    expect_reply!(result?, Outcome::Entry(entry) => entry)
+}

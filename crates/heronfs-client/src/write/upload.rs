@@ -1,0 +1,214 @@
+//! The streaming writer of one file's content.
+
+use std::fs::File;
+use std::io::{Read, Seek};
+use std::sync::Arc;
+
+use bytes::{BufMut, Bytes};
+use futures::FutureExt;
+use heronfs_proto::path::Name;
+use heronfs_proto::{BLOCK_BYTES, MAX_CHUNKS_PER_BLOB};
+use heronfs_transfer::{MAX_CONCURRENT_CHUNKS, UPLOAD_WINDOW_BYTES};
+use tokio::io::{AsyncRead, AsyncReadExt};
+use tokio::sync::{OwnedSemaphorePermit, mpsc};
+use tokio::task::{JoinError, spawn_blocking};
+use tokio_util::task::AbortOnDropHandle;
+
+use super::StoredContent;
+use super::chunk::HashedChunk;
+use super::upload_task::{PendingChunk, upload_blob};
+use crate::{Client, Error, Result};
+
+/// A chunk takes at least this much of the window, which bounds the number of chunks in flight.
+const MIN_WINDOW_SHARE: usize = UPLOAD_WINDOW_BYTES / MAX_CONCURRENT_CHUNKS;
+/// Up to this size, hashing takes less time than a handover to another thread.
+const MAX_INLINE_HASH_BYTES: usize = 2 * BLOCK_BYTES;
+
+/// Content that is being stored. Nothing is visible before [`Client::commit`], and dropping the
+/// upload discards it.
+///
+/// It buffers at most one chunk. All uploads of a client share 64 MiB for the chunks in flight.
+pub struct Upload {
+    client: Client,
+    volume: Name,
+    expected_bytes: u64,
+    /// The start of the next chunk.
+    buffer: Vec<u8>,
+    chunk_count: u32,
+    /// Started by the first chunk, so an empty file allocates no blob.
+    task: Option<UploadTask>,
+    failure: Option<Error>,
+}
+
+struct UploadTask {
+    sender: mpsc::Sender<PendingChunk>,
+    handle: AbortOnDropHandle<Result<StoredContent>>,
+}
+
+impl Client {
+    /// Starts to store content in `volume`. `expected_bytes` is its length if known, else 0; it
+    /// lets the index refuse an upload over quota before it starts.
+    pub fn start_upload(&self, volume: &Name, expected_bytes: u64) -> Upload {
+        Upload {
+            client: self.clone(),
+            volume: volume.clone(),
+            expected_bytes,
+            buffer: Vec::new(),
+            chunk_count: 0,
+            task: None,
+            failure: None,
+        }
+    }
+}
+
+impl Upload {
+    /// Appends `data`. After an error or a cancelled call, the upload must be dropped.
+    pub async fn write(&mut self, mut data: &[u8]) -> Result<()> {
+        while !data.is_empty() {
+            let (head, rest) = data.split_at(data.len().min(self.count_missing_bytes()));
+            self.reserve_buffer(head.len());
+            self.buffer.extend_from_slice(head);
+            self.send_chunk_if_full().await?;
+            data = rest;
+        }
+        Ok(())
+    }
+
+    /// Appends everything that `reader` yields.
+    pub async fn write_from(&mut self, mut reader: impl AsyncRead + Unpin) -> Result<()> {
+        loop {
+            let missing_bytes = self.count_missing_bytes();
+            self.reserve_buffer(missing_bytes.min(BLOCK_BYTES));
+            let result = reader.read_buf(&mut (&mut self.buffer).limit(missing_bytes)).await;
+            if result.map_err(|cause| Error::from_io("cannot read the input", cause))? == 0 {
+                return Ok(());
+            }
+            self.send_chunk_if_full().await?;
+        }
+    }
+
+    /// Appends the rest of `file`, which may be a pipe, and finishes. Unlike [`Self::write_from`],
+    /// it reads straight into the chunks, and only once the window has room for them.
+    pub async fn finish_with_file(mut self, mut file: File) -> Result<StoredContent> {
+        let wrap_error = |cause| Error::from_io("cannot read the input", cause);
+        let metadata = file.metadata().map_err(wrap_error)?;
+        let mut remaining_bytes = match file.stream_position() {
+            Ok(position) if metadata.is_file() => metadata.len().saturating_sub(position),
+            _ => u64::MAX,
+        };
+        let file = Arc::new(file);
+        loop {
+            let missing_bytes = self.count_missing_bytes();
+            let expected_bytes = remaining_bytes.min(missing_bytes as u64) as usize;
+            let permit = self.acquire_window(self.buffer.len() + expected_bytes).await?;
+            let (file, mut buffer) = (file.clone(), std::mem::take(&mut self.buffer));
+            let read_chunk = move || {
+                buffer.reserve_exact(expected_bytes);
+                (&*file).take(missing_bytes as u64).read_to_end(&mut buffer).map(|_| buffer)
+            };
+            let buffer = join_task(spawn_blocking(read_chunk).await)?.map_err(wrap_error)?;
+            let is_last = buffer.len() < self.get_chunk_bytes();
+            remaining_bytes = remaining_bytes.saturating_sub(missing_bytes as u64);
+            if !buffer.is_empty() {
+                self.send_chunk(buffer.into(), permit).await?;
+            }
+            if is_last {
+                break;
+            }
+        }
+        self.finish().await
+    }
+
+    /// Waits until every chunk is stored on at least 3 peers.
+    pub async fn finish(mut self) -> Result<StoredContent> {
+        if !self.buffer.is_empty() {
+            self.send_buffer().await?;
+        }
+        self.join_upload_task().await
+    }
+
+    fn get_chunk_bytes(&self) -> usize {
+        self.client.parameters().chunk_size.bytes() as usize
+    }
+
+    fn count_missing_bytes(&self) -> usize {
+        self.get_chunk_bytes() - self.buffer.len()
+    }
+
+    /// Keeps the buffer of a small file small, and grows any other in one step.
+    fn reserve_buffer(&mut self, byte_count: usize) {
+        let is_small = self.chunk_count == 0 && self.buffer.len() + byte_count <= MIN_WINDOW_SHARE;
+        if is_small {
+            self.buffer.reserve(byte_count);
+        } else {
+            self.buffer.reserve_exact(self.count_missing_bytes());
+        }
+    }
+
+    async fn acquire_window(&self, byte_count: usize) -> Result<OwnedSemaphorePermit> {
+        let window = self.client.write_state().window.clone();
+        let permit = window.acquire_many_owned(byte_count.max(MIN_WINDOW_SHARE) as u32).await;
+        permit.map_err(|_| Error::Unavailable("the client is closed".to_owned()))
+    }
+
+    async fn send_chunk_if_full(&mut self) -> Result<()> {
+        if self.count_missing_bytes() == 0 { self.send_buffer().await } else { Ok(()) }
+    }
+
+    async fn send_buffer(&mut self) -> Result<()> {
+        let permit = self.acquire_window(self.buffer.len()).await?;
+        let data = std::mem::take(&mut self.buffer).into();
+        self.send_chunk(data, permit).await
+    }
+
+    async fn send_chunk(&mut self, data: Bytes, permit: OwnedSemaphorePermit) -> Result<()> {
+        let (chunk_size, chunk_index) = (self.client.parameters().chunk_size, self.chunk_count);
+        if chunk_index == MAX_CHUNKS_PER_BLOB {
+            let limit_bytes = chunk_size.get_chunk_offset(MAX_CHUNKS_PER_BLOB);
+            let message = format!("the content exceeds the limit of {limit_bytes} bytes");
+            self.failure.get_or_insert(Error::InvalidArgument(message));
+        }
+        if let Some(error) = &self.failure {
+            return Err(error.clone());
+        }
+        self.chunk_count += 1;
+        let is_small = data.len() <= MAX_INLINE_HASH_BYTES;
+        let hash_chunk = move || HashedChunk::new(chunk_size, chunk_index, data, permit);
+        let chunk = if is_small {
+            std::future::ready(Ok(hash_chunk())).boxed()
+        } else {
+            spawn_blocking(hash_chunk).map(join_task).boxed()
+        };
+        let task = self.task.get_or_insert_with(|| {
+            let (sender, receiver) = mpsc::channel(MAX_CONCURRENT_CHUNKS);
+            let (client, volume) = (self.client.clone(), self.volume.clone());
+            let handle = tokio::spawn(upload_blob(client, volume, self.expected_bytes, receiver));
+            UploadTask { sender, handle: AbortOnDropHandle::new(handle) }
+        });
+        if task.sender.send(chunk).await.is_err() {
+            // The task ends before its input only with an error.
+            let error = self.join_upload_task().await.err();
+            self.failure = error.or(Some(Error::Unavailable("the upload ended".to_owned())));
+        }
+        self.failure.clone().map_or(Ok(()), Err)
+    }
+
+    async fn join_upload_task(&mut self) -> Result<StoredContent> {
+        if let Some(error) = &self.failure {
+            return Err(error.clone());
+        }
+        let Some(UploadTask { sender, handle }) = self.task.take() else {
+            return Ok(StoredContent::new_empty());
+        };
+        drop(sender);
+        join_task(handle.await)?
+    }
+}
+
+/// Propagates the panic of a task. A task is cancelled only when the runtime shuts down.
+pub(super) fn join_task<T>(result: Result<T, JoinError>) -> Result<T> {
+    result.map_err(|error| match error.try_into_panic() {
+        Ok(payload) => std::panic::resume_unwind(payload),
+        Err(_) => Error::Unavailable("the runtime is shutting down".to_owned()),
+    })
+}

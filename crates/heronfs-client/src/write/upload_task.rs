@@ -1,0 +1,107 @@
+//! The task that runs one [`BlobUpload`] and transfers its chunks.
+
+use std::collections::BTreeMap;
+use std::pin::pin;
+use std::sync::Arc;
+
+use futures::future::BoxFuture;
+use futures::stream::{self, FuturesUnordered};
+use futures::{FutureExt, StreamExt};
+use heronfs_proto::path::Name;
+use heronfs_proto::{BootTime, ChunkId, Contact};
+use heronfs_transfer::{Chain, OutgoingChunk, UploadError};
+use tokio::sync::mpsc;
+
+use super::StoredContent;
+use super::allocation::PendingBlob;
+use super::chunk::{HashedChunk, RootHasher};
+use crate::sequence::{BlobUpload, ChunkTransfer};
+use crate::{Client, Result};
+
+/// A chunk that another thread may still be hashing.
+pub(super) type PendingChunk = BoxFuture<'static, Result<HashedChunk>>;
+
+/// Uploads the chunks from `receiver` in order, until it is closed.
+pub(super) async fn upload_blob(
+    client: Client,
+    volume: Name,
+    expected_bytes: u64,
+    mut receiver: mpsc::Receiver<PendingChunk>,
+) -> Result<StoredContent> {
+    let allocation = client.allocate_blob(&volume, expected_bytes).await?;
+    let pending_blob = PendingBlob::new(client.clone(), allocation.blob_id);
+    let mut upload =
+        BlobUpload::new(BootTime::now(), client.router(), allocation, client.timeout());
+    let chunks = stream::poll_fn(|context| receiver.poll_recv(context)).then(|chunk| chunk);
+    let mut chunks = pin!(chunks);
+    let mut is_input_open = true;
+    let mut root_hasher = RootHasher::default();
+    let mut unstored_chunks = BTreeMap::<ChunkId, HashedChunk>::new();
+    let mut chains = ChainCache::default();
+    let mut transfers = FuturesUnordered::new();
+    let mut driver = client.create_call_driver();
+    let mut uploaded_bytes = 0;
+    loop {
+        if let Some(outcome) = driver.apply_outputs(&mut upload) {
+            return Ok(StoredContent::new(outcome?, root_hasher.finalize(), pending_blob));
+        }
+        while let Some(transfer) = upload.poll_transfer() {
+            let chain = chains.get_chain(&transfer.candidates, client.parameters().target_copies);
+            let chunk = &unstored_chunks[&transfer.chunk_id];
+            transfers.push(transfer_chunk(&client, chain, transfer, chunk));
+        }
+        tokio::select! {
+            biased;
+            Some((chunk_id, result)) = transfers.next() => {
+                if let Ok(holders) = &result && let Some(chunk) = unstored_chunks.remove(&chunk_id) {
+                    client.progress().add_uploaded_bytes(chunk.data.len() as u64, holders.len());
+                }
+                upload.handle_transfer_result(BootTime::now(), chunk_id, result);
+            }
+            chunk = chunks.next(), if is_input_open => match chunk.transpose()? {
+                Some(chunk) => {
+                    root_hasher.add_chunk(&chunk);
+                    let length = chunk.data.len() as u64;
+                    let chunk_id = upload.add_chunk(BootTime::now(), chunk.chunk_hash, length);
+                    unstored_chunks.insert(chunk_id, chunk);
+                }
+                None => {
+                    is_input_open = false;
+                    upload.end_input(BootTime::now());
+                }
+            },
+            () = tokio::time::sleep(client.timeout() / 8) => {
+                let total_bytes = client.get_progress().uploaded_bytes;
+                if std::mem::replace(&mut uploaded_bytes, total_bytes) != total_bytes {
+                    upload.handle_link_progress(BootTime::now());
+                }
+            }
+            () = driver.deliver_input(&mut upload) => {}
+        }
+    }
+}
+
+fn transfer_chunk<'a>(
+    client: &'a Client,
+    chain: Chain,
+    transfer: ChunkTransfer,
+    chunk: &HashedChunk,
+) -> BoxFuture<'a, (ChunkId, Result<Vec<Contact>, UploadError>)> {
+    let ChunkTransfer { chunk_id, capability, .. } = transfer;
+    let (data, block_hashes) = (chunk.data.clone(), chunk.block_hashes.clone());
+    let chunk = OutgoingChunk { chunk_id, data, block_hashes, capability };
+    async move { (chunk_id, client.write_state().uploader.upload_chunk(&chain, chunk).await) }
+        .boxed()
+}
+
+/// The chain of the latest placement, which consecutive chunks share.
+#[derive(Default)]
+struct ChainCache(Option<(Arc<[Contact]>, Chain)>);
+
+impl ChainCache {
+    fn get_chain(&mut self, candidates: &Arc<[Contact]>, target_copies: u8) -> Chain {
+        self.0.take_if(|(cached, _)| !Arc::ptr_eq(cached, candidates));
+        let build_chain = || (candidates.clone(), Chain::new(candidates.to_vec(), target_copies));
+        self.0.get_or_insert_with(build_chain).1.clone()
+    }
+}
