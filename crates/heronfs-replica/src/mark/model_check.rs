@@ -141,7 +141,7 @@ impl Model for DropModel {
                 holder.is_advertised = false;
             }
             Action::Confirm { witness_index, mark_number } => {
-                drop(holder.replies.insert((witness_index, mark_number)))
+                holder.replies.insert((witness_index, mark_number));
             }
             Action::Deliver { witness_index, mark_number } => {
                 let reply =
@@ -191,7 +191,7 @@ fn concurrent_drops_keep_three_copies() {
 }
 
 #[test]
-#[ignore = "searches tens of millions of states"]
+#[ignore = "searches 1.1 million states"]
 fn concurrent_drops_keep_the_required_copies_with_more_peers_and_marks() {
     check_protocol(4, 3, 4);
     check_protocol(5, 3, 3);
