@@ -23,7 +23,8 @@ const WIRE_OVERHEAD: f64 = 1.05;
 const ACK_OVERHEAD: f64 = 0.025;
 /// Repair gives up this many bytes for each foreground byte, so a competing flow can grow.
 const YIELD_FACTOR: f64 = 1.5;
-/// Below this share of foreground traffic the link is idle, and repair is sent in bursts.
+/// Below this share of foreground traffic, which includes the error of the estimate, the link is
+/// idle and repair is sent in bursts.
 const IDLE_SHARE: f64 = 0.1;
 /// On an idle link the budget of this period is granted at once. The burst runs at link rate,
 /// which is how the capacity is measured although the ceiling is below it.
@@ -141,6 +142,10 @@ impl StormControl {
         self.is_link_busy = rates[0].max(rates[1]) > threshold * self.capacity;
     }
 
+    fn is_idle(&self, direction: Direction) -> bool {
+        self.directions[direction as usize].foreground_rate < IDLE_SHARE * self.capacity
+    }
+
     /// Returns the current rate limit of `class`.
     pub fn get_rate_limit(&self, now: BootTime, direction: Direction, class: TrafficClass) -> f64 {
         let state = &self.directions[direction as usize];
@@ -154,7 +159,9 @@ impl StormControl {
         let is_preempted = state.classes[..class as usize]
             .iter()
             .any(|higher| higher.last_request.is_some_and(|time| now - time < 2 * BURST_PERIOD));
-        let spare_rate = ceiling * self.capacity - YIELD_FACTOR * state.foreground_rate;
+        let yielded_rate =
+            if self.is_idle(direction) { 0.0 } else { YIELD_FACTOR * state.foreground_rate };
+        let spare_rate = ceiling * self.capacity - yielded_rate;
         (floor * self.capacity).max(if is_preempted { 0.0 } else { spare_rate })
     }
 
@@ -171,8 +178,8 @@ impl StormControl {
             class_state.backlog_start = now;
         }
         let rate = self.get_rate_limit(now, direction, class);
+        let is_idle = self.is_idle(direction);
         let state = &mut self.directions[direction as usize];
-        let is_idle = state.foreground_rate < IDLE_SHARE * self.capacity;
         let class_state = &mut state.classes[class as usize];
         let period = if is_idle { BURST_PERIOD } else { Duration::from_millis(2) };
         let elapsed = now - class_state.last_refill;

@@ -1,0 +1,256 @@
+//! Uploads through real TLS connections to holders that store in memory and fail on request.
+
+use std::collections::BTreeMap;
+use std::sync::atomic::{AtomicUsize, Ordering};
+use std::sync::{Arc, Mutex};
+
+use bytes::Bytes;
+use futures::{StreamExt, TryStreamExt, stream};
+use heronfs_net::{Network, NewCluster, create_cluster};
+use heronfs_proto::hash_tree::hash_blocks;
+use heronfs_proto::transfer::{ChunkDigest, ChunkHeader, TransferMode, UploadFailure};
+use heronfs_proto::{
+    BLOCK_BYTES, BlobId, ChunkId, ChunkSize, ClusterParameters, Contact, Identity, Role, VolumeId,
+};
+use heronfs_transfer::{Chain, ChunkSink, OutgoingChunk, UploadError, UploadServer, Uploader};
+use tokio::sync::Notify;
+use tokio::task::JoinSet;
+use tokio_util::task::AbortOnDropHandle;
+
+const CHUNK_BYTES: usize = 8 * BLOCK_BYTES;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+enum Behavior {
+    Healthy,
+    /// Completes the handshake and then neither reads nor writes.
+    Silent,
+    /// Closes every connection after the third block.
+    CrashesInMidChunk,
+    /// Sends heartbeats and reads no block.
+    StalledLink,
+    /// Forwards, and never finishes its fsync.
+    StalledDisk,
+    Full,
+}
+
+struct MemorySink {
+    behavior: Behavior,
+    chunks: Mutex<BTreeMap<ChunkId, Vec<u8>>>,
+    block_count: AtomicUsize,
+    bytes_from_writer: AtomicUsize,
+    connection_count: AtomicUsize,
+    crash: Notify,
+}
+
+impl ChunkSink for MemorySink {
+    fn is_authorized(&self, sender: &Identity, header: &ChunkHeader) -> bool {
+        if sender.role == Role::Admin {
+            self.bytes_from_writer.fetch_add(header.digest.length as usize, Ordering::Relaxed);
+        }
+        sender.role != Role::User
+    }
+
+    async fn store_chunk(
+        &self,
+        chunk_id: ChunkId,
+        _digest: &ChunkDigest,
+        blocks: impl Future<Output = Option<Vec<Bytes>>> + Send,
+    ) -> Result<(), UploadFailure> {
+        if self.behavior == Behavior::Full {
+            return Err(UploadFailure::NoSpace);
+        }
+        let blocks = blocks.await.ok_or(UploadFailure::Unreachable)?;
+        if self.behavior == Behavior::StalledDisk {
+            std::future::pending::<()>().await;
+        }
+        self.chunks.lock().unwrap().insert(chunk_id, blocks.concat());
+        Ok(())
+    }
+
+    async fn wait_for_bandwidth(&self, _byte_count: usize) {
+        let block_index = self.block_count.fetch_add(1, Ordering::Relaxed);
+        match self.behavior {
+            Behavior::CrashesInMidChunk if block_index >= 3 => self.crash.notify_one(),
+            Behavior::StalledLink => {}
+            _ => return,
+        }
+        std::future::pending().await
+    }
+}
+
+struct TestHolder {
+    contact: Contact,
+    sink: Arc<MemorySink>,
+    _task: AbortOnDropHandle<()>,
+}
+
+fn start_holder(cluster: &NewCluster, behavior: Behavior) -> TestHolder {
+    let network = Network::new(&cluster.peer).unwrap();
+    let mut listener = network.listen("127.0.0.1:0".parse().unwrap()).unwrap();
+    let contact = Contact { peer_id: network.identity().key_id, address: listener.local_address() };
+    let sink = Arc::new(MemorySink {
+        behavior,
+        chunks: Mutex::default(),
+        block_count: 0.into(),
+        bytes_from_writer: 0.into(),
+        connection_count: 0.into(),
+        crash: Notify::new(),
+    });
+    let (server, shared_sink) = (Arc::new(UploadServer::new(network, sink.clone())), sink.clone());
+    let task = tokio::spawn(async move {
+        let mut sessions = JoinSet::new();
+        loop {
+            let mut connection = tokio::select! {
+                connection = listener.accept() => connection,
+                () = shared_sink.crash.notified() => return,
+            };
+            shared_sink.connection_count.fetch_add(1, Ordering::Relaxed);
+            let server = server.clone();
+            sessions.spawn(async move {
+                if behavior == Behavior::Silent {
+                    std::future::pending::<()>().await;
+                }
+                assert_eq!(connection.read_frame::<TransferMode>().await?, TransferMode::Upload);
+                server.serve_connection(connection).await
+            });
+        }
+    });
+    TestHolder { contact, sink, _task: AbortOnDropHandle::new(task) }
+}
+
+struct Fixture {
+    cluster: NewCluster,
+    holders: Vec<TestHolder>,
+    chain: Chain,
+    uploader: Uploader,
+}
+
+fn get_chunk_size() -> ChunkSize {
+    ChunkSize::try_from(CHUNK_BYTES as u64).unwrap()
+}
+
+fn build_chunk(index: u32, length: usize) -> OutgoingChunk {
+    let blob_id = BlobId { volume_id: VolumeId(1), epoch: 0, sequence: 1 };
+    let data: Bytes = (0..length).map(|offset| (offset / 7) as u8 ^ index as u8).collect();
+    let block_hashes = hash_blocks(get_chunk_size(), index, &data);
+    OutgoingChunk {
+        chunk_id: ChunkId { blob_id, index },
+        data,
+        block_hashes,
+        capability: Default::default(),
+    }
+}
+
+impl Fixture {
+    /// Starts `holder_count` holders, healthy except for `faults`, of which 6 receive each chunk.
+    fn start(holder_count: usize, faults: &[(usize, Behavior)]) -> Self {
+        let parameters = ClusterParameters { chunk_size: get_chunk_size(), target_copies: 6 };
+        let cluster = create_cluster(parameters).unwrap();
+        let faults: BTreeMap<_, _> = faults.iter().copied().collect();
+        let holders: Vec<_> = (0..holder_count)
+            .map(|index| start_holder(&cluster, *faults.get(&index).unwrap_or(&Behavior::Healthy)))
+            .collect();
+        let chain = Chain::new(holders.iter().map(|holder| holder.contact).collect(), 6);
+        let uploader = Uploader::new(Network::new(&cluster.admin).unwrap());
+        Self { cluster, holders, chain, uploader }
+    }
+
+    /// Uploads a chunk, checks that each reported holder has it, and returns their indexes.
+    async fn upload_chunk(&self, index: u32, length: usize) -> Result<Vec<usize>, UploadError> {
+        let chunk = build_chunk(index, length);
+        let stored = self.uploader.upload_chunk(&self.chain, chunk.clone()).await?;
+        let holders = self.holders.iter().enumerate();
+        let reported = holders.filter(|(_, holder)| stored.contains(&holder.contact));
+        let check_copy = |(holder_index, holder): (usize, &TestHolder)| {
+            assert!(holder.sink.chunks.lock().unwrap()[&chunk.chunk_id] == chunk.data);
+            holder_index
+        };
+        Ok(reported.map(check_copy).collect())
+    }
+
+    fn sum_counter(&self, get_counter: impl Fn(&MemorySink) -> &AtomicUsize) -> usize {
+        self.holders.iter().map(|holder| get_counter(&holder.sink).load(Ordering::Relaxed)).sum()
+    }
+}
+
+#[tokio::test]
+async fn writer_sends_each_byte_once_and_the_best_six_candidates_store_it() {
+    let fixture = Fixture::start(8, &[]);
+    let lengths = [1, BLOCK_BYTES - 1, BLOCK_BYTES, BLOCK_BYTES + 1, CHUNK_BYTES];
+    for (length, index) in lengths.into_iter().zip(0..) {
+        assert_eq!(fixture.upload_chunk(index, length).await.unwrap(), [0, 1, 2, 3, 4, 5]);
+    }
+    assert_eq!(fixture.sum_counter(|sink| &sink.bytes_from_writer), lengths.iter().sum::<usize>());
+}
+
+#[tokio::test]
+async fn small_chunks_share_connections() {
+    let fixture = Fixture::start(6, &[]);
+    let uploads = stream::iter(0..1000).map(|index| fixture.upload_chunk(index, 100));
+    let results: Vec<_> = uploads.buffer_unordered(100).try_collect().await.unwrap();
+    assert_eq!(results.len(), 1000);
+    let max_connection_count = 6 + 6 * 5;
+    assert!(fixture.sum_counter(|sink| &sink.connection_count) <= max_connection_count);
+}
+
+#[tokio::test]
+async fn failed_holder_is_bypassed_and_then_replaced_by_a_spare() {
+    let behaviors = [Behavior::Silent, Behavior::CrashesInMidChunk, Behavior::Full];
+    let cases = behaviors.into_iter().flat_map(|behavior| [0, 2, 5].map(|index| (index, behavior)));
+    let checks = cases.map(|(faulty_index, behavior)| async move {
+        let fixture = Fixture::start(7, &[(faulty_index, behavior)]);
+        let list_others = |count| (0..count).filter(|i| *i != faulty_index).collect::<Vec<_>>();
+        let first_holders = fixture.upload_chunk(0, CHUNK_BYTES).await.unwrap();
+        assert!(!first_holders.contains(&faulty_index), "{behavior:?} at {faulty_index}");
+        let second_holders = fixture.upload_chunk(1, CHUNK_BYTES).await.unwrap();
+        assert_eq!(second_holders, list_others(7), "{behavior:?} at {faulty_index}");
+    });
+    futures::future::join_all(checks).await;
+}
+
+#[tokio::test]
+async fn holder_that_is_alive_but_makes_no_progress_is_replaced() {
+    let cases =
+        [(1, Behavior::StalledLink), (4, Behavior::StalledLink), (0, Behavior::StalledDisk)];
+    let checks = cases.map(|(slow_index, behavior)| async move {
+        let fixture = Fixture::start(7, &[(slow_index, behavior)]);
+        assert!(fixture.upload_chunk(0, CHUNK_BYTES).await.unwrap().len() >= 3);
+        let expected: Vec<_> = (0..7).filter(|index| *index != slow_index).collect();
+        assert_eq!(fixture.upload_chunk(1, CHUNK_BYTES).await.unwrap(), expected, "{behavior:?}");
+    });
+    futures::future::join_all(checks).await;
+}
+
+#[tokio::test]
+async fn spares_take_over_when_most_of_the_chain_is_full() {
+    let fixture = Fixture::start(8, &[0, 1, 2, 3, 4].map(|index| (index, Behavior::Full)));
+    assert_eq!(fixture.upload_chunk(0, 10).await.unwrap(), [5, 6, 7]);
+}
+
+#[tokio::test]
+async fn two_working_holders_are_not_enough() {
+    let fixture = Fixture::start(3, &[(1, Behavior::Full)]);
+    let chunk_id = build_chunk(0, 1).chunk_id;
+    let failure = Some(UploadFailure::NoSpace);
+    let expected = UploadError::TooFewHolders { chunk_id, stored_count: 2, failure };
+    assert_eq!(fixture.upload_chunk(0, 10).await, Err(expected));
+}
+
+#[tokio::test]
+async fn block_that_does_not_match_its_hash_is_stored_nowhere() {
+    let fixture = Fixture::start(3, &[]);
+    let mut chunk = build_chunk(0, CHUNK_BYTES);
+    chunk.block_hashes.swap(5, 6);
+    let error = fixture.uploader.upload_chunk(&fixture.chain, chunk).await.unwrap_err();
+    assert!(matches!(error, UploadError::TooFewHolders { stored_count: 0, .. }), "{error}");
+    assert!(fixture.holders.iter().all(|holder| holder.sink.chunks.lock().unwrap().is_empty()));
+}
+
+#[tokio::test]
+async fn unauthorized_writer_is_denied() {
+    let fixture = Fixture::start(3, &[]);
+    let user = fixture.cluster.admin.issue(Role::User, "helga").unwrap();
+    let (uploader, chunk) = (Uploader::new(Network::new(&user).unwrap()), build_chunk(0, 10));
+    let expected = UploadError::Denied(chunk.chunk_id);
+    assert_eq!(uploader.upload_chunk(&fixture.chain, chunk).await, Err(expected));
+}
