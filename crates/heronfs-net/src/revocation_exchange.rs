@@ -14,7 +14,7 @@ use heronfs_proto::control::{CallError, Request, Response, Target};
 use heronfs_proto::index::MAX_REVOCATIONS;
 use heronfs_proto::{Contact, Identity, Role};
 use tokio::sync::Notify;
-use tokio::task::{JoinSet, spawn_blocking};
+use tokio::task::spawn_blocking;
 use tokio::time::{sleep, timeout};
 
 use crate::authority::validate_credential_name;
@@ -93,11 +93,14 @@ impl RevocationExchange {
     }
 
     /// Stores, pushes and compares the list until it is dropped.
-    pub async fn run(self, list_neighbors: impl Fn() -> Vec<Contact>) {
+    pub async fn run<F: Future<Output = Vec<Contact>>>(self, list_neighbors: impl Fn() -> F) {
         tokio::join!(self.push_additions(&list_neighbors), self.poll_neighbors(&list_neighbors));
     }
 
-    async fn push_additions(&self, list_neighbors: &impl Fn() -> Vec<Contact>) {
+    async fn push_additions<F: Future<Output = Vec<Contact>>>(
+        &self,
+        list_neighbors: &impl Fn() -> F,
+    ) {
         let mut known_names = self.pool.network().list_revocations();
         loop {
             self.list_grew.notified().await;
@@ -105,16 +108,13 @@ impl RevocationExchange {
             let is_new = |name: &&String| known_names.binary_search(name).is_err();
             let new_names: Vec<_> = names.iter().filter(is_new).cloned().collect();
             tracing::info!(names = ?new_names, "credentials are revoked");
-            let mut pushes = JoinSet::new();
-            for neighbor in list_neighbors() {
+            for neighbor in list_neighbors().await {
                 let (pool, request) =
                     (self.pool.clone(), Request::AddRevocations(new_names.clone()));
-                pushes.spawn(
+                tokio::spawn(
                     async move { timeout(CALL_TIMEOUT, pool.call(neighbor, request)).await },
                 );
             }
-            // Each push ends at its timeout. Waiting for a silent neighbor would delay the next name.
-            pushes.detach_all();
             let (path, record) = (self.path.clone(), encode_record(&names));
             if let Ok(Err(error)) =
                 spawn_blocking(move || replace_private_file(&path, &record)).await
@@ -125,12 +125,15 @@ impl RevocationExchange {
         }
     }
 
-    async fn poll_neighbors(&self, list_neighbors: &impl Fn() -> Vec<Contact>) {
+    async fn poll_neighbors<F: Future<Output = Vec<Contact>>>(
+        &self,
+        list_neighbors: &impl Fn() -> F,
+    ) {
         // The stride is a prime above the neighbor limit, so that consecutive polls skip around
         // the ring and still reach every neighbor.
         const STRIDE: usize = 1009;
         for index in (0_usize..).step_by(STRIDE) {
-            let neighbors = list_neighbors();
+            let neighbors = list_neighbors().await;
             let result = match index.checked_rem(neighbors.len()) {
                 Some(index) => self.pool.fetch_revocations(neighbors[index].into()).await.ok(),
                 None => None,

@@ -78,6 +78,8 @@ pub struct PeerStatus {
     pub incarnation: Incarnation,
     /// Its release.
     pub version: String,
+    /// The name of its fleet credential.
+    pub credential_name: String,
     /// The seconds since its process started.
     pub uptime_seconds: u64,
     /// It has joined the ring and does not hold back repair.

@@ -10,7 +10,8 @@ use heronfs_proto::{Contact, RingKey};
 use super::PEER_TIMEOUT;
 use crate::{Client, Result};
 
-const MAX_CONCURRENT_CALLS: usize = 64;
+/// Large enough that 800 silent peers cost two timeouts, not a dozen.
+const MAX_CONCURRENT_CALLS: usize = 512;
 
 /// The result of [`Client::crawl_ring`]. It is not a snapshot: peers answer at different times.
 #[derive(Clone, Debug, Default)]

@@ -80,7 +80,7 @@ impl Client {
         Ok(peers)
     }
 
-    fn require_admin_role(&self) -> Result<()> {
+    pub(super) fn require_admin_role(&self) -> Result<()> {
         let identity = self.network().identity();
         match identity.role {
             Role::Admin => Ok(()),

@@ -1,5 +1,6 @@
 //! Administration: founding index groups, inspecting peers and checking files.
 
+mod access;
 mod crawl;
 mod founding;
 mod fsck;

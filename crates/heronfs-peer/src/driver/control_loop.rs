@@ -6,7 +6,7 @@ use std::sync::Arc;
 use std::time::{Duration, SystemTime};
 
 use heronfs_index::{FileStorage, IndexConfig, IndexInput};
-use heronfs_net::{ControlEvent, ControlPool, Responder};
+use heronfs_net::{ControlEvent, ControlPool, Responder, RevocationExchange};
 use heronfs_proto::consensus::GroupResponse;
 use heronfs_proto::control::{Request, Response, Target};
 use heronfs_proto::index::IndexError;
@@ -39,6 +39,7 @@ enum Caller {
 pub(super) struct ControlLoop {
     core: PeerCore,
     pool: ControlPool,
+    revocations: RevocationExchange,
     plane: Arc<DataPlane>,
     state: Arc<StateWriter>,
     bulk_runtime: Handle,
@@ -56,6 +57,7 @@ impl ControlLoop {
     pub(super) fn new(
         core: PeerCore,
         pool: ControlPool,
+        revocations: RevocationExchange,
         plane: Arc<DataPlane>,
         state: Arc<StateWriter>,
         bulk_runtime: Handle,
@@ -64,6 +66,7 @@ impl ControlLoop {
         Self {
             core,
             pool,
+            revocations,
             plane,
             state,
             bulk_runtime,
@@ -116,6 +119,9 @@ impl ControlLoop {
                 PeerInput::Message(sender.peer_id, message)
             }
             ControlEvent::Request { identity, request, responder, .. } => {
+                if let Some(response) = self.revocations.handle_request(&identity, &request) {
+                    return responder.reply(response);
+                }
                 let token = self.register_caller(Caller::Remote(identity.clone(), responder));
                 PeerInput::Request(token, identity, request)
             }
@@ -212,6 +218,7 @@ impl ControlLoop {
                 }
             }
             Response::Status(status) => {
+                status.credential_name = network.identity().name.clone();
                 status.warnings.extend(network.credential().get_expiry_warning(SystemTime::now()));
             }
             _ => {}

@@ -28,7 +28,7 @@ use std::net::SocketAddr;
 use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
 use std::time::Duration;
 
-use heronfs_net::{ControlPool, CredentialError};
+use heronfs_net::{ControlPool, CredentialError, RevocationExchange};
 use heronfs_proto::Contact;
 use heronfs_store::StoreError;
 use tokio::runtime::{Builder, Handle};
@@ -151,6 +151,8 @@ async fn run_peer(
         tracing::info!(address = %listener.local_addr().unwrap_or(address), "serving metrics");
         tokio::spawn(metrics::serve_metrics(listener, servers.clone()));
     }
+    let revocations = RevocationExchange::open(pool.clone(), &config.data_directory);
+    tokio::spawn(exchange_revocations(revocations.clone(), plane.core.clone()));
     forward_signals(&plane.core).map_err(PeerError::Runtime)?;
     tokio::spawn(accept_connections(listener, pool.clone(), servers, bulk.clone()));
     bulk.spawn(state.clone().run(disk));
@@ -161,10 +163,22 @@ async fn run_peer(
 
     tracing::info!(peer_id = %contact.peer_id, address = %contact.address, "peer started");
     on_ready(contact);
-    let control_loop = ControlLoop::new(core, pool, plane, state, bulk, resources.index_path);
+    let control_loop =
+        ControlLoop::new(core, pool, revocations, plane, state, bulk, resources.index_path);
     let index_thread = control_loop.run(events, commands).await?;
     tokio::time::sleep(EXIT_FLUSH_DELAY).await;
     Ok(index_thread)
+}
+
+async fn exchange_revocations(revocations: RevocationExchange, core: CoreHandle) {
+    let list_neighbors = || async {
+        let neighbors = core.access_core(|core| {
+            let local = core.view().local().contact;
+            core.view().list_contacts().filter(|contact| *contact != local).collect()
+        });
+        neighbors.await.unwrap_or_default()
+    };
+    revocations.run(list_neighbors).await;
 }
 
 fn forward_signals(core: &CoreHandle) -> io::Result<()> {
