@@ -1,0 +1,249 @@
+//! Cores that exchange messages instantly in virtual time. The tests play the index and the disk.
+
+use std::collections::BTreeMap;
+use std::net::SocketAddr;
+use std::time::Duration;
+
+use heronfs_index::{HostedGroup, IndexInput, IndexOutput};
+use heronfs_peer::{CoreConfig, HostState, PeerCore, PeerInput, PeerOutput, RequestToken};
+use heronfs_proto::consensus::GroupRequest;
+use heronfs_proto::control::{Answer, MAX_CONFIRMED_SEGMENTS, Request, Response, Subject};
+use heronfs_proto::ring::PeerInfo;
+use heronfs_proto::transfer::UploadFailure;
+use heronfs_proto::{
+    BlobId, BootTime, ChunkId, Contact, Identity, Incarnation, PeerId, RingKey, Role, VolumeId,
+};
+use heronfs_replica::ReplicaConfig;
+use heronfs_ring::RingConfig;
+
+const LEAVE_TIMEOUT: Duration = Duration::from_secs(20);
+const CHUNK_ID: ChunkId =
+    ChunkId { blob_id: BlobId { volume_id: VolumeId(1), epoch: 0, sequence: 1 }, index: 0 };
+
+struct Cluster {
+    now: BootTime,
+    cores: Vec<PeerCore>,
+    /// The outputs of each core that are not messages or calls.
+    actions: Vec<Vec<PeerOutput>>,
+}
+
+fn build_address(index: usize) -> SocketAddr {
+    ([127, 0, 0, 1], index as u16).into()
+}
+
+fn call_core(
+    core: &mut PeerCore,
+    now: BootTime,
+    role: Role,
+    request: Request,
+) -> (Response, Vec<PeerOutput>) {
+    let identity = Identity { key_id: PeerId(7), role, name: "helga".to_owned() };
+    core.handle_input(now, PeerInput::Request(RequestToken(0), identity, request));
+    let mut outputs: Vec<_> = std::iter::from_fn(|| core.poll_output()).collect();
+    let position = outputs.iter().position(|output| matches!(output, PeerOutput::Reply(..)));
+    match outputs.remove(position.expect("the core replies at once")) {
+        PeerOutput::Reply(_, response) => (response, outputs),
+        _ => unreachable!(),
+    }
+}
+
+impl Cluster {
+    /// Starts peers that are evenly spaced on the ring, and waits until their views are stable.
+    fn start(peer_count: usize) -> Self {
+        let build_core = |index: usize| {
+            let peer_id = PeerId(u128::MAX / peer_count as u128 * index as u128);
+            let local =
+                PeerInfo::new(Contact { peer_id, address: build_address(index) }, Incarnation(1));
+            let (seeds, random_seed) = (vec![build_address(0)], index as u64);
+            let config = CoreConfig {
+                ring: RingConfig { local, seeds, recent_neighbors: Vec::new(), random_seed },
+                replica: ReplicaConfig::new(Default::default(), 0, random_seed),
+                has_index_database: false,
+                leave_timeout: LEAVE_TIMEOUT,
+            };
+            PeerCore::new(BootTime::ZERO, config, BTreeMap::new(), BTreeMap::new())
+        };
+        let cores = (0..peer_count).map(build_core).collect();
+        let actions = (0..peer_count).map(|_| Vec::new()).collect();
+        let mut cluster = Self { now: BootTime::ZERO, cores, actions };
+        cluster.advance_time(Duration::from_secs(30));
+        assert!(cluster.cores.iter().all(|core| core.view().is_view_stable()));
+        cluster
+    }
+
+    fn advance_time(&mut self, duration: Duration) {
+        let end = self.now + duration;
+        while self.now < end {
+            while (0..self.cores.len()).filter(|index| self.deliver_outputs(*index)).count() > 0 {}
+            let deadline = self.cores.iter().filter_map(PeerCore::poll_timeout).min();
+            self.now = deadline.map_or(end, |deadline| deadline.clamp(self.now, end));
+            self.cores.iter_mut().for_each(|core| core.handle_timeout(self.now));
+        }
+    }
+
+    fn deliver_outputs(&mut self, index: usize) -> bool {
+        let outputs: Vec<_> = std::iter::from_fn(|| self.cores[index].poll_output()).collect();
+        let has_outputs = !outputs.is_empty();
+        outputs.into_iter().for_each(|output| self.deliver_output(index, output));
+        has_outputs
+    }
+
+    fn deliver_output(&mut self, index: usize, output: PeerOutput) {
+        match output {
+            PeerOutput::Send(target, message) => {
+                let input = PeerInput::Message(self.get_contact(index).peer_id, message);
+                self.send_input(target.address.port().into(), input);
+            }
+            PeerOutput::Call(call_id, target, request) => {
+                let response = self.call_peer(target.address.port().into(), Role::Peer, request);
+                self.send_input(index, PeerInput::Response(call_id, Ok(response)));
+            }
+            action => self.actions[index].push(action),
+        }
+    }
+
+    fn call_peer(&mut self, index: usize, role: Role, request: Request) -> Response {
+        let (response, outputs) = call_core(&mut self.cores[index], self.now, role, request);
+        outputs.into_iter().for_each(|output| self.deliver_output(index, output));
+        response
+    }
+
+    fn send_input(&mut self, index: usize, input: PeerInput) {
+        self.cores[index].handle_input(self.now, input);
+    }
+
+    fn get_contact(&self, index: usize) -> Contact {
+        self.cores[index].view().local().contact
+    }
+
+    fn store_chunk(&mut self, index: usize) {
+        self.cores[index].begin_upload(self.now, CHUNK_ID).unwrap();
+        self.send_input(index, PeerInput::UploadFinished(CHUNK_ID, Some(1)));
+    }
+
+    fn confirm_copies(&mut self, index: usize) -> Response {
+        self.call_peer(index, Role::User, Request::ConfirmCopies(vec![CHUNK_ID.segment_id()]))
+    }
+
+    fn host_group(&mut self, index: usize, group: RingKey, is_voter: bool) {
+        let status =
+            is_voter.then(|| HostedGroup { voters: vec![self.get_contact(index)], leader: None });
+        self.send_input(index, PeerInput::Index(IndexOutput::Hosting { group, status }));
+    }
+
+    fn locate_voters(&mut self, index: usize, group: RingKey) -> Option<Answer> {
+        match self.call_peer(index, Role::User, Request::Locate(Subject::Voters(group))) {
+            Response::Location(location) => location.answer,
+            response => panic!("the reply is {response:?}"),
+        }
+    }
+
+    fn has_exited(&self, index: usize) -> bool {
+        self.cores[index].poll_timeout().is_none()
+    }
+}
+
+#[test]
+fn administrative_calls_are_denied_to_users_and_peers() {
+    let mut cluster = Cluster::start(3);
+    cluster.actions[0].clear();
+    for role in [Role::User, Role::Peer] {
+        for request in [
+            Request::StartScrub,
+            Request::GetScrubProgress,
+            Request::SetRetiring(true),
+            Request::Group(GroupRequest::Reserve(VolumeId(1))),
+            Request::Group(GroupRequest::ForceRecovery(RingKey(1))),
+        ] {
+            assert!(matches!(cluster.call_peer(0, role, request), Response::Denied(_)));
+        }
+    }
+    assert!(cluster.actions[0].is_empty() && !cluster.cores[0].view().local().retiring);
+    assert!(matches!(cluster.call_peer(0, Role::Admin, Request::StartScrub), Response::Scrub(_)));
+}
+
+#[test]
+fn copy_is_confirmed_only_while_it_is_durable_intact_and_not_leaving() {
+    let mut cluster = Cluster::start(4);
+    cluster.cores[0].begin_upload(cluster.now, CHUNK_ID).unwrap();
+    assert_eq!(cluster.confirm_copies(0), Response::Copies(vec![0]));
+    cluster.send_input(0, PeerInput::UploadFinished(CHUNK_ID, Some(1)));
+    assert_eq!(cluster.confirm_copies(0), Response::Copies(vec![1]));
+    cluster.send_input(0, PeerInput::ChunkLost(CHUNK_ID));
+    assert_eq!(cluster.confirm_copies(0), Response::Copies(vec![0]));
+
+    cluster.store_chunk(1);
+    cluster.send_input(1, PeerInput::Leave);
+    assert_eq!(cluster.confirm_copies(1), Response::Copies(vec![0]));
+    assert_eq!(cluster.cores[1].begin_upload(cluster.now, CHUNK_ID), Err(UploadFailure::Leaving));
+
+    let request = Request::ConfirmCopies(vec![CHUNK_ID.segment_id(); MAX_CONFIRMED_SEGMENTS + 1]);
+    assert!(matches!(cluster.call_peer(2, Role::User, request), Response::Failed(_)));
+}
+
+#[test]
+fn swarm_finds_a_guest_voter_until_it_stops_being_one() {
+    let (mut cluster, group) = (Cluster::start(60), RingKey(0));
+    cluster.host_group(30, group, true);
+    for _ in 0..3 {
+        cluster.advance_time(Duration::from_secs(9));
+        assert_eq!(
+            cluster.locate_voters(1, group),
+            Some(Answer::Peers(vec![cluster.get_contact(30)]))
+        );
+    }
+    assert_eq!(cluster.locate_voters(20, group), None);
+    cluster.host_group(30, group, false);
+    cluster.advance_time(Duration::from_secs(11));
+    assert_eq!(cluster.locate_voters(1, group), Some(Answer::Peers(Vec::new())));
+}
+
+#[test]
+fn leaving_peer_waits_for_its_index_handover() {
+    let mut cluster = Cluster::start(4);
+    let identity = Identity { key_id: PeerId(7), role: Role::Admin, name: "admin".to_owned() };
+    let request = Request::Group(GroupRequest::Reserve(VolumeId(1)));
+    cluster.send_input(0, PeerInput::Request(RequestToken(1), identity, request));
+    cluster.send_input(0, PeerInput::Leave);
+    cluster.advance_time(LEAVE_TIMEOUT / 2);
+    assert!(!cluster.has_exited(0));
+    let is_notice =
+        |action: &_| matches!(action, PeerOutput::Index(IndexInput::SetAvailability(_)));
+    assert!(cluster.actions[0].last().is_some_and(is_notice));
+    cluster.send_input(0, PeerInput::Index(IndexOutput::HandoverComplete));
+    cluster.advance_time(Duration::from_millis(300));
+    assert!(cluster.has_exited(0));
+    assert_eq!(cluster.cores[1].view().count_neighbors(), 2);
+}
+
+#[test]
+fn peers_that_all_leave_do_not_wait_for_each_other() {
+    let mut cluster = Cluster::start(3);
+    (0..3).for_each(|index| cluster.store_chunk(index));
+    (0..3).for_each(|index| cluster.send_input(index, PeerInput::Leave));
+    cluster.advance_time(Duration::from_millis(300));
+    assert!((0..3).all(|index| cluster.has_exited(index)));
+}
+
+#[test]
+fn small_change_in_used_space_is_announced_late_and_a_threshold_at_once() {
+    let mut cluster = Cluster::start(3);
+    let mut report_usage = |used_bytes, delay_seconds| {
+        cluster.advance_time(Duration::from_secs(delay_seconds));
+        let address = build_address(0);
+        let host = HostState {
+            address,
+            used_bytes,
+            capacity_bytes: 10_000,
+            stability: 0,
+            is_link_busy: false,
+        };
+        cluster.send_input(0, PeerInput::HostState(host));
+        cluster.advance_time(Duration::from_secs(2));
+        cluster.cores[1].view().get_peer(PeerId(0)).unwrap().used_bytes
+    };
+    assert_eq!(report_usage(8450, 0), 8450);
+    assert_eq!(report_usage(8490, 0), 8450);
+    assert_eq!(report_usage(8490, 30), 8490);
+    assert_eq!(report_usage(8510, 0), 8510);
+}
