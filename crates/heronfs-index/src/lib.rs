@@ -4,9 +4,22 @@
 //! clock. Storage is synchronous, through an [`IndexStorage`].
 
 mod backend;
+mod context;
+mod database;
+mod election;
+mod group;
+mod instance;
 mod interface;
+mod leader;
+mod node;
+mod raft_codec;
+mod recovery;
+mod requests;
 mod service;
+mod snapshot;
+mod store;
 
 pub use backend::{FileStorage, IndexStorage, MemoryStorage};
 pub use interface::*;
+pub use recovery::quorum::{QuorumReply, build_founding_configuration, has_recovery_quorum};
 pub use service::IndexService;

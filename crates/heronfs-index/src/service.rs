@@ -1,35 +1,291 @@
-//! The entry point: dispatches inputs to groups and collects their outputs.
+//! The entry point: dispatches inputs to groups, schedules their work and handles storage errors.
 
-use heronfs_proto::BootTime;
-use heronfs_proto::index::UnixTime;
+use std::collections::{BTreeMap, BTreeSet};
+use std::ops::Range;
+use std::time::Duration;
 
-use crate::{IndexConfig, IndexInput, IndexOutput, IndexStorage};
+use heronfs_namespace::StorageError;
+use heronfs_proto::consensus::{
+    Availability, ConsensusMessage, GenesisRecord, GroupRequest, GroupResponse, MessageBody,
+};
+use heronfs_proto::control::Response;
+use heronfs_proto::index::{IndexError, UnixTime};
+use heronfs_proto::{BootTime, Contact, Identity, PeerId, RingKey, Role, VolumeId};
+
+use crate::context::{Context, Host, Sender};
+use crate::database::{StorageResult, is_corruption};
+use crate::group::Group;
+use crate::store::Store;
+use crate::{IndexConfig, IndexInput, IndexOutput, IndexStorage, ReplyToken};
+
+/// The largest number of groups in which the peer is no member, or no longer one. Beyond it the
+/// least recently used one is forgotten, which a recovery counts like an empty disk.
+const MAX_INACTIVE_GROUP_COUNT: usize = 512;
+/// The delay before the database is opened again doubles through this range with each error.
+const REOPEN_DELAY: Range<Duration> = Duration::from_millis(500)..Duration::from_secs(16);
+/// The delay is reset after this long without an error.
+const REOPEN_DELAY_RESET: Duration = Duration::from_secs(60);
 
 /// Every index group of one peer.
-pub struct IndexService {}
+pub struct IndexService {
+    host: Host,
+    groups: BTreeMap<RingKey, Group>,
+    /// The groups that have had an input or a timeout since they last advanced.
+    dirty_keys: BTreeSet<RingKey>,
+    /// The groups that have entries to fsync.
+    unstable_keys: BTreeSet<RingKey>,
+    deadlines: BTreeSet<(BootTime, RingKey)>,
+    /// Present until the groups are loaded: at the start, and after a storage error.
+    load_deadline: Option<BootTime>,
+    /// The time of the latest storage error, and the delay that followed it.
+    last_error: Option<(BootTime, Duration)>,
+    is_handing_over: bool,
+}
 
-#[expect(unused_variables)]
 impl IndexService {
     /// Creates the service. It opens `storage`, if that exists, in the first call that has a time.
     pub fn new(config: IndexConfig, storage: Box<dyn IndexStorage>) -> Self {
-        Self {}
+        Self {
+            host: Host::new(config, storage),
+            groups: BTreeMap::new(),
+            dirty_keys: BTreeSet::new(),
+            unstable_keys: BTreeSet::new(),
+            deadlines: BTreeSet::new(),
+            load_deadline: Some(BootTime::ZERO),
+            last_error: None,
+            is_handing_over: false,
+        }
     }
 
     /// Applies `input`. Pass every queued input before [`Self::poll_output`], so that they share
     /// one fsync and one round of heartbeats.
-    pub fn handle_input(&mut self, now: BootTime, wall_time: UnixTime, input: IndexInput) {}
+    pub fn handle_input(&mut self, now: BootTime, wall_time: UnixTime, input: IndexInput) {
+        self.set_time(now, wall_time);
+        match input {
+            IndexInput::Message { sender, message } => self.handle_message(sender, message),
+            IndexInput::Request { token, identity, group, request } => {
+                let result = self.update_group(group, |group, context| {
+                    group.handle_request(context, token, identity, request);
+                    Ok(())
+                });
+                if result.is_none() {
+                    self.host.reply(token, Response::Index(IndexError::NotVoter.into()));
+                }
+            }
+            IndexInput::GroupRequest { token, identity, request } => {
+                if let Some(response) = self.handle_group_request(token, identity, request) {
+                    self.host.reply_to_group_request(token, response);
+                }
+            }
+            IndexInput::Peers { group, swarm, voters } => {
+                self.update_group(group, |group, context| {
+                    group.handle_peers(context, swarm, voters);
+                    Ok(())
+                });
+            }
+            IndexInput::PeerDown(peer_id) => {
+                let groups = self.groups.iter_mut();
+                let affected = groups.filter_map(|(key, group)| {
+                    group.handle_down_hint(now, peer_id).then_some(*key)
+                });
+                self.dirty_keys.extend(affected);
+            }
+            IndexInput::SetAvailability(availability) => {
+                self.host.availability = availability;
+                self.is_handing_over = availability == Availability::Leaving;
+                for key in self.groups.keys().copied().collect::<Vec<_>>() {
+                    self.update_group(key, |group, context| {
+                        group.handle_availability_change(context);
+                        Ok(())
+                    });
+                }
+            }
+        }
+    }
 
     /// Runs the timers that are due. An early call is harmless.
-    pub fn handle_timeout(&mut self, now: BootTime, wall_time: UnixTime) {}
+    pub fn handle_timeout(&mut self, now: BootTime, wall_time: UnixTime) {
+        self.set_time(now, wall_time);
+        let due = self.deadlines.iter().take_while(|(deadline, _)| *deadline <= now);
+        self.dirty_keys.extend(due.map(|(_, key)| *key));
+    }
 
     /// Returns the next output. Call until `None`, and act on each output before the next call,
     /// which may block in an fsync.
     pub fn poll_output(&mut self) -> Option<IndexOutput> {
-        None
+        loop {
+            if let Some(output) = self.host.outputs.pop_front() {
+                return Some(output);
+            } else if let Some(message) = self.host.loopback.pop_front() {
+                self.handle_message(self.host.config.local.peer_id, message);
+            } else if let Some(key) = self.dirty_keys.pop_first() {
+                self.advance_group(key);
+            } else if let Some(key) = self.unstable_keys.pop_first() {
+                self.update_group(key, Group::persist);
+            } else if self.is_handing_over
+                && !self.groups.values().any(|group| group.is_handover_pending)
+            {
+                self.is_handing_over = false;
+                return Some(IndexOutput::HandoverComplete);
+            } else {
+                return None;
+            }
+        }
     }
 
     /// Returns the next deadline for [`Self::handle_timeout`]. It can be in the past.
     pub fn poll_timeout(&self) -> Option<BootTime> {
-        None
+        self.load_deadline.or(self.deadlines.first().map(|(deadline, _)| *deadline))
+    }
+
+    fn set_time(&mut self, now: BootTime, wall_time: UnixTime) {
+        (self.host.now, self.host.wall_time) = (now, wall_time);
+        if self.load_deadline.take_if(|deadline| *deadline <= now).is_none()
+            || !self.host.database.storage.exists()
+        {
+            return;
+        }
+        match Store::load_all(&self.host.database) {
+            Ok(stores) => stores.into_iter().for_each(|store| self.insert_group(store)),
+            Err(error) => self.handle_storage_error(&error),
+        }
+    }
+
+    fn insert_group(&mut self, store: Store) {
+        let key = store.record().group_id.ring_key();
+        self.groups.insert(key, Group::new(&mut self.host, store));
+        self.dirty_keys.insert(key);
+    }
+
+    /// Makes sure that a group with the key of `group_id` exists, unless the storage is unusable.
+    fn create_group(&mut self, group_id: VolumeId) {
+        let existing = self.groups.get(&group_id.ring_key());
+        if existing.is_some_and(|group| group.id == group_id || group.store().is_stored()) {
+            return;
+        }
+        if let Err(error) = self.evict_inactive_group() {
+            self.handle_storage_error(&error);
+        }
+        if self.load_deadline.is_none() {
+            self.insert_group(Store::new(group_id));
+        }
+    }
+
+    fn evict_inactive_group(&mut self) -> StorageResult {
+        let inactive = self.groups.iter().filter(|(_, group)| group.is_inactive());
+        let oldest =
+            inactive.clone().min_by_key(|(_, group)| (group.store().is_stored(), group.last_input));
+        if inactive.count() >= MAX_INACTIVE_GROUP_COUNT
+            && let Some((&key, _)) = oldest
+            && let Some(group) = self.groups.remove(&key)
+        {
+            if let Some(deadline) = group.deadline {
+                self.deadlines.remove(&(deadline, key));
+            }
+            if group.store().is_stored() {
+                group.store().delete_record(&self.host.database)?;
+            }
+        }
+        Ok(())
+    }
+
+    /// Runs `update` on a group and schedules [`Group::advance`]. Returns `None` if there is no such
+    /// group or if its storage fails.
+    fn update_group<T>(
+        &mut self,
+        key: RingKey,
+        update: impl FnOnce(&mut Group, &mut Context) -> StorageResult<T>,
+    ) -> Option<T> {
+        let group = self.groups.get_mut(&key)?;
+        group.last_input = self.host.now;
+        self.dirty_keys.insert(key);
+        let mut context = Context::new(&mut self.host, group.id, group.member_id);
+        update(group, &mut context).inspect_err(|error| self.handle_storage_error(error)).ok()
+    }
+
+    fn advance_group(&mut self, key: RingKey) {
+        let Some(group) = self.groups.get_mut(&key) else { return };
+        let mut context = Context::new(&mut self.host, group.id, group.member_id);
+        if let Err(error) = group.advance(&mut context) {
+            return self.handle_storage_error(&error);
+        }
+        if let Some(previous) = std::mem::replace(&mut group.deadline, context.next_deadline) {
+            self.deadlines.remove(&(previous, key));
+        }
+        self.deadlines.extend(group.deadline.map(|deadline| (deadline, key)));
+        if group.has_unstable_entries() {
+            self.unstable_keys.insert(key);
+        }
+    }
+
+    fn handle_message(&mut self, peer_id: PeerId, message: ConsensusMessage) {
+        let ConsensusMessage { group_id, sender_id, sender_address, availability, body } = message;
+        // A peer without state answers these, so that the sender learns its member ID.
+        if matches!(
+            *body,
+            MessageBody::Raft(_)
+                | MessageBody::Ping
+                | MessageBody::Poll(_)
+                | MessageBody::Invite
+                | MessageBody::Seal { .. }
+        ) {
+            self.create_group(group_id);
+        }
+        let contact = Contact { peer_id, address: sender_address };
+        let sender = Sender { member_id: sender_id, contact, availability };
+        self.update_group(group_id.ring_key(), |group, context| {
+            if group.id == group_id { group.handle_message(context, sender, *body) } else { Ok(()) }
+        });
+    }
+
+    /// Returns the response, or `None` if a group answers `token` later.
+    fn handle_group_request(
+        &mut self,
+        token: ReplyToken,
+        identity: Identity,
+        request: GroupRequest,
+    ) -> Option<GroupResponse> {
+        if identity.role != Role::Admin && !matches!(request, GroupRequest::GetStatus(_)) {
+            let reason = format!("credential {:?} is not an administrator", identity.name);
+            return Some(GroupResponse::Denied(reason));
+        }
+        if let GroupRequest::Reserve(volume_id)
+        | GroupRequest::Found(GenesisRecord { volume_id, .. }) = request
+        {
+            self.create_group(volume_id);
+        }
+        let result = self.update_group(request.ring_key(), |group, context| {
+            group.handle_group_request(context, token, identity, request)
+        });
+        result.unwrap_or(Some(match self.load_deadline {
+            Some(_) => GroupResponse::Unavailable("the index storage has failed".to_owned()),
+            None => GroupResponse::NotMember,
+        }))
+    }
+
+    /// Ends every incarnation on this peer. They start again, with new IDs, from what is on disk.
+    fn handle_storage_error(&mut self, error: &StorageError) {
+        let reason = format!("the index storage of the voter failed: {error}");
+        for mut group in std::mem::take(&mut self.groups).into_values() {
+            group.shut_down(&mut self.host, &reason);
+        }
+        self.deadlines.clear();
+        self.host.loopback.clear();
+        self.host.database.close();
+        let now = self.host.now;
+        let delay = match self.last_error {
+            Some((time, delay)) if now - time < REOPEN_DELAY_RESET => {
+                (2 * delay).min(REOPEN_DELAY.end)
+            }
+            _ => REOPEN_DELAY.start,
+        };
+        (self.last_error, self.load_deadline) = (Some((now, delay)), Some(now + delay));
+        if !is_corruption(error) {
+            tracing::error!(%error, ?delay, "the index storage failed; it will be opened again");
+        } else if let Err(discard_error) = self.host.database.storage.discard() {
+            tracing::error!(%error, %discard_error, "cannot discard the corrupt index storage");
+        } else {
+            tracing::error!(%error, "discarded the corrupt index storage; other voters restore it");
+        }
     }
 }

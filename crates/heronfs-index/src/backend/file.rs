@@ -4,13 +4,14 @@ use std::fs::{self, File, OpenOptions};
 use std::io;
 use std::os::unix::fs::FileExt;
 use std::path::PathBuf;
+use std::sync::atomic::{AtomicU64, Ordering};
 
 use redb::{BackendError, Builder, Database, DatabaseError, StorageBackend};
 use rustix::fs::{FallocateFlags, fallocate};
 
 use super::IndexStorage;
 
-/// The space that stays allocated past the end of the file, so that the index continues to accept
+/// The space that stays allocated past the last written byte, so that the index continues to accept
 /// writes, deletes among them, when other data has filled the disk.
 const RESERVED_BYTES: u64 = 8 << 20;
 
@@ -38,7 +39,7 @@ impl IndexStorage for FileStorage {
         if let Some(directory) = self.path.parent().filter(|path| !path.as_os_str().is_empty()) {
             File::open(directory)?.sync_all()?;
         }
-        builder.create_with_backend(PreallocatedFile(file))
+        builder.create_with_backend(PreallocatedFile { file, reserved_end: AtomicU64::new(0) })
     }
 
     /// Keeps the latest corrupt file beside the database, for diagnosis.
@@ -48,31 +49,40 @@ impl IndexStorage for FileStorage {
 }
 
 #[derive(Debug)]
-struct PreallocatedFile(File);
+struct PreallocatedFile {
+    file: File,
+    /// The end of the range that `fallocate` was last asked for.
+    reserved_end: AtomicU64,
+}
 
 impl StorageBackend for PreallocatedFile {
     fn len(&self) -> Result<u64, BackendError> {
-        Ok(self.0.metadata()?.len())
+        Ok(self.file.metadata()?.len())
     }
 
     fn read(&self, offset: u64, out: &mut [u8]) -> Result<(), BackendError> {
-        Ok(self.0.read_exact_at(out, offset)?)
+        Ok(self.file.read_exact_at(out, offset)?)
     }
 
     fn set_len(&self, length: u64) -> Result<(), BackendError> {
-        let previous_length = self.len()?;
-        self.0.set_len(length)?;
-        // Best effort: the disk may be full, or the file system may not support it.
-        let start = previous_length.min(length);
-        let _ = fallocate(&self.0, FallocateFlags::KEEP_SIZE, start, RESERVED_BYTES);
-        Ok(())
+        if length < self.len()? {
+            // Truncation releases the reserve.
+            self.reserved_end.store(0, Ordering::Relaxed);
+        }
+        Ok(self.file.set_len(length)?)
     }
 
     fn sync_data(&self) -> Result<(), BackendError> {
-        Ok(self.0.sync_data()?)
+        Ok(self.file.sync_data()?)
     }
 
     fn write(&self, offset: u64, data: &[u8]) -> Result<(), BackendError> {
-        Ok(self.0.write_all_at(data, offset)?)
+        if offset + RESERVED_BYTES > self.reserved_end.load(Ordering::Relaxed) {
+            // Best effort: the disk may be full, or the file system may not support it.
+            let length = RESERVED_BYTES + RESERVED_BYTES / 4;
+            let _ = fallocate(&self.file, FallocateFlags::KEEP_SIZE, offset, length);
+            self.reserved_end.store(offset + length, Ordering::Relaxed);
+        }
+        Ok(self.file.write_all_at(data, offset)?)
     }
 }

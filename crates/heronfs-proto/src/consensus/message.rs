@@ -48,17 +48,19 @@ pub enum MessageBody {
     SuspectLeader,
 
     /// To the leader: asks for an index that covers every acknowledged write. `token` is echoed.
-    ReadIndexRequest { token: u64, requires_durability: bool },
+    ReadIndexRequest { token: u64 },
     /// The answer to all of the sender's read index requests up to `token`.
-    ReadIndexReply { member_id: MemberId, token: u64, requires_durability: bool, index: u64 },
-    /// To the leader: a write that the sender received from `identity`. `token` is echoed.
+    ReadIndexReply { member_id: MemberId, token: u64, index: u64 },
+    /// To the leader: a request that the sender received from `identity`. `token` is echoed.
     Forward { token: u64, identity: Identity, request: IndexRequest },
-    /// The result of a `Forward` from `member_id`.
+    /// The result of a `Forward` from `member_id`. `NotVoter` means that it was not proposed.
     ForwardReply { member_id: MemberId, token: u64, response: IndexResponse },
 
     /// Reports the sender's state and asks for the recipient's.
     Poll(MemberState),
-    /// Answers a `Poll`, or a Raft message for an instance that the sender does not run.
+    /// From the leader: asks a possible new member for its state.
+    Invite,
+    /// Answers a `Poll`, an `Invite`, or a Raft message for an instance that the sender does not run.
     State(MemberState),
     /// From the leader: starts the Raft instance of `member_id`. The recipient first discards its
     /// state if its applied position is `diverged_position`.

@@ -1,0 +1,132 @@
+//! What a group needs from its peer: the time, the database, random numbers and the output queue.
+
+use std::collections::VecDeque;
+use std::ops::Range;
+use std::time::Duration;
+
+use heronfs_proto::consensus::{
+    Availability, ConsensusMessage, GroupResponse, MemberId, MessageBody,
+};
+use heronfs_proto::control::Response;
+use heronfs_proto::index::UnixTime;
+use heronfs_proto::{BootTime, Contact, VolumeId};
+use rand::{RngExt, SeedableRng};
+use rand_chacha::ChaCha8Rng;
+
+use crate::database::Database;
+use crate::{IndexConfig, IndexOutput, IndexStorage, ReplyToken};
+
+/// The state that all groups of a peer share.
+pub(crate) struct Host {
+    pub(crate) config: IndexConfig,
+    pub(crate) now: BootTime,
+    pub(crate) wall_time: UnixTime,
+    pub(crate) availability: Availability,
+    pub(crate) database: Database,
+    pub(crate) random: ChaCha8Rng,
+    pub(crate) outputs: VecDeque<IndexOutput>,
+    /// Messages from this peer to itself.
+    pub(crate) loopback: VecDeque<ConsensusMessage>,
+}
+
+impl Host {
+    pub(crate) fn new(config: IndexConfig, storage: Box<dyn IndexStorage>) -> Self {
+        Self {
+            config,
+            now: BootTime::ZERO,
+            wall_time: UnixTime(0),
+            availability: Availability::Available,
+            database: Database::new(storage),
+            random: ChaCha8Rng::seed_from_u64(config.seed),
+            outputs: VecDeque::new(),
+            loopback: VecDeque::new(),
+        }
+    }
+
+    pub(crate) fn generate_member_id(&mut self) -> MemberId {
+        MemberId(self.random.random_range(1..u64::MAX))
+    }
+
+    pub(crate) fn reply(&mut self, token: ReplyToken, response: Response) {
+        self.outputs.push_back(IndexOutput::Reply { token, response });
+    }
+
+    pub(crate) fn reply_to_group_request(&mut self, token: ReplyToken, response: GroupResponse) {
+        self.reply(token, Response::Group(response));
+    }
+}
+
+/// The sender of a message.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) struct Sender {
+    pub(crate) member_id: MemberId,
+    pub(crate) contact: Contact,
+    pub(crate) availability: Availability,
+}
+
+/// The [`Host`] as seen by one group during one call.
+///
+/// Timers are level-triggered: each pass over a group registers every deadline that it still has,
+/// through [`Self::is_due`] or [`Self::wake_at`].
+pub(crate) struct Context<'a> {
+    pub(crate) host: &'a mut Host,
+    pub(crate) now: BootTime,
+    pub(crate) local: Contact,
+    pub(crate) group_id: VolumeId,
+    pub(crate) member_id: MemberId,
+    /// The earliest deadline that was registered.
+    pub(crate) next_deadline: Option<BootTime>,
+}
+
+impl<'a> Context<'a> {
+    pub(crate) fn new(host: &'a mut Host, group_id: VolumeId, member_id: MemberId) -> Self {
+        let (now, local) = (host.now, host.config.local);
+        Self { host, now, local, group_id, member_id, next_deadline: None }
+    }
+
+    pub(crate) fn send(&mut self, to: Contact, body: MessageBody) {
+        let message = ConsensusMessage {
+            group_id: self.group_id,
+            sender_id: self.member_id,
+            sender_address: self.local.address,
+            availability: self.host.availability,
+            body: Box::new(body),
+        };
+        if to.peer_id == self.local.peer_id {
+            self.host.loopback.push_back(message);
+        } else {
+            self.host.outputs.push_back(IndexOutput::Send { to, message });
+        }
+    }
+
+    pub(crate) fn find_peers(&mut self) {
+        self.host.outputs.push_back(IndexOutput::FindPeers(self.group_id.ring_key()));
+    }
+
+    pub(crate) fn wake_at(&mut self, deadline: BootTime) {
+        self.next_deadline = Some(self.next_deadline.map_or(deadline, |next| next.min(deadline)));
+    }
+
+    /// Returns whether `deadline` has passed, and registers it if not.
+    pub(crate) fn is_due(&mut self, deadline: BootTime) -> bool {
+        if deadline > self.now {
+            self.wake_at(deadline);
+        }
+        deadline <= self.now
+    }
+
+    /// A periodic timer: if `deadline` has passed, moves it to `interval` from now.
+    pub(crate) fn poll_interval(&mut self, deadline: &mut BootTime, interval: Duration) -> bool {
+        let is_due = *deadline <= self.now;
+        if is_due {
+            *deadline = self.now + interval;
+        }
+        self.wake_at(*deadline);
+        is_due
+    }
+
+    /// Returns a time that is a random delay in `range` from now.
+    pub(crate) fn draw_deadline(&mut self, range: Range<Duration>) -> BootTime {
+        self.now + self.host.random.random_range(range)
+    }
+}

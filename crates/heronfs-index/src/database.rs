@@ -1,0 +1,78 @@
+//! The one redb database that all groups of a peer share.
+
+use std::cell::OnceCell;
+use std::io::ErrorKind;
+
+use heronfs_namespace::StorageError;
+use heronfs_proto::codec::DecodeError;
+use redb::{Builder, Durability, ReadTransaction, ReadableDatabase, WriteTransaction};
+
+use crate::IndexStorage;
+
+/// The limit of redb's page cache. Other pages come from the kernel's cache.
+const CACHE_BYTES: usize = 4 << 20;
+
+pub(crate) type StorageResult<T = ()> = Result<T, StorageError>;
+
+/// Converts any of redb's error types.
+pub(crate) fn convert_error(error: impl Into<redb::Error>) -> StorageError {
+    StorageError::Database(error.into())
+}
+
+/// Returns whether `error` proves that the content is damaged, so that a retry cannot succeed.
+pub(crate) fn is_corruption(error: &StorageError) -> bool {
+    match error {
+        StorageError::Database(redb::Error::Io(error)) => {
+            matches!(error.kind(), ErrorKind::InvalidData | ErrorKind::UnexpectedEof)
+        }
+        StorageError::Database(error) => {
+            matches!(error, redb::Error::Corrupted(_) | redb::Error::UpgradeRequired(_))
+        }
+        StorageError::Decode(DecodeError::UnsupportedFormat(_)) => false,
+        _ => true,
+    }
+}
+
+/// A database that is opened, or created, on first use.
+pub(crate) struct Database {
+    pub(crate) storage: Box<dyn IndexStorage>,
+    handle: OnceCell<redb::Database>,
+}
+
+impl Database {
+    pub(crate) fn new(storage: Box<dyn IndexStorage>) -> Self {
+        Self { storage, handle: OnceCell::new() }
+    }
+
+    fn get_handle(&self) -> StorageResult<&redb::Database> {
+        if let Some(handle) = self.handle.get() {
+            return Ok(handle);
+        }
+        let mut builder = Builder::new();
+        builder.set_cache_size(CACHE_BYTES).set_check_integrity_on_open(true);
+        let handle = self.storage.open(&builder).map_err(convert_error)?;
+        Ok(self.handle.get_or_init(|| handle))
+    }
+
+    /// Closes the database. The next use opens it again and checks its integrity.
+    pub(crate) fn close(&mut self) {
+        self.handle.take();
+    }
+
+    pub(crate) fn begin_read(&self) -> StorageResult<ReadTransaction> {
+        self.get_handle()?.begin_read().map_err(convert_error)
+    }
+
+    /// Runs `update` in a transaction, and commits it unless `update` fails.
+    pub(crate) fn write<T>(
+        &self,
+        durability: Durability,
+        update: impl FnOnce(&WriteTransaction) -> StorageResult<T>,
+    ) -> StorageResult<T> {
+        let mut transaction = self.get_handle()?.begin_write().map_err(convert_error)?;
+        transaction.set_durability(durability).map_err(convert_error)?;
+        let value = update(&transaction)?;
+        transaction.commit().map_err(convert_error)?;
+        Ok(value)
+    }
+}

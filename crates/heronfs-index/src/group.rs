@@ -1,0 +1,252 @@
+//! One index group on one peer, whether or not the peer currently takes part in Raft.
+
+mod administration;
+mod lifecycle;
+mod messages;
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use heronfs_proto::consensus::{
+    Availability, Configuration, GroupResponse, MemberId, MemberState, MessageBody,
+};
+use heronfs_proto::control::Response;
+use heronfs_proto::index::{IndexError, IndexRequest};
+use heronfs_proto::ring::PeerInfo;
+use heronfs_proto::{BootTime, Contact, Identity, PeerId, VolumeId};
+
+use crate::context::{Context, Host};
+use crate::database::StorageResult;
+use crate::instance::Instance;
+use crate::recovery::Recovery;
+use crate::requests::{Caller, Requests};
+use crate::store::Store;
+use crate::{HostedGroup, IndexOutput, ReplyToken};
+
+/// How long a running member leaves the search for a leader to an ordinary election.
+const ELECTION_ALLOWANCE: Duration = Duration::from_millis(750);
+/// A leaving peer stops waiting for a group that has had no leader for this long.
+const HANDOVER_LEADERLESS_TIMEOUT: Duration = Duration::from_millis(750);
+/// A timer that is this late means that the peer was paused or blocked.
+const PAUSE_THRESHOLD: Duration = Duration::from_millis(100);
+
+/// A peer's part in one group.
+pub(crate) struct Group {
+    pub(crate) id: VolumeId,
+    pub(crate) member_id: MemberId,
+    /// The next time at which [`Self::advance`] is due. The service maintains it.
+    pub(crate) deadline: Option<BootTime>,
+    /// When the group last received an input.
+    pub(crate) last_input: BootTime,
+    /// Whether a leaving peer still has to wait for this group.
+    pub(crate) is_handover_pending: bool,
+    /// The store while no instance runs; an instance owns it otherwise.
+    idle_store: Store,
+    instance: Option<Instance>,
+    /// Present while the member has a log and needs a leader or a new generation.
+    recovery: Option<Recovery>,
+    requests: Requests,
+    /// The proposer to which this incarnation made its latest promise.
+    sealed_by: Option<MemberId>,
+    has_no_replacement: bool,
+    /// The last status that was output.
+    hosting: Option<HostedGroup>,
+}
+
+impl Group {
+    /// Creates a new incarnation with the state in `store`.
+    pub(crate) fn new(host: &mut Host, store: Store) -> Self {
+        Self {
+            id: store.record().group_id,
+            member_id: host.generate_member_id(),
+            deadline: None,
+            last_input: host.now,
+            is_handover_pending: false,
+            idle_store: store,
+            instance: None,
+            recovery: None,
+            requests: Requests::default(),
+            sealed_by: None,
+            has_no_replacement: false,
+            hosting: None,
+        }
+    }
+
+    /// Answers everything that is pending, before the group is dropped.
+    pub(crate) fn shut_down(&mut self, host: &mut Host, reason: &str) {
+        self.requests.fail_all(host, reason);
+        if let Some(recovery) = self.recovery.take() {
+            recovery.finish(host, GroupResponse::Unavailable(reason.to_owned()));
+        }
+        self.set_hosting(host, None);
+    }
+
+    pub(crate) fn store(&self) -> &Store {
+        self.instance.as_ref().map_or(&self.idle_store, |instance| instance.node.store())
+    }
+
+    /// Returns whether the peer neither has a log nor is about to receive one.
+    pub(crate) fn is_inactive(&self) -> bool {
+        !self.store().has_log() && self.instance.is_none()
+    }
+
+    /// Returns the configuration in effect or, without an instance, the last one in the log.
+    fn get_configuration(&self) -> Option<&Configuration> {
+        let running = self.instance.as_ref().map(|instance| &instance.node.configuration);
+        running.or(self.idle_store.get_last_configuration())
+    }
+
+    fn get_leader(&self, now: BootTime) -> Option<Contact> {
+        self.instance.as_ref()?.get_leader(now)
+    }
+
+    fn describe_state(&self, now: BootTime) -> MemberState {
+        let store = self.store();
+        let successors = store.get_removal().into_iter().flat_map(Configuration::list_voters);
+        MemberState {
+            position: store.get_position(),
+            applied: store.record().applied,
+            promised: store.record().promised,
+            is_running: self.instance.is_some(),
+            leader: self.get_leader(now),
+            successors: successors.map(|(_, contact)| contact).collect(),
+        }
+    }
+
+    pub(crate) fn handle_request(
+        &mut self,
+        context: &mut Context,
+        token: ReplyToken,
+        identity: Identity,
+        request: IndexRequest,
+    ) {
+        let configuration = self.get_configuration().filter(|_| self.store().has_log());
+        if !configuration.is_some_and(|members| members.has_voter_on(context.local.peer_id)) {
+            return context.host.reply(token, Response::Index(IndexError::NotVoter.into()));
+        }
+        let is_current = self.instance.as_ref().is_some_and(|Instance { node, .. }| {
+            node.configuration.is_voter(self.member_id)
+                && node.get_applied_index() >= node.configuration.position.index
+        });
+        self.requests.insert(context.host, Caller::Client(token), identity, request, is_current);
+    }
+
+    pub(crate) fn handle_peers(
+        &mut self,
+        context: &Context,
+        swarm: Vec<Arc<PeerInfo>>,
+        voters: Vec<Contact>,
+    ) {
+        let configuration = self.store().get_last_configuration().cloned().unwrap_or_default();
+        if let Some(recovery) = &mut self.recovery {
+            let members = swarm.iter().map(|peer| peer.contact);
+            for contact in voters {
+                let is_in_swarm = members.clone().any(|member| member.peer_id == contact.peer_id);
+                recovery.add_hint(context.now, contact, !is_in_swarm);
+            }
+            for contact in members.filter(|contact| configuration.has_voter_on(contact.peer_id)) {
+                recovery.add_hint(context.now, contact, true);
+            }
+        }
+        if let Some(Instance { node, leader: Some(leader), .. }) = &mut self.instance {
+            leader.membership.update_swarm(context, node, swarm);
+        }
+    }
+
+    /// Returns whether the hint may concern the group.
+    pub(crate) fn handle_down_hint(&mut self, now: BootTime, peer_id: PeerId) -> bool {
+        self.instance.as_mut().map(|instance| instance.handle_down_hint(now, peer_id)).is_some()
+    }
+
+    pub(crate) fn handle_availability_change(&mut self, context: &mut Context) {
+        self.has_no_replacement = false;
+        self.is_handover_pending = context.host.availability == Availability::Leaving;
+        // The response to the heartbeat that this triggers informs the leader.
+        if let Some(leader) = self.get_leader(context.now) {
+            context.send(leader, MessageBody::Ping);
+        }
+    }
+
+    /// Returns whether entries wait for [`Self::persist`].
+    pub(crate) fn has_unstable_entries(&self) -> bool {
+        self.instance.as_ref().is_some_and(|instance| instance.node.has_unstable_entries())
+    }
+
+    pub(crate) fn persist(&mut self, context: &mut Context) -> StorageResult {
+        self.instance.as_mut().map_or(Ok(()), |instance| instance.persist(context))
+    }
+
+    /// Does all work that is due, except [`Self::persist`], and registers the next deadline.
+    pub(crate) fn advance(&mut self, context: &mut Context) -> StorageResult {
+        let needs_leader = !self.requests.is_empty() || self.is_handover_pending;
+        if let Some(instance) = &mut self.instance {
+            let lateness = self.deadline.map_or(Duration::ZERO, |deadline| context.now - deadline);
+            if lateness > PAUSE_THRESHOLD {
+                instance.skip_pause(context.now, lateness);
+            }
+            instance.advance(context, needs_leader)?;
+        }
+        self.requests.advance(context, self.instance.as_ref())?;
+        self.advance_recovery(context)?;
+        self.update_hosting(context);
+        Ok(())
+    }
+
+    fn advance_recovery(&mut self, context: &mut Context) -> StorageResult {
+        let now = context.now;
+        let leader = self.instance.as_ref().and_then(|instance| instance.leader.as_ref());
+        let is_needed = match leader {
+            Some(leader) => leader.has_sealed_voter(now),
+            None => self.get_leader(now).is_none(),
+        };
+        if !is_needed || !self.store().has_log() {
+            if let Some(recovery) = self.recovery.take() {
+                recovery.finish(context.host, GroupResponse::NotRequired);
+            }
+            return Ok(());
+        }
+        let delay = if self.instance.is_some() { ELECTION_ALLOWANCE } else { Duration::ZERO };
+        let mut recovery = self.recovery.take().unwrap_or_else(|| Recovery::new(now, delay));
+        match recovery.advance(context, self.store(), self.describe_state(now)) {
+            Some(decision) => {
+                recovery.finish(context.host, GroupResponse::NotRequired);
+                self.found_generation(context, decision)
+            }
+            None => {
+                self.recovery = Some(recovery);
+                Ok(())
+            }
+        }
+    }
+
+    fn update_hosting(&mut self, context: &mut Context) {
+        let local = context.local;
+        let leader = self.get_leader(context.now).map(|leader| leader.peer_id);
+        let configuration = self.get_configuration().filter(|_| self.store().has_log());
+        let status =
+            configuration.filter(|members| members.has_voter_on(local.peer_id)).map(|members| {
+                let contacts = members.list_voters().map(|(_, contact)| contact);
+                let mut voters: Vec<_> = contacts
+                    .filter(|contact| contact.peer_id != local.peer_id)
+                    .chain([local])
+                    .collect();
+                voters.sort_by_key(|contact| (Some(contact.peer_id) != leader, contact.peer_id));
+                voters.dedup_by_key(|contact| contact.peer_id);
+                HostedGroup { voters, leader }
+            });
+        self.is_handover_pending = self.is_handover_pending
+            && status.is_some()
+            && !self.has_no_replacement
+            && !self.recovery.as_ref().is_some_and(|recovery| {
+                context.is_due(recovery.start + HANDOVER_LEADERLESS_TIMEOUT)
+            });
+        self.set_hosting(context.host, status);
+    }
+
+    fn set_hosting(&mut self, host: &mut Host, status: Option<HostedGroup>) {
+        if status != self.hosting {
+            self.hosting = status.clone();
+            host.outputs.push_back(IndexOutput::Hosting { group: self.id.ring_key(), status });
+        }
+    }
+}

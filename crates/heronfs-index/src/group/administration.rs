@@ -1,0 +1,121 @@
+//! The administrative calls of one group.
+
+use std::collections::BTreeSet;
+use std::time::Duration;
+
+use heronfs_namespace::Genesis;
+use heronfs_proto::consensus::{
+    Configuration, GenesisRecord, GroupReport, GroupRequest, GroupResponse, LogPosition, MemberId,
+    TARGET_VOTER_COUNT,
+};
+use heronfs_proto::index::{IndexRequest, Query};
+use heronfs_proto::{BootTime, Identity, RingKey};
+use redb::Durability;
+
+use super::Group;
+use crate::ReplyToken;
+use crate::context::Context;
+use crate::database::StorageResult;
+use crate::recovery::Recovery;
+use crate::requests::Caller;
+use crate::store::tables::update_reservations;
+
+/// The position of a group's first state. It is in generation 0, in which no instance runs.
+const GENESIS_POSITION: LogPosition = LogPosition { term: 1, index: 1 };
+/// The largest number of unused reservations on one peer. The oldest is discarded.
+const MAX_RESERVATION_COUNT: usize = 256;
+
+impl Group {
+    pub(super) fn get_recovery(&mut self, now: BootTime) -> &mut Recovery {
+        self.recovery.get_or_insert_with(|| Recovery::new(now, Duration::ZERO))
+    }
+
+    /// Returns the response, or `None` if the group answers `token` later.
+    pub(crate) fn handle_group_request(
+        &mut self,
+        context: &mut Context,
+        token: ReplyToken,
+        identity: Identity,
+        request: GroupRequest,
+    ) -> StorageResult<Option<GroupResponse>> {
+        let store = self.store();
+        Ok(Some(match request {
+            GroupRequest::Reserve(_) if store.is_stored() => GroupResponse::AlreadyExists(self.id),
+            GroupRequest::Reserve(volume_id) => {
+                context.host.database.write(Durability::Immediate, |transaction| {
+                    update_reservations(transaction, |reservations| {
+                        reservations.retain(|reserved_id| *reserved_id != volume_id);
+                        reservations.push(volume_id);
+                        reservations
+                            .drain(..reservations.len().saturating_sub(MAX_RESERVATION_COUNT));
+                    })
+                })?;
+                GroupResponse::Reserved
+            }
+            GroupRequest::Found(record) => return self.found(context, token, identity, record),
+            GroupRequest::GetStatus(_) => match self.get_configuration() {
+                Some(configuration) => GroupResponse::Status(GroupReport {
+                    configuration: configuration.clone(),
+                    leader: self.get_leader(context.now).map(|leader| leader.peer_id),
+                    last_position: store.log().get_last_position(),
+                    applied_index: store.record().applied.index,
+                }),
+                None => GroupResponse::NotMember,
+            },
+            GroupRequest::ForceRecovery(_) if !store.has_log() => GroupResponse::NotMember,
+            GroupRequest::ForceRecovery(_) if self.get_leader(context.now).is_some() => {
+                GroupResponse::NotRequired
+            }
+            GroupRequest::ForceRecovery(_) => {
+                self.get_recovery(context.now).force(context.host, token);
+                return Ok(None);
+            }
+        }))
+    }
+
+    /// Stores the first state, whose voters are placeholders. An ordinary recovery then starts the
+    /// first generation, so a repeated request is no more dangerous than an old disk.
+    fn found(
+        &mut self,
+        context: &mut Context,
+        token: ReplyToken,
+        identity: Identity,
+        record: GenesisRecord,
+    ) -> StorageResult<Option<GroupResponse>> {
+        let GenesisRecord { volume_id, name, voters } = record;
+        let key = name
+            .as_ref()
+            .map_or(RingKey::root_group(), |name| RingKey::from_volume_name(name.as_str()));
+        let peer_ids: BTreeSet<_> = voters.iter().map(|contact| contact.peer_id).collect();
+        if key != volume_id.ring_key()
+            || peer_ids.len() != voters.len()
+            || !(1..=TARGET_VOTER_COUNT).contains(&voters.len())
+        {
+            let reason = format!(
+                "the ID must match the name, with 1 to {TARGET_VOTER_COUNT} distinct voters"
+            );
+            return Ok(Some(GroupResponse::Denied(reason)));
+        }
+        if volume_id != self.id {
+            return Ok(Some(GroupResponse::AlreadyExists(self.id)));
+        }
+        if self.store().get_removal().is_some() {
+            return Ok(Some(GroupResponse::Founded));
+        }
+        if self.is_inactive() && peer_ids.contains(&context.local.peer_id) {
+            let chunk_size = context.host.config.chunk_size;
+            let genesis =
+                name.map_or(Genesis::Root, |name| Genesis::Volume { name, volume_id, chunk_size });
+            let voters = (1..).map(MemberId).zip(voters).collect();
+            let configuration =
+                Configuration { position: GENESIS_POSITION, voters, ..Configuration::default() };
+            self.idle_store.found(&context.host.database, &genesis, configuration)?;
+        }
+        if self.is_inactive() {
+            return Ok(Some(GroupResponse::NotMember));
+        }
+        let request = IndexRequest::from_query(Query::GetSequence);
+        self.requests.insert(context.host, Caller::Founder(token), identity, request, false);
+        Ok(None)
+    }
+}

@@ -1,0 +1,174 @@
+//! Starts and ends the Raft instances of a group: joining, sealing, founding and removal.
+//!
+//! An incarnation runs at most one instance in each generation, because it does not store its vote.
+//! So an instance ends only with a greater seal or with a new member ID.
+
+use heronfs_namespace::{Command, Operation};
+use heronfs_proto::codec::encode;
+use heronfs_proto::consensus::{
+    Configuration, Generation, GroupResponse, LogEntry, LogPosition, MessageBody,
+};
+use rand::RngExt;
+
+use super::Group;
+use crate::context::{Context, Sender};
+use crate::database::StorageResult;
+use crate::instance::Instance;
+use crate::recovery::Decision;
+use crate::recovery::quorum::build_founding_configuration;
+use crate::store::Store;
+
+impl Group {
+    fn stop_instance(&mut self, context: &mut Context) {
+        if let Some(instance) = self.instance.take() {
+            self.idle_store = instance.stop(context);
+        }
+    }
+
+    fn start_instance(
+        &mut self,
+        context: &Context,
+        configuration: Configuration,
+    ) -> StorageResult<&mut Instance> {
+        let store = std::mem::replace(&mut self.idle_store, Store::new(self.id));
+        self.sealed_by = None;
+        Ok(self.instance.insert(Instance::new(context, store, configuration)?))
+    }
+
+    /// Starts to follow the leader `sender`, whose configuration names this incarnation.
+    pub(super) fn join(
+        &mut self,
+        context: &mut Context,
+        sender: Sender,
+        configuration: Configuration,
+        diverged_position: Option<LogPosition>,
+    ) -> StorageResult {
+        let generation = Generation::from_term(configuration.position.term);
+        let record = self.store().record();
+        if generation < record.promised
+            || (generation == record.promised && self.instance.is_some())
+        {
+            return Ok(());
+        }
+        let has_diverged = diverged_position == Some(record.applied);
+        self.stop_instance(context);
+        if has_diverged {
+            tracing::warn!(group = %self.id, "discarding index entries that a recovery did not keep");
+            self.idle_store.clear(&context.host.database, None)?;
+        }
+        self.idle_store.promise(&context.host.database, generation)?;
+        let instance = self.start_instance(context, configuration)?;
+        instance.monitor.record_heard(context.now, sender.member_id);
+        Ok(())
+    }
+
+    /// Deletes the state, unless this peer knows a later configuration than `configuration`.
+    pub(super) fn handle_removal(
+        &mut self,
+        context: &mut Context,
+        configuration: Configuration,
+    ) -> StorageResult {
+        let known = [self.get_configuration(), self.store().get_last_configuration()];
+        if self.is_inactive()
+            || known.into_iter().flatten().any(|known| known.position > configuration.position)
+        {
+            return Ok(());
+        }
+        tracing::info!(group = %self.id, "this peer is no longer a member of the index group");
+        self.stop_instance(context);
+        self.idle_store.clear(&context.host.database, Some(configuration))?;
+        self.requests.fail_all(context.host, "the voter was replaced");
+        (self.member_id, self.sealed_by) = (context.host.generate_member_id(), None);
+        Ok(())
+    }
+
+    pub(super) fn handle_seal(
+        &mut self,
+        context: &mut Context,
+        sender: Sender,
+        generation: Generation,
+        is_confirmation: bool,
+    ) -> StorageResult {
+        let leader = self.get_leader(context.now);
+        let has_other_leader =
+            leader.is_some_and(|leader| leader.peer_id != sender.contact.peer_id);
+        if generation > self.store().record().promised && !is_confirmation && !has_other_leader {
+            self.stop_instance(context);
+            self.idle_store.promise(&context.host.database, generation)?;
+            self.sealed_by = Some(sender.member_id);
+            if sender.member_id != self.member_id {
+                self.get_recovery(context.now).defer_attempts(context.now);
+            }
+        }
+        if generation == self.store().record().promised && self.sealed_by == Some(sender.member_id)
+        {
+            let state = self.describe_state(context.now);
+            context.send(sender.contact, MessageBody::Promise { is_confirmation, state });
+        } else {
+            self.send_state(context, sender);
+        }
+        Ok(())
+    }
+
+    /// Appends the first configuration of the decided generation, and leads its first term.
+    pub(super) fn found_generation(
+        &mut self,
+        context: &mut Context,
+        decision: Decision,
+    ) -> StorageResult {
+        let Decision { generation, promises, forced_by } = decision;
+        assert!(self.instance.is_none(), "the proposer is sealed at generation {generation:?}");
+        let last = self.idle_store.get_last_configuration().expect("a proposer has a log").clone();
+        let (term, first_index) =
+            (generation.first_term(), self.idle_store.log().get_last_position().index + 1);
+        let mut entries = Vec::new();
+        let mut configuration = build_founding_configuration(
+            &last,
+            LogPosition { term, index: first_index },
+            &promises,
+        );
+        if forced_by.is_some() {
+            // The epoch precedes the configuration, so that every leader of the generation has it.
+            let operation = Operation::StartEpoch(context.host.random.random_range(1..u64::MAX));
+            let data = encode(&Command { time: context.host.wall_time, operation }).into();
+            entries.push(LogEntry { term, is_configuration: false, data });
+            configuration = Configuration {
+                position: LogPosition { term, index: first_index + 1 },
+                voters: promises.values().map(|reply| (reply.member_id, reply.contact)).collect(),
+                ..Configuration::default()
+            };
+        } else if !configuration.is_voter(self.member_id) {
+            // The best log can be on a peer that it removes. That peer leads until it can hand over.
+            configuration.learners.insert(self.member_id, context.local);
+        }
+        entries.push(LogEntry {
+            term,
+            is_configuration: true,
+            data: encode(&configuration).into(),
+        });
+        self.idle_store.append(&context.host.database, first_index, entries, 0)?;
+        tracing::info!(
+            group = %self.id,
+            generation = generation.0,
+            promise_count = promises.len(),
+            is_forced = forced_by.is_some(),
+            "founded a generation of the index group",
+        );
+
+        let instance = self.start_instance(context, configuration)?;
+        instance.node.raft.become_candidate();
+        instance.node.raft.become_leader();
+        instance.update_role(context);
+        context.wake_at(context.now);
+        if let Some(token) = forced_by {
+            let survivors = promises.values().map(|reply| reply.contact).collect();
+            let voters = last.list_voters().map(|(_, contact)| contact);
+            let missing =
+                voters.filter(|contact| !promises.contains_key(&contact.peer_id)).collect();
+            context
+                .host
+                .reply_to_group_request(token, GroupResponse::Recovered { survivors, missing });
+        }
+        Ok(())
+    }
+}

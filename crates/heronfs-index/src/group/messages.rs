@@ -1,0 +1,141 @@
+//! Dispatches the messages of one group.
+
+use heronfs_proto::consensus::{Generation, MemberState, MessageBody, RaftMessageKind};
+use heronfs_proto::index::IndexError;
+
+use super::Group;
+use crate::context::{Context, Sender};
+use crate::database::StorageResult;
+use crate::instance::Instance;
+use crate::leader::{Leader, Origin};
+
+impl Group {
+    fn get_leader_mut(&mut self) -> Option<&mut Leader> {
+        self.instance.as_mut()?.leader.as_deref_mut()
+    }
+
+    pub(super) fn send_state(&self, context: &mut Context, recipient: Sender) {
+        context.send(recipient.contact, MessageBody::State(self.describe_state(context.now)));
+    }
+
+    pub(crate) fn handle_message(
+        &mut self,
+        context: &mut Context,
+        sender: Sender,
+        body: MessageBody,
+    ) -> StorageResult {
+        let (now, own_id) = (context.now, self.member_id);
+        match body {
+            MessageBody::Raft(message) => {
+                let generation = Generation::from_term(message.term);
+                match &mut self.instance {
+                    Some(instance)
+                        if message.to == own_id && instance.node.get_generation() == generation =>
+                    {
+                        instance.handle_raft_message(context, sender, message);
+                    }
+                    _ if matches!(
+                        message.kind,
+                        RaftMessageKind::Heartbeat | RaftMessageKind::Append
+                    ) =>
+                    {
+                        self.send_state(context, sender);
+                    }
+                    _ => {}
+                }
+            }
+            MessageBody::Ping => {
+                let leader = self.get_leader_mut();
+                if !leader
+                    .is_some_and(|leader| leader.followers.request_heartbeat(now, sender.member_id))
+                    && sender.member_id != own_id
+                {
+                    self.send_state(context, sender);
+                }
+            }
+            MessageBody::SuspectLeader => {
+                if let Some(Instance { monitor, leader: None, .. }) = &mut self.instance {
+                    monitor.handle_suspicion(now);
+                }
+            }
+            MessageBody::ReadIndexRequest { token } => {
+                if let Some(leader) = self.get_leader_mut() {
+                    leader.proposals.queue_read_index(Origin { sender, token });
+                }
+            }
+            MessageBody::Forward { token, identity, request } => {
+                let origin = Origin { sender, token };
+                match self.get_leader_mut() {
+                    Some(leader) => {
+                        leader.proposals.queue_request(context, origin, identity, request)
+                    }
+                    None => origin.reply(context, IndexError::NotVoter.into()),
+                }
+            }
+            MessageBody::ReadIndexReply { member_id, token, index } if member_id == own_id => {
+                self.requests.handle_read_index(token, index);
+            }
+            MessageBody::ForwardReply { member_id, token, response } if member_id == own_id => {
+                self.requests.handle_forward_reply(context.host, token, response);
+            }
+            MessageBody::Poll(state) => {
+                self.send_state(context, sender);
+                self.handle_state(context, sender, state);
+            }
+            MessageBody::Invite => self.send_state(context, sender),
+            MessageBody::State(state) => self.handle_state(context, sender, state),
+            MessageBody::Join { member_id, configuration, diverged_position }
+                if member_id == own_id =>
+            {
+                self.join(context, sender, configuration, diverged_position)?;
+            }
+            MessageBody::Remove { configuration } => self.handle_removal(context, configuration)?,
+            MessageBody::NoReplacement => self.has_no_replacement = true,
+            MessageBody::Seal { generation, is_confirmation } => {
+                self.handle_seal(context, sender, generation, is_confirmation)?;
+            }
+            MessageBody::Promise { is_confirmation, state } => {
+                if let Some(recovery) = &mut self.recovery {
+                    recovery.handle_promise(sender, is_confirmation, &state);
+                }
+            }
+            MessageBody::SnapshotPage(page) if page.member_id == own_id => {
+                if let Some(Instance { node, monitor, snapshot_receiver, .. }) = &mut self.instance
+                    && (node.raft.term, node.raft.leader_id) == (page.term, sender.member_id.0)
+                {
+                    monitor.record_heard(now, sender.member_id);
+                    snapshot_receiver.handle_page(context, node, sender, page)?;
+                }
+            }
+            MessageBody::SnapshotAck { transfer_id, next_sequence } => {
+                if let Some(leader) = self.get_leader_mut() {
+                    leader.handle_snapshot_ack(now, sender, transfer_id, next_sequence);
+                }
+            }
+            // These are for an earlier incarnation.
+            MessageBody::ReadIndexReply { .. }
+            | MessageBody::ForwardReply { .. }
+            | MessageBody::Join { .. }
+            | MessageBody::SnapshotPage(_) => {}
+        }
+        Ok(())
+    }
+
+    fn handle_state(&mut self, context: &mut Context, sender: Sender, state: MemberState) {
+        let peer_id = sender.contact.peer_id;
+        if peer_id == context.local.peer_id {
+            return;
+        }
+        if let Some(instance) = &mut self.instance {
+            if let Some(leader) = &mut instance.leader {
+                leader.handle_state(context, &instance.node, sender, &state);
+            } else if state.leader.is_none_or(|leader| leader.peer_id != peer_id) {
+                // If the sender was the leader, it has restarted or stepped down.
+                instance.handle_down_hint(context.now, peer_id);
+            }
+        }
+        if let Some(recovery) = &mut self.recovery {
+            recovery.handle_state(context.now, sender, state);
+        }
+    }
+}

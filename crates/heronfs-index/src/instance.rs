@@ -1,0 +1,232 @@
+//! A running member of one generation: it moves messages and entries through its Raft node.
+
+use std::time::Duration;
+
+use heronfs_proto::consensus::{
+    Configuration, MemberId, MessageBody, RaftMessage, RaftMessageKind,
+};
+use heronfs_proto::{BootTime, Contact, PeerId};
+use raft::eraftpb::MessageType;
+
+use crate::context::{Context, Sender};
+use crate::database::StorageResult;
+use crate::election::LeaderMonitor;
+use crate::leader::Leader;
+use crate::node::Node;
+use crate::raft_codec::{from_raft_message, to_raft_message};
+use crate::snapshot::SnapshotReceiver;
+use crate::store::{Applied, Store};
+
+/// One transaction applies at most this many entries, so that messages are not delayed for long.
+const MAX_APPLY_COUNT: usize = 256;
+/// The same for their size.
+const MAX_APPLY_BYTES: usize = 256 << 10;
+
+/// A Raft node and the state of its current role.
+pub(crate) struct Instance {
+    pub(crate) node: Node,
+    pub(crate) monitor: LeaderMonitor,
+    /// Present while the node is the leader.
+    pub(crate) leader: Option<Box<Leader>>,
+    pub(crate) snapshot_receiver: SnapshotReceiver,
+}
+
+impl Instance {
+    /// Starts a follower. The caller has raised the seal of `store` to the new generation.
+    pub(crate) fn new(
+        context: &Context,
+        store: Store,
+        configuration: Configuration,
+    ) -> StorageResult<Self> {
+        Ok(Self {
+            node: Node::new(context.member_id, store, configuration)?,
+            monitor: LeaderMonitor::new(context.now),
+            leader: None,
+            snapshot_receiver: SnapshotReceiver::default(),
+        })
+    }
+
+    /// Ends the instance for good.
+    pub(crate) fn stop(self, context: &mut Context) -> Store {
+        if let Some(leader) = self.leader {
+            leader.resign(context);
+        }
+        self.node.into_store()
+    }
+
+    /// Returns the leader, unless it is unknown or suspected.
+    pub(crate) fn get_leader(&self, now: BootTime) -> Option<Contact> {
+        let contact = self.node.get_contact(MemberId(self.node.raft.leader_id));
+        contact.filter(|_| self.node.is_leader() || !self.monitor.is_leader_suspected(now))
+    }
+
+    /// Returns whether `peer_id` hosts the leader and is not this peer.
+    pub(crate) fn is_following(&self, peer_id: PeerId) -> bool {
+        let contact = self.node.get_contact(MemberId(self.node.raft.leader_id));
+        !self.node.is_leader() && contact.is_some_and(|contact| contact.peer_id == peer_id)
+    }
+
+    pub(crate) fn handle_down_hint(&mut self, now: BootTime, peer_id: PeerId) {
+        if self.is_following(peer_id) {
+            self.monitor.handle_down_hint(now);
+        } else if let Some(leader) = &mut self.leader {
+            leader.followers.handle_down_hint(now, peer_id);
+        }
+    }
+
+    /// Excludes `duration`, in which this peer did not run, from every silence.
+    pub(crate) fn skip_pause(&mut self, now: BootTime, duration: Duration) {
+        self.monitor.skip_pause(now, duration);
+        if let Some(leader) = &mut self.leader {
+            leader.followers.skip_pause(now, duration);
+        }
+    }
+
+    pub(crate) fn handle_raft_message(
+        &mut self,
+        context: &mut Context,
+        sender: Sender,
+        message: RaftMessage,
+    ) {
+        let (kind, term, round) = (message.kind, message.term, message.round);
+        if kind == RaftMessageKind::PreVote && self.get_leader(context.now).is_some() {
+            // The candidate's question is a reason to verify that the leader is alive.
+            if self.leader.is_none() {
+                self.monitor.handle_suspicion(context.now);
+            }
+            return;
+        }
+        if kind == RaftMessageKind::TimeoutNow && !self.node.has_configuration_entry() {
+            return;
+        }
+        self.node.remember_contact(sender.member_id, sender.contact);
+        self.node.step(to_raft_message(sender.member_id, message));
+        self.update_role(context);
+        if term != self.node.raft.term {
+            return;
+        }
+        match (kind, &mut self.leader) {
+            (RaftMessageKind::Append | RaftMessageKind::Heartbeat, None) => {
+                self.monitor.record_heard(context.now, sender.member_id);
+            }
+            (
+                RaftMessageKind::AppendResponse | RaftMessageKind::HeartbeatResponse,
+                Some(leader),
+            ) => {
+                leader.followers.record_heard(context.now, sender, round);
+            }
+            (RaftMessageKind::TimeoutNow, None) => self.monitor.defer_campaign(context),
+            _ => {}
+        }
+    }
+
+    /// Creates or ends the leader's state after Raft has changed role or term.
+    pub(crate) fn update_role(&mut self, context: &mut Context) {
+        let leading_term = self.node.is_leader().then_some(self.node.raft.term);
+        if let Some(leader) = self.leader.take_if(|leader| Some(leader.term) != leading_term) {
+            leader.resign(context);
+            self.monitor = LeaderMonitor::new(context.now);
+        }
+        if let Some(term) = leading_term
+            && self.leader.is_none()
+        {
+            tracing::info!(group = %context.group_id, term, "this peer leads the index group");
+            self.leader = Some(Box::new(Leader::new(context.now, &self.node)));
+        }
+    }
+
+    /// Does the work that needs no fsync. `needs_leader` says that this member waits for the leader.
+    pub(crate) fn advance(&mut self, context: &mut Context, needs_leader: bool) -> StorageResult {
+        self.apply_committed_entries(context)?;
+        match &mut self.leader {
+            Some(leader) => leader.advance(context, &mut self.node)?,
+            None => self.monitor.advance(context, &mut self.node, needs_leader),
+        }
+        self.update_role(context);
+        self.snapshot_receiver.advance(context, &self.node)?;
+        // A leader writes its log in parallel with its followers.
+        if self.leader.is_some() || !self.node.has_unstable_entries() {
+            self.send_messages(context)?;
+        }
+        Ok(())
+    }
+
+    /// Fsyncs new entries, and sends the messages that depend on them.
+    pub(crate) fn persist(&mut self, context: &mut Context) -> StorageResult {
+        let required_index = self
+            .leader
+            .as_ref()
+            .map_or(u64::MAX, |leader| leader.get_required_index(context.now, &self.node));
+        self.node.persist(&context.host.database, required_index)?;
+        self.send_messages(context)
+    }
+
+    fn get_applicable_index(&self) -> u64 {
+        self.node.raft.raft_log.committed.min(self.node.raft.raft_log.persisted)
+    }
+
+    fn apply_committed_entries(&mut self, context: &mut Context) -> StorageResult {
+        let mut byte_count = 0;
+        let is_within_limit = |index: &u64| {
+            let is_within_limit = byte_count < MAX_APPLY_BYTES;
+            byte_count +=
+                self.node.store().log().get_entry(*index).map_or(0, |entry| entry.data.len());
+            is_within_limit
+        };
+        let indexes = self.node.get_applied_index() + 1..=self.get_applicable_index();
+        let Some(last_index) = indexes.take(MAX_APPLY_COUNT).take_while(is_within_limit).last()
+        else {
+            return Ok(());
+        };
+        for applied in self.node.store_mut().apply(&context.host.database, last_index)? {
+            match (applied, &mut self.leader) {
+                (Applied::Command { index, response }, Some(leader)) => {
+                    leader.proposals.record_response(index, response);
+                }
+                (Applied::Command { .. }, None) => {}
+                (Applied::Configuration(next), leader) => {
+                    if let Some(previous) = self.node.apply_configuration(next)?
+                        && let Some(leader) = leader
+                    {
+                        leader.handle_configuration_change(context, &self.node, &previous);
+                    }
+                }
+            }
+        }
+        self.node.raft.commit_apply(last_index);
+        if last_index < self.get_applicable_index() {
+            // Not in this round of outputs: queued inputs come first.
+            context.wake_at(context.now);
+        }
+        Ok(())
+    }
+
+    fn send_messages(&mut self, context: &mut Context) -> StorageResult {
+        for message in std::mem::take(&mut self.node.raft.msgs) {
+            let member_id = MemberId(message.to);
+            let Some(contact) = self.node.get_contact(member_id) else { continue };
+            match (message.msg_type, &mut self.leader) {
+                (MessageType::MsgSnapshot, Some(leader)) => {
+                    leader.start_snapshot(context, &self.node, member_id, contact)?;
+                }
+                (MessageType::MsgAppend | MessageType::MsgHeartbeat, Some(leader)) => {
+                    leader.followers.record_sent(context, member_id);
+                }
+                (
+                    MessageType::MsgRequestPreVoteResponse | MessageType::MsgRequestVoteResponse,
+                    _,
+                ) if !message.reject => {
+                    self.monitor.defer_campaign(context);
+                }
+                _ => {}
+            }
+            // An earlier incarnation of this peer is known to be dead.
+            if contact.peer_id != context.local.peer_id
+                && let Some(message) = from_raft_message(&message)
+            {
+                context.send(contact, MessageBody::Raft(message));
+            }
+        }
+        Ok(())
+    }
+}

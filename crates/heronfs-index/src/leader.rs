@@ -1,0 +1,210 @@
+//! The duties of a leader during one term.
+
+mod candidates;
+mod followers;
+mod membership;
+mod proposals;
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use heronfs_namespace::{Command, Operation};
+use heronfs_proto::consensus::{Configuration, LogPosition, MemberId, MemberState, MessageBody};
+use heronfs_proto::{BootTime, Contact};
+use raft::eraftpb::MessageType;
+
+use self::followers::Followers;
+pub(crate) use self::followers::HEARTBEAT_INTERVAL;
+use self::membership::Membership;
+pub(crate) use self::proposals::Origin;
+use self::proposals::Proposals;
+use crate::context::{Context, Sender};
+use crate::database::StorageResult;
+use crate::node::Node;
+use crate::snapshot::{SnapshotSender, TransferStatus};
+
+/// The least interval between checks for expired uploads and versions. An idle leader checks at
+/// each heartbeat.
+const MAINTENANCE_INTERVAL: Duration = Duration::from_secs(1);
+/// How long a report of a sealed voter remains a reason to start a new generation.
+const SEALED_REPORT_TIMEOUT: Duration = Duration::from_secs(5);
+
+/// The state that ends with a term as leader.
+pub(crate) struct Leader {
+    pub(crate) term: u64,
+    pub(crate) followers: Followers,
+    pub(crate) proposals: Proposals,
+    pub(crate) membership: Membership,
+    snapshots: BTreeMap<MemberId, SnapshotSender>,
+    next_maintenance: BootTime,
+    /// The index of the last maintenance entry.
+    maintenance_index: u64,
+    /// When a voter last reported a seal above this generation.
+    last_sealed_report: Option<BootTime>,
+}
+
+impl Leader {
+    pub(crate) fn new(now: BootTime, node: &Node) -> Self {
+        Self {
+            term: node.raft.term,
+            followers: Followers::new(now, node),
+            proposals: Proposals::default(),
+            membership: Membership::default(),
+            snapshots: BTreeMap::new(),
+            next_maintenance: now,
+            maintenance_index: 0,
+            last_sealed_report: None,
+        }
+    }
+
+    pub(crate) fn resign(self, context: &mut Context) {
+        self.proposals.return_queued(context);
+    }
+
+    /// Returns whether a failed recovery has sealed a voter, which only a new generation readmits.
+    pub(crate) fn has_sealed_voter(&self, now: BootTime) -> bool {
+        self.last_sealed_report.is_some_and(|time| now - time < SEALED_REPORT_TIMEOUT)
+    }
+
+    /// Returns the index after which responsive members still need the log.
+    pub(crate) fn get_required_index(&self, now: BootTime, node: &Node) -> u64 {
+        let members = node.configuration.list_members().map(|(member_id, _)| member_id);
+        let get_index = |member_id| match self.snapshots.get(&member_id) {
+            Some(sender) => sender.metadata.position.index,
+            None => node.get_matched_index(member_id),
+        };
+        let live_members = members.filter(|member_id| !self.followers.is_failed(now, *member_id));
+        live_members.map(get_index).min().unwrap_or(u64::MAX)
+    }
+
+    /// Handles a peer's state: starts the instance of a member, or considers a new incarnation.
+    pub(crate) fn handle_state(
+        &mut self,
+        context: &mut Context,
+        node: &Node,
+        sender: Sender,
+        state: &MemberState,
+    ) {
+        let configuration = &node.configuration;
+        if state.promised > node.get_generation() {
+            if configuration.has_voter_on(sender.contact.peer_id) && !state.is_running {
+                self.last_sealed_report = Some(context.now);
+            }
+        } else if configuration.get_contact(sender.member_id).is_none() {
+            self.membership.record_offer(context.now, sender, state);
+        } else if !state.is_running || state.promised < node.get_generation() {
+            let body = MessageBody::Join {
+                member_id: sender.member_id,
+                configuration: configuration.clone(),
+                diverged_position: has_diverged(node, state.applied).then_some(state.applied),
+            };
+            context.send(sender.contact, body);
+            self.followers.request_heartbeat(context.now, sender.member_id);
+        }
+    }
+
+    pub(crate) fn handle_configuration_change(
+        &mut self,
+        context: &mut Context,
+        node: &Node,
+        previous: &Configuration,
+    ) {
+        let configuration = &node.configuration;
+        tracing::info!(
+            group = %context.group_id,
+            voters = ?configuration.voters.values().map(|contact| contact.address).collect::<Vec<_>>(),
+            learner_count = configuration.learners.len(),
+            is_joint = !configuration.outgoing_voters.is_empty(),
+            "the index group changed its members",
+        );
+        self.followers.update_members(context.now, node);
+        self.snapshots.retain(|member_id, _| configuration.get_contact(*member_id).is_some());
+        // A removed learner may be a voter's new incarnation, or may be offered again.
+        for (member_id, contact) in previous.list_members() {
+            if configuration.get_contact(member_id).is_none() {
+                self.membership.notify_if_removed(context, configuration, contact);
+            }
+        }
+    }
+
+    pub(crate) fn start_snapshot(
+        &mut self,
+        context: &mut Context,
+        node: &Node,
+        member_id: MemberId,
+        contact: Contact,
+    ) -> StorageResult {
+        let mut sender = SnapshotSender::new(context, node, member_id, contact)?;
+        sender.advance(context)?;
+        self.snapshots.insert(member_id, sender);
+        Ok(())
+    }
+
+    pub(crate) fn handle_snapshot_ack(
+        &mut self,
+        now: BootTime,
+        sender: Sender,
+        transfer_id: u64,
+        next_sequence: u64,
+    ) {
+        if let Some(snapshot) = self.snapshots.get_mut(&sender.member_id) {
+            snapshot.handle_ack(now, transfer_id, next_sequence);
+            self.followers.record_heard(now, sender, 0);
+        }
+    }
+
+    pub(crate) fn advance(&mut self, context: &mut Context, node: &mut Node) -> StorageResult {
+        if self.followers.has_lost_quorum(context, node) {
+            tracing::warn!(group = %context.group_id, "the index leader has lost its quorum");
+            node.raft.become_follower(self.term, raft::INVALID_ID);
+            return Ok(());
+        }
+        self.advance_snapshots(context, node)?;
+        self.membership.advance(context, node, &mut self.followers);
+        self.proposals.advance(context, node, &mut self.followers)?;
+        self.propose_maintenance(context, node)?;
+        self.followers.send_heartbeats(context, node);
+        Ok(())
+    }
+
+    fn advance_snapshots(&mut self, context: &mut Context, node: &mut Node) -> StorageResult {
+        for (member_id, mut sender) in std::mem::take(&mut self.snapshots) {
+            match sender.advance(context)? {
+                TransferStatus::Running => drop(self.snapshots.insert(member_id, sender)),
+                status => {
+                    let is_failure = status == TransferStatus::Failed;
+                    node.step_local(MessageType::MsgSnapStatus, member_id, is_failure);
+                    self.followers.request_heartbeat(context.now, member_id);
+                }
+            }
+        }
+        Ok(())
+    }
+
+    fn propose_maintenance(&mut self, context: &mut Context, node: &mut Node) -> StorageResult {
+        if context.now < self.next_maintenance
+            || node.get_applied_index() < self.maintenance_index
+            || !node.raft.apply_to_current_term()
+            || node.raft.lead_transferee.is_some()
+        {
+            return Ok(());
+        }
+        let (transaction, time) = (context.host.database.begin_read()?, context.host.wall_time);
+        if node.store().get_namespace().is_maintenance_due(&transaction, time)? {
+            self.maintenance_index =
+                node.propose_command(&Command { time, operation: Operation::Maintain });
+            node.raft.bcast_append();
+        } else {
+            self.next_maintenance = context.now + MAINTENANCE_INTERVAL;
+        }
+        Ok(())
+    }
+}
+
+/// Returns whether a member has applied an entry that the leader's log contradicts, which is
+/// possible after a forced recovery. An entry before the leader's log is replaced by a snapshot.
+fn has_diverged(node: &Node, applied: LogPosition) -> bool {
+    let log = node.store().log();
+    applied.index >= log.get_compacted_position().index
+        && node.raft.raft_log.term(applied.index).ok() != Some(applied.term)
+}

@@ -1,0 +1,370 @@
+//! Keeps a group at its target size on live peers of its swarm.
+//!
+//! A peer answers an invitation with its member ID. It then becomes a learner,
+//! and once it has caught up, a voter by joint consensus. One change is in the log at a time.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
+use std::time::Duration;
+
+use heronfs_proto::consensus::{
+    Availability, Configuration, MIN_VOTER_COUNT, MemberId, MemberState, Members, MessageBody,
+    TARGET_VOTER_COUNT,
+};
+use heronfs_proto::ring::PeerInfo;
+use heronfs_proto::{BootTime, Contact, PeerId};
+use raft::eraftpb::MessageType;
+
+use super::candidates::Candidates;
+use super::followers::Followers;
+use crate::context::{Context, Sender};
+use crate::node::Node;
+
+/// The time that an invited peer has to answer before the next one is invited.
+const INVITATION_TIMEOUT: Duration = Duration::from_millis(500);
+/// A peer is not invited again for this long.
+const INVITATION_INTERVAL: Duration = Duration::from_secs(3);
+/// An offer that is this old may be from an incarnation that has ended.
+const OFFER_TIMEOUT: Duration = Duration::from_secs(2);
+/// The largest number of offers that wait for the next change.
+const MAX_OFFER_COUNT: usize = 64;
+/// A leadership transfer is abandoned after this long, and not repeated for as long again.
+const TRANSFER_TIMEOUT: Duration = Duration::from_millis(500);
+/// A learner has caught up if it has what was committed about this long ago.
+const CATCH_UP_LAG: Duration = Duration::from_millis(250);
+/// A member is responsive if no message to it has been unanswered for this long.
+const RESPONSIVE_SILENCE: Duration = Duration::from_millis(500);
+/// The largest number of guests that are replaced at once.
+const MAX_GUEST_MOVE_COUNT: usize = 2;
+
+/// The condition of a member, the most urgent to replace first.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+enum Health {
+    Failed,
+    Retiring,
+    Leaving,
+    Guest,
+    Good,
+}
+
+/// An incarnation outside the configuration that has reported its state.
+#[derive(Clone, Copy, Debug)]
+struct Offer {
+    sender: Sender,
+    time: BootTime,
+    /// It stores a log or runs an instance, so it must be told if it is not needed.
+    has_state: bool,
+}
+
+/// The leader's progress towards the membership that the group should have.
+#[derive(Debug, Default)]
+pub(crate) struct Membership {
+    candidates: Candidates,
+    offers: BTreeMap<PeerId, Offer>,
+    /// When each peer was last invited.
+    invitations: BTreeMap<PeerId, BootTime>,
+    last_transfer: Option<BootTime>,
+    /// A recent commit index, and when it was sampled.
+    catch_up_target: (u64, BootTime),
+    /// The leaving voters that were told that they have no replacement.
+    notified_ids: BTreeSet<MemberId>,
+}
+
+/// The members with their conditions, at one moment.
+struct Census(BTreeMap<MemberId, Health>);
+
+impl Census {
+    fn get_health(&self, member_id: MemberId) -> Health {
+        self.0[&member_id]
+    }
+}
+
+fn find_member_on(members: &Members, peer_id: PeerId) -> Option<MemberId> {
+    members.iter().find(|(_, contact)| contact.peer_id == peer_id).map(|(member_id, _)| *member_id)
+}
+
+impl Membership {
+    pub(crate) fn update_swarm(
+        &mut self,
+        context: &Context,
+        node: &Node,
+        swarm: Vec<Arc<PeerInfo>>,
+    ) {
+        self.candidates.update(context, &node.configuration, swarm);
+    }
+
+    pub(super) fn record_offer(&mut self, now: BootTime, sender: Sender, state: &MemberState) {
+        if self.offers.len() < MAX_OFFER_COUNT {
+            let has_state = state.applied.index > 0 || state.is_running;
+            self.offers.insert(sender.contact.peer_id, Offer { sender, time: now, has_state });
+        }
+    }
+
+    /// Tells `contact` to delete its state if the committed `configuration` has no member on it.
+    pub(super) fn notify_if_removed(
+        &self,
+        context: &mut Context,
+        configuration: &Configuration,
+        contact: Contact,
+    ) {
+        if configuration.list_members().all(|(_, member)| member.peer_id != contact.peer_id) {
+            context.send(contact, MessageBody::Remove { configuration: configuration.clone() });
+        }
+    }
+
+    pub(super) fn advance(
+        &mut self,
+        context: &mut Context,
+        node: &mut Node,
+        followers: &mut Followers,
+    ) {
+        let now = context.now;
+        if node.raft.lead_transferee.is_some() {
+            if !self.last_transfer.is_none_or(|start| context.is_due(start + TRANSFER_TIMEOUT)) {
+                return;
+            }
+            node.raft.abort_leader_transfer();
+        }
+        if node.raft.has_pending_conf() || !node.raft.apply_to_current_term() {
+            return;
+        }
+        self.offers.retain(|_, offer| {
+            now - offer.time < OFFER_TIMEOUT
+                && node.configuration.get_contact(offer.sender.member_id).is_none()
+        });
+        self.invitations.retain(|_, time| now - *time < INVITATION_INTERVAL);
+        if now - self.catch_up_target.1 >= CATCH_UP_LAG {
+            self.catch_up_target = (node.raft.raft_log.committed, now);
+        }
+        let census = self.take_census(context, node, followers);
+        if self.transfer_leadership(context, node, followers, &census) {
+            return;
+        }
+        let current = &node.configuration;
+        let next = if !current.outgoing_voters.is_empty() {
+            let can_leave = current.voters.contains_key(&context.member_id);
+            can_leave.then(|| Configuration { outgoing_voters: Members::new(), ..current.clone() })
+        } else {
+            self.plan_promotion(context, node, &census)
+                .or_else(|| self.plan_learners(context, current, followers, &census))
+                .or_else(|| self.plan_departures(context, current, &census))
+        };
+        if let Some(next) = next {
+            node.propose_configuration(next);
+        }
+    }
+
+    fn take_census(&self, context: &Context, node: &Node, followers: &Followers) -> Census {
+        let classify = |member_id, contact: Contact| match followers
+            .get_availability(context, member_id)
+        {
+            _ if followers.is_failed(context.now, member_id) => Health::Failed,
+            Availability::Retiring => Health::Retiring,
+            Availability::Leaving => Health::Leaving,
+            Availability::Available if self.candidates.is_guest(contact.peer_id) => Health::Guest,
+            Availability::Available => Health::Good,
+        };
+        let members = node.configuration.list_members();
+        Census(
+            members.map(|(member_id, contact)| (member_id, classify(member_id, contact))).collect(),
+        )
+    }
+
+    /// Hands the leadership to a better voter, because a leader cannot remove itself.
+    fn transfer_leadership(
+        &mut self,
+        context: &mut Context,
+        node: &mut Node,
+        followers: &Followers,
+        census: &Census,
+    ) -> bool {
+        let (now, voters) = (context.now, &node.configuration.voters);
+        let is_voter = voters.contains_key(&context.member_id);
+        let own_health =
+            if is_voter { census.get_health(context.member_id) } else { Health::Failed };
+        // A leader that is not a voter accepts any successor; one that departs needs one that stays.
+        let is_better = |health| health > own_health && (!is_voter || health >= Health::Guest);
+        let successor_id = voters
+            .keys()
+            .copied()
+            .filter(|id| is_better(census.get_health(*id)) && node.get_matched_index(*id) > 0)
+            .filter(|id| followers.measure_silence(now, *id) < RESPONSIVE_SILENCE)
+            .max_by_key(|id| (census.get_health(*id), node.get_matched_index(*id)));
+        let Some(successor_id) = successor_id else { return false };
+        if !self.last_transfer.is_none_or(|start| context.is_due(start + 2 * TRANSFER_TIMEOUT)) {
+            return false;
+        }
+        self.last_transfer = Some(now);
+        context.wake_at(now + TRANSFER_TIMEOUT);
+        node.step_local(MessageType::MsgTransferLeader, successor_id, false);
+        true
+    }
+
+    /// Swaps in the learners that have caught up, or else drops those that are no longer needed.
+    fn plan_promotion(
+        &self,
+        context: &Context,
+        node: &Node,
+        census: &Census,
+    ) -> Option<Configuration> {
+        let current = &node.configuration;
+        let target_index = self.catch_up_target.0.max(1);
+        let mut next = current.clone();
+        let mut unneeded_ids = Vec::new();
+        for (&learner_id, &contact) in &current.learners {
+            if census.get_health(learner_id) < Health::Guest {
+                unneeded_ids.push(learner_id);
+                continue;
+            }
+            if node.get_matched_index(learner_id) < target_index {
+                continue;
+            }
+            let is_full = next.voters.len() >= TARGET_VOTER_COUNT;
+            let replaceable_ids = current.voters.iter().filter(|(id, voter)| {
+                let health = census.get_health(**id);
+                **id != context.member_id
+                    && next.voters.contains_key(id)
+                    && find_member_on(&current.learners, voter.peer_id).is_none()
+                    && (health < Health::Guest || (health == Health::Guest && is_full))
+            });
+            let worst_id =
+                replaceable_ids.map(|(id, _)| *id).min_by_key(|id| census.get_health(*id));
+            match find_member_on(&current.voters, contact.peer_id).or(worst_id) {
+                Some(replaced_id) => drop(next.voters.remove(&replaced_id)),
+                None if !is_full => {}
+                None => {
+                    unneeded_ids.push(learner_id);
+                    continue;
+                }
+            }
+            next.voters.insert(learner_id, contact);
+            next.learners.remove(&learner_id);
+        }
+        if next.voters != current.voters {
+            return Some(Configuration { outgoing_voters: current.voters.clone(), ..next });
+        }
+        next.learners.retain(|id, _| *id == context.member_id || !unneeded_ids.contains(id));
+        (next != *current).then_some(next)
+    }
+
+    /// Adds restarted members and invited peers as learners, and invites more if needed.
+    fn plan_learners(
+        &mut self,
+        context: &mut Context,
+        current: &Configuration,
+        followers: &Followers,
+        census: &Census,
+    ) -> Option<Configuration> {
+        let now = context.now;
+        let mut learners = current.learners.clone();
+        let mut new_offers = Vec::new();
+        for (peer_id, offer) in std::mem::take(&mut self.offers) {
+            let Sender { member_id, contact, availability } = offer.sender;
+            let mut predecessors =
+                current.list_members().filter(|(_, member)| member.peer_id == peer_id).peekable();
+            if predecessors.peek().is_none() {
+                new_offers.push(offer);
+                continue;
+            }
+            // A live predecessor at another address means that the data directory was cloned.
+            let is_restart = predecessors.all(|(id, member)| {
+                id != context.member_id
+                    && (member.address == contact.address
+                        || followers.measure_silence(now, id) >= RESPONSIVE_SILENCE)
+            });
+            if is_restart && availability != Availability::Leaving {
+                learners.retain(|_, learner| learner.peer_id != peer_id);
+                learners.insert(member_id, contact);
+            }
+        }
+
+        let staying =
+            current.voters.iter().filter(|(id, _)| census.get_health(**id) >= Health::Guest);
+        let mut peer_ids: Vec<_> =
+            staying.chain(&learners).map(|(_, contact)| contact.peer_id).collect();
+        peer_ids.sort_unstable();
+        peer_ids.dedup();
+        let is_movable_guest =
+            |id: &&MemberId| **id != context.member_id && census.get_health(**id) == Health::Guest;
+        let guest_count = current.voters.keys().filter(is_movable_guest).count();
+        let target_count = TARGET_VOTER_COUNT + guest_count.min(MAX_GUEST_MOVE_COUNT);
+        self.candidates.refresh(context, peer_ids.len() < target_count);
+
+        for Offer { sender, has_state, .. } in new_offers {
+            let peer_id = sender.contact.peer_id;
+            let is_selected = sender.availability == Availability::Available
+                && peer_ids.len() < target_count
+                && (self.invitations.contains_key(&peer_id)
+                    || self.candidates.select_best(context, &[], |id| id == peer_id).is_some());
+            if is_selected {
+                learners.insert(sender.member_id, sender.contact);
+                peer_ids.push(peer_id);
+            } else if has_state {
+                self.notify_if_removed(context, current, sender.contact);
+            }
+        }
+        self.invite(context, current, peer_ids, target_count);
+        (learners != current.learners).then(|| Configuration { learners, ..current.clone() })
+    }
+
+    /// Invites candidates until `peer_ids` and the open invitations number `target_count`.
+    fn invite(
+        &mut self,
+        context: &mut Context,
+        current: &Configuration,
+        mut peer_ids: Vec<PeerId>,
+        target_count: usize,
+    ) {
+        for (peer_id, time) in &self.invitations {
+            if !peer_ids.contains(peer_id) && !context.is_due(*time + INVITATION_TIMEOUT) {
+                peer_ids.push(*peer_id);
+            }
+        }
+        while peer_ids.len() < target_count {
+            let is_eligible = |id| {
+                !peer_ids.contains(&id)
+                    && !current.has_voter_on(id)
+                    && !self.invitations.contains_key(&id)
+            };
+            let Some(peer) = self.candidates.select_best(context, &peer_ids, is_eligible) else {
+                return;
+            };
+            context.send(peer.contact, MessageBody::Invite);
+            context.wake_at(context.now + INVITATION_TIMEOUT);
+            self.invitations.insert(peer.contact.peer_id, context.now);
+            peer_ids.push(peer.contact.peer_id);
+        }
+    }
+
+    /// When no replacement exists, releases leaving voters and removes a retiring one.
+    fn plan_departures(
+        &mut self,
+        context: &mut Context,
+        current: &Configuration,
+        census: &Census,
+    ) -> Option<Configuration> {
+        let now = context.now;
+        self.notified_ids.retain(|id| census.0.get(id) == Some(&Health::Leaving));
+        let is_inviting = self.invitations.values().any(|time| now - *time < INVITATION_TIMEOUT);
+        if !current.learners.is_empty() || is_inviting || !self.candidates.is_fresh(now) {
+            return None;
+        }
+        for (member_id, contact) in &current.voters {
+            if census.get_health(*member_id) == Health::Leaving
+                && self.notified_ids.insert(*member_id)
+            {
+                context.send(*contact, MessageBody::NoReplacement);
+            }
+        }
+        let is_retiring = |id: &&MemberId| {
+            **id != context.member_id && census.get_health(**id) == Health::Retiring
+        };
+        let mut voters = current.voters.clone();
+        voters.remove(current.voters.keys().find(is_retiring)?);
+        let next =
+            Configuration { voters, outgoing_voters: current.voters.clone(), ..current.clone() };
+        let is_live = |id| census.get_health(id) != Health::Failed;
+        let live_count = next.voters.keys().filter(|id| is_live(**id)).count();
+        (live_count >= MIN_VOTER_COUNT && next.has_quorum(is_live)).then_some(next)
+    }
+}

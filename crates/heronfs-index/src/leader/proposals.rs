@@ -1,0 +1,229 @@
+//! The leader's side of requests: read indexes, admission of writes, and acknowledgements.
+
+use std::collections::{BTreeMap, VecDeque};
+use std::time::Duration;
+
+use heronfs_namespace::{Command, Operation};
+use heronfs_proto::consensus::{MIN_VOTER_COUNT, MessageBody};
+use heronfs_proto::index::{IndexError, IndexRequest, IndexResponse};
+use heronfs_proto::{BootTime, Identity};
+
+use super::followers::{Followers, has_enough_peers, is_write_quorum};
+use crate::context::{Context, Sender};
+use crate::database::StorageResult;
+use crate::node::Node;
+
+/// A write is refused if too few voters answer a heartbeat within this time.
+const ADMISSION_TIMEOUT: Duration = Duration::from_millis(1500);
+/// A write needs no heartbeat round if enough voters have answered within this time.
+const RECENT_RESPONSE_AGE: Duration = Duration::from_millis(200);
+/// A smaller group tolerates too few failures to rely on recent responses.
+const MIN_VOTER_COUNT_WITHOUT_ROUND: usize = 5;
+/// The largest number of requests in each queue. A request beyond it is refused or dropped.
+const MAX_QUEUE_LENGTH: usize = 8192;
+/// No write is proposed while this many entries are not yet applied.
+const MAX_UNAPPLIED_COUNT: u64 = 1024;
+/// An applied write whose entry stays on too few peers for this long gets no reply.
+const DURABILITY_TIMEOUT: Duration = Duration::from_secs(10);
+
+/// The member that waits for a reply.
+#[derive(Clone, Copy, Debug)]
+pub(crate) struct Origin {
+    pub(crate) sender: Sender,
+    pub(crate) token: u64,
+}
+
+impl Origin {
+    pub(crate) fn reply(self, context: &mut Context, response: IndexResponse) {
+        let (member_id, token) = (self.sender.member_id, self.token);
+        context.send(self.sender.contact, MessageBody::ForwardReply { member_id, token, response });
+    }
+}
+
+/// A heartbeat round, and the commit index when it began.
+#[derive(Clone, Copy, Debug)]
+struct Barrier {
+    round: u64,
+    commit_index: u64,
+}
+
+impl Barrier {
+    fn new(now: BootTime, node: &Node, followers: &mut Followers) -> Self {
+        Self { round: followers.request_round(now), commit_index: node.raft.raft_log.committed }
+    }
+}
+
+#[derive(Debug)]
+struct QueuedRequest {
+    origin: Origin,
+    identity: Identity,
+    request: IndexRequest,
+    deadline: BootTime,
+    barrier: Option<Barrier>,
+}
+
+#[derive(Debug)]
+struct PendingReply {
+    origin: Origin,
+    deadline: BootTime,
+    /// Present once the entry is applied.
+    response: Option<IndexResponse>,
+}
+
+/// The requests that a leader has received and not answered.
+#[derive(Debug, Default)]
+pub(crate) struct Proposals {
+    reads: VecDeque<(Origin, Option<Barrier>)>,
+    queued: VecDeque<QueuedRequest>,
+    /// By the index that must be on enough peers before the reply.
+    replies: BTreeMap<u64, Vec<PendingReply>>,
+}
+
+impl Proposals {
+    pub(crate) fn queue_read_index(&mut self, origin: Origin) {
+        if self.reads.len() < MAX_QUEUE_LENGTH {
+            self.reads.push_back((origin, None));
+        }
+    }
+
+    pub(crate) fn queue_request(
+        &mut self,
+        context: &mut Context,
+        origin: Origin,
+        identity: Identity,
+        request: IndexRequest,
+    ) {
+        if self.queued.len() >= MAX_QUEUE_LENGTH {
+            let reason = format!("the leader has {MAX_QUEUE_LENGTH} queued requests");
+            return origin.reply(context, IndexError::Refused(reason).into());
+        }
+        let deadline = context.now + ADMISSION_TIMEOUT;
+        self.queued.push_back(QueuedRequest { origin, identity, request, deadline, barrier: None });
+    }
+
+    /// Records the result of applying the entry at `index`.
+    pub(crate) fn record_response(&mut self, index: u64, response: IndexResponse) {
+        if let Some(reply) = self.replies.get_mut(&index).and_then(|replies| replies.first_mut()) {
+            reply.response = Some(response);
+        }
+    }
+
+    /// Tells the origins of the requests that were never proposed to try the next leader.
+    pub(super) fn return_queued(self, context: &mut Context) {
+        for queued in self.queued {
+            queued.origin.reply(context, IndexError::NotVoter.into());
+        }
+    }
+
+    pub(super) fn advance(
+        &mut self,
+        context: &mut Context,
+        node: &mut Node,
+        followers: &mut Followers,
+    ) -> StorageResult {
+        // Until then the commit index may lack entries of earlier terms.
+        if node.raft.apply_to_current_term() {
+            self.answer_reads(context, node, followers);
+            self.admit_requests(context, node, followers)?;
+        }
+        while let Some(queued) = self.queued.pop_front_if(|queued| context.is_due(queued.deadline))
+        {
+            let reason = format!(
+                "the leader is overloaded, or reaches no quorum of at least {MIN_VOTER_COUNT} peers"
+            );
+            queued.origin.reply(context, IndexError::Refused(reason).into());
+        }
+        self.send_replies(context, node);
+        Ok(())
+    }
+
+    fn answer_reads(&mut self, context: &mut Context, node: &Node, followers: &mut Followers) {
+        for (_, barrier) in self.reads.iter_mut().rev().take_while(|(_, barrier)| barrier.is_none())
+        {
+            *barrier = Some(Barrier::new(context.now, node, followers));
+        }
+        while let Some(&(Origin { sender, token }, Some(barrier))) = self.reads.front() {
+            if !node.configuration.has_quorum(|id| followers.has_answered(id, barrier.round)) {
+                return followers.retry_round(context, barrier.round);
+            }
+            let (member_id, index) = (sender.member_id, barrier.commit_index);
+            context.send(sender.contact, MessageBody::ReadIndexReply { member_id, token, index });
+            self.reads.pop_front();
+        }
+    }
+
+    /// Proposes the queued writes for which enough voters are known to be alive, as one batch.
+    fn admit_requests(
+        &mut self,
+        context: &mut Context,
+        node: &mut Node,
+        followers: &mut Followers,
+    ) -> StorageResult {
+        if self.queued.is_empty() || node.raft.lead_transferee.is_some() {
+            return Ok(());
+        }
+        let (now, namespace) = (context.now, node.store().get_namespace());
+        let transaction = context.host.database.begin_read()?;
+        let (applied_index, last_index) =
+            (node.get_applied_index(), node.raft.raft_log.last_index());
+        let is_recently_confirmed = node.configuration.voters.len()
+            >= MIN_VOTER_COUNT_WITHOUT_ROUND
+            && is_write_quorum(node, |id| followers.is_heard_within(now, id, RECENT_RESPONSE_AGE));
+        for mut queued in std::mem::take(&mut self.queued) {
+            let is_confirmed = queued.barrier.is_some_and(|barrier| {
+                applied_index >= barrier.commit_index
+                    && is_write_quorum(node, |id| followers.has_answered(id, barrier.round))
+            });
+            let has_room = node.raft.raft_log.last_index() - applied_index < MAX_UNAPPLIED_COUNT;
+            // A refusal or the result of a query is a read, so it needs a round of its own.
+            let (index, response) = match &queued.request {
+                IndexRequest::Query { query, .. } if is_confirmed => (
+                    Some(applied_index),
+                    Some(namespace.query(&transaction, &queued.identity, query)?),
+                ),
+                IndexRequest::Query { .. } => (None, None),
+                request if has_room && (is_confirmed || is_recently_confirmed) => {
+                    match namespace.check_request(&transaction, &queued.identity, request)? {
+                        Some(refusal) => (is_confirmed.then_some(applied_index), Some(refusal)),
+                        None => (Some(node.raft.raft_log.last_index() + 1), None),
+                    }
+                }
+                _ => (None, None),
+            };
+            let Some(index) = index else {
+                let barrier =
+                    queued.barrier.get_or_insert_with(|| Barrier::new(now, node, followers));
+                followers.retry_round(context, barrier.round);
+                self.queued.push_back(queued);
+                continue;
+            };
+            let QueuedRequest { origin, identity, request, .. } = queued;
+            if response.is_none() {
+                let operation = Operation::Request { identity, request };
+                node.propose_command(&Command { time: context.host.wall_time, operation });
+            }
+            let reply = PendingReply { origin, deadline: now + DURABILITY_TIMEOUT, response };
+            self.replies.entry(index).or_default().push(reply);
+        }
+        if node.raft.raft_log.last_index() > last_index {
+            node.raft.bcast_append();
+        }
+        Ok(())
+    }
+
+    /// Answers the applied requests whose entries are on enough peers.
+    fn send_replies(&mut self, context: &mut Context, node: &Node) {
+        while let Some(entry) = self.replies.first_entry()
+            && *entry.key() <= node.get_applied_index()
+        {
+            let index = *entry.key();
+            let is_durable = has_enough_peers(node, |id| node.get_matched_index(id) >= index);
+            if !is_durable && !context.is_due(entry.get()[0].deadline) {
+                return;
+            }
+            for reply in entry.remove().into_iter().filter(|_| is_durable) {
+                reply.origin.reply(context, reply.response.expect("the entry is applied"));
+            }
+        }
+    }
+}

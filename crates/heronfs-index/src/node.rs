@@ -1,0 +1,267 @@
+//! One member of one generation in the `raft` crate, with its storage and its configuration.
+//!
+//! The crate's own timers are never ticked: `election` and `leader` decide when to campaign and
+//! when to send heartbeats. Its term and vote stay in memory, because a node is never resumed.
+
+use std::collections::BTreeMap;
+
+use heronfs_namespace::{Command, StorageError};
+use heronfs_proto::Contact;
+use heronfs_proto::codec::encode;
+use heronfs_proto::consensus::{
+    Configuration, Generation, LogEntry, LogPosition, MemberId, Members,
+};
+use raft::eraftpb::{
+    ConfChangeSingle, ConfChangeTransition, ConfChangeType, ConfChangeV2, Entry, HardState,
+    Message, MessageType, Snapshot,
+};
+use raft::{GetEntriesContext, Raft, RaftState, StateRole};
+
+use crate::database::{Database, StorageResult};
+use crate::raft_codec::{from_raft_entry, to_conf_state, to_raft_entry};
+use crate::store::Store;
+
+/// An append message ends before the entry that would take it past this size.
+const MAX_APPEND_BYTES: u64 = 256 << 10;
+/// The largest number of unacknowledged append messages to one member.
+const MAX_INFLIGHT_APPENDS: usize = 16;
+/// The largest number of remembered senders outside the configuration.
+const MAX_EXTRA_CONTACTS: usize = 32;
+
+/// The [`Store`] as Raft reads it.
+pub(crate) struct RaftStorage {
+    store: Store,
+    initial_state: RaftState,
+}
+
+impl raft::Storage for RaftStorage {
+    fn initial_state(&self) -> raft::Result<RaftState> {
+        Ok(self.initial_state.clone())
+    }
+
+    fn entries(
+        &self,
+        low: u64,
+        high: u64,
+        max_size: impl Into<Option<u64>>,
+        _: GetEntriesContext,
+    ) -> raft::Result<Vec<Entry>> {
+        let max_bytes = max_size.into().unwrap_or(u64::MAX);
+        let (mut entries, mut byte_count) = (Vec::new(), 0);
+        for index in low..high {
+            let entry = self.store.log().get_entry(index).ok_or(raft::StorageError::Compacted)?;
+            byte_count += entry.data.len() as u64;
+            if byte_count > max_bytes && !entries.is_empty() {
+                break;
+            }
+            entries.push(to_raft_entry(index, entry.clone()));
+        }
+        Ok(entries)
+    }
+
+    fn term(&self, index: u64) -> raft::Result<u64> {
+        Ok(self.store.log().get_term(index).ok_or(raft::StorageError::Compacted)?)
+    }
+
+    fn first_index(&self) -> raft::Result<u64> {
+        Ok(self.store.log().get_compacted_position().index + 1)
+    }
+
+    fn last_index(&self) -> raft::Result<u64> {
+        Ok(self.store.log().get_last_position().index)
+    }
+
+    /// Returns only the position. The module `snapshot` streams the content.
+    fn snapshot(&self, _: u64, _: u64) -> raft::Result<Snapshot> {
+        Ok(build_snapshot(self.store.record().applied, &Configuration::default()))
+    }
+}
+
+pub(crate) fn build_snapshot(position: LogPosition, configuration: &Configuration) -> Snapshot {
+    let mut snapshot = Snapshot::default();
+    let metadata = snapshot.mut_metadata();
+    (metadata.term, metadata.index) = (position.term, position.index);
+    metadata.set_conf_state(to_conf_state(configuration));
+    snapshot
+}
+
+/// A Raft member.
+pub(crate) struct Node {
+    pub(crate) raft: Raft<RaftStorage>,
+    /// The configuration in effect. It is ahead of the log until a new member has caught up.
+    pub(crate) configuration: Configuration,
+    /// Recent senders, for replies to members that `configuration` does not have yet.
+    extra_contacts: BTreeMap<MemberId, Contact>,
+}
+
+impl Node {
+    /// Starts a follower in the generation of `configuration`.
+    pub(crate) fn new(
+        member_id: MemberId,
+        store: Store,
+        configuration: Configuration,
+    ) -> StorageResult<Self> {
+        let applied_index = store.record().applied.index;
+        let term = store.log().get_last_position().term.max(configuration.position.term);
+        let hard_state = HardState { term, commit: applied_index, ..HardState::default() };
+        let initial_state = RaftState::new(hard_state, to_conf_state(&configuration));
+        let config = raft::Config {
+            id: member_id.0,
+            applied: applied_index,
+            max_size_per_msg: MAX_APPEND_BYTES,
+            max_inflight_msgs: MAX_INFLIGHT_APPENDS,
+            pre_vote: true,
+            ..raft::Config::default()
+        };
+        let logger = slog::Logger::root(slog::Discard, slog::o!());
+        let raft = Raft::new(&config, RaftStorage { store, initial_state }, &logger)
+            .map_err(|_| StorageError::Inconsistent("Raft rejects the configuration"))?;
+        Ok(Self { raft, configuration, extra_contacts: BTreeMap::new() })
+    }
+
+    pub(crate) fn store(&self) -> &Store {
+        &self.raft.store().store
+    }
+
+    pub(crate) fn store_mut(&mut self) -> &mut Store {
+        &mut self.raft.mut_store().store
+    }
+
+    pub(crate) fn into_store(self) -> Store {
+        self.raft.r.raft_log.store.store
+    }
+
+    pub(crate) fn get_generation(&self) -> Generation {
+        Generation::from_term(self.configuration.position.term)
+    }
+
+    pub(crate) fn get_applied_index(&self) -> u64 {
+        self.store().record().applied.index
+    }
+
+    pub(crate) fn is_leader(&self) -> bool {
+        self.raft.state == StateRole::Leader
+    }
+
+    /// Returns the index up to which the leader knows that `member_id` has fsynced its log.
+    pub(crate) fn get_matched_index(&self, member_id: MemberId) -> u64 {
+        self.raft.prs().get(member_id.0).map_or(0, |progress| progress.matched)
+    }
+
+    /// Returns whether the log contains the configuration in effect. A voter may campaign only
+    /// then, so that every leader of a generation has the log that founded it.
+    pub(crate) fn has_configuration_entry(&self) -> bool {
+        let LogPosition { term, index } = self.configuration.position;
+        let log = self.store().log();
+        log.get_term(index).map_or(log.get_compacted_position().term >= term, |found| found == term)
+    }
+
+    pub(crate) fn get_contact(&self, member_id: MemberId) -> Option<Contact> {
+        let contact = self.configuration.get_contact(member_id);
+        contact.or_else(|| self.extra_contacts.get(&member_id).copied())
+    }
+
+    pub(crate) fn remember_contact(&mut self, member_id: MemberId, contact: Contact) {
+        if self.get_contact(member_id).is_none() {
+            if self.extra_contacts.len() >= MAX_EXTRA_CONTACTS {
+                self.extra_contacts.clear();
+            }
+            self.extra_contacts.insert(member_id, contact);
+        }
+    }
+
+    pub(crate) fn step(&mut self, message: Message) {
+        if let Err(error) = self.raft.step(message) {
+            tracing::debug!(%error, "Raft rejected a message");
+        }
+    }
+
+    /// Steps a local event about `member_id`.
+    pub(crate) fn step_local(&mut self, msg_type: MessageType, member_id: MemberId, reject: bool) {
+        self.step(Message { msg_type, from: member_id.0, reject, ..Message::default() });
+    }
+
+    fn propose(&mut self, is_configuration: bool, data: Vec<u8>) -> u64 {
+        let entry = to_raft_entry(0, LogEntry { term: 0, is_configuration, data: data.into() });
+        assert!(self.raft.append_entry(&mut [entry]), "Raft has no limit on uncommitted entries");
+        self.raft.raft_log.last_index()
+    }
+
+    /// Appends `command` on the leader and returns its index. The caller broadcasts it.
+    pub(crate) fn propose_command(&mut self, command: &Command) -> u64 {
+        self.propose(false, encode(command))
+    }
+
+    /// Appends and broadcasts `configuration` on the leader, which has no other change pending.
+    pub(crate) fn propose_configuration(&mut self, mut configuration: Configuration) {
+        let index = self.raft.raft_log.last_index() + 1;
+        configuration.position = LogPosition { term: self.raft.term, index };
+        self.raft.pending_conf_index = self.propose(true, encode(&configuration));
+        self.raft.bcast_append();
+    }
+
+    pub(crate) fn has_unstable_entries(&self) -> bool {
+        !self.raft.raft_log.unstable_entries().is_empty()
+    }
+
+    /// Fsyncs the entries that Raft has appended. See [`Store::append`] for `required_index`.
+    pub(crate) fn persist(&mut self, database: &Database, required_index: u64) -> StorageResult {
+        let unstable = self.raft.raft_log.unstable_entries();
+        let (Some(first), Some(last)) = (unstable.first(), unstable.last()) else { return Ok(()) };
+        let (first_index, last_index, last_term) = (first.index, last.index, last.term);
+        let entries = unstable.iter().map(from_raft_entry).collect();
+        self.store_mut().append(database, first_index, entries, required_index)?;
+        self.raft.raft_log.stable_entries(last_index, last_term);
+        self.raft.on_persist_entries(last_index, last_term);
+        Ok(())
+    }
+
+    /// Puts the committed configuration `next` into effect, and returns the one that it replaces.
+    /// Configurations up to the one that the node started with are skipped.
+    pub(crate) fn apply_configuration(
+        &mut self,
+        next: Configuration,
+    ) -> StorageResult<Option<Configuration>> {
+        if next.position <= self.configuration.position {
+            return Ok(None);
+        }
+        for change in list_changes(&self.configuration, &next) {
+            let result = self.raft.apply_conf_change(&change);
+            result.map_err(|_| StorageError::Inconsistent("Raft rejects a membership change"))?;
+        }
+        Ok(Some(std::mem::replace(&mut self.configuration, next)))
+    }
+}
+
+/// Returns the Raft changes for one step: leaving a joint consensus, entering one, or changing
+/// the learners.
+fn list_changes(current: &Configuration, next: &Configuration) -> Vec<ConfChangeV2> {
+    let list_differences = |before: &Members, after: &Members, addition| {
+        let removed = before.keys().filter(|id| !after.contains_key(id));
+        let added = after.keys().filter(|id| !before.contains_key(id));
+        let changes = removed.map(|id| (id, ConfChangeType::RemoveNode));
+        let changes = changes.chain(added.map(|id| (id, addition)));
+        let changes = changes.map(|(id, change_type)| ConfChangeSingle {
+            change_type,
+            node_id: id.0,
+            ..ConfChangeSingle::default()
+        });
+        changes.collect::<Vec<_>>()
+    };
+    let build_change = |transition, changes: Vec<_>| ConfChangeV2 {
+        transition,
+        changes: changes.into(),
+        ..ConfChangeV2::default()
+    };
+    if !current.outgoing_voters.is_empty() {
+        vec![ConfChangeV2::default()]
+    } else if !next.outgoing_voters.is_empty() {
+        let changes = list_differences(&current.voters, &next.voters, ConfChangeType::AddNode);
+        vec![build_change(ConfChangeTransition::Explicit, changes)]
+    } else {
+        list_differences(&current.learners, &next.learners, ConfChangeType::AddLearnerNode)
+            .into_iter()
+            .map(|change| build_change(ConfChangeTransition::Auto, vec![change]))
+            .collect()
+    }
+}

@@ -1,0 +1,323 @@
+//! What a member without a leader does: it polls the other peers, which either leads it to the
+//! leader or shows that the group needs a new generation. The peer with the best log founds that.
+
+mod attempt;
+pub(crate) mod quorum;
+
+use std::collections::BTreeMap;
+use std::ops::Range;
+use std::time::Duration;
+
+use heronfs_proto::consensus::{
+    Configuration, Generation, GroupResponse, LogPosition, MemberState, MessageBody,
+};
+use heronfs_proto::{BootTime, Contact, PeerId};
+use rand::RngExt;
+
+use self::attempt::{ATTEMPT_TIMEOUT, Attempt, AttemptStatus};
+use self::quorum::{QuorumReply, has_recovery_quorum};
+use crate::ReplyToken;
+use crate::context::{Context, Host, Sender};
+use crate::store::Store;
+
+/// The interval between polls grows through this range with the time that they have taken.
+const POLL_INTERVAL: Range<Duration> = Duration::from_millis(200)..Duration::from_secs(2);
+/// The interval between lookups of the peers' addresses, as a multiple of the poll interval.
+const LOOKUP_INTERVAL_FACTOR: u32 = 2;
+/// A report counts for this long.
+const REPORT_TIMEOUT: Duration = Duration::from_secs(1);
+/// How long a proposer waits for the other voters once a quorum has reported.
+const SETTLE_DELAY: Duration = Duration::from_millis(150);
+/// How long a peer leaves the recovery to one with an equal log, or to an ordinary election.
+const DEFERRAL: Duration = Duration::from_secs(3);
+/// The delay after a failed attempt.
+const BACKOFF: Range<Duration> = Duration::from_millis(200)..Duration::from_secs(1);
+/// How long a forced recovery polls before it gives up on the other voters.
+const FORCED_POLL_DURATION: Duration = Duration::from_millis(1500);
+/// The largest number of peers that are polled or remembered.
+const MAX_PEER_COUNT: usize = 64;
+/// The low bits of a generation are random, so that concurrent proposers rarely tie.
+const TIE_BREAK_BITS: u32 = 16;
+/// A forced generation skips this many, so that it exceeds those that the missing voters know.
+const FORCED_ROUND_STEP: u64 = 1024;
+
+#[derive(Debug)]
+struct Report {
+    sender: Sender,
+    state: MemberState,
+    time: BootTime,
+}
+
+/// A generation that this peer may found.
+pub(crate) struct Decision {
+    pub(crate) generation: Generation,
+    pub(crate) promises: BTreeMap<PeerId, QuorumReply>,
+    /// The administrator's request, if it forced the recovery.
+    pub(crate) forced_by: Option<ReplyToken>,
+}
+
+/// The state of one search for a leader. It ends when the member has one.
+#[derive(Debug)]
+pub(crate) struct Recovery {
+    pub(crate) start: BootTime,
+    next_poll: BootTime,
+    next_lookup: BootTime,
+    /// Peers to poll beside the voters, and newer addresses of voters.
+    hints: BTreeMap<PeerId, Contact>,
+    reports: BTreeMap<PeerId, Report>,
+    quorum_since: Option<BootTime>,
+    earliest_attempt: BootTime,
+    attempt: Option<Attempt>,
+    /// A pending request to force the recovery, and when its polling ends.
+    forced: Option<(ReplyToken, BootTime)>,
+}
+
+impl Recovery {
+    /// Starts a search whose first poll is after `delay`.
+    pub(crate) fn new(now: BootTime, delay: Duration) -> Self {
+        Self {
+            start: now,
+            next_poll: now + delay,
+            next_lookup: now + delay,
+            hints: BTreeMap::new(),
+            reports: BTreeMap::new(),
+            quorum_since: None,
+            earliest_attempt: now + delay,
+            attempt: None,
+            forced: None,
+        }
+    }
+
+    /// Ends the search, and answers a pending request to force it with `response`.
+    pub(crate) fn finish(self, host: &mut Host, response: GroupResponse) {
+        if let Some((token, _)) = self.forced {
+            host.reply_to_group_request(token, response);
+        }
+    }
+
+    pub(crate) fn force(&mut self, host: &mut Host, token: ReplyToken) {
+        if self.forced.is_some() {
+            let reason = "a forced recovery is in progress".to_owned();
+            return host.reply_to_group_request(token, GroupResponse::Unavailable(reason));
+        }
+        self.forced = Some((token, host.now + FORCED_POLL_DURATION));
+        (self.next_poll, self.next_lookup) = (host.now, host.now);
+    }
+
+    /// Polls `contact` from now on. `is_current` lets its address replace an earlier one.
+    pub(crate) fn add_hint(&mut self, now: BootTime, contact: Contact, is_current: bool) {
+        let known = self.hints.get(&contact.peer_id);
+        if known.map_or(self.hints.len() < MAX_PEER_COUNT, |known| is_current && *known != contact)
+        {
+            self.hints.insert(contact.peer_id, contact);
+            self.next_poll = self.next_poll.min(now + POLL_INTERVAL.start / 4);
+        }
+    }
+
+    pub(crate) fn handle_state(&mut self, now: BootTime, sender: Sender, state: MemberState) {
+        self.add_hint(now, sender.contact, true);
+        state.leader.iter().for_each(|leader| self.add_hint(now, *leader, true));
+        state.successors.iter().for_each(|successor| self.add_hint(now, *successor, false));
+        let peer_id = sender.contact.peer_id;
+        if self.reports.get(&peer_id).is_none_or(|report| report.sender != sender) {
+            // A new incarnation may complete a quorum, for which the other reports must be fresh.
+            self.next_poll = self.next_poll.min(now + POLL_INTERVAL.start / 4);
+        }
+        if self.hints.contains_key(&peer_id) {
+            self.reports.insert(peer_id, Report { sender, state, time: now });
+        }
+    }
+
+    pub(crate) fn handle_promise(
+        &mut self,
+        sender: Sender,
+        is_confirmation: bool,
+        state: &MemberState,
+    ) {
+        if let Some(attempt) = &mut self.attempt {
+            attempt.handle_promise(sender, is_confirmation, state);
+        }
+    }
+
+    /// Gives another peer's attempt time to finish.
+    pub(crate) fn defer_attempts(&mut self, now: BootTime) {
+        (self.earliest_attempt, self.quorum_since) = (now + ATTEMPT_TIMEOUT / 2, None);
+    }
+
+    /// `own_state` describes `store`, which has a log. It names a leader only if that is this peer.
+    pub(crate) fn advance(
+        &mut self,
+        context: &mut Context,
+        store: &Store,
+        own_state: MemberState,
+    ) -> Option<Decision> {
+        let configuration = store.get_last_configuration()?;
+        if self.attempt.is_none() {
+            self.poll(context, configuration, &own_state);
+            let own = Sender {
+                member_id: context.member_id,
+                contact: context.local,
+                availability: context.host.availability,
+            };
+            self.reports.insert(
+                own.contact.peer_id,
+                Report { sender: own, state: own_state, time: context.now },
+            );
+            self.attempt =
+                self.consider_attempt(context, configuration, store.log().get_last_position());
+        }
+        let attempt = self.attempt.as_mut()?;
+        match attempt.advance(context, store) {
+            AttemptStatus::Running => None,
+            AttemptStatus::Failed => {
+                self.earliest_attempt = self.earliest_attempt.max(context.draw_deadline(BACKOFF));
+                (self.attempt, self.quorum_since) = (None, None);
+                if let Some((token, _)) = self.forced.take() {
+                    let reason = "another recovery interfered".to_owned();
+                    context.host.reply_to_group_request(token, GroupResponse::Unavailable(reason));
+                }
+                context.wake_at(context.now);
+                None
+            }
+            AttemptStatus::Decided(promises) => {
+                let forced_by = self.forced.take_if(|_| attempt.is_forced).map(|(token, _)| token);
+                Some(Decision { generation: attempt.generation, promises, forced_by })
+            }
+        }
+    }
+
+    fn poll(
+        &mut self,
+        context: &mut Context,
+        configuration: &Configuration,
+        own_state: &MemberState,
+    ) {
+        let interval = if self.quorum_since.is_some() || self.forced.is_some() {
+            POLL_INTERVAL.start
+        } else {
+            ((context.now - self.start) / 4).clamp(POLL_INTERVAL.start, POLL_INTERVAL.end)
+        };
+        if context.poll_interval(&mut self.next_lookup, interval * LOOKUP_INTERVAL_FACTOR) {
+            context.find_peers();
+        }
+        if context.poll_interval(&mut self.next_poll, interval) {
+            for (_, contact) in configuration.list_voters() {
+                self.hints.entry(contact.peer_id).or_insert(contact);
+            }
+            let local_id = context.local.peer_id;
+            for contact in self.hints.values().filter(|contact| contact.peer_id != local_id) {
+                context.send(*contact, MessageBody::Poll(own_state.clone()));
+            }
+        }
+    }
+
+    /// Starts an attempt if the fresh reports show that it is needed and can succeed.
+    fn consider_attempt(
+        &mut self,
+        context: &mut Context,
+        configuration: &Configuration,
+        position: LogPosition,
+    ) -> Option<Attempt> {
+        let (now, local_id) = (context.now, context.local.peer_id);
+        let reports: Vec<_> =
+            self.reports.values().filter(|report| now - report.time < REPORT_TIMEOUT).collect();
+        let has_other_leader = reports
+            .iter()
+            .filter_map(|report| report.state.leader)
+            .any(|leader| leader.peer_id != local_id);
+        let mut replies: BTreeMap<_, _> = reports
+            .iter()
+            .map(|report| {
+                let Sender { member_id, contact, .. } = report.sender;
+                (
+                    contact.peer_id,
+                    QuorumReply { member_id, contact, position: report.state.position },
+                )
+            })
+            .collect();
+        let is_possible =
+            !has_other_leader && has_recovery_quorum(configuration, position, &replies);
+        replies.retain(|peer_id, _| *peer_id == local_id || configuration.has_voter_on(*peer_id));
+
+        let is_forced = !is_possible && self.forced.is_some_and(|(_, end)| context.is_due(end));
+        if is_forced {
+            let logs = reports.iter().filter(|report| report.state.applied.index > 0);
+            let best = logs
+                .max_by_key(|report| report.state.position)
+                .filter(|best| best.state.position > Some(position));
+            let redirect = best.map(|best| GroupResponse::Redirect(best.sender.contact));
+            if let Some(response) =
+                has_other_leader.then_some(GroupResponse::NotRequired).or(redirect)
+            {
+                context.host.reply_to_group_request(self.forced.take()?.0, response);
+                return None;
+            }
+        } else if is_possible {
+            let delay = choose_delay(context, configuration, position, &reports);
+            let start = *self.quorum_since.get_or_insert(now) + delay;
+            self.next_poll = self.next_poll.min(now + POLL_INTERVAL.start);
+            context.wake_at(self.next_poll);
+            if !context.is_due(start.max(self.earliest_attempt)) {
+                return None;
+            }
+        } else {
+            self.quorum_since = None;
+            return None;
+        }
+
+        let last_round =
+            reports.iter().map(|report| report.state.promised.0 >> TIE_BREAK_BITS).max()?;
+        let round = last_round + if is_forced { FORCED_ROUND_STEP } else { 1 };
+        let tie_break = context.host.random.random_range(0..1 << TIE_BREAK_BITS);
+        let generation = Generation(round << TIE_BREAK_BITS | tie_break);
+        Some(Attempt::new(
+            now,
+            generation,
+            is_forced,
+            replies.values().map(|reply| reply.contact).collect(),
+        ))
+    }
+}
+
+/// Returns how long this peer waits, once a quorum has reported, before it proposes.
+fn choose_delay(
+    context: &Context,
+    configuration: &Configuration,
+    position: LogPosition,
+    reports: &[&Report],
+) -> Duration {
+    if reports
+        .iter()
+        .any(|report| report.state.leader.is_some() && report.sender.member_id == context.member_id)
+    {
+        return SETTLE_DELAY;
+    }
+    let generation = Generation::from_term(configuration.position.term);
+    let can_elect = configuration.has_quorum(|member_id| {
+        reports.iter().any(|Report { sender, state, .. }| {
+            sender.member_id == member_id && state.is_running && state.promised == generation
+        })
+    });
+    let equals = reports
+        .iter()
+        .filter(|report| report.state.position == Some(position) && report.state.applied.index > 0);
+    let peer_ids = equals.map(|report| report.sender.contact.peer_id);
+    let preferred_id =
+        peer_ids.min_by_key(|peer_id| (!configuration.has_voter_on(*peer_id), *peer_id));
+    let has_reported = |peer_id| {
+        reports.iter().any(|report| {
+            report.sender.contact.peer_id == peer_id && report.state.position.is_some()
+        })
+    };
+    match (can_elect, preferred_id == Some(context.local.peer_id)) {
+        (true, true) => DEFERRAL,
+        (true, false) => 2 * DEFERRAL,
+        (false, false) => DEFERRAL,
+        (false, true)
+            if configuration.list_voters().all(|(_, contact)| has_reported(contact.peer_id)) =>
+        {
+            Duration::ZERO
+        }
+        (false, true) => SETTLE_DELAY,
+    }
+}

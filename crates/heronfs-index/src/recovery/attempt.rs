@@ -1,0 +1,120 @@
+//! One attempt to found a generation: a round of seals, and a round that confirms them.
+//!
+//! The second round proves that at one instant, its start, every peer of the quorum was alive and
+//! sealed at exactly this generation. Without it, a peer could promise two proposers, losing its
+//! first promise with its disk, and both would count it.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use heronfs_proto::consensus::{Generation, MemberState, MessageBody};
+use heronfs_proto::{BootTime, Contact, PeerId};
+
+use super::quorum::{QuorumReply, has_recovery_quorum};
+use crate::context::{Context, Sender};
+use crate::store::Store;
+
+/// The interval between repeats of an unanswered request.
+const RETRY_INTERVAL: Duration = Duration::from_millis(250);
+/// How long the first round waits for the other polled peers once it has a quorum.
+const STRAGGLER_TIMEOUT: Duration = Duration::from_millis(200);
+/// An attempt is abandoned after this long.
+pub(super) const ATTEMPT_TIMEOUT: Duration = Duration::from_secs(3);
+
+/// The state of an [`Attempt`].
+pub(super) enum AttemptStatus {
+    Running,
+    Failed,
+    /// The proposer may found the generation with these incarnations.
+    Decided(BTreeMap<PeerId, QuorumReply>),
+}
+
+/// The proposer's state. The proposer is one of the recipients, and its own log is the value.
+#[derive(Debug)]
+pub(super) struct Attempt {
+    pub(super) generation: Generation,
+    /// A forced attempt needs no quorum.
+    pub(super) is_forced: bool,
+    recipients: Vec<Contact>,
+    promises: BTreeMap<PeerId, QuorumReply>,
+    /// Present in the second round, when `promises` no longer changes.
+    confirmations: Option<BTreeMap<PeerId, QuorumReply>>,
+    quorum_since: Option<BootTime>,
+    next_retry: BootTime,
+    deadline: BootTime,
+}
+
+impl Attempt {
+    pub(super) fn new(
+        now: BootTime,
+        generation: Generation,
+        is_forced: bool,
+        recipients: Vec<Contact>,
+    ) -> Self {
+        Self {
+            generation,
+            is_forced,
+            recipients,
+            promises: BTreeMap::new(),
+            confirmations: None,
+            quorum_since: None,
+            next_retry: now,
+            deadline: now + ATTEMPT_TIMEOUT,
+        }
+    }
+
+    pub(super) fn handle_promise(
+        &mut self,
+        sender: Sender,
+        is_confirmation: bool,
+        state: &MemberState,
+    ) {
+        let Sender { member_id, contact, .. } = sender;
+        let reply = QuorumReply { member_id, contact, position: state.position };
+        let promised_id = self.promises.get(&contact.peer_id).map(|promise| promise.member_id);
+        let replies = match (&mut self.confirmations, is_confirmation) {
+            _ if state.promised != self.generation => return,
+            (None, false) => &mut self.promises,
+            (Some(confirmations), true) if promised_id == Some(member_id) => confirmations,
+            _ => return,
+        };
+        replies.insert(contact.peer_id, reply);
+    }
+
+    pub(super) fn advance(&mut self, context: &mut Context, store: &Store) -> AttemptStatus {
+        let Some(configuration) = store.get_last_configuration() else {
+            return AttemptStatus::Failed;
+        };
+        if context.is_due(self.deadline) || store.record().promised > self.generation {
+            return AttemptStatus::Failed;
+        }
+        let replies = self.confirmations.as_ref().unwrap_or(&self.promises);
+        // Once the proposer has sealed itself, its log no longer changes.
+        let has_quorum = replies.contains_key(&context.local.peer_id)
+            && (self.is_forced
+                || has_recovery_quorum(configuration, store.log().get_last_position(), replies));
+        if has_quorum && self.confirmations.is_some() {
+            return AttemptStatus::Decided(std::mem::take(&mut self.promises));
+        }
+        let straggler_timeout =
+            if self.is_forced { ATTEMPT_TIMEOUT / 2 } else { STRAGGLER_TIMEOUT };
+        if has_quorum
+            && (replies.len() == self.recipients.len()
+                || context
+                    .is_due(*self.quorum_since.get_or_insert(context.now) + straggler_timeout))
+        {
+            self.recipients = self.promises.values().map(|promise| promise.contact).collect();
+            (self.confirmations, self.next_retry) = (Some(BTreeMap::new()), context.now);
+        }
+        if context.poll_interval(&mut self.next_retry, RETRY_INTERVAL) {
+            let replies = self.confirmations.as_ref().unwrap_or(&self.promises);
+            let (generation, is_confirmation) = (self.generation, self.confirmations.is_some());
+            for contact in
+                self.recipients.iter().filter(|contact| !replies.contains_key(&contact.peer_id))
+            {
+                context.send(*contact, MessageBody::Seal { generation, is_confirmation });
+            }
+        }
+        AttemptStatus::Running
+    }
+}

@@ -1,0 +1,211 @@
+//! Streams the state machine from the leader to a member whose log is too far behind.
+//!
+//! The sender reads pages from one read transaction and keeps a window of them in flight. The
+//! receiver imports them into its spare slot, so its old state stays intact until the last page.
+
+use std::collections::VecDeque;
+use std::time::Duration;
+
+use heronfs_namespace::Namespace;
+use heronfs_proto::consensus::{MemberId, MessageBody, SnapshotMetadata, SnapshotPage};
+use heronfs_proto::{BootTime, Contact};
+use raft::eraftpb::{Message, MessageType};
+use rand::RngExt;
+use redb::{Durability, ReadTransaction};
+
+use crate::context::{Context, Sender};
+use crate::database::StorageResult;
+use crate::node::{Node, build_snapshot};
+
+/// The approximate size of a page.
+const PAGE_BYTES: usize = 128 << 10;
+/// The largest number of unacknowledged pages.
+const WINDOW_PAGE_COUNT: usize = 8;
+/// The receiver fsyncs at this interval, which bounds the length of each fsync.
+const SYNC_PAGE_COUNT: u64 = 64;
+/// Unacknowledged pages are sent again after this long without progress.
+const RETRANSMIT_INTERVAL: Duration = Duration::from_secs(1);
+/// Either end gives up after this long without progress.
+const PROGRESS_TIMEOUT: Duration = Duration::from_secs(10);
+
+/// The state of a [`SnapshotSender`].
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) enum TransferStatus {
+    Running,
+    Complete,
+    Failed,
+}
+
+/// The leader's end of one transfer.
+pub(crate) struct SnapshotSender {
+    member_id: MemberId,
+    contact: Contact,
+    term: u64,
+    transfer_id: u64,
+    namespace: Namespace,
+    transaction: ReadTransaction,
+    pub(crate) metadata: SnapshotMetadata,
+    /// The start of the next page, or `None` after the last.
+    cursor: Option<Vec<u8>>,
+    next_sequence: u64,
+    unacknowledged: VecDeque<SnapshotPage>,
+    last_progress: BootTime,
+    next_retransmit: BootTime,
+}
+
+impl SnapshotSender {
+    pub(crate) fn new(
+        context: &mut Context,
+        node: &Node,
+        member_id: MemberId,
+        contact: Contact,
+    ) -> StorageResult<Self> {
+        let record = node.store().record();
+        let configuration = record.configuration.clone().expect("a leader has a log");
+        Ok(Self {
+            member_id,
+            contact,
+            term: node.raft.term,
+            transfer_id: context.host.random.random(),
+            namespace: node.store().get_namespace(),
+            transaction: context.host.database.begin_read()?,
+            metadata: SnapshotMetadata { position: record.applied, configuration },
+            cursor: Some(Vec::new()),
+            next_sequence: 0,
+            unacknowledged: VecDeque::new(),
+            last_progress: context.now,
+            next_retransmit: context.now + RETRANSMIT_INTERVAL,
+        })
+    }
+
+    pub(crate) fn handle_ack(&mut self, now: BootTime, transfer_id: u64, next_sequence: u64) {
+        while transfer_id == self.transfer_id
+            && self.unacknowledged.pop_front_if(|page| page.sequence < next_sequence).is_some()
+        {
+            (self.last_progress, self.next_retransmit) = (now, now + RETRANSMIT_INTERVAL);
+        }
+    }
+
+    /// Fills the window.
+    pub(crate) fn advance(&mut self, context: &mut Context) -> StorageResult<TransferStatus> {
+        if context.is_due(self.last_progress + PROGRESS_TIMEOUT) {
+            return Ok(TransferStatus::Failed);
+        }
+        if context.poll_interval(&mut self.next_retransmit, RETRANSMIT_INTERVAL) {
+            for page in &self.unacknowledged {
+                context.send(self.contact, MessageBody::SnapshotPage(page.clone()));
+            }
+        }
+        while self.unacknowledged.len() < WINDOW_PAGE_COUNT
+            && let Some(cursor) = &self.cursor
+        {
+            let exported = self.namespace.export_page(&self.transaction, cursor, PAGE_BYTES)?;
+            let page = SnapshotPage {
+                member_id: self.member_id,
+                term: self.term,
+                transfer_id: self.transfer_id,
+                sequence: self.next_sequence,
+                data: exported.data.into(),
+                metadata: exported.next.is_none().then(|| self.metadata.clone()),
+            };
+            (self.cursor, self.next_sequence) = (exported.next, self.next_sequence + 1);
+            context.send(self.contact, MessageBody::SnapshotPage(page.clone()));
+            self.unacknowledged.push_back(page);
+        }
+        let is_complete = self.unacknowledged.is_empty();
+        Ok(if is_complete { TransferStatus::Complete } else { TransferStatus::Running })
+    }
+}
+
+#[derive(Clone, Copy, Debug)]
+struct Import {
+    transfer_id: u64,
+    next_sequence: u64,
+    last_progress: BootTime,
+}
+
+/// A member's end of its latest transfer.
+#[derive(Debug, Default)]
+pub(crate) struct SnapshotReceiver {
+    import: Option<Import>,
+}
+
+impl SnapshotReceiver {
+    /// Imports `page`, which is from the current leader, if it is the next one.
+    pub(crate) fn handle_page(
+        &mut self,
+        context: &mut Context,
+        node: &mut Node,
+        sender: Sender,
+        page: SnapshotPage,
+    ) -> StorageResult {
+        let SnapshotPage { transfer_id, sequence, .. } = page;
+        let current = self.import.filter(|import| import.transfer_id == transfer_id);
+        let mut next_sequence = current.map_or(0, |import| import.next_sequence);
+        if sequence == next_sequence {
+            next_sequence += 1;
+            let namespace = node.store().get_spare_namespace();
+            let is_sync = next_sequence.is_multiple_of(SYNC_PAGE_COUNT);
+            let durability = if is_sync { Durability::Immediate } else { Durability::None };
+            context.host.database.write(durability, |transaction| {
+                if sequence == 0 {
+                    namespace.delete(transaction)?;
+                }
+                namespace.import_page(transaction, &page.data)
+            })?;
+            self.import = Some(Import { transfer_id, next_sequence, last_progress: context.now });
+            if let Some(metadata) = page.metadata {
+                install_snapshot(context, node, sender.member_id, metadata)?;
+            }
+        }
+        context.send(sender.contact, MessageBody::SnapshotAck { transfer_id, next_sequence });
+        Ok(())
+    }
+
+    /// Deletes an import that was abandoned or that Raft did not need.
+    pub(crate) fn advance(&mut self, context: &mut Context, node: &Node) -> StorageResult {
+        if self
+            .import
+            .take_if(|import| context.is_due(import.last_progress + PROGRESS_TIMEOUT))
+            .is_some()
+        {
+            let namespace = node.store().get_spare_namespace();
+            context
+                .host
+                .database
+                .write(Durability::None, |transaction| namespace.delete(transaction))?;
+        }
+        Ok(())
+    }
+}
+
+/// Offers the imported snapshot to Raft, and installs it unless the log already covers it.
+fn install_snapshot(
+    context: &mut Context,
+    node: &mut Node,
+    leader_id: MemberId,
+    metadata: SnapshotMetadata,
+) -> StorageResult {
+    let candidates = [&node.configuration, &metadata.configuration];
+    let configuration = candidates.into_iter().max_by_key(|candidate| candidate.position);
+    let configuration = configuration.expect("there are two candidates").clone();
+    let mut message = Message {
+        msg_type: MessageType::MsgSnapshot,
+        from: leader_id.0,
+        to: context.member_id.0,
+        term: node.raft.term,
+        ..Message::default()
+    };
+    message.set_snapshot(build_snapshot(metadata.position, &configuration));
+    node.step(message);
+    if node.raft.snap().is_some() {
+        let index = metadata.position.index;
+        node.store_mut().install_snapshot(&context.host.database, metadata)?;
+        node.configuration = configuration;
+        node.raft.raft_log.stable_snap(index);
+        node.raft.on_persist_snap(index);
+        node.raft.commit_apply(index);
+        tracing::info!(group = %context.group_id, index, "installed an index snapshot");
+    }
+    Ok(())
+}

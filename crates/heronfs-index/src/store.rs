@@ -1,0 +1,274 @@
+//! The durable state of one group on one peer: its record, its log and its state machine.
+//!
+//! A method that fails leaves the value inconsistent with the disk. The service then drops every
+//! group and loads it again as a new incarnation.
+
+mod log;
+pub(crate) mod tables;
+
+use heronfs_namespace::{Genesis, Namespace, StorageError};
+use heronfs_proto::codec::decode;
+use heronfs_proto::consensus::{
+    Configuration, Generation, LogEntry, LogPosition, SnapshotMetadata,
+};
+use heronfs_proto::index::IndexResponse;
+use heronfs_proto::{RingKey, VolumeId};
+use redb::{Durability, WriteTransaction};
+use serde::{Deserialize, Serialize};
+
+use self::log::Log;
+use crate::database::{Database, StorageResult};
+
+/// Everything durable about a group except its log entries and its state machine.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(crate) struct GroupRecord {
+    pub(crate) group_id: VolumeId,
+    /// The seal: no incarnation of this peer takes part in a lower generation.
+    pub(crate) promised: Generation,
+    /// The last entry in the state machine. Index 0 means that there is no log.
+    pub(crate) applied: LogPosition,
+    /// The last applied configuration or, without a log, the one that removed this peer.
+    pub(crate) configuration: Option<Configuration>,
+    /// The entry that precedes the stored log.
+    compacted: LogPosition,
+    /// The [`Namespace`] slot in use, 0 or 1. The other one receives snapshots.
+    slot: u64,
+}
+
+/// The result of applying one entry.
+pub(crate) enum Applied {
+    Command { index: u64, response: IndexResponse },
+    Configuration(Configuration),
+}
+
+/// The durable state of one group.
+#[derive(Debug)]
+pub(crate) struct Store {
+    record: GroupRecord,
+    log: Log,
+    /// The last configuration in the log, committed or not.
+    last_configuration: Option<Configuration>,
+    /// Whether the database has a record of the group.
+    is_stored: bool,
+}
+
+impl Store {
+    /// Returns the state of a peer that has never been a member.
+    pub(crate) fn new(group_id: VolumeId) -> Self {
+        let record = GroupRecord {
+            group_id,
+            promised: Generation::default(),
+            applied: LogPosition::default(),
+            configuration: None,
+            compacted: LogPosition::default(),
+            slot: 0,
+        };
+        Self { record, log: Log::default(), last_configuration: None, is_stored: false }
+    }
+
+    /// Loads every group in `database`.
+    pub(crate) fn load_all(database: &Database) -> StorageResult<Vec<Self>> {
+        let transaction = database.begin_read()?;
+        let load = |record: GroupRecord| {
+            let first_index = record.compacted.index + 1;
+            let entries = tables::read_log(&transaction, record.group_id.ring_key(), first_index)?;
+            let mut log = Log::new(record.compacted);
+            log.append(first_index, entries);
+            if log.get_term(record.applied.index) != Some(record.applied.term) {
+                return Err(StorageError::Inconsistent("the log lacks the applied entry"));
+            }
+            let mut store = Self { record, log, last_configuration: None, is_stored: true };
+            store.update_last_configuration()?;
+            Ok(store)
+        };
+        tables::read_records(&transaction)?.into_iter().map(load).collect()
+    }
+
+    pub(crate) fn record(&self) -> &GroupRecord {
+        &self.record
+    }
+
+    pub(crate) fn log(&self) -> &Log {
+        &self.log
+    }
+
+    pub(crate) fn is_stored(&self) -> bool {
+        self.is_stored
+    }
+
+    pub(crate) fn has_log(&self) -> bool {
+        self.record.applied.index > 0
+    }
+
+    /// Returns the last configuration in the log, committed or not.
+    pub(crate) fn get_last_configuration(&self) -> Option<&Configuration> {
+        self.last_configuration.as_ref()
+    }
+
+    /// Returns the configuration that removed this peer, unless it has a log again.
+    pub(crate) fn get_removal(&self) -> Option<&Configuration> {
+        self.record.configuration.as_ref().filter(|_| !self.has_log())
+    }
+
+    /// Returns the position that this peer reports in a recovery.
+    pub(crate) fn get_position(&self) -> Option<LogPosition> {
+        let removal_position = self.get_removal().map(|configuration| configuration.position);
+        removal_position.or(self.has_log().then(|| self.log.get_last_position()))
+    }
+
+    pub(crate) fn get_namespace(&self) -> Namespace {
+        Namespace::new(self.get_key(), self.record.slot)
+    }
+
+    /// Returns the state that a snapshot is imported into.
+    pub(crate) fn get_spare_namespace(&self) -> Namespace {
+        Namespace::new(self.get_key(), 1 - self.record.slot)
+    }
+
+    fn get_key(&self) -> RingKey {
+        self.record.group_id.ring_key()
+    }
+
+    fn update_last_configuration(&mut self) -> StorageResult {
+        let unapplied = self.record.applied.index + 1..=self.log.get_last_position().index;
+        let mut entries = unapplied.rev().filter_map(|index| self.log.get_entry(index));
+        self.last_configuration = match entries.find(|entry| entry.is_configuration) {
+            Some(entry) => Some(decode(&entry.data)?),
+            None => self.record.configuration.clone().filter(|_| self.has_log()),
+        };
+        Ok(())
+    }
+
+    fn write_record(&mut self, transaction: &WriteTransaction) -> StorageResult {
+        self.is_stored = true;
+        tables::write_record(transaction, &self.record)
+    }
+
+    /// Raises the seal to `generation`, durably.
+    pub(crate) fn promise(&mut self, database: &Database, generation: Generation) -> StorageResult {
+        if generation <= self.record.promised {
+            return Ok(());
+        }
+        self.record.promised = generation;
+        database.write(Durability::Immediate, |transaction| self.write_record(transaction))
+    }
+
+    /// Durably replaces the entries from `first_index` on, and compacts the log. Entries after
+    /// `required_index` are retained for a member that is catching up.
+    pub(crate) fn append(
+        &mut self,
+        database: &Database,
+        first_index: u64,
+        entries: Vec<LogEntry>,
+        required_index: u64,
+    ) -> StorageResult {
+        let key = self.get_key();
+        let is_truncation = first_index <= self.log.get_last_position().index;
+        let has_configuration = entries.iter().any(|entry| entry.is_configuration);
+        database.write(Durability::Immediate, |transaction| {
+            if is_truncation {
+                tables::delete_entries(transaction, key, first_index..=u64::MAX)?;
+            }
+            tables::write_entries(transaction, key, first_index, &entries)?;
+            self.log.append(first_index, entries);
+            if self.log.compact(self.record.applied.index, required_index) {
+                self.record.compacted = self.log.get_compacted_position();
+                tables::delete_entries(transaction, key, 0..=self.record.compacted.index)?;
+                self.write_record(transaction)?;
+            }
+            Ok(())
+        })?;
+        if is_truncation || has_configuration { self.update_last_configuration() } else { Ok(()) }
+    }
+
+    /// Applies the committed entries up to `last_index`, without an fsync: the log is durable.
+    pub(crate) fn apply(
+        &mut self,
+        database: &Database,
+        last_index: u64,
+    ) -> StorageResult<Vec<Applied>> {
+        let namespace = self.get_namespace();
+        database.write(Durability::None, |transaction| {
+            let mut results = Vec::new();
+            for index in self.record.applied.index + 1..=last_index {
+                let entry = self.log.get_entry(index).expect("a committed entry is in the log");
+                if entry.is_configuration {
+                    let configuration: Configuration = decode(&entry.data)?;
+                    self.record.configuration = Some(configuration.clone());
+                    results.push(Applied::Configuration(configuration));
+                } else if !entry.data.is_empty() {
+                    let response = namespace.apply(transaction, &decode(&entry.data)?)?;
+                    results.push(Applied::Command { index, response });
+                }
+                self.record.applied = LogPosition { term: entry.term, index };
+            }
+            self.write_record(transaction)?;
+            Ok(results)
+        })
+    }
+
+    /// Deletes the log and the state machine in use, and makes the spare slot current.
+    fn reset(
+        &mut self,
+        transaction: &WriteTransaction,
+        position: LogPosition,
+        configuration: Option<Configuration>,
+    ) -> StorageResult {
+        self.get_namespace().delete(transaction)?;
+        tables::delete_entries(transaction, self.get_key(), 0..=u64::MAX)?;
+        tables::take_reservation(transaction, self.record.group_id)?;
+        self.record.slot = 1 - self.record.slot;
+        (self.record.applied, self.record.compacted) = (position, position);
+        self.record.configuration = configuration;
+        self.log = Log::new(position);
+        self.update_last_configuration()?;
+        self.write_record(transaction)
+    }
+
+    /// Creates the first state of the group if this peer has a reservation for it.
+    pub(crate) fn found(
+        &mut self,
+        database: &Database,
+        genesis: &Genesis,
+        configuration: Configuration,
+    ) -> StorageResult {
+        database.write(Durability::Immediate, |transaction| {
+            if tables::take_reservation(transaction, self.record.group_id)? {
+                self.get_spare_namespace().initialize(transaction, genesis)?;
+                self.reset(transaction, configuration.position, Some(configuration))?;
+            }
+            Ok(())
+        })
+    }
+
+    /// Replaces the log and the state machine with the snapshot in the spare slot.
+    pub(crate) fn install_snapshot(
+        &mut self,
+        database: &Database,
+        metadata: SnapshotMetadata,
+    ) -> StorageResult {
+        database.write(Durability::Immediate, |transaction| {
+            self.reset(transaction, metadata.position, Some(metadata.configuration))
+        })
+    }
+
+    /// Deletes everything but the seal, and keeps `removal` as a pointer to the successors.
+    pub(crate) fn clear(
+        &mut self,
+        database: &Database,
+        removal: Option<Configuration>,
+    ) -> StorageResult {
+        database.write(Durability::Immediate, |transaction| {
+            self.get_spare_namespace().delete(transaction)?;
+            self.reset(transaction, LogPosition::default(), removal)
+        })
+    }
+
+    /// Deletes the record of a group that has no log.
+    pub(crate) fn delete_record(&self, database: &Database) -> StorageResult {
+        database.write(Durability::None, |transaction| {
+            self.get_spare_namespace().delete(transaction)?;
+            tables::delete_record(transaction, self.get_key())
+        })
+    }
+}

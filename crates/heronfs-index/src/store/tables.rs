@@ -1,0 +1,117 @@
+//! The tables that hold group records, log entries and founding reservations.
+
+use std::ops::RangeInclusive;
+
+use heronfs_namespace::StorageError;
+use heronfs_proto::codec::{decode_record, encode_record};
+use heronfs_proto::consensus::LogEntry;
+use heronfs_proto::{RingKey, VolumeId};
+use redb::{
+    Key, ReadOnlyTable, ReadTransaction, ReadableTable, TableDefinition, TableError,
+    WriteTransaction,
+};
+
+use super::GroupRecord;
+use crate::database::{StorageResult, convert_error};
+
+type Table<K> = TableDefinition<'static, K, &'static [u8]>;
+
+/// By group key.
+const GROUPS: Table<u64> = TableDefinition::new("groups");
+/// By group key and log index.
+const LOG: Table<(u64, u64)> = TableDefinition::new("log");
+/// One record: the reserved group IDs, oldest first.
+const RESERVATIONS: Table<u64> = TableDefinition::new("reservations");
+
+fn open_if_exists<K: Key>(
+    transaction: &ReadTransaction,
+    definition: Table<K>,
+) -> StorageResult<Option<ReadOnlyTable<K, &'static [u8]>>> {
+    match transaction.open_table(definition) {
+        Ok(table) => Ok(Some(table)),
+        Err(TableError::TableDoesNotExist(_)) => Ok(None),
+        Err(error) => Err(convert_error(error)),
+    }
+}
+
+pub(super) fn read_records(transaction: &ReadTransaction) -> StorageResult<Vec<GroupRecord>> {
+    let Some(table) = open_if_exists(transaction, GROUPS)? else { return Ok(Vec::new()) };
+    let rows = table.iter().map_err(convert_error)?;
+    rows.map(|row| Ok(decode_record(row.map_err(convert_error)?.1.value())?)).collect()
+}
+
+pub(super) fn write_record(transaction: &WriteTransaction, record: &GroupRecord) -> StorageResult {
+    let mut table = transaction.open_table(GROUPS).map_err(convert_error)?;
+    table.insert(record.group_id.ring_key().0, &*encode_record(record)).map_err(convert_error)?;
+    Ok(())
+}
+
+pub(super) fn delete_record(transaction: &WriteTransaction, key: RingKey) -> StorageResult {
+    transaction.open_table(GROUPS).map_err(convert_error)?.remove(key.0).map_err(convert_error)?;
+    Ok(())
+}
+
+/// Reads the log of `key`, which must be contiguous from `first_index`.
+pub(super) fn read_log(
+    transaction: &ReadTransaction,
+    key: RingKey,
+    first_index: u64,
+) -> StorageResult<Vec<LogEntry>> {
+    let Some(table) = open_if_exists(transaction, LOG)? else { return Ok(Vec::new()) };
+    let rows = table.range((key.0, 0)..=(key.0, u64::MAX)).map_err(convert_error)?;
+    rows.zip(first_index..)
+        .map(|(row, expected_index)| {
+            let (row_key, value) = row.map_err(convert_error)?;
+            if row_key.value().1 != expected_index {
+                return Err(StorageError::Inconsistent("the log has a gap"));
+            }
+            Ok(decode_record(value.value())?)
+        })
+        .collect()
+}
+
+pub(super) fn write_entries(
+    transaction: &WriteTransaction,
+    key: RingKey,
+    first_index: u64,
+    entries: &[LogEntry],
+) -> StorageResult {
+    let mut table = transaction.open_table(LOG).map_err(convert_error)?;
+    for (entry, index) in entries.iter().zip(first_index..) {
+        table.insert((key.0, index), &*encode_record(entry)).map_err(convert_error)?;
+    }
+    Ok(())
+}
+
+pub(super) fn delete_entries(
+    transaction: &WriteTransaction,
+    key: RingKey,
+    indexes: RangeInclusive<u64>,
+) -> StorageResult {
+    let mut table = transaction.open_table(LOG).map_err(convert_error)?;
+    let range = (key.0, *indexes.start())..=(key.0, *indexes.end());
+    table.retain_in(range, |_, _| false).map_err(convert_error)
+}
+
+/// Replaces the list of reservations with the result of `update`.
+pub(crate) fn update_reservations<T>(
+    transaction: &WriteTransaction,
+    update: impl FnOnce(&mut Vec<VolumeId>) -> T,
+) -> StorageResult<T> {
+    let mut table = transaction.open_table(RESERVATIONS).map_err(convert_error)?;
+    let record = table.get(0).map_err(convert_error)?.map(|value| decode_record(value.value()));
+    let mut reservations = record.transpose()?.unwrap_or_default();
+    let value = update(&mut reservations);
+    table.insert(0, &*encode_record(&reservations)).map_err(convert_error)?;
+    Ok(value)
+}
+
+/// Removes the reservation of `group_id`, and returns whether it existed.
+pub(super) fn take_reservation(
+    transaction: &WriteTransaction,
+    group_id: VolumeId,
+) -> StorageResult<bool> {
+    update_reservations(transaction, |reservations| {
+        reservations.extract_if(.., |reserved_id| *reserved_id == group_id).count() > 0
+    })
+}
