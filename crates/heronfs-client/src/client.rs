@@ -4,6 +4,7 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
+use heronfs_exchange::Exchange;
 use heronfs_net::{ControlPool, Credential, Network};
 use heronfs_proto::control::{Answer, CallError, Request, Response, Subject, Target};
 use heronfs_proto::index::{IndexRequest, Mutation, Outcome, Query, Reply};
@@ -34,6 +35,7 @@ struct SharedState {
     pool: ControlPool,
     router: Router,
     progress: Progress,
+    exchange: Exchange,
     write_state: WriteState,
     runtime: Handle,
     cleanup_tasks: TaskTracker,
@@ -51,6 +53,7 @@ impl Client {
             pool: ControlPool::new(network.clone()).0,
             router: Router::new(config.seeds.clone()),
             progress: Progress::default(),
+            exchange: crate::read::create_exchange(network.clone(), &config),
             write_state: WriteState::new(network),
             runtime: Handle::current(),
             cleanup_tasks: TaskTracker::new(),
@@ -180,6 +183,10 @@ impl Client {
 
     pub(crate) fn progress(&self) -> &Progress {
         &self.shared.progress
+    }
+
+    pub(crate) fn exchange(&self) -> &Exchange {
+        &self.shared.exchange
     }
 
     pub(crate) fn write_state(&self) -> &WriteState {

@@ -7,6 +7,7 @@ mod driver;
 mod error;
 mod namespace;
 mod progress;
+mod read;
 pub mod sequence;
 mod write;
 
@@ -20,4 +21,5 @@ pub use heronfs_proto::path::{Name, RemotePath};
 pub use heronfs_routing::Group;
 pub use namespace::WriteOptions;
 pub use progress::ProgressSnapshot;
+pub use read::{File, LEASE_DURATION, Lease, OpenOptions, ReadStream};
 pub use write::{PutItem, PutSource, StoredContent, Upload};

@@ -1,8 +1,20 @@
 //! Block exchange: the read scheduler and the server that holders and readers run.
+//!
+//! A client has one [`Exchange`], because its reads share one link. It fetches the blocks of each
+//! [`BlockStream`] from holders and from other readers, and serves them in turn. A holder runs a
+//! [`BlockServer`].
 
 mod block;
+mod block_set;
+mod cache;
+mod exchange;
 mod holder;
+mod scheduler;
 mod server;
+mod sharing;
+mod source_connection;
 mod tracker;
 
+pub use exchange::{BlockStream, Exchange, ExchangeConfig, Locator, StreamEvent};
 pub use holder::{BlockServer, ChunkSource, OpenChunk};
+pub use scheduler::{Extent, MAX_READ_AHEAD_BLOCKS};

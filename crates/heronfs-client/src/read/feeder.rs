@@ -1,0 +1,144 @@
+//! Translates a byte range of a file into extents, and gives them to the exchange ahead of need.
+
+use std::collections::VecDeque;
+use std::ops::Range;
+use std::sync::Arc;
+
+use futures::FutureExt;
+use heronfs_exchange::{BlockStream, Extent, Locator};
+use heronfs_proto::control::{Answer, Subject};
+use heronfs_proto::index::BlobExtent;
+use heronfs_proto::{BLOCK_BYTES, CHUNKS_PER_SEGMENT, SegmentId};
+
+use super::file::PinnedVersion;
+use crate::{Client, Result};
+
+const BLOCK_LENGTH: u64 = BLOCK_BYTES as u64;
+/// A stream has at most this many unfinished extents, which bounds the lookups and connections
+/// for a file of many small blobs or segments.
+const MAX_PUSHED_EXTENTS: usize = 16;
+/// A repeated lookup merges the answers of this many peers.
+const RETRY_ANSWER_COUNT: usize = 3;
+
+/// An extent that the exchange has and the consumer has not finished.
+struct PushedExtent {
+    /// The bytes at the start of the next block that precede the range.
+    skipped_bytes: u64,
+    remaining_bytes: u64,
+}
+
+pub(super) struct Feeder {
+    pub version: Arc<PinnedVersion>,
+    pub blocks: BlockStream,
+    /// The bytes of the file that are not yet pushed.
+    unpushed: Range<u64>,
+    pushed: VecDeque<PushedExtent>,
+    pushed_block_count: u64,
+    consumed_block_count: u64,
+    /// The offset in the file of the next byte to consume.
+    position: u64,
+}
+
+impl Feeder {
+    pub fn new(version: Arc<PinnedVersion>, range: Range<u64>, is_prefetch: bool) -> Self {
+        let end = range.end.min(version.entry.size);
+        let unpushed = range.start.min(end)..end;
+        let block_count = (end - unpushed.start).div_ceil(BLOCK_LENGTH);
+        let locator = create_locator(version.client.clone());
+        let blocks = version.client.exchange().open_stream(block_count, is_prefetch, locator);
+        let (position, pushed) = (unpushed.start, VecDeque::new());
+        Self {
+            version,
+            blocks,
+            unpushed,
+            pushed,
+            pushed_block_count: 0,
+            consumed_block_count: 0,
+            position,
+        }
+    }
+
+    pub fn position(&self) -> u64 {
+        self.position
+    }
+
+    pub fn is_finished(&self) -> bool {
+        self.position == self.unpushed.end
+    }
+
+    /// Lets the exchange fetch `read_ahead_count` blocks beyond those consumed.
+    pub async fn feed_extents(&mut self, read_ahead_count: u64) -> Result<()> {
+        while !self.unpushed.is_empty()
+            && self.pushed.len() < MAX_PUSHED_EXTENTS
+            && self.pushed_block_count < self.consumed_block_count + read_ahead_count
+        {
+            self.push_next_extent().await?;
+        }
+        self.blocks.advance(self.consumed_block_count, read_ahead_count);
+        Ok(())
+    }
+
+    /// Consumes the next block and returns the part of it that is in the range, or `None` if no
+    /// block is pushed.
+    pub fn consume_block(&mut self) -> Option<Range<usize>> {
+        let extent = self.pushed.front_mut()?;
+        let start = std::mem::take(&mut extent.skipped_bytes);
+        let length = extent.remaining_bytes.min(BLOCK_LENGTH - start);
+        extent.remaining_bytes -= length;
+        if extent.remaining_bytes == 0 {
+            self.pushed.pop_front();
+        }
+        self.consumed_block_count += 1;
+        self.position += length;
+        Some(start as usize..(start + length) as usize)
+    }
+
+    async fn push_next_extent(&mut self) -> Result<()> {
+        let PinnedVersion { client, entry, blob_offsets, .. } = &*self.version;
+        let chunk_size = client.parameters().chunk_size;
+        let segment_bytes = chunk_size.bytes() * u64::from(CHUNKS_PER_SEGMENT);
+        let blob_index = blob_offsets.partition_point(|&offset| offset <= self.unpushed.start) - 1;
+        let (BlobExtent { blob_id, length: blob_length }, blob_offset) =
+            (entry.blobs[blob_index], blob_offsets[blob_index]);
+
+        let start = self.unpushed.start - blob_offset;
+        let segment_index = start / segment_bytes;
+        let end = (self.unpushed.end - blob_offset)
+            .min(blob_length)
+            .min((segment_index + 1) * segment_bytes);
+        let chunks = (start / chunk_size.bytes()) as u32..chunk_size.count_chunks(end);
+        let blocks = (start / BLOCK_LENGTH) as u32..end.div_ceil(BLOCK_LENGTH) as u32;
+        let chunk_hashes = self.version.get_chunk_hashes(blob_id, chunks).await?;
+
+        self.unpushed.start += end - start;
+        self.pushed_block_count += blocks.len() as u64;
+        self.pushed.push_back(PushedExtent {
+            skipped_bytes: start % BLOCK_LENGTH,
+            remaining_bytes: end - start,
+        });
+        self.blocks.push_extent(Extent {
+            segment_id: SegmentId { blob_id, index: segment_index as u32 },
+            blob_length,
+            blocks,
+            chunk_hashes,
+            capability: self.version.get_capability(),
+        });
+        Ok(())
+    }
+}
+
+fn create_locator(client: Client) -> Locator {
+    Arc::new(move |segment_id, is_retry| {
+        let client = client.clone();
+        async move {
+            let answer_count = if is_retry { RETRY_ANSWER_COUNT } else { 1 };
+            let answer = client.look_up_merged(Subject::Holders(segment_id), answer_count).await;
+            tracing::debug!(?segment_id, is_retry, is_found = answer.is_ok(), "located");
+            match answer {
+                Ok(Answer::Holders(holders)) => holders,
+                _ => Vec::new(),
+            }
+        }
+        .boxed()
+    })
+}

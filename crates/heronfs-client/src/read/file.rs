@@ -1,0 +1,211 @@
+//! A pinned version of a file: its lease, its chunk hashes, and reads at an offset.
+
+use std::collections::BTreeMap;
+use std::ops::Range;
+use std::sync::{Arc, Mutex, MutexGuard};
+
+use bytes::Bytes;
+use heronfs_proto::index::{
+    ChunkHashes, Entry, MAX_HASH_COUNT, Opened, Query, Reply, VersionStatus,
+};
+use heronfs_proto::path::RemotePath;
+use heronfs_proto::{BlobId, BootTime, Capability, Hash};
+
+use super::read_ahead::ReadAhead;
+use super::{Lease, ReadStream};
+use crate::error::expect_reply;
+use crate::{Client, Error, Result};
+
+/// A file keeps this many pages of chunk hashes beyond those that it was opened with.
+const MAX_FETCHED_HASH_PAGES: usize = 64;
+
+/// One version of a file. Clones share the lease and the read-ahead.
+#[derive(Clone)]
+pub struct File {
+    version: Arc<PinnedVersion>,
+    read_ahead: Arc<tokio::sync::Mutex<ReadAhead>>,
+}
+
+pub(super) struct PinnedVersion {
+    pub client: Client,
+    pub path: RemotePath,
+    pub entry: Entry,
+    /// The offset in the file of each blob.
+    pub blob_offsets: Vec<u64>,
+    state: Mutex<VersionState>,
+    /// Held during a renewal, so that concurrent reads send one.
+    renewal: Arc<tokio::sync::Mutex<()>>,
+}
+
+struct VersionState {
+    lease: Lease,
+    capability: Capability,
+    /// By blob and first chunk index.
+    hash_pages: BTreeMap<(BlobId, u32), Vec<Hash>>,
+    fetched_page_count: usize,
+}
+
+impl File {
+    pub(super) fn new(
+        client: Client,
+        path: RemotePath,
+        opened: Opened,
+        requested_at: BootTime,
+    ) -> Self {
+        let Opened { entry, status, chunk_hashes, capability } = opened;
+        let pages = chunk_hashes.into_iter();
+        let state = VersionState {
+            lease: Lease::new(requested_at, status),
+            capability,
+            hash_pages: pages
+                .map(|page| ((page.blob_id, page.first_chunk_index), page.hashes))
+                .collect(),
+            fetched_page_count: 0,
+        };
+        let blob_offsets = (entry.blobs.iter())
+            .scan(0, |offset, blob| Some(std::mem::replace(offset, *offset + blob.length)))
+            .collect();
+        let (state, renewal) = (Mutex::new(state), Arc::default());
+        let version = PinnedVersion { client, path, entry, blob_offsets, state, renewal };
+        Self { version: Arc::new(version), read_ahead: Arc::default() }
+    }
+
+    /// Returns the version's attributes.
+    pub fn entry(&self) -> &Entry {
+        &self.version.entry
+    }
+
+    /// Reads `range`, shortened to the end of the file, as one read: it finishes even if the
+    /// version is replaced meanwhile, as long as the index retains it.
+    pub fn read_range(&self, range: Range<u64>) -> ReadStream {
+        ReadStream::new(self.version.clone(), range)
+    }
+
+    /// Reads `length` bytes at `offset`, or fewer at the end of the file, and reads ahead if the
+    /// calls are sequential. It fails with [`Error::Stale`] unless the version is current.
+    pub async fn read_at(&self, offset: u64, length: usize) -> Result<Bytes> {
+        self.check_current().await?;
+        let range = offset..offset.saturating_add(length as u64);
+        let mut stream = self.read_range(range.clone());
+        let read_all = async {
+            stream.start_fetching().await?;
+            self.read_ahead.lock().await.record_read(&self.version, range).await?;
+            let mut pieces = Vec::new();
+            while let Some(piece) = stream.next().await? {
+                pieces.push(piece);
+            }
+            Ok(if pieces.len() == 1 { pieces.remove(0) } else { pieces.concat().into() })
+        };
+        let result = read_all.await;
+        self.check_current().await?;
+        result
+    }
+
+    /// Fails with [`Error::Stale`] unless a live lease says that the version is current. It renews
+    /// the lease if necessary, and otherwise returns at once.
+    pub async fn check_current(&self) -> Result<()> {
+        match self.version.get_status().await? {
+            VersionStatus::Current => Ok(()),
+            _ => Err(Error::Stale {
+                path: self.version.path.to_string(),
+                version: self.entry().version,
+            }),
+        }
+    }
+
+    pub(super) fn pinned_version(&self) -> &Arc<PinnedVersion> {
+        &self.version
+    }
+}
+
+impl PinnedVersion {
+    fn lock_state(&self) -> MutexGuard<'_, VersionState> {
+        self.state.lock().expect("no holder of the lock panics")
+    }
+
+    pub fn get_capability(&self) -> Capability {
+        self.lock_state().capability.clone()
+    }
+
+    /// Returns the status according to a lease that is live at the time of the return.
+    pub async fn get_status(self: &Arc<Self>) -> Result<VersionStatus> {
+        loop {
+            let (lease, now) = (self.lock_state().lease, BootTime::now());
+            if let Some(status) = lease.get_status(now) {
+                if lease.is_renewal_due(now)
+                    && let Ok(guard) = self.renewal.clone().try_lock_owned()
+                {
+                    let version = self.clone();
+                    tokio::spawn(async move { drop((version.renew_lease().await, guard)) });
+                }
+                return Ok(status);
+            }
+            let renew_once = async {
+                let _guard = self.renewal.lock().await;
+                if self.lock_state().lease == lease { self.renew_lease().await } else { Ok(()) }
+            };
+            let timeout = self.client.timeout();
+            tokio::time::timeout(timeout, renew_once).await.map_err(|_| {
+                Error::Unavailable(format!(
+                    "the index did not revalidate {} in {timeout:?}",
+                    self.path
+                ))
+            })??;
+        }
+    }
+
+    async fn renew_lease(&self) -> Result<()> {
+        let requested_at = BootTime::now();
+        let reply = self.client.query(&self.path.volume, Query::Renew(self.entry.version)).await?;
+        let (status, blob_ids, capability) = expect_reply!(
+            reply,
+            Reply::Renewed { status, blob_ids, capability } => (status, blob_ids, capability)
+        )?;
+        self.client.exchange().update_capability(&blob_ids, &capability);
+        let mut state = self.lock_state();
+        (state.lease, state.capability) = (Lease::new(requested_at, status), capability);
+        Ok(())
+    }
+
+    /// Returns the hashes of the chunks in `chunks`, which is within one segment.
+    pub async fn get_chunk_hashes(&self, blob_id: BlobId, chunks: Range<u32>) -> Result<Vec<Hash>> {
+        let select_hashes = |first_index: u32, hashes: &[Hash]| {
+            let start = chunks.start.checked_sub(first_index)? as usize;
+            hashes.get(start..start + chunks.len()).map(<[Hash]>::to_vec)
+        };
+        let known =
+            (self.lock_state().hash_pages.range((blob_id, 0)..=(blob_id, chunks.start)).rev())
+                .find_map(|(&(_, first_index), hashes)| select_hashes(first_index, hashes));
+        if let Some(hashes) = known {
+            return Ok(hashes);
+        }
+        let page_start = chunks.start - chunks.start % MAX_HASH_COUNT as u32;
+        let chunk_range = page_start..page_start + MAX_HASH_COUNT as u32;
+        let query = Query::GetChunkHashes { blob_id, chunk_range };
+        let reply =
+            self.client.query(&self.path.volume, query).await.map_err(|error| {
+                match error.kind() {
+                    crate::ErrorKind::NotFound => self.describe_reclaim(),
+                    _ => error,
+                }
+            })?;
+        let ChunkHashes { first_chunk_index, hashes, .. } =
+            expect_reply!(reply, Reply::ChunkHashes(page) => page)?;
+        let selected = select_hashes(first_chunk_index, &hashes).ok_or_else(|| {
+            Error::UnexpectedReply(format!("no hashes for chunks {chunks:?} of blob {blob_id}"))
+        })?;
+        let mut state = self.lock_state();
+        state.fetched_page_count += 1;
+        if state.fetched_page_count.is_multiple_of(MAX_FETCHED_HASH_PAGES) {
+            state.hash_pages.clear();
+        }
+        state.hash_pages.insert((blob_id, first_chunk_index), hashes);
+        Ok(selected)
+    }
+
+    /// Returns the error of a read whose version no longer exists.
+    pub fn describe_reclaim(&self) -> Error {
+        let (version, path) = (self.entry.version, &self.path);
+        Error::Unavailable(format!("version {version} of {path} was discarded during the read"))
+    }
+}

@@ -1,0 +1,103 @@
+//! Opens a version of a file and reads it through the block exchange, under a lease.
+
+mod feeder;
+mod file;
+mod lease;
+mod read_ahead;
+mod stream;
+
+use std::net::{Ipv4Addr, Ipv6Addr, SocketAddr};
+use std::ops::Range;
+use std::pin::pin;
+use std::time::Duration;
+
+use heronfs_exchange::{Exchange, ExchangeConfig};
+use heronfs_net::Network;
+use heronfs_proto::BootTime;
+use heronfs_proto::index::{Consistency, IndexRequest, Query, Reply, VersionId};
+use heronfs_proto::path::RemotePath;
+
+pub use self::file::File;
+pub use self::lease::{LEASE_DURATION, Lease};
+pub use self::stream::ReadStream;
+use crate::error::expect_reply;
+use crate::{Client, ClientConfig, Result, Sharing};
+
+/// A client that knows the voters asks for a tentative answer only if the linearizable one takes
+/// longer than this.
+const TENTATIVE_OPEN_DELAY: Duration = Duration::from_millis(10);
+
+/// Selects what [`Client::open`] and [`Client::read`] read.
+#[derive(Clone, Debug)]
+pub struct OpenOptions {
+    /// A current or retained version; `None` selects the current one.
+    pub version: Option<VersionId>,
+    /// The bytes that will be read. A range beyond the end of the file is shortened.
+    pub range: Range<u64>,
+}
+
+/// The whole current version.
+impl Default for OpenOptions {
+    fn default() -> Self {
+        Self { version: None, range: 0..u64::MAX }
+    }
+}
+
+impl Client {
+    /// Pins a version of the file `path` with one linearizable read of the index.
+    pub async fn open(&self, path: &RemotePath, options: OpenOptions) -> Result<File> {
+        self.open_with_consistency(path, &options, Consistency::Linearizable).await
+    }
+
+    /// Opens `path` and reads `options.range` of it.
+    ///
+    /// Fetching starts on the answer of any voter, so that it overlaps an index election. The
+    /// stream is returned only once a linearizable read has confirmed that version.
+    pub async fn read(&self, path: &RemotePath, options: OpenOptions) -> Result<ReadStream> {
+        let mut confirmation = pin!(self.open(path, options.clone()));
+        let start_tentatively = async {
+            if !self.router().list_voters(path.group_key()).is_empty() {
+                tokio::time::sleep(TENTATIVE_OPEN_DELAY).await;
+            }
+            let file = self.open_with_consistency(path, &options, Consistency::Tentative).await?;
+            let mut stream = file.read_range(options.range.clone());
+            stream.start_fetching().await?;
+            Result::<_>::Ok(stream)
+        };
+        let (file, tentative_stream) = tokio::select! {
+            biased;
+            file = &mut confirmation => (file?, None),
+            stream = start_tentatively => (confirmation.await?, stream.ok()),
+        };
+        let confirmed_stream = tentative_stream.and_then(|stream| stream.confirm_version(&file));
+        Ok(confirmed_stream.unwrap_or_else(|| file.read_range(options.range)))
+    }
+
+    async fn open_with_consistency(
+        &self,
+        path: &RemotePath,
+        options: &OpenOptions,
+        consistency: Consistency,
+    ) -> Result<File> {
+        let OpenOptions { version, range } = options.clone();
+        let query = Query::Open { path: path.path.clone(), version, range };
+        let requested_at = BootTime::now();
+        let reply =
+            self.call_index(&path.volume, IndexRequest::Query { query, consistency }).await?;
+        let opened = expect_reply!(reply, Reply::Opened(opened) => opened)?;
+        tracing::debug!(%path, version = %opened.entry.version, ?consistency, "opened");
+        Ok(File::new(self.clone(), path.clone(), opened, requested_at))
+    }
+}
+
+pub(crate) fn create_exchange(network: Network, config: &ClientConfig) -> Exchange {
+    let any_interface = match config.seeds.first() {
+        Some(SocketAddr::V6(_)) => SocketAddr::from((Ipv6Addr::UNSPECIFIED, 0)),
+        _ => SocketAddr::from((Ipv4Addr::UNSPECIFIED, 0)),
+    };
+    let share_address = match config.sharing {
+        Sharing::Disabled => None,
+        Sharing::Enabled(address) => Some(address.unwrap_or(any_interface)),
+    };
+    Exchange::new(network, ExchangeConfig { zone: config.zone.clone(), share_address })
+}

@@ -1,0 +1,105 @@
+//! One sequential read of a pinned version.
+
+use std::collections::VecDeque;
+use std::ops::Range;
+use std::sync::Arc;
+use std::time::Duration;
+
+use bytes::Bytes;
+use heronfs_exchange::{MAX_READ_AHEAD_BLOCKS, StreamEvent};
+use heronfs_proto::index::{Entry, VersionStatus};
+
+use super::File;
+use super::feeder::Feeder;
+use super::file::PinnedVersion;
+use crate::{Error, Result};
+
+/// A batch has at most this many blocks: 1 MiB.
+const MAX_BATCH_BLOCKS: usize = 16;
+/// A wait is counted in these steps, so that a pause of the process does not count as one.
+const WAIT_STEP: Duration = Duration::from_millis(500);
+
+/// The verified bytes of a range of one version, in order.
+pub struct ReadStream {
+    feeder: Feeder,
+    ready: VecDeque<Bytes>,
+}
+
+impl ReadStream {
+    pub(super) fn new(version: Arc<PinnedVersion>, range: Range<u64>) -> Self {
+        Self { feeder: Feeder::new(version, range, false), ready: VecDeque::new() }
+    }
+
+    /// Returns the version's attributes.
+    pub fn entry(&self) -> &Entry {
+        &self.feeder.version.entry
+    }
+
+    /// Returns the next bytes, at most 64 KiB, or `None` at the end. This is cancel safe.
+    pub async fn next(&mut self) -> Result<Option<Bytes>> {
+        self.fill_ready().await?;
+        Ok(self.ready.pop_front())
+    }
+
+    /// Returns the next bytes that have arrived, at most 1 MiB, or nothing at the end.
+    pub async fn next_batch(&mut self) -> Result<Vec<Bytes>> {
+        self.fill_ready().await?;
+        Ok(self.ready.drain(..).collect())
+    }
+
+    pub(super) async fn start_fetching(&mut self) -> Result<()> {
+        self.feeder.feed_extents(MAX_READ_AHEAD_BLOCKS).await
+    }
+
+    /// Continues a tentative read under the lease of `file`, unless that is another version.
+    pub(super) fn confirm_version(mut self, file: &File) -> Option<Self> {
+        let is_same = self.entry().blobs == file.entry().blobs;
+        self.feeder.version = file.pinned_version().clone();
+        is_same.then_some(self)
+    }
+
+    /// Waits for bytes unless the range is finished, and then for a lease that permits serving them.
+    async fn fill_ready(&mut self) -> Result<()> {
+        let (mut waited, mut denial) = (Duration::ZERO, None);
+        while self.ready.is_empty() {
+            if self.feeder.is_finished() {
+                return Ok(());
+            }
+            self.start_fetching().await?;
+            let mut events = Vec::new();
+            let receive = self.feeder.blocks.receive_events(&mut events, MAX_BATCH_BLOCKS);
+            if tokio::time::timeout(WAIT_STEP, receive).await.is_err() {
+                waited += WAIT_STEP;
+                if let Some(cause) = denial {
+                    return Err(Error::Denied(cause));
+                }
+                if waited >= self.feeder.version.client.timeout() {
+                    return Err(self.describe_stall(waited));
+                }
+            }
+            for event in events {
+                match event {
+                    StreamEvent::Block(block) => {
+                        let range = self.feeder.consume_block().expect("the block was pushed");
+                        self.ready.push_back(block.slice(range));
+                    }
+                    StreamEvent::Denied(cause) => denial = Some(cause),
+                }
+            }
+            let client = &self.feeder.version.client;
+            let byte_count = self.ready.iter().map(|bytes| bytes.len() as u64).sum();
+            client
+                .progress()
+                .add_downloaded_bytes(byte_count, client.exchange().count_busy_sources());
+        }
+        match self.feeder.version.get_status().await? {
+            VersionStatus::Dead => Err(self.feeder.version.describe_reclaim()),
+            VersionStatus::Current | VersionStatus::Retained => Ok(()),
+        }
+    }
+
+    fn describe_stall(&self, waited: Duration) -> Error {
+        let (path, offset) = (&self.feeder.version.path, self.feeder.position());
+        Error::Unavailable(format!("no holder served {path} at offset {offset} in {waited:?}"))
+    }
+}

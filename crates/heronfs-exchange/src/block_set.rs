@@ -1,0 +1,87 @@
+//! A sparse set of block indexes.
+
+use std::collections::BTreeMap;
+use std::ops::Range;
+
+/// A bitmap that stores only its nonzero 64-bit words.
+#[derive(Clone, Debug, Default)]
+pub(crate) struct BlockSet {
+    words: BTreeMap<u32, u64>,
+}
+
+impl BlockSet {
+    pub fn is_empty(&self) -> bool {
+        self.words.is_empty()
+    }
+
+    pub fn contains(&self, index: u32) -> bool {
+        self.get_word(index / u64::BITS) >> (index % u64::BITS) & 1 == 1
+    }
+
+    pub fn get_word(&self, word_index: u32) -> u64 {
+        self.words.get(&word_index).copied().unwrap_or(0)
+    }
+
+    pub fn set_word(&mut self, word_index: u32, word: u64) {
+        if word == 0 {
+            self.words.remove(&word_index);
+        } else {
+            self.words.insert(word_index, word);
+        }
+    }
+
+    /// Adds `indexes` to the set if `is_member`, and otherwise removes them.
+    pub fn set_range(&mut self, mut indexes: Range<u32>, is_member: bool) {
+        while !indexes.is_empty() {
+            let (word_index, first_bit) = (indexes.start / u64::BITS, indexes.start % u64::BITS);
+            let bit_count = (u64::BITS - first_bit).min(indexes.end - indexes.start);
+            let mask = u64::MAX >> (u64::BITS - bit_count) << first_bit;
+            let word = self.get_word(word_index);
+            self.set_word(word_index, if is_member { word | mask } else { word & !mask });
+            indexes.start += bit_count;
+        }
+    }
+
+    pub fn insert(&mut self, index: u32) {
+        self.set_range(index..index.saturating_add(1), true);
+    }
+
+    pub fn remove(&mut self, index: u32) {
+        self.set_range(index..index.saturating_add(1), false);
+    }
+
+    pub fn retain_words(&mut self, word_indexes: Range<u32>) {
+        self.words.retain(|word_index, _| word_indexes.contains(word_index));
+    }
+
+    /// Returns the nonzero words with their indexes, in increasing order.
+    pub fn iter_words(&self) -> impl Iterator<Item = (u32, u64)> + '_ {
+        self.words.iter().map(|(&word_index, &word)| (word_index, word))
+    }
+}
+
+/// Returns the indexes of the bits that are set in `words`, in order.
+pub(crate) fn iter_indexes(words: impl Iterator<Item = (u32, u64)>) -> impl Iterator<Item = u32> {
+    words.flat_map(|(word_index, mut word)| {
+        std::iter::from_fn(move || {
+            let bit = (word != 0).then(|| word.trailing_zeros())?;
+            word &= word - 1;
+            Some(word_index * u64::BITS + bit)
+        })
+    })
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn ranges_cross_word_boundaries() {
+        let mut set = BlockSet::default();
+        set.set_range(60..200, true);
+        set.set_range(63..199, false);
+        assert_eq!(iter_indexes(set.iter_words()).collect::<Vec<_>>(), [60, 61, 62, 199]);
+        set.set_range(0..256, false);
+        assert!(set.is_empty());
+    }
+}

@@ -1,0 +1,65 @@
+//! The most recently verified blocks, for other readers and for repeated reads.
+//!
+//! Blobs are immutable, so an entry is never stale. Whether its blob may still be read is decided
+//! by the lease of the file that names it.
+
+use std::collections::{BTreeMap, VecDeque};
+
+use heronfs_proto::BlobId;
+
+use crate::block::{Block, BlockId};
+use crate::block_set::BlockSet;
+
+/// Leaves room for buffers and code below the client's limit of 256 MiB.
+const CAPACITY_BYTES: usize = 144 << 20;
+/// The proof and the map entries of a block.
+const ENTRY_OVERHEAD_BYTES: usize = 512;
+
+#[derive(Debug, Default)]
+struct CachedBlob {
+    blocks: BTreeMap<u32, Block>,
+    indexes: BlockSet,
+}
+
+/// Evicts in order of insertion, which for a sequential read is the order of the blob.
+#[derive(Debug, Default)]
+pub(crate) struct BlockCache {
+    blobs: BTreeMap<BlobId, CachedBlob>,
+    insertion_order: VecDeque<BlockId>,
+    used_bytes: usize,
+}
+
+impl BlockCache {
+    pub fn get_block(&self, block_id: BlockId) -> Option<&Block> {
+        self.blobs.get(&block_id.blob_id)?.blocks.get(&block_id.index)
+    }
+
+    pub fn get_word(&self, blob_id: BlobId, word_index: u32) -> u64 {
+        self.blobs.get(&blob_id).map_or(0, |blob| blob.indexes.get_word(word_index))
+    }
+
+    pub fn insert_block(&mut self, block_id: BlockId, block: Block) {
+        let blob = self.blobs.entry(block_id.blob_id).or_default();
+        if blob.indexes.contains(block_id.index) {
+            return;
+        }
+        self.used_bytes += block.data.len() + ENTRY_OVERHEAD_BYTES;
+        blob.indexes.insert(block_id.index);
+        blob.blocks.insert(block_id.index, block);
+        self.insertion_order.push_back(block_id);
+        while self.used_bytes > CAPACITY_BYTES {
+            self.evict_oldest_block();
+        }
+    }
+
+    fn evict_oldest_block(&mut self) {
+        let BlockId { blob_id, index } = self.insertion_order.pop_front().expect("bytes are used");
+        let blob = self.blobs.get_mut(&blob_id).expect("a listed block is stored");
+        let block = blob.blocks.remove(&index).expect("a listed block is stored");
+        blob.indexes.remove(index);
+        self.used_bytes -= block.data.len() + ENTRY_OVERHEAD_BYTES;
+        if blob.blocks.is_empty() {
+            self.blobs.remove(&blob_id);
+        }
+    }
+}

@@ -1,0 +1,261 @@
+//! The driver of the scheduler: its connections, lookups and timer, and the streams that it feeds.
+
+use std::collections::BTreeMap;
+use std::net::SocketAddr;
+use std::sync::{Arc, Mutex, MutexGuard, Weak};
+
+use bytes::Bytes;
+use futures::future::BoxFuture;
+use heronfs_net::Network;
+use heronfs_proto::control::Holder;
+use heronfs_proto::read::ReaderMessage;
+use heronfs_proto::{BlobId, BootTime, Capability, SegmentId};
+use tokio::runtime::Handle;
+use tokio::sync::{Notify, mpsc};
+use tokio_util::task::AbortOnDropHandle;
+
+use crate::scheduler::{Extent, Output, Scheduler, SourceId, StreamId};
+use crate::sharing::start_sharing;
+use crate::source_connection::run_source_connection;
+
+/// Looks up the holders of a segment; more thoroughly if the second argument is true. A failure
+/// gives no holders, and the lookup is repeated.
+pub type Locator = Arc<dyn Fn(SegmentId, bool) -> BoxFuture<'static, Vec<Holder>> + Send + Sync>;
+
+/// The settings of an [`Exchange`].
+#[derive(Clone, Debug)]
+pub struct ExchangeConfig {
+    /// The zone of this host; empty if it has none.
+    pub zone: String,
+    /// Where to serve verified blocks to other readers, from the first long read on.
+    pub share_address: Option<SocketAddr>,
+}
+
+/// What a [`BlockStream`] yields.
+#[derive(Debug)]
+pub enum StreamEvent {
+    /// The next block, verified.
+    Block(Bytes),
+    /// A holder refused the credential or the capability. Other sources may still deliver.
+    Denied(String),
+}
+
+/// Fetches blocks for all the reads of one client. Dropping it closes its connections.
+pub struct Exchange {
+    shared: Arc<SharedExchange>,
+}
+
+pub(crate) struct SharedExchange {
+    pub network: Network,
+    runtime: Handle,
+    state: Mutex<State>,
+    timer_wakeup: Arc<Notify>,
+}
+
+struct State {
+    scheduler: Scheduler,
+    connections: BTreeMap<SourceId, (mpsc::UnboundedSender<ReaderMessage>, AbortOnDropHandle<()>)>,
+    /// The read-ahead bounds each channel. A stream that only fills the cache has none.
+    streams: BTreeMap<StreamId, (Option<mpsc::UnboundedSender<StreamEvent>>, Locator)>,
+    /// Taken when the listener starts.
+    share_address: Option<SocketAddr>,
+    /// When the timer task wakes next.
+    timer_deadline: Option<BootTime>,
+    tasks: Vec<AbortOnDropHandle<()>>,
+}
+
+impl Exchange {
+    /// Creates an exchange on the current tokio runtime.
+    pub fn new(network: Network, config: ExchangeConfig) -> Self {
+        let state = State {
+            scheduler: Scheduler::new(network.parameters().chunk_size, config.zone, rand::random()),
+            connections: BTreeMap::new(),
+            streams: BTreeMap::new(),
+            share_address: config.share_address,
+            timer_deadline: None,
+            tasks: Vec::new(),
+        };
+        let (runtime, timer_wakeup) = (Handle::current(), Arc::new(Notify::new()));
+        let shared =
+            Arc::new(SharedExchange { network, runtime, state: Mutex::new(state), timer_wakeup });
+        let timer =
+            shared.spawn_task(run_timer(Arc::downgrade(&shared), shared.timer_wakeup.clone()));
+        shared.lock_state().tasks.push(timer);
+        Self { shared }
+    }
+
+    /// Opens a stream that will have about `block_count` blocks. If `is_prefetch`, they only enter
+    /// the cache and the stream yields nothing.
+    pub fn open_stream(
+        &self,
+        block_count: u64,
+        is_prefetch: bool,
+        locator: Locator,
+    ) -> BlockStream {
+        let (sender, events) = mpsc::unbounded_channel();
+        let mut state = self.shared.lock_state();
+        if let Some(address) =
+            state.share_address.take_if(|_| Scheduler::is_long_stream(block_count))
+        {
+            let _runtime = self.shared.runtime.enter();
+            match start_sharing(&self.shared, address) {
+                Ok((bound_address, task)) => {
+                    state.scheduler.set_share_address(bound_address);
+                    state.tasks.push(task);
+                }
+                Err(error) => {
+                    tracing::warn!(%address, %error, "cannot listen, so blocks are not shared")
+                }
+            }
+        }
+        let stream_id = state.scheduler.open_stream(block_count);
+        state.streams.insert(stream_id, ((!is_prefetch).then_some(sender), locator));
+        BlockStream { shared: self.shared.clone(), stream_id, events }
+    }
+
+    /// Replaces the capability of those of `blob_ids` that are being read.
+    pub fn update_capability(&self, blob_ids: &[BlobId], capability: &Capability) {
+        self.shared.update_scheduler(|scheduler, _| {
+            blob_ids.iter().for_each(|&id| scheduler.update_capability(id, capability.clone()));
+        });
+    }
+
+    /// Returns the number of holders and readers that have a pending request.
+    pub fn count_busy_sources(&self) -> usize {
+        self.shared.inspect_scheduler(Scheduler::count_busy_sources)
+    }
+}
+
+impl SharedExchange {
+    fn lock_state(&self) -> MutexGuard<'_, State> {
+        self.state.lock().expect("no holder of the lock panics")
+    }
+
+    pub(crate) fn spawn_task(
+        &self,
+        task: impl Future<Output = ()> + Send + 'static,
+    ) -> AbortOnDropHandle<()> {
+        AbortOnDropHandle::new(self.runtime.spawn(task))
+    }
+
+    pub(crate) fn inspect_scheduler<T>(&self, inspect: impl FnOnce(&Scheduler) -> T) -> T {
+        inspect(&self.lock_state().scheduler)
+    }
+
+    /// Gives the scheduler an input and carries out the actions that result.
+    pub(crate) fn update_scheduler(
+        self: &Arc<Self>,
+        update: impl FnOnce(&mut Scheduler, BootTime),
+    ) {
+        let state = &mut *self.lock_state();
+        update(&mut state.scheduler, BootTime::now());
+        while let Some(output) = state.scheduler.poll_output() {
+            self.apply_output(state, output);
+        }
+        if let Some(deadline) = state.scheduler.poll_timeout()
+            && state.timer_deadline.is_none_or(|current| deadline < current)
+        {
+            state.timer_deadline = Some(deadline);
+            self.timer_wakeup.notify_one();
+        }
+    }
+
+    /// Tells the streams that use the holder `source_id` that it refused them.
+    pub(crate) fn report_denial(&self, source_id: SourceId, cause: &str) {
+        let state = self.lock_state();
+        for stream_id in state.scheduler.list_streams_of_holder(source_id) {
+            state.send_event(stream_id, StreamEvent::Denied(cause.to_owned()));
+        }
+    }
+
+    fn apply_output(self: &Arc<Self>, state: &mut State, output: Output) {
+        match output {
+            Output::Connect(source_id, target) => {
+                let (sender, messages) = mpsc::unbounded_channel();
+                let (exchange, network) = (Arc::downgrade(self), self.network.clone());
+                let task = run_source_connection(exchange, network, source_id, target, messages);
+                state.connections.insert(source_id, (sender, self.spawn_task(task)));
+            }
+            Output::Send(source_id, message) => {
+                if let Some((sender, _)) = state.connections.get(&source_id) {
+                    let _ = sender.send(message);
+                }
+            }
+            Output::Disconnect(source_id) => drop(state.connections.remove(&source_id)),
+            Output::Locate { stream_id, segment_id, is_retry } => {
+                let lookup = state.streams[&stream_id].1(segment_id, is_retry);
+                let exchange = Arc::downgrade(self);
+                self.runtime.spawn(async move {
+                    let holders = lookup.await;
+                    if let Some(exchange) = exchange.upgrade() {
+                        exchange.update_scheduler(|scheduler, now| {
+                            scheduler.handle_holders(now, segment_id, holders)
+                        });
+                    }
+                });
+            }
+            Output::Deliver(stream_id, data) => {
+                state.send_event(stream_id, StreamEvent::Block(data))
+            }
+        }
+    }
+}
+
+impl State {
+    fn send_event(&self, stream_id: StreamId, event: StreamEvent) {
+        if let Some((Some(sender), _)) = self.streams.get(&stream_id) {
+            let _ = sender.send(event);
+        }
+    }
+}
+
+async fn run_timer(exchange: Weak<SharedExchange>, wakeup: Arc<Notify>) {
+    while let Some(shared) = exchange.upgrade() {
+        let is_due = |deadline: &mut BootTime| *deadline <= BootTime::now();
+        if shared.lock_state().timer_deadline.take_if(is_due).is_some() {
+            shared.update_scheduler(Scheduler::handle_timeout);
+        }
+        let deadline = shared.lock_state().timer_deadline;
+        drop(shared);
+        let delay =
+            deadline.map_or(std::time::Duration::MAX, |deadline| deadline - BootTime::now());
+        let _ = tokio::time::timeout(delay, wakeup.notified()).await;
+    }
+}
+
+/// The verified blocks of a sequence of extents, in order. Dropping it stops the fetch.
+pub struct BlockStream {
+    shared: Arc<SharedExchange>,
+    stream_id: StreamId,
+    events: mpsc::UnboundedReceiver<StreamEvent>,
+}
+
+impl BlockStream {
+    /// Appends `extent`.
+    pub fn push_extent(&self, extent: Extent) {
+        self.shared
+            .update_scheduler(|scheduler, now| scheduler.push_extent(now, self.stream_id, extent));
+    }
+
+    /// Lets the stream fetch up to `read_ahead_count` blocks beyond its first `consumed_count`.
+    pub fn advance(&self, consumed_count: u64, read_ahead_count: u64) {
+        self.shared.update_scheduler(|scheduler, now| {
+            scheduler.advance_stream(now, self.stream_id, consumed_count, read_ahead_count);
+        });
+    }
+
+    /// Waits for an event, and appends up to `limit` to `events`. This is cancel safe.
+    pub async fn receive_events(&mut self, events: &mut Vec<StreamEvent>, limit: usize) {
+        self.events.recv_many(events, limit).await;
+    }
+}
+
+impl Drop for BlockStream {
+    fn drop(&mut self) {
+        let mut state = self.shared.lock_state();
+        state.scheduler.close_stream(self.stream_id);
+        let _entry = state.streams.remove(&self.stream_id);
+        // The locator may own the last reference to a client, so it is dropped without the lock.
+        drop(state);
+    }
+}

@@ -1,0 +1,200 @@
+//! Fills the window: the cheapest source gets the earliest block that it has, except that holders
+//! get the blocks that no nearby reader has.
+
+use std::ops::Range;
+
+use heronfs_proto::read::ReaderMessage;
+use heronfs_proto::{BlobId, BootTime};
+use rand::seq::IndexedRandom;
+
+use super::Scheduler;
+use super::blob::Blob;
+use super::source::{PendingRequest, Source, SourceId};
+use super::stream::{Fetch, StreamId};
+use crate::block::BlockId;
+use crate::block_set::iter_indexes;
+
+/// The cost factor of a scarce source for a block that a reader in this zone has too.
+const SHARED_BLOCK_PENALTY: f64 = 2.0;
+const OTHER_ZONE_PENALTY: f64 = 2.0;
+/// The cost factor for each earlier extent that still has blocks to request.
+const LATER_EXTENT_PENALTY: f64 = 2.0;
+/// The number of extents of a stream that compete for a request.
+const MAX_COMPETING_EXTENTS: usize = 4;
+/// A scarce source gets a random block among this many for each reader at the same position, so
+/// that the readers fetch different blocks and then exchange them.
+const SPREAD_BLOCKS_PER_RIVAL: usize = 24;
+const MAX_SPREAD_BLOCKS: usize = 384;
+/// One request covers this fraction of the window, which batches the requests of a fast link.
+const REQUESTS_PER_WINDOW: usize = 24;
+
+#[derive(Debug)]
+struct Assignment {
+    cost: f64,
+    source_id: SourceId,
+    blob_id: BlobId,
+    /// One of these is requested, at random.
+    first_blocks: Vec<u32>,
+    fetch_index: usize,
+}
+
+impl Scheduler {
+    /// Issues requests while the window has room, for the streams in turn.
+    pub(super) fn assign_requests(&mut self, now: BootTime) {
+        let run_length = (self.window.block_count() / REQUESTS_PER_WINDOW).max(1);
+        let has_room =
+            |this: &Self| this.window_request_count + run_length <= this.window.block_count();
+        if !has_room(self) {
+            return;
+        }
+        let later = self.streams.range(self.last_served_stream_id + 1..);
+        let earlier = self.streams.range(..=self.last_served_stream_id);
+        let mut stream_ids: Vec<_> = later.chain(earlier).map(|(&id, _)| id).collect();
+        while !stream_ids.is_empty() {
+            stream_ids.retain(|&id| has_room(self) && self.request_next_run(now, id, run_length));
+        }
+        if has_room(self) {
+            self.hedge_late_requests(now);
+        }
+    }
+
+    fn request_next_run(&mut self, now: BootTime, stream_id: StreamId, run_length: usize) -> bool {
+        let Some(assignment) = self.choose_assignment(now, stream_id) else { return false };
+        let Assignment { source_id, blob_id, first_blocks, fetch_index, .. } = assignment;
+        let first = *first_blocks.choose(&mut self.rng).expect("an assignment has a block");
+        let blob = &self.blobs[&blob_id];
+        let needed = &self.streams[&stream_id].fetches[fetch_index].needed;
+        let available = &blob.links[&source_id].available;
+        let is_eligible = |&index: &u32| {
+            needed.contains(index) && available.contains(index) && !blob.requested.contains(index)
+        };
+        let max_length = run_length.min(self.sources[&source_id].count_free_slots());
+        let length = (first..).take(max_length).take_while(is_eligible).count() as u32;
+        self.request_blocks(now, source_id, blob_id, first..first + length);
+        self.last_served_stream_id = stream_id;
+        true
+    }
+
+    fn choose_assignment(&self, now: BootTime, stream_id: StreamId) -> Option<Assignment> {
+        let mut best: Option<Assignment> = None;
+        let mut competing_count = 0;
+        for (fetch_index, fetch) in self.streams[&stream_id].fetches.iter().enumerate() {
+            let Some(mut assignment) = self.choose_source(now, fetch) else { continue };
+            assignment.cost *= LATER_EXTENT_PENALTY.powi(competing_count as i32);
+            assignment.fetch_index = fetch_index;
+            if best.as_ref().is_none_or(|best| assignment.cost < best.cost) {
+                best = Some(assignment);
+            }
+            competing_count += 1;
+            if competing_count == MAX_COMPETING_EXTENTS {
+                break;
+            }
+        }
+        best
+    }
+
+    fn choose_source(&self, now: BootTime, fetch: &Fetch) -> Option<Assignment> {
+        let blob_id = fetch.extent.segment_id.blob_id;
+        let blob = &self.blobs[&blob_id];
+        let unrequested: Vec<_> = (fetch.needed.iter_words())
+            .map(|(word_index, word)| (word_index, word & !blob.requested.get_word(word_index)))
+            .filter(|&(_, word)| word != 0)
+            .collect();
+        if unrequested.is_empty() {
+            return None;
+        }
+        let mut unshared = None;
+        let mut best: Option<Assignment> = None;
+        for (source_id, mut cost) in self.rank_sources(now, blob) {
+            if best.as_ref().is_some_and(|best| best.cost <= cost) {
+                break;
+            }
+            let available = &blob.links[&source_id].available;
+            let words =
+                unrequested.iter().map(|&(index, word)| (index, word & available.get_word(index)));
+            let Some(earliest) = iter_indexes(words).next() else { continue };
+            let mut first_blocks = Vec::new();
+            if is_scarce(&self.sources[&source_id]) {
+                let unshared: &Vec<u32> =
+                    unshared.get_or_insert_with(|| self.list_unshared_blocks(blob, &unrequested));
+                first_blocks.extend(unshared.iter().filter(|&&index| available.contains(index)));
+                if first_blocks.is_empty() {
+                    cost *= SHARED_BLOCK_PENALTY;
+                }
+            }
+            if first_blocks.is_empty() {
+                first_blocks.push(earliest);
+            }
+            if best.as_ref().is_none_or(|best| cost < best.cost) {
+                best = Some(Assignment { cost, source_id, blob_id, first_blocks, fetch_index: 0 });
+            }
+        }
+        best
+    }
+
+    /// Returns the sources of `blob` that can take a request, the cheapest first.
+    pub(super) fn rank_sources(&self, now: BootTime, blob: &Blob) -> Vec<(SourceId, f64)> {
+        let mut ranking: Vec<_> = (blob.links.keys())
+            .map(|&source_id| (source_id, &self.sources[&source_id]))
+            .filter(|(_, source)| source.count_free_slots() > 0)
+            .map(|(source_id, source)| {
+                let penalty = if source.is_other_zone { OTHER_ZONE_PENALTY } else { 1.0 };
+                (source_id, source.estimate_cost(now) * penalty)
+            })
+            .collect();
+        ranking.sort_by(|left, right| left.1.total_cmp(&right.1));
+        ranking
+    }
+
+    /// Returns those of the first blocks of `unrequested` that no reader in this zone has.
+    fn list_unshared_blocks(&self, blob: &Blob, unrequested: &[(u32, u64)]) -> Vec<u32> {
+        let readers = blob.links.iter().map(|(id, link)| (&self.sources[id], link));
+        let readers: Vec<_> = readers.filter(|(source, _)| !source.is_holder()).collect();
+        let (last_word_index, _) = unrequested[unrequested.len() - 1];
+        // A reader that has the end of the read-ahead is far ahead, and competes for nothing.
+        let rival_count = readers
+            .iter()
+            .filter(|(_, link)| link.available.get_word(last_word_index) != u64::MAX)
+            .count();
+        let spread = (1 + rival_count * SPREAD_BLOCKS_PER_RIVAL).min(MAX_SPREAD_BLOCKS);
+        let mut shared_word = (u32::MAX, 0);
+        let is_unshared = |&index: &u32| {
+            let word_index = index / u64::BITS;
+            if shared_word.0 != word_index {
+                let nearby = readers.iter().filter(|(source, _)| !is_scarce(source));
+                let words = nearby.map(|(_, link)| link.available.get_word(word_index));
+                shared_word = (word_index, words.fold(0, |union, word| union | word));
+            }
+            shared_word.1 >> (index % u64::BITS) & 1 == 0
+        };
+        iter_indexes(unrequested.iter().copied()).take(spread).filter(is_unshared).collect()
+    }
+
+    pub(super) fn request_blocks(
+        &mut self,
+        now: BootTime,
+        source_id: SourceId,
+        blob_id: BlobId,
+        blocks: Range<u32>,
+    ) {
+        if self.window_request_count == 0 {
+            self.window.resume(now);
+        }
+        self.window_request_count += blocks.len();
+        let source = self.sources.get_mut(&source_id).expect("a link has a source");
+        source.requests.extend(blocks.clone().map(|index| PendingRequest {
+            block_id: BlockId { blob_id, index },
+            sent_at: now,
+            is_overdue: false,
+            is_superseded: false,
+        }));
+        let blob = self.blobs.get_mut(&blob_id).expect("the caller found the blob");
+        blob.requested.set_range(blocks.clone(), true);
+        self.send_message(source_id, blob_id, ReaderMessage::Get { blob_id, blocks });
+    }
+}
+
+/// Returns whether the source's bandwidth does not grow with the number of readers in this zone.
+fn is_scarce(source: &Source) -> bool {
+    source.is_holder() || source.is_other_zone
+}

@@ -1,0 +1,67 @@
+//! What the scheduler knows of one blob: its holders, and which source has which block.
+
+use std::collections::BTreeMap;
+
+use heronfs_proto::control::Holder;
+use heronfs_proto::{BootTime, Capability};
+
+use super::source::SourceId;
+use crate::block_set::BlockSet;
+
+/// The use of one source for one blob.
+#[derive(Debug)]
+pub(super) struct Link {
+    pub available: BlockSet,
+    /// Whether `Open` was sent with the current capability.
+    pub is_open: bool,
+    pub is_joined: bool,
+    /// The time of the link's creation or latest block.
+    pub useful_at: BootTime,
+}
+
+impl Link {
+    pub fn new(now: BootTime) -> Self {
+        Self { available: BlockSet::default(), is_open: false, is_joined: false, useful_at: now }
+    }
+}
+
+#[derive(Debug)]
+pub(super) struct Segment {
+    pub holders: Vec<Holder>,
+    pub is_locating: bool,
+    /// The lookups since the segment's latest block.
+    pub lookup_count: u32,
+    /// The time of the latest lookup result, or of the start of the current read if that is later.
+    pub located_at: BootTime,
+    /// The latest time at which a stream contained the segment.
+    pub used_at: BootTime,
+    /// The time of the latest block or lookup result.
+    pub progress_at: BootTime,
+}
+
+impl Segment {
+    pub fn new(now: BootTime) -> Self {
+        let holders = Vec::new();
+        Self {
+            holders,
+            is_locating: false,
+            lookup_count: 0,
+            located_at: now,
+            used_at: now,
+            progress_at: now,
+        }
+    }
+}
+
+#[derive(Debug, Default)]
+pub(super) struct Blob {
+    pub capability: Capability,
+    pub block_count: u32,
+    /// By segment index. The blob is forgotten with its last segment.
+    pub segments: BTreeMap<u32, Segment>,
+    pub links: BTreeMap<SourceId, Link>,
+    /// The blocks with a request that is not superseded.
+    pub requested: BlockSet,
+    /// The position that sharing readers were last given, once the blob's swarm is joined.
+    pub subscribed_position: Option<u32>,
+}

@@ -1,0 +1,363 @@
+//! Finds the sources of each blob, connects to them, and forgets those that are no longer used.
+
+use std::collections::BTreeSet;
+use std::time::Duration;
+
+use heronfs_proto::control::{Holder, Target};
+use heronfs_proto::read::{ADVERTISED_WORD_COUNT, ReaderMessage, SharingReader};
+use heronfs_proto::{BlobId, BootTime, CHUNKS_PER_SEGMENT, SegmentId};
+use rand::seq::SliceRandom;
+
+use super::blob::Link;
+use super::source::{Source, SourceId};
+use super::stream::StreamId;
+use super::{Output, Scheduler};
+
+/// A short read dials this many holders, because each handshake costs more than its blocks.
+const SHORT_READ_HOLDER_COUNT: usize = 2;
+/// A short read that has not finished by then dials the other holders too.
+const SHORT_READ_DELAY: Duration = Duration::from_millis(15);
+/// A segment without progress is looked up again after this, doubled for each further lookup.
+const LOOKUP_RETRY_DELAY: Duration = Duration::from_millis(100);
+const MAX_LOOKUP_RETRY_DOUBLINGS: u32 = 4;
+const RECONNECT_DELAY: Duration = Duration::from_millis(500);
+/// A reader dials this many referred readers, and those that dial it up to the second limit.
+const MAX_REFERRED_READERS: usize = 12;
+const MAX_LINKED_READERS: usize = 20;
+/// At either limit, a reader that has delivered nothing for this long is replaced.
+const UNUSED_READER_TIMEOUT: Duration = Duration::from_secs(3);
+/// Sharing readers learn the new position after this many blocks.
+const RESUBSCRIBE_BLOCKS: u32 = 192;
+/// Holders and connections are remembered for this long after their last use.
+const UNUSED_STATE_TIMEOUT: Duration = Duration::from_secs(5);
+/// Beyond this many blobs or sources, unused ones are forgotten at the next tick.
+const MAX_UNUSED_BLOBS: usize = 512;
+const MAX_UNUSED_SOURCES: usize = 256;
+
+impl Scheduler {
+    pub fn handle_holders(
+        &mut self,
+        now: BootTime,
+        segment_id: SegmentId,
+        mut holders: Vec<Holder>,
+    ) {
+        let Some(blob) = self.blobs.get_mut(&segment_id.blob_id) else { return };
+        let Some(segment) = blob.segments.get_mut(&segment_id.index) else { return };
+        holders.shuffle(&mut self.rng);
+        holders.sort_by_key(|holder| (holder.zone != self.zone, holder.held.count_zeros()));
+        if segment.holders.is_empty() {
+            segment.located_at = now;
+        }
+        (segment.is_locating, segment.progress_at) = (false, now);
+        segment.holders = holders.clone();
+        for holder in &holders {
+            if let Some(&source_id) = self.source_ids.get(&holder.contact.into()) {
+                self.link_holder(now, source_id, segment_id, holder);
+            }
+        }
+        let reads_segment = |(id, stream): (&StreamId, &super::Stream)| {
+            stream.fetches.iter().any(|fetch| fetch.extent.segment_id == segment_id).then_some(*id)
+        };
+        for stream_id in self.streams.iter().filter_map(reads_segment).collect::<Vec<_>>() {
+            self.maintain_links(now, stream_id);
+        }
+        self.assign_requests(now);
+    }
+
+    /// Adds the readers that a holder referred, or one that dialed this reader if `is_inbound`.
+    pub fn handle_readers(
+        &mut self,
+        now: BootTime,
+        blob_id: BlobId,
+        readers: Vec<SharingReader>,
+        is_inbound: bool,
+    ) {
+        for SharingReader { address, zone } in readers {
+            let Some(blob) = self.blobs.get(&blob_id) else { return };
+            let target = Target::from(address);
+            let is_linked =
+                self.source_ids.get(&target).is_some_and(|id| blob.links.contains_key(id));
+            if is_linked || blob.subscribed_position.is_none() {
+                continue;
+            }
+            let linked = blob.links.iter().filter(|(id, _)| !self.sources[id].is_holder());
+            let limit = if is_inbound { MAX_LINKED_READERS } else { MAX_REFERRED_READERS };
+            if linked.clone().count() >= limit {
+                let unused =
+                    linked.filter(|(_, link)| now - link.useful_at > UNUSED_READER_TIMEOUT);
+                let Some((&unused_id, _)) = unused.min_by_key(|(_, link)| link.useful_at) else {
+                    return;
+                };
+                self.remove_link(blob_id, unused_id);
+            }
+            if let Some(source_id) = self.find_or_dial_source(now, target, &zone) {
+                let blob = self.blobs.get_mut(&blob_id).expect("the blob was found above");
+                blob.links.insert(source_id, Link::new(now));
+                self.join_swarm(blob_id);
+            }
+        }
+    }
+
+    pub fn handle_connected(&mut self, now: BootTime, source_id: SourceId) {
+        if let Some(source) = self.sources.get_mut(&source_id) {
+            source.mark_connected(now);
+            self.assign_requests(now);
+        }
+    }
+
+    pub fn handle_disconnected(&mut self, now: BootTime, source_id: SourceId) {
+        self.fail_source(now, source_id);
+        self.assign_requests(now);
+    }
+
+    /// Returns the streams that read a blob which is linked to the holder `source_id`.
+    pub fn list_streams_of_holder(&self, source_id: SourceId) -> Vec<StreamId> {
+        if !self.sources.get(&source_id).is_some_and(Source::is_holder) {
+            return Vec::new();
+        }
+        let is_linked = |blob_id| self.blobs[&blob_id].links.contains_key(&source_id);
+        (self.streams.iter())
+            .filter(|(_, stream)| {
+                stream.fetches.iter().any(|fetch| is_linked(fetch.extent.segment_id.blob_id))
+            })
+            .map(|(&stream_id, _)| stream_id)
+            .collect()
+    }
+
+    /// Looks up and dials the holders of a stream's segments, and keeps its swarm informed.
+    pub(super) fn maintain_links(&mut self, now: BootTime, stream_id: StreamId) {
+        let stream = &self.streams[&stream_id];
+        let is_long = stream.is_long;
+        let fetches: Vec<_> = (stream.fetches.iter())
+            .map(|fetch| (fetch.extent.segment_id, fetch.cursor, !fetch.needed.is_empty()))
+            .collect();
+        let mut previous_blob_id = None;
+        for (index, (segment_id, cursor, has_needs)) in fetches.into_iter().enumerate() {
+            let blob_id = segment_id.blob_id;
+            if has_needs {
+                self.locate_segment(now, stream_id, segment_id, index == 0);
+                self.dial_holders(now, segment_id, is_long);
+            }
+            if is_long && has_needs && previous_blob_id.replace(blob_id) != Some(blob_id) {
+                self.update_position(blob_id, cursor);
+                self.join_swarm(blob_id);
+            }
+        }
+    }
+
+    /// Starts a lookup if the segment has no known holder, or blocks the stream without progress.
+    fn locate_segment(
+        &mut self,
+        now: BootTime,
+        stream_id: StreamId,
+        id: SegmentId,
+        is_first: bool,
+    ) {
+        let blob = self.blobs.get_mut(&id.blob_id).expect("a fetch keeps its blob");
+        let segment = blob.segments.get_mut(&id.index).expect("a fetch keeps its segment");
+        let is_retry = segment.lookup_count > 0 || !segment.holders.is_empty();
+        let doublings = segment.lookup_count.saturating_sub(1).min(MAX_LOOKUP_RETRY_DOUBLINGS);
+        let retry_delay = LOOKUP_RETRY_DELAY * (1 << doublings) + self.window.typical_latency() * 2;
+        let may_retry =
+            (is_first || segment.holders.is_empty()) && now - segment.progress_at > retry_delay;
+        if !segment.is_locating && (!is_retry || may_retry) {
+            segment.is_locating = true;
+            segment.lookup_count += 1;
+            self.outputs.push_back(Output::Locate { stream_id, segment_id: id, is_retry });
+        }
+    }
+
+    fn dial_holders(&mut self, now: BootTime, segment_id: SegmentId, is_long: bool) {
+        let blob = &self.blobs[&segment_id.blob_id];
+        let segment = &blob.segments[&segment_id.index];
+        let get_source_id = |holder: &Holder| self.source_ids.get(&holder.contact.into());
+        let is_unlinked =
+            |holder: &&Holder| get_source_id(holder).is_none_or(|id| !blob.links.contains_key(id));
+        let unlinked: Vec<_> = segment.holders.iter().filter(is_unlinked).cloned().collect();
+        let mut linked_count = segment.holders.len() - unlinked.len();
+        let uses_all = is_long || now - segment.located_at > SHORT_READ_DELAY;
+        for holder in unlinked {
+            if (uses_all || linked_count < SHORT_READ_HOLDER_COUNT)
+                && let Some(source_id) =
+                    self.find_or_dial_source(now, holder.contact.into(), &holder.zone)
+            {
+                // The holder may have other segments of the blob, whose lookups are not repeated.
+                let segments = self.blobs[&segment_id.blob_id].segments.iter();
+                let held: Vec<_> = segments
+                    .flat_map(|(&index, segment)| {
+                        segment.holders.iter().map(move |other| (index, other.clone()))
+                    })
+                    .filter(|(_, other)| other.contact == holder.contact)
+                    .collect();
+                for (index, other) in held {
+                    self.link_holder(now, source_id, SegmentId { index, ..segment_id }, &other);
+                }
+                linked_count += 1;
+            }
+        }
+    }
+
+    fn link_holder(
+        &mut self,
+        now: BootTime,
+        source_id: SourceId,
+        segment_id: SegmentId,
+        holder: &Holder,
+    ) {
+        let blob = self.blobs.get_mut(&segment_id.blob_id).expect("the caller found the blob");
+        let link = blob.links.entry(source_id).or_insert_with(|| Link::new(now));
+        let chunk_blocks = self.chunk_size.block_count();
+        for bit in 0..CHUNKS_PER_SEGMENT {
+            let start = (segment_id.index * CHUNKS_PER_SEGMENT + bit) * chunk_blocks;
+            let blocks = start..(start + chunk_blocks).min(blob.block_count);
+            link.available.set_range(blocks, holder.held >> bit & 1 == 1);
+        }
+    }
+
+    fn find_or_dial_source(
+        &mut self,
+        now: BootTime,
+        target: Target,
+        zone: &str,
+    ) -> Option<SourceId> {
+        if let Some(&source_id) = self.source_ids.get(&target) {
+            return Some(source_id);
+        }
+        if self.retry_times.get(&target).is_some_and(|&retry_at| now < retry_at) {
+            return None;
+        }
+        let source_id = self.allocate_id();
+        let is_other_zone = !self.zone.is_empty() && zone != self.zone;
+        self.sources.insert(source_id, Source::new(now, target, is_other_zone));
+        self.source_ids.insert(target, source_id);
+        self.outputs.push_back(Output::Connect(source_id, target));
+        Some(source_id)
+    }
+
+    /// Moves the range of blocks that sharing readers advertise, once `cursor` has moved enough.
+    fn update_position(&mut self, blob_id: BlobId, cursor: u32) {
+        // Several streams may read one blob; the subscription follows the earliest.
+        let fetches = self
+            .streams
+            .values()
+            .filter(|stream| stream.is_long)
+            .flat_map(|stream| &stream.fetches);
+        let needy = fetches
+            .filter(|fetch| fetch.extent.segment_id.blob_id == blob_id && !fetch.needed.is_empty());
+        let position = needy.map(|fetch| fetch.cursor).min().unwrap_or(cursor);
+        let blob = self.blobs.get_mut(&blob_id).expect("a fetch keeps its blob");
+        if blob
+            .subscribed_position
+            .is_some_and(|old| (old..old + RESUBSCRIBE_BLOCKS).contains(&position))
+        {
+            return;
+        }
+        blob.subscribed_position = Some(position);
+        let first_word_index = position / u64::BITS;
+        let mut reader_ids = Vec::new();
+        for (source_id, link) in &mut blob.links {
+            if link.is_joined && !self.sources[source_id].is_holder() {
+                link.available
+                    .retain_words(first_word_index..first_word_index + ADVERTISED_WORD_COUNT);
+                reader_ids.push(*source_id);
+            }
+        }
+        for source_id in reader_ids {
+            self.send_message(source_id, blob_id, ReaderMessage::Subscribe { blob_id, position });
+        }
+    }
+
+    /// Introduces this reader on each link that is new. The driver holds the messages until the
+    /// connection is established.
+    fn join_swarm(&mut self, blob_id: BlobId) {
+        let blob = self.blobs.get_mut(&blob_id).expect("the caller found the blob");
+        let Some(position) = blob.subscribed_position else { return };
+        let new_ids: Vec<_> = (blob.links.iter_mut())
+            .filter_map(|(&id, link)| (!std::mem::replace(&mut link.is_joined, true)).then_some(id))
+            .collect();
+        for source_id in new_ids {
+            let reader = self.local_reader.clone();
+            self.send_message(source_id, blob_id, ReaderMessage::Join { blob_id, reader });
+            if !self.sources[&source_id].is_holder() {
+                self.send_message(
+                    source_id,
+                    blob_id,
+                    ReaderMessage::Subscribe { blob_id, position },
+                );
+            }
+        }
+    }
+
+    fn remove_link(&mut self, blob_id: BlobId, source_id: SourceId) {
+        if self.blobs.get_mut(&blob_id).and_then(|blob| blob.links.remove(&source_id)).is_some() {
+            self.outputs.push_back(Output::Send(source_id, ReaderMessage::Close(blob_id)));
+        }
+    }
+
+    pub(super) fn fail_source(&mut self, now: BootTime, source_id: SourceId) {
+        if let Some(target) = self.remove_source(source_id) {
+            self.retry_times.insert(target, now + RECONNECT_DELAY);
+        }
+    }
+
+    fn remove_source(&mut self, source_id: SourceId) -> Option<Target> {
+        let source = self.sources.remove(&source_id)?;
+        self.source_ids.remove(&source.target);
+        for blob in self.blobs.values_mut() {
+            blob.links.remove(&source_id);
+        }
+        source.requests.into_iter().for_each(|request| self.release_request(request));
+        self.outputs.push_back(Output::Disconnect(source_id));
+        Some(source.target)
+    }
+
+    pub(super) fn has_excess_state(&self) -> bool {
+        let fetch_count: usize = self.streams.values().map(|stream| stream.fetches.len()).sum();
+        self.blobs.len() > fetch_count + MAX_UNUSED_BLOBS
+    }
+
+    pub(super) fn expire_unused_state(&mut self, now: BootTime) {
+        let get_timeout = |is_excess| if is_excess { Duration::ZERO } else { UNUSED_STATE_TIMEOUT };
+        let segment_timeout = get_timeout(self.has_excess_state());
+        for fetch in self.streams.values().flat_map(|stream| &stream.fetches) {
+            let SegmentId { blob_id, index } = fetch.extent.segment_id;
+            let blob = self.blobs.get_mut(&blob_id).expect("a fetch keeps its blob");
+            blob.segments.get_mut(&index).expect("a fetch keeps its segment").used_at = now;
+        }
+        let mut unused_links = Vec::new();
+        let mut linked_ids = BTreeSet::new();
+        for (&blob_id, blob) in &mut self.blobs {
+            blob.segments.retain(|_, segment| now - segment.used_at <= segment_timeout);
+            for &source_id in blob.links.keys() {
+                let target = self.sources[&source_id].target;
+                let mut holders = blob.segments.values().flat_map(|segment| &segment.holders);
+                let is_used = match target.peer_id {
+                    Some(_) => holders.any(|holder| target == holder.contact.into()),
+                    None => !blob.segments.is_empty(),
+                };
+                if is_used {
+                    linked_ids.insert(source_id);
+                } else {
+                    unused_links.push((blob_id, source_id));
+                }
+            }
+        }
+        for (blob_id, source_id) in unused_links {
+            self.remove_link(blob_id, source_id);
+        }
+        self.blobs.retain(|_, blob| !blob.segments.is_empty());
+
+        let source_timeout =
+            get_timeout(self.sources.len() > linked_ids.len() + MAX_UNUSED_SOURCES);
+        let unused_ids: Vec<_> = (self.sources.iter())
+            .filter(|(id, source)| {
+                !linked_ids.contains(id) && now - source.active_at > source_timeout
+            })
+            .map(|(&source_id, _)| source_id)
+            .collect();
+        for source_id in unused_ids {
+            self.remove_source(source_id);
+        }
+        self.retry_times.retain(|_, retry_at| now < *retry_at);
+    }
+}

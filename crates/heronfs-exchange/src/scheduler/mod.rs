@@ -1,0 +1,235 @@
+//! The sans-IO read scheduler: which block to request from which source, and when.
+
+mod assignment;
+mod blob;
+mod hedging;
+mod links;
+mod replies;
+mod source;
+mod stream;
+#[cfg(test)]
+mod tests;
+mod window;
+
+use std::collections::{BTreeMap, VecDeque};
+use std::time::Duration;
+
+use bytes::Bytes;
+use heronfs_proto::control::Target;
+use heronfs_proto::read::{ReaderMessage, SharingReader};
+use heronfs_proto::{BLOCK_BYTES, BlobId, BootTime, Capability, ChunkSize, SegmentId};
+use rand::SeedableRng;
+use rand_chacha::ChaCha8Rng;
+
+use self::blob::{Blob, Segment};
+pub(crate) use self::replies::ReceivedBlock;
+use self::source::Source;
+pub(crate) use self::source::SourceId;
+pub use self::stream::Extent;
+use self::stream::Stream;
+pub(crate) use self::stream::StreamId;
+use self::window::Window;
+use crate::cache::BlockCache;
+
+/// A stream fetches at most this far ahead of its consumer: 64 MiB. That hides an index election
+/// or a stalled block for 2.8 s at 200 Mbit/s, and leaves a swarm room to spread its requests.
+pub const MAX_READ_AHEAD_BLOCKS: u64 = 1024;
+/// Long streams share this much read-ahead, so that the cache can hold all of it.
+const TOTAL_READ_AHEAD_BLOCKS: u64 = 1536;
+const MIN_READ_AHEAD_BLOCKS: u64 = 16;
+/// A stream of this many blocks (4 MiB) joins the reader swarm and uses every holder at once.
+const LONG_STREAM_BLOCKS: u64 = 64;
+const BUSY_TICK: Duration = Duration::from_millis(5);
+const IDLE_TICK: Duration = Duration::from_secs(1);
+
+/// An action for the driver.
+#[derive(Debug)]
+pub(crate) enum Output {
+    /// Connect, and report the result with `handle_connected` or `handle_disconnected`.
+    Connect(SourceId, Target),
+    Send(SourceId, ReaderMessage),
+    Disconnect(SourceId),
+    /// Look up the holders, and report them with `handle_holders`. `is_retry` asks for a more
+    /// thorough lookup.
+    Locate {
+        stream_id: StreamId,
+        segment_id: SegmentId,
+        is_retry: bool,
+    },
+    /// The next verified block of a stream.
+    Deliver(StreamId, Bytes),
+}
+
+#[derive(Debug)]
+pub(crate) struct Scheduler {
+    chunk_size: ChunkSize,
+    zone: String,
+    /// This reader, once it listens.
+    local_reader: Option<SharingReader>,
+    rng: ChaCha8Rng,
+    cache: BlockCache,
+    streams: BTreeMap<StreamId, Stream>,
+    blobs: BTreeMap<BlobId, Blob>,
+    sources: BTreeMap<SourceId, Source>,
+    source_ids: BTreeMap<Target, SourceId>,
+    /// The targets that failed, and when each may be tried again.
+    retry_times: BTreeMap<Target, BootTime>,
+    window: Window,
+    /// The pending requests that are not overdue.
+    window_request_count: usize,
+    last_served_stream_id: StreamId,
+    next_id: u64,
+    ticked_at: BootTime,
+    expired_at: BootTime,
+    outputs: VecDeque<Output>,
+}
+
+impl Scheduler {
+    pub fn new(chunk_size: ChunkSize, zone: String, seed: u64) -> Self {
+        Self {
+            chunk_size,
+            zone,
+            local_reader: None,
+            rng: ChaCha8Rng::seed_from_u64(seed),
+            cache: BlockCache::default(),
+            streams: BTreeMap::new(),
+            blobs: BTreeMap::new(),
+            sources: BTreeMap::new(),
+            source_ids: BTreeMap::new(),
+            retry_times: BTreeMap::new(),
+            window: Window::new(),
+            window_request_count: 0,
+            last_served_stream_id: 0,
+            next_id: 0,
+            ticked_at: BootTime::ZERO,
+            expired_at: BootTime::ZERO,
+            outputs: VecDeque::new(),
+        }
+    }
+
+    pub fn cache(&self) -> &BlockCache {
+        &self.cache
+    }
+
+    pub fn set_share_address(&mut self, address: std::net::SocketAddr) {
+        self.local_reader = Some(SharingReader { address, zone: self.zone.clone() });
+    }
+
+    /// Returns the number of sources that have a pending request.
+    pub fn count_busy_sources(&self) -> usize {
+        self.sources.values().filter(|source| !source.requests.is_empty()).count()
+    }
+
+    pub fn is_long_stream(block_count: u64) -> bool {
+        block_count >= LONG_STREAM_BLOCKS
+    }
+
+    /// Creates a stream that will have about `block_count` blocks.
+    pub fn open_stream(&mut self, block_count: u64) -> StreamId {
+        let stream_id = self.allocate_id();
+        self.streams.insert(stream_id, Stream::new(Self::is_long_stream(block_count)));
+        stream_id
+    }
+
+    /// Requests that are pending for the stream still complete.
+    pub fn close_stream(&mut self, stream_id: StreamId) {
+        self.streams.remove(&stream_id);
+    }
+
+    /// Appends `extent` to a stream.
+    pub fn push_extent(&mut self, now: BootTime, stream_id: StreamId, extent: Extent) {
+        let Some(stream) = self.streams.get_mut(&stream_id) else { return };
+        let segment_id = extent.segment_id;
+        let blob = self.blobs.entry(segment_id.blob_id).or_default();
+        blob.block_count = extent.blob_length.div_ceil(BLOCK_BYTES as u64) as u32;
+        let segment = blob.segments.entry(segment_id.index).or_insert_with(|| Segment::new(now));
+        (segment.used_at, segment.located_at, segment.progress_at) = (now, now, now);
+        let capability = extent.capability.clone();
+        stream.push_extent(extent);
+        self.update_capability(segment_id.blob_id, capability);
+        self.refresh_stream(now, stream_id);
+    }
+
+    /// Lets a stream fetch up to `read_ahead_count` blocks beyond its first `consumed_count`.
+    pub fn advance_stream(
+        &mut self,
+        now: BootTime,
+        stream_id: StreamId,
+        consumed_count: u64,
+        read_ahead_count: u64,
+    ) {
+        let is_active = |stream: &&Stream| stream.is_long && !stream.fetches.is_empty();
+        let active_count = self.streams.values().filter(is_active).count().max(1) as u64;
+        let share = (TOTAL_READ_AHEAD_BLOCKS / active_count)
+            .clamp(MIN_READ_AHEAD_BLOCKS, MAX_READ_AHEAD_BLOCKS);
+        let Some(stream) = self.streams.get_mut(&stream_id) else { return };
+        stream.allowed_count =
+            stream.allowed_count.max(consumed_count + read_ahead_count.min(share));
+        self.refresh_stream(now, stream_id);
+    }
+
+    /// Replaces the capability of a blob that is being read.
+    pub fn update_capability(&mut self, blob_id: BlobId, capability: Capability) {
+        if let Some(blob) = self.blobs.get_mut(&blob_id)
+            && blob.capability != capability
+        {
+            blob.capability = capability;
+            blob.links.values_mut().for_each(|link| link.is_open = false);
+        }
+    }
+
+    pub fn handle_timeout(&mut self, now: BootTime) {
+        self.ticked_at = now;
+        self.mark_overdue_requests(now);
+        self.drop_silent_sources(now);
+        for stream_id in self.streams.keys().copied().collect::<Vec<_>>() {
+            self.maintain_links(now, stream_id);
+        }
+        if now - self.expired_at >= IDLE_TICK || self.has_excess_state() {
+            self.expired_at = now;
+            self.expire_unused_state(now);
+        }
+        self.hedge_stalled_requests(now);
+        self.assign_requests(now);
+    }
+
+    pub fn poll_timeout(&self) -> Option<BootTime> {
+        let mut fetches = self.streams.values().flat_map(|stream| &stream.fetches);
+        if self.window_request_count > 0 || fetches.any(|fetch| !fetch.needed.is_empty()) {
+            Some(self.ticked_at + BUSY_TICK)
+        } else {
+            (!self.blobs.is_empty() || !self.sources.is_empty()).then(|| self.ticked_at + IDLE_TICK)
+        }
+    }
+
+    /// Returns the next action. Call it until `None` after every input.
+    pub fn poll_output(&mut self) -> Option<Output> {
+        self.outputs.pop_front()
+    }
+
+    fn allocate_id(&mut self) -> u64 {
+        self.next_id += 1;
+        self.next_id
+    }
+
+    fn refresh_stream(&mut self, now: BootTime, stream_id: StreamId) {
+        let stream = self.streams.get_mut(&stream_id).expect("the caller found the stream");
+        stream.admit_blocks(&self.cache);
+        while let Some(data) = stream.pop_block() {
+            self.outputs.push_back(Output::Deliver(stream_id, data));
+        }
+        self.maintain_links(now, stream_id);
+        self.assign_requests(now);
+    }
+
+    /// Sends `message` about `blob_id` over an existing link, after an `Open` if one is due.
+    fn send_message(&mut self, source_id: SourceId, blob_id: BlobId, message: ReaderMessage) {
+        let Some(blob) = self.blobs.get_mut(&blob_id) else { return };
+        let Some(link) = blob.links.get_mut(&source_id) else { return };
+        if !std::mem::replace(&mut link.is_open, true) {
+            let open = ReaderMessage::Open { blob_id, capability: blob.capability.clone() };
+            self.outputs.push_back(Output::Send(source_id, open));
+        }
+        self.outputs.push_back(Output::Send(source_id, message));
+    }
+}

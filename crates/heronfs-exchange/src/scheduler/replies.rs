@@ -1,0 +1,142 @@
+//! Applies what sources send: blocks, refusals and bitmaps.
+
+use heronfs_proto::read::{ADVERTISED_WORD_COUNT, ReaderMessage};
+use heronfs_proto::{BlobId, BootTime, Hash};
+
+use super::source::{PendingRequest, SourceId};
+use super::{Output, Scheduler};
+use crate::block::{Block, BlockId};
+
+/// A block that is hashed but not yet compared with the index.
+#[derive(Debug)]
+pub(crate) struct ReceivedBlock {
+    pub block_id: BlockId,
+    pub block: Block,
+    /// The hash that the block and its proof give for the chunk; `None` if the proof is malformed.
+    pub chunk_hash: Option<Hash>,
+    pub sent_at_micros: u32,
+}
+
+impl Scheduler {
+    pub fn handle_block(&mut self, now: BootTime, source_id: SourceId, received: ReceivedBlock) {
+        let ReceivedBlock { block_id, block, chunk_hash, sent_at_micros } = received;
+        let Some(request) = self.complete_request(source_id, block_id) else { return };
+        let source = self.sources.get_mut(&source_id).expect("the source had the request");
+        let latency = now - request.sent_at;
+        let queue_delay = source.record_block(now, latency, sent_at_micros);
+        self.window.record_block(now, latency, queue_delay, source.round_trip);
+
+        let mut fetches = self.streams.values().flat_map(|stream| &stream.fetches);
+        if let Some(fetch) = fetches.find(|fetch| fetch.contains_block(block_id)) {
+            if fetch.verify_block(self.chunk_size, block_id.index, block.data.len(), chunk_hash) {
+                self.accept_block(now, source_id, request, block);
+            } else {
+                self.reject_block(source_id, block_id);
+            }
+        }
+        self.assign_requests(now);
+    }
+
+    pub fn handle_missing_block(
+        &mut self,
+        now: BootTime,
+        source_id: SourceId,
+        block_id: BlockId,
+        is_cancelled: bool,
+    ) {
+        if self.complete_request(source_id, block_id).is_some() && !is_cancelled {
+            self.withdraw_block(source_id, block_id);
+        }
+        self.assign_requests(now);
+    }
+
+    pub fn handle_bitmap(
+        &mut self,
+        now: BootTime,
+        source_id: SourceId,
+        blob_id: BlobId,
+        words: &[(u32, u64)],
+    ) {
+        let Some(blob) = self.blobs.get_mut(&blob_id) else { return };
+        if let (Some(link), Some(position)) =
+            (blob.links.get_mut(&source_id), blob.subscribed_position)
+        {
+            let first = position / u64::BITS;
+            let window = first..first + ADVERTISED_WORD_COUNT;
+            for &(word_index, word) in words.iter().filter(|(index, _)| window.contains(index)) {
+                link.available.set_word(word_index, word);
+            }
+            self.assign_requests(now);
+        }
+    }
+
+    fn complete_request(
+        &mut self,
+        source_id: SourceId,
+        block_id: BlockId,
+    ) -> Option<PendingRequest> {
+        let request = self.sources.get_mut(&source_id)?.take_request(block_id)?;
+        self.release_request(request);
+        Some(request)
+    }
+
+    /// Frees the window slot of a request that has ended, and lets its block be requested again.
+    pub(super) fn release_request(&mut self, request: PendingRequest) {
+        self.window_request_count -= usize::from(!request.is_overdue);
+        if let Some(blob) = self.blobs.get_mut(&request.block_id.blob_id)
+            && !request.is_superseded
+        {
+            blob.requested.remove(request.block_id.index);
+        }
+    }
+
+    fn accept_block(
+        &mut self,
+        now: BootTime,
+        source_id: SourceId,
+        request: PendingRequest,
+        block: Block,
+    ) {
+        let block_id = request.block_id;
+        if request.is_superseded {
+            self.supersede_requests(block_id);
+        }
+        let blob = self.blobs.get_mut(&block_id.blob_id).expect("a fetch keeps its blob");
+        blob.requested.remove(block_id.index);
+        if let Some(link) = blob.links.get_mut(&source_id) {
+            link.useful_at = now;
+        }
+        let segment_index = block_id.get_chunk_id(self.chunk_size).segment_id().index;
+        if let Some(segment) = blob.segments.get_mut(&segment_index) {
+            (segment.progress_at, segment.lookup_count) = (now, 0);
+        }
+        for (&stream_id, stream) in &mut self.streams {
+            stream.accept_block(block_id, &block.data);
+            while let Some(data) = stream.pop_block() {
+                self.outputs.push_back(Output::Deliver(stream_id, data));
+            }
+        }
+        self.cache.insert_block(block_id, block);
+    }
+
+    fn reject_block(&mut self, source_id: SourceId, block_id: BlockId) {
+        let BlockId { blob_id, index: block_index } = block_id;
+        let address = self.sources[&source_id].target.address;
+        tracing::warn!(%address, %blob_id, block_index, "block failed verification; using another source");
+        self.send_message(
+            source_id,
+            blob_id,
+            ReaderMessage::ReportCorrupt { blob_id, block_index },
+        );
+        self.withdraw_block(source_id, block_id);
+    }
+
+    /// Stops asking a source for a block until a lookup or a bitmap says that it has it.
+    fn withdraw_block(&mut self, source_id: SourceId, block_id: BlockId) {
+        if let Some(blob) = self.blobs.get_mut(&block_id.blob_id)
+            && let Some(link) = blob.links.get_mut(&source_id)
+        {
+            link.available.remove(block_id.index);
+        }
+    }
+}

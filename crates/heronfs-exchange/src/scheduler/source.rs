@@ -1,0 +1,130 @@
+//! What the scheduler knows of one holder or sharing reader: its requests and its delays.
+
+use std::collections::VecDeque;
+use std::time::Duration;
+
+use heronfs_proto::BootTime;
+use heronfs_proto::control::Target;
+use heronfs_proto::read::MAX_QUEUED_BLOCKS;
+
+use crate::block::{BlockId, to_wrapping_micros};
+
+/// A source may have this many requests, and one more for each block that it has delivered.
+const INITIAL_REQUEST_LIMIT: usize = 3;
+const LATENCY_WEIGHT: f64 = 0.3;
+/// The cost of an unused source halves in this time, so that a past delay is eventually retested.
+const IDLE_HALF_LIFE_SECONDS: f64 = 0.5;
+/// Added to every latency, so that differences far below a block's transfer time do not count.
+const BASE_COST_SECONDS: f64 = 0.002;
+/// The minimum one-way delay rises by 1 µs for each of these, to follow the drift between clocks.
+const MICROS_PER_DRIFT_MICRO: u128 = 5_000;
+
+/// Identifies one connection attempt to a source.
+pub(crate) type SourceId = u64;
+
+#[derive(Clone, Copy, Debug)]
+pub(super) struct PendingRequest {
+    pub block_id: BlockId,
+    pub sent_at: BootTime,
+    /// It is late, so it no longer occupies the window.
+    pub is_overdue: bool,
+    /// Another source was asked for the block, or has delivered it.
+    pub is_superseded: bool,
+}
+
+#[derive(Debug)]
+pub(super) struct Source {
+    /// A sharing reader has no peer ID.
+    pub target: Target,
+    pub is_other_zone: bool,
+    pub is_connected: bool,
+    /// In the order of sending.
+    pub requests: VecDeque<PendingRequest>,
+    /// The time of the latest block, or of the start or end of connecting.
+    pub active_at: BootTime,
+    pub round_trip: Duration,
+    latency_seconds: f64,
+    delivered_count: usize,
+    /// The smallest difference between the two clocks at a block's departure and arrival.
+    min_one_way_micros: Option<u32>,
+}
+
+impl Source {
+    pub fn new(now: BootTime, target: Target, is_other_zone: bool) -> Self {
+        Self {
+            target,
+            is_other_zone,
+            is_connected: false,
+            requests: VecDeque::new(),
+            active_at: now,
+            round_trip: Duration::ZERO,
+            latency_seconds: 0.0,
+            delivered_count: 0,
+            min_one_way_micros: None,
+        }
+    }
+
+    pub fn is_holder(&self) -> bool {
+        self.target.peer_id.is_some()
+    }
+
+    /// Records the end of the handshake, which took two round trips.
+    pub fn mark_connected(&mut self, now: BootTime) {
+        self.round_trip = (now - self.active_at) / 2;
+        self.latency_seconds = (now - self.active_at).as_secs_f64();
+        (self.is_connected, self.active_at) = (true, now);
+    }
+
+    /// Returns how many more blocks may be requested now.
+    pub fn count_free_slots(&self) -> usize {
+        if !self.is_connected || self.requests.front().is_some_and(|request| request.is_overdue) {
+            return 0;
+        }
+        let limit = (INITIAL_REQUEST_LIMIT + self.delivered_count).min(MAX_QUEUED_BLOCKS / 2);
+        limit.saturating_sub(self.requests.len())
+    }
+
+    /// Returns the price of one more request: latency times queue length. A busy uplink raises it
+    /// for every reader, so those that have another source move there.
+    pub fn estimate_cost(&self, now: BootTime) -> f64 {
+        let latency_seconds = match self.requests.front() {
+            Some(oldest) => self.latency_seconds.max((now - oldest.sent_at).as_secs_f64()),
+            None => {
+                let half_lives = (now - self.active_at).as_secs_f64() / IDLE_HALF_LIFE_SECONDS;
+                self.latency_seconds * (-half_lives).exp2()
+            }
+        };
+        (latency_seconds + BASE_COST_SECONDS) * (self.requests.len() + 1) as f64
+    }
+
+    /// Returns for how long the source has owed a reply without delivering a block.
+    pub fn get_silence(&self, now: BootTime) -> Duration {
+        let oldest = self.requests.front();
+        oldest.map_or(Duration::ZERO, |request| now - request.sent_at.max(self.active_at))
+    }
+
+    pub fn take_request(&mut self, block_id: BlockId) -> Option<PendingRequest> {
+        let index = self.requests.iter().position(|request| request.block_id == block_id)?;
+        self.requests.remove(index)
+    }
+
+    /// Records a block that took `latency`, and returns how long it was queued on its way.
+    pub fn record_block(
+        &mut self,
+        now: BootTime,
+        latency: Duration,
+        sent_at_micros: u32,
+    ) -> Duration {
+        self.latency_seconds += (latency.as_secs_f64() - self.latency_seconds) * LATENCY_WEIGHT;
+        self.round_trip = self.round_trip.min(latency);
+        self.delivered_count += 1;
+        let drift_micros = ((now - self.active_at).as_micros() / MICROS_PER_DRIFT_MICRO) as u32;
+        self.active_at = now;
+        let one_way_micros = to_wrapping_micros(now).wrapping_sub(sent_at_micros);
+        let min_micros =
+            self.min_one_way_micros.unwrap_or(one_way_micros).wrapping_add(drift_micros);
+        let excess_micros = (one_way_micros.wrapping_sub(min_micros) as i32).max(0) as u32;
+        self.min_one_way_micros = Some(one_way_micros.wrapping_sub(excess_micros));
+        Duration::from_micros(excess_micros.into())
+    }
+}

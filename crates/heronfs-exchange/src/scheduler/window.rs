@@ -1,0 +1,94 @@
+//! The number of blocks that a reader keeps requested from all its sources together.
+//!
+//! Too few leave the link idle. Too many overflow its queue, and the losses stall single
+//! connections for a retransmission timeout. The window therefore follows the queueing delay
+//! that all sources have in common, which is that of the reader's own link.
+
+use std::time::Duration;
+
+use heronfs_proto::BootTime;
+
+const MIN_BLOCKS: f64 = 8.0;
+const MAX_BLOCKS: f64 = 384.0;
+/// The window grows for each block that was queued for less than this, and otherwise shrinks.
+const TARGET_QUEUE_DELAY: Duration = Duration::from_millis(10);
+/// In equilibrium, a fraction `DECREASE / (INCREASE + DECREASE)` of the blocks is below the target.
+const INCREASE_BLOCKS: f64 = 0.5;
+const DECREASE_BLOCKS: f64 = 0.1;
+/// The window covers at least this much time at the measured rate, so that other traffic that
+/// fills the queue cannot starve the reader.
+const MIN_DURATION_SECONDS: f64 = 0.020;
+/// The window covers at most this much time, for links whose queue is shorter than the target.
+const MAX_DURATION_SECONDS: f64 = 0.080;
+const RATE_INTERVAL: Duration = Duration::from_millis(20);
+const RATE_WEIGHT: f64 = 0.25;
+const LATENCY_WEIGHT: f64 = 0.1;
+const INITIAL_LATENCY: Duration = Duration::from_millis(10);
+
+#[derive(Debug)]
+pub(super) struct Window {
+    block_count: f64,
+    blocks_per_second: f64,
+    interval_start: BootTime,
+    interval_block_count: u32,
+    latency: Duration,
+}
+
+impl Window {
+    pub fn new() -> Self {
+        Self {
+            block_count: MIN_BLOCKS,
+            blocks_per_second: 0.0,
+            interval_start: BootTime::ZERO,
+            interval_block_count: 0,
+            latency: INITIAL_LATENCY,
+        }
+    }
+
+    pub fn block_count(&self) -> usize {
+        self.block_count as usize
+    }
+
+    /// Returns the usual time from a request to its block.
+    pub fn typical_latency(&self) -> Duration {
+        self.latency
+    }
+
+    /// Excludes the time without requests before `now` from the rate.
+    pub fn resume(&mut self, now: BootTime) {
+        (self.interval_start, self.interval_block_count) = (now, 0);
+    }
+
+    /// Records a block that arrived `latency` after its request, of which `queue_delay` was spent
+    /// in queues between the sockets. `round_trip` is the source's delay on idle links.
+    pub fn record_block(
+        &mut self,
+        now: BootTime,
+        latency: Duration,
+        queue_delay: Duration,
+        round_trip: Duration,
+    ) {
+        // One stalled block must not delay the hedging of the next.
+        let sample = latency.min(self.latency * 4);
+        self.latency = self.latency.mul_f64(1.0 - LATENCY_WEIGHT) + sample.mul_f64(LATENCY_WEIGHT);
+
+        self.interval_block_count += 1;
+        let elapsed = now - self.interval_start;
+        if elapsed >= RATE_INTERVAL {
+            let rate = f64::from(self.interval_block_count) / elapsed.as_secs_f64();
+            let weight = if self.blocks_per_second == 0.0 { 1.0 } else { RATE_WEIGHT };
+            self.blocks_per_second += (rate - self.blocks_per_second) * weight;
+            self.resume(now);
+        }
+
+        self.block_count +=
+            if queue_delay < TARGET_QUEUE_DELAY { INCREASE_BLOCKS } else { -DECREASE_BLOCKS };
+        let count_blocks = |seconds| self.blocks_per_second * (seconds + round_trip.as_secs_f64());
+        if self.blocks_per_second > 0.0 {
+            let (min, max) =
+                (self.blocks_per_second * MIN_DURATION_SECONDS, count_blocks(MAX_DURATION_SECONDS));
+            self.block_count = self.block_count.clamp(min, max);
+        }
+        self.block_count = self.block_count.clamp(MIN_BLOCKS, MAX_BLOCKS);
+    }
+}

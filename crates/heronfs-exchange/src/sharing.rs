@@ -1,0 +1,69 @@
+//! The block server of a reader, which serves its cache to other readers.
+
+use std::io;
+use std::net::SocketAddr;
+use std::sync::{Arc, Weak};
+
+use heronfs_net::ConnectionKind;
+use heronfs_proto::BlobId;
+use heronfs_proto::read::SharingReader;
+use tokio::task::JoinSet;
+use tokio_util::task::AbortOnDropHandle;
+
+use crate::block::{Block, BlockId};
+use crate::exchange::SharedExchange;
+use crate::server::{BlockProvider, serve_connection};
+
+/// A reader serves at most this many others, and closes further connections.
+const MAX_SERVED_READERS: usize = 48;
+
+/// Listens on `address`. Returns the bound address and the task that serves it.
+pub(crate) fn start_sharing(
+    exchange: &Arc<SharedExchange>,
+    address: SocketAddr,
+) -> io::Result<(SocketAddr, AbortOnDropHandle<()>)> {
+    let (network, weak_exchange) = (exchange.network.clone(), Arc::downgrade(exchange));
+    let mut listener = network.listen(address)?;
+    let bound_address = listener.local_address();
+    let task = exchange.spawn_task(async move {
+        let mut sessions = JoinSet::new();
+        loop {
+            let connection = listener.accept().await;
+            while sessions.try_join_next().is_some() {}
+            if connection.kind() == ConnectionKind::Read && sessions.len() < MAX_SERVED_READERS {
+                let (network, provider) = (network.clone(), CacheProvider(weak_exchange.clone()));
+                sessions
+                    .spawn(async move { serve_connection(&network, connection, provider).await });
+            }
+        }
+    });
+    Ok((bound_address, task))
+}
+
+struct CacheProvider(Weak<SharedExchange>);
+
+impl BlockProvider for CacheProvider {
+    fn read_block(&mut self, block_id: BlockId) -> Option<Block> {
+        self.0
+            .upgrade()?
+            .inspect_scheduler(|scheduler| scheduler.cache().get_block(block_id).cloned())
+    }
+
+    fn join_blob(&mut self, blob_id: BlobId, reader: Option<SharingReader>) -> Vec<SharingReader> {
+        if let (Some(exchange), Some(reader)) = (self.0.upgrade(), reader) {
+            exchange.update_scheduler(|scheduler, now| {
+                scheduler.handle_readers(now, blob_id, vec![reader], true)
+            });
+        }
+        Vec::new()
+    }
+
+    fn read_bitmap(&self, blob_id: BlobId, first_word_index: u32, words: &mut [u64]) {
+        let Some(exchange) = self.0.upgrade() else { return };
+        exchange.inspect_scheduler(|scheduler| {
+            for (word, word_index) in words.iter_mut().zip(first_word_index..) {
+                *word = scheduler.cache().get_word(blob_id, word_index);
+            }
+        });
+    }
+}
