@@ -1,0 +1,188 @@
+"""Benchmarks of single transfers. Each trial prints one JSON line."""
+
+import argparse
+import json
+import os
+import signal
+import socket
+import subprocess
+import threading
+import time
+from collections.abc import Callable
+from concurrent.futures import ThreadPoolExecutor
+from pathlib import Path
+
+from harness.adapter import Adapter, load_adapter_class, wait_until
+from harness.cli import ADAPTER_DIRECTORY, exit_on_signal
+from harness.cluster import TERMINATION_SIGNALS, create_cluster
+from harness.faults import FaultInjector
+from harness.host import Host
+from harness.roofline import measure_rate, measure_roofline, send_until_closed
+from harness.workload import MIB, ClusterSpec, ReaderSpec, SizeClass, Workload, WriterSpec
+
+PEER_COUNT = 16
+SMALL_FILE_COUNT = 10_000
+SMALL_FILE_BYTES = 16 << 10
+SEGMENT_MIB = 256
+TIMEOUT_S = 900
+# About the duration of one read of the night workload.
+READ_DURATION_S = 3
+
+
+class Trial:
+    """One fresh cluster, with one client host."""
+
+    def __init__(self, adapter: Adapter, size_mib: int) -> None:
+        self.adapter = adapter
+        self.cluster = adapter.cluster
+        self.host = self.cluster.readers[0]
+        self.others = [host for host in self.cluster.peers if host is not self.host]
+        self.injector = FaultInjector(self.cluster, adapter)
+        self.size_mib = size_mib
+        self.roofline = measure_roofline(self.host, self.others[0])
+        adapter.start_cluster()
+
+    def time_command(self, argv: list[str]) -> float:
+        start = time.monotonic()
+        self.host.run_command(argv, TIMEOUT_S)
+        return time.monotonic() - start
+
+    def create_file(self, size_mib: int) -> Path:
+        source = self.cluster.directory / "large"
+        with source.open("wb") as file:
+            for _ in range(size_mib):
+                file.write(os.urandom(MIB))
+        return source
+
+    def put_file(self, source: Path) -> dict[str, float]:
+        duration_s = self.time_command(self.adapter.build_put_argv(self.host, "large", source))
+        counts = (self.adapter.count_copies(self.injector.get_live_peers()) or {"": 0}).values()
+        return {
+            "duration_s": duration_s,
+            "slowdown": duration_s * self.roofline / source.stat().st_size,
+            "min_copies": min(counts),
+            "mean_copies": sum(counts) / len(counts),
+        }
+
+    def list_holders(self) -> list[Host]:
+        """Return the hosts, other than the client's, that store a heronfs chunk."""
+        return [host for host in self.others if any(host.data_directory.glob("chunks/*.*.*"))]
+
+
+def put_large_file(trial: Trial) -> dict[str, float]:
+    return trial.put_file(trial.create_file(trial.size_mib))
+
+
+def put_with_fault(trial: Trial, inject: Callable[[list[Host], int], None]) -> dict[str, float]:
+    """Apply `inject` to a holder as soon as one stores a chunk."""
+
+    def inject_fault() -> None:
+        wait_until(trial.list_holders, "the first chunk")
+        inject(trial.list_holders()[-1:], 0)
+
+    source = trial.create_file(trial.size_mib)
+    with ThreadPoolExecutor(1) as pool:
+        injection = pool.submit(inject_fault)
+        result = trial.put_file(source)
+        injection.result()
+    return result
+
+
+def copy_small_files(trial: Trial) -> dict[str, float]:
+    source, copy = trial.cluster.directory / "small", trial.cluster.directory / "copy"
+    for index in range(SMALL_FILE_COUNT):
+        path = source / f"{index // 100}" / f"{index}"
+        path.parent.mkdir(parents=True, exist_ok=True)
+        path.write_bytes(os.urandom(SMALL_FILE_BYTES))
+    put_s = trial.time_command(trial.adapter.build_put_tree_argv(trial.host, "small", source))
+    get_s = trial.time_command(trial.adapter.build_get_tree_argv(trial.host, "small", copy))
+    subprocess.run(["diff", "-r", source, copy], check=True)
+    link_s = SMALL_FILE_COUNT * SMALL_FILE_BYTES / trial.roofline
+    return {"put_s": put_s, "get_s": get_s, "link_s": link_s}
+
+
+def open_flow(sender: Host, receiver: Host) -> socket.socket:
+    with sender.call_in_namespace(lambda: socket.create_server((sender.address, 0))) as listener:
+        address = listener.getsockname()
+        flow = receiver.call_in_namespace(lambda: socket.create_connection(address, 10))
+        threading.Thread(target=send_until_closed, args=(listener.accept()[0],), daemon=True).start()
+    return flow
+
+
+def repair_segment(trial: Trial, has_load: bool) -> dict[str, float]:
+    """Power off four holders of one segment, and wait for the third copy.
+
+    With `has_load`, one TCP flow fills each direction of every live link, so the repair cannot
+    avoid a busy source or a busy target. The flows stand for readers in other processes.
+    """
+    trial.put_file(trial.create_file(min(trial.size_mib, SEGMENT_MIB)))
+    victims = trial.list_holders()[:4]
+    live = [host for host in trial.cluster.peers if host not in victims]
+    pairs = zip(live, live[1:] + live[:1], strict=True)
+    flows = [open_flow(sender, receiver) for sender, receiver in pairs if has_load]
+
+    def measure_worst_slowdown() -> float:
+        if not flows:
+            time.sleep(0.2)
+            return 0
+        with ThreadPoolExecutor(len(flows)) as pool:
+            rates = pool.map(lambda flow: measure_rate(flow, READ_DURATION_S), flows)
+            return trial.roofline / min(rates)
+
+    measure_worst_slowdown()
+    slowdown_before = measure_worst_slowdown()
+    trial.injector.power_off(victims, 0)
+    start, slowdowns = time.monotonic(), [measure_worst_slowdown()]
+    with ThreadPoolExecutor(1) as pool:
+        repair = pool.submit(
+            wait_until,
+            lambda: min((trial.adapter.count_copies(live) or {"": 0}).values()) >= 3,
+            "3 copies",
+            TIMEOUT_S,
+        )
+        while not repair.done():
+            slowdowns.append(measure_worst_slowdown())
+        repair.result()
+    result = {"repair_s": time.monotonic() - start}
+    if has_load:
+        result["slowdown_before"] = slowdown_before
+        result["slowdown_first_minute"] = max(slowdowns[: 60 // READ_DURATION_S])
+        result["slowdown_max"] = max(slowdowns)
+    return result
+
+
+SCENARIOS: dict[str, Callable[[Trial], dict[str, float]]] = {
+    "put": put_large_file,
+    "put-power-off": lambda trial: put_with_fault(trial, trial.injector.power_off),
+    "put-slow": lambda trial: put_with_fault(trial, trial.injector.throttle_links),
+    "small-files": copy_small_files,
+    "repair-idle": lambda trial: repair_segment(trial, has_load=False),
+    "repair-busy": lambda trial: repair_segment(trial, has_load=True),
+}
+
+
+def main() -> int:
+    parser = argparse.ArgumentParser(prog="transfers", description=__doc__)
+    parser.add_argument("scenario", choices=SCENARIOS)
+    parser.add_argument("--system", default="heronfs")
+    parser.add_argument("--binary", type=Path, help="executable of the system")
+    parser.add_argument("--link-mbit", type=float, default=200)
+    parser.add_argument("--size-mib", type=int, default=512)
+    parser.add_argument("--state-dir", type=Path, default=Path("/dev/shm"))
+    parser.add_argument("--log-dir", type=Path, help="directory that receives the daemon logs")
+    arguments = parser.parse_args()
+    for signal_number in TERMINATION_SIGNALS:
+        signal.signal(signal_number, exit_on_signal)
+    adapter_class = load_adapter_class(ADAPTER_DIRECTORY / f"{arguments.system}.py")
+    adapter = adapter_class(arguments.binary and arguments.binary.resolve())
+    version = adapter.check_installation()
+    spec = ClusterSpec(PEER_COUNT, arguments.link_mbit)
+    dataset = (SizeClass(1, arguments.size_mib, arguments.size_mib),)
+    workload = Workload("transfers", 1, TIMEOUT_S, spec, dataset, ReaderSpec(1), WriterSpec(), ())
+    with create_cluster(
+        workload, adapter.infrastructure_host_count, arguments.state_dir, arguments.log_dir
+    ) as adapter.cluster:
+        result = SCENARIOS[arguments.scenario](Trial(adapter, arguments.size_mib))
+    figures = {key: round(value, 3) for key, value in result.items()}
+    print(json.dumps({"scenario": arguments.scenario, "system": version, **figures}))
+    return 0
