@@ -136,9 +136,9 @@ impl Credential {
         &self.0.identity.name
     }
 
-    /// Returns the hash of the CA certificate, which identifies the cluster.
-    pub fn cluster_id(&self) -> [u8; 32] {
-        blake3::hash(&self.parts().authority_certificate).into()
+    /// Returns a short hash of the CA certificate, which identifies the cluster.
+    pub fn cluster_id(&self) -> String {
+        blake3::hash(&self.parts().authority_certificate).to_hex()[..16].to_owned()
     }
 
     /// Returns whether the credential holds the CA key, and so can issue others.

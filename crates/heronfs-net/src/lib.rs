@@ -16,6 +16,7 @@ mod pool;
 mod read_buffer;
 mod revocation;
 mod revocation_exchange;
+mod revocation_follower;
 mod signature;
 mod tls;
 mod trust;
@@ -36,6 +37,7 @@ pub use network::{CONNECT_TIMEOUT, ConnectError, HANDSHAKE_TIMEOUT, Network};
 pub use pool::{
     ControlEvent, ControlPool, MAX_CALLS_PER_CONNECTION, MAX_CONTROL_MESSAGE_BYTES, Responder,
 };
-pub use revocation_exchange::{REVOCATION_SYNC_INTERVAL, RevocationExchange};
+pub use revocation_exchange::RevocationExchange;
+pub use revocation_follower::RevocationFollower;
 pub use signature::SignatureError;
 pub use tls::describe_rejection;

@@ -157,7 +157,7 @@ impl ControlPool {
     }
 
     /// Returns the peers that the pool is connected to or is dialing, the last heard from first.
-    pub fn list_targets(&self) -> Vec<Target> {
+    pub(crate) fn list_targets(&self) -> Vec<Target> {
         let mut targets: Vec<_> = (self.state.lock_links().iter())
             .map(|(target, link)| (link.lock_state().last_received, *target))
             .collect();

@@ -23,9 +23,9 @@ use crate::network::Network;
 use crate::pool::ControlPool;
 
 /// A peer or a sharing reader compares its list with a peer's this often.
-pub const REVOCATION_SYNC_INTERVAL: Duration = Duration::from_secs(10);
+pub(crate) const REVOCATION_SYNC_INTERVAL: Duration = Duration::from_secs(10);
 
-const RETRY_INTERVAL: Duration = Duration::from_millis(250);
+pub(crate) const RETRY_INTERVAL: Duration = Duration::from_millis(250);
 const CALL_TIMEOUT: Duration = Duration::from_secs(3);
 const FILE_NAME: &str = "revocations";
 
@@ -35,7 +35,7 @@ fn compute_digest(names: &[String]) -> [u8; 32] {
 
 impl ControlPool {
     /// Adds the revocations that `target` knows to this process's. Returns whether any was new.
-    pub async fn fetch_revocations(&self, target: Target) -> Result<bool, CallError> {
+    pub(crate) async fn fetch_revocations(&self, target: Target) -> Result<bool, CallError> {
         let digest = compute_digest(&self.network().list_revocations());
         match timeout(CALL_TIMEOUT, self.call(target, Request::ListRevocations { digest })).await {
             Ok(Ok(Response::Revocations(names))) => Ok(self.network().add_revocations(names)),

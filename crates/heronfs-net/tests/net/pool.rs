@@ -14,15 +14,15 @@ use tokio_util::task::AbortOnDropHandle;
 
 use crate::{ANY_PORT, Cluster, await_with_timeout};
 
-struct TestPeer {
-    contact: Contact,
-    pool: ControlPool,
+pub struct TestPeer {
+    pub contact: Contact,
+    pub pool: ControlPool,
     events: Receiver<ControlEvent>,
     _accept_task: AbortOnDropHandle<()>,
 }
 
 impl TestPeer {
-    fn start(network: Network) -> Self {
+    pub fn start(network: Network) -> Self {
         let mut listener = network.listen(ANY_PORT).unwrap();
         let address = listener.local_address();
         let contact = Contact { peer_id: network.identity().key_id, address };
@@ -42,7 +42,7 @@ impl TestPeer {
         PeerMessage::Ring(RingMessage { sender, body: RingBody::Reachable(PeerId(number)) })
     }
 
-    async fn receive_event(&mut self) -> ControlEvent {
+    pub async fn receive_event(&mut self) -> ControlEvent {
         await_with_timeout(self.events.recv()).await.unwrap()
     }
 
