@@ -168,10 +168,10 @@ impl LocalCluster {
         command
     }
 
-    /// Counts the copies of each chunk on the disks of the running and paused peers.
+    /// Counts the copies of each chunk on the disks of the peers that are running and not paused.
     pub fn count_copies(&self) -> Result<BTreeMap<ChunkId, usize>, LocalError> {
         let mut copy_counts = BTreeMap::new();
-        for peer in self.peers.iter().filter(|peer| peer.is_running()) {
+        for peer in self.peers.iter().filter(|peer| peer.is_live()) {
             for chunk in peer.list_chunks()? {
                 *copy_counts.entry(chunk.chunk_id).or_default() += 1;
             }
@@ -182,6 +182,8 @@ impl LocalCluster {
     fn build_peer(&self, index: usize) -> LocalPeer {
         let mut command = self.build_client_command();
         command.env("HERONFS_CREDENTIAL", self.directory().join("credentials/peer.pem"));
+        // A development machine may have less free space than a workstation reserves.
+        command.env("HERONFS_RESERVE", "0");
         command.arg("peer").args(&self.options.peer_arguments);
         if let Some(zone_index) = index.checked_rem(self.options.zone_count) {
             command.arg(format!("--zone=zone-{zone_index}"));

@@ -30,6 +30,7 @@ struct Process {
     command: Command,
     /// Present until it is reaped, so its process ID is never one that was reused.
     child: Option<Child>,
+    is_paused: bool,
 }
 
 impl LocalPeer {
@@ -37,7 +38,11 @@ impl LocalPeer {
     pub(crate) fn new(mut command: Command, address: SocketAddr, directory: PathBuf) -> Self {
         command.arg("--listen").arg(address.to_string());
         command.arg("--data-dir").arg(directory.join("data"));
-        Self { address, directory, process: Mutex::new(Process { command, child: None }) }
+        Self {
+            address,
+            directory,
+            process: Mutex::new(Process { command, child: None, is_paused: false }),
+        }
     }
 
     /// Returns the address on which the peer listens.
@@ -65,6 +70,11 @@ impl LocalPeer {
     /// Returns whether the peer is running or paused.
     pub fn is_running(&self) -> bool {
         self.get_process_id().is_some()
+    }
+
+    /// Returns whether the peer is running and not paused.
+    pub fn is_live(&self) -> bool {
+        self.is_running() && !self.lock_process().is_paused
     }
 
     /// Starts the peer unless it is running, and waits until it listens.
@@ -98,11 +108,13 @@ impl LocalPeer {
     /// Sends SIGSTOP. The peer's connections stay open and silent, as after a power-off.
     pub fn pause(&self) {
         self.send_signal(Signal::STOP);
+        self.lock_process().is_paused = true;
     }
 
     /// Sends SIGCONT.
     pub fn resume(&self) {
         self.send_signal(Signal::CONT);
+        self.lock_process().is_paused = false;
     }
 
     /// Kills the peer and removes everything in its data directory except its identity.
@@ -131,7 +143,8 @@ impl LocalPeer {
         fs::create_dir_all(&self.directory).with_context("create", &self.directory)?;
         let log_path = self.log_path();
         let log = File::options().create(true).append(true).open(&log_path);
-        let Process { command, child } = &mut *self.lock_process();
+        let Process { command, child, is_paused } = &mut *self.lock_process();
+        *is_paused = false;
         let result = command.stderr(log.with_context("open", &log_path)?).spawn();
         // This closes the log, so that a large cluster holds no descriptor per peer.
         command.stderr(Stdio::null());

@@ -1,0 +1,27 @@
+//! Verified readers and writers, their records and the report, for the demo and the benchmarks.
+//!
+//! Clients run the real `heronfs` binary. All content derives from a seed, so any host can check
+//! any file, and the records of all hosts merge into one [`Report`].
+
+mod census;
+mod clients;
+mod content;
+mod dataset;
+mod main_job;
+mod parallel;
+mod promises;
+mod record;
+mod report;
+mod runner;
+mod statistics;
+
+pub use census::{build_inventory, list_blobs};
+pub use clients::{ShouldContinue, Workload, sleep_while};
+pub use content::{Content, derive_number};
+pub use dataset::{DataFile, Dataset};
+pub use main_job::{JobError, JobOptions, run_main_job};
+pub use parallel::run_in_parallel;
+pub use record::*;
+pub use report::{Phase, Report, ReportOptions};
+pub use runner::{CommandRunner, ListedFile};
+pub use statistics::Percentiles;

@@ -1,0 +1,92 @@
+//! `heronfs cp`
+
+use anyhow::ensure;
+use clap::Args;
+use futures::TryStreamExt;
+use heronfs_client::{Client, Error, OpenOptions, WriteOptions};
+use heronfs_proto::index::{Attributes, Entry, EntryKind, IndexError, ListedEntry, VersionId};
+use heronfs_proto::path::RemotePath;
+
+use crate::context::Context;
+use crate::exit::UsageError;
+use crate::progress::TransferProgress;
+use crate::remote_target::RemoteTarget;
+use crate::transfer::{ItemOutcome, TransferSummary};
+
+const MAX_CONCURRENT_COPIES: usize = 64;
+/// A copy between volumes buffers its read and its write.
+const MAX_CONCURRENT_TRANSFERS: usize = 4;
+
+#[derive(Args)]
+pub struct Arguments {
+    /// The file or directory, as /VOLUME/path
+    from: RemotePath,
+    /// The copy; a file keeps its name if this ends in /
+    to: RemoteTarget,
+    /// Copy the directory FROM as TO
+    #[arg(short, long, short_alias = 'R')]
+    recursive: bool,
+    /// Copy this current or retained version of a file
+    #[arg(long, value_name = "V", conflicts_with = "recursive")]
+    version: Option<VersionId>,
+}
+
+pub async fn run(arguments: Arguments, context: &Context) -> anyhow::Result<()> {
+    let Arguments { from, to, recursive, version } = arguments;
+    let client = context.connect().await?;
+    let entry = client.stat_version(&from, version).await?;
+    let is_transfer = from.volume != to.path.volume;
+    let progress = is_transfer.then(|| TransferProgress::start(&client, None));
+    if !entry.is_directory() {
+        let to = to.resolve(from.path.file_name())?;
+        let copy = copy_entry(&client, &from, &entry, &to).await?;
+        drop(progress);
+        return context.print_entry(&to, &copy);
+    }
+    ensure!(recursive, UsageError(format!("{from} is a directory; use cp -r")));
+    let to = to.path;
+    if !is_transfer && to.path.strip_prefix(&from.path).is_some() {
+        let error = Error::from(IndexError::AlreadyExists(from.to_string()));
+        return Err(anyhow::Error::from(error).context(format!("cannot copy {from} into itself")));
+    }
+    copy_entry(&client, &from, &entry, &to).await?;
+    let copy_descendant = async |ListedEntry { path, entry }| {
+        let destination = to.join(path.strip_prefix(&from.path).unwrap_or_default())?;
+        copy_entry(&client, &from.with_path(path), &entry, &destination).await?;
+        anyhow::Ok(ItemOutcome::from_entry(&entry))
+    };
+    let results = client.list(&from, true).err_into().map_ok(copy_descendant);
+    let concurrency = if is_transfer { MAX_CONCURRENT_TRANSFERS } else { MAX_CONCURRENT_COPIES };
+    let summary = TransferSummary::collect(results.try_buffer_unordered(concurrency)).await?;
+    drop(progress);
+    summary.report(context)
+}
+
+async fn copy_entry(
+    client: &Client,
+    from: &RemotePath,
+    entry: &Entry,
+    to: &RemotePath,
+) -> Result<Entry, Error> {
+    let (mode, modified, metadata) = (entry.mode, entry.modified, entry.metadata.clone());
+    let attributes =
+        Attributes { mode: Some(mode), modified: Some(modified), metadata: Some(metadata) };
+    let options = WriteOptions { attributes, ..WriteOptions::default() };
+    let version = Some(entry.version);
+    match &entry.kind {
+        EntryKind::Directory => client.create_directory(to, options).await,
+        EntryKind::Symlink { target } => client.create_symlink(to, target.clone(), options).await,
+        EntryKind::File if from.volume == to.volume => {
+            client.copy(from, version, to, options).await
+        }
+        EntryKind::File => {
+            let mut stream =
+                client.read(from, OpenOptions { version, ..OpenOptions::default() }).await?;
+            let mut upload = client.start_upload(&to.volume, entry.size);
+            while let Some(bytes) = stream.next().await? {
+                upload.write(&bytes).await?;
+            }
+            client.commit(to, upload.finish().await?, options).await
+        }
+    }
+}

@@ -1,0 +1,123 @@
+//! `heronfs fsck`
+
+use std::collections::BTreeMap;
+
+use clap::Args;
+use futures::TryStreamExt;
+use heronfs_client::{Client, Error, ErrorKind, FileHealth, FsckSummary};
+use heronfs_proto::MIN_COPIES;
+use heronfs_proto::path::RemotePath;
+use serde_json::json;
+
+use crate::context::Context;
+use crate::output::{Output, escape_text, print_message};
+use crate::units::Size;
+
+#[derive(Args)]
+pub struct Arguments {
+    /// A file or a directory, as /VOLUME/path [default: every volume that you can read]
+    remote: Option<RemotePath>,
+    /// List every file, not only those with a chunk below 3 copies
+    #[arg(short, long)]
+    all: bool,
+}
+
+pub async fn run(Arguments { remote, all }: Arguments, context: &Context) -> anyhow::Result<()> {
+    let client = context.connect().await?;
+    let mut check =
+        Check { output: context.open_output(), summary: FsckSummary::default(), lists_all: all };
+    let mut unavailable_volume_count = 0;
+    if let Some(remote) = remote {
+        check.check_tree(&client, &remote).await?;
+    } else {
+        for volume in client.list_volumes().try_collect::<Vec<_>>().await? {
+            let root = RemotePath::from_volume(volume.name);
+            let Err(error) = check.check_tree(&client, &root).await else { continue };
+            match error.downcast_ref().map(Error::kind) {
+                Some(ErrorKind::PermissionDenied) => {}
+                Some(ErrorKind::Unavailable) => unavailable_volume_count += 1,
+                _ => return Err(error),
+            }
+            print_message(format_args!("{root} is not checked: {error}"));
+        }
+    }
+    match (check.finish()?.unreadable_file_count, unavailable_volume_count) {
+        (0, 0) => Ok(()),
+        (0, count) => Err(Error::Unavailable(format!("{count} volumes do not answer")).into()),
+        (count, _) => Err(Error::Unavailable(format!("{count} files are unreadable")).into()),
+    }
+}
+
+struct Check {
+    output: Output,
+    summary: FsckSummary,
+    lists_all: bool,
+}
+
+impl Check {
+    async fn check_tree(&mut self, client: &Client, root: &RemotePath) -> anyhow::Result<()> {
+        let mut files = client.check_files(root);
+        while let Some(file) = files.try_next().await? {
+            self.summary.add_file(&file);
+            if self.lists_all || file.is_at_risk() {
+                self.write_file(&file)?;
+            }
+        }
+        Ok(())
+    }
+
+    fn write_file(&mut self, file: &FileHealth) -> anyhow::Result<()> {
+        let state = match (file.is_unreadable(), file.is_at_risk()) {
+            (true, _) => "unreadable",
+            (_, true) => "at-risk",
+            _ => "healthy",
+        };
+        let path = file.path.to_string();
+        let record = json!({
+            "path": path,
+            "state": state,
+            "min_copy_count": file.get_min_copy_count(),
+            "chunks_by_copy_count": list_buckets(&file.copy_histogram),
+        });
+        let (histogram, path) = (format_histogram(&file.copy_histogram), escape_text(&path));
+        Ok(self.output.write_record(&record, format_args!("{state:10}  {path}: {histogram}"))?)
+    }
+
+    fn finish(mut self) -> anyhow::Result<FsckSummary> {
+        let FsckSummary {
+            file_count,
+            file_bytes,
+            copy_histogram,
+            at_risk_file_count,
+            unreadable_file_count,
+        } = self.summary;
+        self.output.write_record(
+            &json!({
+                "file_count": file_count,
+                "size": file_bytes,
+                "chunks_by_copy_count": list_buckets(&copy_histogram),
+                "at_risk_file_count": at_risk_file_count,
+                "unreadable_file_count": unreadable_file_count,
+            }),
+            format_args!(
+                "{file_count} files ({}): {}\n\
+                 {at_risk_file_count} files below {MIN_COPIES} copies, {unreadable_file_count} unreadable",
+                Size(file_bytes),
+                format_histogram(&copy_histogram)
+            ),
+        )?;
+        self.output.finish()?;
+        Ok(self.summary)
+    }
+}
+
+fn list_buckets(histogram: &[u64]) -> BTreeMap<usize, u64> {
+    histogram.iter().copied().enumerate().filter(|(_, chunk_count)| *chunk_count > 0).collect()
+}
+
+fn format_histogram(histogram: &[u64]) -> String {
+    let format_bucket =
+        |(copy_count, chunk_count)| format!("{chunk_count} chunks with {copy_count} copies");
+    let buckets = Vec::from_iter(list_buckets(histogram).into_iter().map(format_bucket));
+    if buckets.is_empty() { "no chunks".to_owned() } else { buckets.join(", ") }
+}

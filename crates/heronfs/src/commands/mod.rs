@@ -1,0 +1,155 @@
+//! The subcommands. Each module has its clap arguments and a `run` function.
+
+mod bootstrap;
+mod cat;
+mod cp;
+mod demo;
+mod dev;
+mod du;
+mod fsck;
+mod get;
+mod init;
+mod inspect;
+mod ls;
+mod mkdir;
+mod mv;
+mod peer;
+mod put;
+mod restore;
+mod retire;
+mod rm;
+mod scrub;
+mod stat;
+mod status;
+mod undelete;
+mod versions;
+mod volume;
+
+use std::{mem, thread};
+
+use clap::Subcommand;
+pub use peer::PeerSettings;
+
+use crate::context::Context;
+
+/// More workers cost start-up time and thread IDs, and one client cannot use them.
+const MAX_WORKER_THREADS: usize = 4;
+const MAX_BLOCKING_THREADS: usize = 64;
+
+#[derive(Subcommand)]
+pub enum Command {
+    /// Run the main job on a temporary cluster on this machine, and report
+    Demo(demo::Arguments),
+    /// Run a cluster on this machine, with the volume /data, until Ctrl-C
+    Dev(dev::Arguments),
+    /// Create the credentials of a new cluster, offline
+    Init(init::Arguments),
+    /// Run a storage peer in the foreground
+    Peer(PeerSettings),
+    /// Found the index of a new cluster; a repeat changes nothing
+    Bootstrap(bootstrap::Arguments),
+    /// Create and administer volumes, the top-level directories
+    #[command(subcommand)]
+    Volume(volume::Command),
+
+    /// Store a file, a tree or standard input
+    Put(put::Arguments),
+    /// Download a file or a tree
+    Get(get::Arguments),
+    /// Write a file to standard output
+    Cat(cat::Arguments),
+    /// List a directory
+    Ls(ls::Arguments),
+    /// Show the size, version and hash of an entry
+    Stat(stat::Arguments),
+    /// Show the total size of a directory and of each of its subdirectories
+    Du(du::Arguments),
+    /// Remove a file or a tree; its versions are retained
+    Rm(rm::Arguments),
+    /// Create a directory and its parents
+    Mkdir(mkdir::Arguments),
+    /// Rename a file or a directory atomically, within a volume
+    Mv(mv::Arguments),
+    /// Copy a file or a tree; within a volume no data is transferred
+    Cp(cp::Arguments),
+    /// List the current and retained versions of a file
+    Versions(versions::Arguments),
+    /// Make a retained version of a file current again
+    Restore(restore::Arguments),
+    /// Restore a removed file or tree from its last versions
+    Undelete(undelete::Arguments),
+
+    /// Show one peer's own view
+    Status(status::Arguments),
+    /// Count the live copies of every chunk
+    Fsck(fsck::Arguments),
+    /// Re-hash one peer's chunks now
+    Scrub(scrub::Arguments),
+    /// Move a peer's chunks and index roles away, so that it can be wiped
+    Retire(retire::Arguments),
+    /// List the chunks in a data directory, without the network
+    Inspect(inspect::Arguments),
+}
+
+impl Command {
+    /// Returns whether the command serves until it is stopped, and so logs by default.
+    pub fn is_daemon(&self) -> bool {
+        matches!(self, Self::Peer(_))
+    }
+
+    /// Runs the command to its end.
+    pub fn run(self, context: &Context) -> anyhow::Result<()> {
+        match self {
+            Self::Peer(arguments) => peer::run(arguments, context),
+            command => block_on(async {
+                let result = command.run_async(context).await;
+                context.close().await;
+                result
+            }),
+        }
+    }
+
+    async fn run_async(self, context: &Context) -> anyhow::Result<()> {
+        match self {
+            Self::Init(arguments) => init::run(arguments, context),
+            Self::Inspect(arguments) => inspect::run(arguments, context),
+            Self::Peer(_) => unreachable!("the peer creates its own runtimes"),
+            Self::Demo(arguments) => demo::run(arguments, context).await,
+            Self::Dev(arguments) => dev::run(arguments, context).await,
+            Self::Bootstrap(arguments) => bootstrap::run(arguments, context).await,
+            Self::Volume(command) => volume::run(command, context).await,
+            Self::Put(arguments) => put::run(arguments, context).await,
+            Self::Get(arguments) => get::run(arguments, context).await,
+            Self::Cat(arguments) => cat::run(arguments, context).await,
+            Self::Ls(arguments) => ls::run(arguments, context).await,
+            Self::Stat(arguments) => stat::run(arguments, context).await,
+            Self::Du(arguments) => du::run(arguments, context).await,
+            Self::Rm(arguments) => rm::run(arguments, context).await,
+            Self::Mkdir(arguments) => mkdir::run(arguments, context).await,
+            Self::Mv(arguments) => mv::run(arguments, context).await,
+            Self::Cp(arguments) => cp::run(arguments, context).await,
+            Self::Versions(arguments) => versions::run(arguments, context).await,
+            Self::Restore(arguments) => restore::run(arguments, context).await,
+            Self::Undelete(arguments) => undelete::run(arguments, context).await,
+            Self::Status(arguments) => status::run(arguments, context).await,
+            Self::Fsck(arguments) => fsck::run(arguments, context).await,
+            Self::Scrub(arguments) => scrub::run(arguments, context).await,
+            Self::Retire(arguments) => retire::run(arguments, context).await,
+        }
+    }
+}
+
+/// Runs `command` on this thread, and its tasks on worker threads. The command may therefore
+/// block on standard output without stalling any connection.
+fn block_on(command: impl Future<Output = anyhow::Result<()>>) -> anyhow::Result<()> {
+    let core_count = thread::available_parallelism().map_or(1, usize::from);
+    let runtime = tokio::runtime::Builder::new_multi_thread()
+        .worker_threads(core_count.min(MAX_WORKER_THREADS))
+        .max_blocking_threads(MAX_BLOCKING_THREADS)
+        .enable_all()
+        .build()?;
+    let result = runtime.block_on(command);
+    // The process exits next, so stopping the tasks and joining the threads would only add delay.
+    mem::forget(runtime);
+    result
+}

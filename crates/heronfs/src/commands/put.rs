@@ -1,0 +1,93 @@
+//! `heronfs put`
+
+use std::ffi::OsStr;
+use std::fs::File;
+use std::io;
+use std::os::fd::AsFd;
+use std::path::{Path, PathBuf};
+
+use anyhow::{Context as _, ensure};
+use clap::Args;
+use heronfs_client::{Client, WriteOptions};
+use heronfs_proto::index::{Condition, VersionId};
+
+use crate::context::Context;
+use crate::exit::UsageError;
+use crate::progress::TransferProgress;
+use crate::remote_target::RemoteTarget;
+use crate::transfer::{read_attributes, upload_tree};
+use crate::units::Size;
+
+#[derive(Args)]
+pub struct Arguments {
+    /// A local file or directory, or - for standard input
+    local: PathBuf,
+    /// The destination, as /VOLUME/path; a file keeps its name if this ends in /
+    remote: RemoteTarget,
+    /// Store the directory LOCAL as REMOTE, skipping files that are already identical
+    #[arg(short, long, short_alias = 'R')]
+    recursive: bool,
+    /// Replace the file only if this is its current version
+    #[arg(long, value_name = "V", conflicts_with = "recursive")]
+    if_version: Option<VersionId>,
+    /// Store the file only if REMOTE does not exist
+    #[arg(long, conflicts_with_all = ["recursive", "if_version"])]
+    if_absent: bool,
+    /// Refuse the write unless the input has this size, so that a broken pipe stores nothing
+    #[arg(long, value_name = "SIZE", conflicts_with = "recursive")]
+    size: Option<Size>,
+}
+
+pub async fn run(arguments: Arguments, context: &Context) -> anyhow::Result<()> {
+    let client = context.connect().await?;
+    let Arguments { local, remote, recursive, .. } = &arguments;
+    if is_standard_input(local) || !local.is_dir() {
+        return put_file(&client, arguments, context).await;
+    }
+    ensure!(*recursive, UsageError(format!("{} is a directory; use put -r", local.display())));
+    upload_tree(&client, local, &remote.path).await?.report(context)
+}
+
+fn is_standard_input(local: &Path) -> bool {
+    local.as_os_str() == "-"
+}
+
+async fn put_file(client: &Client, arguments: Arguments, context: &Context) -> anyhow::Result<()> {
+    let Arguments { local, remote, if_version, if_absent, size, .. } = arguments;
+    let (file, name) = if is_standard_input(&local) {
+        (io::stdin().as_fd().try_clone_to_owned().map(File::from), None)
+    } else {
+        (File::open(&local), local.file_name().and_then(OsStr::to_str))
+    };
+    let file = file.with_context(|| format!("cannot open {}", local.display()))?;
+    let remote = remote.resolve(name)?;
+    let metadata = Some(file.metadata()?).filter(|metadata| metadata.is_file());
+    let expected_bytes = size.map(|size| size.0).or(metadata.as_ref().map(|file| file.len()));
+
+    let progress = TransferProgress::start(client, expected_bytes);
+    let upload = client.start_upload(&remote.volume, expected_bytes.unwrap_or(0));
+    let content = upload.finish_with_file(file.try_clone()?).await?;
+    if let Some(Size(size)) = size {
+        let length = content.length();
+        ensure!(
+            length == size,
+            "the input has {length} bytes, expected {size}; nothing was stored"
+        );
+    }
+    let attributes = metadata.as_ref().map(read_attributes);
+    if let Some(before) = metadata {
+        let after = file.metadata()?;
+        let is_unchanged = (before.len(), before.modified()?) == (after.len(), after.modified()?);
+        ensure!(is_unchanged, "{} changed while it was read; nothing was stored", local.display());
+    }
+    let condition = if if_absent {
+        Condition::Absent
+    } else {
+        if_version.map_or(Condition::Always, Condition::Version)
+    };
+    let attributes = attributes.filter(|_| name.is_some()).unwrap_or_default();
+    let options = WriteOptions { condition, attributes, ..WriteOptions::default() };
+    let entry = client.commit(&remote, content, options).await?;
+    drop(progress);
+    context.print_entry(&remote, &entry)
+}

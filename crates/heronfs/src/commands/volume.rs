@@ -1,0 +1,60 @@
+//! `heronfs volume`
+
+use clap::Subcommand;
+use heronfs_proto::index::Mutation;
+use heronfs_proto::path::{Name, PathError};
+use serde_json::json;
+
+use crate::context::Context;
+use crate::units::TimeSpan;
+
+#[derive(Subcommand)]
+pub enum Command {
+    /// Create a volume
+    Create {
+        /// Its name, the first name of its paths
+        #[arg(value_parser = parse_volume_name)]
+        name: Name,
+    },
+    /// Set or show how long replaced and removed versions are retained
+    Retention {
+        /// The volume
+        #[arg(value_parser = parse_volume_name)]
+        volume: Name,
+        /// The new retention, such as 0s, 1h or 7d
+        duration: Option<TimeSpan>,
+    },
+}
+
+/// Parses `NAME`, or `/NAME` as it appears in paths.
+pub fn parse_volume_name(text: &str) -> Result<Name, PathError> {
+    text.strip_prefix('/').unwrap_or(text).parse()
+}
+
+pub async fn run(command: Command, context: &Context) -> anyhow::Result<()> {
+    match command {
+        Command::Create { name } => create_volume(name, context).await,
+        Command::Retention { volume, duration } => set_retention(volume, duration, context).await,
+    }
+}
+
+async fn create_volume(name: Name, context: &Context) -> anyhow::Result<()> {
+    let volume_id = context.connect().await?.create_volume(&name).await?;
+    let record = json!({"volume": name, "volume_id": volume_id.to_string()});
+    Ok(context.print_record(&record, format_args!("Created the volume /{name}."))?)
+}
+
+async fn set_retention(
+    volume: Name,
+    duration: Option<TimeSpan>,
+    context: &Context,
+) -> anyhow::Result<()> {
+    let client = context.connect().await?;
+    let retention = match duration {
+        Some(span) => client.mutate(&volume, Mutation::SetRetention(span.0)).await.map(|_| span)?,
+        None => TimeSpan(client.get_volume_info(&volume).await?.retention),
+    };
+    let record = json!({"volume": volume, "retention_seconds": retention.0.as_secs()});
+    Ok(context
+        .print_record(&record, format_args!("/{volume} retains versions for {retention}."))?)
+}

@@ -1,0 +1,136 @@
+//! The common options. An argument overrides an environment variable, which overrides the file.
+
+use std::net::SocketAddr;
+use std::path::{Path, PathBuf};
+use std::{env, fs};
+
+use clap::Args;
+use clap::builder::BoolishValueParser;
+use serde::Deserialize;
+use toml::de::DeTable;
+
+use crate::commands::PeerSettings;
+use crate::exit::UsageError;
+use crate::units::{HostPort, TimeSpan};
+
+const SYSTEM_CONFIGURATION_PATH: &str = "/etc/heronfs/config.toml";
+
+/// The options that every subcommand accepts.
+#[derive(Args)]
+pub struct GlobalArguments {
+    /// TOML configuration file [default: ~/.config/heronfs/config.toml, /etc/heronfs/config.toml]
+    #[arg(long, global = true, env = "HERONFS_CONFIG", value_name = "FILE")]
+    config: Option<PathBuf>,
+    #[command(flatten)]
+    settings: Settings,
+    /// Print results as JSON, one object per line
+    #[arg(long, global = true)]
+    pub json: bool,
+}
+
+/// The common options that are also keys of the configuration file.
+#[derive(Args, Debug, Default, Deserialize)]
+#[serde(default, deny_unknown_fields, rename_all = "kebab-case")]
+pub struct Settings {
+    /// Credential file, from `heronfs init` or `heronfs credential create`
+    #[arg(long, global = true, env = "HERONFS_CREDENTIAL", value_name = "FILE")]
+    pub credential: Option<PathBuf>,
+    /// Address of any peer; repeatable or comma-separated
+    #[arg(long = "seed", global = true, env = "HERONFS_SEEDS", value_name = "HOST:PORT")]
+    #[arg(value_delimiter = ',', hide_env_values = true)]
+    pub seeds: Vec<HostPort>,
+    /// Building or other failure domain of this machine
+    #[arg(long, global = true, env = "HERONFS_ZONE", value_name = "NAME")]
+    pub zone: Option<String>,
+    /// Directory of the client's cache
+    #[arg(long, global = true, env = "HERONFS_CACHE_DIR", value_name = "DIR")]
+    #[serde(alias = "cache_dir")]
+    pub cache_dir: Option<PathBuf>,
+    /// Fail after this long without progress [default: 30s]
+    #[arg(long, global = true, env = "HERONFS_TIMEOUT", value_name = "DURATION")]
+    pub timeout: Option<TimeSpan>,
+    /// Address on which a reader shares verified blocks [default: an ephemeral port]
+    #[arg(long, global = true, env = "HERONFS_SHARE_LISTEN", value_name = "IP:PORT")]
+    #[serde(alias = "share_listen")]
+    pub share_listen: Option<SocketAddr>,
+    /// Do not share blocks with other readers
+    #[arg(long, global = true, env = "HERONFS_NO_SHARE", value_parser = BoolishValueParser::new())]
+    #[arg(num_args = 0..=1, require_equals = true, default_missing_value = "true")]
+    #[arg(value_name = "BOOL")]
+    #[serde(alias = "no_share")]
+    pub no_share: Option<bool>,
+    /// Log level or filter, such as `debug` or `heronfs_ring=trace`
+    #[arg(long, global = true, env = "HERONFS_LOG", value_name = "FILTER")]
+    pub log: Option<String>,
+    /// The `[peer]` table.
+    #[arg(skip)]
+    pub peer: PeerSettings,
+}
+
+impl GlobalArguments {
+    /// Completes the arguments from the configuration file, if there is one.
+    pub fn resolve_settings(self) -> Result<Settings, UsageError> {
+        let Some(path) = self.config.or_else(find_default_file) else { return Ok(self.settings) };
+        let (arguments, file) = (self.settings, load_file(&path)?);
+        Ok(Settings {
+            credential: arguments.credential.or(file.credential),
+            seeds: if arguments.seeds.is_empty() { file.seeds } else { arguments.seeds },
+            zone: arguments.zone.or(file.zone),
+            cache_dir: arguments.cache_dir.or(file.cache_dir),
+            timeout: arguments.timeout.or(file.timeout),
+            share_listen: arguments.share_listen.or(file.share_listen),
+            no_share: arguments.no_share.or(file.no_share),
+            log: arguments.log.or(file.log),
+            peer: file.peer,
+        })
+    }
+}
+
+fn find_default_file() -> Option<PathBuf> {
+    let user_directory = env::var_os("XDG_CONFIG_HOME")
+        .filter(|directory| !directory.is_empty())
+        .map(PathBuf::from)
+        .or_else(|| Some(env::home_dir()?.join(".config")));
+    let user_path = user_directory.map(|directory| directory.join("heronfs/config.toml"));
+    user_path.into_iter().chain([SYSTEM_CONFIGURATION_PATH.into()]).find(|path| path.exists())
+}
+
+/// Reads the file at `path`. Its relative paths start at its own directory.
+fn load_file(path: &Path) -> Result<Settings, UsageError> {
+    let text = fs::read_to_string(path).map_err(|error| {
+        UsageError(format!("cannot read the configuration file {}: {error}", path.display()))
+    })?;
+    let mut settings: Settings = toml::from_str(&text).map_err(|error| {
+        UsageError(format!("{}{}", path.display(), describe_error(&text, &error)))
+    })?;
+    let paths = [&mut settings.credential, &mut settings.cache_dir, &mut settings.peer.data_dir];
+    for value in paths.into_iter().flatten() {
+        *value = match (value.strip_prefix("~"), env::home_dir()) {
+            (Ok(rest), Some(home_directory)) => home_directory.join(rest),
+            _ => path.parent().unwrap_or(path).join(&value),
+        };
+    }
+    Ok(settings)
+}
+
+/// Formats `error` with its line number and its key, or else the text of its line.
+fn describe_error(text: &str, error: &toml::de::Error) -> String {
+    let Some(before) = error.span().and_then(|span| text.get(..span.start)) else {
+        return format!(": {}", error.message());
+    };
+    let line_index = before.matches('\n').count();
+    let key = DeTable::parse(text).ok().and_then(|table| find_key(table.get_ref(), before.len()));
+    let subject = key.unwrap_or_else(|| text.lines().nth(line_index).unwrap_or("").trim().into());
+    format!(", line {}: `{subject}`: {}", line_index + 1, error.message())
+}
+
+/// Returns the dotted name of the innermost key whose text or value includes `offset`.
+fn find_key(table: &DeTable<'_>, offset: usize) -> Option<String> {
+    table.iter().find_map(|(key, value)| {
+        match value.get_ref().as_table().and_then(|table| find_key(table, offset)) {
+            Some(inner_key) => Some(format!("{key}.{inner_key}")),
+            None => (key.span().contains(&offset) || value.span().contains(&offset))
+                .then(|| key.to_string()),
+        }
+    })
+}

@@ -1,0 +1,154 @@
+//! What every subcommand receives: the common settings, the client and the output.
+
+use std::fmt::Display;
+use std::net::SocketAddr;
+use std::path::Path;
+use std::sync::OnceLock;
+use std::time::{Duration, SystemTime};
+
+use futures::future::{join_all, select_ok};
+use futures::{FutureExt, TryFutureExt};
+use heronfs_client::{Client, ClientConfig, DEFAULT_TIMEOUT, Error, Sharing};
+use heronfs_net::Credential;
+use heronfs_proto::index::Entry;
+use heronfs_proto::path::RemotePath;
+use serde::Serialize;
+
+use crate::configuration::{GlobalArguments, Settings};
+use crate::exit::UsageError;
+use crate::output::{Output, OutputError, describe_entry, print_message};
+use crate::units::HostPort;
+
+/// The common options, after the environment and the configuration file are applied.
+pub struct Context {
+    /// The settings.
+    pub settings: Settings,
+    /// Whether `--json` was given.
+    pub is_json: bool,
+    client: OnceLock<Client>,
+}
+
+impl Context {
+    /// Reads the configuration file.
+    pub fn load(arguments: GlobalArguments) -> anyhow::Result<Self> {
+        Ok(Self {
+            is_json: arguments.json,
+            settings: arguments.resolve_settings()?,
+            client: OnceLock::new(),
+        })
+    }
+
+    /// Returns the value of `--credential`.
+    pub fn get_credential_path(&self) -> Result<&Path, UsageError> {
+        let path = self.settings.credential.as_deref();
+        path.ok_or_else(|| UsageError::for_missing("--credential", "HERONFS_CREDENTIAL"))
+    }
+
+    /// Reads the credential, and warns if it expires soon.
+    pub fn load_credential(&self) -> anyhow::Result<Credential> {
+        let credential = Credential::load(self.get_credential_path()?)?;
+        if let Some(warning) = credential.get_expiry_warning(SystemTime::now()) {
+            print_message(format_args!("warning: {warning}"));
+        }
+        Ok(credential)
+    }
+
+    /// Returns the value of `--timeout`.
+    pub fn get_timeout(&self) -> Duration {
+        self.settings.timeout.map_or(DEFAULT_TIMEOUT, |timeout| timeout.0)
+    }
+
+    /// Returns the unresolved seeds.
+    pub fn list_seeds(&self) -> Vec<String> {
+        self.settings.seeds.iter().map(|seed| seed.0.clone()).collect()
+    }
+
+    /// Creates a client. It opens no connection until its first operation.
+    pub async fn connect(&self) -> anyhow::Result<Client> {
+        let client = self.connect_with(&self.load_credential()?, &self.settings.seeds).await?;
+        Ok(self.client.get_or_init(|| client).clone())
+    }
+
+    /// Creates a client for calls to `peer`, which needs no seeds, and resolves its address.
+    pub async fn connect_to_peer(&self, peer: HostPort) -> anyhow::Result<(Client, SocketAddr)> {
+        let client = self.connect_with(&self.load_credential()?, &[peer]).await?;
+        let seeds = &client.config().seeds;
+        // A name such as localhost has several addresses, and the peer listens on one of them.
+        let reach_address =
+            |address| client.get_peer_status(address).map_ok(move |_| address).boxed();
+        let address = select_ok(seeds.iter().copied().map(reach_address)).await?.0;
+        Ok((client, address))
+    }
+
+    /// Lets the client report its discarded uploads. Returns at once if it has none.
+    pub async fn close(&self) {
+        if let Some(client) = self.client.get() {
+            client.close().await;
+        }
+    }
+
+    /// Creates a client with another `credential` or other `seeds`.
+    pub async fn connect_with(
+        &self,
+        credential: &Credential,
+        seeds: &[HostPort],
+    ) -> anyhow::Result<Client> {
+        let settings = &self.settings;
+        let is_sharing = settings.no_share != Some(true);
+        let config = ClientConfig {
+            zone: settings.zone.clone().unwrap_or_default(),
+            cache_directory: settings.cache_dir.clone(),
+            sharing: if is_sharing {
+                Sharing::Enabled(settings.share_listen)
+            } else {
+                Sharing::Disabled
+            },
+            timeout: self.get_timeout(),
+            ..ClientConfig::new(self.resolve_addresses(seeds).await?)
+        };
+        Ok(Client::new(credential, config)?)
+    }
+
+    /// Resolves `hosts` concurrently. It fails only if none resolves within the timeout.
+    pub async fn resolve_addresses(&self, hosts: &[HostPort]) -> anyhow::Result<Vec<SocketAddr>> {
+        let resolve_host = async |HostPort(host): &HostPort| {
+            let result =
+                tokio::time::timeout(self.get_timeout(), tokio::net::lookup_host(host)).await;
+            let result = result.unwrap_or_else(|elapsed| Err(elapsed.into()));
+            result.map(Vec::from_iter).map_err(|error| format!("cannot resolve {host}: {error}"))
+        };
+        let results = join_all(hosts.iter().map(resolve_host)).await;
+        let addresses = Vec::from_iter(results.iter().flatten().flatten().copied());
+        match results.into_iter().find_map(Result::err) {
+            _ if !addresses.is_empty() => Ok(addresses),
+            Some(cause) => Err(Error::Unavailable(cause).into()),
+            None => Err(UsageError::for_missing("--seed", "HERONFS_SEEDS").into()),
+        }
+    }
+
+    /// Opens standard output for many records.
+    pub fn open_output(&self) -> Output {
+        Output::open(self.is_json)
+    }
+
+    /// Prints `record` as one JSON line with `--json`, and otherwise `text`.
+    pub fn print_record(
+        &self,
+        record: &impl Serialize,
+        text: impl Display,
+    ) -> Result<(), OutputError> {
+        let mut output = self.open_output();
+        output.write_record(record, text)?;
+        output.finish()
+    }
+
+    /// Prints `record` with `--json`, and otherwise nothing.
+    pub fn print_json(&self, record: &impl Serialize) -> Result<(), OutputError> {
+        if self.is_json { self.print_record(record, "") } else { Ok(()) }
+    }
+
+    /// Prints the `entry` that a command wrote or read with `--json`, and otherwise nothing.
+    pub fn print_entry(&self, path: &RemotePath, entry: &Entry) -> anyhow::Result<()> {
+        Ok(self.print_json(&describe_entry(path, entry))?)
+    }
+}

@@ -1,0 +1,94 @@
+//! Exit codes and the one-line cause of a failure.
+
+use std::process;
+
+use clap::error::ErrorKind;
+use heronfs_net::CredentialError;
+
+use crate::output::{OutputError, escape_text, print_message};
+
+/// The end of `heronfs --help`.
+pub const EXIT_CODE_HELP: &str = "Exit codes:
+  0  success; a write is acknowledged
+  1  other error
+  2  usage error
+  3  not found
+  4  unavailable; a write was refused and is never visible
+  5  the outcome of a write is unknown
+  6  permission denied, or over quota
+  7  conflict";
+
+const OTHER_EXIT_CODE: i32 = 1;
+const USAGE_EXIT_CODE: i32 = 2;
+/// Shells report a process that a signal ended as this plus the signal's number.
+const SIGNAL_EXIT_CODE_BASE: i32 = 128;
+
+/// The arguments or the configuration are invalid.
+#[derive(Debug, thiserror::Error)]
+#[error("{0}")]
+pub struct UsageError(pub String);
+
+impl UsageError {
+    /// Reports that `option` is set neither by argument, by `variable` nor in the file.
+    pub fn for_missing(option: &str, variable: &str) -> Self {
+        Self(format!("{option} is required; pass it, set {variable} or use a configuration file"))
+    }
+}
+
+/// A signal ended the command.
+#[derive(Debug, thiserror::Error)]
+#[error("interrupted by signal {signal_number}")]
+pub struct Interrupted {
+    /// The number of the signal.
+    pub signal_number: i32,
+}
+
+/// Prints help, the version, or clap's message joined into one line, and exits.
+pub fn exit_with_usage_error(error: &clap::Error) -> ! {
+    if !error.use_stderr() || error.kind() == ErrorKind::DisplayHelpOnMissingArgumentOrSubcommand {
+        error.exit();
+    }
+    let message = error.render().to_string();
+    let is_cause = |line: &&str| !line.starts_with("Usage:") && !line.starts_with("For more");
+    let lines = message.lines().take_while(is_cause).map(str::trim).filter(|line| !line.is_empty());
+    let cause = Vec::from_iter(lines).join(" ").replace(" tip:", "; tip:");
+    print_message(format_args!("{} (see --help)", cause.trim_start_matches("error: ")));
+    process::exit(USAGE_EXIT_CODE)
+}
+
+/// Prints the cause of a failure and exits at once, without waiting for background tasks.
+pub fn exit_with_result(result: anyhow::Result<()>) -> ! {
+    let Err(error) = result else { process::exit(0) };
+    if error.downcast_ref().is_some_and(OutputError::is_broken_pipe) {
+        process::exit(SIGNAL_EXIT_CODE_BASE + rustix::process::Signal::PIPE.as_raw());
+    }
+    print_error(&error);
+    process::exit(get_exit_code(&error))
+}
+
+/// Prints `error` and its causes as one line.
+pub fn print_error(error: &anyhow::Error) {
+    let mut line = error.to_string();
+    for cause in error.chain().skip(1).map(ToString::to_string) {
+        if !line.contains(&cause) {
+            line = format!("{line}: {cause}");
+        }
+    }
+    print_message(escape_text(&line));
+}
+
+fn get_exit_code(error: &anyhow::Error) -> i32 {
+    if let Some(error) = error.downcast_ref::<heronfs_client::Error>() {
+        error.exit_code().into()
+    } else if let Some(Interrupted { signal_number }) = error.downcast_ref() {
+        SIGNAL_EXIT_CODE_BASE + signal_number
+    } else if error.is::<UsageError>() {
+        USAGE_EXIT_CODE
+    } else if let Some(CredentialError::NoAuthorityKey | CredentialError::NotFleet(_)) =
+        error.downcast_ref()
+    {
+        heronfs_client::Error::Denied(String::new()).exit_code().into()
+    } else {
+        OTHER_EXIT_CODE
+    }
+}

@@ -1,0 +1,189 @@
+//! `get` and `get -r`: concurrent downloads that keep permissions and modification times.
+
+use std::cell::RefCell;
+use std::fs::{self, File, Permissions};
+use std::io::{self, IoSlice, Write};
+use std::os::unix::fs::{MetadataExt, PermissionsExt};
+use std::path::Path;
+use std::sync::Arc;
+
+use anyhow::Context as _;
+use bytes::Bytes;
+use futures::{StreamExt, TryStreamExt, stream};
+use heronfs_client::{Client, OpenOptions};
+use heronfs_proto::index::{Entry, EntryKind, ListedEntry};
+use heronfs_proto::path::RemotePath;
+use tokio::sync::Semaphore;
+use tokio::task::spawn_blocking;
+
+use super::{ItemOutcome, LocalDirectory, PERMISSION_BITS, TransferSummary, has_identical_content};
+use crate::progress::TransferProgress;
+
+/// Each download holds two descriptors, and the usual limit is 1,024.
+const MAX_CONCURRENT_FILES: usize = 128;
+/// The total size of the files in progress. A larger file counts as half of it, so two overlap.
+const WINDOW_BYTES: u64 = 32 << 20;
+
+/// Runs `operation`, which writes `local`, on a blocking thread.
+async fn write_locally<T: Send + 'static>(
+    local: &Path,
+    operation: impl FnOnce() -> io::Result<T> + Send + 'static,
+) -> anyhow::Result<T> {
+    spawn_blocking(operation).await?.with_context(|| format!("cannot write {}", local.display()))
+}
+
+/// Writes the version `entry` of `remote` to `file`, whose path is `local`, and returns the file.
+pub async fn copy_content(
+    client: &Client,
+    remote: &RemotePath,
+    entry: &Entry,
+    mut file: File,
+    local: &Path,
+) -> anyhow::Result<File> {
+    if entry.size == 0 {
+        return Ok(file);
+    }
+    let describe_failure = || format!("cannot read {remote}");
+    let options = OpenOptions { version: Some(entry.version), ..OpenOptions::default() };
+    let mut stream = client.read(remote, options).await.with_context(describe_failure)?;
+    loop {
+        let blocks = stream.next_batch().await.with_context(describe_failure)?;
+        if blocks.is_empty() {
+            return Ok(file);
+        }
+        file =
+            write_locally(local, move || write_blocks(&mut file, &blocks).map(|()| file)).await?;
+    }
+}
+
+/// Writes all of `blocks` with as few system calls as possible.
+pub fn write_blocks(file: &mut File, blocks: &[Bytes]) -> io::Result<()> {
+    let mut slices = Vec::from_iter(blocks.iter().map(|block| IoSlice::new(block)));
+    let mut remaining = &mut slices[..];
+    while !remaining.is_empty() {
+        match file.write_vectored(remaining) {
+            Ok(0) => return Err(io::ErrorKind::WriteZero.into()),
+            Ok(byte_count) => IoSlice::advance_slices(&mut remaining, byte_count),
+            Err(error) if error.kind() == io::ErrorKind::Interrupted => {}
+            Err(error) => return Err(error),
+        }
+    }
+    Ok(())
+}
+
+/// Downloads the file or link `entry` to `local`, whose parent is `directory`.
+pub async fn download_file(
+    client: &Client,
+    remote: &RemotePath,
+    entry: &Entry,
+    directory: LocalDirectory,
+    local: &Path,
+) -> anyhow::Result<()> {
+    let name = local.file_name().context("the destination has no file name")?.to_owned();
+    if let EntryKind::Symlink { target } = entry.kind.clone() {
+        return write_locally(local, move || directory.create_symlink(&name, &target)).await;
+    }
+    let (mode, modified) = (entry.mode & PERMISSION_BITS, entry.modified);
+    let (staged, file) = write_locally(local, move || directory.stage_file(mode)).await?;
+    let file = copy_content(client, remote, entry, file, local).await?;
+    write_locally(local, move || {
+        file.set_modified(modified.into())?;
+        staged.publish(&file, &name)
+    })
+    .await
+}
+
+/// Downloads the directory `remote`, whose entry is `root_entry`, as `local`. Nothing is removed.
+pub async fn download_tree(
+    client: &Client,
+    remote: &RemotePath,
+    root_entry: &Entry,
+    local: &Path,
+) -> anyhow::Result<TransferSummary> {
+    // An existing target, which may be a home or a shared directory, keeps its attributes.
+    let new_root = (!local.exists()).then(|| (String::new(), root_entry.clone()));
+    let root = fs::create_dir_all(local).and_then(|()| LocalDirectory::open(local));
+    let download = TreeDownload {
+        client,
+        remote,
+        local,
+        root: Arc::new(root.with_context(|| format!("cannot create {}", local.display()))?),
+        window: Semaphore::new(WINDOW_BYTES as usize),
+        progress: TransferProgress::start(client, Some(0)),
+        directories: RefCell::new(Vec::from_iter(new_root)),
+    };
+    let results =
+        client.list(remote, true).err_into().map_ok(|listed| download.download_entry(listed));
+    let mut summary =
+        TransferSummary::collect(results.try_buffer_unordered(MAX_CONCURRENT_FILES)).await?;
+    // Writing into a directory changes its time, so directories are finished last.
+    let directories = stream::iter(download.directories.take());
+    summary
+        .add_all(directories.then(|(path, entry)| download.finish_directory(path, entry)))
+        .await?;
+    Ok(summary)
+}
+
+struct TreeDownload<'a> {
+    client: &'a Client,
+    remote: &'a RemotePath,
+    local: &'a Path,
+    root: Arc<LocalDirectory>,
+    window: Semaphore,
+    progress: TransferProgress,
+    directories: RefCell<Vec<(String, Entry)>>,
+}
+
+impl TreeDownload<'_> {
+    async fn download_entry(
+        &self,
+        ListedEntry { path, entry }: ListedEntry,
+    ) -> anyhow::Result<ItemOutcome> {
+        let relative_path =
+            path.strip_prefix(&self.remote.path).context("listed outside the tree")?;
+        if entry.is_directory() {
+            self.directories.borrow_mut().push((relative_path.to_owned(), entry));
+            return Ok(ItemOutcome::Directory);
+        }
+        let local = self.local.join(relative_path);
+        let (parent, name) = relative_path.rsplit_once('/').unwrap_or(("", relative_path));
+        let (root, parent, name, expected) =
+            (self.root.clone(), parent.to_owned(), name.to_owned(), entry.clone());
+        let open_parent_unless_identical = move || {
+            let directory = root.open_descendant(&parent)?;
+            match directory.open_file(name.as_ref()) {
+                Ok(file) if has_identical_content(&file, &expected)? => Ok(None),
+                _ => Ok(Some(directory)),
+            }
+        };
+        let Some(directory) = write_locally(&local, open_parent_unless_identical).await? else {
+            return Ok(ItemOutcome::Skipped);
+        };
+        self.progress.add_total_bytes(entry.size);
+        let _permit = self.window.acquire_many(entry.size.min(WINDOW_BYTES / 2) as u32).await?;
+        download_file(self.client, &self.remote.with_path(path), &entry, directory, &local).await?;
+        Ok(ItemOutcome::from_entry(&entry))
+    }
+
+    /// Creates the directory if it is empty, and sets its time. Its permissions are only narrowed,
+    /// and stay open to its owner so that a later run can resume.
+    async fn finish_directory(
+        &self,
+        relative_path: String,
+        entry: Entry,
+    ) -> anyhow::Result<ItemOutcome> {
+        let (local, root) = (self.local.join(&relative_path), self.root.clone());
+        write_locally(&local, move || {
+            let directory = root.open_descendant(&relative_path)?;
+            let metadata = directory.as_file().metadata()?;
+            // Only the owner may change attributes.
+            if metadata.uid() == rustix::process::geteuid().as_raw() {
+                let mode = metadata.mode() & (entry.mode | !0o077);
+                directory.as_file().set_permissions(Permissions::from_mode(mode))?;
+                directory.as_file().set_modified(entry.modified.into())?;
+            }
+            Ok(ItemOutcome::Directory)
+        })
+        .await
+    }
+}

@@ -1,0 +1,101 @@
+//! The totals of an operation on a tree, which continues after the failure of one entry.
+
+use futures::{Stream, StreamExt};
+use heronfs_client::{Error, ErrorKind};
+use heronfs_proto::index::Entry;
+use serde_json::json;
+
+use crate::context::Context;
+use crate::exit::print_error;
+use crate::units::Size;
+
+/// What happened to one entry of a tree.
+#[derive(Clone, Copy)]
+pub enum ItemOutcome {
+    /// A file or a link of this size was written.
+    Written(u64),
+    /// A file or a link already existed.
+    Skipped,
+    /// Directories are not counted.
+    Directory,
+}
+
+impl ItemOutcome {
+    /// Describes an `entry` that was written.
+    pub fn from_entry(entry: &Entry) -> Self {
+        if entry.is_directory() { Self::Directory } else { Self::Written(entry.size) }
+    }
+}
+
+/// The totals of a tree.
+#[derive(Default)]
+pub struct TransferSummary {
+    written_count: u64,
+    written_bytes: u64,
+    skipped_count: u64,
+    failed_count: u64,
+    /// The latest error. It is printed last, and selects the exit code.
+    held_error: Option<anyhow::Error>,
+}
+
+impl TransferSummary {
+    /// Counts `results`.
+    pub async fn collect(
+        results: impl Stream<Item = anyhow::Result<ItemOutcome>>,
+    ) -> anyhow::Result<Self> {
+        let mut summary = Self::default();
+        summary.add_all(results).await?;
+        Ok(summary)
+    }
+
+    /// Adds `results`, up to the first error that the remaining entries would have too.
+    pub async fn add_all(
+        &mut self,
+        results: impl Stream<Item = anyhow::Result<ItemOutcome>>,
+    ) -> anyhow::Result<()> {
+        let mut results = std::pin::pin!(results);
+        while let Some(result) = results.next().await {
+            match result {
+                Ok(ItemOutcome::Written(bytes)) => {
+                    self.written_count += 1;
+                    self.written_bytes += bytes;
+                }
+                Ok(ItemOutcome::Skipped) => self.skipped_count += 1,
+                Ok(ItemOutcome::Directory) => {}
+                Err(error) => {
+                    self.held_error.take().inspect(print_error);
+                    if is_fatal(&error) {
+                        return Err(error);
+                    }
+                    self.failed_count += 1;
+                    self.held_error = Some(error);
+                }
+            }
+        }
+        Ok(())
+    }
+
+    /// Prints the totals, and fails if any entry did.
+    pub fn report(self, context: &Context) -> anyhow::Result<()> {
+        let Self { written_count, written_bytes, skipped_count, failed_count, held_error } = self;
+        context.print_record(
+            &json!({
+                "written_count": written_count,
+                "written_bytes": written_bytes,
+                "skipped_count": skipped_count,
+                "failed_count": failed_count,
+            }),
+            format_args!(
+                "{written_count} files written ({}), {skipped_count} skipped, {failed_count} failed",
+                Size(written_bytes)
+            ),
+        )?;
+        held_error.map_or(Ok(()), Err)
+    }
+}
+
+fn is_fatal(error: &anyhow::Error) -> bool {
+    use ErrorKind::{OutcomeUnknown, PermissionDenied, QuotaExceeded, Unavailable};
+    let kind = error.downcast_ref().map(Error::kind);
+    matches!(kind, Some(Unavailable | OutcomeUnknown | PermissionDenied | QuotaExceeded))
+}

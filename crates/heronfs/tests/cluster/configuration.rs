@@ -1,0 +1,43 @@
+//! The configuration file.
+
+use std::fs;
+
+use crate::fixture::{TestCluster, build_bare_command, run_command};
+
+#[test]
+fn windows_file_with_relative_paths_is_read_and_yields_to_variables_and_arguments() {
+    let cluster = TestCluster::start(3);
+    let seed = cluster.seeds()[0];
+    let text = format!(
+        "\u{feff}# Lab\r\ncredential = 'cluster/credentials/admin.pem'\r\nseeds = [\"{seed}\"]\r\ntimeout = 20\r\n"
+    );
+    let path = cluster.get_local_path("config.toml");
+    fs::write(&path, text).unwrap();
+    let mut command = build_bare_command(&["stat", "/data", "--config", path.to_str().unwrap()]);
+    run_command(&mut command, &[]).expect_success();
+    run_command(command.env("HERONFS_CREDENTIAL", "variable.pem"), &[])
+        .expect_failure(1, "variable.pem");
+    run_command(command.arg("--credential=argument.pem"), &[]).expect_failure(1, "argument.pem");
+}
+
+#[test]
+fn unknown_keys_and_bad_values_are_reported_with_their_name_and_line() {
+    let directory = tempfile::tempdir().unwrap();
+    let path = directory.path().join("config.toml");
+    let cases = [
+        ("zone = 'a'\r\n\r\nzoon = 'b'\r\n", "line 3: `zoon`: unknown field"),
+        ("\u{feff}timeout = 'soon'", "line 1: `timeout`: \"soon\" is not a duration"),
+        (
+            "[peer]\ncapacity = '90 gallons'",
+            "line 2: `peer.capacity`: \"90 gallons\" is not a size",
+        ),
+        ("[peer]\nlisten = 7400", "line 2: `peer.listen`"),
+        ("seeds = [\n'a:1',\n'b',\n]", "`seeds`: \"b\" is not an address"),
+        ("\nzone = north", "line 2: `zone = north`"),
+    ];
+    for (text, cause) in cases {
+        fs::write(&path, text).unwrap();
+        let mut command = build_bare_command(&["ls", "/data"]);
+        run_command(command.env("HERONFS_CONFIG", &path), &[]).expect_failure(2, cause);
+    }
+}

@@ -1,0 +1,16 @@
+//! Tests of the `heronfs` binary against real peer processes, with one module per topic.
+
+mod fixture;
+
+mod acknowledgement;
+mod administration;
+mod concurrent_writers;
+mod configuration;
+mod errors;
+mod local_commands;
+mod namespace;
+mod repair;
+mod restart;
+mod round_trip;
+mod trees;
+mod versions;

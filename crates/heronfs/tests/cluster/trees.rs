@@ -1,0 +1,131 @@
+//! `put -r` and `get -r`.
+
+use std::collections::BTreeMap;
+use std::ffi::OsStr;
+use std::fs::{self, File, Permissions};
+use std::os::unix::ffi::OsStrExt;
+use std::os::unix::fs::{MetadataExt, PermissionsExt, symlink};
+use std::path::{Path, PathBuf};
+use std::time::{Duration, SystemTime};
+
+use walkdir::WalkDir;
+
+use crate::fixture::{CHUNK_BYTES, TestCluster, generate_content};
+
+/// More than one page of a listing, and several batches of commits.
+const SMALL_FILE_COUNT: usize = 1100;
+
+/// Returns the content or link target, the owner's permissions and the time of each entry.
+fn describe_tree(root: &Path) -> BTreeMap<PathBuf, (Vec<u8>, u32, Option<SystemTime>)> {
+    let describe_entry = |entry: walkdir::DirEntry| {
+        let metadata = entry.metadata().unwrap();
+        let content = match fs::read_link(entry.path()) {
+            Ok(target) => target.into_os_string().into_encoded_bytes(),
+            Err(_) if metadata.is_dir() => Vec::new(),
+            Err(_) => fs::read(entry.path()).unwrap(),
+        };
+        let modified = metadata.modified().ok().filter(|_| !metadata.is_symlink());
+        (
+            entry.path().strip_prefix(root).unwrap().to_owned(),
+            (content, metadata.mode() & 0o700, modified),
+        )
+    };
+    WalkDir::new(root).into_iter().map(|entry| describe_entry(entry.unwrap())).collect()
+}
+
+fn write_file(path: &Path, content: &[u8]) {
+    fs::create_dir_all(path.parent().unwrap()).unwrap();
+    fs::write(path, content).unwrap();
+    let modified = SystemTime::UNIX_EPOCH + Duration::new(1_000_000_000, 123_456_789);
+    File::open(path).unwrap().set_modified(modified).unwrap();
+}
+
+#[track_caller]
+fn transfer_tree(cluster: &TestCluster, arguments: [&str; 3]) -> (usize, usize) {
+    let summary = cluster.run(&[&arguments[..], &["-r", "--json"]].concat()).expect_json();
+    let get_count = |name| summary[name].as_u64().unwrap() as usize;
+    (get_count("written_count"), get_count("skipped_count"))
+}
+
+#[test]
+fn tree_round_trips_with_times_permissions_links_and_empty_entries() {
+    let cluster = TestCluster::start(3);
+    let source = cluster.get_local_path("source");
+    for index in 0..SMALL_FILE_COUNT {
+        write_file(
+            &source.join(format!("{}/{index}", index % 7)),
+            &generate_content("small", index),
+        );
+    }
+    write_file(&source.join("a/b/large"), &generate_content("large", 70 * CHUNK_BYTES));
+    fs::set_permissions(source.join("a/b/large"), Permissions::from_mode(0o500)).unwrap();
+    fs::create_dir_all(source.join("empty/directory")).unwrap();
+    symlink("a/b/large", source.join("link")).unwrap();
+
+    let file_count = SMALL_FILE_COUNT + 2;
+    for expected in [(file_count, 0), (0, file_count)] {
+        assert_eq!(transfer_tree(&cluster, ["put", "source", "/data/tree"]), expected);
+        assert_eq!(transfer_tree(&cluster, ["get", "/data/tree", "copy"]), expected);
+        let actual = describe_tree(&cluster.get_local_path("copy"));
+        for (path, description) in describe_tree(&source) {
+            assert!(
+                actual[&path] == description,
+                "{path:?}: {:?}, expected {:?}",
+                actual[&path].2,
+                description.2
+            );
+        }
+    }
+}
+
+#[test]
+fn resumed_transfer_detects_a_change_that_keeps_the_size_and_the_time() {
+    let cluster = TestCluster::start(3);
+    for name in ["source/same", "source/changed"] {
+        write_file(&cluster.get_local_path(name), b"old");
+    }
+    transfer_tree(&cluster, ["put", "source", "/data/tree"]);
+    transfer_tree(&cluster, ["get", "/data/tree", "copy"]);
+    write_file(&cluster.get_local_path("source/changed"), b"new");
+    assert_eq!(transfer_tree(&cluster, ["put", "source", "/data/tree"]), (1, 1));
+    assert_eq!(transfer_tree(&cluster, ["get", "/data/tree", "copy"]), (1, 1));
+    assert_eq!(fs::read(cluster.get_local_path("copy/changed")).unwrap(), b"new");
+}
+
+#[test]
+fn get_writes_nothing_outside_its_target() {
+    let cluster = TestCluster::start(3);
+    let (outside, target) = (cluster.get_local_path("outside"), cluster.get_local_path("target"));
+    write_file(&outside.join("file"), b"untouched");
+    let expected = describe_tree(&outside);
+    // The first download creates links, where the second finds a file and directories.
+    fs::create_dir(cluster.get_local_path("links")).unwrap();
+    for (name, link_target) in
+        [("file", "../outside/file"), ("directory", "../outside"), ("empty", "../outside")]
+    {
+        symlink(link_target, cluster.get_local_path("links").join(name)).unwrap();
+    }
+    transfer_tree(&cluster, ["put", "links", "/data/links"]);
+    transfer_tree(&cluster, ["get", "/data/links", "target"]);
+    for path in ["/data/tree/file", "/data/tree/directory/file", "/data/tree/directory/new/file"] {
+        cluster.put(path, b"remote");
+    }
+    cluster.run(&["mkdir", "/data/tree/empty"]).expect_success();
+
+    let finished = cluster.run(&["get", "-r", "/data/tree", "target"]);
+    assert_eq!(finished.exit_code(), Some(1));
+    assert!(finished.get_stderr().contains("target/directory/file"));
+    assert_eq!(fs::read(target.join("file")).unwrap(), b"remote");
+    assert_eq!(describe_tree(&outside), expected);
+}
+
+#[test]
+fn put_reports_an_invalid_name_and_stores_the_rest() {
+    let cluster = TestCluster::start(3);
+    let source = cluster.get_local_path("source");
+    write_file(&source.join(OsStr::from_bytes(b"latin1-\xe9")), b"content");
+    write_file(&source.join("valid"), b"content");
+    cluster.run(&["put", "source", "/data/tree"]).expect_failure(2, "put -r");
+    cluster.run(&["put", "-r", "source", "/data/tree"]).expect_failure(1, "not UTF-8");
+    assert_eq!(cluster.list_paths("/data/tree"), ["/data/tree/valid"]);
+}

@@ -1,0 +1,56 @@
+//! Retained versions: `versions`, `restore`, `undelete` and `volume retention`.
+
+use crate::fixture::TestCluster;
+
+#[test]
+fn replaced_version_can_be_read_and_restored() {
+    let cluster = TestCluster::start(3);
+    let versions = ["first", "second", "third"]
+        .map(|text| cluster.put("/data/file", text.as_bytes())["version"].to_string());
+    let listed = cluster.run(&["versions", "--json", "/data/file"]).expect_json_lines();
+    assert_eq!(
+        Vec::from_iter(listed.iter().rev().map(|entry| entry["version"].to_string())),
+        versions
+    );
+    assert_eq!(
+        cluster
+            .run(&["get", "/data/file", "/dev/stdout", "--version", &versions[0]])
+            .expect_success(),
+        b"first"
+    );
+    cluster.run(&["restore", "/data/file"]).expect_success();
+    cluster.assert_content("/data/file", b"second");
+    cluster.run(&["restore", "/data/file", "--version", &versions[0]]).expect_success();
+    cluster.assert_content("/data/file", b"first");
+}
+
+#[test]
+fn undelete_restores_last_versions_and_keeps_newer_files() {
+    let cluster = TestCluster::start(3);
+    for (path, content) in
+        [("/data/tree/a/b", "old"), ("/data/tree/a/b", "last"), ("/data/tree/c", "removed")]
+    {
+        cluster.put(path, content.as_bytes());
+    }
+    cluster.run(&["rm", "-r", "/data/tree"]).expect_success();
+    cluster.put("/data/tree/c", b"newer");
+    cluster.run(&["undelete", "/data/tree/c"]).expect_failure(7, "already exists");
+    cluster.run(&["undelete", "-r", "/data/tree"]).expect_success();
+    cluster.assert_content("/data/tree/a/b", b"last");
+    cluster.assert_content("/data/tree/c", b"newer");
+}
+
+#[test]
+fn removed_file_is_reclaimed_when_its_retention_ends() {
+    let cluster = TestCluster::start(3);
+    cluster.put("/data/kept", b"kept");
+    cluster.put("/data/removed", b"removed");
+    cluster.run(&["rm", "/data/removed"]).expect_success();
+    let retention = cluster.run(&["volume", "retention", "--json", "data"]).expect_json();
+    assert_eq!(retention["retention_seconds"], 7 * 86_400);
+    cluster.wait_for_copies(2, 3..=3);
+    cluster.run(&["volume", "retention", "data", "0s"]).expect_success();
+    cluster.wait_for_copies(1, 3..=3);
+    cluster.run(&["undelete", "/data/removed"]).expect_failure(3, "no retained version");
+    cluster.assert_content("/data/kept", b"kept");
+}
