@@ -49,11 +49,12 @@ impl Client {
         }
         let network = Network::new(credential).map_err(|error| Error::Denied(error.to_string()))?;
         let timeout = config.timeout;
+        let (pool, _) = ControlPool::new(network.clone());
         let shared = SharedState {
-            pool: ControlPool::new(network.clone()).0,
             router: Router::new(config.seeds.clone()),
             progress: Progress::default(),
-            exchange: crate::read::create_exchange(network.clone(), &config),
+            exchange: crate::read::create_exchange(pool.clone(), &config),
+            pool,
             write_state: WriteState::new(network),
             runtime: Handle::current(),
             cleanup_tasks: TaskTracker::new(),

@@ -6,7 +6,7 @@ use std::sync::{Arc, Mutex, MutexGuard, Weak};
 
 use bytes::Bytes;
 use futures::future::BoxFuture;
-use heronfs_net::Network;
+use heronfs_net::ControlPool;
 use heronfs_proto::control::Holder;
 use heronfs_proto::read::ReaderMessage;
 use heronfs_proto::{BlobId, BootTime, Capability, SegmentId};
@@ -46,7 +46,7 @@ pub struct Exchange {
 }
 
 pub(crate) struct SharedExchange {
-    pub network: Network,
+    pub pool: ControlPool,
     runtime: Handle,
     state: Mutex<State>,
     timer_wakeup: Arc<Notify>,
@@ -65,8 +65,10 @@ struct State {
 }
 
 impl Exchange {
-    /// Creates an exchange on the current tokio runtime.
-    pub fn new(network: Network, config: ExchangeConfig) -> Self {
+    /// Creates an exchange on the current tokio runtime. While it shares blocks, it learns of
+    /// revocations from the peers that `pool` is connected to.
+    pub fn new(pool: ControlPool, config: ExchangeConfig) -> Self {
+        let network = pool.network();
         let state = State {
             scheduler: Scheduler::new(network.parameters().chunk_size, config.zone, rand::random()),
             connections: BTreeMap::new(),
@@ -77,7 +79,7 @@ impl Exchange {
         };
         let (runtime, timer_wakeup) = (Handle::current(), Arc::new(Notify::new()));
         let shared =
-            Arc::new(SharedExchange { network, runtime, state: Mutex::new(state), timer_wakeup });
+            Arc::new(SharedExchange { pool, runtime, state: Mutex::new(state), timer_wakeup });
         let timer =
             shared.spawn_task(run_timer(Arc::downgrade(&shared), shared.timer_wakeup.clone()));
         shared.lock_state().tasks.push(timer);
@@ -172,7 +174,7 @@ impl SharedExchange {
         match output {
             Output::Connect(source_id, target) => {
                 let (sender, messages) = mpsc::unbounded_channel();
-                let (exchange, network) = (Arc::downgrade(self), self.network.clone());
+                let (exchange, network) = (Arc::downgrade(self), self.pool.network().clone());
                 let task = run_source_connection(exchange, network, source_id, target, messages);
                 state.connections.insert(source_id, (sender, self.spawn_task(task)));
             }

@@ -4,7 +4,7 @@ use std::io;
 use std::net::SocketAddr;
 use std::sync::{Arc, Weak};
 
-use heronfs_net::ConnectionKind;
+use heronfs_net::{ConnectionKind, RevocationFollower};
 use heronfs_proto::BlobId;
 use heronfs_proto::read::SharingReader;
 use tokio::task::JoinSet;
@@ -22,9 +22,10 @@ pub(crate) fn start_sharing(
     exchange: &Arc<SharedExchange>,
     address: SocketAddr,
 ) -> io::Result<(SocketAddr, AbortOnDropHandle<()>)> {
-    let (network, weak_exchange) = (exchange.network.clone(), Arc::downgrade(exchange));
+    let (network, weak_exchange) = (exchange.pool.network().clone(), Arc::downgrade(exchange));
     let mut listener = network.listen(address)?;
     let bound_address = listener.local_address();
+    let revocations = RevocationFollower::start(exchange.pool.clone());
     let task = exchange.spawn_task(async move {
         let mut sessions = JoinSet::new();
         loop {
@@ -32,8 +33,8 @@ pub(crate) fn start_sharing(
             while sessions.try_join_next().is_some() {}
             if connection.kind() == ConnectionKind::Read && sessions.len() < MAX_SERVED_READERS {
                 let (network, provider) = (network.clone(), CacheProvider(weak_exchange.clone()));
-                sessions
-                    .spawn(async move { serve_connection(&network, connection, provider).await });
+                let session = async move { serve_connection(&network, connection, provider).await };
+                sessions.spawn(revocations.clone().run_while_current(session));
             }
         }
     });

@@ -12,7 +12,7 @@ use std::pin::pin;
 use std::time::Duration;
 
 use heronfs_exchange::{Exchange, ExchangeConfig};
-use heronfs_net::Network;
+use heronfs_net::ControlPool;
 use heronfs_proto::BootTime;
 use heronfs_proto::index::{Consistency, IndexRequest, Query, Reply, VersionId};
 use heronfs_proto::path::RemotePath;
@@ -90,7 +90,7 @@ impl Client {
     }
 }
 
-pub(crate) fn create_exchange(network: Network, config: &ClientConfig) -> Exchange {
+pub(crate) fn create_exchange(pool: ControlPool, config: &ClientConfig) -> Exchange {
     let any_interface = match config.seeds.first() {
         Some(SocketAddr::V6(_)) => SocketAddr::from((Ipv6Addr::UNSPECIFIED, 0)),
         _ => SocketAddr::from((Ipv4Addr::UNSPECIFIED, 0)),
@@ -99,5 +99,5 @@ pub(crate) fn create_exchange(network: Network, config: &ClientConfig) -> Exchan
         Sharing::Disabled => None,
         Sharing::Enabled(address) => Some(address.unwrap_or(any_interface)),
     };
-    Exchange::new(network, ExchangeConfig { zone: config.zone.clone(), share_address })
+    Exchange::new(pool, ExchangeConfig { zone: config.zone.clone(), share_address })
 }
