@@ -1,1 +1,32 @@
-//! The S3 endpoint of heronfs.
+//! The S3 endpoint of heronfs. Buckets are volumes, and keys are paths within them.
+//!
+//! The endpoint holds no state. Each access key has its own [`Client`], so the index applies the
+//! grants of that client's credential.
+
+mod buckets;
+mod checksum;
+mod conditions;
+mod error;
+mod gateway;
+mod guard;
+mod listing;
+mod multipart;
+mod object;
+mod read;
+mod request_body;
+mod server;
+mod write;
+
+use heronfs_client::Client;
+
+pub use crate::server::{Server, TlsError, load_tls_config};
+
+/// An S3 key pair, and the client that serves the requests that it signs.
+pub struct Account {
+    /// The access key ID.
+    pub access_key: String,
+    /// The secret access key.
+    pub secret_key: String,
+    /// The client.
+    pub client: Client,
+}

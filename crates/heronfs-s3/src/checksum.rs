@@ -1,0 +1,162 @@
+//! The MD5 that becomes the ETag, and the checksums that a client declares.
+
+use bytes::Bytes;
+use futures::FutureExt;
+use futures::future::{BoxFuture, ready};
+use hex_simd::AsciiCase;
+use hyper::HeaderMap;
+use s3s::checksum::ChecksumHasher;
+use s3s::crypto::{Checksum as _, Md5};
+use s3s::dto::Checksum;
+use s3s::{S3Error, S3Result, s3_error};
+use tokio::task::spawn_blocking;
+
+use crate::guard::get_header;
+
+/// MD5 is the slowest stage of an upload, so it runs beside the transfer, in batches of this size.
+const BATCH_BYTES: usize = 512 << 10;
+const HEADER_PREFIX: &str = "x-amz-checksum-";
+
+/// The hashes of some content.
+pub(crate) struct Digests {
+    md5: [u8; 16],
+    pub checksum: Checksum,
+}
+
+impl Digests {
+    pub fn format_etag(&self) -> String {
+        hex_simd::encode_to_string(self.md5, AsciiCase::Lower)
+    }
+}
+
+/// Returns the header name and the value of each checksum that was computed.
+fn list_checksums(checksum: &Checksum) -> impl Iterator<Item = (String, &str)> {
+    let values = [
+        ("crc32", &checksum.checksum_crc32),
+        ("crc32c", &checksum.checksum_crc32c),
+        ("crc64nvme", &checksum.checksum_crc64nvme),
+        ("sha1", &checksum.checksum_sha1),
+        ("sha256", &checksum.checksum_sha256),
+    ];
+    values.into_iter().filter_map(|(algorithm, value)| {
+        Some((format!("{HEADER_PREFIX}{algorithm}"), value.as_deref()?))
+    })
+}
+
+/// Returns the algorithms whose checksums the request carries in headers or announces as trailers.
+pub(crate) fn list_declared_algorithms(headers: &HeaderMap) -> Vec<String> {
+    let trailer_names =
+        get_header(headers, "x-amz-trailer").unwrap_or_default().to_ascii_lowercase();
+    let names = headers.keys().map(|name| name.as_str()).chain(trailer_names.split(','));
+    names
+        .filter_map(|name| name.trim().strip_prefix(HEADER_PREFIX))
+        .filter(|algorithm| !["algorithm", "mode", "type"].contains(algorithm))
+        .map(str::to_owned)
+        .collect()
+}
+
+/// Returns the response headers that confirm `checksum`.
+pub(crate) fn build_checksum_headers(checksum: &Checksum) -> HeaderMap {
+    list_checksums(checksum)
+        .filter_map(|(name, value)| Some((name.parse().ok()?, value.parse().ok()?)))
+        .collect()
+}
+
+/// Compares `digests` with `Content-MD5` and with every declared checksum.
+pub(crate) fn verify_checksums(
+    digests: &Digests,
+    headers: &HeaderMap,
+    trailers: &HeaderMap,
+) -> S3Result<()> {
+    let md5 = base64_simd::STANDARD.encode_to_string(digests.md5);
+    if headers.get_all("content-md5").iter().any(|expected| *expected != md5) {
+        return Err(s3_error!(
+            BadDigest,
+            "Content-MD5 does not match the body, whose MD5 is {md5}"
+        ));
+    }
+    for (name, actual) in list_checksums(&digests.checksum) {
+        let mut declared = headers.get_all(&name).iter().chain(trailers.get_all(&name)).peekable();
+        if declared.peek().is_none() {
+            return Err(s3_error!(IncompleteBody, "the announced trailer {name} is missing"));
+        }
+        if declared.any(|expected| expected != actual) {
+            return Err(s3_error!(
+                BadDigest,
+                "{name} does not match the body, whose checksum is {actual}"
+            ));
+        }
+    }
+    Ok(())
+}
+
+/// Returns S3's ETag of a multipart upload: the MD5 of the MD5s of the parts, and their number.
+pub(crate) fn compute_multipart_etag(parts: &[(u32, String)]) -> S3Result<String> {
+    let mut md5 = Md5::new();
+    for (number, etag) in parts {
+        md5.update(
+            &hex_simd::decode_to_vec(etag)
+                .map_err(|_| s3_error!(InvalidPart, "the ETag of part {number} is not an MD5"))?,
+        );
+    }
+    Ok(format!("{}-{}", hex_simd::encode_to_string(md5.finalize(), AsciiCase::Lower), parts.len()))
+}
+
+type Hashers = Box<(Md5, ChecksumHasher)>;
+
+fn hash_batch(mut hashers: Hashers, batch: Vec<Bytes>) -> Hashers {
+    for data in batch {
+        hashers.0.update(&data);
+        hashers.1.update(&data);
+    }
+    hashers
+}
+
+/// Hashes a stream on the blocking pool, one batch behind its caller.
+pub(crate) struct ContentHasher {
+    hashers: BoxFuture<'static, S3Result<Hashers>>,
+    batch: Vec<Bytes>,
+    batch_bytes: usize,
+}
+
+impl ContentHasher {
+    /// Computes MD5 and the checksums that `headers` declare.
+    pub fn from_headers(headers: &HeaderMap) -> S3Result<Self> {
+        let mut hasher = ChecksumHasher::default();
+        for algorithm in list_declared_algorithms(headers) {
+            match algorithm.as_str() {
+                "crc32" => hasher.crc32 = Some(Default::default()),
+                "crc32c" => hasher.crc32c = Some(Default::default()),
+                "crc64nvme" => hasher.crc64nvme = Some(Default::default()),
+                "sha1" => hasher.sha1 = Some(Default::default()),
+                "sha256" => hasher.sha256 = Some(Default::default()),
+                _ => {
+                    return Err(s3_error!(
+                        NotImplemented,
+                        "the checksum algorithm {algorithm} is not supported"
+                    ));
+                }
+            }
+        }
+        let hashers = ready(Ok(Box::new((Md5::new(), hasher)))).boxed();
+        Ok(Self { hashers, batch: Vec::new(), batch_bytes: 0 })
+    }
+
+    pub async fn update(&mut self, data: Bytes) -> S3Result<()> {
+        self.batch_bytes += data.len();
+        self.batch.push(data);
+        if self.batch_bytes >= BATCH_BYTES {
+            let hashers = (&mut self.hashers).await?;
+            let batch = std::mem::take(&mut self.batch);
+            self.batch_bytes = 0;
+            let task = spawn_blocking(|| hash_batch(hashers, batch));
+            self.hashers = task.map(|result| result.map_err(S3Error::internal_error)).boxed();
+        }
+        Ok(())
+    }
+
+    pub async fn finish(self) -> S3Result<Digests> {
+        let (md5, hasher) = *hash_batch(self.hashers.await?, self.batch);
+        Ok(Digests { md5: md5.finalize(), checksum: hasher.finalize() })
+    }
+}

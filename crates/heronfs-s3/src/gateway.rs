@@ -1,0 +1,187 @@
+//! Authentication, and the dispatch of each operation. All others answer `NotImplemented`.
+
+use std::collections::HashMap;
+use std::sync::Arc;
+
+use heronfs_client::Client;
+use s3s::auth::{S3Auth, SecretKey};
+use s3s::dto::*;
+use s3s::validation::NameValidation;
+use s3s::{S3, S3Request, S3Response, S3Result, s3_error};
+
+use crate::{Account, buckets, listing, multipart, object, read, write};
+
+type Response<Output> = S3Result<S3Response<Output>>;
+
+#[derive(Clone)]
+pub(crate) struct Gateway {
+    accounts: Arc<HashMap<String, Account>>,
+}
+
+impl Gateway {
+    pub fn new(accounts: Vec<Account>) -> Self {
+        let accounts = accounts.into_iter().map(|account| (account.access_key.clone(), account));
+        Self { accounts: Arc::new(accounts.collect()) }
+    }
+
+    fn get_account(&self, access_key: &str) -> S3Result<&Account> {
+        self.accounts
+            .get(access_key)
+            .ok_or_else(|| s3_error!(InvalidAccessKeyId, "the access key is not known"))
+    }
+
+    /// Returns the client of the key that signed `request`.
+    fn get_client<Input>(&self, request: &S3Request<Input>) -> S3Result<&Client> {
+        let credentials = request.credentials.as_ref().ok_or_else(|| s3_error!(AccessDenied))?;
+        Ok(&self.get_account(&credentials.access_key)?.client)
+    }
+}
+
+#[async_trait::async_trait]
+impl S3Auth for Gateway {
+    async fn get_secret_key(&self, access_key: &str) -> S3Result<SecretKey> {
+        Ok(self.get_account(access_key)?.secret_key.as_str().into())
+    }
+}
+
+/// Every volume name is a bucket name, including those that AWS would refuse.
+impl NameValidation for Gateway {
+    fn validate_bucket_name(&self, name: &str) -> bool {
+        object::parse_bucket(name).is_ok()
+    }
+}
+
+#[async_trait::async_trait]
+impl S3 for Gateway {
+    async fn list_buckets(
+        &self,
+        request: S3Request<ListBucketsInput>,
+    ) -> Response<ListBucketsOutput> {
+        buckets::list_buckets(self.get_client(&request)?, request).await
+    }
+
+    async fn create_bucket(
+        &self,
+        request: S3Request<CreateBucketInput>,
+    ) -> Response<CreateBucketOutput> {
+        buckets::create_bucket(self.get_client(&request)?, request).await
+    }
+
+    async fn list_objects(
+        &self,
+        request: S3Request<ListObjectsInput>,
+    ) -> Response<ListObjectsOutput> {
+        listing::list_objects(self.get_client(&request)?, request).await
+    }
+
+    async fn list_objects_v2(
+        &self,
+        request: S3Request<ListObjectsV2Input>,
+    ) -> Response<ListObjectsV2Output> {
+        listing::list_objects_v2(self.get_client(&request)?, request).await
+    }
+
+    async fn get_object(&self, request: S3Request<GetObjectInput>) -> Response<GetObjectOutput> {
+        read::get_object(self.get_client(&request)?, request).await
+    }
+
+    async fn head_object(&self, request: S3Request<HeadObjectInput>) -> Response<HeadObjectOutput> {
+        read::head_object(self.get_client(&request)?, request).await
+    }
+
+    async fn put_object(&self, request: S3Request<PutObjectInput>) -> Response<PutObjectOutput> {
+        write::put_object(self.get_client(&request)?, request).await
+    }
+
+    async fn copy_object(&self, request: S3Request<CopyObjectInput>) -> Response<CopyObjectOutput> {
+        write::copy_object(self.get_client(&request)?, request).await
+    }
+
+    async fn delete_object(
+        &self,
+        request: S3Request<DeleteObjectInput>,
+    ) -> Response<DeleteObjectOutput> {
+        write::delete_object(self.get_client(&request)?, request).await
+    }
+
+    async fn delete_objects(
+        &self,
+        request: S3Request<DeleteObjectsInput>,
+    ) -> Response<DeleteObjectsOutput> {
+        write::delete_objects(self.get_client(&request)?, request).await
+    }
+
+    async fn create_multipart_upload(
+        &self,
+        request: S3Request<CreateMultipartUploadInput>,
+    ) -> Response<CreateMultipartUploadOutput> {
+        multipart::create_upload(self.get_client(&request)?, request).await
+    }
+
+    async fn upload_part(&self, request: S3Request<UploadPartInput>) -> Response<UploadPartOutput> {
+        multipart::upload_part(self.get_client(&request)?, request).await
+    }
+
+    async fn upload_part_copy(
+        &self,
+        request: S3Request<UploadPartCopyInput>,
+    ) -> Response<UploadPartCopyOutput> {
+        multipart::copy_part(self.get_client(&request)?, request).await
+    }
+
+    async fn complete_multipart_upload(
+        &self,
+        request: S3Request<CompleteMultipartUploadInput>,
+    ) -> Response<CompleteMultipartUploadOutput> {
+        multipart::complete_upload(self.get_client(&request)?, request).await
+    }
+
+    async fn abort_multipart_upload(
+        &self,
+        request: S3Request<AbortMultipartUploadInput>,
+    ) -> Response<AbortMultipartUploadOutput> {
+        multipart::abort_upload(self.get_client(&request)?, request).await
+    }
+
+    async fn list_parts(&self, request: S3Request<ListPartsInput>) -> Response<ListPartsOutput> {
+        multipart::list_parts(self.get_client(&request)?, request).await
+    }
+
+    async fn list_multipart_uploads(
+        &self,
+        request: S3Request<ListMultipartUploadsInput>,
+    ) -> Response<ListMultipartUploadsOutput> {
+        multipart::list_uploads(self.get_client(&request)?, request).await
+    }
+
+    async fn head_bucket(&self, request: S3Request<HeadBucketInput>) -> Response<HeadBucketOutput> {
+        buckets::check_bucket(self.get_client(&request)?, &request.input.bucket).await?;
+        Ok(S3Response::new(Default::default()))
+    }
+
+    async fn get_bucket_location(
+        &self,
+        request: S3Request<GetBucketLocationInput>,
+    ) -> Response<GetBucketLocationOutput> {
+        buckets::check_bucket(self.get_client(&request)?, &request.input.bucket).await?;
+        Ok(S3Response::new(Default::default()))
+    }
+
+    async fn get_bucket_versioning(
+        &self,
+        request: S3Request<GetBucketVersioningInput>,
+    ) -> Response<GetBucketVersioningOutput> {
+        buckets::check_bucket(self.get_client(&request)?, &request.input.bucket).await?;
+        Ok(S3Response::new(Default::default()))
+    }
+
+    /// No object has tags. The AWS CLI asks for them before a multipart copy.
+    async fn get_object_tagging(
+        &self,
+        request: S3Request<GetObjectTaggingInput>,
+    ) -> Response<GetObjectTaggingOutput> {
+        let key = object::ObjectKey::parse(&request.input.bucket, &request.input.key)?;
+        key.get_entry(self.get_client(&request)?).await?;
+        Ok(S3Response::new(Default::default()))
+    }
+}

@@ -1,0 +1,139 @@
+//! The refusals that precede `s3s`, which accepts more forms of authentication than is safe and
+//! ignores headers that ask for features that heronfs lacks.
+
+use std::collections::BTreeMap;
+
+use hyper::header::{AUTHORIZATION, CONTENT_TYPE};
+use hyper::{HeaderMap, Method, Uri};
+use s3s::{S3Result, s3_error};
+
+const SIGNATURE_ALGORITHM: &str = "AWS4-HMAC-SHA256";
+const MAX_PRESIGNED_SECONDS: u32 = 7 * 86_400;
+/// Ignoring one of these would store an object without the property that the client asked for.
+const UNSUPPORTED_HEADER_PREFIXES: [&str; 7] = [
+    "x-amz-server-side-encryption",
+    "x-amz-copy-source-server-side-encryption",
+    "x-amz-object-lock",
+    "x-amz-grant",
+    "x-amz-write-offset-bytes",
+    "x-amz-if-match",
+    "x-amz-website-redirect-location",
+];
+
+pub(crate) fn get_header<'a>(headers: &'a HeaderMap, name: &str) -> Option<&'a str> {
+    headers.get(name).and_then(|value| value.to_str().ok())
+}
+
+pub(crate) fn check_request(method: &Method, uri: &Uri, headers: &HeaderMap) -> S3Result<()> {
+    let content_type = get_header(headers, CONTENT_TYPE.as_str()).unwrap_or_default();
+    if method == Method::POST && content_type.to_ascii_lowercase().contains("multipart/form-data") {
+        return Err(s3_error!(NotImplemented, "browser form uploads are not supported"));
+    }
+    let signed_headers = find_signed_headers(uri, headers)?;
+    let is_signed = |name: &str| signed_headers.split(';').any(|signed| signed == name);
+    if !is_signed("host") {
+        return Err(s3_error!(AccessDenied, "the host header is not signed"));
+    }
+    for (name, value) in headers {
+        let name = name.as_str();
+        // The signature covers the payload hash whether or not it is listed.
+        if name.starts_with("x-amz-") && name != "x-amz-content-sha256" && !is_signed(name) {
+            return Err(s3_error!(AccessDenied, "the header {name} is not signed"));
+        }
+        let is_unsupported = match name {
+            "x-amz-acl" => value != "private" && value != "bucket-owner-full-control",
+            "x-amz-tagging" => !value.is_empty(),
+            _ => UNSUPPORTED_HEADER_PREFIXES.iter().any(|prefix| name.starts_with(prefix)),
+        };
+        if is_unsupported {
+            return Err(s3_error!(NotImplemented, "the header {name} is not supported"));
+        }
+    }
+    Ok(())
+}
+
+/// Returns the header list of the Signature Version 4 that `s3s` will verify.
+fn find_signed_headers(uri: &Uri, headers: &HeaderMap) -> S3Result<String> {
+    let query: BTreeMap<_, _> =
+        form_urlencoded::parse(uri.query().unwrap_or_default().as_bytes()).collect();
+    let authorization = headers.get(AUTHORIZATION).map(|value| value.to_str().unwrap_or_default());
+    if query.contains_key("Signature")
+        || authorization.is_some_and(|text| !text.starts_with(SIGNATURE_ALGORITHM))
+    {
+        return Err(s3_error!(
+            InvalidRequest,
+            "The authorization mechanism you have provided is not supported. Please use {SIGNATURE_ALGORITHM}."
+        ));
+    }
+    let signed_headers = if query.contains_key("X-Amz-Signature") {
+        let seconds = query.get("X-Amz-Expires").and_then(|text| text.parse::<u32>().ok());
+        if seconds.is_none_or(|seconds| seconds > MAX_PRESIGNED_SECONDS) {
+            return Err(s3_error!(
+                AuthorizationQueryParametersError,
+                "X-Amz-Expires must be at most {MAX_PRESIGNED_SECONDS} seconds"
+            ));
+        }
+        query.get("X-Amz-SignedHeaders").map(AsRef::as_ref)
+    } else {
+        // A second list, inside the credential's region, must not stand in for the verified one.
+        match authorization.unwrap_or_default().split("SignedHeaders=").collect::<Vec<_>>()[..] {
+            [_, rest] => rest.split(',').next(),
+            _ => None,
+        }
+    };
+    signed_headers
+        .map(str::to_owned)
+        .ok_or_else(|| s3_error!(AccessDenied, "the request is not signed"))
+}
+
+#[cfg(test)]
+mod tests {
+    use s3s::S3ErrorCode::{self, *};
+
+    use super::*;
+
+    const SIGNED: (&str, &str) = (
+        "authorization",
+        "AWS4-HMAC-SHA256 Credential=a, SignedHeaders=host;x-amz-acl, Signature=0",
+    );
+    const PRESIGNED: &str = "/b/k?X-Amz-Signature=0&X-Amz-SignedHeaders=host&X-Amz-Expires=";
+
+    fn get_refusal(uri: &str, pairs: &[(&'static str, &str)]) -> Option<S3ErrorCode> {
+        let headers =
+            pairs.iter().map(|(name, value)| (name.parse().unwrap(), value.parse().unwrap()));
+        let result = check_request(&Method::POST, &uri.parse().unwrap(), &headers.collect());
+        result.err().map(|error| error.code().clone())
+    }
+
+    #[test]
+    fn only_signature_version_4_is_accepted() {
+        assert_eq!(get_refusal("/b/k", &[SIGNED]), None);
+        assert_eq!(get_refusal("/b/k", &[]), Some(AccessDenied));
+        assert_eq!(get_refusal("/b/k", &[("authorization", "AWS key:0")]), Some(InvalidRequest));
+        assert_eq!(get_refusal("/b/k?%53ignature=0", &[SIGNED]), Some(InvalidRequest));
+        let form = ("content-type", "Multipart/Form-Data; boundary=a");
+        assert_eq!(get_refusal("/b", &[SIGNED, form]), Some(NotImplemented));
+    }
+
+    #[test]
+    fn presigned_url_is_limited_in_time_and_to_its_signed_headers() {
+        assert_eq!(get_refusal(&format!("{PRESIGNED}604800"), &[]), None);
+        assert_eq!(
+            get_refusal(&format!("{PRESIGNED}604801"), &[]),
+            Some(AuthorizationQueryParametersError)
+        );
+        let copy = ("x-amz-copy-source", "b/secret");
+        assert_eq!(get_refusal(&format!("{PRESIGNED}60"), &[copy]), Some(AccessDenied));
+        let decoy = ("authorization", "AWS4-HMAC-SHA256 SignedHeaders=host;x-amz-copy-source");
+        assert_eq!(get_refusal(&format!("{PRESIGNED}60"), &[copy, decoy]), Some(AccessDenied));
+    }
+
+    #[test]
+    fn public_acl_is_refused_instead_of_ignored() {
+        assert_eq!(get_refusal("/b/k", &[SIGNED, ("x-amz-acl", "private")]), None);
+        assert_eq!(
+            get_refusal("/b/k", &[SIGNED, ("x-amz-acl", "public-read")]),
+            Some(NotImplemented)
+        );
+    }
+}

@@ -1,0 +1,301 @@
+//! Multipart uploads. Their state is in the index, so any endpoint can continue one.
+
+use heronfs_client::{Client, Error, StoredContent};
+use heronfs_proto::index::{
+    Destination, IndexError, MAX_BLOBS_PER_VERSION, MAX_PAGE_LENGTH, MultipartId, Mutation,
+    Outcome, Query, Reply,
+};
+use s3s::dto::*;
+use s3s::{S3Request, S3Response, S3Result, s3_error};
+
+use crate::checksum::{build_checksum_headers, compute_multipart_etag, list_declared_algorithms};
+use crate::conditions::{ReadConditions, resolve_write_condition};
+use crate::error::{convert_error, convert_unexpected_reply};
+use crate::listing::{KeyEncoder, clamp_limit};
+use crate::object::{ObjectKey, build_attributes, convert_time, parse_bucket};
+use crate::read::open_object;
+use crate::request_body::store_body;
+use crate::write::{copy_content, parse_copy_source};
+
+/// The fixed width makes the order of the text that of the numbers.
+fn format_upload_id(upload_id: MultipartId) -> String {
+    format!("{:016x}", upload_id.0)
+}
+
+fn parse_upload_id(text: &str) -> S3Result<MultipartId> {
+    u64::from_str_radix(text, 16)
+        .map(MultipartId)
+        .map_err(|_| s3_error!(NoSuchUpload, "{text:?} is not an upload ID"))
+}
+
+fn parse_part_number(number: i32) -> S3Result<u32> {
+    let number = u32::try_from(number)
+        .ok()
+        .filter(|number| (1..=MAX_BLOBS_PER_VERSION as u32).contains(number));
+    number.ok_or_else(|| {
+        s3_error!(InvalidArgument, "a part number must be from 1 to {MAX_BLOBS_PER_VERSION}")
+    })
+}
+
+/// The destination of one part.
+struct PartAddress {
+    key: ObjectKey,
+    upload_id: MultipartId,
+    number: u32,
+}
+
+impl PartAddress {
+    fn parse(bucket: &str, key: &str, upload_id: &str, number: i32) -> S3Result<Self> {
+        Ok(Self {
+            key: ObjectKey::parse_file(bucket, key)?,
+            upload_id: parse_upload_id(upload_id)?,
+            number: parse_part_number(number)?,
+        })
+    }
+
+    async fn commit(&self, client: &Client, content: StoredContent) -> S3Result<Option<ETag>> {
+        let etag = content.etag.clone().map(ETag::Strong);
+        client
+            .commit_part(&self.key.path, self.upload_id, self.number, content)
+            .await
+            .map_err(convert_error)?;
+        Ok(etag)
+    }
+}
+
+pub(crate) async fn create_upload(
+    client: &Client,
+    request: S3Request<CreateMultipartUploadInput>,
+) -> S3Result<S3Response<CreateMultipartUploadOutput>> {
+    let input = request.input;
+    let path = ObjectKey::parse_file(&input.bucket, &input.key)?.path;
+    let mutation = Mutation::CreateMultipart {
+        path: path.path,
+        attributes: build_attributes(&request.headers),
+    };
+    let upload_id = match client.mutate(&path.volume, mutation).await.map_err(convert_error)? {
+        Outcome::Multipart(upload_id) => upload_id,
+        other => return Err(convert_unexpected_reply(other)),
+    };
+    Ok(S3Response::new(CreateMultipartUploadOutput {
+        bucket: Some(input.bucket),
+        key: Some(input.key),
+        upload_id: Some(format_upload_id(upload_id)),
+        checksum_algorithm: input.checksum_algorithm,
+        ..Default::default()
+    }))
+}
+
+pub(crate) async fn upload_part(
+    client: &Client,
+    mut request: S3Request<UploadPartInput>,
+) -> S3Result<S3Response<UploadPartOutput>> {
+    let body = request.input.body.take();
+    let input = &request.input;
+    let part = PartAddress::parse(&input.bucket, &input.key, &input.upload_id, input.part_number)?;
+    let (content, checksum) = store_body(client, &part.key.path.volume, &request, body).await?;
+    let output =
+        UploadPartOutput { e_tag: part.commit(client, content).await?, ..Default::default() };
+    Ok(S3Response::with_headers(output, build_checksum_headers(&checksum)))
+}
+
+pub(crate) async fn copy_part(
+    client: &Client,
+    request: S3Request<UploadPartCopyInput>,
+) -> S3Result<S3Response<UploadPartCopyOutput>> {
+    let input = request.input;
+    let part = PartAddress::parse(&input.bucket, &input.key, &input.upload_id, input.part_number)?;
+    let range = input.copy_source_range.as_deref().map(Range::parse).transpose();
+    let range = range
+        .map_err(|_| s3_error!(InvalidArgument, "x-amz-copy-source-range is not a byte range"))?;
+    let file = open_object(client, &parse_copy_source(&input.copy_source)?, range).await?;
+    let conditions = ReadConditions {
+        if_match: input.copy_source_if_match,
+        if_none_match: input.copy_source_if_none_match,
+        if_modified_since: input.copy_source_if_modified_since,
+        if_unmodified_since: input.copy_source_if_unmodified_since,
+    };
+    conditions.check_copy_source(file.entry())?;
+    let size = file.entry().size;
+    let range = match range {
+        None => 0..size,
+        Some(Range::Int { first, last: Some(last) }) if last < size => first..last + 1,
+        Some(_) => {
+            return Err(s3_error!(
+                InvalidArgument,
+                "x-amz-copy-source-range is not within the {size} bytes of the source"
+            ));
+        }
+    };
+    let content = copy_content(client, &file, range, &part.key.path.volume).await?;
+    let result = CopyPartResult {
+        e_tag: part.commit(client, content).await?,
+        last_modified: Some(std::time::SystemTime::now().into()),
+        ..Default::default()
+    };
+    Ok(S3Response::new(UploadPartCopyOutput {
+        copy_part_result: Some(result),
+        ..Default::default()
+    }))
+}
+
+fn parse_completed_parts(upload: Option<CompletedMultipartUpload>) -> S3Result<Vec<(u32, String)>> {
+    let parse_part = |part: CompletedPart| match (part.part_number, part.e_tag) {
+        (Some(number), Some(etag)) => Ok((parse_part_number(number)?, etag.into_value())),
+        _ => Err(s3_error!(MalformedXML, "a part has no number or no ETag")),
+    };
+    let parts = upload.and_then(|upload| upload.parts).unwrap_or_default();
+    let parts: Vec<_> = parts.into_iter().map(parse_part).collect::<S3Result<_>>()?;
+    if !parts.is_sorted_by(|first, second| first.0 < second.0) {
+        return Err(s3_error!(InvalidPartOrder, "the part numbers are not in increasing order"));
+    }
+    Ok(parts)
+}
+
+pub(crate) async fn complete_upload(
+    client: &Client,
+    request: S3Request<CompleteMultipartUploadInput>,
+) -> S3Result<S3Response<CompleteMultipartUploadOutput>> {
+    let input = request.input;
+    if !list_declared_algorithms(&request.headers).is_empty() {
+        return Err(s3_error!(
+            NotImplemented,
+            "a checksum of a whole multipart object is not supported; send one with each part"
+        ));
+    }
+    let (key, upload_id) =
+        (ObjectKey::parse_file(&input.bucket, &input.key)?, parse_upload_id(&input.upload_id)?);
+    let parts = parse_completed_parts(input.multipart_upload)?;
+    let etag = compute_multipart_etag(&parts)?;
+    let condition = resolve_write_condition(
+        client,
+        &key,
+        input.if_match.as_ref(),
+        input.if_none_match.as_ref(),
+    )
+    .await?;
+    let destination = Destination { condition, ..key.path.path.clone().into() };
+    let mutation =
+        Mutation::CompleteMultipart { destination, upload_id, parts, etag: etag.clone() };
+    if let Err(error) = client.mutate(&key.path.volume, mutation).await {
+        // A client that missed the response repeats the request, after the upload is gone.
+        let is_repeat = matches!(error, Error::Index(IndexError::NoSuchMultipartUpload))
+            && key.find_entry(client).await?.is_some_and(|entry| {
+                entry.version.0 > upload_id.0 && entry.etag.as_ref() == Some(&etag)
+            });
+        if !is_repeat {
+            return Err(convert_error(error));
+        }
+    }
+    Ok(S3Response::new(CompleteMultipartUploadOutput {
+        location: Some(key.path.to_string()),
+        bucket: Some(input.bucket),
+        key: Some(input.key),
+        e_tag: Some(ETag::Strong(etag)),
+        ..Default::default()
+    }))
+}
+
+pub(crate) async fn abort_upload(
+    client: &Client,
+    request: S3Request<AbortMultipartUploadInput>,
+) -> S3Result<S3Response<AbortMultipartUploadOutput>> {
+    let input = request.input;
+    let path = ObjectKey::parse_file(&input.bucket, &input.key)?.path;
+    let mutation =
+        Mutation::AbortMultipart { path: path.path, upload_id: parse_upload_id(&input.upload_id)? };
+    client.mutate(&path.volume, mutation).await.map_err(convert_error)?;
+    Ok(S3Response::new(AbortMultipartUploadOutput::default()))
+}
+
+pub(crate) async fn list_parts(
+    client: &Client,
+    request: S3Request<ListPartsInput>,
+) -> S3Result<S3Response<ListPartsOutput>> {
+    let input = request.input;
+    let path = ObjectKey::parse_file(&input.bucket, &input.key)?.path;
+    let limit = clamp_limit(input.max_parts)?;
+    let query = Query::ListParts {
+        path: path.path,
+        upload_id: parse_upload_id(&input.upload_id)?,
+        start_after: input.part_number_marker.unwrap_or(0).max(0) as u32,
+        limit: limit as u32,
+    };
+    let page = match client.query(&path.volume, query).await.map_err(convert_error)? {
+        Reply::Parts(page) => page,
+        other => return Err(convert_unexpected_reply(other)),
+    };
+    let parts = page.items.into_iter().map(|part| Part {
+        part_number: Some(part.number as i32),
+        size: Some(part.size as i64),
+        e_tag: Some(ETag::Strong(part.etag)),
+        last_modified: Some(convert_time(part.created)),
+        ..Default::default()
+    });
+    Ok(S3Response::new(ListPartsOutput {
+        bucket: Some(input.bucket),
+        key: Some(input.key),
+        upload_id: Some(input.upload_id),
+        part_number_marker: input.part_number_marker,
+        next_part_number_marker: page.next.map(|number| number as i32),
+        max_parts: Some(limit as i32),
+        is_truncated: Some(page.next.is_some()),
+        parts: Some(parts.collect()),
+        ..Default::default()
+    }))
+}
+
+/// The index orders uploads by age and bounds their number, so this reads all and sorts by key.
+pub(crate) async fn list_uploads(
+    client: &Client,
+    request: S3Request<ListMultipartUploadsInput>,
+) -> S3Result<S3Response<ListMultipartUploadsOutput>> {
+    let input = request.input;
+    if input.delimiter.is_some_and(|delimiter| !delimiter.is_empty()) {
+        return Err(s3_error!(NotImplemented, "ListMultipartUploads does not support a delimiter"));
+    }
+    let (volume, limit) = (parse_bucket(&input.bucket)?, clamp_limit(input.max_uploads)?);
+    let upload_id_marker = input.upload_id_marker.as_deref().filter(|text| !text.is_empty());
+    let marker = (
+        input.key_marker.as_deref().unwrap_or_default(),
+        upload_id_marker.map_or(Ok(MultipartId(u64::MAX)), parse_upload_id)?,
+    );
+    let prefix = input.prefix.as_deref().unwrap_or_default();
+    let mut uploads = Vec::new();
+    let mut next = Some(MultipartId(0));
+    while next.is_some() {
+        let query =
+            Query::ListMultipartUploads { start_after: next, limit: MAX_PAGE_LENGTH as u32 };
+        let page = match client.query(&volume, query).await.map_err(convert_error)? {
+            Reply::MultipartUploads(page) => page,
+            other => return Err(convert_unexpected_reply(other)),
+        };
+        next = page.next;
+        uploads.extend(page.items.into_iter().filter(|upload| {
+            upload.path.as_str().starts_with(prefix)
+                && (upload.path.as_str(), upload.upload_id) > marker
+        }));
+    }
+    uploads.sort_by(|first, second| first.path.cmp(&second.path));
+    let is_truncated = limit > 0 && uploads.len() > limit;
+    let encoder = KeyEncoder::new(input.encoding_type.as_ref())?;
+    let convert_upload = |upload: &heronfs_proto::index::MultipartUpload| MultipartUpload {
+        key: Some(encoder.encode(upload.path.as_str())),
+        upload_id: Some(format_upload_id(upload.upload_id)),
+        initiated: Some(convert_time(upload.created)),
+        ..Default::default()
+    };
+    let uploads: Vec<_> = uploads.iter().take(limit).map(convert_upload).collect();
+    let last = uploads.last().filter(|_| is_truncated).cloned().unwrap_or_default();
+    Ok(S3Response::new(ListMultipartUploadsOutput {
+        prefix: Some(encoder.encode(prefix)),
+        bucket: Some(input.bucket),
+        encoding_type: input.encoding_type,
+        max_uploads: Some(limit as i32),
+        is_truncated: Some(is_truncated),
+        next_key_marker: last.key,
+        next_upload_id_marker: last.upload_id,
+        uploads: Some(uploads),
+        ..Default::default()
+    }))
+}

@@ -1,0 +1,203 @@
+//! The mapping between objects and entries: keys, ETags and headers.
+
+use std::collections::BTreeMap;
+use std::time::SystemTime;
+
+use heronfs_client::Client;
+use heronfs_proto::index::{Attributes, Entry, UnixTime};
+use heronfs_proto::path::{Name, PathError, RemotePath, VolumePath};
+use hyper::HeaderMap;
+use hyper::header::{CONTENT_TYPE, HeaderValue};
+use s3s::dto::{ETag, Timestamp};
+use s3s::{S3Result, s3_error};
+
+use crate::error::{convert_error, is_missing_object};
+
+const USER_METADATA_PREFIX: &str = "x-amz-meta-";
+/// rclone's modification time: seconds since 1970, with a fraction.
+const MTIME_HEADER: &str = "x-amz-meta-mtime";
+const STORED_HEADERS: [&str; 6] = [
+    "cache-control",
+    "content-disposition",
+    "content-encoding",
+    "content-language",
+    "content-type",
+    "expires",
+];
+const NANOSECONDS_PER_SECOND: i64 = 1_000_000_000;
+
+pub(crate) fn parse_bucket(bucket: &str) -> S3Result<Name> {
+    bucket.parse().map_err(|error| {
+        s3_error!(InvalidBucketName, "the bucket {bucket:?} cannot be a volume: {error}")
+    })
+}
+
+/// Parses the part of a key before its trailing `/`, if any.
+pub(crate) fn parse_key_path(text: &str) -> Result<VolumePath, PathError> {
+    if text.is_empty() { Err(PathError::EmptyName) } else { text.parse() }
+}
+
+/// A bucket and a key.
+pub(crate) struct ObjectKey {
+    pub path: RemotePath,
+    /// Whether the key ends in `/`, and so denotes a directory marker.
+    pub is_directory: bool,
+}
+
+impl ObjectKey {
+    pub fn parse(bucket: &str, key: &str) -> S3Result<Self> {
+        let path = parse_key_path(key.strip_suffix('/').unwrap_or(key)).map_err(|error| {
+            s3_error!(InvalidArgument, "the key {key:?} cannot be a path: {error}")
+        })?;
+        Ok(Self {
+            path: RemotePath { volume: parse_bucket(bucket)?, path },
+            is_directory: key.ends_with('/'),
+        })
+    }
+
+    /// Parses the key of an operation that cannot create a directory marker.
+    pub fn parse_file(bucket: &str, key: &str) -> S3Result<Self> {
+        let object_key = Self::parse(bucket, key)?;
+        if object_key.is_directory {
+            return Err(s3_error!(
+                InvalidArgument,
+                "the key {key:?} ends in '/', so it is a directory and cannot have content"
+            ));
+        }
+        Ok(object_key)
+    }
+
+    pub async fn find_entry(&self, client: &Client) -> S3Result<Option<Entry>> {
+        match client.stat(&self.path).await {
+            Ok(entry) => {
+                Ok((is_object(&entry) && entry.is_directory() == self.is_directory)
+                    .then_some(entry))
+            }
+            Err(error) if is_missing_object(&error) => Ok(None),
+            Err(error) => Err(convert_error(error)),
+        }
+    }
+
+    pub async fn get_entry(&self, client: &Client) -> S3Result<Entry> {
+        self.find_entry(client).await?.ok_or_else(|| self.build_missing_error())
+    }
+
+    pub fn build_missing_error(&self) -> s3s::S3Error {
+        s3_error!(NoSuchKey, "{:?} is not an object", self.path.to_string())
+    }
+}
+
+/// Refuses a version ID other than that of an unversioned bucket.
+pub(crate) fn check_version_id(version_id: Option<&str>) -> S3Result<()> {
+    match version_id {
+        None | Some("null") => Ok(()),
+        Some(_) => Err(s3_error!(NotImplemented, "version IDs are not supported")),
+    }
+}
+
+/// A directory is an object only if an S3 client created it, which gives it a content type.
+pub(crate) fn is_object(entry: &Entry) -> bool {
+    entry.is_file()
+        || entry.is_directory()
+            && !entry.is_implicit
+            && entry.metadata.contains_key(CONTENT_TYPE.as_str())
+}
+
+/// A file that was not written through S3 has no MD5. Its ETag has the form of a multipart
+/// upload's, which tells clients not to compare it with one.
+pub(crate) fn get_etag(entry: &Entry) -> ETag {
+    const EMPTY_MD5: &str = "d41d8cd98f00b204e9800998ecf8427e";
+    ETag::Strong(match (&entry.etag, entry.blake3) {
+        (Some(etag), _) => etag.clone(),
+        _ if entry.size == 0 => EMPTY_MD5.to_owned(),
+        (None, Some(hash)) => format!("{}-1", &hash.to_string()[..32]),
+        (None, None) => format!("{:032x}-1", entry.version.0),
+    })
+}
+
+pub(crate) fn convert_time(time: UnixTime) -> Timestamp {
+    SystemTime::from(time).into()
+}
+
+/// HTTP dates have no fraction.
+pub(crate) fn get_modified_second(entry: &Entry) -> Timestamp {
+    convert_time(UnixTime(
+        entry.modified.0.saturating_sub(entry.modified.0.rem_euclid(NANOSECONDS_PER_SECOND)),
+    ))
+}
+
+fn parse_mtime(text: &str) -> Option<UnixTime> {
+    let (seconds, fraction) = text.split_once('.').unwrap_or((text, ""));
+    format!("{seconds}{fraction:0<9.9}").parse().ok().filter(|_| !seconds.is_empty()).map(UnixTime)
+}
+
+fn format_mtime(time: UnixTime) -> String {
+    let (sign, magnitude) = (if time.0 < 0 { "-" } else { "" }, time.0.unsigned_abs());
+    let unit = NANOSECONDS_PER_SECOND.unsigned_abs();
+    format!("{sign}{}.{:09}", magnitude / unit, magnitude % unit)
+}
+
+fn is_stored_header(name: &str) -> bool {
+    name.starts_with(USER_METADATA_PREFIX) || STORED_HEADERS.contains(&name)
+}
+
+/// Returns the attributes that the `headers` of a write give. The metadata keys are header names.
+pub(crate) fn build_attributes(headers: &HeaderMap) -> Attributes {
+    let mut metadata = BTreeMap::new();
+    for (name, value) in headers.iter().filter(|(name, _)| is_stored_header(name.as_str())) {
+        let mut value = String::from_utf8_lossy(value.as_bytes()).into_owned();
+        if name == "content-encoding" {
+            let encodings = value.split(',').filter(|encoding| encoding.trim() != "aws-chunked");
+            value = encodings.collect::<Vec<_>>().join(",").trim().to_owned();
+            if value.is_empty() {
+                continue;
+            }
+        }
+        metadata.insert(name.to_string(), value);
+    }
+    let modified = metadata.get(MTIME_HEADER).and_then(|text| parse_mtime(text));
+    Attributes { mode: None, modified, metadata: Some(metadata) }
+}
+
+/// Returns the stored headers of `entry`.
+pub(crate) fn build_headers(entry: &Entry) -> HeaderMap {
+    let mut headers = HeaderMap::new();
+    headers.insert(CONTENT_TYPE, HeaderValue::from_static("application/octet-stream"));
+    for (name, value) in entry.metadata.iter().filter(|(name, _)| is_stored_header(name)) {
+        // Another front end may have changed the modification time since the upload.
+        let is_outdated =
+            name == MTIME_HEADER && parse_mtime(value).is_some_and(|time| time != entry.modified);
+        let value = if is_outdated { &format_mtime(entry.modified) } else { value };
+        if let (Ok(name), Ok(value)) =
+            (name.parse::<hyper::header::HeaderName>(), HeaderValue::from_bytes(value.as_bytes()))
+        {
+            headers.insert(name, value);
+        }
+    }
+    headers
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn mtime_header_is_parsed_exactly() {
+        assert_eq!(parse_mtime("1700000000.5"), Some(UnixTime(1_700_000_000_500_000_000)));
+        assert_eq!(parse_mtime("1.1234567899"), Some(UnixTime(1_123_456_789)));
+        for text in ["", "noon", "2020-01-01", "99999999999999"] {
+            assert_eq!(parse_mtime(text), None, "{text:?}");
+        }
+        for time in [0, -1, 1_700_000_000_000_000_001].map(UnixTime) {
+            assert_eq!(parse_mtime(&format_mtime(time)), Some(time));
+        }
+    }
+
+    #[test]
+    fn key_that_is_not_a_path_is_refused() {
+        for key in ["/", "/a", "a//b", "a//", "a/../b", "."] {
+            assert!(ObjectKey::parse("data", key).is_err(), "{key:?}");
+        }
+        assert!(ObjectKey::parse("data", "a/b/").unwrap().is_directory);
+    }
+}

@@ -1,0 +1,173 @@
+//! GetObject and HeadObject.
+
+use std::ops::Range;
+
+use futures::{StreamExt, stream};
+use heronfs_client::{Client, File, OpenOptions};
+use heronfs_proto::index::Entry;
+use hyper::HeaderMap;
+use hyper::header::{ACCEPT_RANGES, HeaderValue};
+use s3s::dto::{
+    self, GetObjectInput, GetObjectOutput, HeadObjectInput, HeadObjectOutput, StreamingBlob,
+};
+use s3s::{S3Request, S3Response, S3Result, s3_error};
+
+use crate::conditions::ReadConditions;
+use crate::error::{convert_error, is_missing_object};
+use crate::guard::get_header;
+use crate::object::{ObjectKey, build_headers, check_version_id, get_etag, get_modified_second};
+
+/// The bytes of an object that a request selects.
+struct Selection {
+    range: Range<u64>,
+    /// The `Content-Range` of a partial response.
+    content_range: Option<String>,
+    part_count: Option<i32>,
+}
+
+impl Selection {
+    fn new(
+        entry: &Entry,
+        range: Option<dto::Range>,
+        part_number: Option<i32>,
+        headers: &HeaderMap,
+    ) -> S3Result<Self> {
+        // A date is too weak to prove that the client's earlier bytes are of this version.
+        let is_same_version = get_header(headers, "if-range")
+            .is_none_or(|text| text.trim_matches('"') == get_etag(entry).value());
+        let range = match (range.filter(|_| is_same_version), part_number) {
+            (Some(_), Some(_)) => {
+                return Err(s3_error!(InvalidRequest, "Range and partNumber cannot be combined"));
+            }
+            (Some(range), None) => Some(range.check(entry.size)?),
+            (None, Some(1)) if entry.size == 0 => None,
+            (None, Some(part_number)) => Some(find_part_range(entry, part_number)?),
+            (None, None) => None,
+        }
+        .filter(|range| !range.is_empty());
+        Ok(Self {
+            content_range: range
+                .as_ref()
+                .map(|range| format!("bytes {}-{}/{}", range.start, range.end - 1, entry.size)),
+            range: range.unwrap_or(0..entry.size),
+            part_count: part_number.map(|_| entry.blobs.len().max(1) as i32),
+        })
+    }
+
+    fn get_length(&self) -> Option<i64> {
+        (self.range.end - self.range.start).try_into().ok()
+    }
+}
+
+fn find_part_range(entry: &Entry, part_number: i32) -> S3Result<Range<u64>> {
+    let mut offset = 0;
+    for (blob, number) in entry.blobs.iter().zip(1..) {
+        if number == part_number {
+            return Ok(offset..offset + blob.length);
+        }
+        offset += blob.length;
+    }
+    Err(s3_error!(InvalidRange, "the object has no part {part_number}"))
+}
+
+fn build_response_headers(entry: &Entry) -> HeaderMap {
+    let mut headers = build_headers(entry);
+    headers.insert(ACCEPT_RANGES, HeaderValue::from_static("bytes"));
+    headers
+}
+
+/// Pins the current version of the file `key`. `range` selects the chunk hashes that come with it.
+pub(crate) async fn open_object(
+    client: &Client,
+    key: &ObjectKey,
+    range: Option<dto::Range>,
+) -> S3Result<File> {
+    let range = match range {
+        Some(dto::Range::Int { first, last }) => {
+            first..last.map_or(u64::MAX, |last| last.saturating_add(1))
+        }
+        Some(dto::Range::Suffix { .. }) | None => 0..u64::MAX,
+    };
+    client.open(&key.path, OpenOptions { version: None, range }).await.map_err(|error| {
+        if is_missing_object(&error) { key.build_missing_error() } else { convert_error(error) }
+    })
+}
+
+/// Reads the first block before it returns, so that an unavailable file gets an error status. A
+/// later failure closes the connection short of `Content-Length`.
+async fn stream_range(file: &File, range: Range<u64>) -> S3Result<StreamingBlob> {
+    let mut reader = file.read_range(range);
+    let first = reader.next().await.map_err(convert_error)?;
+    let rest = stream::try_unfold(reader, async |mut reader| {
+        let result = reader.next().await.map_err(convert_error);
+        result.map(|data| data.map(|data| (data, reader)))
+    });
+    let blocks = stream::iter(first.map(Ok)).chain(rest);
+    Ok(StreamingBlob::wrap(sync_wrapper::SyncStream::new(blocks)))
+}
+
+pub(crate) async fn get_object(
+    client: &Client,
+    request: S3Request<GetObjectInput>,
+) -> S3Result<S3Response<GetObjectOutput>> {
+    let input = request.input;
+    check_version_id(input.version_id.as_deref())?;
+    let key = ObjectKey::parse(&input.bucket, &input.key)?;
+    let file =
+        if key.is_directory { None } else { Some(open_object(client, &key, input.range).await?) };
+    let entry = match &file {
+        Some(file) => file.entry(),
+        None => &key.get_entry(client).await?,
+    };
+    let GetObjectInput { if_match, if_none_match, if_modified_since, if_unmodified_since, .. } =
+        input;
+    ReadConditions { if_match, if_none_match, if_modified_since, if_unmodified_since }
+        .check_read(entry)?;
+    let selection = Selection::new(entry, input.range, input.part_number, &request.headers)?;
+    let body = match &file {
+        Some(file) => Some(stream_range(file, selection.range.clone()).await?),
+        None => None,
+    };
+
+    // `s3s` adds the headers that `response-*` parameters override.
+    let mut headers = build_response_headers(entry);
+    for (parameter, _) in form_urlencoded::parse(request.uri.query().unwrap_or_default().as_bytes())
+    {
+        if let Some(name) = parameter.strip_prefix("response-") {
+            headers.remove(name);
+        }
+    }
+    let output = GetObjectOutput {
+        body,
+        content_length: selection.get_length(),
+        content_range: selection.content_range,
+        parts_count: selection.part_count,
+        e_tag: Some(get_etag(entry)),
+        last_modified: Some(get_modified_second(entry)),
+        ..Default::default()
+    };
+    Ok(S3Response::with_headers(output, headers))
+}
+
+pub(crate) async fn head_object(
+    client: &Client,
+    request: S3Request<HeadObjectInput>,
+) -> S3Result<S3Response<HeadObjectOutput>> {
+    let input = request.input;
+    check_version_id(input.version_id.as_deref())?;
+    let entry = ObjectKey::parse(&input.bucket, &input.key)?.get_entry(client).await?;
+    let HeadObjectInput { if_match, if_none_match, if_modified_since, if_unmodified_since, .. } =
+        input;
+    ReadConditions { if_match, if_none_match, if_modified_since, if_unmodified_since }
+        .check_read(&entry)?;
+    let selection = Selection::new(&entry, input.range, input.part_number, &request.headers)?;
+    let output = HeadObjectOutput {
+        content_length: selection.get_length(),
+        content_range: selection.content_range,
+        parts_count: selection.part_count,
+        e_tag: Some(get_etag(&entry)),
+        last_modified: Some(get_modified_second(&entry)),
+        ..Default::default()
+    };
+    Ok(S3Response::with_headers(output, build_response_headers(&entry)))
+}

@@ -1,0 +1,111 @@
+//! Request bodies: their bounds, and their transfer into an upload.
+
+use std::io;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicUsize, Ordering};
+
+use futures::{StreamExt, TryStreamExt, stream};
+use heronfs_client::{Client, StoredContent};
+use heronfs_proto::path::Name;
+use http_body_util::{BodyExt, StreamBody};
+use hyper::body::{Body as _, Frame, Incoming};
+use s3s::dto::{Checksum, StreamingBlob};
+use s3s::{Body, HttpRequest, S3Error, S3Request, S3Result, StdError, s3_error};
+use tokio::time::timeout;
+
+use crate::checksum::{ContentHasher, verify_checksums};
+use crate::error::convert_error;
+use crate::guard::get_header;
+use crate::server::IDLE_TIMEOUT;
+
+/// The largest chunk of an aws-chunked body. `s3s` buffers each chunk whole, without a bound.
+const MAX_UNDECODED_BYTES: usize = 128 << 20;
+
+/// The bytes that were received since the handler last got decoded data.
+#[derive(Clone, Default)]
+struct UndecodedBytes(Arc<AtomicUsize>);
+
+/// Makes the body of `request` fail if it stalls or exceeds [`MAX_UNDECODED_BYTES`].
+pub(crate) fn limit_body(mut request: hyper::Request<Incoming>) -> HttpRequest {
+    if request.body().is_end_stream() {
+        return request.map(|_| Body::empty());
+    }
+    let undecoded_bytes = UndecodedBytes::default();
+    request.extensions_mut().insert(undecoded_bytes.clone());
+    request.map(|body| {
+        let frames = stream::try_unfold(
+            (body.into_data_stream(), undecoded_bytes),
+            async |(mut body, undecoded_bytes)| {
+                let Some(data) = timeout(IDLE_TIMEOUT, body.try_next()).await?? else {
+                    return Ok::<_, StdError>(None);
+                };
+                if undecoded_bytes.0.fetch_add(data.len(), Ordering::Relaxed) > MAX_UNDECODED_BYTES
+                {
+                    return Err(io::Error::other(format!(
+                        "an aws-chunked chunk exceeds {MAX_UNDECODED_BYTES} bytes"
+                    ))
+                    .into());
+                }
+                Ok(Some((Frame::data(data), (body, undecoded_bytes))))
+            },
+        );
+        Body::http_body_unsync(StreamBody::new(frames.fuse()))
+    })
+}
+
+/// `s3s` does not export the error types of its decoders, so only their text identifies them.
+fn convert_body_error(error: StdError) -> S3Error {
+    let text = error.to_string();
+    if text.contains("Sha256Mismatch") {
+        s3_error!(BadDigest, "x-amz-content-sha256 does not match the body")
+    } else if text.contains("SignatureMismatch") {
+        s3_error!(SignatureDoesNotMatch, "the signature of a chunk does not match")
+    } else {
+        s3_error!(IncompleteBody, "cannot read the request body: {text}")
+    }
+}
+
+/// Uploads `body` to `volume`, and returns it with its MD5 as the ETag if its length and each
+/// checksum in `request` match. Nothing is committed.
+pub(crate) async fn store_body<Input: Sync>(
+    client: &Client,
+    volume: &Name,
+    request: &S3Request<Input>,
+    body: Option<StreamingBlob>,
+) -> S3Result<(StoredContent, Checksum)> {
+    let headers = &request.headers;
+    let is_chunked = request.trailing_headers.is_some();
+    let length_header = if is_chunked { "x-amz-decoded-content-length" } else { "content-length" };
+    let expected_length: u64 = get_header(headers, length_header)
+        .and_then(|text| text.parse().ok())
+        .ok_or_else(|| s3_error!(MissingContentLength, "the header {length_header} is required"))?;
+
+    let mut hasher = ContentHasher::from_headers(headers)?;
+    let mut upload = client.start_upload(volume, expected_length);
+    let mut body = body.unwrap_or_else(|| Body::empty().into());
+    let mut length = 0;
+    while length <= expected_length
+        && let Some(data) = body.try_next().await.map_err(convert_body_error)?
+    {
+        if let Some(undecoded_bytes) = request.extensions.get::<UndecodedBytes>() {
+            undecoded_bytes.0.store(0, Ordering::Relaxed);
+        }
+        length += data.len() as u64;
+        hasher.update(data.clone()).await?;
+        upload.write(&data).await.map_err(convert_error)?;
+    }
+    // `s3s` accepts an aws-chunked body that ends before its final chunk.
+    if length != expected_length {
+        return Err(s3_error!(
+            IncompleteBody,
+            "the body does not have the {expected_length} bytes that {length_header} declares"
+        ));
+    }
+
+    let (content, digests) = tokio::join!(upload.finish(), hasher.finish());
+    let (mut content, digests) = (content.map_err(convert_error)?, digests?);
+    let trailers = request.trailing_headers.as_ref().and_then(|trailers| trailers.take());
+    verify_checksums(&digests, headers, &trailers.unwrap_or_default())?;
+    content.etag = Some(digests.format_etag());
+    Ok((content, digests.checksum))
+}

@@ -1,0 +1,163 @@
+//! The HTTP and HTTPS server.
+
+use std::path::{Path, PathBuf};
+use std::pin::pin;
+use std::sync::Arc;
+use std::time::Duration;
+
+use hyper::body::Incoming;
+use hyper::server::conn::http1;
+use hyper::service::service_fn;
+use hyper_util::rt::{TokioIo, TokioTimer};
+use rustls::ServerConfig;
+use rustls::crypto::aws_lc_rs::default_provider;
+use rustls::pki_types::pem::{self, PemObject};
+use rustls::pki_types::{CertificateDer, PrivateKeyDer};
+use s3s::config::{S3Config, StaticConfigProvider};
+use s3s::service::{S3Service, S3ServiceBuilder};
+use s3s::{HttpError, HttpResponse};
+use socket2::{SockRef, TcpKeepalive};
+use tokio::io::{AsyncRead, AsyncWrite};
+use tokio::net::{TcpListener, TcpStream};
+use tokio::task::JoinSet;
+use tokio::time::{sleep, timeout};
+use tokio_rustls::TlsAcceptor;
+use tokio_util::sync::CancellationToken;
+
+use crate::gateway::Gateway;
+use crate::{Account, error, guard, request_body};
+
+/// Further connections wait in the listen queue.
+const MAX_CONNECTION_COUNT: usize = 512;
+/// A connection is closed after this long without progress by the client.
+pub(crate) const IDLE_TIMEOUT: Duration = Duration::from_secs(60);
+/// Requests in progress get this long to finish after a shutdown request.
+const SHUTDOWN_TIMEOUT: Duration = Duration::from_secs(10);
+/// The delay after `accept` fails, usually for lack of file descriptors.
+const ACCEPT_RETRY_DELAY: Duration = Duration::from_millis(100);
+/// Bounds the request headers and each direction's buffer.
+const CONNECTION_BUFFER_BYTES: usize = 1 << 20;
+/// Enough for 10,000 parts with checksums, or 1,000 keys of 1,024 bytes.
+const MAX_XML_BYTES: usize = 4 << 20;
+
+/// The certificate or the key of the HTTPS server cannot be used.
+#[derive(Debug, thiserror::Error)]
+pub enum TlsError {
+    /// A file is missing or has no PEM item of the expected type.
+    #[error("cannot read {}: {cause}", path.display())]
+    Read {
+        /// The file.
+        path: PathBuf,
+        /// The cause.
+        cause: pem::Error,
+    },
+    /// The key is not supported or does not match the certificate.
+    #[error("invalid TLS certificate or key: {0}")]
+    Invalid(#[from] rustls::Error),
+}
+
+/// Loads a certificate chain and its private key from PEM files.
+pub fn load_tls_config(certificate_path: &Path, key_path: &Path) -> Result<ServerConfig, TlsError> {
+    let chain = CertificateDer::pem_file_iter(certificate_path)
+        .and_then(Iterator::collect)
+        .map_err(|cause| TlsError::Read { path: certificate_path.to_owned(), cause })?;
+    let key = PrivateKeyDer::from_pem_file(key_path)
+        .map_err(|cause| TlsError::Read { path: key_path.to_owned(), cause })?;
+    let builder = ServerConfig::builder_with_provider(default_provider().into());
+ Ok(builder.with_safe_default_protocol_versions()?.with_no_client_auth().with_single_cert(chain, key)?)
+}
+
+/// An S3 endpoint.
+#[derive(Clone)]
+pub struct Server {
+    service: S3Service,
+    tls_acceptor: Option<TlsAcceptor>,
+    shutdown: CancellationToken,
+}
+
+impl Server {
+    /// Builds an endpoint for `accounts`. With `tls_config` it serves HTTPS only.
+    pub fn new(accounts: Vec<Account>, tls_config: Option<ServerConfig>) -> Self {
+        let gateway = Gateway::new(accounts);
+        let mut config = S3Config::default();
+        config.xml_max_body_size = MAX_XML_BYTES;
+        let mut builder = S3ServiceBuilder::new(gateway.clone());
+        builder.set_config(Arc::new(StaticConfigProvider::new(Arc::new(config))));
+        builder.set_auth(gateway.clone());
+        builder.set_validation(gateway);
+        let tls_acceptor = tls_config.map(|config| TlsAcceptor::from(Arc::new(config)));
+        Self { service: builder.build(), tls_acceptor, shutdown: CancellationToken::new() }
+    }
+
+    /// Serves the connections of `listener` until `shutdown` completes.
+    pub async fn serve(self, listener: TcpListener, shutdown: impl Future) {
+        let mut shutdown = pin!(shutdown);
+        let mut connections = JoinSet::new();
+        loop {
+            tokio::select! {
+                _ = &mut shutdown => break,
+                Some(_) = connections.join_next() => {}
+                accepted = listener.accept(), if connections.len() < MAX_CONNECTION_COUNT => match accepted {
+                    Ok((stream, address)) => {
+                        let server = self.clone();
+                        connections.spawn(async move {
+                            if let Err(error) = server.serve_socket(stream).await {
+                                tracing::debug!(%address, %error, "the S3 connection failed");
+                            }
+                        });
+                    }
+                    Err(error) => {
+                        tracing::warn!(%error, "cannot accept an S3 connection");
+                        sleep(ACCEPT_RETRY_DELAY).await;
+                    }
+                },
+            }
+        }
+        drop(listener);
+        self.shutdown.cancel();
+        if timeout(SHUTDOWN_TIMEOUT, connections.join_all()).await.is_err() {
+            tracing::warn!("S3 requests in progress were cancelled by the shutdown");
+        }
+    }
+
+    async fn serve_socket(&self, stream: TcpStream) -> Result<(), s3s::StdError> {
+        let socket = SockRef::from(&stream);
+        socket.set_tcp_nodelay(true)?;
+        socket.set_tcp_keepalive(&TcpKeepalive::new().with_time(IDLE_TIMEOUT))?;
+        match &self.tls_acceptor {
+            Some(acceptor) => {
+                self.serve_http(timeout(IDLE_TIMEOUT, acceptor.accept(stream)).await??).await
+            }
+            None => self.serve_http(stream).await,
+        }
+    }
+
+    async fn serve_http(
+        &self,
+        stream: impl AsyncRead + AsyncWrite + Unpin,
+    ) -> Result<(), s3s::StdError> {
+        let service = service_fn(|request| self.handle_request(request));
+        let mut connection = pin!(
+            http1::Builder::new()
+                .timer(TokioTimer::new())
+                .header_read_timeout(IDLE_TIMEOUT)
+                .max_buf_size(CONNECTION_BUFFER_BYTES)
+                .serve_connection(TokioIo::new(stream), service)
+        );
+        if let Some(result) = self.shutdown.run_until_cancelled(connection.as_mut()).await {
+            return Ok(result?);
+        }
+        connection.as_mut().graceful_shutdown();
+        Ok(connection.await?)
+    }
+
+    async fn handle_request(
+        &self,
+        request: hyper::Request<Incoming>,
+    ) -> Result<HttpResponse, HttpError> {
+        match guard::check_request(request.method(), request.uri(), request.headers()) {
+            Ok(()) => self.service.call(request_body::limit_body(request)).await,
+            Err(refusal) => error::build_response(refusal),
+        }
+    }
+}

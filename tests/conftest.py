@@ -1,0 +1,66 @@
+"""Fixtures for the tests that run real programs against a cluster."""
+
+import os
+import sys
+import tempfile
+import uuid
+from pathlib import Path
+
+import boto3
+import pytest
+
+from local_cluster import ACCESS_KEY, SECRET_KEY, start_cluster
+
+
+@pytest.fixture(scope="session")
+def cluster():
+    with tempfile.TemporaryDirectory() as directory, start_cluster(Path(directory)) as cluster:
+        yield cluster
+
+
+@pytest.fixture(scope="session")
+def mount(cluster):
+    """The root of a mount; the volume /data is `mount / "data"`."""
+    mount_point = cluster.directory / "mount"
+    with cluster.start_mount(mount_point):
+        yield mount_point
+
+
+@pytest.fixture(scope="session")
+def s3_endpoint(cluster):
+    """The URL of an endpoint. The environment points the S3 programs at it, and at nothing else."""
+    with cluster.start_s3() as url, pytest.MonkeyPatch.context() as patch:
+        for name in list(os.environ):
+            if name.startswith(("AWS_", "RCLONE_")) or name.lower().endswith("_proxy"):
+                patch.delenv(name)
+        variables = {
+            "AWS_ACCESS_KEY_ID": ACCESS_KEY,
+            "AWS_SECRET_ACCESS_KEY": SECRET_KEY,
+            "AWS_DEFAULT_REGION": "us-east-1",
+            "AWS_ENDPOINT_URL": url,
+            "AWS_EC2_METADATA_DISABLED": "true",
+            "AWS_CONFIG_FILE": os.devnull,
+            "AWS_SHARED_CREDENTIALS_FILE": os.devnull,
+            "RCLONE_CONFIG": os.devnull,
+            "RCLONE_CONFIG_HERON_TYPE": "s3",
+            "RCLONE_CONFIG_HERON_PROVIDER": "Other",
+            "RCLONE_CONFIG_HERON_ENDPOINT": url,
+            "RCLONE_CONFIG_HERON_ACCESS_KEY_ID": ACCESS_KEY,
+            "RCLONE_CONFIG_HERON_SECRET_ACCESS_KEY": SECRET_KEY,
+            "PATH": f"{Path(sys.executable).parent}{os.pathsep}{os.environ['PATH']}",
+        }
+        for name, value in variables.items():
+            patch.setenv(name, value)
+        yield url
+
+
+@pytest.fixture(scope="session")
+def s3(s3_endpoint):
+    """A boto3 client with the default settings."""
+    return boto3.client("s3", endpoint_url=s3_endpoint)
+
+
+@pytest.fixture
+def prefix():
+    """A name in /data that no other test uses."""
+    return uuid.uuid4().hex

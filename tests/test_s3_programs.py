@@ -1,0 +1,97 @@
+"""The AWS CLI, rclone and s3fs with zarr, each with its default settings."""
+
+import os
+import subprocess
+
+import numpy
+import pytest
+import s3fs
+import zarr
+
+from local_cluster import TIMEOUT_S
+from s3_helpers import BUCKET, list_keys
+
+
+def run_program(*arguments):
+    """Return the standard output and the standard error."""
+    result = subprocess.run(arguments, capture_output=True, text=True, timeout=TIMEOUT_S)
+    assert result.returncode == 0, result.stderr
+    return result.stdout + result.stderr
+
+
+def read_tree(directory):
+    files = filter(lambda path: path.is_file(), directory.rglob("*"))
+    return {path.relative_to(directory): path.read_bytes() for path in files}
+
+
+@pytest.fixture
+def tree(tmp_path):
+    directory = tmp_path / "source"
+    sizes = {"empty": 0, "a b+c&d%.txt": 10, "run/\u00e9/e\u0301": 70_000, "run.dat": 20 << 20}
+    for name, size in sizes.items():
+        (directory / name).parent.mkdir(parents=True, exist_ok=True)
+        (directory / name).write_bytes(os.urandom(size))
+        os.utime(directory / name, ns=(0, 1_700_000_000_123_456_789))
+    return directory
+
+
+def test_aws_cli_sync(s3, prefix, tree, tmp_path):
+    first, second = f"s3://{BUCKET}/{prefix}/first", f"s3://{BUCKET}/{prefix}/second"
+    run_program("aws", "s3", "sync", tree, first)
+    assert run_program("aws", "s3", "sync", tree, first) == ""
+    (tree / "empty").unlink()
+    assert "delete" in run_program("aws", "s3", "sync", "--delete", tree, first)
+    run_program("aws", "s3", "sync", first, second)
+    run_program("aws", "s3", "sync", second, tmp_path / "copy")
+    assert read_tree(tmp_path / "copy") == read_tree(tree)
+    run_program("aws", "s3", "rm", "--recursive", f"s3://{BUCKET}/{prefix}")
+    assert list_keys(s3, prefix) == []
+
+
+def test_rclone_sync_and_check(s3, prefix, tree, tmp_path):
+    remote = f"heron:{BUCKET}/{prefix}"
+    run_program("rclone", "sync", tree, remote)
+    assert "nothing to transfer" in run_program("rclone", "sync", "-v", tree, remote)
+    output = run_program("rclone", "check", tree, remote)
+    assert "0 differences" in output and "could not be checked" not in output
+
+    (tree / "run.dat").write_bytes(os.urandom(20 << 20))
+    assert subprocess.run(["rclone", "check", tree, remote], capture_output=True).returncode != 0
+    run_program("rclone", "sync", "--s3-upload-cutoff=5M", tree, remote)
+    run_program("rclone", "check", tree, remote)
+    run_program("rclone", "sync", remote, tmp_path / "copy")
+    assert read_tree(tmp_path / "copy") == read_tree(tree)
+    run_program("rclone", "purge", remote)
+    assert list_keys(s3, prefix) == []
+
+
+def test_rclone_checks_files_that_have_no_md5(s3_endpoint, cluster, prefix, tree):
+    cluster.run("put", "-r", tree, f"/{BUCKET}/{prefix}")
+    for options in [[], ["--download"]]:
+        run_program("rclone", "check", *options, tree, f"heron:{BUCKET}/{prefix}")
+
+
+def test_zarr_over_s3fs(s3_endpoint, prefix):
+    url, options = f"s3://{BUCKET}/{prefix}", {"storage_options": {"endpoint_url": s3_endpoint}}
+    values = numpy.random.default_rng(1).random((400, 400))
+    for _ in range(2):
+        group = zarr.open_group(url, mode="w", **options)
+        group.create_array("plain", data=values, chunks=(50, 50))
+        group.create_array("sharded", data=values, chunks=(50, 50), shards=(200, 200))
+    group = zarr.open_group(url, mode="r", **options)
+    assert sorted(group.array_keys()) == ["plain", "sharded"]
+    assert numpy.array_equal(group["plain"][:], values)
+    assert numpy.array_equal(group["sharded"][120:260, 30:40], values[120:260, 30:40])
+
+
+def test_s3fs_file_operations(s3_endpoint, prefix):
+    file_system = s3fs.S3FileSystem(endpoint_url=s3_endpoint)
+    root, content = f"{BUCKET}/{prefix}", os.urandom(6 << 20)
+    file_system.pipe(f"{root}/a/file", content)
+    with file_system.open(f"{root}/a/file", "ab") as file:
+        file.write(b"tail")
+    file_system.mv(f"{root}/a/file", f"{root}/b/file")
+    assert file_system.ls(root) == [f"{root}/b"]
+    assert file_system.cat(f"{root}/b/file") == content + b"tail"
+    file_system.rm(root, recursive=True)
+    assert not file_system.exists(root)
