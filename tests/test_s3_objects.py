@@ -60,7 +60,9 @@ def test_exactly_one_concurrent_conditional_write_succeeds(s3, prefix):
         def write_object(index):
             body = f"{name} {index}".encode()
             try:
-                return s3.put_object(Bucket=BUCKET, Key=prefix, Body=body, **condition)["ETag"], body
+                return s3.put_object(Bucket=BUCKET, Key=prefix, Body=body, **condition)[
+                    "ETag"
+                ], body
             except ClientError as error:
                 assert error.response["Error"]["Code"] == "PreconditionFailed"
 
@@ -186,7 +188,9 @@ def test_managed_multipart_upload_copy_and_download(s3, prefix):
     digest = hashlib.md5(b"".join(hashlib.md5(part).digest() for part in parts)).hexdigest()
     assert s3.head_object(Bucket=BUCKET, Key=f"{prefix}/a")["ETag"] == f'"{digest}-3"'
     assert read_object(s3, f"{prefix}/a", PartNumber=2) == parts[1]
-    assert read_object(s3, f"{prefix}/a", Range="bytes=8388600-16777300") == content[8388600:16777301]
+    assert (
+        read_object(s3, f"{prefix}/a", Range="bytes=8388600-16777300") == content[8388600:16777301]
+    )
     s3.copy({"Bucket": BUCKET, "Key": f"{prefix}/a"}, BUCKET, f"{prefix}/b")
     downloaded = io.BytesIO()
     s3.download_fileobj(BUCKET, f"{prefix}/b", downloaded)

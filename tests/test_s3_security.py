@@ -108,17 +108,23 @@ def test_aws_chunked_body_needs_every_byte_and_its_trailer(s3, s3_endpoint, pref
 
 def test_presigned_url_permits_only_what_was_signed(s3_without_retries, s3_endpoint, prefix):
     s3, parameters = s3_without_retries, {"Bucket": BUCKET, "Key": prefix}
-    put_url, get_url = (s3.generate_presigned_url(name, parameters) for name in ["put_object", "get_object"])
+    put_url, get_url = (
+        s3.generate_presigned_url(name, parameters) for name in ["put_object", "get_object"]
+    )
     assert send_request("PUT", put_url, body=b"a")[0] == 200
     assert send_request("GET", get_url) == (200, b"a")
     assert send_request("DELETE", get_url)[0] == 403
     assert send_request("PUT", put_url, {"x-amz-copy-source": f"{BUCKET}/{prefix}"})[0] == 403
-    assert send_request("GET", s3.generate_presigned_url("get_object", parameters, 604801))[0] == 400
+    assert (
+        send_request("GET", s3.generate_presigned_url("get_object", parameters, 604801))[0] == 400
+    )
     short_url = s3.generate_presigned_url("get_object", parameters, 1)
     wait_until(lambda: send_request("GET", short_url)[0] == 403, "expiry of the URL")
 
     old_client = boto3.client("s3", endpoint_url=s3_endpoint, config=Config(signature_version="s3"))
-    status, response = send_request("GET", old_client.generate_presigned_url("get_object", parameters))
+    status, response = send_request(
+        "GET", old_client.generate_presigned_url("get_object", parameters)
+    )
     assert status == 400 and b"AWS4-HMAC-SHA256" in response
 
 
@@ -131,7 +137,9 @@ def test_each_key_has_the_grants_of_its_credential(s3, cluster, prefix, tmp_path
         tables.append(f'[[key]]\naccess-key="{access}"\nsecret-key="s"\ncredential="{access}.pem"')
     (tmp_path / "keys.toml").write_text("\n".join(tables))
     with cluster.start_s3("--keys", tmp_path / "keys.toml") as url:
-        writer, reader, stranger = (create_client(url, key, "s") for key in ["write", "read", "none"])
+        writer, reader, stranger = (
+            create_client(url, key, "s") for key in ["write", "read", "none"]
+        )
         writer.put_object(Bucket=BUCKET, Key=prefix, Body=b"a")
         for refused in [
             lambda: reader.put_object(Bucket=BUCKET, Key=prefix, Body=b"b"),
@@ -145,7 +153,9 @@ def test_each_key_has_the_grants_of_its_credential(s3, cluster, prefix, tmp_path
         assert read_object(reader, prefix) == b"a"
 
 
-def test_https_accepts_the_trailing_checksum_that_boto3_sends_by_default(s3, cluster, prefix, tmp_path):
+def test_https_accepts_the_trailing_checksum_that_boto3_sends_by_default(
+    s3, cluster, prefix, tmp_path
+):
     certificate, key = tmp_path / "certificate.pem", tmp_path / "key.pem"
     command = "openssl req -x509 -newkey rsa:2048 -nodes -subj /CN=test"
     options = ["-addext", "subjectAltName=IP:127.0.0.1", "-out", certificate, "-keyout", key]

@@ -64,7 +64,10 @@ pub fn load_tls_config(certificate_path: &Path, key_path: &Path) -> Result<Serve
     let key = PrivateKeyDer::from_pem_file(key_path)
         .map_err(|cause| TlsError::Read { path: key_path.to_owned(), cause })?;
     let builder = ServerConfig::builder_with_provider(default_provider().into());
- Ok(builder.with_safe_default_protocol_versions()?.with_no_client_auth().with_single_cert(chain, key)?)
+    Ok(builder
+        .with_safe_default_protocol_versions()?
+        .with_no_client_auth()
+        .with_single_cert(chain, key)?)
 }
 
 /// An S3 endpoint.
