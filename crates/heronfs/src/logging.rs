@@ -9,10 +9,14 @@ use tracing_subscriber::util::SubscriberInitExt;
 use crate::context::Context;
 use crate::exit::UsageError;
 
+/// `s3s` logs every refused request, a missing key included, as an error.
+const DAEMON_FILTER: &str = "info,s3s=off";
+
 /// Logs at the level of `--log`. Without it a daemon logs at `info`, and other commands log nothing
 /// and pay nothing for it.
 pub fn install_logger(context: &Context, is_daemon: bool) -> anyhow::Result<()> {
-    let Some(filter) = context.settings.log.as_deref().or(is_daemon.then_some("info")) else {
+    let Some(filter) = context.settings.log.as_deref().or(is_daemon.then_some(DAEMON_FILTER))
+    else {
         return Ok(());
     };
     let targets: Targets = filter

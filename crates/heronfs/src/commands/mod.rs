@@ -18,6 +18,7 @@ mod put;
 mod restore;
 mod retire;
 mod rm;
+mod s3;
 mod scrub;
 mod stat;
 mod status;
@@ -78,6 +79,8 @@ pub enum Command {
     Restore(restore::Arguments),
     /// Restore a removed file or tree from its last versions
     Undelete(undelete::Arguments),
+    /// Serve the volumes as S3 buckets, in the foreground
+    S3(s3::Arguments),
 
     /// Show one peer's own view
     Status(status::Arguments),
@@ -94,7 +97,7 @@ pub enum Command {
 impl Command {
     /// Returns whether the command serves until it is stopped, and so logs by default.
     pub fn is_daemon(&self) -> bool {
-        matches!(self, Self::Peer(_))
+        matches!(self, Self::Peer(_) | Self::S3(_))
     }
 
     /// Runs the command to its end.
@@ -131,6 +134,7 @@ impl Command {
             Self::Versions(arguments) => versions::run(arguments, context).await,
             Self::Restore(arguments) => restore::run(arguments, context).await,
             Self::Undelete(arguments) => undelete::run(arguments, context).await,
+            Self::S3(arguments) => s3::run(arguments, context).await,
             Self::Status(arguments) => status::run(arguments, context).await,
             Self::Fsck(arguments) => fsck::run(arguments, context).await,
             Self::Scrub(arguments) => scrub::run(arguments, context).await,
