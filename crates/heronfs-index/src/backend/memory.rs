@@ -54,6 +54,13 @@ impl MemoryStorage {
         })))
     }
 
+    /// Returns an independent disk in the same state, as a process that is killed now leaves it.
+    pub fn copy_written(&self) -> Self {
+        let disk = self.lock();
+        let (current, synced) = (disk.current.clone(), disk.synced.clone());
+        Self(Arc::new(Mutex::new(Disk { current, synced, ..*disk })))
+    }
+
     /// Makes every write fail with `StorageFull` while `is_full`.
     pub fn set_full(&self, is_full: bool) {
         self.lock().is_full = is_full;

@@ -1,0 +1,66 @@
+//! Founds index groups with the calls that `bootstrap` and `volume create` make.
+
+use std::time::Duration;
+
+use heronfs_proto::VolumeId;
+use heronfs_proto::consensus::{
+    GenesisRecord, GroupRequest, GroupResponse, MIN_VOTER_COUNT, TARGET_VOTER_COUNT,
+};
+use heronfs_proto::control::{Answer, Request, Response, Subject};
+use heronfs_proto::index::Mutation;
+use heronfs_proto::path::Name;
+use heronfs_routing::Group;
+use rand::RngExt;
+
+use super::ClientIo;
+
+impl ClientIo {
+    /// Founds the root group. The cluster must be free of faults.
+    pub async fn bootstrap(&self) -> GenesisRecord {
+        let record = self.reserve_founders(None).await;
+        assert!(self.found_group(&record).await, "no voter founded the root group");
+        record
+    }
+
+    /// Creates a volume that retains replaced versions for `retention`. The cluster must be free
+    /// of faults.
+    pub async fn create_volume(&self, name: &Name, retention: Duration) -> GenesisRecord {
+        let record = self.reserve_founders(Some(name.clone())).await;
+        let (volume_id, voters) = (record.volume_id, record.voters.clone());
+        let creation = Mutation::CreateVolume { name: name.clone(), volume_id, voters };
+        self.mutate(Group::Root, creation).await.expect("the root group registers the volume");
+        assert!(self.found_group(&record).await, "no voter founded volume {name}");
+        let completion = Mutation::MarkVolumeFounded { name: name.clone() };
+        self.mutate(Group::Root, completion).await.expect("the root group marks the volume");
+        self.mutate(name, Mutation::SetRetention(retention))
+            .await
+            .expect("the volume accepts writes");
+        record
+    }
+
+    /// Sends `record` to its voters, and returns whether one reports that the group is founded.
+    pub async fn found_group(&self, record: &GenesisRecord) -> bool {
+        let request = Request::Group(GroupRequest::Found(record.clone()));
+        let responses = self.call_peers(&record.voters, request).await;
+        responses.iter().any(|(_, response)| *response == Response::Group(GroupResponse::Founded))
+    }
+
+    async fn reserve_founders(&self, name: Option<Name>) -> GenesisRecord {
+        let volume_id =
+            VolumeId::new(name.as_ref().map_or("", Name::as_str), self.create_random().random());
+        let key = volume_id.ring_key();
+        let Ok(Answer::Peers(mut voters)) =
+            self.look_up(Subject::Swarm(key), MIN_VOTER_COUNT).await
+        else {
+            panic!("the swarm of {key:?} was not found");
+        };
+        voters.sort_by_key(|peer| peer.peer_id.ring_key().distance_to(key));
+        voters.truncate(TARGET_VOTER_COUNT);
+        let responses =
+            self.call_peers(&voters, Request::Group(GroupRequest::Reserve(volume_id))).await;
+        let reserved = Response::Group(GroupResponse::Reserved);
+        let expected: Vec<_> = voters.iter().map(|&voter| (voter, reserved.clone())).collect();
+        assert_eq!(responses, expected);
+        GenesisRecord { volume_id, name, voters }
+    }
+}

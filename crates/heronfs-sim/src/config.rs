@@ -1,0 +1,78 @@
+//! The settings of a simulation and of its peers.
+
+use std::ops::Range;
+use std::time::Duration;
+
+use heronfs_proto::ClusterParameters;
+use heronfs_replica::ReplicaConfig;
+
+/// The settings of a [`crate::Simulation`].
+#[derive(Clone, Debug)]
+pub struct SimulationConfig {
+    /// Determines every random choice.
+    pub seed: u64,
+    /// The chunk size and the target copy count. Every simulated chunk is full.
+    pub parameters: ClusterParameters,
+    /// The number of peers, from the first one added, whose addresses are the seeds.
+    pub seed_peer_count: usize,
+    /// The one-way latency. Each pair of hosts has one constant value from this range.
+    pub latency: Range<Duration>,
+    /// The duration of a disk operation, an fsync included.
+    pub disk_latency: Range<Duration>,
+    /// The longest graceful leave.
+    pub leave_timeout: Duration,
+    /// The timeout of each step of a client operation.
+    pub client_timeout: Duration,
+    /// Adjusts the settings of replica control at each start of a peer.
+    pub configure_replica: fn(&mut ReplicaConfig),
+    /// Adds the encoded size of each message to [`crate::Counters::message_bytes`].
+    pub counts_message_bytes: bool,
+}
+
+impl SimulationConfig {
+    /// Returns the settings of a campus network with solid-state disks.
+    pub fn new(seed: u64) -> Self {
+        Self {
+            seed,
+            parameters: ClusterParameters::default(),
+            seed_peer_count: 3,
+            latency: Duration::from_micros(100)..Duration::from_millis(1),
+            disk_latency: Duration::from_micros(200)..Duration::from_millis(5),
+            leave_timeout: Duration::from_secs(20),
+            client_timeout: Duration::from_secs(30),
+            configure_replica: |_| {},
+            counts_message_bytes: false,
+        }
+    }
+}
+
+/// Random faults of control connections. The default has none.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct NetworkConditions {
+    /// The probability that a message stalls its connection, and so delays later messages too.
+    pub stall_probability: f64,
+    /// The longest stall. Most are much shorter.
+    pub max_stall: Duration,
+    /// The probability that a message is lost and its connection reset. Later messages can then
+    /// overtake those that were stalled.
+    pub reset_probability: f64,
+}
+
+/// What the driver of a peer is configured with or measures.
+#[derive(Clone, Debug)]
+pub struct PeerSettings {
+    /// The failure domain; empty for none.
+    pub zone: String,
+    /// The disk space that chunks may use.
+    pub capacity_bytes: u64,
+    /// The overnight uptime in percent.
+    pub stability: u8,
+    /// Foreground traffic uses much of the link.
+    pub is_link_busy: bool,
+}
+
+impl Default for PeerSettings {
+    fn default() -> Self {
+        Self { zone: String::new(), capacity_bytes: 1 << 40, stability: 100, is_link_busy: false }
+    }
+}

@@ -1,0 +1,76 @@
+//! The checks after the faults have stopped.
+
+use std::time::Duration;
+
+use heronfs_proto::{MAX_COPIES, MIN_COPIES, SegmentId};
+
+use crate::{FileVersion, Simulation};
+
+/// The promised time in which every chunk returns to between 3 and 6 copies.
+const REPAIR_TIMEOUT: Duration = Duration::from_secs(15 * 60);
+/// The counts have settled after this long without a pull or a drop.
+const QUIET_PERIOD: Duration = Duration::from_secs(30);
+
+impl Simulation {
+    /// Panics unless the calls of all clients so far are linearizable.
+    pub fn check_history(&self) {
+        self.history.check_linearizability();
+    }
+
+    /// Returns the number of running peers that have an intact copy, for each chunk of `file`.
+    pub fn count_live_copies(&self, file: FileVersion) -> Vec<usize> {
+        let count_running =
+            |holders: Vec<_>| holders.into_iter().filter(|&id| self.is_running(id)).count();
+        file.list_chunks().map(|chunk_id| count_running(self.list_holders(chunk_id))).collect()
+    }
+
+    /// Advances until every chunk of `files` has 3 to 6 live copies and no peer pulls or drops.
+    /// Returns the time until the counts were last out of range. Panics after 15 minutes.
+    #[track_caller]
+    pub fn wait_for_settled_copies(&mut self, files: &[FileVersion]) -> Duration {
+        let (started_at, mut quiet_since, mut repair_time) = (self.now, self.now, Duration::ZERO);
+        let count_changes =
+            |this: &Self| this.counters.pulled_chunk_count + this.counters.dropped_chunk_count;
+        while self.now - quiet_since < QUIET_PERIOD {
+            let change_count = count_changes(self);
+            self.advance_time(Duration::from_secs(1));
+            let is_in_range =
+                |count: &usize| (MIN_COPIES.into()..=MAX_COPIES.into()).contains(count);
+            let outlier =
+                files.iter().find(|&&file| !self.count_live_copies(file).iter().all(is_in_range));
+            if let Some(&file) = outlier {
+                repair_time = self.now - started_at;
+                let holders = || {
+                    file.list_chunks()
+                        .map(|chunk_id| self.list_holders(chunk_id))
+                        .collect::<Vec<_>>()
+                };
+                assert!(
+                    repair_time < REPAIR_TIMEOUT,
+                    "after {REPAIR_TIMEOUT:?}, {file:?} has copies on {:?}",
+                    holders()
+                );
+            }
+            if outlier.is_some() || count_changes(self) != change_count {
+                quiet_since = self.now;
+                assert!(
+                    self.now - started_at < REPAIR_TIMEOUT,
+                    "peers still pull or drop after {REPAIR_TIMEOUT:?}"
+                );
+            }
+        }
+        repair_time
+    }
+
+    /// Returns the segments of blobs that the index has declared dead and a running peer stores.
+    pub fn list_unreclaimed_segments(&self) -> Vec<SegmentId> {
+        let dead_ids = self
+            .segment_hosts
+            .keys()
+            .copied()
+            .filter(|id| self.dead_blobs.contains_key(&id.blob_id));
+        dead_ids
+            .filter(|&id| self.list_segment_copies(id).any(|(host_id, _)| self.is_running(host_id)))
+            .collect()
+    }
+}

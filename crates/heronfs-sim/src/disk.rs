@@ -1,0 +1,189 @@
+//! A peer's data directory. Chunks have no bytes: each is absent, intact or corrupt.
+
+use std::collections::{BTreeMap, VecDeque};
+use std::time::Duration;
+
+use heronfs_index::MemoryStorage;
+use heronfs_proto::{ChunkBitmap, ChunkId, Contact, SegmentId};
+
+/// A write without an fsync is durable after this long.
+const WRITEBACK_DELAY: Duration = Duration::from_secs(10);
+
+#[derive(Clone, Copy, Debug, Default)]
+pub(crate) struct StoredSegment {
+    pub held: ChunkBitmap,
+    /// The held chunks that fail verification.
+    pub corrupt: ChunkBitmap,
+    /// The held chunks whose deletion the peer has decided.
+    pub deleting: ChunkBitmap,
+}
+
+/// The former state of something that was written without an fsync.
+enum UndoRecord {
+    Unlink(SegmentId, StoredSegment),
+    Metadata(SegmentId, Option<Vec<u8>>),
+    Neighbors(Vec<Contact>),
+}
+
+/// The content of a data directory, except the identity. The default is an empty disk.
+#[derive(Debug, Default)]
+pub struct Backup {
+    pub(crate) segments: BTreeMap<SegmentId, StoredSegment>,
+    pub(crate) metadata: BTreeMap<SegmentId, Vec<u8>>,
+    pub(crate) recent_neighbors: Vec<Contact>,
+    pub(crate) is_retiring: bool,
+    pub(crate) index: MemoryStorage,
+}
+
+impl Clone for Backup {
+    fn clone(&self) -> Self {
+        Self {
+            segments: self.segments.clone(),
+            metadata: self.metadata.clone(),
+            recent_neighbors: self.recent_neighbors.clone(),
+            is_retiring: self.is_retiring,
+            index: self.index.copy_synced(),
+        }
+    }
+}
+
+#[derive(Default)]
+pub(crate) struct Disk {
+    pub content: Backup,
+    pub chunk_count: u64,
+    /// Something else has filled the file system.
+    pub is_full: bool,
+    /// The intact chunks that faults have destroyed, and when.
+    pub destroyed: BTreeMap<SegmentId, Vec<(Duration, ChunkBitmap)>>,
+    undo_log: VecDeque<(Duration, UndoRecord)>,
+}
+
+impl Disk {
+    pub fn get_segment(&self, segment_id: SegmentId) -> StoredSegment {
+        self.content.segments.get(&segment_id).copied().unwrap_or_default()
+    }
+
+    pub fn get_intact_chunks(&self, segment_id: SegmentId) -> ChunkBitmap {
+        let segment = self.get_segment(segment_id);
+        segment.held & !segment.corrupt
+    }
+
+    /// Applies `update` to a segment, and maintains the chunk count.
+    pub fn update_segment(
+        &mut self,
+        segment_id: SegmentId,
+        update: impl FnOnce(&mut StoredSegment),
+    ) {
+        let mut segment = self.get_segment(segment_id);
+        self.chunk_count -= u64::from(segment.held.count_ones());
+        update(&mut segment);
+        self.chunk_count += u64::from(segment.held.count_ones());
+        segment.corrupt &= segment.held;
+        match segment.held {
+            0 => self.content.segments.remove(&segment_id),
+            _ => self.content.segments.insert(segment_id, segment),
+        };
+    }
+
+    /// Stores intact chunks durably.
+    pub fn write_chunks(&mut self, segment_id: SegmentId, chunks: ChunkBitmap) {
+        self.update_segment(segment_id, |segment| {
+            segment.held |= chunks;
+            segment.corrupt &= !chunks;
+        });
+    }
+
+    pub fn unlink_chunks(&mut self, now: Duration, segment_id: SegmentId, chunks: ChunkBitmap) {
+        let StoredSegment { held, corrupt, .. } = self.get_segment(segment_id);
+        let unlinked =
+            StoredSegment { held: held & chunks, corrupt: corrupt & chunks, deleting: 0 };
+        self.log_undo(now, UndoRecord::Unlink(segment_id, unlinked));
+        self.update_segment(segment_id, |segment| {
+            segment.held &= !chunks;
+            segment.deleting &= !chunks;
+        });
+    }
+
+    pub fn corrupt_chunk(&mut self, now: Duration, chunk_id: ChunkId) {
+        self.record_destruction(now, chunk_id.segment_id(), chunk_id.bit());
+        self.update_segment(chunk_id.segment_id(), |segment| segment.corrupt |= chunk_id.bit());
+    }
+
+    fn record_destruction(&mut self, now: Duration, segment_id: SegmentId, chunks: ChunkBitmap) {
+        let chunks =
+            chunks & self.get_intact_chunks(segment_id) & !self.get_segment(segment_id).deleting;
+        self.destroyed.entry(segment_id).or_default().push((now, chunks));
+    }
+
+    pub fn write_metadata(
+        &mut self,
+        now: Duration,
+        segment_id: SegmentId,
+        metadata: Option<Vec<u8>>,
+    ) {
+        let previous = self.replace_metadata(segment_id, metadata);
+        self.log_undo(now, UndoRecord::Metadata(segment_id, previous));
+    }
+
+    fn replace_metadata(
+        &mut self,
+        segment_id: SegmentId,
+        metadata: Option<Vec<u8>>,
+    ) -> Option<Vec<u8>> {
+        match metadata {
+            Some(metadata) => self.content.metadata.insert(segment_id, metadata),
+            None => self.content.metadata.remove(&segment_id),
+        }
+    }
+
+    pub fn write_neighbors(&mut self, now: Duration, contacts: Vec<Contact>) {
+        let previous = std::mem::replace(&mut self.content.recent_neighbors, contacts);
+        self.log_undo(now, UndoRecord::Neighbors(previous));
+    }
+
+    fn log_undo(&mut self, now: Duration, record: UndoRecord) {
+        self.undo_log.retain(|(written_at, _)| now - *written_at < WRITEBACK_DELAY);
+        self.undo_log.push_back((now, record));
+    }
+
+    /// Forgets the deletions that an ended process had decided and not carried out.
+    pub fn cancel_deletions(&mut self) {
+        self.content.segments.values_mut().for_each(|segment| segment.deleting = 0);
+    }
+
+    /// Reverts the recent writes that had no fsync.
+    pub fn lose_power(&mut self, now: Duration) {
+        self.content.index.lose_power();
+        while let Some((written_at, record)) = self.undo_log.pop_back() {
+            match record {
+                _ if now - written_at >= WRITEBACK_DELAY => {}
+                UndoRecord::Unlink(segment_id, unlinked) => {
+                    self.update_segment(segment_id, |segment| {
+                        segment.corrupt |= unlinked.corrupt & !segment.held;
+                        segment.held |= unlinked.held;
+                    })
+                }
+                UndoRecord::Metadata(segment_id, previous) => {
+                    drop(self.replace_metadata(segment_id, previous))
+                }
+                UndoRecord::Neighbors(previous) => self.content.recent_neighbors = previous,
+            }
+        }
+    }
+
+    pub fn restore_content(&mut self, now: Duration, backup: Backup) {
+        for segment_id in self.content.segments.keys().copied().collect::<Vec<_>>() {
+            self.record_destruction(now, segment_id, ChunkBitmap::MAX);
+        }
+        self.content = backup;
+        self.content.index.set_full(self.is_full);
+        self.chunk_count = self
+            .content
+            .segments
+            .values()
+            .map(|segment| u64::from(segment.held.count_ones()))
+            .sum();
+        self.undo_log.clear();
+        self.cancel_deletions();
+    }
+}

@@ -1,0 +1,98 @@
+//! Events and their queue.
+
+use std::cmp::Reverse;
+use std::collections::BinaryHeap;
+use std::time::Duration;
+
+use heronfs_peer::PeerInput;
+use heronfs_proto::control::PeerMessage;
+use heronfs_proto::{ChunkBitmap, ChunkId, PeerId, SegmentId};
+use heronfs_replica::VerifyId;
+
+use crate::HostId;
+use crate::calls::{CallReply, CallRequest, CallToken};
+use crate::peer::WriteOrigin;
+
+/// Something that happens on one host.
+#[derive(Debug)]
+pub(crate) enum Event {
+    /// A packet, for whichever process runs when it arrives.
+    Packet { source: HostId, expected_id: Option<PeerId>, payload: Payload },
+    /// An event for the process that had `process_number`. It is discarded if that one has ended.
+    Local { process_number: u32, event: LocalEvent },
+}
+
+#[derive(Debug)]
+pub(crate) enum Payload {
+    Message { sender_id: PeerId, message: PeerMessage },
+    Request { token: CallToken, caller_id: PeerId, request: Box<CallRequest> },
+}
+
+#[derive(Debug)]
+pub(crate) enum LocalEvent {
+    /// A deadline of the peer's core or of a client's operations.
+    Timeout,
+    /// The index thread continues, or one of its deadlines is due.
+    IndexStep,
+    IndexTimeout,
+    Input(Box<PeerInput>),
+    Reply(CallToken, Box<CallReply>),
+    /// The pull with this number tries its next source, or its transfer ends.
+    PullStep(ChunkId, u64),
+    /// A chunk becomes durable. The process learns of it in a later event.
+    Write(ChunkId, WriteOrigin),
+    WriteFinished(ChunkId, WriteOrigin, bool),
+    Unlink(SegmentId, ChunkBitmap),
+    Verify(VerifyId, SegmentId, ChunkBitmap),
+}
+
+/// Events in order of time, and of insertion at equal times.
+#[derive(Default)]
+pub(crate) struct EventQueue {
+    /// The time in nanoseconds, the insertion number and the index in `slots`.
+    heap: BinaryHeap<Reverse<(u64, u64, u32)>>,
+    slots: Vec<Option<(HostId, Event)>>,
+    free_slots: Vec<u32>,
+    insertion_count: u64,
+}
+
+impl EventQueue {
+    pub fn push(&mut self, time: Duration, host_id: HostId, event: Event) {
+        let slot = self.free_slots.pop().unwrap_or_else(|| {
+            self.slots.push(None);
+            self.slots.len() as u32 - 1
+        });
+        self.slots[slot as usize] = Some((host_id, event));
+        self.insertion_count += 1;
+        self.heap.push(Reverse((time.as_nanos() as u64, self.insertion_count, slot)));
+    }
+
+    /// Removes the first event, unless it is later than `deadline`.
+    pub fn pop_until(&mut self, deadline: Duration) -> Option<(Duration, HostId, Event)> {
+        let &Reverse((nanoseconds, _, slot)) = self.heap.peek()?;
+        let time = Some(Duration::from_nanos(nanoseconds)).filter(|&time| time <= deadline)?;
+        self.heap.pop();
+        self.free_slots.push(slot);
+        self.slots[slot as usize].take().map(|(host_id, event)| (time, host_id, event))
+    }
+}
+
+/// The earliest queued event of one timer. Later events of that timer are obsolete.
+#[derive(Default)]
+pub(crate) struct Timer(Option<Duration>);
+
+impl Timer {
+    /// Returns whether the caller must queue an event at `deadline`.
+    pub fn arm(&mut self, deadline: Duration) -> bool {
+        let is_earlier = self.0.is_none_or(|armed| deadline < armed);
+        if is_earlier {
+            self.0 = Some(deadline);
+        }
+        is_earlier
+    }
+
+    /// Returns whether an event of this timer at `now` is current.
+    pub fn fire(&mut self, now: Duration) -> bool {
+        self.0.take_if(|armed| *armed <= now).is_some()
+    }
+}

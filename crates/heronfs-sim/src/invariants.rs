@@ -1,0 +1,125 @@
+//! The safety checks. Each runs in the only events that can violate it, so none scans the cluster.
+
+use std::collections::BTreeSet;
+use std::time::Duration;
+
+use heronfs_proto::{BlobId, ChunkBitmap, ChunkId, MIN_COPIES, SegmentId};
+
+use crate::{HostId, Simulation};
+
+/// A witness may be this old, so a copy that a fault destroyed since then does not blame the drop.
+const WITNESS_LIFETIME: Duration = Duration::from_secs(10);
+
+impl Simulation {
+    /// Returns the hosts, running or not, whose disks hold an intact copy of `chunk_id`.
+    pub fn list_holders(&self, chunk_id: ChunkId) -> Vec<HostId> {
+        let copies = self.list_segment_copies(chunk_id.segment_id());
+        copies
+            .filter(|(_, chunks)| chunks & chunk_id.bit() != 0)
+            .map(|(host_id, _)| host_id)
+            .collect()
+    }
+
+    /// Returns the intact chunks of `segment_id` on each host, running or not, that has any.
+    pub fn list_segment_copies(
+        &self,
+        segment_id: SegmentId,
+    ) -> impl Iterator<Item = (HostId, ChunkBitmap)> {
+        let host_ids = self.segment_hosts.get(&segment_id).into_iter().flatten();
+        host_ids
+            .map(move |&host_id| {
+                (host_id, self.hosts[host_id.0].disk.get_intact_chunks(segment_id))
+            })
+            .filter(|&(_, chunks)| chunks != 0)
+    }
+
+    /// Returns the number of chunks on the disk of a host.
+    pub fn count_stored_chunks(&self, host_id: HostId) -> u64 {
+        self.hosts[host_id.0].disk.chunk_count
+    }
+
+    /// Counts the distinct peers, other than those on `excluded`, that keep an intact copy of
+    /// `chunk_id` or lost one to a fault since `since`.
+    fn count_kept_copies(
+        &self,
+        chunk_id: ChunkId,
+        excluded: Option<HostId>,
+        since: Duration,
+    ) -> usize {
+        let segment_id = chunk_id.segment_id();
+        let host_ids = self.segment_hosts.get(&segment_id).into_iter().flatten();
+        let hosts =
+            host_ids.filter(|&&host_id| Some(host_id) != excluded).map(|id| &self.hosts[id.0]);
+        let holders = hosts.filter(|host| {
+            let kept = host.disk.get_intact_chunks(segment_id)
+                & !host.disk.get_segment(segment_id).deleting;
+            let destructions = host.disk.destroyed.get(&segment_id).into_iter().flatten();
+            let recent = destructions.filter(|(time, _)| *time >= since);
+            recent.fold(kept, |chunks, (_, destroyed)| chunks | destroyed) & chunk_id.bit() != 0
+        });
+        holders.map(|host| host.peer_id()).collect::<BTreeSet<_>>().len()
+    }
+
+    /// A peer deletes an intact copy only if the index declared its blob dead, or 3 copies remain.
+    pub(crate) fn check_deletion(
+        &mut self,
+        host_id: HostId,
+        segment_id: SegmentId,
+        chunks: ChunkBitmap,
+    ) {
+        let chunks = chunks & self.hosts[host_id.0].disk.get_intact_chunks(segment_id);
+        if self.dead_blobs.contains_key(&segment_id.blob_id) {
+            self.counters.reclaimed_chunk_count += u64::from(chunks.count_ones());
+            return;
+        }
+        self.counters.dropped_chunk_count += u64::from(chunks.count_ones());
+        for chunk_id in segment_id.list_chunks(chunks).filter(|_| self.checks_drops) {
+            let since = self.now.saturating_sub(WITNESS_LIFETIME);
+            let copy_count = self.count_kept_copies(chunk_id, Some(host_id), since);
+            assert!(
+                copy_count >= MIN_COPIES.into(),
+                "{host_id:?} deletes chunk {chunk_id} of a live blob and leaves {copy_count} copies"
+            );
+        }
+    }
+
+    /// An unlink removes only the copies that the deletion was decided for, not ones written since.
+    pub(crate) fn check_unlink(&self, host_id: HostId, segment_id: SegmentId, chunks: ChunkBitmap) {
+        let segment = self.hosts[host_id.0].disk.get_segment(segment_id);
+        let unexpected = chunks & segment.held & !segment.deleting;
+        assert!(
+            unexpected == 0 || self.dead_blobs.contains_key(&segment_id.blob_id),
+            "{host_id:?} unlinks chunks {unexpected:#x} of {segment_id:?}, which it stored after the decision"
+        );
+    }
+
+    /// No voter declared the blob dead before the start of a call that committed or opened it.
+    pub(crate) fn check_blob_is_live(&self, blob_id: BlobId, started_at: Duration) {
+        let declared_at = self.dead_blobs.get(&blob_id).filter(|&&time| time < started_at);
+        assert!(
+            declared_at.is_none(),
+            "blob {blob_id} is current, but was declared dead at {declared_at:?}"
+        );
+    }
+
+    /// Each chunk of an acknowledged blob is durable on 3 distinct peers. `confirmed_at` is the
+    /// time at which the writer began to confirm the copies.
+    pub(crate) fn check_acknowledgement(
+        &self,
+        blob_id: BlobId,
+        chunk_count: u32,
+        confirmed_at: Duration,
+    ) {
+        // A delayed acknowledgement can follow the replacement and the reclaim of its version.
+        if self.dead_blobs.contains_key(&blob_id) {
+            return;
+        }
+        for chunk_id in (0..chunk_count).map(|index| ChunkId { blob_id, index }) {
+            let copy_count = self.count_kept_copies(chunk_id, None, confirmed_at);
+            assert!(
+                copy_count >= MIN_COPIES.into(),
+                "chunk {chunk_id} is acknowledged with {copy_count} copies"
+            );
+        }
+    }
+}

@@ -1,0 +1,120 @@
+//! Runs seeds of the simulator on several threads.
+
+use std::cell::Cell;
+use std::panic::catch_unwind;
+use std::process::ExitCode;
+use std::sync::Mutex;
+use std::sync::atomic::{AtomicU64, Ordering};
+use std::time::Duration;
+
+use clap::Parser;
+use heronfs_sim::{RunReport, run_seed};
+use tracing_subscriber::EnvFilter;
+
+/// Runs random clusters under random faults, and checks every invariant.
+#[derive(Parser)]
+struct Arguments {
+    /// The first seed.
+    #[arg(long, default_value_t = 0)]
+    seed: u64,
+    /// The number of consecutive seeds.
+    #[arg(long, default_value_t = 1)]
+    count: u64,
+    /// The number of seeds that run at once.
+    #[arg(long, default_value_t = 1)]
+    threads: usize,
+    /// Stop after this many violations.
+    #[arg(long, default_value_t = 20)]
+    max_violations: usize,
+    /// Log to stderr with this filter: `info` shows the faults, `trace` every event.
+    #[arg(long)]
+    log: Option<String>,
+}
+
+thread_local! {
+    static CURRENT_SEED: Cell<u64> = const { Cell::new(0) };
+}
+
+fn main() -> ExitCode {
+    let arguments = Arguments::parse();
+    if let Some(filter) = &arguments.log {
+        let subscriber = tracing_subscriber::fmt().with_env_filter(EnvFilter::new(filter));
+        subscriber.without_time().with_ansi(false).with_writer(std::io::stderr).init();
+    }
+    // The index catches the panics of a corrupt database, so only those that end a run count.
+    std::panic::set_hook(Box::new(|panic| tracing::warn!(seed = CURRENT_SEED.get(), %panic)));
+    let (next_seed, end_seed) = (AtomicU64::new(arguments.seed), arguments.seed + arguments.count);
+    let (reports, failed_seeds) = (Mutex::new(Vec::new()), Mutex::new(Vec::new()));
+    let run_seeds = || {
+        while let seed = next_seed.fetch_add(1, Ordering::Relaxed)
+            && seed < end_seed
+            && failed_seeds.lock().unwrap().len() < arguments.max_violations
+        {
+            CURRENT_SEED.set(seed);
+            match catch_unwind(|| run_seed(seed)) {
+                Ok(report) => reports.lock().unwrap().push((seed, report)),
+                Err(panic) => {
+                    let message = panic.downcast_ref::<String>().map(String::as_str);
+                    let message = message.or(panic.downcast_ref::<&str>().copied());
+                    println!("seed {seed}: {}", message.unwrap_or("panic"));
+                    failed_seeds.lock().unwrap().push(seed);
+                }
+            }
+        }
+    };
+    std::thread::scope(|scope| (0..arguments.threads).for_each(|_| drop(scope.spawn(run_seeds))));
+    let failed_seeds = failed_seeds.into_inner().unwrap();
+    print_summary(&reports.into_inner().unwrap(), failed_seeds.len());
+    match failed_seeds.iter().min() {
+        None => ExitCode::SUCCESS,
+        Some(seed) => {
+            println!("replay one with: heronfs-sim --seed {seed} --log info");
+            ExitCode::FAILURE
+        }
+    }
+}
+
+fn print_summary(reports: &[(u64, RunReport)], violation_count: usize) {
+    let sum = |get_value: fn(&RunReport) -> u64| {
+        reports.iter().map(|(_, report)| get_value(report)).sum::<u64>()
+    };
+    println!("{} seeds passed, {violation_count} failed", reports.len());
+    println!(
+        "{} s of virtual time, {} events, {} faults",
+        sum(|report| report.duration.as_secs()),
+        sum(|report| report.counters.event_count),
+        sum(|report| report.fault_count as u64),
+    );
+    println!(
+        "{} operations answered, {} failed; {} chunks pulled, {} dropped, {} reclaimed",
+        sum(|report| report.answered_operation_count as u64),
+        sum(|report| report.failed_operation_count as u64),
+        sum(|report| report.counters.pulled_chunk_count),
+        sum(|report| report.counters.dropped_chunk_count),
+        sum(|report| report.counters.reclaimed_chunk_count),
+    );
+    print_distribution("first write after the faults", reports, |report| {
+        report.index_recovery_time
+    });
+    print_distribution("copies back in range", reports, |report| report.repair_time);
+    println!(
+        "trace hash {:016x}",
+        reports.iter().fold(0, |hash, (_, report)| hash ^ report.trace_hash)
+    );
+}
+
+fn print_distribution(
+    label: &str,
+    reports: &[(u64, RunReport)],
+    get_value: fn(&RunReport) -> Duration,
+) {
+    let mut values: Vec<_> =
+        reports.iter().map(|(seed, report)| (get_value(report), seed)).collect();
+    values.sort_unstable();
+    if let Some((maximum, seed)) = values.last() {
+        let [median, tail] = [50, 99].map(|percent| values[values.len() * percent / 100].0);
+        println!(
+            "{label}: median {median:.1?}, 99th percentile {tail:.1?}, maximum {maximum:.1?} (seed {seed})"
+        );
+    }
+}

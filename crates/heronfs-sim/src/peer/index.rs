@@ -1,0 +1,156 @@
+//! The thread that runs a peer's `IndexService`.
+//!
+//! Any `poll_output` call may block in an fsync, so time can pass, and the process can end,
+//! between any two outputs.
+
+use std::collections::BTreeMap;
+
+use heronfs_index::{HostedGroup, IndexConfig, IndexInput, IndexOutput, IndexService};
+use heronfs_peer::PeerInput;
+use heronfs_proto::control::Response;
+use heronfs_proto::index::{BlobStatus, IndexRequest, IndexResponse, Query, Reply};
+use heronfs_proto::{BlobId, RingKey};
+use rand::RngExt;
+
+use crate::event::{LocalEvent, Timer};
+use crate::{HostId, Simulation};
+
+/// The probability that the thread blocks after an output.
+const BLOCKING_PROBABILITY: f64 = 0.05;
+
+#[derive(Default)]
+pub(super) struct IndexThread {
+    service: Option<Box<IndexService>>,
+    inputs: Vec<IndexInput>,
+    timer: Timer,
+    /// An [`LocalEvent::IndexStep`] is queued.
+    is_scheduled: bool,
+    /// The service has outputs that were not polled.
+    is_draining: bool,
+    /// The blobs of each status query that has not been answered.
+    status_queries: BTreeMap<u64, Vec<BlobId>>,
+    hosted_groups: BTreeMap<RingKey, HostedGroup>,
+}
+
+impl Simulation {
+    /// Returns what the peer on `host_id` last reported of `group`, if it is a voter.
+    pub fn get_hosted_group(&self, host_id: HostId, group: RingKey) -> Option<&HostedGroup> {
+        self.hosts[host_id.0].peer.as_ref()?.index.hosted_groups.get(&group)
+    }
+
+    /// Returns the running peers that regard themselves as voters of `group`.
+    pub fn list_voters(&self, group: RingKey) -> Vec<HostId> {
+        let peers = self.peer_hosts.iter().copied();
+        peers.filter(|&host_id| self.get_hosted_group(host_id, group).is_some()).collect()
+    }
+
+    /// Returns a running peer that regards itself as the leader of `group`.
+    pub fn find_leader(&self, group: RingKey) -> Option<HostId> {
+        self.peer_hosts.iter().copied().find(|&host_id| {
+            let leader_id = self.get_hosted_group(host_id, group).and_then(|hosted| hosted.leader);
+            leader_id == Some(self.get_contact(host_id).peer_id)
+        })
+    }
+
+    pub(super) fn queue_index_input(&mut self, host_id: HostId, input: IndexInput) {
+        let thread = &mut self.get_process(host_id).index;
+        if let IndexInput::Request { token, request, .. } = &input
+            && let IndexRequest::Query { query: Query::GetBlobStatuses(blob_ids), .. } = request
+        {
+            thread.status_queries.insert(*token, blob_ids.clone());
+        }
+        thread.inputs.push(input);
+        self.wake_index_thread(host_id);
+    }
+
+    pub(super) fn handle_index_timeout(&mut self, host_id: HostId) {
+        let now = self.now;
+        if self.get_process(host_id).index.timer.fire(now) {
+            self.wake_index_thread(host_id);
+        }
+    }
+
+    fn wake_index_thread(&mut self, host_id: HostId) {
+        if !std::mem::replace(&mut self.get_process(host_id).index.is_scheduled, true) {
+            self.schedule_local(self.now, host_id, LocalEvent::IndexStep);
+        }
+    }
+
+    pub(super) fn run_index_step(&mut self, host_id: HostId) {
+        self.apply_index_inputs(host_id);
+        loop {
+            let Some(peer) = &mut self.hosts[host_id.0].peer else { return };
+            let Some(output) =
+                peer.index.service.as_mut().and_then(|service| service.poll_output())
+            else {
+                break;
+            };
+            self.observe_index_output(host_id, &output);
+            self.handle_peer_input(host_id, PeerInput::Index(output));
+            if self.is_running(host_id) && self.random.random_bool(BLOCKING_PROBABILITY) {
+                return self.schedule_disk_event(host_id, LocalEvent::IndexStep);
+            }
+        }
+        let thread = &mut self.get_process(host_id).index;
+        (thread.is_draining, thread.is_scheduled) = (false, false);
+        if !thread.inputs.is_empty() {
+            return self.wake_index_thread(host_id);
+        }
+        let Some(deadline) = thread.service.as_ref().and_then(|service| service.poll_timeout())
+        else {
+            return;
+        };
+        let time = self.hosts[host_id.0].convert_deadline(self.now, deadline);
+        if self.get_process(host_id).index.timer.arm(time) {
+            self.schedule_local(time, host_id, LocalEvent::IndexTimeout);
+        }
+    }
+
+    /// Starts the service if necessary and, unless it still has outputs, gives it the queued inputs.
+    fn apply_index_inputs(&mut self, host_id: HostId) {
+        let host = &mut self.hosts[host_id.0];
+        let (now, wall_time) = (host.get_boot_time(self.now), host.get_wall_time(self.now));
+        let thread = &mut host.peer.as_mut().expect("the process runs").index;
+        if std::mem::replace(&mut thread.is_draining, true) {
+            return;
+        }
+        let service = thread.service.get_or_insert_with(|| {
+            let chunk_size = self.config.parameters.chunk_size;
+            let config =
+                IndexConfig { local: host.contact, chunk_size, seed: self.random.random() };
+            Box::new(IndexService::new(config, Box::new(host.disk.content.index.clone())))
+        });
+        for input in thread.inputs.drain(..) {
+            service.handle_input(now, wall_time, input);
+        }
+        if service.poll_timeout().is_some_and(|deadline| deadline <= now) {
+            service.handle_timeout(now, wall_time);
+        }
+    }
+
+    fn observe_index_output(&mut self, host_id: HostId, output: &IndexOutput) {
+        let thread = &mut self.get_process(host_id).index;
+        match output {
+            IndexOutput::Hosting { group, status } => {
+                tracing::debug!(?group, ?status, "hosting");
+                thread.hosted_groups.remove(group);
+                thread.hosted_groups.extend(status.clone().map(|status| (*group, status)));
+            }
+            IndexOutput::Reply { token, response } => {
+                if let Some(blob_ids) = thread.status_queries.remove(token)
+                    && let Response::Index(IndexResponse {
+                        result: Ok(Reply::BlobStatuses(statuses)),
+                        ..
+                    }) = response
+                {
+                    let answers = blob_ids.into_iter().zip(statuses);
+                    let dead = answers.filter(|(_, status)| **status == BlobStatus::Dead);
+                    for (blob_id, _) in dead {
+                        self.dead_blobs.entry(blob_id).or_insert(self.now);
+                    }
+                }
+            }
+            _ => {}
+        }
+    }
+}

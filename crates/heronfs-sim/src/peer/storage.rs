@@ -1,0 +1,144 @@
+//! The chunk operations of a peer's driver. Each takes effect on the disk in one event and is
+//! reported in a later one, so the process can end or pause between the two.
+
+use heronfs_peer::PeerInput;
+use heronfs_proto::{ChunkBitmap, ChunkId, SegmentId};
+use heronfs_replica::VerifyId;
+
+use crate::calls::{CallReply, CallToken};
+use crate::event::LocalEvent;
+use crate::{HostId, Simulation};
+
+/// The reason for which a chunk is written.
+#[derive(Clone, Copy, Debug)]
+pub(crate) enum WriteOrigin {
+    Pull,
+    Upload(CallToken),
+}
+
+impl Simulation {
+    /// Stores chunks on the disk of a peer, which finds them at its next start.
+    pub fn insert_chunks(&mut self, host_id: HostId, segment_id: SegmentId, chunks: ChunkBitmap) {
+        self.hosts[host_id.0].disk.write_chunks(segment_id, chunks);
+        self.register_segment_host(host_id, segment_id);
+    }
+
+    /// Stores the metadata of replica control on the disk of a peer, for its next start.
+    pub fn insert_metadata(&mut self, host_id: HostId, segment_id: SegmentId, metadata: Vec<u8>) {
+        self.hosts[host_id.0].disk.content.metadata.insert(segment_id, metadata);
+    }
+
+    pub(crate) fn register_segment_host(&mut self, host_id: HostId, segment_id: SegmentId) {
+        let host_ids = self.segment_hosts.entry(segment_id).or_default();
+        if !host_ids.contains(&host_id) {
+            host_ids.push(host_id);
+        }
+    }
+
+    pub(crate) fn begin_upload(&mut self, host_id: HostId, token: CallToken, chunk_id: ChunkId) {
+        let now = self.hosts[host_id.0].get_boot_time(self.now);
+        match self.get_process(host_id).core.begin_upload(now, chunk_id) {
+            Ok(()) => self.schedule_disk_event(
+                host_id,
+                LocalEvent::Write(chunk_id, WriteOrigin::Upload(token)),
+            ),
+            Err(_) => self.send_reply(host_id, token, CallReply::Chunk(false)),
+        }
+        self.drain_peer_outputs(host_id);
+    }
+
+    pub(super) fn write_chunk(&mut self, host_id: HostId, chunk_id: ChunkId, origin: WriteOrigin) {
+        let state = self.measure_host(host_id);
+        let is_stored =
+            state.used_bytes + self.config.parameters.chunk_size.bytes() <= state.capacity_bytes;
+        if is_stored {
+            self.insert_chunks(host_id, chunk_id.segment_id(), chunk_id.bit());
+            self.counters.pulled_chunk_count += u64::from(matches!(origin, WriteOrigin::Pull));
+        }
+        self.schedule_disk_event(host_id, LocalEvent::WriteFinished(chunk_id, origin, is_stored));
+    }
+
+    pub(super) fn finish_write(
+        &mut self,
+        host_id: HostId,
+        chunk_id: ChunkId,
+        origin: WriteOrigin,
+        is_stored: bool,
+    ) {
+        tracing::debug!(%chunk_id, ?origin, is_stored, "write");
+        let length = is_stored.then_some(self.config.parameters.chunk_size.bytes() as u32);
+        match origin {
+            WriteOrigin::Pull => {
+                self.handle_peer_input(host_id, PeerInput::PullFinished(chunk_id, length))
+            }
+            WriteOrigin::Upload(token) => {
+                self.handle_peer_input(host_id, PeerInput::UploadFinished(chunk_id, length));
+                self.send_reply(host_id, token, CallReply::Chunk(is_stored));
+            }
+        }
+        self.report_host_state(host_id);
+    }
+
+    /// Returns whether the host has an intact copy. Reports a corrupt one to its peer.
+    pub(crate) fn read_chunk(&mut self, host_id: HostId, chunk_id: ChunkId) -> bool {
+        let segment = self.hosts[host_id.0].disk.get_segment(chunk_id.segment_id());
+        if segment.corrupt & chunk_id.bit() != 0 {
+            self.queue_peer_input(host_id, PeerInput::ChunkLost(chunk_id));
+        }
+        segment.held & !segment.corrupt & chunk_id.bit() != 0
+    }
+
+    /// Re-hashes every chunk of a running peer, as its background scrub eventually does.
+    pub fn scrub_disk(&mut self, host_id: HostId) {
+        let segments = self.hosts[host_id.0].disk.content.segments.iter();
+        let corrupt_ids: Vec<_> =
+            segments.flat_map(|(id, segment)| id.list_chunks(segment.corrupt)).collect();
+        for chunk_id in corrupt_ids {
+            self.read_chunk(host_id, chunk_id);
+        }
+    }
+
+    pub(super) fn verify_chunks(
+        &mut self,
+        host_id: HostId,
+        verify_id: VerifyId,
+        segment_id: SegmentId,
+        chunks: ChunkBitmap,
+    ) {
+        let intact_ids =
+            segment_id.list_chunks(chunks).filter(|&chunk_id| self.read_chunk(host_id, chunk_id));
+        let intact = intact_ids.fold(0, |bitmap, chunk_id| bitmap | chunk_id.bit());
+        self.schedule_disk_event(
+            host_id,
+            LocalEvent::Input(Box::new(PeerInput::VerifyFinished(verify_id, intact))),
+        );
+    }
+
+    pub(super) fn begin_deletion(
+        &mut self,
+        host_id: HostId,
+        segment_id: SegmentId,
+        chunks: ChunkBitmap,
+    ) {
+        tracing::debug!(?segment_id, chunks, "delete");
+        self.check_deletion(host_id, segment_id, chunks);
+        let disk = &mut self.hosts[host_id.0].disk;
+        disk.update_segment(segment_id, |segment| segment.deleting |= chunks & segment.held);
+        self.schedule_disk_event(host_id, LocalEvent::Unlink(segment_id, chunks));
+    }
+
+    pub(super) fn unlink_chunks(
+        &mut self,
+        host_id: HostId,
+        segment_id: SegmentId,
+        chunks: ChunkBitmap,
+    ) {
+        self.check_unlink(host_id, segment_id, chunks);
+        self.hosts[host_id.0].disk.unlink_chunks(self.now, segment_id, chunks);
+        self.schedule_disk_event(
+            host_id,
+            LocalEvent::Input(Box::new(PeerInput::DeleteFinished(segment_id, chunks))),
+        );
+        self.report_host_state(host_id);
+    }
+}

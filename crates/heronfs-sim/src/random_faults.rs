@@ -1,0 +1,325 @@
+//! Random faults, within what the cluster promises to tolerate: any number of peers may stop, but
+//! the disks of at most two lose or corrupt data.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use heronfs_proto::RingKey;
+use rand::RngExt;
+use rand::seq::{IndexedRandom, IteratorRandom, SliceRandom};
+
+use crate::{Backup, HostId, NetworkConditions, Simulation};
+
+const MAX_DAMAGED_PEER_COUNT: usize = 2;
+const MAX_NEW_PEER_COUNT: usize = 30;
+const MAX_FAULT_DURATION: Duration = Duration::from_secs(40);
+
+#[derive(Clone, Copy, Debug)]
+enum Fault {
+    Kill,
+    PowerOff,
+    Terminate,
+    Pause,
+    Suspend,
+    PauseClient,
+    Partition,
+    CutLink,
+    BadNetwork,
+    ClockStep,
+    FullDisk,
+    EmptyDisk,
+    OldDisk,
+    CorruptChunk,
+    CorruptIndex,
+    Clone,
+    SwapAddresses,
+    NewPeers,
+    /// Every peer loses power.
+    Blackout,
+}
+
+const ALL_FAULTS: [Fault; 19] = {
+    use Fault::*;
+    [
+        Kill,
+        PowerOff,
+        Terminate,
+        Pause,
+        Suspend,
+        PauseClient,
+        Partition,
+        CutLink,
+        BadNetwork,
+        ClockStep,
+        FullDisk,
+        EmptyDisk,
+        OldDisk,
+        CorruptChunk,
+        CorruptIndex,
+        Clone,
+        SwapAddresses,
+        NewPeers,
+        Blackout,
+    ]
+};
+
+#[derive(Clone, Copy, Debug)]
+enum Recovery {
+    Start(HostId),
+    Resume(HostId),
+    Heal,
+    RestoreNetwork,
+    FreeDisk(HostId),
+    RemoveClone(HostId),
+}
+
+/// Injects faults of a random subset of the kinds, so that runs differ in character.
+pub(crate) struct FaultInjector {
+    faults: Vec<Fault>,
+    mean_interval: Duration,
+    peers: Vec<HostId>,
+    clients: Vec<HostId>,
+    groups: Vec<RingKey>,
+    /// The peers whose disks may be damaged, each with an old copy of its disk.
+    damaged_peers: Vec<(HostId, Backup)>,
+    new_peer_count: usize,
+    has_clone: bool,
+    recoveries: BTreeMap<(Duration, usize), Recovery>,
+    pub fault_count: usize,
+}
+
+impl FaultInjector {
+    pub fn new(simulation: &mut Simulation, clients: Vec<HostId>, groups: Vec<RingKey>) -> Self {
+        let share = simulation.random.random_range(0.15..0.8);
+        Self {
+            faults: ALL_FAULTS
+                .into_iter()
+                .filter(|_| simulation.random.random_bool(share))
+                .collect(),
+            mean_interval: simulation
+                .draw_duration(Duration::from_millis(500)..Duration::from_secs(8)),
+            peers: simulation.list_peers(),
+            clients,
+            groups,
+            damaged_peers: Vec::new(),
+            new_peer_count: 0,
+            has_clone: false,
+            recoveries: BTreeMap::new(),
+            fault_count: 0,
+        }
+    }
+
+    /// Injects faults for `duration`, then ends all of them.
+    pub fn run(&mut self, simulation: &mut Simulation, duration: Duration) {
+        let end = simulation.now + duration;
+        while simulation.now < end {
+            // Faults often follow each other within one protocol round.
+            let fraction = simulation.random.random::<f64>().powi(3);
+            self.advance_time(simulation, self.mean_interval.mul_f64(4.0 * fraction));
+            if let Some(&fault) = self.faults.choose(&mut simulation.random) {
+                self.fault_count += 1;
+                self.inject_fault(simulation, fault);
+            }
+        }
+        for recovery in std::mem::take(&mut self.recoveries).into_values() {
+            apply_recovery(simulation, recovery);
+        }
+        // A peer that was told to leave may not have exited yet.
+        simulation.advance_time(Duration::from_millis(100));
+        for &host_id in &self.peers {
+            apply_recovery(simulation, Recovery::Start(host_id));
+        }
+    }
+
+    fn advance_time(&mut self, simulation: &mut Simulation, duration: Duration) {
+        let end = simulation.now + duration;
+        while let Some(entry) = self.recoveries.first_entry().filter(|entry| entry.key().0 <= end) {
+            let ((time, _), recovery) = entry.remove_entry();
+            simulation.advance_time(time - simulation.now);
+            apply_recovery(simulation, recovery);
+        }
+        simulation.advance_time(end - simulation.now);
+    }
+
+    fn schedule_recovery(&mut self, simulation: &mut Simulation, recovery: Recovery) {
+        let delay = MAX_FAULT_DURATION.mul_f64(simulation.random.random::<f64>().powi(2));
+        self.recoveries.insert((simulation.now + delay, self.fault_count), recovery);
+    }
+
+    /// Returns a peer, often the leader of a group.
+    fn choose_peer(&self, simulation: &mut Simulation) -> HostId {
+        let group = self.groups.choose(&mut simulation.random).copied();
+        let leader = group.and_then(|group| simulation.find_leader(group));
+        let leader = leader
+            .filter(|leader| self.peers.contains(leader) && simulation.random.random_bool(0.3));
+        leader
+            .unwrap_or_else(|| *self.peers.choose(&mut simulation.random).expect("there are peers"))
+    }
+
+    /// Returns one peer, or sometimes any number of them.
+    fn choose_peers(&self, simulation: &mut Simulation) -> Vec<HostId> {
+        let other_count = match simulation.random.random_range(0..10) {
+            0 => simulation.random.random_range(0..self.peers.len()),
+            1 | 2 => 1,
+            _ => 0,
+        };
+        let mut peers: Vec<_> =
+            self.peers.sample(&mut simulation.random, other_count).copied().collect();
+        peers.push(self.choose_peer(simulation));
+        peers
+    }
+
+    /// Returns the index in `damaged_peers` of a peer whose disk may be damaged.
+    fn choose_damaged_peer(&mut self, simulation: &mut Simulation) -> usize {
+        let host_id = self.choose_peer(simulation);
+        if self.damaged_peers.len() < MAX_DAMAGED_PEER_COUNT {
+            self.damaged_peers.push((host_id, simulation.back_up_disk(host_id)));
+        }
+        simulation.random.random_range(0..self.damaged_peers.len())
+    }
+
+    fn inject_fault(&mut self, simulation: &mut Simulation, fault: Fault) {
+        let mut apply_to_peers =
+            |inject: fn(&mut Simulation, HostId), recover: fn(HostId) -> Recovery| {
+                let peers = match fault {
+                    Fault::Blackout => self.peers.clone(),
+                    Fault::PauseClient => {
+                        self.clients.sample(&mut simulation.random, 1).copied().collect()
+                    }
+                    _ => self.choose_peers(simulation),
+                };
+                for host_id in peers {
+                    inject(simulation, host_id);
+                    self.schedule_recovery(simulation, recover(host_id));
+                }
+            };
+        match fault {
+            Fault::Kill => apply_to_peers(Simulation::kill_peer, Recovery::Start),
+            Fault::PowerOff | Fault::Blackout => {
+                apply_to_peers(Simulation::power_off, Recovery::Start)
+            }
+            Fault::Terminate => apply_to_peers(Simulation::terminate_peer, Recovery::Start),
+            Fault::Pause | Fault::PauseClient => {
+                apply_to_peers(Simulation::pause_host, Recovery::Resume)
+            }
+            Fault::Suspend => apply_to_peers(Simulation::suspend_host, Recovery::Resume),
+            Fault::FullDisk => apply_to_peers(
+                |simulation, id| simulation.set_disk_full(id, true),
+                Recovery::FreeDisk,
+            ),
+            Fault::Partition | Fault::CutLink | Fault::BadNetwork => {
+                self.inject_network_fault(simulation, fault)
+            }
+            Fault::EmptyDisk
+            | Fault::OldDisk
+            | Fault::CorruptChunk
+            | Fault::CorruptIndex
+            | Fault::Clone => self.damage_disk(simulation, fault),
+            Fault::ClockStep => {
+                let error = simulation.draw_duration(Duration::ZERO..Duration::from_secs(7200));
+                let (host_id, is_ahead) =
+                    (self.choose_peer(simulation), simulation.random.random());
+                simulation.set_clock_error(host_id, error, is_ahead);
+            }
+            Fault::SwapAddresses => {
+                let pair = [self.choose_peer(simulation), self.choose_peer(simulation)];
+                simulation.swap_addresses(pair[0], pair[1]);
+                pair.into_iter().for_each(|host_id| {
+                    self.schedule_recovery(simulation, Recovery::Start(host_id))
+                });
+            }
+            Fault::NewPeers => {
+                let count = simulation
+                    .random
+                    .random_range(0..=(MAX_NEW_PEER_COUNT - self.new_peer_count).min(12));
+                self.new_peer_count += count;
+                self.peers.extend(simulation.start_new_peers(count));
+            }
+        }
+    }
+
+    fn inject_network_fault(&mut self, simulation: &mut Simulation, fault: Fault) {
+        let mut hosts = [&self.peers[..], &self.clients].concat();
+        hosts.shuffle(&mut simulation.random);
+        hosts.truncate(simulation.random.random_range(0..hosts.len()));
+        let host_id = self.choose_peer(simulation);
+        match fault {
+            Fault::Partition => {
+                hosts.push(host_id);
+                let is_one_way = simulation.random.random_bool(0.3);
+                simulation.partition_hosts(&hosts, is_one_way);
+            }
+            Fault::CutLink => {
+                let (cuts_outbound, cuts_inbound) = simulation.random.random::<(bool, bool)>();
+                for other in hosts.into_iter().filter(|&other| other != host_id) {
+                    if cuts_outbound || !cuts_inbound {
+                        simulation.cut_link(host_id, other);
+                    }
+                    if cuts_inbound {
+                        simulation.cut_link(other, host_id);
+                    }
+                }
+            }
+            _ => {
+                let conditions = NetworkConditions {
+                    stall_probability: simulation.random.random_range(0.0..0.05),
+                    max_stall: simulation
+                        .draw_duration(Duration::from_millis(200)..Duration::from_secs(15)),
+                    reset_probability: simulation.random.random_range(0.0..0.05),
+                };
+                simulation.set_network_conditions(conditions);
+                return self.schedule_recovery(simulation, Recovery::RestoreNetwork);
+            }
+        }
+        self.schedule_recovery(simulation, Recovery::Heal);
+    }
+
+    fn damage_disk(&mut self, simulation: &mut Simulation, fault: Fault) {
+        let index = self.choose_damaged_peer(simulation);
+        let (host_id, backup) = &mut self.damaged_peers[index];
+        let host_id = *host_id;
+        match fault {
+            Fault::EmptyDisk => simulation.wipe_disk(host_id),
+            Fault::OldDisk => {
+                let next_backup = if simulation.random.random() {
+                    simulation.back_up_disk(host_id)
+                } else {
+                    backup.clone()
+                };
+                simulation.restore_disk(host_id, std::mem::replace(backup, next_backup));
+            }
+            Fault::CorruptChunk => {
+                let segments = simulation.hosts[host_id.0].disk.content.segments.iter();
+                let chunk_ids =
+                    segments.flat_map(|(segment_id, segment)| segment_id.list_chunks(segment.held));
+                for chunk_id in chunk_ids.sample(&mut simulation.random, 5) {
+                    simulation.corrupt_chunk(host_id, chunk_id);
+                }
+            }
+            Fault::CorruptIndex => simulation.corrupt_index(host_id),
+            _ if std::mem::replace(&mut self.has_clone, true) => {}
+            _ => {
+                let clone_id = simulation.clone_peer(host_id);
+                simulation.start_peer(clone_id);
+                self.schedule_recovery(simulation, Recovery::RemoveClone(clone_id));
+            }
+        }
+        self.schedule_recovery(simulation, Recovery::Start(host_id));
+    }
+}
+
+fn apply_recovery(simulation: &mut Simulation, recovery: Recovery) {
+    match recovery {
+        Recovery::Start(host_id) => {
+            if simulation.get_core(host_id).is_some_and(|core| core.view().local().leaving) {
+                simulation.kill_peer(host_id);
+            }
+            simulation.start_peer(host_id);
+        }
+        Recovery::Resume(host_id) => simulation.resume_host(host_id),
+        Recovery::Heal => simulation.heal_network(),
+        Recovery::RestoreNetwork => simulation.set_network_conditions(NetworkConditions::default()),
+        Recovery::FreeDisk(host_id) => simulation.set_disk_full(host_id, false),
+        Recovery::RemoveClone(host_id) => simulation.wipe_disk(host_id),
+    }
+}

@@ -1,0 +1,222 @@
+//! One random run: a workload under faults, then the checks of safety and convergence.
+
+use std::cell::Cell;
+use std::rc::Rc;
+use std::time::Duration;
+
+use heronfs_client::{ErrorKind, Result};
+use heronfs_proto::index::Query;
+use heronfs_proto::path::{Name, RemotePath};
+use heronfs_proto::{CHUNKS_PER_SEGMENT, MAX_COPIES, MIN_COPIES, RingKey};
+use heronfs_routing::{Group, Router};
+use rand::seq::IndexedRandom;
+use rand::{RngExt, SeedableRng};
+use rand_chacha::ChaCha8Rng;
+
+use crate::random_faults::FaultInjector;
+use crate::{
+    CachedFile, ClientIo, Counters, FileVersion, HostId, PeerSettings, Simulation, SimulationConfig,
+};
+
+const CLIENT_COUNT: usize = 3;
+/// Clients write these concurrently.
+const SHARED_PATH_COUNT: usize = 4;
+/// These are written before the faults and then only read.
+const CONSTANT_PATH_COUNT: usize = 4;
+const FAULT_PHASE_DURATION: Duration = Duration::from_secs(60);
+/// The index answers this soon after the last fault has ended.
+const INDEX_RECOVERY_TIMEOUT: Duration = Duration::from_secs(120);
+const RECLAIM_TIMEOUT: Duration = Duration::from_secs(3600);
+
+/// What happened in a run that violated nothing.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct RunReport {
+    /// Equal for equal seeds and code.
+    pub trace_hash: u64,
+    /// The virtual time.
+    pub duration: Duration,
+    /// The faults that were injected.
+    pub fault_count: usize,
+    /// The client operations that got an answer during the faults.
+    pub answered_operation_count: usize,
+    /// Those that were unavailable or whose outcome is unknown.
+    pub failed_operation_count: usize,
+    /// The time from the end of the faults until the index accepted a write.
+    pub index_recovery_time: Duration,
+    /// The time from then until every chunk had 3 to 6 copies.
+    pub repair_time: Duration,
+    /// The totals of the simulation.
+    pub counters: Counters,
+}
+
+/// Runs the cluster, the workload and the faults that `seed` selects.
+///
+/// # Panics
+/// If an invariant is violated, or the cluster does not converge after the faults.
+pub fn run_seed(seed: u64) -> RunReport {
+    let mut simulation = start_cluster(seed);
+    let volume: Name = "data".parse().expect("the name is valid");
+    let root = RemotePath::from_volume(volume.clone());
+    let build_path = |index| root.join(&format!("file{index}")).expect("the name is valid");
+    let paths: Rc<[_]> = (0..SHARED_PATH_COUNT + CONSTANT_PATH_COUNT).map(build_path).collect();
+    let clients: Vec<_> = (0..CLIENT_COUNT).map(|_| simulation.add_client()).collect();
+    create_files(&mut simulation, clients[0], paths.clone());
+
+    let is_stopped = Rc::new(Cell::new(false));
+    let workloads: Vec<_> = (clients.iter())
+        .map(|&client| {
+            let (paths, is_stopped) = (paths.clone(), is_stopped.clone());
+            simulation.start_operation(client, async move |io| {
+                run_workload(io, &paths, &is_stopped).await
+            })
+        })
+        .collect();
+    let groups = vec![root.group_key(), root.group_key(), RingKey::root_group()];
+    let mut injector = FaultInjector::new(&mut simulation, clients, groups);
+    injector.run(&mut simulation, FAULT_PHASE_DURATION);
+    is_stopped.set(true);
+    tracing::info!(time = ?simulation.now(), "the faults have ended");
+
+    let (verifier, recovery_started_at) = (simulation.add_client(), simulation.now());
+    let last_path = build_path(paths.len());
+    let last_write = simulation.run_operation(verifier, async move |mut io| {
+        io.timeout = INDEX_RECOVERY_TIMEOUT;
+        io.put(&last_path, 1).await
+    });
+    last_write.expect("a write succeeds after the faults");
+    let index_recovery_time = simulation.now() - recovery_started_at;
+    let results: Vec<_> =
+        workloads.into_iter().flat_map(|handle| simulation.wait_for_operation(handle)).collect();
+    let failed_operation_count = results.iter().filter(|&&is_answered| !is_answered).count();
+    assert!(
+        injector.fault_count > 0 || failed_operation_count == 0,
+        "an operation failed without a fault"
+    );
+    let repair_time = check_convergence(&mut simulation, verifier, root);
+    RunReport {
+        trace_hash: simulation.get_trace_hash(),
+        duration: simulation.now(),
+        fault_count: injector.fault_count,
+        answered_operation_count: results.len() - failed_operation_count,
+        failed_operation_count,
+        index_recovery_time,
+        repair_time,
+        counters: simulation.counters(),
+    }
+}
+
+fn start_cluster(seed: u64) -> Simulation {
+    let mut random = ChaCha8Rng::seed_from_u64(!seed);
+    let mut config = SimulationConfig::new(seed);
+    config.parameters.target_copies = MAX_COPIES.min(random.random_range(MIN_COPIES..10));
+    config.latency.end *= *[1, 1, 5, 25].choose(&mut random).expect("there are factors");
+    config.disk_latency.end *= *[1, 1, 4, 20].choose(&mut random).expect("there are factors");
+    config.client_timeout = Duration::from_secs(random.random_range(4..=30));
+    let mut simulation = Simulation::new(config);
+    // Above 20 peers swarms are partial, and above 41 neighbor sets are.
+    let peer_count = match random.random_range(0..20) {
+        0 => random.random_range(42..60),
+        1..4 => random.random_range(15..42),
+        4..9 => random.random_range(3..9),
+        _ => random.random_range(9..15),
+    };
+    let zone_count = random.random_range(1..5);
+    for index in 0..peer_count {
+        let (zone, stability) =
+            (format!("zone{}", index % zone_count), if random.random_bool(0.7) { 100 } else { 20 });
+        simulation.add_peer(PeerSettings { zone, stability, ..PeerSettings::default() });
+    }
+    simulation.list_peers().into_iter().for_each(|host_id| simulation.start_peer(host_id));
+    simulation.advance_time(Duration::from_secs(4));
+    simulation
+}
+
+fn create_files(simulation: &mut Simulation, client: HostId, paths: Rc<[RemotePath]>) {
+    let retention = Duration::from_secs(
+        *[0, 10, 86_400].choose(&mut simulation.random).expect("there are values"),
+    );
+    simulation.run_operation(client, async move |io| {
+        io.bootstrap().await;
+        io.create_volume(&paths[0].volume, retention).await;
+        for (path, chunk_count) in
+            paths[SHARED_PATH_COUNT..].iter().zip([1, 3, 8, CHUNKS_PER_SEGMENT + 1])
+        {
+            io.put(path, chunk_count).await.expect("a write succeeds before the faults");
+        }
+    });
+}
+
+/// Makes random calls until `is_stopped`. Returns, for each, whether it got a definite answer.
+async fn run_workload(
+    mut io: ClientIo,
+    paths: &[RemotePath],
+    is_stopped: &Cell<bool>,
+) -> Vec<bool> {
+    let (mut random, mut results) = (io.create_random(), Vec::new());
+    let mut cached_file = CachedFile::new(paths[0].clone());
+    let max_interval = Duration::from_millis(random.random_range(200..3000));
+    while !is_stopped.get() {
+        if random.random_bool(0.2) {
+            io.router = Router::new(io.router.list_seeds());
+        }
+        let result = match random.random_bool(0.15) {
+            true => cached_file.read(&io).await.map(drop),
+            false => run_random_operation(&io, paths, &mut random).await,
+        };
+        let kind = result.err().map(|error| error.kind());
+        results.push(!matches!(kind, Some(ErrorKind::Unavailable | ErrorKind::OutcomeUnknown)));
+        io.sleep(random.random_range(Duration::ZERO..max_interval)).await;
+    }
+    results
+}
+
+async fn run_random_operation(
+    io: &ClientIo,
+    paths: &[RemotePath],
+    random: &mut ChaCha8Rng,
+) -> Result<()> {
+    let (path, chunk_count) =
+        (&paths[random.random_range(0..SHARED_PATH_COUNT)], random.random_range(1..4));
+    match random.random_range(0..10) {
+        0..3 => io.put(path, chunk_count).await.map(drop),
+        3 => {
+            let expected = io.open(path).await?;
+            let blob = io.upload_blob(&path.volume, chunk_count).await?;
+            io.commit_blob(path, blob, Some(expected)).await.map(drop)
+        }
+        4 => io.remove(path).await,
+        5 => io.list(&path.volume).await.map(drop),
+        6 | 7 => io.open(path).await.map(drop),
+        _ => {
+            let file = io.open(paths.choose(random).expect("there are paths")).await?;
+            match file.and_then(|file| file.list_chunks().last()) {
+                Some(chunk_id) => io.fetch_chunk(chunk_id).await,
+                None => Ok(()),
+            }
+        }
+    }
+}
+
+/// Checks that the history is linearizable, that the copies settle, that every file is readable
+/// and that dead blobs disappear. Returns the repair time.
+fn check_convergence(simulation: &mut Simulation, client: HostId, root: RemotePath) -> Duration {
+    let volume = root.volume.clone();
+    let listing = simulation.run_operation(client, async move |io| io.list(&volume).await);
+    let (paths, files): (Vec<_>, Vec<FileVersion>) =
+        listing.expect("a listing succeeds after the faults").into_iter().unzip();
+    simulation.check_history();
+    simulation.list_peers().into_iter().for_each(|host_id| simulation.scrub_disk(host_id));
+    let repair_time = simulation.wait_for_settled_copies(&files);
+    simulation.run_operation(client, async move |io| {
+        for path in paths {
+            io.read(&root.with_path(path)).await.expect("a read succeeds after the repair");
+        }
+        let query = Query::GetVolume(root.volume.clone());
+        io.query(Group::Root, query).await.expect("the root group answers after the faults");
+    });
+    simulation.check_history();
+    simulation.wait_until(RECLAIM_TIMEOUT, |simulation| {
+        simulation.list_unreclaimed_segments().is_empty()
+    });
+    repair_time
+}

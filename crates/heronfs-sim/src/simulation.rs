@@ -1,0 +1,232 @@
+//! The state of a simulation and its event loop.
+
+use std::collections::BTreeMap;
+use std::hash::{DefaultHasher, Hash, Hasher};
+use std::net::SocketAddr;
+use std::ops::Range;
+use std::time::Duration;
+
+use heronfs_proto::{BlobId, BootTime, Contact, PeerId, SegmentId};
+use rand::{RngExt, SeedableRng};
+use rand_chacha::ChaCha8Rng;
+
+use crate::calls::Calls;
+use crate::event::{Event, EventQueue, LocalEvent};
+use crate::history::History;
+use crate::host::{Host, HostState, build_address};
+use crate::network::Network;
+use crate::{FairShareLinks, HostId, LinkModel, PeerSettings, SimulationConfig};
+
+/// The interval at which [`Simulation::wait_until`] evaluates its condition.
+const POLL_INTERVAL: Duration = Duration::from_millis(50);
+/// More events than this for each host at one instant mean that a state machine spins.
+const MAX_EVENTS_PER_INSTANT_AND_HOST: usize = 20_000;
+
+/// Totals since the start of a simulation.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct Counters {
+    /// The events that were handled.
+    pub event_count: u64,
+    /// The one-way messages that were sent.
+    pub message_count: u64,
+    /// Their encoded size, if [`SimulationConfig::counts_message_bytes`].
+    pub message_bytes: u64,
+    /// The chunks that pulls stored.
+    pub pulled_chunk_count: u64,
+    /// The intact chunks of live blobs that were deleted.
+    pub dropped_chunk_count: u64,
+    /// The chunks of dead blobs that were deleted.
+    pub reclaimed_chunk_count: u64,
+}
+
+/// A cluster in virtual time.
+pub struct Simulation {
+    pub(crate) config: SimulationConfig,
+    pub(crate) now: Duration,
+    pub(crate) random: ChaCha8Rng,
+    pub(crate) queue: EventQueue,
+    pub(crate) hosts: Vec<Host>,
+    pub(crate) peer_hosts: Vec<HostId>,
+    pub(crate) seeds: Vec<SocketAddr>,
+    pub(crate) network: Network,
+    pub(crate) links: Box<dyn LinkModel>,
+    pub(crate) calls: Calls,
+    /// The hosts whose disks hold, or once held, a chunk of each segment.
+    pub(crate) segment_hosts: BTreeMap<SegmentId, Vec<HostId>>,
+    /// The blobs that any voter has declared dead, and when one first did.
+    pub(crate) dead_blobs: BTreeMap<BlobId, Duration>,
+    pub(crate) history: History,
+    pub(crate) counters: Counters,
+    /// Panics when a drop leaves too few copies. A model of a naive drop rule clears it.
+    pub checks_drops: bool,
+    trace_hasher: DefaultHasher,
+    instant_event_count: usize,
+}
+
+impl Simulation {
+    /// Creates a simulation without hosts, whose links carry 1 Gbit/s.
+    pub fn new(config: SimulationConfig) -> Self {
+        Self {
+            now: Duration::ZERO,
+            random: ChaCha8Rng::seed_from_u64(config.seed),
+            config,
+            queue: EventQueue::default(),
+            hosts: Vec::new(),
+            peer_hosts: Vec::new(),
+            seeds: Vec::new(),
+            network: Network::default(),
+            links: Box::new(FairShareLinks::new(125e6)),
+            calls: Calls::default(),
+            segment_hosts: BTreeMap::new(),
+            dead_blobs: BTreeMap::new(),
+            history: History::default(),
+            counters: Counters::default(),
+            checks_drops: true,
+            trace_hasher: DefaultHasher::new(),
+            instant_event_count: 0,
+        }
+    }
+
+    /// Replaces the model that times pulls. Call it before any pull starts.
+    pub fn set_link_model(&mut self, links: Box<dyn LinkModel>) {
+        self.links = links;
+    }
+
+    /// Returns the time since the start.
+    pub fn now(&self) -> Duration {
+        self.now
+    }
+
+    /// Returns the totals so far.
+    pub fn counters(&self) -> Counters {
+        self.counters
+    }
+
+    /// Returns the generator, for the random choices of a scenario.
+    pub fn random(&mut self) -> &mut ChaCha8Rng {
+        &mut self.random
+    }
+
+    /// Returns a hash of the time and the host of every event so far.
+    pub fn get_trace_hash(&self) -> u64 {
+        self.trace_hasher.finish()
+    }
+
+    /// Returns the ID and the address of a host.
+    pub fn get_contact(&self, host_id: HostId) -> Contact {
+        self.hosts[host_id.0].contact
+    }
+
+    /// Returns the hosts of all peers, running or not.
+    pub fn list_peers(&self) -> Vec<HostId> {
+        self.peer_hosts.clone()
+    }
+
+    /// Adds a powered-off host with a random key.
+    pub(crate) fn add_host(&mut self, settings: PeerSettings) -> HostId {
+        let host_id = HostId(self.hosts.len());
+        let contact =
+            Contact { peer_id: PeerId(self.random.random()), address: build_address(host_id.0) };
+        let boot_offset = self.draw_duration(Duration::ZERO..Duration::from_secs(100_000));
+        self.hosts.push(Host::new(contact, boot_offset, settings));
+        self.network.address_owners.push(host_id);
+        host_id
+    }
+
+    /// Handles the events of the next `duration`.
+    pub fn advance_time(&mut self, duration: Duration) {
+        let deadline = self.now + duration;
+        while self.handle_next_event(deadline) {}
+    }
+
+    /// Advances until `condition` holds, and returns how long that took. Panics after `timeout`.
+    #[track_caller]
+    pub fn wait_until(
+        &mut self,
+        timeout: Duration,
+        mut condition: impl FnMut(&Self) -> bool,
+    ) -> Duration {
+        let started_at = self.now;
+        while !condition(self) {
+            assert!(self.now - started_at < timeout, "the condition is false after {timeout:?}");
+            self.advance_time(POLL_INTERVAL);
+        }
+        self.now - started_at
+    }
+
+    /// Handles one event, or advances to `deadline` and returns `false` if none is due by then.
+    pub fn handle_next_event(&mut self, deadline: Duration) -> bool {
+        let Some((time, host_id, event)) = self.queue.pop_until(deadline) else {
+            self.now = self.now.max(deadline);
+            return false;
+        };
+        self.instant_event_count = if time == self.now { self.instant_event_count + 1 } else { 0 };
+        assert!(
+            self.instant_event_count < MAX_EVENTS_PER_INSTANT_AND_HOST * self.hosts.len(),
+            "time does not advance past {time:?}: {host_id:?} handles {event:?}"
+        );
+        self.now = time;
+        self.counters.event_count += 1;
+        (time, host_id).hash(&mut self.trace_hasher);
+        let host = &mut self.hosts[host_id.0];
+        match (host.state, &event) {
+            (HostState::Paused, _) | (HostState::Suspended, Event::Local { .. }) => {
+                host.backlog.push(event)
+            }
+            _ => self.dispatch_event(host_id, event),
+        }
+        true
+    }
+
+    fn dispatch_event(&mut self, host_id: HostId, event: Event) {
+        let _span = tracing::info_span!("event", time = ?self.now, host = host_id.0).entered();
+        tracing::trace!(?event);
+        let host = &self.hosts[host_id.0];
+        match event {
+            Event::Packet { source, expected_id, payload } => {
+                self.receive_packet(source, host_id, expected_id, payload)
+            }
+            Event::Local { process_number, .. } if process_number != host.process_number => {}
+            Event::Local { event: LocalEvent::Reply(token, reply), .. } => {
+                self.complete_call(token, *reply)
+            }
+            Event::Local { .. } if host.client.is_some() => self.handle_client_timeout(host_id),
+            Event::Local { event, .. } => self.handle_peer_event(host_id, event),
+        }
+    }
+
+    /// Queues `event` for the process that now runs on `host_id`.
+    pub(crate) fn schedule_local(&mut self, time: Duration, host_id: HostId, event: LocalEvent) {
+        let process_number = self.hosts[host_id.0].process_number;
+        self.queue.push(time, host_id, Event::Local { process_number, event });
+    }
+
+    /// Makes sure that the process on `host_id` gets a timeout at `deadline`.
+    pub(crate) fn arm_timer(&mut self, host_id: HostId, deadline: Option<BootTime>) {
+        let host = &mut self.hosts[host_id.0];
+        if let Some(time) = deadline.map(|deadline| host.convert_deadline(self.now, deadline))
+            && host.timer.arm(time)
+        {
+            self.schedule_local(time, host_id, LocalEvent::Timeout);
+        }
+    }
+
+    /// Queues `event` after the latency of one disk operation.
+    pub(crate) fn schedule_disk_event(&mut self, host_id: HostId, event: LocalEvent) {
+        let latency = self.draw_duration(self.config.disk_latency.clone());
+        self.schedule_local(self.now + latency, host_id, event);
+    }
+
+    /// Returns a uniformly distributed duration.
+    pub fn draw_duration(&mut self, range: Range<Duration>) -> Duration {
+        self.random.random_range(range)
+    }
+}
+
+impl Drop for Simulation {
+    fn drop(&mut self) {
+        if std::thread::panicking() {
+            eprintln!("the simulation of seed {} failed at {:?}", self.config.seed, self.now);
+        }
+    }
+}

@@ -1,0 +1,27 @@
+//! A fixed sample of the seeds that the `heronfs-sim` binary runs.
+
+use heronfs_sim::run_seed;
+
+fn run_seeds(seeds: std::ops::Range<u64>) {
+    let reports: Vec<_> = seeds.map(run_seed).collect();
+    let answered_count: usize = reports.iter().map(|report| report.answered_operation_count).sum();
+    let failed_count: usize = reports.iter().map(|report| report.failed_operation_count).sum();
+    assert!(answered_count > 4 * failed_count, "{answered_count} answered, {failed_count} failed");
+}
+
+#[test]
+fn seeds_0_to_5_violate_nothing() {
+    run_seeds(0..6);
+}
+
+#[test]
+fn seeds_6_to_11_violate_nothing() {
+    run_seeds(6..12);
+}
+
+#[test]
+fn seed_replays_exactly() {
+    let report = run_seed(12);
+    assert!(report.fault_count > 0);
+    assert_eq!(run_seed(12), report);
+}
