@@ -1,1 +1,96 @@
 //! The FUSE mount of heronfs.
+//!
+//! Volumes are the top-level directories. A file opened for reading is pinned to one version. A
+//! file opened for writing has a draft, which `close` and `fsync` commit as one new version. The
+//! kernel caches no names, attributes or file data, except the pages of an `mmap`.
+
+mod adapter;
+mod descriptors;
+mod draft;
+mod errno;
+mod inodes;
+mod operations;
+mod pinned;
+mod spool;
+
+use std::io;
+use std::path::{Path, PathBuf};
+use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
+
+use fuser::{Config, MountOption, Session, SessionACL};
+use heronfs_client::Client;
+use tokio::sync::oneshot;
+
+use crate::adapter::Adapter;
+use crate::operations::FileSystem;
+use crate::spool::SpoolDirectory;
+
+/// The default of [`MountOptions::spool_limit_bytes`].
+pub const DEFAULT_SPOOL_LIMIT_BYTES: u64 = 16 << 30;
+/// The bound on the threads that read requests from the kernel.
+const MAX_SESSION_THREAD_COUNT: usize = 8;
+
+/// The settings of a mount.
+#[derive(Clone, Debug)]
+pub struct MountOptions {
+    /// The directory for the unnamed files that hold uncommitted writes.
+    pub spool_directory: PathBuf,
+    /// The bound on the total size of those files.
+    pub spool_limit_bytes: u64,
+    /// Whether the kernel refuses every change.
+    pub is_read_only: bool,
+    /// Whether other local users may use the mount, with the access of its credential.
+    pub allow_other: bool,
+}
+
+/// Mounts the cluster of `client` at `mount_point`, and serves it until `shutdown` completes or
+/// another program unmounts it. `on_ready` runs once the mount is usable.
+///
+/// Writes to files that are still open at the end are discarded. This needs a multi-threaded
+/// tokio runtime.
+pub async fn serve_mount(
+    client: Client,
+    mount_point: &Path,
+    options: MountOptions,
+    on_ready: impl FnOnce(),
+    shutdown: impl Future<Output = ()>,
+) -> io::Result<()> {
+    let spool_directory =
+        SpoolDirectory::open(&options.spool_directory, options.spool_limit_bytes)?;
+    let file_system = Arc::new(FileSystem::new(client, spool_directory));
+    let adapter = Adapter::new(file_system.clone());
+    let mut session = Session::new(adapter, mount_point, &build_session_config(&options))?;
+    file_system.set_notifier(session.notifier());
+    let mut unmounter = session.unmount_callable();
+    // Not a blocking task: the session of a detached mount lasts until its last file is closed,
+    // and the runtime would wait for that.
+    let (end_sender, session_end) = oneshot::channel();
+    std::thread::Builder::new().spawn(move || end_sender.send(session.run()).is_ok())?;
+    on_ready();
+    let result = tokio::select! {
+        result = session_end => result.map_err(io::Error::other).flatten(),
+        () = shutdown => tokio::task::spawn_blocking(move || unmounter.unmount()).await?,
+    };
+    file_system.wait_for_commits().await;
+    result
+}
+
+fn build_session_config(options: &MountOptions) -> Config {
+    let mut config = Config::default();
+    config.mount_options = vec![
+        MountOption::FSName("heronfs".to_owned()),
+        MountOption::Subtype("heronfs".to_owned()),
+        MountOption::NoAtime,
+        MountOption::NoDev,
+        MountOption::NoSuid,
+        if options.is_read_only { MountOption::RO } else { MountOption::RW },
+    ];
+    config.acl = if options.allow_other { SessionACL::All } else { SessionACL::Owner };
+    let core_count = std::thread::available_parallelism().map_or(1, usize::from);
+    config.n_threads = Some(core_count.clamp(2, MAX_SESSION_THREAD_COUNT));
+    config
+}
+
+fn lock<T>(mutex: &Mutex<T>) -> MutexGuard<'_, T> {
+    mutex.lock().unwrap_or_else(PoisonError::into_inner)
+}

@@ -12,6 +12,7 @@ mod init;
 mod inspect;
 mod ls;
 mod mkdir;
+mod mount;
 mod mv;
 mod peer;
 mod put;
@@ -81,6 +82,8 @@ pub enum Command {
     Undelete(undelete::Arguments),
     /// Serve the volumes as S3 buckets, in the foreground
     S3(s3::Arguments),
+    /// Mount the volumes with FUSE, in the foreground
+    Mount(mount::Arguments),
 
     /// Show one peer's own view
     Status(status::Arguments),
@@ -97,7 +100,7 @@ pub enum Command {
 impl Command {
     /// Returns whether the command serves until it is stopped, and so logs by default.
     pub fn is_daemon(&self) -> bool {
-        matches!(self, Self::Peer(_) | Self::S3(_))
+        matches!(self, Self::Peer(_) | Self::Mount(_) | Self::S3(_))
     }
 
     /// Runs the command to its end.
@@ -135,6 +138,7 @@ impl Command {
             Self::Restore(arguments) => restore::run(arguments, context).await,
             Self::Undelete(arguments) => undelete::run(arguments, context).await,
             Self::S3(arguments) => s3::run(arguments, context).await,
+            Self::Mount(arguments) => mount::run(arguments, context).await,
             Self::Status(arguments) => status::run(arguments, context).await,
             Self::Fsck(arguments) => fsck::run(arguments, context).await,
             Self::Scrub(arguments) => scrub::run(arguments, context).await,

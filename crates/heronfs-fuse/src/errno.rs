@@ -1,0 +1,35 @@
+//! The translation of client errors into error numbers.
+
+use fuser::Errno;
+use heronfs_client::{Error, ErrorKind};
+use heronfs_proto::index::IndexError;
+use heronfs_proto::path::PathError;
+
+pub(crate) type Result<T, E = Errno> = std::result::Result<T, E>;
+
+/// Returns the error number for `error`. `EIO` has many causes, so those are logged.
+pub(crate) fn translate_error(error: impl Into<Error>) -> Errno {
+    use IndexError::*;
+    use PathError::*;
+    let error = error.into();
+    match (&error, error.kind()) {
+        (Error::Index(AlreadyExists(_)), _) => Errno::EEXIST,
+        (Error::Index(NotADirectory(_)), _) => Errno::ENOTDIR,
+        (Error::Index(IsADirectory(_)), _) => Errno::EISDIR,
+        (Error::Index(IsASymlink(_)), _) => Errno::ELOOP,
+        (Error::Index(NotEmpty(_)), _) => Errno::ENOTEMPTY,
+        (Error::Index(VersionMismatch { .. } | NoSuchVersion { .. }), _) => Errno::ESTALE,
+        (Error::Index(InvalidPath(NameTooLong(_) | PathTooLong(_) | PathTooDeep(_))), _) => {
+            Errno::ENAMETOOLONG
+        }
+        (_, ErrorKind::NotFound) => Errno::ENOENT,
+        (_, ErrorKind::Stale) => Errno::ESTALE,
+        (_, ErrorKind::PermissionDenied) => Errno::EACCES,
+        (_, ErrorKind::QuotaExceeded) => Errno::EDQUOT,
+        (_, ErrorKind::Conflict | ErrorKind::InvalidArgument) => Errno::EINVAL,
+        (_, ErrorKind::Unavailable | ErrorKind::OutcomeUnknown | ErrorKind::Other) => {
+            tracing::warn!(%error, "returning EIO");
+            Errno::EIO
+        }
+    }
+}

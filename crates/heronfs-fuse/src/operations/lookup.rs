@@ -1,0 +1,189 @@
+//! Name resolution and `stat`.
+
+use std::ffi::OsStr;
+use std::time::Duration;
+
+use fuser::{Errno, FileAttr, FileType, INodeNo};
+use heronfs_client::{Entry, EntryKind, Error, ErrorKind, RemotePath};
+use heronfs_proto::BootTime;
+
+use super::FileSystem;
+use crate::errno::{Result, translate_error};
+use crate::inodes::{Inode, ROOT_INODE};
+use crate::lock;
+
+/// How long the daemon answers for a directory, or for a known inode, without asking the index.
+/// The lookup of a file always asks, so an open sees every acknowledged write.
+const ATTRIBUTE_LIFETIME: Duration = Duration::from_secs(1);
+/// The kernel repeats a failed lookup at once. Within this time the repeat gets the same error,
+/// so that a system call waits for one timeout and not two.
+const FAILURE_LIFETIME: Duration = Duration::from_millis(200);
+/// `st_blksize`. Programs size their buffers by it, and each system call is a round trip.
+const PREFERRED_IO_BYTES: u32 = 128 << 10;
+
+pub(super) fn get_file_type(entry: &Entry) -> FileType {
+    match entry.kind {
+        EntryKind::File => FileType::RegularFile,
+        EntryKind::Directory => FileType::Directory,
+        EntryKind::Symlink { .. } => FileType::Symlink,
+    }
+}
+
+impl FileSystem {
+    pub(crate) async fn look_up(&self, parent: u64, name: &OsStr) -> Result<FileAttr> {
+        let path = self.build_child_path(parent, name)?;
+        let requested_at = BootTime::now();
+        let is_fresh_directory = |inode: &Inode| {
+            inode.is_directory() && requested_at - inode.validated_at < ATTRIBUTE_LIFETIME
+        };
+        if let Some(attributes) = self.reuse_inode(&path, is_fresh_directory) {
+            return attributes;
+        }
+        let result = self.fetch_entry(&path).await;
+        let mut inodes = self.lock_inodes();
+        let number = match (inodes.find_inode(&path), result) {
+            // A local change overtook the query.
+            (Some((number, inode)), _) if inode.get_dirty_draft().is_some() => number,
+            (Some((number, inode)), _)
+                if inode.entry.is_some() && inode.validated_at > requested_at =>
+            {
+                number
+            }
+            (_, Ok(entry)) => inodes.insert_entry(&path, entry, requested_at),
+            (_, Err(Errno::ENOENT)) => {
+                inodes.forget_path(&path);
+                return Err(Errno::ENOENT);
+            }
+            (_, Err(errno)) => return Err(errno),
+        };
+        self.build_attributes(number, inodes.count_lookup(number)?)
+    }
+
+    /// Answers from the table if the inode at `path` has uncommitted changes or `is_fresh`.
+    fn reuse_inode(
+        &self,
+        path: &RemotePath,
+        is_fresh: impl Fn(&Inode) -> bool,
+    ) -> Option<Result<FileAttr>> {
+        let mut inodes = self.lock_inodes();
+        let (number, inode) = inodes.find_inode(path)?;
+        (is_fresh(inode) || inode.get_dirty_draft().is_some())
+            .then(|| self.build_attributes(number, inodes.count_lookup(number)?))
+    }
+
+    async fn fetch_entry(&self, path: &RemotePath) -> Result<Entry> {
+        {
+            let (mut failures, now) = (lock(&self.failed_lookups), BootTime::now());
+            failures.retain(|(_, failed_at)| now - *failed_at < FAILURE_LIFETIME);
+            if failures.iter().any(|(failed_path, _)| failed_path == path) {
+                return Err(Errno::EIO);
+            }
+        }
+        let result = self.client.stat(path).await;
+        if result.as_ref().map_err(Error::kind).err() == Some(ErrorKind::Unavailable) {
+            lock(&self.failed_lookups).push((path.clone(), BootTime::now()));
+        }
+        result.map_err(translate_error)
+    }
+
+    pub(crate) fn forget_inode(&self, inode_number: u64, lookup_count: u64) {
+        self.lock_inodes().forget_lookups(inode_number, lookup_count);
+    }
+
+    /// The attributes of a file describe its own version, so they need no revalidation: a `stat`
+    /// by path starts with a lookup. A directory can be reached without one, as `.`.
+    pub(crate) async fn get_attributes(&self, inode_number: u64) -> Result<FileAttr> {
+        if inode_number == ROOT_INODE {
+            return Ok(self.build_root_attributes());
+        }
+        let requested_at = BootTime::now();
+        let path = {
+            let mut inodes = self.lock_inodes();
+            let inode = inodes.get_inode(inode_number)?;
+            let is_fresh = requested_at - inode.validated_at < ATTRIBUTE_LIFETIME;
+            if is_fresh || inode.is_removed || !inode.is_directory() {
+                return self.build_attributes(inode_number, inode);
+            }
+            inode.path.clone()
+        };
+        let entry = self.fetch_entry(&path).await?;
+        let mut inodes = self.lock_inodes();
+        let inode = inodes.get_inode(inode_number)?;
+        if inode.get_version() != Some(entry.version) {
+            return Err(Errno::ESTALE);
+        } else if inode.validated_at < requested_at {
+            (inode.entry, inode.validated_at) = (Some(entry), requested_at);
+        }
+        self.build_attributes(inode_number, inode)
+    }
+
+    pub(crate) fn read_link(&self, inode_number: u64) -> Result<Vec<u8>> {
+        match &self.lock_inodes().get_inode(inode_number)?.entry {
+            Some(Entry { kind: EntryKind::Symlink { target }, .. }) => {
+                Ok(target.clone().into_bytes())
+            }
+            _ => Err(Errno::EINVAL),
+        }
+    }
+
+    /// Gives the kernel a reference to `entry`, which this mount has just created at `path`.
+    pub(super) fn publish_entry(&self, path: &RemotePath, entry: Entry) -> Result<FileAttr> {
+        let mut inodes = self.lock_inodes();
+        let number = inodes.insert_entry(path, entry, BootTime::now());
+        self.build_attributes(number, inodes.count_lookup(number)?)
+    }
+
+    pub(super) fn build_attributes(&self, number: u64, inode: &Inode) -> Result<FileAttr> {
+        let (kind, size, mode, modified, changed) = match (inode.get_dirty_draft(), &inode.entry) {
+            (Some(draft), _) => {
+                let status = draft.get_status();
+                (
+                    FileType::RegularFile,
+                    status.length,
+                    status.mode,
+                    status.modified,
+                    status.modified,
+                )
+            }
+            (None, Some(entry)) => {
+                (get_file_type(entry), entry.size, entry.mode, entry.modified, entry.created)
+            }
+            // The first commit failed.
+            (None, None) => return Err(Errno::ESTALE),
+        };
+        Ok(FileAttr {
+            ino: INodeNo(number),
+            size,
+            blocks: size.div_ceil(512),
+            atime: modified.into(),
+            mtime: modified.into(),
+            ctime: changed.into(),
+            crtime: changed.into(),
+            kind,
+            perm: (mode & 0o7777) as u16,
+            nlink: u32::from(!inode.is_removed),
+            ..self.build_root_attributes()
+        })
+    }
+
+    fn build_root_attributes(&self) -> FileAttr {
+        FileAttr {
+            ino: INodeNo(ROOT_INODE),
+            size: 0,
+            blocks: 0,
+            atime: self.mounted_at,
+            mtime: self.mounted_at,
+            ctime: self.mounted_at,
+            crtime: self.mounted_at,
+            kind: FileType::Directory,
+            perm: 0o555,
+            // For a directory, 1 tells `find` that the number of subdirectories is unknown.
+            nlink: 1,
+            uid: self.owner.0,
+            gid: self.owner.1,
+            rdev: 0,
+            blksize: PREFERRED_IO_BYTES,
+            flags: 0,
+        }
+    }
+}

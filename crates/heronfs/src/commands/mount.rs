@@ -1,0 +1,65 @@
+//! `heronfs mount`.
+
+use std::env;
+use std::path::PathBuf;
+use std::time::Duration;
+
+use anyhow::Context as _;
+use heronfs_client::ErrorKind;
+use heronfs_fuse::{DEFAULT_SPOOL_LIMIT_BYTES, MountOptions, serve_mount};
+use heronfs_proto::RingKey;
+use heronfs_proto::control::Subject;
+
+use crate::context::Context;
+use crate::signals::StopSignals;
+use crate::units::Size;
+
+/// Unlike `/tmp`, this is on a disk.
+const DEFAULT_SPOOL_DIRECTORY: &str = "/var/tmp";
+/// How long the start waits for a seed to accept or reject the credential.
+const PROBE_TIMEOUT: Duration = Duration::from_secs(2);
+
+#[derive(clap::Args)]
+pub struct Arguments {
+    /// An existing directory; the volumes appear in it
+    #[arg(value_name = "MOUNTPOINT")]
+    mount_point: PathBuf,
+    /// Refuse every change
+    #[arg(long, env = "HERONFS_READ_ONLY")]
+    read_only: bool,
+    /// Let other local users use the mount, with this credential's access
+    #[arg(long, env = "HERONFS_ALLOW_OTHER")]
+    allow_other: bool,
+    /// The most uncommitted data to keep in --cache-dir, else $TMPDIR, else /var/tmp [default: 16GiB]
+    #[arg(long, env = "HERONFS_SPOOL_LIMIT", value_name = "SIZE")]
+    spool_limit: Option<Size>,
+}
+
+pub async fn run(arguments: Arguments, context: &Context) -> anyhow::Result<()> {
+    let mut signals = StopSignals::install()?;
+    let client = context.connect().await?;
+    let spool_directory = client.config().cache_directory.clone();
+    let spool_directory = spool_directory.or_else(|| env::var_os("TMPDIR").map(PathBuf::from));
+    let options = MountOptions {
+        spool_directory: spool_directory.unwrap_or_else(|| DEFAULT_SPOOL_DIRECTORY.into()),
+        spool_limit_bytes: arguments.spool_limit.map_or(DEFAULT_SPOOL_LIMIT_BYTES, |size| size.0),
+        is_read_only: arguments.read_only,
+        allow_other: arguments.allow_other,
+    };
+
+    // A wrong credential is an error. An unreachable cluster is not: a laptop may be offline.
+    let probing_client = client.with_timeout(client.timeout().min(PROBE_TIMEOUT));
+    match probing_client.look_up(Subject::Swarm(RingKey::root_group())).await {
+        Err(error) if error.kind() != ErrorKind::Unavailable => return Err(error.into()),
+        Err(error) => tracing::warn!(%error, "mounting without a connection to the cluster"),
+        Ok(_) => {}
+    }
+
+    let mount_point = &arguments.mount_point;
+    let on_ready = || tracing::info!(mount_point = %mount_point.display(), "mounted");
+    let shutdown = async {
+        signals.receive().await;
+    };
+    let result = serve_mount(client, mount_point, options, on_ready, shutdown).await;
+    result.with_context(|| format!("cannot serve a mount at {}", mount_point.display()))
+}
