@@ -9,6 +9,7 @@ mod capability;
 mod certificate;
 mod connection;
 mod credential;
+mod descriptors;
 mod key_exchange;
 mod listener;
 mod network;
@@ -30,6 +31,7 @@ pub use connection::{
     Connection, ConnectionKind, ConnectionReader, ConnectionWriter, FrameError, MAX_FRAME_BYTES,
 };
 pub use credential::{Credential, CredentialError, EXPIRY_WARNING_PERIOD, write_private_file};
+pub use descriptors::prepare_descriptor_table;
 pub use listener::{
     Listener, MAX_CLIENT_CONNECTIONS, MAX_PEER_CONNECTIONS, MAX_PENDING_HANDSHAKES,
 };

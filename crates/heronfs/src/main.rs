@@ -9,6 +9,7 @@ mod output;
 mod progress;
 mod remote_target;
 mod signals;
+mod systemd;
 mod transfer;
 mod units;
 

@@ -125,11 +125,7 @@ async fn expired_credential_is_refused_with_the_cause() {
 
 #[tokio::test]
 async fn garbage_and_silent_sockets_do_not_affect_other_connections() {
-    rustix::process::setrlimit(rustix::process::Resource::Nofile, {
-        let limit = rustix::process::getrlimit(rustix::process::Resource::Nofile);
-        rustix::process::Rlimit { current: limit.maximum, ..limit }
-    })
-    .unwrap();
+    heronfs_net::prepare_descriptor_table();
     let peer = Cluster::new().create_peer();
     let mut listener = peer.listen(ANY_PORT).unwrap();
     let (mut client, mut server) = connect_pair(&peer, &mut listener).await;

@@ -12,7 +12,6 @@ use heronfs_proto::{BootTime, Contact, Incarnation};
 use heronfs_replica::ReplicaConfig;
 use heronfs_ring::RingConfig;
 use heronfs_store::{Store, StoreOptions, create_private_directory};
-use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 
 use super::PeerError;
 use super::host::{find_advertised_address, get_host_id, get_unix_seconds};
@@ -40,7 +39,7 @@ impl Resources {
             let cause = format!("zone has {length} bytes, the limit is {MAX_ZONE_BYTES}");
             return Err(PeerError::InvalidSetting(cause));
         }
-        raise_descriptor_limit();
+        heronfs_net::prepare_descriptor_table();
         let fleet_credential = Credential::load(&config.credential_path)?;
         if let Some(warning) = fleet_credential.get_expiry_warning(SystemTime::now()) {
             tracing::warn!("{warning}");
@@ -118,13 +117,5 @@ impl Resources {
         };
         let metadata = self.store.load_segment_metadata()?;
         Ok(PeerCore::new(BootTime::now(), core_config, self.store.get_inventory(), metadata))
-    }
-}
-
-/// The usual soft limit of 1,024 descriptors is below the listener's connection limits.
-fn raise_descriptor_limit() {
-    let maximum = getrlimit(Resource::Nofile).maximum;
-    if let Err(error) = setrlimit(Resource::Nofile, Rlimit { current: maximum, maximum }) {
-        tracing::debug!(%error, "cannot raise the limit on open files");
     }
 }

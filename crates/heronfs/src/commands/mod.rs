@@ -3,8 +3,11 @@
 mod bootstrap;
 mod cat;
 mod cp;
+mod credential;
+mod dashboard;
 mod demo;
 mod dev;
+mod documentation;
 mod du;
 mod fsck;
 mod get;
@@ -26,6 +29,7 @@ mod status;
 mod undelete;
 mod versions;
 mod volume;
+mod volume_access;
 
 use std::{mem, thread};
 
@@ -53,6 +57,9 @@ pub enum Command {
     /// Create and administer volumes, the top-level directories
     #[command(subcommand)]
     Volume(volume::Command),
+    /// Create and revoke credentials
+    #[command(subcommand)]
+    Credential(credential::Command),
 
     /// Store a file, a tree or standard input
     Put(put::Arguments),
@@ -95,6 +102,13 @@ pub enum Command {
     Retire(retire::Arguments),
     /// List the chunks in a data directory, without the network
     Inspect(inspect::Arguments),
+    /// Serve a read-only web page about the cluster on loopback, and print its URL
+    Dashboard(dashboard::Arguments),
+    /// Print a completion script for a shell
+    Completions(documentation::CompletionArguments),
+    /// Write the man pages
+    #[command(hide = true)]
+    ManPages(documentation::ManPageArguments),
 }
 
 impl Command {
@@ -124,6 +138,10 @@ impl Command {
             Self::Dev(arguments) => dev::run(arguments, context).await,
             Self::Bootstrap(arguments) => bootstrap::run(arguments, context).await,
             Self::Volume(command) => volume::run(command, context).await,
+            Self::Credential(command) => credential::run(command, context).await,
+            Self::Dashboard(arguments) => dashboard::run(arguments, context).await,
+            Self::Completions(arguments) => documentation::print_completions(arguments),
+            Self::ManPages(arguments) => documentation::write_man_pages(arguments),
             Self::Put(arguments) => put::run(arguments, context).await,
             Self::Get(arguments) => get::run(arguments, context).await,
             Self::Cat(arguments) => cat::run(arguments, context).await,
@@ -150,6 +168,7 @@ impl Command {
 /// Runs `command` on this thread, and its tasks on worker threads. The command may therefore
 /// block on standard output without stalling any connection.
 fn block_on(command: impl Future<Output = anyhow::Result<()>>) -> anyhow::Result<()> {
+    heronfs_net::prepare_descriptor_table();
     let core_count = thread::available_parallelism().map_or(1, usize::from);
     let runtime = tokio::runtime::Builder::new_multi_thread()
         .worker_threads(core_count.min(MAX_WORKER_THREADS))

@@ -57,6 +57,7 @@ pub fn run(arguments: PeerSettings, context: &Context) -> anyhow::Result<()> {
     let config = build_config(arguments, context)?;
     Ok(heronfs_peer::run(config, |contact| {
         tracing::info!(peer_id = %contact.peer_id, address = %contact.address, "the peer is ready");
+        crate::systemd::register_service(contact);
     })?)
 }
 

@@ -5,6 +5,7 @@ use heronfs_proto::index::Mutation;
 use heronfs_proto::path::{Name, PathError};
 use serde_json::json;
 
+use super::volume_access;
 use crate::context::Context;
 use crate::units::TimeSpan;
 
@@ -16,6 +17,12 @@ pub enum Command {
         #[arg(value_parser = parse_volume_name)]
         name: Name,
     },
+    /// List the volumes that you can read, with their usage
+    List,
+    /// Set a user's access to a volume
+    Grant(volume_access::GrantArguments),
+    /// Limit the size of a volume
+    Quota(volume_access::QuotaArguments),
     /// Set or show how long replaced and removed versions are retained
     Retention {
         /// The volume
@@ -34,6 +41,9 @@ pub fn parse_volume_name(text: &str) -> Result<Name, PathError> {
 pub async fn run(command: Command, context: &Context) -> anyhow::Result<()> {
     match command {
         Command::Create { name } => create_volume(name, context).await,
+        Command::List => volume_access::list_volumes(context).await,
+        Command::Grant(arguments) => volume_access::grant_access(arguments, context).await,
+        Command::Quota(arguments) => volume_access::set_quota(arguments, context).await,
         Command::Retention { volume, duration } => set_retention(volume, duration, context).await,
     }
 }

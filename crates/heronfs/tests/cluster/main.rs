@@ -2,6 +2,7 @@
 
 mod fixture;
 
+mod access_control;
 mod acknowledgement;
 mod administration;
 mod concurrent_writers;

@@ -1,0 +1,148 @@
+//! `heronfs volume grant`, `quota` and `list`
+
+use clap::{Args, ValueEnum};
+use futures::{StreamExt, TryStreamExt};
+use heronfs_client::{Error, ErrorKind};
+use heronfs_proto::Access;
+use heronfs_proto::index::VolumeInfo;
+use heronfs_proto::path::Name;
+use serde_json::{Map, Value, json};
+
+use super::credential::parse_credential_name;
+use super::volume::parse_volume_name;
+use crate::context::Context;
+use crate::output::escape_text;
+use crate::units::Size;
+
+const MAX_CONCURRENT_QUERIES: usize = 16;
+
+#[derive(Args)]
+pub struct GrantArguments {
+    /// The volume
+    #[arg(value_parser = parse_volume_name)]
+    volume: Name,
+    /// The name of a user credential
+    #[arg(value_parser = parse_credential_name)]
+    user: String,
+    /// The user's new access
+    #[arg(long)]
+    access: AccessArgument,
+}
+
+#[derive(Clone, Copy, ValueEnum)]
+enum AccessArgument {
+    /// List and read
+    Read,
+    /// Also create, replace and remove
+    Write,
+    /// Remove the grant
+    None,
+}
+
+#[derive(Args)]
+pub struct QuotaArguments {
+    /// The volume
+    #[arg(value_parser = parse_volume_name)]
+    volume: Name,
+    /// The most bytes in one copy of its files and retained versions, or `none`
+    #[arg(value_parser = parse_quota)]
+    size: Quota,
+}
+
+#[derive(Clone, Copy)]
+struct Quota(Option<u64>);
+
+fn parse_quota(text: &str) -> Result<Quota, String> {
+    Ok(Quota(if text == "none" { None } else { Some(text.parse::<Size>()?.0) }))
+}
+
+fn format_quota(quota_bytes: Option<u64>) -> String {
+    quota_bytes.map_or("none".to_owned(), |bytes| Size(bytes).to_string())
+}
+
+fn get_access_name(access: Access) -> &'static str {
+    match access {
+        Access::None => "none",
+        Access::Read => "read",
+        Access::Write => "write",
+    }
+}
+
+pub async fn grant_access(arguments: GrantArguments, context: &Context) -> anyhow::Result<()> {
+    let GrantArguments { volume, user, access } = arguments;
+    let access = match access {
+        AccessArgument::Read => Access::Read,
+        AccessArgument::Write => Access::Write,
+        AccessArgument::None => Access::None,
+    };
+    context.connect().await?.grant_access(&volume, &user, access).await?;
+    let access = get_access_name(access);
+    let record = json!({"volume": volume, "user": user, "access": access});
+    Ok(context.print_record(&record, format_args!("Access of {user} to /{volume}: {access}."))?)
+}
+
+pub async fn set_quota(arguments: QuotaArguments, context: &Context) -> anyhow::Result<()> {
+    let QuotaArguments { volume, size: Quota(quota_bytes) } = arguments;
+    context.connect().await?.set_quota(&volume, quota_bytes).await?;
+    let record = json!({"volume": volume, "quota_bytes": quota_bytes});
+    let quota = format_quota(quota_bytes);
+    Ok(context.print_record(&record, format_args!("Quota of /{volume}: {quota}."))?)
+}
+
+/// Lists the volumes that the caller can read. An unavailable one is listed, and fails the command.
+pub async fn list_volumes(context: &Context) -> anyhow::Result<()> {
+    let client = context.connect().await?;
+    let records: Vec<_> = client.list_volumes().try_collect().await?;
+    let mut results = futures::stream::iter(&records)
+        .map(async |record| (&record.name, client.get_volume_info(&record.name).await))
+        .buffered(MAX_CONCURRENT_QUERIES);
+    let mut output = context.open_output();
+    let mut last_error = None::<Error>;
+    while let Some((name, result)) = results.next().await {
+        let label = escape_text(name.as_str());
+        match result {
+            Ok(info) => output.write_record(
+                &describe_volume(name, &info),
+                format_args!("{label:<20} {}", summarize_volume(&info)),
+            )?,
+            Err(error) if error.kind() == ErrorKind::PermissionDenied => {}
+            Err(error) => {
+                let record = json!({"volume": name, "error": error.to_string()});
+                output.write_record(&record, format_args!("{label:<20} {error}"))?;
+                last_error = Some(error);
+            }
+        }
+    }
+    output.finish()?;
+    last_error.map_or(Ok(()), |error| Err(error.into()))
+}
+
+fn describe_volume(name: &Name, info: &VolumeInfo) -> Value {
+    let grants =
+        info.grants.iter().map(|(user, access)| (user.clone(), get_access_name(*access).into()));
+    json!({
+        "volume": name,
+        "volume_id": info.volume_id.to_string(),
+        "access": get_access_name(info.access),
+        "file_count": info.usage.file_count,
+        "file_bytes": info.usage.file_bytes,
+        "stored_bytes": info.usage.stored_bytes,
+        "pending_upload_count": info.usage.pending_upload_count,
+        "quota_bytes": info.quota_bytes,
+        "retention_seconds": info.retention.as_secs(),
+        "grants": Map::from_iter(grants),
+    })
+}
+
+fn summarize_volume(info: &VolumeInfo) -> String {
+    let mut text = format!(
+        "{:>9} files {:>10} stored  quota {}",
+        info.usage.file_count,
+        Size(info.usage.stored_bytes),
+        format_quota(info.quota_bytes),
+    );
+    for (user, access) in &info.grants {
+        text += &format!("  {}:{}", escape_text(user), get_access_name(*access));
+    }
+    text
+}
