@@ -7,6 +7,7 @@ use std::time::Duration;
 
 use heronfs_peer::{PeerInput, RequestToken};
 use heronfs_proto::control::{CallError, Request, Response, Target};
+use heronfs_proto::index::IndexRequest;
 use heronfs_proto::{ChunkId, Identity};
 use heronfs_routing::CallId;
 use rand::RngExt;
@@ -110,6 +111,9 @@ impl Simulation {
         }
         match request {
             CallRequest::Control(request) => {
+                let is_mutation =
+                    matches!(request, Request::Index { request: IndexRequest::Mutate { .. }, .. });
+                self.counters.mutation_count += u64::from(is_mutation);
                 self.handle_peer_input(
                     host_id,
                     PeerInput::Request(RequestToken(token), identity, request),

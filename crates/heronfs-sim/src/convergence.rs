@@ -2,9 +2,9 @@
 
 use std::time::Duration;
 
-use heronfs_proto::{MAX_COPIES, MIN_COPIES, SegmentId};
+use heronfs_proto::{ChunkId, MAX_COPIES, MIN_COPIES, SegmentId};
 
-use crate::{FileVersion, Simulation};
+use crate::{FileVersion, HostId, Simulation};
 
 /// The promised time in which every chunk returns to between 3 and 6 copies.
 const REPAIR_TIMEOUT: Duration = Duration::from_secs(15 * 60);
@@ -15,6 +15,11 @@ impl Simulation {
     /// Panics unless the calls of all clients so far are linearizable.
     pub fn check_history(&self) {
         self.history.check_linearizability();
+    }
+
+    /// Returns the hosts, running or not, that have an intact copy of the first chunk of `file`.
+    pub fn list_file_holders(&self, file: FileVersion) -> Vec<HostId> {
+        self.list_holders(ChunkId { blob_id: file.blob_id, index: 0 })
     }
 
     /// Returns the number of running peers that have an intact copy, for each chunk of `file`.

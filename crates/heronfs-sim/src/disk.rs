@@ -54,7 +54,9 @@ pub(crate) struct Disk {
     /// Something else has filled the file system.
     pub is_full: bool,
     /// The intact chunks that faults have destroyed, and when.
-    pub destroyed: BTreeMap<SegmentId, Vec<(Duration, ChunkBitmap)>>,
+    destroyed: BTreeMap<SegmentId, Vec<(Duration, ChunkBitmap)>>,
+    /// The chunks that were ever corrupted, which no writer can know when it confirms its copies.
+    pub corrupted: BTreeMap<SegmentId, ChunkBitmap>,
     undo_log: VecDeque<(Duration, UndoRecord)>,
 }
 
@@ -66,6 +68,15 @@ impl Disk {
     pub fn get_intact_chunks(&self, segment_id: SegmentId) -> ChunkBitmap {
         let segment = self.get_segment(segment_id);
         segment.held & !segment.corrupt
+    }
+
+    /// Returns the intact chunks that are not being deleted, and those that a fault has destroyed
+    /// at or after `since`.
+    pub fn get_kept_chunks(&self, segment_id: SegmentId, since: Duration) -> ChunkBitmap {
+        let kept = self.get_intact_chunks(segment_id) & !self.get_segment(segment_id).deleting;
+        let destructions = self.destroyed.get(&segment_id).into_iter().flatten();
+        let recent = destructions.filter(|(time, _)| *time >= since);
+        recent.fold(kept, |chunks, (_, destroyed)| chunks | destroyed)
     }
 
     /// Applies `update` to a segment, and maintains the chunk count.
@@ -106,12 +117,12 @@ impl Disk {
 
     pub fn corrupt_chunk(&mut self, now: Duration, chunk_id: ChunkId) {
         self.record_destruction(now, chunk_id.segment_id(), chunk_id.bit());
+        *self.corrupted.entry(chunk_id.segment_id()).or_default() |= chunk_id.bit();
         self.update_segment(chunk_id.segment_id(), |segment| segment.corrupt |= chunk_id.bit());
     }
 
     fn record_destruction(&mut self, now: Duration, segment_id: SegmentId, chunks: ChunkBitmap) {
-        let chunks =
-            chunks & self.get_intact_chunks(segment_id) & !self.get_segment(segment_id).deleting;
+        let chunks = chunks & self.get_kept_chunks(segment_id, Duration::MAX);
         self.destroyed.entry(segment_id).or_default().push((now, chunks));
     }
 

@@ -5,6 +5,7 @@ use std::time::Duration;
 
 use heronfs_proto::{BlobId, ChunkBitmap, ChunkId, MIN_COPIES, SegmentId};
 
+use crate::disk::Disk;
 use crate::{HostId, Simulation};
 
 /// A witness may be this old, so a copy that a fault destroyed since then does not blame the drop.
@@ -38,26 +39,16 @@ impl Simulation {
         self.hosts[host_id.0].disk.chunk_count
     }
 
-    /// Counts the distinct peers, other than those on `excluded`, that keep an intact copy of
-    /// `chunk_id` or lost one to a fault since `since`.
-    fn count_kept_copies(
+    /// Counts the distinct peers for whose host `get_chunks` includes `chunk_id`.
+    fn count_peers(
         &self,
         chunk_id: ChunkId,
-        excluded: Option<HostId>,
-        since: Duration,
+        get_chunks: impl Fn(HostId, &Disk) -> ChunkBitmap,
     ) -> usize {
-        let segment_id = chunk_id.segment_id();
-        let host_ids = self.segment_hosts.get(&segment_id).into_iter().flatten();
-        let hosts =
-            host_ids.filter(|&&host_id| Some(host_id) != excluded).map(|id| &self.hosts[id.0]);
-        let holders = hosts.filter(|host| {
-            let kept = host.disk.get_intact_chunks(segment_id)
-                & !host.disk.get_segment(segment_id).deleting;
-            let destructions = host.disk.destroyed.get(&segment_id).into_iter().flatten();
-            let recent = destructions.filter(|(time, _)| *time >= since);
-            recent.fold(kept, |chunks, (_, destroyed)| chunks | destroyed) & chunk_id.bit() != 0
-        });
-        holders.map(|host| host.peer_id()).collect::<BTreeSet<_>>().len()
+        let host_ids = self.segment_hosts.get(&chunk_id.segment_id()).into_iter().flatten();
+        let holders =
+            host_ids.filter(|&&id| get_chunks(id, &self.hosts[id.0].disk) & chunk_id.bit() != 0);
+        holders.map(|id| self.hosts[id.0].peer_id()).collect::<BTreeSet<_>>().len()
     }
 
     /// A peer deletes an intact copy only if the index declared its blob dead, or 3 copies remain.
@@ -75,7 +66,9 @@ impl Simulation {
         self.counters.dropped_chunk_count += u64::from(chunks.count_ones());
         for chunk_id in segment_id.list_chunks(chunks).filter(|_| self.checks_drops) {
             let since = self.now.saturating_sub(WITNESS_LIFETIME);
-            let copy_count = self.count_kept_copies(chunk_id, Some(host_id), since);
+            let copy_count = self.count_peers(chunk_id, |holder, disk| {
+                if holder == host_id { 0 } else { disk.get_kept_chunks(segment_id, since) }
+            });
             assert!(
                 copy_count >= MIN_COPIES.into(),
                 "{host_id:?} deletes chunk {chunk_id} of a live blob and leaves {copy_count} copies"
@@ -115,7 +108,11 @@ impl Simulation {
             return;
         }
         for chunk_id in (0..chunk_count).map(|index| ChunkId { blob_id, index }) {
-            let copy_count = self.count_kept_copies(chunk_id, None, confirmed_at);
+            let segment_id = chunk_id.segment_id();
+            let copy_count = self.count_peers(chunk_id, |_, disk| {
+                disk.get_kept_chunks(segment_id, confirmed_at)
+                    | disk.corrupted.get(&segment_id).unwrap_or(&0)
+            });
             assert!(
                 copy_count >= MIN_COPIES.into(),
                 "chunk {chunk_id} is acknowledged with {copy_count} copies"

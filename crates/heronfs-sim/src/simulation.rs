@@ -31,6 +31,8 @@ pub struct Counters {
     pub message_count: u64,
     /// Their encoded size, if [`SimulationConfig::counts_message_bytes`].
     pub message_bytes: u64,
+    /// The mutation requests that reached a peer, repeats included.
+    pub mutation_count: u64,
     /// The chunks that pulls stored.
     pub pulled_chunk_count: u64,
     /// The intact chunks of live blobs that were deleted.

@@ -1,3 +1,9 @@
 //! Scenarios on the simulator: a sample of random runs, and executions that break simpler designs.
 
+mod clients;
+mod fixture;
+mod hosts;
+mod index;
 mod random_runs;
+mod reclaim;
+mod replicas;
