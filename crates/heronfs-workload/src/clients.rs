@@ -10,7 +10,8 @@ use rand::{RngExt, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 
 use crate::{
-    CommandRunner, DataFile, Dataset, Event, Operation, Outcome, Recorder, Stopwatch, derive_number,
+    CommandRunner, Dataset, Event, ListedFile, Operation, Outcome, Recorder, Stopwatch,
+    derive_number,
 };
 
 /// The delay after a failed operation, so that an outage does not fill the record.
@@ -31,6 +32,18 @@ pub fn sleep_while(duration: Duration, should_continue: ShouldContinue<'_>) {
     }
 }
 
+/// A variant of [`Event`] that holds an operation.
+type ToEvent = fn(Operation) -> Event;
+
+/// The result of [`Workload::write_file`].
+#[derive(Debug)]
+pub struct WriteResult {
+    /// How the write ended.
+    pub outcome: Outcome,
+    /// The new entry, if the write was acknowledged.
+    pub stored_file: Option<ListedFile>,
+}
+
 /// Recorded operations on one dataset.
 #[derive(Clone, Copy, Debug)]
 pub struct Workload<'a> {
@@ -44,28 +57,25 @@ pub struct Workload<'a> {
 
 impl Workload<'_> {
     /// Reads the file at `file_index` once, and records it as `to_event` does.
-    pub fn read_file(
-        &self,
-        file_index: u64,
-        to_event: fn(Operation) -> Event,
-    ) -> io::Result<Outcome> {
-        let operation = self.runner.read_file(&self.dataset.get_file(file_index))?;
-        let outcome = operation.outcome.clone();
-        self.recorder.record(to_event(operation)).map(|()| outcome)
+    pub fn read_file(&self, file_index: u64, to_event: ToEvent) -> io::Result<Outcome> {
+        self.record_operation(self.runner.read_file(&self.dataset.get_file(file_index))?, to_event)
     }
 
     /// Stores `generation` of the file at `file_index`.
-    pub fn write_file(&self, file_index: u64, generation: u64) -> io::Result<Outcome> {
+    pub fn write_file(&self, file_index: u64, generation: u64) -> io::Result<WriteResult> {
         let mut file = self.dataset.get_file(file_index);
         file.content = file.content.with_generation(generation);
-        self.record_mutation(&file, Event::Write, || self.runner.write_file(&file))
+        self.record_intent(&file.path, generation, Event::Write)?;
+        let (operation, stored_file) = self.runner.write_file(&file)?;
+        let outcome = self.record_mutation(operation, generation, Event::Write)?;
+        Ok(WriteResult { outcome, stored_file })
     }
 
     /// Deletes the file at `file_index`, as the mutation numbered `generation`.
     pub fn delete_file(&self, file_index: u64, generation: u64) -> io::Result<Outcome> {
-        let mut file = self.dataset.get_file(file_index);
-        file.content = file.content.with_generation(generation);
-        self.record_mutation(&file, Event::Delete, || self.runner.delete_file(&file.path))
+        let path = self.dataset.get_file(file_index).path;
+        self.record_intent(&path, generation, Event::Delete)?;
+        self.record_mutation(self.runner.delete_file(&path)?, generation, Event::Delete)
     }
 
     /// Lists the dataset's directory.
@@ -106,8 +116,11 @@ impl Workload<'_> {
         for generation in (first_generation..).take_while(|_| should_continue()) {
             let file_index = file_indexes[random.random_range(..file_indexes.len())];
             let is_delete = random.random_ratio(1, 4);
-            let mutate = if is_delete { Self::delete_file } else { Self::write_file };
-            let outcome = mutate(self, file_index, generation)?;
+            let outcome = if is_delete {
+                self.delete_file(file_index, generation)?
+            } else {
+                self.write_file(file_index, generation)?.outcome
+            };
             sleep_while(get_delay(&outcome, interval), should_continue);
             if is_delete {
                 self.list_directory()?;
@@ -121,17 +134,22 @@ impl Workload<'_> {
         ChaCha8Rng::seed_from_u64(derive_number(self.dataset.seed, &label))
     }
 
-    /// Records the mutation as unknown first, in case this process is killed before it ends.
+    /// Records a mutation as unknown before it starts, in case this process is killed during it.
+    fn record_intent(&self, path: &str, generation: u64, to_event: ToEvent) -> io::Result<()> {
+        let intent = Stopwatch::start().finish(path, 0, Outcome::Unknown);
+        self.record_mutation(intent, generation, to_event).map(drop)
+    }
+
     fn record_mutation(
         &self,
-        file: &DataFile,
-        to_event: fn(Operation) -> Event,
-        mutate: impl FnOnce() -> io::Result<Operation>,
+        operation: Operation,
+        generation: u64,
+        to_event: ToEvent,
     ) -> io::Result<Outcome> {
-        let generation = Some(file.content.generation);
-        let intent = Stopwatch::start().finish(&file.path, 0, Outcome::Unknown);
-        self.recorder.record(to_event(Operation { generation, ..intent }))?;
-        let operation = Operation { generation, ..mutate()? };
+        self.record_operation(Operation { generation: Some(generation), ..operation }, to_event)
+    }
+
+    fn record_operation(&self, operation: Operation, to_event: ToEvent) -> io::Result<Outcome> {
         let outcome = operation.outcome.clone();
         self.recorder.record(to_event(operation)).map(|()| outcome)
     }

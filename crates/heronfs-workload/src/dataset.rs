@@ -27,6 +27,11 @@ pub struct DataFile {
 }
 
 impl Dataset {
+    /// Returns the index of the file at `path`, which may exceed [`Self::file_count`].
+    pub fn find_file_index(&self, path: &str) -> Option<u64> {
+        path.strip_prefix(self.directory.trim_end_matches('/'))?.strip_prefix('/')?.parse().ok()
+    }
+
     /// Returns the file at `file_index`, with generation 0 of its content.
     pub fn get_file(&self, file_index: u64) -> DataFile {
         let path = format!("{}/{file_index}", self.directory.trim_end_matches('/'));

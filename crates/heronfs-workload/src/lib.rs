@@ -16,7 +16,7 @@ mod runner;
 mod statistics;
 
 pub use census::{build_inventory, list_blobs};
-pub use clients::{ShouldContinue, Workload, sleep_while};
+pub use clients::{ShouldContinue, Workload, WriteResult, sleep_while};
 pub use content::{Content, derive_number};
 pub use dataset::{DataFile, Dataset};
 pub use main_job::{JobError, JobOptions, run_main_job};

@@ -1,7 +1,6 @@
 //! The main job on a local cluster: verified reads while a fifth of the peers stop and return.
 
 use std::io;
-use std::ops::RangeInclusive;
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::thread;
 use std::time::{Duration, Instant};
@@ -31,14 +30,10 @@ const CHANGING_FILE_BYTES: u64 = 100_000;
 /// The settings of [`run_main_job`].
 #[derive(Clone, Debug)]
 pub struct JobOptions {
-    /// Determines the content, the order of reads and the peers that stop.
-    pub seed: u64,
+    /// The files. Its seed also determines the order of reads and the peers that stop.
+    pub dataset: Dataset,
     /// The parameters with which the cluster was created.
     pub parameters: ClusterParameters,
-    /// The number of files.
-    pub file_count: u64,
-    /// The range of file sizes.
-    pub sizes: RangeInclusive<u64>,
     /// The number of concurrent readers.
     pub reader_count: u64,
     /// The delay between the reads of one reader.
@@ -74,19 +69,18 @@ pub fn run_main_job(
     announce: &(dyn Fn(&str) + Sync),
 ) -> Result<Report, JobError> {
     let runner = CommandRunner::for_cluster(cluster);
-    let build_dataset = |name, file_count, sizes| Dataset {
-        seed: options.seed,
-        directory: format!("/{VOLUME}/{name}"),
-        file_count,
-        sizes,
+    let dataset = &options.dataset;
+    let changing_dataset = Dataset {
+        seed: dataset.seed,
+        directory: format!("/{VOLUME}/changing"),
+        file_count: CHANGING_FILE_COUNT,
+        sizes: 0..=CHANGING_FILE_BYTES,
     };
-    let dataset = build_dataset("files", options.file_count, options.sizes.clone());
-    let changing_dataset = build_dataset("changing", CHANGING_FILE_COUNT, 0..=CHANGING_FILE_BYTES);
-    let workload = Workload { runner: &runner, dataset: &dataset, recorder };
+    let workload = Workload { runner: &runner, dataset, recorder };
     let changing = Workload { dataset: &changing_dataset, ..workload };
     let mut job = Job { cluster, options, workload, should_continue, announce, phases: Vec::new() };
 
-    job.run_phase("store", &format!("writing {} files", options.file_count), Job::store_files)?;
+    job.run_phase("store", &format!("writing {} files", dataset.file_count), Job::store_files)?;
     let is_churning = AtomicBool::new(true);
     let should_read = || is_churning.load(Ordering::Relaxed) && should_continue();
     thread::scope(|scope| {
@@ -158,7 +152,7 @@ impl Job<'_> {
             if !(self.should_continue)() {
                 return Ok(());
             }
-            match self.workload.write_file(*index, 0)? {
+            match self.workload.write_file(*index, 0)?.outcome {
                 Outcome::Ok => Ok(()),
                 outcome => Err(io::Error::other(format!("cannot store file {index}: {outcome:?}"))),
             }
@@ -170,9 +164,9 @@ impl Job<'_> {
     }
 
     fn run_churn(&mut self) -> Result<(), JobError> {
-        let JobOptions { reader_count, phase_duration, is_silent, seed, .. } = *self.options;
+        let JobOptions { reader_count, phase_duration, is_silent, .. } = *self.options;
         let peers = self.cluster.peers();
-        let mut random = ChaCha8Rng::seed_from_u64(seed);
+        let mut random = ChaCha8Rng::seed_from_u64(self.options.dataset.seed);
         let victims =
             rand::seq::index::sample(&mut random, peers.len(), peers.len() / 5).into_vec();
         self.run_phase("quiet", &format!("{reader_count} readers and a writer"), |job| {

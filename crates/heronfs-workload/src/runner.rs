@@ -15,6 +15,8 @@ use crate::{DataFile, Listing, Operation, Outcome, Stopwatch};
 const PIPE_BYTES: usize = 1 << 20;
 /// The size of each read from the pipe, which fits in the CPU's cache while it is checked.
 const BUFFER_BYTES: usize = 256 << 10;
+/// A first word that gives a larger generation belongs to other content.
+const MAX_GENERATION: u64 = 1 << 44;
 /// An error message is cut to this length in the record.
 const MAX_MESSAGE_CHARACTERS: usize = 160;
 
@@ -75,11 +77,11 @@ impl CommandRunner {
         Ok(Operation { generation, first_byte, ..stopwatch.finish(&file.path, length, outcome) })
     }
 
-    /// Pipes the content of `file` into `heronfs put`.
-    pub fn write_file(&self, file: &DataFile) -> io::Result<Operation> {
+    /// Pipes the content of `file` into `heronfs put`. Returns the entry too if it was stored.
+    pub fn write_file(&self, file: &DataFile) -> io::Result<(Operation, Option<ListedFile>)> {
         let stopwatch = Stopwatch::start();
         let size = file.content.length.to_string();
-        let mut command = self.build_command(&["put", "-", &file.path, "--size", &size]);
+        let mut command = self.build_command(&["put", "--json", "-", &file.path, "--size", &size]);
         let mut child = self.spawn(command.stdin(Stdio::piped()))?;
         let mut stdin = child.stdin.take().expect("standard input is piped");
         enlarge_pipe(&stdin);
@@ -89,7 +91,9 @@ impl CommandRunner {
             (Outcome::Ok, Err(error)) => Outcome::Wrong(format!("put ignored input: {error}")),
             (outcome, _) => outcome,
         };
-        Ok(stopwatch.finish(&file.path, file.content.length, outcome))
+        let stored_file =
+            outcome.is_ok().then(|| serde_json::from_slice(&output.stdout)).transpose()?;
+        Ok((stopwatch.finish(&file.path, file.content.length, outcome), stored_file))
     }
 
     /// Runs `heronfs rm`.
@@ -169,7 +173,7 @@ fn check_stream(
     check.first_byte = Some(stopwatch.get_elapsed_seconds());
     let content = file.content.identify_generation(first_word);
     check.generation = Some(content.generation);
-    if content.generation > u32::MAX.into() {
+    if content.generation > MAX_GENERATION {
         check.mismatch_offset = Some(0);
     }
     let mut buffer = vec![0; BUFFER_BYTES];

@@ -7,9 +7,9 @@ use std::time::Duration;
 
 use anyhow::{Context as _, ensure};
 use clap::Args;
-use heronfs_local::{ClusterOptions, LocalCluster};
+use heronfs_local::{ClusterOptions, LocalCluster, VOLUME};
 use heronfs_proto::{ChunkSize, ClusterParameters};
-use heronfs_workload::{JobOptions, Recorder, Report, run_main_job};
+use heronfs_workload::{Dataset, JobOptions, Recorder, Report, run_main_job};
 
 use super::dev::parse_peer_count;
 use crate::context::Context;
@@ -65,10 +65,13 @@ fn run_job(arguments: &Arguments, is_stopped: &AtomicBool) -> anyhow::Result<Rep
     let cluster =
         LocalCluster::start(ClusterOptions { parameters, zone_count: ZONE_COUNT, ..options })?;
     let options = JobOptions {
-        seed: rand::random(),
+        dataset: Dataset {
+            seed: rand::random(),
+            directory: format!("/{VOLUME}/files"),
+            file_count: 12,
+            sizes: 2 * CHUNK_BYTES..=10 * CHUNK_BYTES,
+        },
         parameters,
-        file_count: 12,
-        sizes: 2 * CHUNK_BYTES..=10 * CHUNK_BYTES,
         reader_count: 4,
         read_interval: Duration::from_millis(100),
         phase_duration: arguments.phase_duration.0,

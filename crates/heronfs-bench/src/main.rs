@@ -1,0 +1,73 @@
+//! `heronfs-bench`: the main job and microbenchmarks, on one machine or on many.
+
+mod audit;
+mod clients;
+mod host;
+mod local_job;
+mod microbenchmarks;
+mod procfs;
+mod report;
+mod sample;
+mod tcp;
+
+use std::process::ExitCode;
+
+use clap::Parser;
+
+/// Benchmarks of heronfs that run its real binary, check every byte and record every operation.
+///
+/// `run` and `loopback` start their own cluster. The per-host subcommands use an existing one;
+/// each appends JSON lines to --output, and `report` merges those files.
+#[derive(Parser)]
+#[command(version)]
+enum Command {
+    /// Run the main job on a cluster on this machine
+    Run(local_job::Arguments),
+    /// Measure rate, CPU cost and latency on a cluster on this machine
+    Loopback(microbenchmarks::Arguments),
+    /// Per host: store this host's share of the files, and record each acknowledgement durably
+    #[command(visible_alias = "write-then-record")]
+    Preload(clients::PreloadArguments),
+    /// Per host: run closed-loop readers
+    Read(clients::ReadArguments),
+    /// Per host: replace and delete this host's share of the files
+    Write(clients::WriteArguments),
+    /// Per host: read this host's share of the files once
+    Audit(audit::AuditArguments),
+    /// Per host: read every file that earlier records name, and fail if one is lost or wrong
+    Verify(audit::VerifyArguments),
+    /// Per host: sample CPU, memory, traffic and the status of its peers
+    Sample(sample::SampleArguments),
+    /// Per host: record the chunks of its live peers
+    Census(sample::CensusArguments),
+    /// Per host: send zeros to `tcp-read`
+    TcpServe(tcp::ServeArguments),
+    /// Per host: time plain TCP transfers, the roofline of a read
+    TcpRead(tcp::ReadArguments),
+    /// Merge records into percentiles per phase, and check the promises
+    Report(report::Arguments),
+}
+
+fn main() -> ExitCode {
+    let result = match Command::parse() {
+        Command::Run(arguments) => local_job::run(arguments),
+        Command::Loopback(arguments) => microbenchmarks::run(arguments),
+        Command::Preload(arguments) => clients::preload_files(arguments),
+        Command::Read(arguments) => clients::run_readers(arguments),
+        Command::Write(arguments) => clients::run_writer(arguments),
+        Command::Audit(arguments) => audit::audit_files(arguments),
+        Command::Verify(arguments) => audit::verify_records(arguments),
+        Command::Sample(arguments) => sample::record_samples(arguments),
+        Command::Census(arguments) => sample::record_census(arguments),
+        Command::TcpServe(arguments) => tcp::serve_transfers(arguments),
+        Command::TcpRead(arguments) => tcp::run_transfers(arguments),
+        Command::Report(arguments) => report::run(arguments),
+    };
+    result.map_or_else(
+        |error| {
+            eprintln!("heronfs-bench: {error:#}");
+            ExitCode::FAILURE
+        },
+        |()| ExitCode::SUCCESS,
+    )
+}
