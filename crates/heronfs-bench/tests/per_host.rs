@@ -3,16 +3,18 @@
 
 use std::fs;
 use std::io::{BufRead, BufReader};
-use std::path::Path;
+use std::path::PathBuf;
 use std::process::{Command, Output, Stdio};
 
 use heronfs_local::{ClusterOptions, LocalCluster};
 use serde_json::{Value, json};
 
-const PROGRAM: &str = env!("CARGO_BIN_EXE_heronfs-bench");
+fn get_program() -> PathBuf {
+    std::env::var_os("CARGO_BIN_EXE_heronfs-bench").expect("cargo sets the variable").into()
+}
 
 fn run_bench(cluster: &LocalCluster, arguments: &str) -> Output {
-    let mut command = Command::new(PROGRAM);
+    let mut command = Command::new(get_program());
     command.args(arguments.split(' ')).envs(cluster.build_client_environment());
     command.envs([("BENCH_FILES", "4"), ("BENCH_MIN_SIZE", "100KB"), ("BENCH_MAX_SIZE", "300KB")]);
     command.env("BENCH_OUTPUT", "records.jsonl").env("HERONFS_CONFIG", "/dev/null");
@@ -29,10 +31,10 @@ fn run_successfully(cluster: &LocalCluster, arguments: &str) -> Vec<u8> {
 #[test]
 fn records_of_several_hosts_merge_into_a_report_that_detects_a_lost_file() {
     let directory = tempfile::tempdir().unwrap();
-    let program = Path::new(PROGRAM).with_file_name("heronfs");
+    let program = get_program().with_file_name("heronfs");
     let cluster =
         LocalCluster::start(ClusterOptions::new(program, directory.path().into(), 3)).unwrap();
-    let mut server = Command::new(PROGRAM);
+    let mut server = Command::new(get_program());
     server.args(["tcp-serve", "--listen=127.0.0.1:0", "--duration=2m"]).stderr(Stdio::piped());
     let mut server = server.spawn().unwrap();
     let address = BufReader::new(server.stderr.take().unwrap()).lines().next().unwrap().unwrap();
@@ -78,7 +80,7 @@ fn records_of_several_hosts_merge_into_a_report_that_detects_a_lost_file() {
 fn microbenchmarks_print_every_figure() {
     let arguments =
         "loopback --json --peers=3 --size=5MB --repeats=1 --range-reads=3 --small-files=5";
-    let output = Command::new(PROGRAM).args(arguments.split(' ')).output().unwrap();
+    let output = Command::new(get_program()).args(arguments.split(' ')).output().unwrap();
     assert!(output.status.success(), "{output:?}");
     let figures = serde_json::Deserializer::from_slice(&output.stdout).into_iter::<Value>();
     assert_eq!(figures.filter(|figure| figure.as_ref().unwrap()["p50"].is_number()).count(), 16);

@@ -5,7 +5,9 @@ use std::fs::File;
 
 use heronfs_proto::Hash;
 use heronfs_proto::hash_tree::hash_content;
-use heronfs_proto::index::{Content, Entry, MultipartId, Mutation, Outcome};
+use heronfs_proto::index::{
+    Content, Entry, IndexRequest, MultipartId, Mutation, Outcome, UploadRequest,
+};
 use heronfs_proto::path::{Name, RemotePath};
 use tokio::io::AsyncRead;
 
@@ -96,6 +98,12 @@ impl Client {
         content: StoredContent,
         options: WriteOptions,
     ) -> Result<Entry> {
+        if content.blob.is_none() {
+            // No upload has shown that 3 peers are live. Without them this empty log entry fails
+            // as unavailable, where the commit would have an unknown outcome.
+            let request = IndexRequest::Upload(UploadRequest::KeepAlive(Vec::new()));
+            self.call_index(&path.volume, request).await?;
+        }
         let mutation = content.build_commit(path, options);
         extract_entry(self.commit_one(&path.volume, mutation, content).await)
     }

@@ -16,7 +16,10 @@ use heronfs_proto::path::RemotePath;
 use tokio::sync::Semaphore;
 use tokio::task::spawn_blocking;
 
-use super::{ItemOutcome, LocalDirectory, PERMISSION_BITS, TransferSummary, has_identical_content};
+use super::{
+    ItemOutcome, LocalDirectory, PERMISSION_BITS, TransferSummary, has_identical_content,
+    read_attributes,
+};
 use crate::progress::TransferProgress;
 
 /// Each download holds two descriptors, and the usual limit is 1,024.
@@ -152,7 +155,12 @@ impl TreeDownload<'_> {
         let open_parent_unless_identical = move || {
             let directory = root.open_descendant(&parent)?;
             match directory.open_file(name.as_ref()) {
-                Ok(file) if has_identical_content(&file, &expected)? => Ok(None),
+                Ok(file) if has_identical_content(&file, &expected)? => {
+                    if read_attributes(&file.metadata()?).modified != Some(expected.modified) {
+                        file.set_modified(expected.modified.into())?;
+                    }
+                    Ok(None)
+                }
                 _ => Ok(Some(directory)),
             }
         };

@@ -2,17 +2,16 @@
 
 use std::collections::HashMap;
 use std::fs::{self, File};
-use std::path::Path;
-use std::sync::Arc;
-use std::thread;
+use std::path::{Path, PathBuf};
+use std::sync::{Arc, Weak};
 
 use anyhow::{Context as _, anyhow, bail};
-use futures::channel::mpsc;
+use futures::channel::mpsc::{self, Sender};
 use futures::executor::block_on;
 use futures::{SinkExt, StreamExt, TryStreamExt, stream};
 use heronfs_client::{Client, PutItem, PutSource, WriteOptions};
-use heronfs_proto::index::{Entry, EntryKind};
-use heronfs_proto::path::{RemotePath, VolumePath};
+use heronfs_proto::index::{Attributes, Condition, Entry, EntryKind, MAX_REQUEST_BYTES, Mutation};
+use heronfs_proto::path::{MAX_PATH_BYTES, RemotePath, VolumePath};
 use walkdir::{DirEntry, WalkDir};
 
 use super::{ItemOutcome, TransferSummary, has_identical_content, read_attributes};
@@ -20,6 +19,8 @@ use crate::progress::TransferProgress;
 
 /// How far the directory walk may run ahead of the uploads, which gives the progress bar its total.
 const MAX_QUEUED_ITEMS: usize = 16_384;
+/// This many attribute updates fit in one request even with the longest paths.
+const ATTRIBUTE_BATCH_LENGTH: usize = MAX_REQUEST_BYTES / (2 * MAX_PATH_BYTES);
 
 /// Stores the directory `local` as `remote`. Links are stored as links, and nothing is removed.
 pub async fn upload_tree(
@@ -27,61 +28,85 @@ pub async fn upload_tree(
     local: &Path,
     remote: &RemotePath,
 ) -> anyhow::Result<TransferSummary> {
-    let attributes = read_attributes(&fs::metadata(local)?);
-    client.create_directory(remote, WriteOptions { attributes, ..WriteOptions::default() }).await?;
+    let root = client.create_directory(remote, WriteOptions::default()).await?;
     let listing = client.list(remote, true).map_ok(|listed| (listed.path, listed.entry));
-    let planner = Planner { remote: remote.clone(), stored_entries: listing.try_collect().await? };
+    let mut stored_entries: HashMap<_, _> = listing.try_collect().await?;
+    stored_entries.insert(remote.path.clone(), root);
+    // A walk reports a root that is a link as that link.
+    let local = local.join(".");
+    let planner =
+        Planner { local, remote: remote.clone(), stored_entries, attribute_updates: Vec::new() };
 
     let progress = Arc::new(TransferProgress::start(client, Some(0)));
-    let (mut item_sender, items) = mpsc::channel(MAX_QUEUED_ITEMS);
-    let (mut outcome_sender, outcomes) = mpsc::channel(MAX_QUEUED_ITEMS);
-    let (local, walk_progress) = (local.to_owned(), Arc::downgrade(&progress));
-    thread::spawn(move || {
-        for entry in WalkDir::new(&local).min_depth(1) {
-            let plan = entry.map_err(Into::into).and_then(|entry| {
-                let plan = planner.plan_item(&local, &entry);
-                plan.with_context(|| format!("cannot store {}", entry.path().display()))
-            });
-            let sent = match plan {
-                Ok(Plan::Write(item, bytes)) => {
-                    walk_progress.upgrade().inspect(|progress| progress.add_total_bytes(bytes));
-                    block_on(item_sender.feed(item))
-                }
-                Ok(Plan::Keep(outcome)) => block_on(outcome_sender.feed(Ok(outcome))),
-                Err(error) => block_on(outcome_sender.feed(Err(error))),
-            };
-            if sent.is_err() {
-                return;
-            }
-        }
+    let (item_sender, items) = mpsc::channel(MAX_QUEUED_ITEMS);
+    let (outcome_sender, outcomes) = mpsc::channel(MAX_QUEUED_ITEMS);
+    let walk = tokio::task::spawn_blocking({
+        let progress = Arc::downgrade(&progress);
+        move || planner.walk_tree(item_sender, outcome_sender, &progress)
     });
     let written = client.put_batch(items).map(|(path, result)| {
         let entry = result.with_context(|| format!("cannot store {path}"))?;
         Ok(ItemOutcome::from_entry(&entry))
     });
-    TransferSummary::collect(stream::select(written, outcomes)).await
+    let summary = TransferSummary::collect(stream::select(written, outcomes)).await?;
+    for batch in walk.await??.chunks(ATTRIBUTE_BATCH_LENGTH) {
+        // An update fails only if its entry was not stored, which is reported, or was replaced.
+        client.mutate_batch(&remote.volume, batch.to_vec()).await?;
+    }
+    Ok(summary)
 }
 
 enum Plan {
     /// Write the item, which has this many bytes of content.
     Write(PutItem, u64),
-    /// The remote entry is already identical.
+    /// The remote entry already has the same content.
     Keep(ItemOutcome),
 }
 
 struct Planner {
+    local: PathBuf,
     remote: RemotePath,
     stored_entries: HashMap<VolumePath, Entry>,
+    /// These are applied last, because a write changes the time of its directory.
+    attribute_updates: Vec<Mutation>,
 }
 
 impl Planner {
-    fn plan_item(&self, root: &Path, local: &DirEntry) -> anyhow::Result<Plan> {
-        let relative_path = local.path().strip_prefix(root)?;
+    /// Sends each entry to one of the channels, and returns the attribute updates.
+    fn walk_tree(
+        mut self,
+        mut items: Sender<PutItem>,
+        mut outcomes: Sender<anyhow::Result<ItemOutcome>>,
+        progress: &Weak<TransferProgress>,
+    ) -> anyhow::Result<Vec<Mutation>> {
+        for entry in WalkDir::new(&self.local) {
+            let plan = entry.map_err(Into::into).and_then(|entry| {
+                let plan = self.plan_item(&entry);
+                plan.with_context(|| {
+                    format!("cannot store {}", PathBuf::from_iter(entry.path()).display())
+                })
+            });
+            match plan {
+                Ok(Plan::Write(item, bytes)) => {
+                    progress.upgrade().inspect(|progress| progress.add_total_bytes(bytes));
+                    block_on(items.feed(item))?;
+                }
+                Ok(Plan::Keep(outcome)) => block_on(outcomes.feed(Ok(outcome)))?,
+                Err(error) => block_on(outcomes.feed(Err(error)))?,
+            }
+        }
+        Ok(self.attribute_updates)
+    }
+
+    fn plan_item(&mut self, local: &DirEntry) -> anyhow::Result<Plan> {
+        let relative_path = local.path().strip_prefix(&self.local)?;
         let path = self.remote.join(relative_path.to_str().context("its name is not UTF-8")?)?;
-        let stored = self.stored_entries.get(&path.path);
+        let stored = self.stored_entries.remove(&path.path);
         let metadata = local.metadata()?;
+        let attributes = read_attributes(&metadata);
         let (source, bytes) = if metadata.is_dir() {
-            if stored.is_some_and(Entry::is_directory) {
+            self.queue_update(&path, Condition::Always, &attributes);
+            if stored.is_some_and(|entry| entry.is_directory()) {
                 return Ok(Plan::Keep(ItemOutcome::Directory));
             }
             (PutSource::Directory, 0)
@@ -96,16 +121,25 @@ impl Planner {
             (PutSource::Symlink(target), 0)
         } else if metadata.is_file() {
             if let Some(entry) = stored
-                && has_identical_content(&File::open(local.path())?, entry)?
+                && has_identical_content(&File::open(local.path())?, &entry)?
             {
+                if (attributes.mode, attributes.modified)
+                    != (Some(entry.mode), Some(entry.modified))
+                {
+                    self.queue_update(&path, Condition::Version(entry.version), &attributes);
+                }
                 return Ok(Plan::Keep(ItemOutcome::Skipped));
             }
             (PutSource::File(local.path().to_owned()), metadata.len())
         } else {
             bail!("it is a socket, a FIFO or a device");
         };
-        let options =
-            WriteOptions { attributes: read_attributes(&metadata), ..WriteOptions::default() };
+        let options = WriteOptions { attributes, ..WriteOptions::default() };
         Ok(Plan::Write(PutItem { path, source, options }, bytes))
+    }
+
+    fn queue_update(&mut self, path: &RemotePath, condition: Condition, attributes: &Attributes) {
+        let (path, attributes) = (path.path.clone(), attributes.clone());
+        self.attribute_updates.push(Mutation::SetAttributes { path, condition, attributes });
     }
 }

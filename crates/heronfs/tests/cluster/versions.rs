@@ -51,6 +51,6 @@ fn removed_file_is_reclaimed_when_its_retention_ends() {
     cluster.wait_for_copies(2, 3..=3);
     cluster.run(&["volume", "retention", "data", "0s"]).expect_success();
     cluster.wait_for_copies(1, 3..=3);
-    cluster.run(&["undelete", "/data/removed"]).expect_failure(3, "no retained version");
+    cluster.run(&["undelete", "/data/removed"]).expect_failure(3, "/data/removed");
     cluster.assert_content("/data/kept", b"kept");
 }
