@@ -59,7 +59,8 @@ fn index_enforces_grants_and_roles() {
     cluster.put(FILE, b"secret");
     create_credential(&cluster, "user", "helga");
     create_foreign_admin(&cluster);
-    fs::copy(cluster.directory().join("peer.pem"), cluster.get_local_path("fleet.pem")).unwrap();
+    fs::copy(cluster.directory().join("credentials/peer.pem"), cluster.get_local_path("fleet.pem"))
+        .unwrap();
     let reads: [&[&str]; 4] =
         [&["cat", FILE], &["ls", "/data"], &["stat", FILE], &["stat", "/data/absent"]];
     let writes: [&[&str]; 4] =
@@ -289,9 +290,12 @@ fn write_over_quota_is_refused_and_leaves_nothing() {
         .run_with_input(&["put", "-", "/data/new/large"], &content)
         .expect_failure(DENIED, "quota");
     assert_eq!(cluster.list_paths("/data"), [FILE]);
-    let volume = cluster.run(&["volume", "list", "--json"]).expect_json();
-    assert_eq!(volume["stored_bytes"], CHUNK_BYTES);
-    assert_eq!(volume["pending_upload_count"], 0);
+    // This ends long before the index would time the uploads out.
+    wait_until(|| {
+        let volume = cluster.run(&["volume", "list", "--json"]).expect_json();
+        assert_eq!(volume["stored_bytes"], CHUNK_BYTES);
+        (volume["pending_upload_count"] == 0).then_some(()).ok_or(volume.to_string())
+    });
     cluster.wait_for_copies(1, 3..=3);
 
     cluster.run(&["volume", "quota", "data", "none"]).expect_success();
@@ -308,7 +312,7 @@ fn fleet_rotation_keeps_peer_ids_and_data_and_excludes_the_old_credential() {
     cluster.run(&["credential", "revoke", "admin"]).expect_failure(2, "cannot revoke itself");
 
     create_credential(&cluster, "peer", "fleet-2");
-    let fleet_path = cluster.directory().join("peer.pem");
+    let fleet_path = cluster.directory().join("credentials/peer.pem");
     fs::rename(&fleet_path, cluster.get_local_path("old.pem")).unwrap();
     fs::rename(cluster.get_local_path("fleet-2.pem"), &fleet_path).unwrap();
     for (index, peer) in cluster.peers().iter().enumerate() {
@@ -334,7 +338,7 @@ fn restored_backup_administers_the_cluster_and_never_founds_a_second_index() {
     fs::create_dir(cluster.get_local_path("restored")).unwrap();
     for name in ["admin.pem", "admin.pem.genesis"] {
         let restored_path = cluster.get_local_path("restored").join(name);
-        fs::rename(cluster.directory().join(name), restored_path).unwrap();
+        fs::rename(cluster.directory().join("credentials").join(name), restored_path).unwrap();
     }
     let run_restored = |arguments: &[&str]| run_as(&cluster, "restored/admin", arguments);
     assert_eq!(run_restored(&["bootstrap", "--json"]).expect_json()["is_new"], false);

@@ -1,0 +1,119 @@
+"""`heronfs dashboard` in Chromium. Requires Debian's chromium and chromium-driver."""
+
+import json
+import os
+import shutil
+import signal
+from contextlib import contextmanager
+from http.client import HTTPConnection
+from urllib.parse import urlsplit
+
+import pytest
+from selenium import webdriver
+
+from local_cluster import read_ready_record, start_cluster, wait_until
+
+MARKUP_NAME = '<img src=x onerror="document.title=1">&amp;'
+MARKUP_ZONE = "<b>lab</b><script>document.title=2</script>"
+FILE_BYTES = 9 << 20
+
+
+@pytest.fixture(scope="module")
+def browser():
+    driver_path = shutil.which("chromedriver")
+    if driver_path is None:
+        pytest.skip("chromedriver is not installed")
+    options = webdriver.ChromeOptions()
+    for argument in (
+        "--headless=new",
+        "--no-sandbox",
+        "--disable-background-networking",
+        "--host-resolver-rules=MAP * ~NOTFOUND, EXCLUDE 127.0.0.1",
+        "--window-size=1320,1100",
+    ):
+        options.add_argument(argument)
+    options.set_capability("goog:loggingPrefs", {"browser": "ALL"})
+    with webdriver.Chrome(options, webdriver.ChromeService(driver_path)) as browser:
+        yield browser
+
+
+@contextmanager
+def start_dashboard(cluster):
+    with cluster.start("dashboard", "--json", "--listen", "127.0.0.1:0") as process:
+        yield read_ready_record(process)["url"]
+
+
+def get_text(browser, selector):
+    # One script call, because the page replaces its elements every second.
+    return browser.execute_script("return document.querySelector(arguments[0]).innerText", selector)
+
+
+def count_elements(browser, selector):
+    return browser.execute_script("return document.querySelectorAll(arguments[0]).length", selector)
+
+
+def wait_for_text(browser, selector, expected):
+    wait_until(lambda: expected in get_text(browser, selector), f"{expected!r} in {selector}")
+
+
+def fetch_state(url, headers):
+    connection = HTTPConnection(urlsplit(url).netloc, timeout=30)
+    connection.request("GET", "/state.json", headers=headers)
+    response = connection.getresponse()
+    return response.status, response.read().decode()
+
+
+def test_page_shows_a_shutdown_and_its_repair_and_renders_markup_as_text(browser, tmp_path):
+    with start_cluster(tmp_path, peer_count=3) as cluster, start_dashboard(cluster) as url:
+        cluster.run("volume", "create", MARKUP_NAME)
+        cluster.run("put", "-", f"/data/{MARKUP_NAME}", input=os.urandom(FILE_BYTES))
+        browser.get(url)
+        wait_for_text(browser, "#health", "Every chunk has at least 3 copies")
+        wait_for_text(browser, "#copy-legend", "3: 3")
+        wait_for_text(browser, "#volumes", MARKUP_NAME)
+        assert get_text(browser, "#peer-count") == "3"
+
+        # With two peers left, no repair is possible until another one joins.
+        os.kill(int((tmp_path / "peers/2/pid").read_text()), signal.SIGKILL)
+        wait_for_text(browser, "#peer-note", "1 offline")
+        wait_for_text(browser, "#copy-legend", "2: 3")
+        wait_for_text(browser, "#files", f"/data/{MARKUP_NAME}")
+        assert "fewer than 3 copies" in get_text(browser, "#health")
+        assert count_elements(browser, "#ring .offline") == 1
+        assert "onerror" not in json.dumps(json.loads(fetch_state(url, {})[1])["files_at_risk"])
+
+        with cluster.start(
+            *("peer", "--credential", tmp_path / "credentials/peer.pem", "--zone", MARKUP_ZONE),
+            *("--data-dir", tmp_path / "new", "--listen", "127.0.0.1:0", "--leave-timeout", "0s"),
+        ):
+            wait_for_text(browser, "#zones", MARKUP_ZONE)
+            wait_for_text(browser, "#health", "Every chunk has at least 3 copies")
+            assert get_text(browser, "#risk-count") == "0"
+            assert "MB/s" in browser.execute_script(
+                "return document.getElementById('repair-chart').textContent"
+            )
+
+        assert browser.title == "heronfs"
+        assert count_elements(browser, "body img, body b, body script") == 0
+        resources = browser.execute_script("return performance.getEntriesByType('resource')")
+        assert {urlsplit(resource["name"]).netloc for resource in resources} == {urlsplit(url).netloc}
+        assert browser.get_log("browser") == []
+    wait_for_text(browser, "#health", "does not answer")
+
+
+def test_page_reports_a_file_without_a_live_copy(browser, tmp_path):
+    with start_cluster(tmp_path, peer_count=3) as cluster:
+        cluster.run("put", "-", "/data/lost", input=b"content")
+    for directory in tmp_path.glob("peers/*/data/chunks"):
+        shutil.rmtree(directory)
+    with start_cluster(tmp_path, peer_count=3) as cluster, start_dashboard(cluster) as url:
+        browser.get(url)
+        wait_for_text(browser, "#health", "1 file unreadable")
+        assert "/data/lost" in get_text(browser, "#files")
+
+
+def test_only_loopback_is_served(cluster):
+    assert b"loopback" in cluster.run("dashboard", "--listen", "0.0.0.0:0", check=False).stderr
+    with start_dashboard(cluster) as url:
+        assert fetch_state(url, {})[0] == 200
+        assert fetch_state(url, {"Host": "rebound.example.org"})[0] == 403
