@@ -25,8 +25,11 @@ use crate::{DeleteReason, ReplicaConfig, ReplicaInput, ReplicaOutput};
 
 /// Copies move only after no peer has joined for this long, so that they move once.
 const MOVE_DELAY: Duration = Duration::from_secs(30);
-/// Changes to an unstable view are batched for this long, which saves subscriptions during a join.
-const UNSTABLE_VIEW_DELAY: Duration = Duration::from_millis(20);
+/// A joining peer subscribes after its view has been unchanged for this long. A partial view has a
+/// wide range and distant neighbors, whose snapshots would be discarded moments later.
+const JOIN_QUIET_PERIOD: Duration = Duration::from_millis(200);
+/// It subscribes at the latest this long after its start.
+const MAX_JOIN_DURATION: Duration = Duration::from_secs(5);
 /// Changes that can affect the waiting segments are batched for this long.
 const NEWS_DELAY: Duration = Duration::from_millis(20);
 /// A leaving peer stays for this long, to hear of other holders that leave at the same time.
@@ -263,8 +266,11 @@ impl ReplicaControl {
             RingEvent::StabilityChanged(_) => {}
             RingEvent::CloneDetected { .. } => return,
         }
-        let delay = if view.is_view_stable() { Duration::ZERO } else { UNSTABLE_VIEW_DELAY };
-        self.view_deadline.schedule(now + delay);
+        if !view.is_view_stable() {
+            self.subscriber
+                .pause_until((now + JOIN_QUIET_PERIOD).min(self.start_time + MAX_JOIN_DURATION));
+        }
+        self.view_deadline.schedule(now);
         self.news_deadline.schedule(now + NEWS_DELAY);
     }
 

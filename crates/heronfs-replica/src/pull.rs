@@ -15,6 +15,9 @@ use crate::{MAX_ACTIVE_PULL_COUNT, ReplicaControl, ReplicaOutput};
 
 /// Background pulls are slow, so they leave the other slots free for repair.
 const MAX_BACKGROUND_PULL_COUNT: usize = MAX_ACTIVE_PULL_COUNT / 2;
+/// A claim waits this long for a competing one, because a short pull ends before it can be cancelled.
+/// The pull of a last copy does not wait.
+const CLAIM_DELAY: Duration = Duration::from_millis(100);
 /// A pull starts after this time if the index has not said whether the blob is dead.
 const INDEX_TIMEOUT: Duration = Duration::from_secs(1);
 
@@ -105,7 +108,10 @@ impl ReplicaControl {
             state.times = Some((now, now + INDEX_TIMEOUT));
             self.reclaim.request_urgent_check(segment_id);
         }
-        let is_ready = state.times.is_some_and(|(_, time)| !deadline.wait_until(now, time));
+        let claim_delay = if plan.last_copies == 0 { CLAIM_DELAY } else { Duration::ZERO };
+        let is_ready = state.times.is_some_and(|(claim_time, index_deadline)| {
+            !deadline.wait_until(now, index_deadline.max(claim_time + claim_delay))
+        });
         self.pulls.update_queue(index, state, is_ready);
         state.backoff.expire(now, deadline);
     }

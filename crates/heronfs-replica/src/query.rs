@@ -56,6 +56,11 @@ impl ReplicaControl {
         self.exit_time.is_some_and(|time| time <= now) && self.segments_at_risk.is_clear()
     }
 
+    /// Returns the number of segments in memory, which determines the memory in use.
+    pub fn count_known_segments(&self) -> usize {
+        self.table.list_segments().count()
+    }
+
     /// Counts copies for a status report. This visits every known segment.
     pub fn summarize_copies(&self, view: &View) -> CopySummary {
         let mut summary = CopySummary::default();

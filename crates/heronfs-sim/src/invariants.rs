@@ -34,6 +34,15 @@ impl Simulation {
             .filter(|&(_, chunks)| chunks != 0)
     }
 
+    /// Returns the segments on the disk of a host, each with its chunks.
+    pub fn list_stored_segments(
+        &self,
+        host_id: HostId,
+    ) -> impl Iterator<Item = (SegmentId, ChunkBitmap)> {
+        let segments = self.hosts[host_id.0].disk.content.segments.iter();
+        segments.map(|(&segment_id, segment)| (segment_id, segment.held))
+    }
+
     /// Returns the number of chunks on the disk of a host.
     pub fn count_stored_chunks(&self, host_id: HostId) -> u64 {
         self.hosts[host_id.0].disk.chunk_count

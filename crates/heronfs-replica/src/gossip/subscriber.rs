@@ -43,6 +43,8 @@ pub(crate) struct Subscriber {
     pending: BTreeSet<usize>,
     range: KeyRange,
     deadline: Deadline,
+    /// No subscription is sent before this time.
+    resume_time: BootTime,
     /// A link has changed in a way that can let a waiting decision proceed.
     has_news: bool,
     rng: ChaCha8Rng,
@@ -116,6 +118,7 @@ impl Subscriber {
             pending: BTreeSet::new(),
             range: KeyRange::ALL,
             deadline: Deadline::default(),
+            resume_time: BootTime::ZERO,
             has_news: false,
             rng: ChaCha8Rng::seed_from_u64(random_seed),
         }
@@ -136,6 +139,10 @@ impl Subscriber {
                 || link.coverage.is_some_and(|coverage| coverage.contains(key))
                 || link.lease_deadline.is_none() && !swarm.contains(link.peer.peer_id())
         })
+    }
+
+    pub fn pause_until(&mut self, time: BootTime) {
+        self.resume_time = time;
     }
 
     pub fn take_news(&mut self) -> bool {
@@ -317,7 +324,7 @@ impl Subscriber {
 
     /// Sends the subscriptions that are due, and ends the leases that are.
     pub fn handle_timeout(&mut self, now: BootTime, table: &mut SegmentTable, outbox: &mut Outbox) {
-        if !self.deadline.take_if_due(now) {
+        if now < self.resume_time || !self.deadline.take_if_due(now) {
             return;
         }
         let leases =
@@ -341,6 +348,6 @@ impl Subscriber {
     }
 
     pub fn poll_timeout(&self) -> Option<BootTime> {
-        self.deadline.0
+        self.deadline.0.map(|time| time.max(self.resume_time))
     }
 }

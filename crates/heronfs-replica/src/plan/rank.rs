@@ -3,8 +3,9 @@
 use heronfs_proto::ring::PeerInfo;
 use heronfs_proto::{Contact, PeerId, RingKey};
 
-/// A peer whose `stability` is at least this is stable.
-pub const STABLE_UPTIME_PERCENT: u8 = 90;
+/// A peer whose `stability` is at least this is stable: it was on for most of the recent nights. A
+/// higher value concentrates copies on the few peers that were lucky (`journal/replica-policies.md`).
+pub const STABLE_UPTIME_PERCENT: u8 = 55;
 /// Stable peers come first until this many hold a copy.
 const STABLE_COPY_COUNT: usize = 3;
 /// A peer pulls only below this share of its capacity, unless a chunk is below the minimum.

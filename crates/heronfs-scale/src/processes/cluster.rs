@@ -1,0 +1,120 @@
+//! A local cluster with files, and the means to inspect it.
+
+use std::fs;
+use std::time::{Duration, Instant};
+
+use anyhow::{Context, Result, ensure};
+use heronfs_client::{Client, ClientConfig};
+use heronfs_local::{ClusterOptions, LocalCluster, LocalPeer};
+use heronfs_net::Credential;
+use heronfs_proto::admin::PeerStatus;
+use heronfs_proto::{ChunkSize, MAX_COPIES};
+use tempfile::TempDir;
+use tokio::runtime::Runtime;
+
+use super::readers::Files;
+use super::{Options, wait_until};
+use crate::report::{Histogram, Report};
+
+const FILL_TIMEOUT: Duration = Duration::from_secs(300);
+
+pub struct Cluster {
+    pub local: LocalCluster,
+    pub files: Files,
+    chunk_count: usize,
+    runtime: Runtime,
+    _directory: TempDir,
+}
+
+impl Cluster {
+    /// Starts `peer_count` peers, and writes the data of all the peers of `options`.
+    pub fn start(options: &Options, peer_count: usize, report: &mut Report) -> Result<Self> {
+        let directory =
+            tempfile::Builder::new().prefix("heronfs-scale").tempdir_in(&options.directory)?;
+        let program = fs::canonicalize(&options.program)
+            .with_context(|| format!("cannot find {}", options.program.display()))?;
+        let mut cluster_options =
+            ClusterOptions::new(program, directory.path().join("cluster"), peer_count);
+        cluster_options.parameters.chunk_size = ChunkSize::MIN;
+        let start_time = Instant::now();
+        let local = LocalCluster::start(cluster_options)?;
+        report.add_figure("start_seconds", start_time.elapsed().as_secs_f64());
+        eprintln!(
+            "{peer_count} peers are running in {} after {:?}",
+            local.directory().display(),
+            start_time.elapsed()
+        );
+
+        let chunks_per_file = ChunkSize::MIN.count_chunks(options.file_bytes.into()) as usize;
+        let file_count = (options.peers * options.chunks_per_peer)
+            .div_ceil(usize::from(MAX_COPIES) * chunks_per_file);
+        let files = Files { file_count, file_bytes: options.file_bytes.into() };
+        let start_time = Instant::now();
+        files.upload(&local, &directory.path().join("source"))?;
+        report.add_figure("files", file_count as f64);
+        report.add_figure("write_seconds", start_time.elapsed().as_secs_f64());
+        eprintln!("{file_count} files are written after {:?}", start_time.elapsed());
+        let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
+        let cluster = Self {
+            local,
+            files,
+            chunk_count: file_count * chunks_per_file,
+            runtime,
+            _directory: directory,
+        };
+        wait_until("every chunk has 6 copies", FILL_TIMEOUT, || cluster.is_at_target())?;
+        Ok(cluster)
+    }
+
+    /// Counts the copies on the disks of the peers that are running and not paused.
+    pub fn build_histogram(&self) -> Result<Histogram> {
+        let counts = self.local.count_copies()?;
+        ensure!(
+            counts.len() <= self.chunk_count,
+            "the disks have {} chunks, expected {}",
+            counts.len(),
+            self.chunk_count
+        );
+        let mut histogram = Histogram::default();
+        histogram[0] = (self.chunk_count - counts.len()) as u64;
+        counts
+            .into_values()
+            .for_each(|count| histogram[count.min(usize::from(MAX_COPIES) + 1)] += 1);
+        Ok(histogram)
+    }
+
+    pub fn is_at_target(&self) -> Result<bool> {
+        Ok(self.build_histogram()?[usize::from(MAX_COPIES)] == self.chunk_count as u64)
+    }
+
+    pub fn list_live_peers(&self) -> Vec<&LocalPeer> {
+        self.local.peers().iter().filter(|peer| peer.is_live()).collect()
+    }
+
+    /// Asks each of `peers`, with a new client so that no connection stays open.
+    pub fn get_statuses(&self, peers: &[&LocalPeer]) -> Result<Vec<PeerStatus>> {
+        const BATCH_LENGTH: usize = 64;
+        let credential = Credential::load(self.local.admin_credential_path())?;
+        let mut statuses = Vec::new();
+        for batch in peers.chunks(BATCH_LENGTH) {
+            statuses.extend(self.runtime.block_on(async {
+                let client =
+                    Client::new(&credential, ClientConfig::new(self.local.seeds().to_vec()))?;
+                futures::future::try_join_all(
+                    batch.iter().map(|peer| client.get_peer_status(peer.address())),
+                )
+                .await
+            })?);
+        }
+        Ok(statuses)
+    }
+
+    /// Returns the chunks that the live peers have pulled, and dropped, since they started.
+    pub fn count_pulls_and_drops(&self) -> Result<(u64, u64)> {
+        let statuses = self.get_statuses(&self.list_live_peers())?;
+        let counters = statuses.iter().map(|status| status.counters);
+        Ok(counters.fold((0, 0), |sums, counters| {
+            (sums.0 + counters.pulled_chunk_count, sums.1 + counters.dropped_chunk_count)
+        }))
+    }
+}

@@ -1,0 +1,121 @@
+//! A fifth of the peers go silent one by one, and later restart.
+
+use std::time::{Duration, Instant};
+
+use anyhow::Result;
+use heronfs_proto::{MAX_COPIES, MIN_COPIES};
+use rand::SeedableRng;
+use rand::seq::SliceRandom;
+use rand_chacha::ChaCha8Rng;
+
+use super::cluster::Cluster;
+use super::{Options, wait_until};
+use crate::report::Report;
+
+const SETTLE_TIMEOUT: Duration = Duration::from_secs(300);
+const MAX_PULLS_PER_MISSING_COPY: f64 = 1.05;
+/// Every live peer has detected the last departure after this time.
+const DETECTION_TIME: Duration = Duration::from_secs(10);
+
+pub fn run_night(
+    cluster: &Cluster,
+    options: &Options,
+    window: Duration,
+    quiet_period: Duration,
+    report: &mut Report,
+) -> Result<()> {
+    let mut indexes = Vec::from_iter(0..options.peers);
+    indexes.shuffle(&mut ChaCha8Rng::seed_from_u64(1));
+    indexes.truncate(options.peers / 5);
+    cluster.files.run_under_load(
+        &cluster.local.build_client_command(),
+        options.readers,
+        report,
+        |report| {
+            run_shutdown(cluster, &indexes, window, report)?;
+            run_morning(cluster, &indexes, quiet_period, report)
+        },
+    )
+}
+
+/// Pauses the peers, which leaves their connections open and silent as a power cut does.
+fn run_shutdown(
+    cluster: &Cluster,
+    indexes: &[usize],
+    window: Duration,
+    report: &mut Report,
+) -> Result<()> {
+    let (start_time, copy_counts) = (Instant::now(), cluster.local.count_copies()?);
+    let mut remaining_counts = copy_counts.clone();
+    let mut missing_count = 0;
+    for (position, &index) in (1..).zip(indexes) {
+        std::thread::sleep(
+            (window * position / indexes.len() as u32).saturating_sub(start_time.elapsed()),
+        );
+        let peer = &cluster.local.peers()[index];
+        peer.pause();
+        // Each copy that leaves while at most 3 remain is missing, whether it is original or a repair.
+        for chunk in peer.list_chunks()? {
+            let count = remaining_counts.entry(chunk.chunk_id).or_default();
+            missing_count += u64::from(*count <= MIN_COPIES.into());
+            *count = count.saturating_sub(1).max(MIN_COPIES.into());
+        }
+    }
+    let is_repaired =
+        || Ok(cluster.build_histogram()?[1..MIN_COPIES.into()].iter().all(|&count| count == 0));
+    report.add_figure(
+        "seconds_to_three_copies",
+        wait_until("every chunk with a live copy has 3", SETTLE_TIMEOUT, is_repaired)?,
+    );
+    std::thread::sleep(DETECTION_TIME);
+    report.check_figure("chunks_without_a_live_copy", cluster.build_histogram()?[0] as f64, 0.0);
+    let mut stored_count = 0;
+    for peer in cluster.local.peers() {
+        stored_count += peer.list_chunks()?.len();
+    }
+    let pull_count = (stored_count - copy_counts.values().sum::<usize>()) as u64
+        + cluster.count_pulls_and_drops()?.1;
+    report.add_figure("missing_copies", missing_count as f64);
+    report.check_figure(
+        "pulls_per_missing_copy",
+        pull_count as f64 / missing_count.max(1) as f64,
+        MAX_PULLS_PER_MISSING_COPY,
+    );
+    eprintln!("{report}");
+    Ok(())
+}
+
+fn run_morning(
+    cluster: &Cluster,
+    indexes: &[usize],
+    quiet_period: Duration,
+    report: &mut Report,
+) -> Result<()> {
+    cluster.local.kill_peers(indexes);
+    cluster.local.restart_peers(indexes)?;
+    let start_time = Instant::now();
+    let is_in_range = || {
+        let histogram = cluster.build_histogram()?;
+        Ok(histogram[..MIN_COPIES.into()].iter().sum::<u64>()
+            + histogram[usize::from(MAX_COPIES) + 1]
+            == 0)
+    };
+    report.add_figure(
+        "seconds_to_range",
+        wait_until("every count is 3 to 6", SETTLE_TIMEOUT, is_in_range)?,
+    );
+    let (mut totals, mut change_time) = (cluster.count_pulls_and_drops()?, Instant::now());
+    wait_until("no chunk is pulled or dropped", SETTLE_TIMEOUT + quiet_period, || {
+        std::thread::sleep(quiet_period / 4);
+        let previous = std::mem::replace(&mut totals, cluster.count_pulls_and_drops()?);
+        change_time = if previous == totals { change_time } else { Instant::now() };
+        Ok(change_time.elapsed() >= quiet_period)
+    })?;
+    report.add_figure("seconds_to_last_change", (change_time - start_time).as_secs_f64());
+    anyhow::ensure!(
+        is_in_range()?,
+        "chunks by copy count are {:?}, expected 3 to 6",
+        cluster.build_histogram()?
+    );
+    Ok(())
+}

@@ -1,0 +1,85 @@
+//! The figures of one run, and their summary over seeds.
+
+use std::fmt::{self, Write};
+
+use heronfs_proto::MAX_COPIES;
+
+/// Element `i` counts the chunks with `i` copies, and the last also those with more.
+pub type Histogram = [u64; MAX_COPIES as usize + 2];
+
+/// The state of the campus at one time.
+#[derive(Clone, Copy, Debug)]
+pub struct Sample {
+    pub seconds: u64,
+    pub running_peer_count: usize,
+    /// The total since the start.
+    pub pulled_bytes: u64,
+    pub histogram: Histogram,
+}
+
+#[derive(Debug, Default)]
+pub struct Report {
+    figures: Vec<(String, f64)>,
+    /// The figures that exceed their limits.
+    pub violations: Vec<String>,
+    pub timeline: Vec<Sample>,
+}
+
+impl Report {
+    pub fn add_figure(&mut self, name: &str, value: f64) {
+        self.figures.push((name.to_owned(), value));
+    }
+
+    /// Adds a figure that must not exceed `limit`.
+    pub fn check_figure(&mut self, name: &str, value: f64, limit: f64) {
+        self.add_figure(name, value);
+        if value > limit {
+            self.violations.push(format!("{name} is {value:.3}, expected at most {limit:.3}"));
+        }
+    }
+
+    pub fn get_figure(&self, name: &str) -> f64 {
+        self.figures.iter().find(|figure| figure.0 == name).map_or(f64::NAN, |figure| figure.1)
+    }
+
+    pub fn format_timeline(&self) -> String {
+        let mut text = "seconds,running_peers,pulled_bytes".to_owned();
+        text.extend((0..Histogram::default().len()).map(|count| format!(",copies_{count}")));
+        for Sample { seconds, running_peer_count, pulled_bytes, histogram } in &self.timeline {
+            let _ = write!(text, "\n{seconds},{running_peer_count},{pulled_bytes}");
+            text.extend(histogram.iter().map(|chunk_count| format!(",{chunk_count}")));
+        }
+        text + "\n"
+    }
+}
+
+fn round_figure(value: f64) -> f64 {
+    (value * 1000.0).round() / 1000.0
+}
+
+impl fmt::Display for Report {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        self.figures
+            .iter()
+            .try_for_each(|(name, value)| write!(formatter, "{name}={} ", round_figure(*value)))?;
+        self.violations
+            .iter()
+            .try_for_each(|violation| write!(formatter, "\n  violation: {violation}"))
+    }
+}
+
+/// Formats a Markdown table with the range of each figure.
+pub fn format_summary(reports: &[Report]) -> String {
+    let mut text =
+        "| figure | min | median | max | runs above 0 |\n|---|---|---|---|---|\n".to_owned();
+    for (name, _) in reports.iter().take(1).flat_map(|report| &report.figures) {
+        let mut values: Vec<_> =
+            reports.iter().map(|report| round_figure(report.get_figure(name))).collect();
+        values.sort_by(f64::total_cmp);
+        let [min, median, max] = [0, values.len() / 2, values.len() - 1].map(|index| values[index]);
+        let positive_count = values.iter().filter(|&&value| value > 0.0).count();
+        let _ = writeln!(text, "| {name} | {min} | {median} | {max} | {positive_count} |");
+    }
+    let failure_count = reports.iter().filter(|report| !report.violations.is_empty()).count();
+    text + &format!("\n{failure_count} of {} runs have a violation.\n", reports.len())
+}

@@ -1,0 +1,194 @@
+//! A running cluster with its data, its readers and its links.
+
+use std::cell::RefCell;
+use std::rc::Rc;
+use std::time::Duration;
+
+use heronfs_proto::{ChunkSize, Incarnation, MIN_COPIES, VolumeId};
+use heronfs_replica::{Policy, ReplicaConfig};
+use heronfs_ring::PeerInfo;
+use heronfs_sim::{HostId, PeerSettings, Simulation, SimulationConfig};
+
+use super::census::Census;
+use super::dataset::Dataset;
+use super::links::{Links, SharedLinks};
+use super::options::{CampusOptions, PolicyName};
+use super::probes::{VOLUME_NAMES, create_volumes};
+use super::readers::Reader;
+use crate::report::Sample;
+
+const STEP: Duration = Duration::from_secs(1);
+const SAMPLE_INTERVAL_SECONDS: u64 = 5;
+/// The cluster runs for this long before a scenario starts.
+const WARM_UP: Duration = Duration::from_secs(20);
+
+pub struct Campus {
+    pub simulation: Simulation,
+    pub dataset: Dataset,
+    pub census: Census,
+    pub links: SharedLinks,
+    /// The samples since the scenario started.
+    pub timeline: Vec<Sample>,
+    /// The last step at which a chunk with a live copy had fewer than 3, or any count was outside 3 to 6.
+    pub last_shortage_time: Duration,
+    pub last_out_of_range_time: Duration,
+    /// The last step by which a chunk was pulled or dropped.
+    pub last_change_time: Duration,
+    change_count: u64,
+    readers: Vec<Reader>,
+    busy_links: Vec<bool>,
+    next_step_time: Duration,
+}
+
+impl Campus {
+    /// Places the data, starts the peers and lets the ring form. `get_stability` gives the stability
+    /// that each peer had when the data was written.
+    pub fn start(
+        options: &CampusOptions,
+        mut config: SimulationConfig,
+        get_stability: impl Fn(HostId) -> u8,
+    ) -> Self {
+        config.parameters.target_copies = options.copies;
+        config.configure_replica = match options.policy {
+            PolicyName::PullBelowThree => |_| {},
+            PolicyName::PullBelowFour => {
+                |config: &mut ReplicaConfig| config.policy = Policy::PullBelowFour
+            }
+            PolicyName::Naive => |config: &mut ReplicaConfig| config.policy = Policy::Naive,
+        };
+        let mut simulation = Simulation::new(config);
+        simulation.checks_drops = options.policy != PolicyName::Naive;
+        let volume_ids: Vec<_> = VOLUME_NAMES.iter().map(|name| VolumeId::new(name, 0)).collect();
+        let dataset = Dataset::generate(options.files, &volume_ids, simulation.random());
+        let peer_count = options.peers as usize;
+        let stored_bytes =
+            dataset.count_chunks() * ChunkSize::DEFAULT.bytes() * u64::from(options.copies);
+        let add_peer = |index| {
+            let settings =
+                build_settings(options, stored_bytes, index, get_stability(HostId(index)));
+            let host_id = simulation.add_peer(settings.clone());
+            let PeerSettings { zone, capacity_bytes, stability, .. } = settings;
+            let info = PeerInfo::new(simulation.get_contact(host_id), Incarnation(0));
+            PeerInfo { zone, capacity_bytes, stability, host_id: index as u64, ..info }
+        };
+        let peers = (0..peer_count).map(add_peer).collect();
+        dataset.place_copies(&mut simulation, peers, options.copies);
+
+        let links =
+            SharedLinks(Rc::new(RefCell::new(Links::new(STEP, peer_count, options.buildings))));
+        simulation.set_link_model(Box::new(links.clone()));
+        simulation.advance_time(STEP);
+        (0..peer_count).for_each(|index| simulation.start_peer(HostId(index)));
+        let repair_threshold = MIN_COPIES + u8::from(options.policy == PolicyName::PullBelowFour);
+        let mut campus = Self {
+            census: Census::new(&dataset, peer_count, repair_threshold),
+            next_step_time: simulation.now() + STEP,
+            simulation,
+            dataset,
+            links,
+            timeline: Vec::new(),
+            last_shortage_time: Duration::ZERO,
+            last_out_of_range_time: Duration::ZERO,
+            last_change_time: Duration::ZERO,
+            change_count: 0,
+            readers: vec![Reader::default(); options.readers],
+            busy_links: vec![false; peer_count],
+        };
+        campus.advance_to(WARM_UP / 2);
+        let founding = create_volumes(&mut campus.simulation);
+        campus.advance_to(WARM_UP);
+        assert!(founding.is_finished(), "the volumes are not founded after {:?}", WARM_UP / 2);
+        campus.timeline.clear();
+        campus
+    }
+
+    pub fn count_peers(&self) -> usize {
+        self.busy_links.len()
+    }
+
+    pub fn advance_to(&mut self, time: Duration) {
+        while self.next_step_time <= time {
+            self.simulation.advance_time(self.next_step_time - self.simulation.now());
+            self.next_step_time += STEP;
+            self.update_reader_load();
+            self.record_step();
+        }
+        self.simulation.advance_time(time.saturating_sub(self.simulation.now()));
+    }
+
+    /// Cuts a peer's power. The census runs at that instant, so it misses no outage of a chunk.
+    pub fn power_off(&mut self, host_id: HostId) {
+        self.simulation.power_off(host_id);
+        self.census.update_counts(&self.simulation, &self.dataset);
+    }
+
+    pub fn count_pulled_bytes(&self) -> u64 {
+        self.simulation.counters().pulled_chunk_count * ChunkSize::DEFAULT.bytes()
+    }
+
+    /// Returns the number of pulls and drops so far.
+    pub fn count_changes(&self) -> u64 {
+        let counters = self.simulation.counters();
+        counters.pulled_chunk_count + counters.dropped_chunk_count
+    }
+
+    fn update_reader_load(&mut self) {
+        let peer_count = self.count_peers();
+        let readers = self.readers.iter_mut();
+        let flows: Vec<_> = readers
+            .flat_map(|reader| reader.advance_job(&mut self.simulation, &self.dataset, peer_count))
+            .collect();
+        let mut links = self.links.0.borrow_mut();
+        links.set_reader_flows(self.simulation.now(), &flows);
+        for (index, is_busy) in self.busy_links.iter_mut().enumerate() {
+            if std::mem::replace(is_busy, links.is_link_busy(HostId(index))) != *is_busy {
+                self.simulation
+                    .update_settings(HostId(index), |settings| settings.is_link_busy = *is_busy);
+            }
+        }
+    }
+
+    fn record_step(&mut self) {
+        let now = self.simulation.now();
+        self.census.update_counts(&self.simulation, &self.dataset);
+        if self.census.count_below_minimum() > 0 {
+            self.last_shortage_time = now;
+        }
+        if self.census.count_out_of_range() > 0 {
+            self.last_out_of_range_time = now;
+        }
+        if self.change_count != self.count_changes() {
+            (self.change_count, self.last_change_time) = (self.count_changes(), now);
+        }
+        if now.as_secs().is_multiple_of(SAMPLE_INTERVAL_SECONDS) {
+            self.timeline.push(Sample {
+                seconds: now.saturating_sub(WARM_UP).as_secs(),
+                running_peer_count: self.census.count_running_peers(),
+                pulled_bytes: self.count_pulled_bytes(),
+                histogram: self.census.histogram,
+            });
+        }
+    }
+}
+
+fn build_settings(
+    options: &CampusOptions,
+    stored_bytes: u64,
+    index: usize,
+    stability: u8,
+) -> PeerSettings {
+    let mean_bytes = stored_bytes as f64 / f64::from(options.peers);
+    // Each building has all three sizes, unless the number of buildings is a multiple of 3.
+    let capacity_bytes = if options.uneven_disks {
+        mean_bytes / 0.7 * [4.0, 2.0, 1.0][index % 3] * 3.0 / 7.0
+    } else {
+        mean_bytes * 4.0
+    };
+    let zone = index.checked_rem(options.buildings).map(|building| format!("building-{building}"));
+    PeerSettings {
+        zone: zone.unwrap_or_default(),
+        capacity_bytes: capacity_bytes as u64,
+        stability,
+        is_link_busy: false,
+    }
+}

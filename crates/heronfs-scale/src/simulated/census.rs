@@ -1,0 +1,108 @@
+//! The true copy count of every chunk on the disks of running peers, kept up to date incrementally.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use heronfs_proto::{CHUNKS_PER_SEGMENT, ChunkBitmap, MAX_COPIES, MIN_COPIES};
+use heronfs_sim::{HostId, Simulation};
+
+use super::dataset::Dataset;
+use crate::report::Histogram;
+
+pub struct Census {
+    /// The count of each chunk, by segment index.
+    counts: Vec<[u8; CHUNKS_PER_SEGMENT as usize]>,
+    hosts: Vec<HostSnapshot>,
+    pub histogram: Histogram,
+    /// The files that had a chunk without a live copy at any update.
+    pub unreadable_files: BTreeSet<u64>,
+    /// The times that a count fell to a value below `repair_threshold`.
+    pub missing_copy_count: u64,
+    repair_threshold: u8,
+}
+
+#[derive(Clone, Default)]
+struct HostSnapshot {
+    /// The stored and the pulled chunks of a running peer. Any change to its disk changes one.
+    version: Option<(u64, u64)>,
+    segments: BTreeMap<usize, ChunkBitmap>,
+}
+
+impl Census {
+    pub fn new(dataset: &Dataset, peer_count: usize, repair_threshold: u8) -> Self {
+        let mut histogram = Histogram::default();
+        histogram[0] = dataset.count_chunks();
+        Self {
+            counts: vec![[0; CHUNKS_PER_SEGMENT as usize]; dataset.segments.len()],
+            hosts: vec![HostSnapshot::default(); peer_count],
+            histogram,
+            unreadable_files: BTreeSet::new(),
+            missing_copy_count: 0,
+            repair_threshold,
+        }
+    }
+
+    pub fn count_below_minimum(&self) -> u64 {
+        self.histogram[1..MIN_COPIES.into()].iter().sum()
+    }
+
+    pub fn count_out_of_range(&self) -> u64 {
+        self.histogram[0] + self.count_below_minimum() + self.histogram[usize::from(MAX_COPIES) + 1]
+    }
+
+    pub fn count_running_peers(&self) -> usize {
+        self.hosts.iter().filter(|host| host.version.is_some()).count()
+    }
+
+    /// Applies the changes since the last call, the additions first.
+    pub fn update_counts(&mut self, simulation: &Simulation, dataset: &Dataset) {
+        let mut removals = Vec::new();
+        for host_id in (0..self.hosts.len()).map(HostId) {
+            let core = simulation.get_core(host_id);
+            let version = core.map(|core| {
+                (simulation.count_stored_chunks(host_id), core.counters().pulled_chunk_count)
+            });
+            if version == self.hosts[host_id.0].version {
+                continue;
+            }
+            let stored = core.iter().flat_map(|_| simulation.list_stored_segments(host_id));
+            let segments: BTreeMap<_, _> = stored
+                .filter_map(|(segment_id, chunks)| {
+                    Some((dataset.find_segment(segment_id)?, chunks))
+                })
+                .collect();
+            let previous = std::mem::take(&mut self.hosts[host_id.0].segments);
+            for (index, chunks) in subtract_segments(&segments, &previous) {
+                self.add_copies(dataset, index, chunks, 1);
+            }
+            removals.extend(subtract_segments(&previous, &segments));
+            self.hosts[host_id.0] = HostSnapshot { version, segments };
+        }
+        for (index, chunks) in removals {
+            self.add_copies(dataset, index, chunks, -1);
+        }
+    }
+
+    fn add_copies(&mut self, dataset: &Dataset, index: usize, chunks: ChunkBitmap, change: i8) {
+        let get_bucket = |count: u8| usize::from(count.min(MAX_COPIES + 1));
+        for (_, count) in
+            self.counts[index].iter_mut().enumerate().filter(|(bit, _)| chunks >> bit & 1 == 1)
+        {
+            self.histogram[get_bucket(*count)] -= 1;
+            *count = count.strict_add_signed(change);
+            self.histogram[get_bucket(*count)] += 1;
+            self.missing_copy_count += u64::from(change < 0 && *count < self.repair_threshold);
+            if *count == 0 {
+                self.unreadable_files.insert(dataset.segments[index].0.blob_id.sequence);
+            }
+        }
+    }
+}
+
+fn subtract_segments(
+    segments: &BTreeMap<usize, ChunkBitmap>,
+    others: &BTreeMap<usize, ChunkBitmap>,
+) -> impl Iterator<Item = (usize, ChunkBitmap)> {
+    let differences =
+        segments.iter().map(|(&index, chunks)| (index, chunks & !others.get(&index).unwrap_or(&0)));
+    differences.filter(|&(_, chunks)| chunks != 0)
+}

@@ -1,0 +1,81 @@
+//! The files, and their placement before the simulation starts.
+
+use std::ops::Range;
+
+use heronfs_proto::{BlobId, CHUNKS_PER_SEGMENT, ChunkBitmap, ChunkSize, SegmentId, VolumeId};
+use heronfs_replica::rank_for_placement;
+use heronfs_ring::{PLACEMENT_PEERS_PER_SIDE, PeerInfo, SWARM_PEERS_PER_SIDE};
+use heronfs_sim::{HostId, Simulation};
+use rand::{Rng, RngExt};
+
+const FILE_BYTES: Range<u64> = 1_000_000_000..4_000_000_000;
+/// The epoch of the preloaded blobs. No index has allocated them, so none declares them dead.
+const PRELOADED_EPOCH: u64 = u64::MAX;
+
+/// Each file is one blob, whose sequence number is the index of the file.
+pub struct Dataset {
+    /// The segments of all files in order, each with its chunks.
+    pub segments: Vec<(SegmentId, ChunkBitmap)>,
+    /// The indexes in `segments` of each file.
+    pub files: Vec<Range<usize>>,
+}
+
+impl Dataset {
+    pub fn generate(file_count: u32, volume_ids: &[VolumeId], random: &mut impl Rng) -> Self {
+        let mut dataset = Self { segments: Vec::new(), files: Vec::new() };
+        for (sequence, &volume_id) in (0..file_count.into()).zip(volume_ids.iter().cycle()) {
+            let blob_id = BlobId { volume_id, epoch: PRELOADED_EPOCH, sequence };
+            let chunk_count = ChunkSize::DEFAULT.count_chunks(random.random_range(FILE_BYTES));
+            let first_index = dataset.segments.len();
+            for index in 0..chunk_count.div_ceil(CHUNKS_PER_SEGMENT) {
+                let absent_count = ((index + 1) * CHUNKS_PER_SEGMENT).saturating_sub(chunk_count);
+                dataset
+                    .segments
+                    .push((SegmentId { blob_id, index }, ChunkBitmap::MAX >> absent_count));
+            }
+            dataset.files.push(first_index..dataset.segments.len());
+        }
+        dataset
+    }
+
+    /// Returns the index in `segments`, or `None` for a segment that was written later.
+    pub fn find_segment(&self, segment_id: SegmentId) -> Option<usize> {
+        let BlobId { epoch, sequence, .. } = segment_id.blob_id;
+        (epoch == PRELOADED_EPOCH)
+            .then(|| self.files[sequence as usize].start + segment_id.index as usize)
+    }
+
+    pub fn count_chunks(&self) -> u64 {
+        self.segments.iter().map(|(_, chunks)| u64::from(chunks.count_ones())).sum()
+    }
+
+    /// Stores each segment where a writer would, by the product's rank. The `host_id` of each of
+    /// `peers` is its [`HostId`].
+    pub fn place_copies(
+        &self,
+        simulation: &mut Simulation,
+        mut peers: Vec<PeerInfo>,
+        copy_count: u8,
+    ) {
+        peers.sort_by_key(PeerInfo::peer_id);
+        for &(segment_id, chunks) in &self.segments {
+            let key = segment_id.ring_key();
+            let successor_index =
+                peers.partition_point(|peer| peer.peer_id().ring_key() < key) as isize;
+            let (radius, placement_radius) =
+                (SWARM_PEERS_PER_SIDE as isize, PLACEMENT_PEERS_PER_SIDE as isize);
+            let members = (-radius..radius).map(|offset| {
+                let index = (successor_index + offset).rem_euclid(peers.len() as isize) as usize;
+                (&peers[index], (-placement_radius..placement_radius).contains(&offset))
+            });
+            let holders: Vec<_> =
+                rank_for_placement(key, members).take(copy_count.into()).collect();
+            for holder in holders {
+                let index = peers.partition_point(|peer| peer.peer_id() < holder.peer_id);
+                peers[index].used_bytes +=
+                    u64::from(chunks.count_ones()) * ChunkSize::DEFAULT.bytes();
+                simulation.insert_chunks(HostId(peers[index].host_id as usize), segment_id, chunks);
+            }
+        }
+    }
+}

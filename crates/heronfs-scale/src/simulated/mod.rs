@@ -1,0 +1,75 @@
+//! Scenarios that run the product's `PeerCore` in the simulator.
+
+mod campus;
+mod census;
+mod dataset;
+mod day;
+mod idle;
+mod links;
+mod night;
+mod options;
+mod probes;
+mod readers;
+
+use rayon::prelude::*;
+
+use crate::report::Report;
+pub use options::Options;
+use options::Scenario;
+
+fn run_scenario(options: &Options, seed: u64) -> Report {
+    match &options.scenario {
+        Scenario::Night(night) => night::run_night(&options.campus, night, seed),
+        Scenario::Day(day) => day::run_day(&options.campus, day, seed),
+        Scenario::Idle => idle::run_idle(&options.campus, seed),
+    }
+}
+
+/// Runs the scenario for each seed.
+pub fn run_seeds(options: &Options) -> anyhow::Result<Vec<Report>> {
+    let pool = rayon::ThreadPoolBuilder::new().num_threads(options.threads).build()?;
+    let seeds = options.first_seed..options.first_seed + options.seeds;
+    let run_seed = |seed| {
+        let report = run_scenario(options, seed);
+        eprintln!("seed {seed}: {report}");
+        report
+    };
+    let reports: Vec<_> = pool.install(|| seeds.par_bridge().map(run_seed).collect());
+    if let Some((path, report)) = options.timeline.as_ref().zip(reports.first()) {
+        std::fs::write(path, report.format_timeline())?;
+    }
+    Ok(reports)
+}
+
+#[cfg(test)]
+mod tests {
+    use clap::Parser;
+
+    use super::*;
+
+    fn run_command(arguments: &str) -> Report {
+        let common = "heronfs-scale --peers 120 --files 120 --readers 9";
+        run_scenario(&Options::parse_from(common.split(' ').chain(arguments.split(' '))), 1)
+    }
+
+    #[test]
+    fn counts_settle_after_a_night_in_buildings_with_uneven_disks() {
+        let report =
+            run_command("--buildings 8 --uneven-disks night --share 0.3 --quiet-seconds 300");
+        assert!(report.violations.is_empty(), "{report}");
+        assert!(report.get_figure("repair_tb") > 0.0, "{report}");
+    }
+
+    #[test]
+    fn notice_keeps_every_file_readable_when_half_of_the_peers_leave_at_once() {
+        let report =
+            run_command("night --departures notice --share 0.5 --window-seconds 1 --no-morning");
+        assert_eq!(report.get_figure("unreadable_files"), 0.0, "{report}");
+    }
+
+    #[test]
+    fn naive_rule_loses_chunks() {
+        let report = run_command("--policy naive night --share 0.3 --quiet-seconds 0");
+        assert!(report.get_figure("lost_chunks") > 0.0, "{report}");
+    }
+}

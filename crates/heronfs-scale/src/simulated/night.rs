@@ -1,0 +1,201 @@
+//! The nightly shutdown and the morning return.
+
+use std::time::Duration;
+
+use heronfs_proto::ChunkSize;
+use heronfs_sim::{HostId, SimulationConfig};
+use rand::seq::SliceRandom;
+use rand::{RngExt, SeedableRng};
+use rand_chacha::ChaCha8Rng;
+
+use super::campus::Campus;
+use super::options::{CampusOptions, Departures, NightOptions};
+use super::probes::Probes;
+use crate::report::Report;
+
+/// Counts must be in range this long after the last departure, and after the last return.
+const SETTLE_TIMEOUT: Duration = Duration::from_secs(300);
+/// Repair may move 1.6 TB for every 60 TB of files.
+const MAX_REPAIR_SHARE: f64 = 1.6 / 60.0;
+const MAX_PULLS_PER_MISSING_COPY: f64 = 1.05;
+const HISTORY_NIGHT_COUNT: u32 = 7;
+
+/// Returns the chance that a peer is off on a night, if mostly the same machines are.
+fn get_absence_probability(host_id: HostId) -> f64 {
+    // The stride is coprime to the number of buildings and of disk sizes.
+    if host_id.0 % 101 < 20 { 0.8 } else { 0.05 }
+}
+
+/// Returns the stability that each peer measured over the past week.
+fn draw_stabilities(night: &NightOptions, peer_count: usize, random: &mut ChaCha8Rng) -> Vec<u8> {
+    let draw_stability = |index| {
+        let probability = match night.departures {
+            Departures::Habit => get_absence_probability(HostId(index)),
+            Departures::Random | Departures::Notice => night.share,
+            Departures::Building => 0.0,
+        };
+        let up_count =
+            (0..HISTORY_NIGHT_COUNT).filter(|_| !random.random_bool(probability)).count();
+        (up_count as u32 * 100 / HISTORY_NIGHT_COUNT) as u8
+    };
+    (0..peer_count).map(draw_stability).collect()
+}
+
+fn select_departures(
+    options: &CampusOptions,
+    night: &NightOptions,
+    random: &mut ChaCha8Rng,
+) -> Vec<HostId> {
+    let mut host_ids: Vec<_> = (0..options.peers as usize).map(HostId).collect();
+    host_ids.shuffle(random);
+    match night.departures {
+        Departures::Random | Departures::Notice => {
+            host_ids.truncate((night.share * f64::from(options.peers)) as usize)
+        }
+        Departures::Habit => {
+            host_ids.retain(|&host_id| random.random_bool(get_absence_probability(host_id)))
+        }
+        Departures::Building => {
+            let get_building = |host_id: &HostId| host_id.0.checked_rem(options.buildings);
+            let building = get_building(&host_ids[0]);
+            host_ids.retain(|host_id| get_building(host_id) == building);
+        }
+    }
+    host_ids
+}
+
+/// Applies `action` to each host at a random time within `window`, and returns the last time.
+fn spread_actions(
+    campus: &mut Campus,
+    host_ids: &[HostId],
+    window: Duration,
+    action: impl Fn(&mut Campus, HostId),
+) -> Duration {
+    let start_time = campus.simulation.now();
+    let mut schedule: Vec<_> = host_ids
+        .iter()
+        .map(|&id| (campus.simulation.draw_duration(Duration::ZERO..window), id))
+        .collect();
+    schedule.sort();
+    for (offset, host_id) in schedule {
+        campus.advance_to(start_time + offset);
+        action(campus, host_id);
+    }
+    campus.simulation.now()
+}
+
+pub fn run_night(options: &CampusOptions, night: &NightOptions, seed: u64) -> Report {
+    let mut random = ChaCha8Rng::seed_from_u64(!seed);
+    let stabilities = draw_stabilities(night, options.peers as usize, &mut random);
+    let host_ids = select_departures(options, night, &mut random);
+    let mut campus =
+        Campus::start(options, SimulationConfig::new(seed), |host_id| stabilities[host_id.0]);
+    let window = match night.departures {
+        Departures::Building => Duration::from_nanos(1),
+        _ => Duration::from_secs(night.window_seconds),
+    };
+    let mut report = Report::default();
+    let probes = Probes::start(&mut campus);
+    let last_departure_time =
+        spread_actions(&mut campus, &host_ids, window, |campus, host_id| match night.departures {
+            Departures::Notice => campus.simulation.terminate_peer(host_id),
+            _ => campus.power_off(host_id),
+        });
+    campus.advance_to(last_departure_time + SETTLE_TIMEOUT);
+    report_night(&campus, night, last_departure_time, &mut report);
+    if !night.no_morning {
+        run_morning(&mut campus, &host_ids, window, &mut report);
+    }
+    probes.finish(&mut campus, &mut report);
+    if !night.no_morning && night.quiet_seconds > 0 {
+        let change_count = campus.count_changes();
+        let end_time = campus.simulation.now() + Duration::from_secs(night.quiet_seconds);
+        restart_peer(&mut campus, host_ids[0]);
+        campus.advance_to(end_time);
+        report.check_figure(
+            "later_pulls_and_drops",
+            (campus.count_changes() - change_count) as f64,
+            0.0,
+        );
+    }
+    let max_unreadable_count = if night.departures == Departures::Random { 1.0 } else { 0.0 };
+    report.check_figure(
+        "unreadable_files",
+        campus.census.unreadable_files.len() as f64,
+        max_unreadable_count,
+    );
+    report.check_figure("lost_chunks", count_lost_chunks(&campus) as f64, 0.0);
+    report.timeline = campus.timeline;
+    report
+}
+
+fn report_night(
+    campus: &Campus,
+    night: &NightOptions,
+    last_departure_time: Duration,
+    report: &mut Report,
+) {
+    let dataset_tb = (campus.dataset.count_chunks() * ChunkSize::DEFAULT.bytes()) as f64 / 1e12;
+    let scale = (night.share / 0.2).powi(4).max(1.0);
+    let links = campus.links.0.borrow();
+    // Transfers that were cancelled or failed count in full.
+    report.check_figure(
+        "repair_tb",
+        links.started_bytes as f64 / 1e12,
+        dataset_tb * MAX_REPAIR_SHARE * scale,
+    );
+    report.add_figure("uplink_tb", links.uplink_bytes as f64 / 1e12);
+    let get_rate = |pair: &[crate::report::Sample]| {
+        (pair[1].pulled_bytes - pair[0].pulled_bytes) / (pair[1].seconds - pair[0].seconds)
+    };
+    report.add_figure(
+        "peak_repair_gb_per_s",
+        campus.timeline.windows(2).map(get_rate).max().unwrap_or(0) as f64 / 1e9,
+    );
+    // With a notice, a copy is replaced before it goes missing.
+    if night.departures != Departures::Notice {
+        let ratio = campus.simulation.counters().pulled_chunk_count as f64
+            / campus.census.missing_copy_count.max(1) as f64;
+        report.check_figure("pulls_per_missing_copy", ratio, MAX_PULLS_PER_MISSING_COPY);
+    }
+    let repair_time = campus.last_shortage_time.saturating_sub(last_departure_time);
+    report.add_figure("seconds_to_three_copies", repair_time.as_secs_f64().ceil());
+    report.check_figure(
+        "chunks_below_three_after_5_min",
+        campus.census.count_below_minimum() as f64,
+        0.0,
+    );
+}
+
+fn run_morning(campus: &mut Campus, host_ids: &[HostId], window: Duration, report: &mut Report) {
+    let night_bytes = campus.count_pulled_bytes();
+    let last_return_time = spread_actions(campus, host_ids, window, |campus, host_id| {
+        campus.simulation.start_peer(host_id)
+    });
+    campus.advance_to(last_return_time + SETTLE_TIMEOUT);
+    let get_seconds = |time: Duration| time.saturating_sub(last_return_time).as_secs_f64().ceil();
+    report.add_figure("morning_pull_tb", (campus.count_pulled_bytes() - night_bytes) as f64 / 1e12);
+    report.add_figure("seconds_to_range", get_seconds(campus.last_out_of_range_time));
+    report.add_figure("seconds_to_last_change", get_seconds(campus.last_change_time));
+    report.check_figure(
+        "chunks_out_of_range_after_5_min",
+        campus.census.count_out_of_range() as f64,
+        0.0,
+    );
+}
+
+/// Powers one peer off for 20 s, which must copy nothing.
+fn restart_peer(campus: &mut Campus, host_id: HostId) {
+    campus.power_off(host_id);
+    campus.advance_to(campus.simulation.now() + Duration::from_secs(20));
+    campus.simulation.start_peer(host_id);
+}
+
+/// Counts the chunks that are on no disk, whether its peer runs or not.
+fn count_lost_chunks(campus: &Campus) -> u32 {
+    let count_lost = |&(segment_id, chunks): &(_, u64)| {
+        let copies = campus.simulation.list_segment_copies(segment_id);
+        copies.fold(chunks, |lost, (_, held)| lost & !held).count_ones()
+    };
+    campus.dataset.segments.iter().map(count_lost).sum()
+}

@@ -1,0 +1,109 @@
+//! The command line.
+
+use std::path::PathBuf;
+
+use clap::{Args, Parser, Subcommand, ValueEnum};
+
+/// Simulates peers with full-size data, modelled link rates and no payload.
+#[derive(Debug, Parser)]
+pub struct Options {
+    #[command(flatten)]
+    pub campus: CampusOptions,
+    /// The number of runs, with consecutive seeds.
+    #[arg(long, default_value_t = 1)]
+    pub seeds: u64,
+    /// The seed of the first run.
+    #[arg(long, default_value_t = 1)]
+    pub first_seed: u64,
+    /// The number of concurrent runs. Each takes about 3 GB at the default size.
+    #[arg(long, default_value_t = 1)]
+    pub threads: usize,
+    /// Writes the copy counts and the repair traffic of one run over time to this CSV file.
+    #[arg(long)]
+    pub timeline: Option<PathBuf>,
+    #[command(subcommand)]
+    pub scenario: Scenario,
+}
+
+#[derive(Debug, Args)]
+pub struct CampusOptions {
+    /// The number of peers, each on a 1 Gbit/s link.
+    #[arg(long, default_value_t = 4000, value_parser = clap::value_parser!(u32).range(20..))]
+    pub peers: u32,
+    /// The number of files, of 1 to 4 GB each.
+    #[arg(long, default_value_t = 24_000, value_parser = clap::value_parser!(u32).range(1..))]
+    pub files: u32,
+    /// The number of jobs that read at the full rate of a peer's link.
+    #[arg(long, default_value_t = 300)]
+    pub readers: usize,
+    /// The number of buildings, each a zone with a 10 Gbit/s uplink; 0 for a flat network.
+    #[arg(long, default_value_t = 0)]
+    pub buildings: usize,
+    /// Sizes the disks 4:2:1 and 70% full in all, instead of equal and a quarter full.
+    #[arg(long)]
+    pub uneven_disks: bool,
+    /// The number of copies written.
+    #[arg(long, default_value_t = 6, value_parser = clap::value_parser!(u8).range(3..=6))]
+    pub copies: u8,
+    /// The rules of replica control.
+    #[arg(long, value_enum, default_value_t = PolicyName::PullBelowThree)]
+    pub policy: PolicyName,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, ValueEnum)]
+pub enum PolicyName {
+    PullBelowThree,
+    PullBelowFour,
+    Naive,
+}
+
+#[derive(Debug, Subcommand)]
+pub enum Scenario {
+    /// Peers power off, stay off for 5 minutes, and return.
+    Night(NightOptions),
+    /// Laptops come and go every few minutes.
+    Day(DayOptions),
+    /// Nothing fails. Reports the cost of an idle peer.
+    Idle,
+}
+
+#[derive(Debug, Args)]
+pub struct NightOptions {
+    /// Which peers leave, and how.
+    #[arg(long, value_enum, default_value_t = Departures::Random)]
+    pub departures: Departures,
+    /// The share of the peers that leave, unless a building does.
+    #[arg(long, default_value_t = 0.2)]
+    pub share: f64,
+    /// The duration of the shutdown, and of the return.
+    #[arg(long, default_value_t = 600, value_parser = clap::value_parser!(u64).range(1..))]
+    pub window_seconds: u64,
+    /// Ends the run before the peers return.
+    #[arg(long)]
+    pub no_morning: bool,
+    /// How long to watch for pulls and drops, from 5 minutes after the last return.
+    #[arg(long, default_value_t = 1800)]
+    pub quiet_seconds: u64,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, ValueEnum)]
+pub enum Departures {
+    /// Random peers lose power.
+    Random,
+    /// Random peers get SIGTERM.
+    Notice,
+    /// A fifth of the peers is off on 80% of the nights and the others on 5%. They lose power.
+    Habit,
+    /// All peers of one building lose power at once.
+    Building,
+}
+
+#[derive(Debug, Args)]
+pub struct DayOptions {
+    /// The share of the peers that are laptops.
+    #[arg(long, default_value_t = 0.15)]
+    pub share: f64,
+    /// The duration.
+    #[arg(long, default_value_t = 3)]
+    pub hours: u64,
+}
