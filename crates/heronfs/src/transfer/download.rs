@@ -119,8 +119,8 @@ pub async fn download_tree(
         client.list(remote, true).err_into().map_ok(|listed| download.download_entry(listed));
     let mut summary =
         TransferSummary::collect(results.try_buffer_unordered(MAX_CONCURRENT_FILES)).await?;
-    // Writing into a directory changes its time, so directories are finished last.
-    let directories = stream::iter(download.directories.take());
+    // Writing into a directory changes its time, so directories are finished last, innermost first.
+    let directories = stream::iter(download.directories.take().into_iter().rev());
     summary
         .add_all(directories.then(|(path, entry)| download.finish_directory(path, entry)))
         .await?;
