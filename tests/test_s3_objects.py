@@ -222,3 +222,10 @@ def test_multipart_upload_is_invisible_until_complete(s3, prefix):
     for _ in range(2):
         s3.complete_multipart_upload(**upload, MultipartUpload={"Parts": parts})
     assert read_object(s3, prefix) == b"abc"
+
+
+def test_response_after_an_empty_upload_is_parsed(s3, prefix):
+    for content in [b"", b"a", b"", b"b"]:
+        response = s3.put_object(Bucket=BUCKET, Key=prefix, Body=io.BytesIO(content))
+        assert response["ETag"] == f'"{hashlib.md5(content).hexdigest()}"'
+        assert response["ResponseMetadata"]["RetryAttempts"] == 0

@@ -5,7 +5,8 @@ use std::pin::pin;
 use std::sync::Arc;
 use std::time::Duration;
 
-use hyper::body::Incoming;
+use hyper::body::{Body as _, Incoming};
+use hyper::header::{CONNECTION, EXPECT, HeaderValue};
 use hyper::server::conn::http1;
 use hyper::service::service_fn;
 use hyper_util::rt::{TokioIo, TokioTimer};
@@ -158,9 +159,18 @@ impl Server {
         &self,
         request: hyper::Request<Incoming>,
     ) -> Result<HttpResponse, HttpError> {
-        match guard::check_request(request.method(), request.uri(), request.headers()) {
-            Ok(()) => self.service.call(request_body::limit_body(request)).await,
-            Err(refusal) => error::build_response(refusal),
+        let expects_continue = request.headers().contains_key(EXPECT);
+        let has_body = !request.body().is_end_stream();
+        let mut response =
+            match guard::check_request(request.method(), request.uri(), request.headers()) {
+                Ok(()) => self.service.call(request_body::limit_body(request)).await?,
+                Err(refusal) => error::build_response(refusal)?,
+            };
+        // hyper sends "100 Continue" only when a body is read. After a final status in its place,
+        // botocore misparses the next response on the connection.
+        if expects_continue && !(has_body && response.status().is_success()) {
+            response.headers_mut().insert(CONNECTION, HeaderValue::from_static("close"));
         }
+        Ok(response)
     }
 }
