@@ -53,6 +53,8 @@ pub enum UploadFrame {
     Block(StreamId, u32),
     /// Discards an incomplete upload, and stops forwarding a complete one.
     Cancel(StreamId),
+    /// The holder that forwards the chunk to this peer skips it, and forwards to the next one.
+    Bypass(StreamId, PeerId),
 }
 
 /// A frame from a holder to the sender before it in the chain.

@@ -1,16 +1,18 @@
 //! The choice of holders for each chunk, from a segment's placement and recent failures.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::Duration;
 
 use heronfs_proto::transfer::{MAX_CHAIN_LENGTH, UploadFailure};
-use heronfs_proto::{BootTime, Contact, PeerId};
+use heronfs_proto::{BootTime, CHUNKS_PER_SEGMENT, Contact, PeerId};
 
 /// A failed holder is not chosen for this long, unless there is no other candidate.
 const FAILURE_PENALTY: Duration = Duration::from_secs(5);
 /// The same for a slow holder. It is longer because detecting one again costs a whole window.
 const SLOW_PENALTY: Duration = Duration::from_secs(30);
+/// Each change of the head makes two TCP flows compete for one link, so changes are rare.
+const CHUNKS_PER_HEAD: u32 = 16;
 
 /// The candidates for the holders of one segment.
 #[derive(Clone, Debug)]
@@ -22,7 +24,7 @@ pub struct Chain {
 impl Chain {
     /// `candidates` are in order of preference. Those after the first `target_copies` are spares.
     pub fn new(mut candidates: Vec<Contact>, target_copies: u8) -> Self {
-        let mut seen_ids = std::collections::BTreeSet::new();
+        let mut seen_ids = BTreeSet::new();
         candidates.retain(|contact| seen_ids.insert(contact.peer_id));
         let target_copies = usize::from(target_copies).min(MAX_CHAIN_LENGTH);
         Self { candidates: candidates.into(), target_copies }
@@ -52,7 +54,7 @@ impl Penalties {
 
     /// Penalizes the receiver of a slow hop, or its sender if that was slow to another one too.
     pub(crate) fn add_slow_hop(&mut self, now: BootTime, sender_id: PeerId, receiver_id: PeerId) {
-        if self.is_penalized(now, sender_id) || self.is_penalized(now, receiver_id) {
+        if self.is_penalized(now, sender_id) {
             return;
         }
         let slow_id = match self.last_slow_hop.replace((sender_id, receiver_id)) {
@@ -67,17 +69,17 @@ impl Penalties {
         self.add_failure(now, slow_id, UploadFailure::Slow);
     }
 
-    /// Returns whether `chain` has a candidate without a penalty that is not in `used_ids`.
-    pub(crate) fn has_spare(&self, now: BootTime, chain: &Chain, used_ids: &[PeerId]) -> bool {
-        let mut peer_ids = chain.candidates.iter().map(|contact| contact.peer_id);
-        peer_ids.any(|peer_id| !used_ids.contains(&peer_id) && !self.is_penalized(now, peer_id))
+    /// Counts the candidates of `chain` that have no penalty and are not in `used_ids`.
+    pub(crate) fn count_spares(&self, now: BootTime, chain: &Chain, used_ids: &[PeerId]) -> usize {
+        let peer_ids = chain.candidates.iter().map(|contact| contact.peer_id);
+        peer_ids.filter(|id| !used_ids.contains(id) && !self.is_penalized(now, *id)).count()
     }
 
     /// Returns the chain for a chunk that `stored` already hold.
     ///
-    /// The head rotates with `chunk_index`, so the writer's link carries several TCP flows, each
-    /// holder's uplink has slack, and a slow holder also appears behind a faster one, where it can
-    /// be detected. Penalized holders are used only to reach the target, and come last.
+    /// The head changes after the first chunk and then every [`CHUNKS_PER_HEAD`] chunks, so a slow
+    /// head also appears behind a faster holder, where it can be detected. Penalized holders are
+    /// used only to reach the target, and come last.
     pub(crate) fn select_holders(
         &self,
         now: BootTime,
@@ -93,7 +95,8 @@ impl Penalties {
             .partition(|contact| self.is_penalized(now, contact.peer_id));
         holders.truncate(missing_count);
         if !holders.is_empty() {
-            let head_index = chunk_index as usize % holders.len();
+            let head_index = (chunk_index % CHUNKS_PER_SEGMENT).div_ceil(CHUNKS_PER_HEAD) as usize
+                % holders.len();
             holders.rotate_left(head_index);
         }
         penalized.sort_by_key(|contact| self.expiries[&contact.peer_id]);

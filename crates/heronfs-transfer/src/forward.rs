@@ -1,14 +1,31 @@
 //! The sending half of a chain, which a writer and a forwarding holder share.
 
 use bytes::Bytes;
-use heronfs_proto::transfer::{ChunkHeader, CopyState, HolderEvent, UploadFailure};
+use heronfs_proto::transfer::{
+    ChunkHeader, CopyState, HolderEvent, MAX_CHAIN_LENGTH, UploadFailure,
+};
 use heronfs_proto::{Contact, PeerId};
 use tokio::sync::watch;
 
-use crate::hop::{HopFailed, HopPool, HopStream};
+use crate::hop::{HopFailed, HopPool};
 
-/// The verified blocks of a chunk so far. They stay in memory, so a bypass can send them again.
-pub(crate) type BlockList = watch::Receiver<Vec<Bytes>>;
+/// The inputs of a chunk that arrive while it is being sent. Both lists only grow.
+#[derive(Clone)]
+pub(crate) struct ChunkFeed {
+    /// The verified blocks so far. They stay in memory, so a bypass can send them again.
+    pub blocks: watch::Receiver<Vec<Bytes>>,
+    /// The holders that the writer no longer waits for.
+    pub bypassed_ids: watch::Receiver<Vec<PeerId>>,
+}
+
+/// Adds `peer_id` to [`ChunkFeed::bypassed_ids`], unless it is there or the list is full.
+pub(crate) fn add_bypass(bypassed_ids: &watch::Sender<Vec<PeerId>>, peer_id: PeerId) {
+    bypassed_ids.send_if_modified(|peer_ids| {
+        let is_new = peer_ids.len() < MAX_CHAIN_LENGTH && !peer_ids.contains(&peer_id);
+        peer_ids.extend(is_new.then_some(peer_id));
+        is_new
+    });
+}
 
 /// Sends a chunk to the holders in `header.downstream`, and passes their events to `on_event`.
 ///
@@ -17,7 +34,7 @@ pub(crate) type BlockList = watch::Receiver<Vec<Bytes>>;
 pub(crate) async fn forward_chunk(
     pool: &HopPool,
     mut header: ChunkHeader,
-    blocks: BlockList,
+    feed: ChunkFeed,
     mut on_event: impl FnMut(HolderEvent),
 ) {
     while !header.downstream.is_empty() {
@@ -29,12 +46,18 @@ pub(crate) async fn forward_chunk(
             }
             on_event(event);
         };
-        let _ = send_to_holder(pool, holder, header.clone(), blocks.clone(), record_event).await;
+        let result = send_to_holder(pool, holder, header.clone(), feed.clone(), record_event).await;
         if !finished_ids.contains(&holder.peer_id) {
-            let state = CopyState::Failed(UploadFailure::Unreachable);
+            let state = CopyState::Failed(result.err().unwrap_or(UploadFailure::Unreachable));
             on_event(HolderEvent { peer_id: holder.peer_id, state });
         }
         header.downstream.retain(|contact| !finished_ids.contains(&contact.peer_id));
+    }
+}
+
+impl From<HopFailed> for UploadFailure {
+    fn from(_: HopFailed) -> Self {
+        Self::Unreachable
     }
 }
 
@@ -42,37 +65,39 @@ async fn send_to_holder(
     pool: &HopPool,
     holder: Contact,
     header: ChunkHeader,
-    blocks: BlockList,
+    ChunkFeed { mut blocks, mut bypassed_ids }: ChunkFeed,
     mut on_event: impl FnMut(HolderEvent),
-) -> Result<(), HopFailed> {
-    let (stream, mut events) = pool.open_stream(holder)?;
-    let receive_events = async {
-        while let Some(event) = events.receive_event().await? {
-            on_event(event);
+) -> Result<(), UploadFailure> {
+    if bypassed_ids.borrow().contains(&holder.peer_id) {
+        return Err(UploadFailure::Slow);
+    }
+    let (stream, mut events) = pool.open_stream(holder, header)?;
+    let (mut block_count, mut bypass_count) = (0, 0);
+    loop {
+        tokio::select! {
+            biased;
+            event = events.receive_event() => match event? {
+                Some(event) => on_event(event),
+                None => break,
+            },
+            Some(peer_id) = wait_for_item(&mut bypassed_ids, bypass_count) => {
+                if peer_id == holder.peer_id {
+                    return Err(UploadFailure::Slow);
+                }
+                stream.send_bypass(peer_id);
+                bypass_count += 1;
+            }
+            Some(block) = wait_for_item(&mut blocks, block_count) => {
+                stream.send_block(block_count, block);
+                block_count += 1;
+            }
         }
-        Ok(())
-    };
-    tokio::select! {
-        biased;
-        result = receive_events => result?,
-        Err(error) = send_chunk(&stream, header, blocks) => return Err(error),
     }
     stream.finish();
     Ok(())
 }
 
-async fn send_chunk(
-    stream: &HopStream,
-    header: ChunkHeader,
-    mut blocks: BlockList,
-) -> Result<(), HopFailed> {
-    let block_count = header.digest.block_hashes.len();
-    stream.send_header(header).await?;
-    for index in 0..block_count {
-        let available = blocks.wait_for(|blocks| blocks.len() > index).await;
-        // The list closes early only if the upstream sender failed, which also drops this future.
-        let Some(block) = available.ok().map(|blocks| blocks[index].clone()) else { break };
-        stream.send_block(block).await?;
-    }
-    Ok(())
+/// Returns the item at `index` once `list` has it, or `None` if the list is closed without it.
+async fn wait_for_item<T: Clone>(list: &mut watch::Receiver<Vec<T>>, index: usize) -> Option<T> {
+    list.wait_for(|items| items.len() > index).await.ok().map(|items| items[index].clone())
 }

@@ -1,17 +1,16 @@
 //! Pooled upload connections, one for each holder, and the detection of a silent holder.
 
-use std::collections::HashMap;
-use std::io;
-use std::sync::atomic::{AtomicBool, Ordering};
+use std::collections::{BTreeMap, HashMap};
+use std::io::{self, IoSlice};
 use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
 use std::time::Duration;
 
-use bytes::{Buf, Bytes};
+use bytes::Bytes;
 use heronfs_net::{ConnectionKind, ConnectionReader, ConnectionWriter, Network};
-use heronfs_proto::Contact;
 use heronfs_proto::transfer::{
     ChunkHeader, HolderEvent, MAX_CHAIN_LENGTH, StreamId, TransferMode, UploadFrame, UploadReply,
 };
+use heronfs_proto::{Contact, PeerId};
 use tokio::io::AsyncWriteExt;
 use tokio::sync::{Notify, mpsc};
 use tokio::time::{Instant, MissedTickBehavior};
@@ -25,8 +24,8 @@ const STALL_TIMEOUT: Duration = Duration::from_millis(700);
 const DEAD_TIMEOUT: Duration = Duration::from_secs(4);
 /// A connection without uploads is closed after this long, which frees its buffers.
 const IDLE_TIMEOUT: Duration = Duration::from_secs(5);
-/// Frames queued for one connection. At the bound, senders wait in turn.
-const FRAME_QUEUE_LENGTH: usize = 16;
+/// The blocks that are written together. Larger writes cost less CPU for each byte.
+const BLOCKS_PER_WRITE: usize = 4;
 /// Each holder of a chain causes at most three events: received, stored and failed.
 const EVENT_QUEUE_LENGTH: usize = 4 * (MAX_CHAIN_LENGTH + 1);
 
@@ -46,8 +45,7 @@ pub(crate) struct HopPool {
 }
 
 struct Hop {
-    frames: mpsc::Sender<(UploadFrame, Bytes)>,
-    has_cancellations: Notify,
+    has_frames: Notify,
     state: Mutex<HopState>,
 }
 
@@ -55,8 +53,11 @@ struct HopState {
     next_stream_id: u64,
     /// Receives each event of an open stream, then `None` for its end.
     streams: HashMap<StreamId, mpsc::Sender<Option<HolderEvent>>>,
-    /// Streams whose `Begin` was queued and whose `Cancel` is not written yet.
-    cancelled_ids: Vec<StreamId>,
+    /// Frames without a payload, which overtake blocks. Each stream has a bounded number.
+    control_frames: Vec<UploadFrame>,
+    /// The unwritten blocks of open streams, by stream and index. The oldest stream goes first,
+    /// so that chunks complete one after the other.
+    blocks: BTreeMap<(StreamId, usize), Bytes>,
     /// The time of the last reply, or of the first stream after an idle period.
     last_activity: Instant,
     handshake_duration: Duration,
@@ -67,7 +68,7 @@ struct HopState {
 pub(crate) struct HopStream {
     hop: Arc<Hop>,
     stream_id: StreamId,
-    needs_cancel: AtomicBool,
+    is_ended: bool,
 }
 
 /// The events of a [`HopStream`].
@@ -79,7 +80,11 @@ impl HopPool {
     }
 
     /// Opens a stream to `holder`, connecting if necessary. Fails at once while it is stalled.
-    pub(crate) fn open_stream(&self, holder: Contact) -> Result<(HopStream, HopEvents), HopFailed> {
+    pub(crate) fn open_stream(
+        &self,
+        holder: Contact,
+        header: ChunkHeader,
+    ) -> Result<(HopStream, HopEvents), HopFailed> {
         let mut hops = lock(&self.hops);
         let hop = hops.entry(holder).or_insert_with(|| self.spawn_hop(holder));
         let mut state = lock(&hop.state);
@@ -93,35 +98,32 @@ impl HopPool {
         state.next_stream_id += 1;
         let (sender, receiver) = mpsc::channel(EVENT_QUEUE_LENGTH);
         state.streams.insert(stream_id, sender);
-        let stream = HopStream { hop: hop.clone(), stream_id, needs_cancel: false.into() };
+        state.control_frames.push(UploadFrame::Begin(stream_id, header));
+        hop.has_frames.notify_one();
+        let stream = HopStream { hop: hop.clone(), stream_id, is_ended: false };
         Ok((stream, HopEvents(receiver)))
     }
 
     fn spawn_hop(&self, holder: Contact) -> Arc<Hop> {
-        let (frames, frame_receiver) = mpsc::channel(FRAME_QUEUE_LENGTH);
         let state = Mutex::new(HopState {
             next_stream_id: 0,
             streams: HashMap::new(),
-            cancelled_ids: Vec::new(),
+            control_frames: Vec::new(),
+            blocks: BTreeMap::new(),
             last_activity: Instant::now(),
             handshake_duration: Duration::ZERO,
             is_stalled: false,
         });
-        let hop = Arc::new(Hop { frames, has_cancellations: Notify::new(), state });
-        tokio::spawn(self.clone().run_hop(holder, hop.clone(), frame_receiver));
+        let hop = Arc::new(Hop { has_frames: Notify::new(), state });
+        tokio::spawn(self.clone().run_hop(holder, hop.clone()));
         hop
     }
 
-    async fn run_hop(
-        self,
-        holder: Contact,
-        hop: Arc<Hop>,
-        frames: mpsc::Receiver<(UploadFrame, Bytes)>,
-    ) {
+    async fn run_hop(self, holder: Contact, hop: Arc<Hop>) {
         tokio::select! {
             // Replies are read first, so that a pause of this process is not taken for silence.
             biased;
-            Err(error) = self.exchange_frames(holder, &hop, frames) => {
+            Err(error) = self.exchange_frames(holder, &hop) => {
                 tracing::debug!(holder = %holder.address, %error, "upload connection failed");
                 lock(&self.hops).remove(&holder);
             }
@@ -130,12 +132,7 @@ impl HopPool {
         lock(&hop.state).streams.clear();
     }
 
-    async fn exchange_frames(
-        &self,
-        holder: Contact,
-        hop: &Hop,
-        frames: mpsc::Receiver<(UploadFrame, Bytes)>,
-    ) -> io::Result<()> {
+    async fn exchange_frames(&self, holder: Contact, hop: &Hop) -> io::Result<()> {
         let start = Instant::now();
         let connecting = self.network.connect(holder.into(), ConnectionKind::Transfer);
         let (reader, writer) = connecting.await.map_err(io::Error::other)?.into_split();
@@ -144,7 +141,7 @@ impl HopPool {
             state.handshake_duration = start.elapsed().min(STALL_TIMEOUT);
             state.record_reply();
         }
-        tokio::try_join!(hop.read_replies(reader), hop.write_frames(writer, frames)).map(drop)
+        tokio::try_join!(hop.read_replies(reader), hop.write_frames(writer)).map(drop)
     }
 
     /// Fails the streams of a stalled hop. Returns after it removes a dead or idle hop.
@@ -175,6 +172,22 @@ impl HopState {
         self.last_activity = Instant::now();
         self.is_stalled = false;
     }
+
+    /// Returns the encoded frames and the payloads of the next write.
+    fn take_frames(&mut self) -> io::Result<Vec<Bytes>> {
+        let control_frames = self.control_frames.drain(..).map(|frame| (frame, None));
+        let blocks = std::iter::from_fn(|| self.blocks.pop_first()).take(BLOCKS_PER_WRITE);
+        let block_frames = blocks
+            .map(|((id, _), block)| (UploadFrame::Block(id, block.len() as u32), Some(block)));
+        let mut pieces = Vec::new();
+        for (frame, payload) in control_frames.chain(block_frames) {
+            let mut encoded = Vec::new();
+            ConnectionWriter::encode_frame(&frame, &mut encoded)?;
+            pieces.push(encoded.into());
+            pieces.extend(payload);
+        }
+        Ok(pieces)
+    }
 }
 
 impl Hop {
@@ -196,58 +209,41 @@ impl Hop {
         }
     }
 
-    async fn write_frames(
-        &self,
-        mut writer: ConnectionWriter,
-        mut frames: mpsc::Receiver<(UploadFrame, Bytes)>,
-    ) -> io::Result<()> {
+    async fn write_frames(&self, mut writer: ConnectionWriter) -> io::Result<()> {
         writer.write_frame(&TransferMode::Upload).await?;
-        let (mut batch, mut encoded) = (Vec::new(), Vec::new());
         loop {
-            tokio::select! {
-                _ = frames.recv_many(&mut batch, FRAME_QUEUE_LENGTH) => {}
-                () = self.has_cancellations.notified() => {}
+            let pieces = lock(&self.state).take_frames()?;
+            if pieces.is_empty() {
+                writer.flush().await?;
+                self.has_frames.notified().await;
+                continue;
             }
-            // A `Cancel` must follow its `Begin`, which may still be in the queue.
-            let cancelled_ids = std::mem::take(&mut lock(&self.state).cancelled_ids);
-            if !cancelled_ids.is_empty() {
-                batch.extend(std::iter::from_fn(|| frames.try_recv().ok()));
-                batch.extend(
-                    cancelled_ids.into_iter().map(|id| (UploadFrame::Cancel(id), Bytes::new())),
-                );
-            }
-            for (frame, payload) in batch.drain(..) {
-                ConnectionWriter::encode_frame(&frame, &mut encoded)?;
-                if !payload.is_empty() {
-                    writer.write_all_buf(&mut Buf::chain(encoded.as_slice(), payload)).await?;
-                    encoded.clear();
+            let mut slices: Vec<_> = pieces.iter().map(|piece| IoSlice::new(piece)).collect();
+            let mut unwritten = slices.as_mut_slice();
+            while !unwritten.is_empty() {
+                match writer.write_vectored(unwritten).await? {
+                    0 => return Err(io::ErrorKind::WriteZero.into()),
+                    byte_count => IoSlice::advance_slices(&mut unwritten, byte_count),
                 }
             }
-            writer.write_all(&encoded).await?;
-            encoded.clear();
-            writer.flush().await?;
         }
     }
 }
 
 impl HopStream {
-    pub(crate) async fn send_header(&self, header: ChunkHeader) -> Result<(), HopFailed> {
-        self.send_frame(UploadFrame::Begin(self.stream_id, header), Bytes::new()).await?;
-        self.needs_cancel.store(true, Ordering::Relaxed);
-        Ok(())
+    pub(crate) fn send_block(&self, index: usize, block: Bytes) {
+        lock(&self.hop.state).blocks.insert((self.stream_id, index), block);
+        self.hop.has_frames.notify_one();
     }
 
-    pub(crate) async fn send_block(&self, block: Bytes) -> Result<(), HopFailed> {
-        self.send_frame(UploadFrame::Block(self.stream_id, block.len() as u32), block).await
-    }
-
-    async fn send_frame(&self, frame: UploadFrame, payload: Bytes) -> Result<(), HopFailed> {
-        self.hop.frames.send((frame, payload)).await.map_err(|_| HopFailed)
+    pub(crate) fn send_bypass(&self, peer_id: PeerId) {
+        lock(&self.hop.state).control_frames.push(UploadFrame::Bypass(self.stream_id, peer_id));
+        self.hop.has_frames.notify_one();
     }
 
     /// Records that the holder ended the stream, so there is nothing to cancel.
     pub(crate) fn finish(mut self) {
-        *self.needs_cancel.get_mut() = false;
+        self.is_ended = true;
     }
 }
 
@@ -255,9 +251,11 @@ impl Drop for HopStream {
     fn drop(&mut self) {
         let mut state = lock(&self.hop.state);
         state.streams.remove(&self.stream_id);
-        if *self.needs_cancel.get_mut() {
-            state.cancelled_ids.push(self.stream_id);
-            self.hop.has_cancellations.notify_one();
+        let own_blocks = (self.stream_id, 0)..(self.stream_id, usize::MAX);
+        state.blocks.extract_if(own_blocks, |_, _| true).for_each(drop);
+        if !self.is_ended {
+            state.control_frames.push(UploadFrame::Cancel(self.stream_id));
+            self.hop.has_frames.notify_one();
         }
     }
 }

@@ -12,7 +12,7 @@ mod chain;
 mod digest;
 mod forward;
 mod hop;
-mod progress;
+mod monitor;
 mod server;
 mod uploader;
 

@@ -17,7 +17,7 @@ use tokio::sync::{OwnedSemaphorePermit, Semaphore, mpsc, watch};
 use tokio_util::sync::{CancellationToken, DropGuard};
 
 use crate::digest::BlockVerifier;
-use crate::forward::{BlockList, forward_chunk};
+use crate::forward::{ChunkFeed, add_bypass, forward_chunk};
 use crate::hop::{HEARTBEAT_INTERVAL, HopPool, lock};
 
 /// The bytes of all uploads in progress. At the bound, an upload fails with `Busy`.
@@ -63,6 +63,7 @@ pub struct UploadServer<S> {
 struct OpenStream {
     /// Present until the last block has arrived.
     receiving: Option<(BlockVerifier, watch::Sender<Vec<Bytes>>)>,
+    bypassed_ids: watch::Sender<Vec<PeerId>>,
     _stop_forwarding: DropGuard,
 }
 
@@ -203,6 +204,11 @@ impl<S: ChunkSink> UploadServer<S> {
                 session.handle_block(stream_id, block);
             }
             UploadFrame::Cancel(stream_id) => session.end_stream(stream_id),
+            UploadFrame::Bypass(stream_id, peer_id) => {
+                if let Some(stream) = lock(&session.streams).get(&stream_id) {
+                    add_bypass(&stream.bypassed_ids, peer_id);
+                }
+            }
         }
         Ok(())
     }
@@ -227,9 +233,11 @@ impl<S: ChunkSink> UploadServer<S> {
         header.capability = Capability::default();
         header.downstream.retain(|holder| holder.peer_id != self.local_id);
         let (block_sender, blocks) = watch::channel(Vec::new());
+        let (bypass_sender, bypassed_ids) = watch::channel(Vec::new());
         let cancellation = CancellationToken::new();
         let stream = OpenStream {
             receiving: Some((verifier, block_sender)),
+            bypassed_ids: bypass_sender,
             _stop_forwarding: cancellation.clone().drop_guard(),
         };
         lock(&session.streams).insert(stream_id, stream);
@@ -241,7 +249,7 @@ impl<S: ChunkSink> UploadServer<S> {
             cancellation,
             _permit: permit,
         };
-        tokio::spawn(task.run(header, blocks));
+        tokio::spawn(task.run(header, ChunkFeed { blocks, bypassed_ids }));
         Ok(())
     }
 }
@@ -257,11 +265,12 @@ struct StreamTask<S> {
 }
 
 impl<S: ChunkSink> StreamTask<S> {
-    async fn run(self, header: ChunkHeader, mut blocks: BlockList) {
+    async fn run(self, header: ChunkHeader, feed: ChunkFeed) {
+        let mut blocks = feed.blocks.clone();
         let (chunk_id, digest) = (header.chunk_id, header.digest.clone());
         let relay_event =
             |event| self.session.send_reply(UploadReply::Event(self.stream_id, event));
-        let forwarding = forward_chunk(&self.pool, header, blocks.clone(), relay_event);
+        let forwarding = forward_chunk(&self.pool, header, feed, relay_event);
         let receiving = async {
             let block_count = digest.block_hashes.len();
             let blocks = blocks.wait_for(|blocks| blocks.len() == block_count).await.ok()?.clone();

@@ -9,18 +9,14 @@ use heronfs_proto::transfer::{ChunkDigest, ChunkHeader, CopyState, HolderEvent, 
 use heronfs_proto::{BLOCK_BYTES, BootTime, Capability, ChunkId, Contact, Hash, MIN_COPIES};
 use tokio::sync::{Semaphore, watch};
 
-use crate::chain::{Chain, Penalties};
-use crate::forward::{BlockList, forward_chunk};
+use crate::chain::Chain;
+use crate::forward::{ChunkFeed, add_bypass, forward_chunk};
 use crate::hop::{HEARTBEAT_INTERVAL, HopPool, lock};
-use crate::progress::{ChunkProgress, Lag};
+use crate::monitor::ChainMonitor;
 
-/// The bytes that may be on the writer's own link. Chunks beyond this wait in order, so that they
-/// finish one after the other and the window never drains at once.
+/// The bytes that may be on the writer's own link. Further chunks wait, and choose their holders
+/// only when they start.
 const TRANSMIT_WINDOW_BYTES: usize = 12 << 20;
-/// A holder is never considered slow before it lags by this much. Each retry doubles it.
-const MIN_LAG: Duration = Duration::from_millis(500);
-/// An attempt ends after this much lag even if there is no other holder to try.
-const MAX_LAG: Duration = Duration::from_secs(20);
 /// The delay before each attempt at one chunk.
 const ATTEMPT_DELAYS_MS: [u64; 5] = [0, 0, 100, 400, 1000];
 
@@ -65,9 +61,7 @@ pub struct Uploader(Arc<UploaderState>);
 struct UploaderState {
     pool: HopPool,
     transmit_window: Semaphore,
-    penalties: Mutex<Penalties>,
-    /// The moving average of the head duration, and the length of the chunks that it describes.
-    typical_head: Mutex<Option<(Duration, u32)>>,
+    monitor: Mutex<ChainMonitor>,
 }
 
 /// The results of the attempts at one chunk.
@@ -83,8 +77,7 @@ impl Uploader {
         Self(Arc::new(UploaderState {
             pool: HopPool::new(network),
             transmit_window: Semaphore::new(TRANSMIT_WINDOW_BYTES),
-            penalties: Mutex::default(),
-            typical_head: Mutex::default(),
+            monitor: Mutex::default(),
         }))
     }
 
@@ -102,12 +95,11 @@ impl Uploader {
         let digest = ChunkDigest { length: data.len() as u32, block_hashes };
         let header = ChunkHeader { chunk_id, digest, capability, downstream: Vec::new() };
         let mut outcome = Outcome::default();
-        for (delay_ms, attempt_index) in ATTEMPT_DELAYS_MS.into_iter().zip(0..) {
+        for delay_ms in ATTEMPT_DELAYS_MS {
             if delay_ms > 0 {
                 tokio::time::sleep(Duration::from_millis(delay_ms)).await;
             }
-            let min_lag = MIN_LAG * (1 << attempt_index);
-            self.0.run_attempt(chain, header.clone(), blocks.clone(), min_lag, &mut outcome).await;
+            self.0.run_attempt(chain, header.clone(), blocks.clone(), &mut outcome).await;
             if outcome.stored.len() >= MIN_COPIES.into() {
                 return Ok(outcome.stored);
             }
@@ -129,111 +121,47 @@ impl UploaderState {
         &self,
         chain: &Chain,
         mut header: ChunkHeader,
-        blocks: BlockList,
-        min_lag: Duration,
+        blocks: watch::Receiver<Vec<Bytes>>,
         outcome: &mut Outcome,
     ) {
-        let length = header.digest.length;
+        let (chunk_index, length) = (header.chunk_id.index, header.digest.length);
         // A chunk never takes the whole window, so the link stays busy between two chunks.
         let permit_count = length.min(TRANSMIT_WINDOW_BYTES as u32 / 3);
         let mut transmit_permit = self.transmit_window.acquire_many(permit_count).await.ok();
-        let start = BootTime::now();
-        let chunk_index = header.chunk_id.index;
-        header.downstream =
-            lock(&self.penalties).select_holders(start, chain, chunk_index, &outcome.stored);
-        let used_ids: Vec<_> =
-            header.downstream.iter().chain(&outcome.stored).map(|holder| holder.peer_id).collect();
-        let progress = Mutex::new(ChunkProgress::new(start, &header.downstream));
+        let stored = std::mem::take(&mut outcome.stored);
+        let attempt = lock(&self.monitor).begin_attempt(
+            BootTime::now(),
+            chain,
+            (chunk_index, length),
+            stored,
+        );
+        header.downstream = attempt.list_holders().collect();
+        let attempt = Mutex::new(attempt);
+        let (bypass_sender, bypassed_ids) = watch::channel(Vec::new());
 
         let handle_event = |event: HolderEvent| {
-            let (now, mut progress) = (BootTime::now(), lock(&progress));
-            progress.handle_event(now, event);
+            let mut attempt = lock(&attempt);
+            lock(&self.monitor).handle_event(BootTime::now(), &mut attempt, event);
+            transmit_permit.take_if(|_| attempt.is_transmitted());
             if let CopyState::Failed(failure) = event.state {
-                tracing::debug!(peer_id = %event.peer_id, %failure, "holder did not store a chunk");
-                lock(&self.penalties).add_failure(now, event.peer_id, failure);
+                tracing::debug!(chunk_index, peer_id = %event.peer_id, %failure, "holder did not store a chunk");
                 outcome.failures.push(failure);
             }
-            if let Some(duration) = progress.head_duration()
-                && transmit_permit.take().is_some()
-            {
-                self.record_head_duration(duration, length);
-            }
         };
-        let wait_for_lag = async {
+        let bypass_slow_holders = async {
             loop {
                 tokio::time::sleep(HEARTBEAT_INTERVAL).await;
-                let (now, progress) = (BootTime::now(), lock(&progress));
-                let stored_count = outcome.stored.len() + progress.list_stored().count();
-                let has_spare = lock(&self.penalties).has_spare(now, chain, &used_ids);
-                let attempt = Attempt { length, min_lag, stored_count, has_spare };
-                if self.should_end_attempt(now, &progress, attempt) {
-                    return;
-                }
+                let attempt = lock(&attempt);
+                let peer_ids = lock(&self.monitor).check_attempt(BootTime::now(), chain, &attempt);
+                peer_ids.into_iter().for_each(|peer_id| add_bypass(&bypass_sender, peer_id));
             }
         };
+        let feed = ChunkFeed { blocks, bypassed_ids };
         tokio::select! {
             biased;
-            () = forward_chunk(&self.pool, header, blocks, handle_event) => {}
-            () = wait_for_lag => outcome.failures.push(UploadFailure::Slow),
+            () = forward_chunk(&self.pool, header, feed, handle_event) => {}
+            () = bypass_slow_holders => {}
         }
-        outcome.stored.extend(lock(&progress).list_stored());
+        outcome.stored = lock(&attempt).list_stored().collect();
     }
-
-    /// Penalizes a holder that lags, and returns whether to stop waiting for it.
-    fn should_end_attempt(
-        &self,
-        now: BootTime,
-        progress: &ChunkProgress,
-        attempt: Attempt,
-    ) -> bool {
-        let is_safe = attempt.stored_count >= MIN_COPIES.into();
-        let mut penalties = lock(&self.penalties);
-        if is_safe && progress.list_pending().all(|peer_id| penalties.is_penalized(now, peer_id)) {
-            return true;
-        }
-        let typical_head = lock(&self.typical_head).filter(|(_, length)| *length >= attempt.length);
-        let typical_duration = typical_head.map(|(duration, _)| duration);
-        match progress.find_lag(now, attempt.min_lag, typical_duration) {
-            None => return false,
-            Some(Lag::Link { sender_id, receiver_id }) if is_safe || attempt.has_spare => {
-                tracing::debug!(%receiver_id, "holder lags behind its sender");
-                match sender_id {
-                    Some(sender_id) => penalties.add_slow_hop(now, sender_id, receiver_id),
-                    None => penalties.add_failure(now, receiver_id, UploadFailure::Slow),
-                }
-                return true;
-            }
-            // If the disks of most holders lag, other holders are unlikely to be faster.
-            Some(Lag::Disk(peer_ids)) if is_safe => {
-                for peer_id in peer_ids {
-                    penalties.add_failure(now, peer_id, UploadFailure::Disk);
-                }
-                return true;
-            }
-            Some(_) => {}
-        }
-        let is_stuck = progress.find_lag(now, MAX_LAG, Some(MAX_LAG)).is_some();
-        for peer_id in progress.list_pending().filter(|_| is_stuck) {
-            penalties.add_failure(now, peer_id, UploadFailure::Slow);
-        }
-        is_stuck
-    }
-
-    fn record_head_duration(&self, duration: Duration, length: u32) {
-        let mut typical_head = lock(&self.typical_head);
-        *typical_head = Some(match *typical_head {
-            Some((average, typical_length)) if typical_length >= length => {
-                ((3 * average + duration) / 4, typical_length)
-            }
-            _ => (duration, length),
-        });
-    }
-}
-
-#[derive(Clone, Copy)]
-struct Attempt {
-    length: u32,
-    min_lag: Duration,
-    stored_count: usize,
-    has_spare: bool,
 }

@@ -1,0 +1,294 @@
+//! The writer's view of its chains, and the detection of slow holders. It is sans-IO.
+//!
+//! The yardstick is the *head duration*: the time from the start of a chunk until the first holder
+//! has received it, which is about three chunk times on the writer's link.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use heronfs_proto::transfer::{CopyState, HolderEvent, UploadFailure};
+use heronfs_proto::{BootTime, Contact, MIN_COPIES, PeerId};
+
+use crate::chain::{Chain, Penalties};
+
+/// A holder is never considered slow before a chunk has waited this long for it.
+const MIN_LAG: Duration = Duration::from_millis(600);
+/// A holder that still completes chunks is slow only if its backlog exceeds this many head
+/// durations. A smaller one is left by every bypass, and costs the writer nothing.
+const BACKLOG_FACTOR: u32 = 4;
+/// A head is expected to take at most this many times as long as recent heads did.
+const HEAD_FACTOR: u32 = 2;
+/// A chunk that waits this long for a holder skips it, even if the write then fails.
+const MAX_LAG: Duration = Duration::from_secs(20);
+
+/// One chunk on one chain.
+pub(crate) struct Attempt {
+    holders: Vec<(Contact, Option<CopyState>)>,
+    /// The holders that stored the chunk in earlier attempts.
+    earlier_holders: Vec<Contact>,
+    length: u32,
+    start: BootTime,
+    last_event: BootTime,
+    head_duration: Option<Duration>,
+}
+
+impl Attempt {
+    pub(crate) fn list_holders(&self) -> impl Iterator<Item = Contact> {
+        self.holders.iter().map(|(contact, _)| *contact)
+    }
+
+    /// Returns whether the chunk has left the writer's link.
+    pub(crate) fn is_transmitted(&self) -> bool {
+        self.head_duration.is_some()
+    }
+
+    /// Returns the holders that have stored the chunk, in this or an earlier attempt.
+    pub(crate) fn list_stored(&self) -> impl Iterator<Item = Contact> {
+        let stored = self.holders.iter().filter(|(_, state)| *state == Some(CopyState::Stored));
+        stored.map(|(contact, _)| *contact).chain(self.earlier_holders.iter().copied())
+    }
+
+    fn list_pending(&self) -> impl Iterator<Item = PeerId> {
+        let is_pending = |state| matches!(state, None | Some(CopyState::Received));
+        self.holders.iter().filter(move |(_, state)| is_pending(*state)).map(|(it, _)| it.peer_id)
+    }
+
+    /// Returns the first holder that has not received the chunk, and the holder that sends to it.
+    fn find_open_hop(&self) -> Option<(Option<PeerId>, PeerId)> {
+        let mut sender_id = None;
+        for (contact, state) in &self.holders {
+            match state {
+                None => return Some((sender_id, contact.peer_id)),
+                Some(CopyState::Failed(_)) => {}
+                Some(_) => sender_id = Some(contact.peer_id),
+            }
+        }
+        None
+    }
+}
+
+/// What a writer has learned about holders from all its chunks.
+#[derive(Default)]
+pub(crate) struct ChainMonitor {
+    penalties: Penalties,
+    /// The last time at which each holder received a whole chunk, within [`MAX_LAG`].
+    receipt_times: BTreeMap<PeerId, BootTime>,
+    /// The moving average of the head duration, and the length of the chunks that it describes.
+    typical_head: Option<(Duration, u32)>,
+}
+
+impl ChainMonitor {
+    /// Chooses the holders of a chunk that `earlier_holders` already store.
+    pub(crate) fn begin_attempt(
+        &mut self,
+        now: BootTime,
+        chain: &Chain,
+        (chunk_index, length): (u32, u32),
+        earlier_holders: Vec<Contact>,
+    ) -> Attempt {
+        self.receipt_times.retain(|_, time| now - *time < MAX_LAG);
+        let holders = self.penalties.select_holders(now, chain, chunk_index, &earlier_holders);
+        let holders = holders.into_iter().map(|contact| (contact, None)).collect();
+        Attempt {
+            holders,
+            earlier_holders,
+            length,
+            start: now,
+            last_event: now,
+            head_duration: None,
+        }
+    }
+
+    /// Applies `event`. A holder that is not in the chain is ignored, and `Stored` is final.
+    pub(crate) fn handle_event(
+        &mut self,
+        now: BootTime,
+        attempt: &mut Attempt,
+        event: HolderEvent,
+    ) {
+        let holder = attempt.holders.iter_mut().find(|(it, _)| it.peer_id == event.peer_id);
+        let Some((_, state)) = holder.filter(|(_, state)| *state != Some(CopyState::Stored)) else {
+            return;
+        };
+        *state = Some(event.state);
+        attempt.last_event = now;
+        match event.state {
+            CopyState::Failed(failure) => {
+                attempt.start = now;
+                // A bypass only confirms this writer's own verdict, and must not prolong it.
+                if failure != UploadFailure::Slow {
+                    self.penalties.add_failure(now, event.peer_id, failure);
+                }
+            }
+            CopyState::Received => {
+                self.receipt_times.insert(event.peer_id, now);
+                if attempt.head_duration.is_none() {
+                    attempt.head_duration = Some(now - attempt.start);
+                    self.record_head_duration(now - attempt.start, attempt.length);
+                }
+            }
+            CopyState::Stored => {}
+        }
+    }
+
+    fn record_head_duration(&mut self, duration: Duration, length: u32) {
+        self.typical_head = Some(match self.typical_head {
+            Some((average, typical_length)) if typical_length >= length => {
+                ((3 * average + duration) / 4, typical_length)
+            }
+            _ => (duration, length),
+        });
+    }
+
+    /// Penalizes a holder that delays `attempt`, and returns the holders to bypass.
+    pub(crate) fn check_attempt(
+        &mut self,
+        now: BootTime,
+        chain: &Chain,
+        attempt: &Attempt,
+    ) -> Vec<PeerId> {
+        let lag = now - attempt.last_event;
+        if lag > MAX_LAG.max(BACKLOG_FACTOR * self.typical_head.unwrap_or_default().0) {
+            let blocking_ids: Vec<_> = match attempt.find_open_hop() {
+                Some((_, receiver_id)) => vec![receiver_id],
+                None => attempt.list_pending().collect(),
+            };
+            blocking_ids
+                .iter()
+                .for_each(|id| self.penalties.add_failure(now, *id, UploadFailure::Slow));
+            return blocking_ids;
+        }
+        self.penalize_slow_holder(now, attempt);
+        let (penalized_ids, other_ids): (Vec<_>, Vec<_>) =
+            attempt.list_pending().partition(|id| self.penalties.is_penalized(now, *id));
+        let used_ids: Vec<_> =
+            attempt.list_holders().chain(attempt.list_stored()).map(|it| it.peer_id).collect();
+        let spare_count = self.penalties.count_spares(now, chain, &used_ids);
+        let possible_count = attempt.list_stored().count() + other_ids.len() + spare_count;
+        if possible_count >= MIN_COPIES.into() { penalized_ids } else { Vec::new() }
+    }
+
+    fn penalize_slow_holder(&mut self, now: BootTime, attempt: &Attempt) {
+        let typical_head = self.typical_head.filter(|(_, length)| *length >= attempt.length);
+        let expected = match (attempt.head_duration, typical_head) {
+            (Some(duration), typical) => duration.max(typical.unwrap_or_default().0),
+            (None, Some((duration, _))) => HEAD_FACTOR * duration,
+            (None, None) => return,
+        };
+        let (lag, threshold) = (now - attempt.last_event, expected.max(MIN_LAG));
+        if lag < threshold {
+            return;
+        }
+        let Some((sender_id, receiver_id)) = attempt.find_open_hop() else {
+            // If the disks of most holders lag, other holders are unlikely to be faster.
+            if attempt.list_stored().count() >= MIN_COPIES.into() {
+                let add_penalty = |id| self.penalties.add_failure(now, id, UploadFailure::Disk);
+                attempt.list_pending().for_each(add_penalty);
+            }
+            return;
+        };
+        let is_progressing =
+            self.receipt_times.get(&receiver_id).is_some_and(|time| now - *time < threshold);
+        let is_tolerated = is_progressing && lag < MIN_LAG.max(BACKLOG_FACTOR * expected);
+        if is_tolerated || self.penalties.is_penalized(now, receiver_id) {
+            return;
+        }
+        tracing::debug!(?lag, is_progressing, ?sender_id, %receiver_id, "holder lags behind its sender");
+        match sender_id {
+            Some(sender_id) => self.penalties.add_slow_hop(now, sender_id, receiver_id),
+            None => {
+                self.penalties.add_failure(now, receiver_id, UploadFailure::Slow);
+                // The writer's own link may be the cause, so the next head gets more time.
+                self.typical_head = typical_head.map(|(duration, length)| (2 * duration, length));
+            }
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use CopyState::{Received, Stored};
+
+    use super::*;
+    use crate::chain::tests::build_contact;
+
+    fn get_time(seconds: u64) -> BootTime {
+        BootTime::ZERO + Duration::from_secs(seconds)
+    }
+
+    struct Writer {
+        monitor: ChainMonitor,
+        chain: Chain,
+    }
+
+    impl Writer {
+        fn new(candidate_count: u128) -> Self {
+            let chain = Chain::new((0..candidate_count).map(build_contact).collect(), 4);
+            Self { monitor: ChainMonitor::default(), chain }
+        }
+
+        /// Starts a chunk at second `start`, whose first holders reach `states` 2 s later.
+        fn send_chunk(&mut self, start: u64, states: &[CopyState]) -> Attempt {
+            let mut attempt =
+                self.monitor.begin_attempt(get_time(start), &self.chain, (0, 1), vec![]);
+            for (final_state, id) in states.iter().zip(0..) {
+                for state in [Received, *final_state] {
+                    let event = HolderEvent { peer_id: PeerId(id), state };
+                    self.monitor.handle_event(get_time(start + 2), &mut attempt, event);
+                }
+            }
+            attempt
+        }
+
+        fn list_bypassed(&mut self, second: u64, attempt: &Attempt) -> Vec<u128> {
+            let peer_ids = self.monitor.check_attempt(get_time(second), &self.chain, attempt);
+            peer_ids.into_iter().map(|peer_id| peer_id.0).collect()
+        }
+    }
+
+    #[test]
+    fn holder_that_completes_nothing_for_a_head_duration_is_bypassed() {
+        let mut writer = Writer::new(4);
+        let attempt = writer.send_chunk(0, &[Stored, Received]);
+        assert_eq!(writer.list_bypassed(3, &attempt), []);
+        assert_eq!(writer.list_bypassed(4, &attempt), [2]);
+    }
+
+    #[test]
+    fn holder_that_completes_other_chunks_may_have_a_backlog() {
+        let mut writer = Writer::new(4);
+        let attempt = writer.send_chunk(0, &[Stored, Stored]);
+        for (second, expected) in [(5, vec![]), (9, vec![]), (10, vec![2])] {
+            writer.send_chunk(second - 2, &[Stored; 4]);
+            assert_eq!(writer.list_bypassed(second, &attempt), expected);
+        }
+    }
+
+    #[test]
+    fn head_is_slow_only_in_comparison_with_other_heads() {
+        let mut writer = Writer::new(4);
+        let first_attempt = writer.send_chunk(0, &[]);
+        assert_eq!(writer.list_bypassed(9, &first_attempt), []);
+        writer.send_chunk(10, &[Stored; 4]);
+        let attempt = writer.send_chunk(20, &[]);
+        assert_eq!(writer.list_bypassed(23, &attempt), []);
+        assert_eq!(writer.list_bypassed(24, &attempt), [0]);
+    }
+
+    #[test]
+    fn slow_disk_is_bypassed_only_once_three_copies_are_stored() {
+        let mut writer = Writer::new(6);
+        let attempt = writer.send_chunk(0, &[Stored, Received, Stored, Received]);
+        assert_eq!(writer.list_bypassed(9, &attempt), []);
+        let attempt = writer.send_chunk(0, &[Stored, Received, Stored, Stored]);
+        assert_eq!(writer.list_bypassed(9, &attempt), [1]);
+    }
+
+    #[test]
+    fn slow_holder_that_is_needed_for_three_copies_gets_a_long_timeout() {
+        let mut writer = Writer::new(3);
+        let attempt = writer.send_chunk(0, &[Stored, Stored]);
+        assert_eq!(writer.list_bypassed(20, &attempt), []);
+        assert_eq!(writer.list_bypassed(23, &attempt), [2]);
+    }
+}
