@@ -54,9 +54,6 @@ impl Penalties {
 
     /// Penalizes the receiver of a slow hop, or its sender if that was slow to another one too.
     pub(crate) fn add_slow_hop(&mut self, now: BootTime, sender_id: PeerId, receiver_id: PeerId) {
-        if self.is_penalized(now, sender_id) {
-            return;
-        }
         let slow_id = match self.last_slow_hop.replace((sender_id, receiver_id)) {
             Some((last_sender_id, last_receiver_id))
                 if last_sender_id == sender_id && last_receiver_id != receiver_id =>

@@ -73,7 +73,8 @@ pub(crate) struct ChainMonitor {
     penalties: Penalties,
     /// The last time at which each holder received a whole chunk, within [`MAX_LAG`].
     receipt_times: BTreeMap<PeerId, BootTime>,
-    /// The moving average of the head duration, and the length of the chunks that it describes.
+    /// The decaying maximum of the head duration, and the length of the chunks that it describes.
+    /// An average would shrink while a full window leaves the writer's link half empty.
     typical_head: Option<(Duration, u32)>,
 }
 
@@ -133,8 +134,8 @@ impl ChainMonitor {
 
     fn record_head_duration(&mut self, duration: Duration, length: u32) {
         self.typical_head = Some(match self.typical_head {
-            Some((average, typical_length)) if typical_length >= length => {
-                ((3 * average + duration) / 4, typical_length)
+            Some((typical_duration, typical_length)) if typical_length >= length => {
+                (duration.max(typical_duration * 15 / 16), typical_length)
             }
             _ => (duration, length),
         });
@@ -159,8 +160,11 @@ impl ChainMonitor {
             return blocking_ids;
         }
         self.penalize_slow_holder(now, attempt);
-        let (penalized_ids, other_ids): (Vec<_>, Vec<_>) =
+        let (mut penalized_ids, other_ids): (Vec<_>, Vec<_>) =
             attempt.list_pending().partition(|id| self.penalties.is_penalized(now, *id));
+        // A holder with a slow uplink has stored the chunk, and still delays those behind it.
+        let sender_id = attempt.find_open_hop().and_then(|(sender_id, _)| sender_id);
+        penalized_ids.extend(sender_id.filter(|id| self.penalties.is_penalized(now, *id)));
         let used_ids: Vec<_> =
             attempt.list_holders().chain(attempt.list_stored()).map(|it| it.peer_id).collect();
         let spare_count = self.penalties.count_spares(now, chain, &used_ids);
@@ -190,7 +194,11 @@ impl ChainMonitor {
         let is_progressing =
             self.receipt_times.get(&receiver_id).is_some_and(|time| now - *time < threshold);
         let is_tolerated = is_progressing && lag < MIN_LAG.max(BACKLOG_FACTOR * expected);
-        if is_tolerated || self.penalties.is_penalized(now, receiver_id) {
+        let is_known = sender_id
+            .into_iter()
+            .chain([receiver_id])
+            .any(|id| self.penalties.is_penalized(now, id));
+        if is_tolerated || is_known {
             return;
         }
         tracing::debug!(?lag, is_progressing, ?sender_id, %receiver_id, "holder lags behind its sender");
@@ -262,6 +270,17 @@ mod tests {
             writer.send_chunk(second - 2, &[Stored; 4]);
             assert_eq!(writer.list_bypassed(second, &attempt), expected);
         }
+    }
+
+    #[test]
+    fn sender_is_bypassed_after_two_of_its_receivers_lag() {
+        let mut writer = Writer::new(6);
+        let mut attempt = writer.send_chunk(0, &[Stored, Stored]);
+        assert_eq!(writer.list_bypassed(4, &attempt), [2]);
+        let event =
+            HolderEvent { peer_id: PeerId(2), state: CopyState::Failed(UploadFailure::Slow) };
+        writer.monitor.handle_event(get_time(4), &mut attempt, event);
+        assert_eq!(writer.list_bypassed(6, &attempt), [1]);
     }
 
     #[test]

@@ -179,6 +179,10 @@ impl ChunkSink for DataPlane {
     }
 
     async fn wait_for_bandwidth(&self, byte_count: usize) {
-        self.limiter.wait_for_bandwidth(Direction::Receive, byte_count).await;
+        // The block is forwarded as soon as it is received, so it counts in both directions.
+        tokio::join!(
+            self.limiter.wait_for_bandwidth(Direction::Receive, byte_count),
+            self.limiter.wait_for_bandwidth(Direction::Send, byte_count),
+        );
     }
 }

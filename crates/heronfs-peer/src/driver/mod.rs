@@ -15,6 +15,7 @@ mod host;
 mod host_monitor;
 mod index_thread;
 mod limiter;
+mod memory;
 mod metrics;
 mod pull;
 mod pull_source;
@@ -156,6 +157,7 @@ async fn run_peer(
     forward_signals(&plane.core).map_err(PeerError::Runtime)?;
     tokio::spawn(accept_connections(listener, pool.clone(), servers, bulk.clone()));
     bulk.spawn(state.clone().run(disk));
+    bulk.spawn(memory::run_memory_release());
     bulk.spawn(scrub::run_background_scrub(plane.clone(), state.clone(), config.scrub_period));
     let config = Arc::new(config);
     let monitor = HostMonitor { config, plane: plane.clone(), state: state.clone(), bound_address };
