@@ -10,6 +10,7 @@ import boto3
 import pytest
 
 from local_cluster import ACCESS_KEY, SECRET_KEY, start_cluster
+from mount_helpers import create_directory
 
 
 @pytest.fixture(scope="session")
@@ -64,3 +65,17 @@ def s3(s3_endpoint):
 def prefix():
     """A name in /data that no other test uses."""
     return uuid.uuid4().hex
+
+
+@pytest.fixture
+def directory(cluster, mount, prefix):
+    """An empty directory on the mount."""
+    return create_directory(cluster, mount, prefix)
+
+
+@pytest.fixture(scope="session")
+def second_mount(cluster):
+    """The root of a mount in another process, which shares no cache with `mount`."""
+    mount_point = cluster.directory / "second-mount"
+    with cluster.start_mount(mount_point):
+        yield mount_point

@@ -220,7 +220,7 @@ impl InodeTable {
         let inode = self.inodes.get(&number)?;
         let is_pending =
             inode.entry.is_none() && !inode.is_removed && inode.get_dirty_draft().is_some();
-        let name = inode.path.path.strip_prefix(&directory.path)?;
+        let name = inode.path.path.strip_prefix(&directory.path).filter(|name| !name.is_empty())?;
         (is_pending && inode.path.volume == directory.volume && !name.contains('/')).then_some(name)
     }
 }
