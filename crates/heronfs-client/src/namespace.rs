@@ -65,18 +65,26 @@ impl Client {
     ) -> impl Stream<Item = Result<ListedEntry>> + Send + Unpin + use<> {
         let (client, directory) = (self.clone(), directory.clone());
         flatten_pages(move |start_after: Option<String>| {
-            let (client, volume) = (client.clone(), directory.volume.clone());
-            let query = Query::List {
-                directory: directory.path.clone(),
-                name_prefix: String::new(),
-                start_after: start_after.unwrap_or_default(),
-                is_recursive,
-                limit: MAX_PAGE_LENGTH as u32,
-            };
-            async move {
-                expect_reply!(client.query(&volume, query).await?, Reply::Listing(page) => page)
-            }
+            let (client, directory) = (client.clone(), directory.clone());
+            async move { client.list_page(&directory, is_recursive, start_after).await }
         })
+    }
+
+    /// Returns the page of [`Self::list`] that follows `start_after`, the cursor of the previous one.
+    pub async fn list_page(
+        &self,
+        directory: &RemotePath,
+        is_recursive: bool,
+        start_after: Option<String>,
+    ) -> Result<Page<ListedEntry, String>> {
+        let query = Query::List {
+            directory: directory.path.clone(),
+            name_prefix: String::new(),
+            start_after: start_after.unwrap_or_default(),
+            is_recursive,
+            limit: MAX_PAGE_LENGTH as u32,
+        };
+        expect_reply!(self.query(&directory.volume, query).await?, Reply::Listing(page) => page)
     }
 
     /// Lists the current version of the file `path`, then the versions that were replaced or

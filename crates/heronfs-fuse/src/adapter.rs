@@ -21,8 +21,11 @@ use tokio::runtime::Handle;
 use crate::errno::Result;
 use crate::operations::{Caller, FileSystem};
 
-/// The kernel caches nothing: a paused daemon or a suspended host could not invalidate it in time.
+/// The kernel caches no attributes and no names of files: a paused daemon or a suspended host could
+/// not invalidate them in time.
 const KERNEL_CACHE_TIMEOUT: Duration = Duration::ZERO;
+/// An outdated directory name is harmless, because whatever is done with it asks the index by path.
+const DIRECTORY_NAME_TIMEOUT: Duration = Duration::from_secs(1);
 const MAX_WRITE_BYTES: u32 = 1 << 20;
 /// The bound on concurrent read-ahead and writeback requests of memory mappings.
 const MAX_BACKGROUND_REQUESTS: u16 = 64;
@@ -56,7 +59,12 @@ impl Adapter {
 
 fn send_entry(reply: ReplyEntry, result: Result<FileAttr>) {
     match result {
-        Ok(attributes) => reply.entry(&KERNEL_CACHE_TIMEOUT, &attributes, Generation(0)),
+        Ok(attributes) => {
+            let is_directory = attributes.kind == FileType::Directory;
+            let name_timeout =
+                if is_directory { DIRECTORY_NAME_TIMEOUT } else { KERNEL_CACHE_TIMEOUT };
+            reply.entry_with_ttls(&KERNEL_CACHE_TIMEOUT, &name_timeout, &attributes, Generation(0));
+        }
         Err(errno) => reply.error(errno),
     }
 }
@@ -383,12 +391,12 @@ impl Filesystem for Adapter {
     fn releasedir(
         &self,
         _: &Request,
-        _: INodeNo,
+        inode: INodeNo,
         handle: FileHandle,
         _: OpenFlags,
         reply: ReplyEmpty,
     ) {
-        send_status(reply, self.file_system.release_directory(handle.0));
+        send_status(reply, self.file_system.release_directory(inode.0, handle.0));
     }
 
     /// Every change of a directory is acknowledged before its system call returns.

@@ -2,13 +2,14 @@
 //!
 //! Volumes are the top-level directories. A file opened for reading is pinned to one version. A
 //! file opened for writing has a draft, which `close` and `fsync` commit as one new version. The
-//! kernel caches no names, attributes or file data, except the pages of an `mmap`.
+//! kernel caches only the names of directories and the pages of an `mmap`.
 
 mod adapter;
 mod descriptors;
 mod draft;
 mod errno;
 mod inodes;
+mod listed_entries;
 mod operations;
 mod pinned;
 mod spool;

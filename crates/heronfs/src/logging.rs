@@ -9,8 +9,9 @@ use tracing_subscriber::util::SubscriberInitExt;
 use crate::context::Context;
 use crate::exit::UsageError;
 
-/// `s3s` logs every refused request, a missing key included, as an error.
-const DAEMON_FILTER: &str = "info,s3s=off";
+/// `s3s` logs every refused request, a missing key included, as an error. `fuser` warns of every
+/// optional operation that the mount declines.
+const DAEMON_FILTER: &str = "info,s3s=off,fuser=error";
 
 /// Logs at the level of `--log`. Without it a daemon logs at `info`, and other commands log nothing
 /// and pay nothing for it.

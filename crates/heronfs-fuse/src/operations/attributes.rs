@@ -48,7 +48,7 @@ impl FileSystem {
             self.store_attributes(inode_number, Attributes { mode, modified, metadata: None })
                 .await?;
         }
-        self.get_attributes(inode_number).await
+        self.build_attributes(inode_number, self.lock_inodes().get_inode(inode_number)?)
     }
 
     /// A dirty draft takes the attributes into its commit, so `cp -p` and `tar` make one version.

@@ -6,12 +6,14 @@ use fuser::{FileType, INodeNo, ReplyDirectory};
 use futures::future::ready;
 use futures::stream::{self, BoxStream};
 use futures::{StreamExt, TryStreamExt};
-use heronfs_client::{RemotePath, VersionId};
+use heronfs_client::{Error, RemotePath, VersionId};
+use heronfs_proto::BootTime;
 
 use super::FileSystem;
 use super::lookup::get_file_type;
 use crate::errno::{Result, translate_error};
 use crate::inodes::ROOT_INODE;
+use crate::lock;
 
 /// One listing in progress. The offset of an item is its index plus one.
 #[derive(Default)]
@@ -39,7 +41,8 @@ impl FileSystem {
         self.directories.insert_handle(Default::default())
     }
 
-    pub(crate) fn release_directory(&self, handle_id: u64) -> Result<()> {
+    pub(crate) fn release_directory(&self, inode_number: u64, handle_id: u64) -> Result<()> {
+        lock(&self.listed_entries).remove_directory(inode_number);
         self.directories.remove_handle(handle_id).map(drop)
     }
 
@@ -58,6 +61,7 @@ impl FileSystem {
             Some(remaining) => remaining,
             None => {
                 *directory = OpenDirectory::default();
+                lock(&self.listed_entries).remove_directory(inode_number);
                 self.start_listing(inode_number)?
             }
         };
@@ -96,7 +100,10 @@ impl FileSystem {
                 let path = self.get_path(inode_number)?;
                 let parent = path.path.parent().map(|parent| path.with_path(parent));
                 let find_number = |parent| Some(self.lock_inodes().find_inode(&parent)?.0);
-                (parent.and_then(find_number).unwrap_or(ROOT_INODE), self.list_children(path))
+                (
+                    parent.and_then(find_number).unwrap_or(ROOT_INODE),
+                    self.list_children(inode_number, path),
+                )
             }
         };
         let links = [(".", inode_number), ("..", parent_number)].map(|(name, number)| {
@@ -119,19 +126,41 @@ impl FileSystem {
         items.map_err(translate_error).boxed()
     }
 
-    fn list_children(&self, directory: RemotePath) -> BoxStream<'static, Result<Item>> {
+    fn list_children(
+        &self,
+        inode_number: u64,
+        directory: RemotePath,
+    ) -> BoxStream<'static, Result<Item>> {
         let uncommitted = self.list_uncommitted_files(&directory);
         let local_items = uncommitted.clone().into_iter().map(|(name, number)| {
             Ok(Item { name, file_type: FileType::RegularFile, identity: Identity::Inode(number) })
         });
-        let remote_items = self.client.list(&directory, false).map_ok(move |listed| Item {
-            name: listed.path.file_name().unwrap_or_default().to_owned(),
-            file_type: get_file_type(&listed.entry),
-            identity: Identity::Version(directory.with_path(listed.path), listed.entry.version),
+        let (client, listed_entries) = (self.client.clone(), self.listed_entries.clone());
+        let pages = stream::try_unfold(Some(None), move |cursor| {
+            let (client, listed_entries) = (client.clone(), listed_entries.clone());
+            let directory = directory.clone();
+            async move {
+                let Some(start_after) = cursor else { return Ok::<_, Error>(None) };
+                let requested_at = BootTime::now();
+                let page = client.list_page(&directory, false, start_after).await?;
+                lock(&listed_entries).insert_page(inode_number, requested_at, &page.items);
+                let items = page.items.into_iter().map(move |listed| {
+                    Ok(Item {
+                        name: listed.path.file_name().unwrap_or_default().to_owned(),
+                        file_type: get_file_type(&listed.entry),
+                        identity: Identity::Version(
+                            directory.with_path(listed.path),
+                            listed.entry.version,
+                        ),
+                    })
+                });
+                Ok(Some((stream::iter(items), page.next.map(Some))))
+            }
         });
+        let remote_items = pages.try_flatten().map_err(|error: Error| translate_error(error));
         let remote_items =
             remote_items.try_filter(move |item| ready(!uncommitted.contains_key(&item.name)));
-        stream::iter(local_items).chain(remote_items.map_err(translate_error)).boxed()
+        stream::iter(local_items).chain(remote_items).boxed()
     }
 
     /// Returns the names and inodes of the open files in `directory` that have no version yet.

@@ -12,9 +12,6 @@ use crate::errno::{Result, translate_error};
 use crate::inodes::{Inode, ROOT_INODE};
 use crate::lock;
 
-/// How long the daemon answers for a directory, or for a known inode, without asking the index.
-/// The lookup of a file always asks, so an open sees every acknowledged write.
-const ATTRIBUTE_LIFETIME: Duration = Duration::from_secs(1);
 /// The kernel repeats a failed lookup at once. Within this time the repeat gets the same error,
 /// so that a system call waits for one timeout and not two.
 const FAILURE_LIFETIME: Duration = Duration::from_millis(200);
@@ -30,16 +27,18 @@ pub(super) fn get_file_type(entry: &Entry) -> FileType {
 }
 
 impl FileSystem {
+    /// Asks the index, so that an open sees every acknowledged write.
     pub(crate) async fn look_up(&self, parent: u64, name: &OsStr) -> Result<FileAttr> {
         let path = self.build_child_path(parent, name)?;
-        let requested_at = BootTime::now();
-        let is_fresh_directory = |inode: &Inode| {
-            inode.is_directory() && requested_at - inode.validated_at < ATTRIBUTE_LIFETIME
+        let now = BootTime::now();
+        let listed = lock(&self.listed_entries).take_entry(now, parent, &path.path);
+        let (requested_at, result) = match listed {
+            Some((listed_at, entry)) => (listed_at, Ok(entry)),
+            None => match self.reuse_dirty_inode(&path) {
+                Some(attributes) => return attributes,
+                None => (now, self.fetch_entry(&path).await),
+            },
         };
-        if let Some(attributes) = self.reuse_inode(&path, is_fresh_directory) {
-            return attributes;
-        }
-        let result = self.fetch_entry(&path).await;
         let mut inodes = self.lock_inodes();
         let number = match (inodes.find_inode(&path), result) {
             // A local change overtook the query.
@@ -59,16 +58,12 @@ impl FileSystem {
         self.build_attributes(number, inodes.count_lookup(number)?)
     }
 
-    /// Answers from the table if the inode at `path` has uncommitted changes or `is_fresh`.
-    fn reuse_inode(
-        &self,
-        path: &RemotePath,
-        is_fresh: impl Fn(&Inode) -> bool,
-    ) -> Option<Result<FileAttr>> {
+    /// Answers from the table if the inode at `path` has uncommitted changes.
+    fn reuse_dirty_inode(&self, path: &RemotePath) -> Option<Result<FileAttr>> {
         let mut inodes = self.lock_inodes();
         let (number, inode) = inodes.find_inode(path)?;
-        (is_fresh(inode) || inode.get_dirty_draft().is_some())
-            .then(|| self.build_attributes(number, inodes.count_lookup(number)?))
+        inode.get_dirty_draft()?;
+        Some(inodes.count_lookup(number).and_then(|inode| self.build_attributes(number, inode)))
     }
 
     async fn fetch_entry(&self, path: &RemotePath) -> Result<Entry> {
@@ -90,8 +85,8 @@ impl FileSystem {
         self.lock_inodes().forget_lookups(inode_number, lookup_count);
     }
 
-    /// The attributes of a file describe its own version, so they need no revalidation: a `stat`
-    /// by path starts with a lookup. A directory can be reached without one, as `.`.
+    /// The attributes of a file describe its own version, and a `stat` by path starts with a
+    /// lookup. Those of a directory change with its children, so the index is asked.
     pub(crate) async fn get_attributes(&self, inode_number: u64) -> Result<FileAttr> {
         if inode_number == ROOT_INODE {
             return Ok(self.build_root_attributes());
@@ -100,19 +95,22 @@ impl FileSystem {
         let path = {
             let mut inodes = self.lock_inodes();
             let inode = inodes.get_inode(inode_number)?;
-            let is_fresh = requested_at - inode.validated_at < ATTRIBUTE_LIFETIME;
-            if is_fresh || inode.is_removed || !inode.is_directory() {
+            if inode.is_removed || !inode.is_directory() {
                 return self.build_attributes(inode_number, inode);
             }
             inode.path.clone()
         };
-        let entry = self.fetch_entry(&path).await?;
+        let result = self.fetch_entry(&path).await;
         let mut inodes = self.lock_inodes();
         let inode = inodes.get_inode(inode_number)?;
-        if inode.get_version() != Some(entry.version) {
-            return Err(Errno::ESTALE);
-        } else if inode.validated_at < requested_at {
-            (inode.entry, inode.validated_at) = (Some(entry), requested_at);
+        match result {
+            _ if inode.validated_at > requested_at => {}
+            Ok(entry) if inode.get_version() == Some(entry.version) => {
+                (inode.entry, inode.validated_at) = (Some(entry), requested_at);
+            }
+            // The kernel resolves the path again after this error.
+            Ok(_) | Err(Errno::ENOENT | Errno::ENOTDIR) => return Err(Errno::ESTALE),
+            Err(errno) => return Err(errno),
         }
         self.build_attributes(inode_number, inode)
     }

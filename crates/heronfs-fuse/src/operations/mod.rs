@@ -21,6 +21,7 @@ use tokio_util::task::TaskTracker;
 
 use crate::errno::{Result, translate_error};
 use crate::inodes::{InodeTable, ROOT_INODE};
+use crate::listed_entries::ListedEntries;
 use crate::lock;
 use crate::spool::SpoolDirectory;
 
@@ -34,9 +35,10 @@ pub(crate) struct FileSystem {
     inodes: Mutex<InodeTable>,
     files: HandleTable<file::OpenFile>,
     directories: HandleTable<tokio::sync::Mutex<directory::OpenDirectory>>,
+    listed_entries: Arc<Mutex<ListedEntries>>,
     /// Only volumes that exist have an entry.
     volumes: Mutex<HashMap<Name, (BootTime, VolumeInfo)>>,
-    /// The path whose lookup last timed out, and the time at which it did.
+    /// The paths whose lookups have just timed out, and the times at which they did.
     failed_lookups: Mutex<Vec<(RemotePath, BootTime)>>,
     /// A rename of a directory changes the paths of open files, so it excludes their commits.
     directory_rename_lock: tokio::sync::RwLock<()>,
@@ -54,6 +56,7 @@ impl FileSystem {
             inodes: Mutex::default(),
             files: HandleTable::default(),
             directories: HandleTable::default(),
+            listed_entries: Arc::default(),
             volumes: Mutex::default(),
             failed_lookups: Mutex::default(),
             directory_rename_lock: Default::default(),

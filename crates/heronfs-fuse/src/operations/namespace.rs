@@ -1,14 +1,17 @@
 //! Creating, removing and renaming entries.
 
+use std::collections::BTreeMap;
 use std::ffi::OsStr;
 use std::path::Path;
 
 use fuser::{Errno, FileAttr, RenameFlags};
 use heronfs_client::{Attributes, Condition, RemotePath, RemoveMode, WriteOptions};
+use heronfs_proto::BootTime;
 use tokio::sync::OwnedMutexGuard;
 
 use super::FileSystem;
 use crate::errno::{Result, translate_error};
+use crate::lock;
 
 fn build_options(condition: Condition, mode: Option<u32>) -> WriteOptions {
     let attributes = Attributes { mode, ..Attributes::default() };
@@ -64,6 +67,7 @@ impl FileSystem {
         if !self.is_uncommitted_file(&path) {
             self.client.remove(&path, mode, Condition::Always).await.map_err(translate_error)?;
         }
+        lock(&self.listed_entries).expire_all(BootTime::now());
         self.lock_inodes().remove_path(&path);
         Ok(())
     }
@@ -102,6 +106,7 @@ impl FileSystem {
         let result = self.client.rename(&source, &destination, build_options(condition, None));
         let entry = result.await.map_err(translate_error)?;
 
+        lock(&self.listed_entries).expire_all(BootTime::now());
         let mut inodes = self.lock_inodes();
         if inodes.find_inode(&destination).is_some_and(|(number, _)| number != inode_number) {
             inodes.remove_path(&destination);
@@ -116,7 +121,7 @@ impl FileSystem {
 
     /// Waits for the commits to `paths`, and blocks later ones while the guards live.
     async fn lock_paths(&self, paths: &[&RemotePath]) -> Vec<OwnedMutexGuard<()>> {
-        let path_locks: std::collections::BTreeMap<_, _> = {
+        let path_locks: BTreeMap<_, _> = {
             let inodes = self.lock_inodes();
             let known = paths.iter().filter_map(|path| inodes.find_inode(path));
             known.map(|(number, inode)| (number, inode.path_lock.clone())).collect()
