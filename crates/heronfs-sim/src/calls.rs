@@ -23,7 +23,7 @@ pub(crate) type CallToken = u64;
 
 #[derive(Debug)]
 pub(crate) enum CallRequest {
-    Control(Request),
+    Control(Box<Request>),
     /// Models the upload of a chunk to one holder.
     Store(ChunkId),
     /// Models the verified read of a chunk from one holder.
@@ -83,11 +83,7 @@ impl Simulation {
         let (token, caller_id) = (self.calls.call_count, self.hosts[host_id.0].peer_id());
         self.calls.pending.insert(token, PendingCall { host_id, caller, callee: None });
         self.calls.tokens.insert((host_id, caller), token);
-        if !self.send_packet(
-            host_id,
-            target,
-            Payload::Request { token, caller_id, request: Box::new(request) },
-        ) {
+        if !self.send_packet(host_id, target, Payload::Request { token, caller_id, request }) {
             self.fail_undelivered_call(token, false);
         }
     }
@@ -112,11 +108,11 @@ impl Simulation {
         match request {
             CallRequest::Control(request) => {
                 let is_mutation =
-                    matches!(request, Request::Index { request: IndexRequest::Mutate { .. }, .. });
+                    matches!(*request, Request::Index { request: IndexRequest::Mutate { .. }, .. });
                 self.counters.mutation_count += u64::from(is_mutation);
                 self.handle_peer_input(
                     host_id,
-                    PeerInput::Request(RequestToken(token), identity, request),
+                    PeerInput::Request(RequestToken(token), identity, *request),
                 );
             }
             CallRequest::Store(chunk_id) => self.begin_upload(host_id, token, chunk_id),

@@ -25,7 +25,7 @@ pub(crate) enum Event {
 #[derive(Debug)]
 pub(crate) enum Payload {
     Message { sender_id: PeerId, message: PeerMessage },
-    Request { token: CallToken, caller_id: PeerId, request: Box<CallRequest> },
+    Request { token: CallToken, caller_id: PeerId, request: CallRequest },
 }
 
 #[derive(Debug)]

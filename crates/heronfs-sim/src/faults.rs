@@ -2,9 +2,9 @@
 
 use std::time::Duration;
 
-use heronfs_peer::PeerInput;
-use heronfs_proto::ChunkId;
-use heronfs_proto::control::PeerMessage;
+use heronfs_peer::{PeerInput, RequestToken};
+use heronfs_proto::control::{PeerMessage, Request};
+use heronfs_proto::{ChunkId, Identity, PeerId, Role};
 use heronfs_ring::ConnectionFailure;
 use rand::RngExt;
 
@@ -60,6 +60,16 @@ impl Simulation {
     pub fn terminate_peer(&mut self, host_id: HostId) {
         tracing::info!(time = ?self.now, host = host_id.0, "terminate");
         self.queue_peer_input(host_id, PeerInput::Leave);
+    }
+
+    /// Starts or cancels the retirement of a running peer, as an administrator's call does.
+    pub fn set_retiring(&mut self, host_id: HostId, is_retiring: bool) {
+        tracing::info!(time = ?self.now, host = host_id.0, is_retiring, "retire");
+        let identity = Identity { key_id: PeerId(0), role: Role::Admin, name: String::new() };
+        // No call has this token, so the reply is discarded.
+        let input =
+            PeerInput::Request(RequestToken(0), identity, Request::SetRetiring(is_retiring));
+        self.queue_peer_input(host_id, input);
     }
 
     /// Stops the process of a peer or a client as `SIGSTOP` does. Its packets wait for it.

@@ -4,7 +4,9 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use heronfs_peer::PeerInput;
+use heronfs_proto::consensus::{MessageBody, RaftMessageKind};
 use heronfs_proto::control::{PeerMessage, Target};
+use heronfs_proto::replica::ReplicaBody;
 use heronfs_proto::{Contact, Identity, PeerId, Role, codec};
 use heronfs_ring::ConnectionFailure;
 use rand::RngExt;
@@ -26,8 +28,31 @@ pub(crate) struct Network {
     pub cut_links: BTreeSet<(HostId, HostId)>,
     /// Returns whether to discard a one-way message.
     pub message_filter: Option<MessageFilter>,
+    /// The ends of the last message that was a step of an election, a recovery, a membership
+    /// change or a drop. Random faults aim at those.
+    pub last_protocol_step: Option<[HostId; 2]>,
     /// Nothing from the source arrives at the destination before this time.
     stalled_until: BTreeMap<(HostId, HostId), Duration>,
+}
+
+fn is_protocol_step(message: &PeerMessage) -> bool {
+    use MessageBody::{Join, Promise, Raft, Remove, Seal, SnapshotPage};
+    match message {
+        PeerMessage::Replica(message) => {
+            matches!(message.body, ReplicaBody::RequestWitness(_) | ReplicaBody::Witness(_))
+        }
+        PeerMessage::Consensus(message) => match &*message.body {
+            Raft(message) => {
+                matches!(message.kind, RaftMessageKind::Vote | RaftMessageKind::TimeoutNow)
+                    || message.entries.iter().any(|entry| entry.is_configuration)
+            }
+            body => matches!(
+                body,
+                Join { .. } | Remove { .. } | Seal { .. } | Promise { .. } | SnapshotPage(_)
+            ),
+        },
+        _ => false,
+    }
 }
 
 impl Simulation {
@@ -104,6 +129,9 @@ impl Simulation {
             self.counters.message_bytes += codec::encode(&message).len() as u64;
         }
         let destination = self.resolve_target(target);
+        if is_protocol_step(&message) {
+            self.network.last_protocol_step = Some([source, destination]);
+        }
         let filter = self.network.message_filter.as_mut();
         if !filter.is_some_and(|is_discarded| is_discarded(source, destination, &message)) {
             let sender_id = self.hosts[source.0].peer_id();
@@ -153,7 +181,7 @@ impl Simulation {
                 let role =
                     if self.hosts[source.0].client.is_some() { Role::Admin } else { Role::Peer };
                 let identity = Identity { key_id: caller_id, role, name: String::new() };
-                self.receive_request(destination, token, identity, *request);
+                self.receive_request(destination, token, identity, request);
             }
         }
     }

@@ -1,7 +1,6 @@
 //! Random faults, within what the cluster promises to tolerate: any number of peers may stop, but
 //! the disks of at most two lose or corrupt data.
 
-use std::collections::BTreeMap;
 use std::time::Duration;
 
 use heronfs_proto::RingKey;
@@ -12,6 +11,8 @@ use crate::{Backup, HostId, NetworkConditions, Simulation};
 
 const MAX_DAMAGED_PEER_COUNT: usize = 2;
 const MAX_NEW_PEER_COUNT: usize = 30;
+/// Interruptions cause further protocol steps, so they stop at this number of faults.
+const MAX_FAULT_COUNT: usize = 150;
 const MAX_FAULT_DURATION: Duration = Duration::from_secs(40);
 
 #[derive(Clone, Copy, Debug)]
@@ -19,9 +20,12 @@ enum Fault {
     Kill,
     PowerOff,
     Terminate,
+    Retire,
     Pause,
     Suspend,
     PauseClient,
+    /// A partition around one or a few peers.
+    Isolate,
     Partition,
     CutLink,
     BadNetwork,
@@ -38,35 +42,36 @@ enum Fault {
     Blackout,
 }
 
-const ALL_FAULTS: [Fault; 19] = {
+/// The faults that affect only the peers that they are aimed at.
+const PEER_FAULTS: [Fault; 13] = {
     use Fault::*;
     [
         Kill,
         PowerOff,
         Terminate,
+        Retire,
         Pause,
         Suspend,
-        PauseClient,
-        Partition,
-        CutLink,
-        BadNetwork,
-        ClockStep,
+        Isolate,
         FullDisk,
         EmptyDisk,
         OldDisk,
         CorruptChunk,
         CorruptIndex,
-        Clone,
-        SwapAddresses,
         NewPeers,
-        Blackout,
     ]
+};
+
+const CLUSTER_FAULTS: [Fault; 8] = {
+    use Fault::*;
+    [PauseClient, Partition, CutLink, BadNetwork, ClockStep, Clone, SwapAddresses, Blackout]
 };
 
 #[derive(Clone, Copy, Debug)]
 enum Recovery {
     Start(HostId),
     Resume(HostId),
+    CancelRetirement(HostId),
     Heal,
     RestoreNetwork,
     FreeDisk(HostId),
@@ -77,34 +82,59 @@ enum Recovery {
 pub(crate) struct FaultInjector {
     faults: Vec<Fault>,
     mean_interval: Duration,
+    max_duration: Duration,
+    /// The probability that a step of a protocol is followed by a fault at one of its ends.
+    interruption_probability: f64,
+    /// The peer that the next fault is aimed at.
+    focus: Option<HostId>,
+    /// The peers that faults may be aimed at.
     peers: Vec<HostId>,
+    is_mild: bool,
     clients: Vec<HostId>,
     groups: Vec<RingKey>,
     /// The peers whose disks may be damaged, each with an old copy of its disk.
     damaged_peers: Vec<(HostId, Backup)>,
     new_peer_count: usize,
     has_clone: bool,
-    recoveries: BTreeMap<(Duration, usize), Recovery>,
+    recoveries: Vec<(Duration, Recovery)>,
     pub fault_count: usize,
 }
 
 impl FaultInjector {
-    pub fn new(simulation: &mut Simulation, clients: Vec<HostId>, groups: Vec<RingKey>) -> Self {
-        let share = simulation.random.random_range(0.15..0.8);
+    /// If `is_mild`, only two peers are ever affected, one of them a leader.
+    pub fn new(
+        simulation: &mut Simulation,
+        clients: Vec<HostId>,
+        groups: Vec<RingKey>,
+        is_mild: bool,
+    ) -> Self {
+        let (mut faults, mut peers) = (PEER_FAULTS.to_vec(), simulation.list_peers());
+        if is_mild {
+            peers = peers.sample(&mut simulation.random, 1).copied().collect();
+            peers.extend(simulation.find_leader(groups[0]));
+        } else {
+            faults.extend(CLUSTER_FAULTS);
+        }
+        let random = &mut simulation.random;
+        let share = random.random_range(0.15..0.8);
+        faults.retain(|_| random.random_bool(share));
         Self {
-            faults: ALL_FAULTS
-                .into_iter()
-                .filter(|_| simulation.random.random_bool(share))
-                .collect(),
-            mean_interval: simulation
-                .draw_duration(Duration::from_millis(500)..Duration::from_secs(8)),
-            peers: simulation.list_peers(),
+            faults,
+            mean_interval: random.random_range(Duration::from_millis(500)..Duration::from_secs(8)),
+            max_duration: MAX_FAULT_DURATION
+                / *[1, 1, 4, 16].choose(random).expect("there are divisors"),
+            interruption_probability: *[0.0, 0.01, 0.03, 0.1]
+                .choose(random)
+                .expect("there are values"),
+            focus: None,
+            peers,
+            is_mild,
             clients,
             groups,
             damaged_peers: Vec::new(),
             new_peer_count: 0,
             has_clone: false,
-            recoveries: BTreeMap::new(),
+            recoveries: Vec::new(),
             fault_count: 0,
         }
     }
@@ -113,46 +143,71 @@ impl FaultInjector {
     pub fn run(&mut self, simulation: &mut Simulation, duration: Duration) {
         let end = simulation.now + duration;
         while simulation.now < end {
-            // Faults often follow each other within one protocol round.
-            let fraction = simulation.random.random::<f64>().powi(3);
-            self.advance_time(simulation, self.mean_interval.mul_f64(4.0 * fraction));
-            if let Some(&fault) = self.faults.choose(&mut simulation.random) {
-                self.fault_count += 1;
-                self.inject_fault(simulation, fault);
+            let delay = match self.focus {
+                Some(_) => simulation.config.latency.end + simulation.config.disk_latency.end,
+                None => 4 * self.mean_interval,
+            };
+            let deadline =
+                simulation.now + delay.mul_f64(simulation.random.random::<f64>().powi(3));
+            if self.advance_time(simulation, deadline) {
+                if let Some(&fault) = self.faults.choose(&mut simulation.random) {
+                    self.fault_count += 1;
+                    self.inject_fault(simulation, fault);
+                }
+                self.focus = None;
             }
         }
-        for recovery in std::mem::take(&mut self.recoveries).into_values() {
+        for (_, recovery) in self.recoveries.drain(..) {
             apply_recovery(simulation, recovery);
         }
         // A peer that was told to leave may not have exited yet.
         simulation.advance_time(Duration::from_millis(100));
         for &host_id in &self.peers {
             apply_recovery(simulation, Recovery::Start(host_id));
+            apply_recovery(simulation, Recovery::CancelRetirement(host_id));
         }
     }
 
-    fn advance_time(&mut self, simulation: &mut Simulation, duration: Duration) {
-        let end = simulation.now + duration;
-        while let Some(entry) = self.recoveries.first_entry().filter(|entry| entry.key().0 <= end) {
-            let ((time, _), recovery) = entry.remove_entry();
-            simulation.advance_time(time - simulation.now);
-            apply_recovery(simulation, recovery);
+    /// Advances to `deadline`. Returns `false` if it stopped earlier, at a step to interrupt.
+    fn advance_time(&mut self, simulation: &mut Simulation, deadline: Duration) -> bool {
+        loop {
+            let now = simulation.now;
+            for (_, recovery) in self.recoveries.extract_if(.., |(time, _)| *time <= now) {
+                apply_recovery(simulation, recovery);
+            }
+            if now >= deadline {
+                return true;
+            }
+            let next_time =
+                self.recoveries.iter().map(|(time, _)| *time).fold(deadline, Duration::min);
+            while simulation.handle_next_event(next_time) {
+                if let Some(ends) = simulation.network.last_protocol_step.take()
+                    && self.focus.is_none()
+                    && self.fault_count < MAX_FAULT_COUNT
+                    && simulation.random.random_bool(self.interruption_probability)
+                    && let Some(&host_id) =
+                        ends.choose(&mut simulation.random).filter(|id| self.peers.contains(id))
+                {
+                    self.focus = Some(host_id);
+                    return false;
+                }
+            }
         }
-        simulation.advance_time(end - simulation.now);
     }
 
     fn schedule_recovery(&mut self, simulation: &mut Simulation, recovery: Recovery) {
-        let delay = MAX_FAULT_DURATION.mul_f64(simulation.random.random::<f64>().powi(2));
-        self.recoveries.insert((simulation.now + delay, self.fault_count), recovery);
+        let delay = self.max_duration.mul_f64(simulation.random.random::<f64>().powi(2));
+        self.recoveries.push((simulation.now + delay, recovery));
     }
 
-    /// Returns a peer, often the leader of a group.
+    /// Returns the focus, or else a peer that is often the leader of a group.
     fn choose_peer(&self, simulation: &mut Simulation) -> HostId {
         let group = self.groups.choose(&mut simulation.random).copied();
         let leader = group.and_then(|group| simulation.find_leader(group));
         let leader = leader
             .filter(|leader| self.peers.contains(leader) && simulation.random.random_bool(0.3));
-        leader
+        self.focus
+            .or(leader)
             .unwrap_or_else(|| *self.peers.choose(&mut simulation.random).expect("there are peers"))
     }
 
@@ -175,7 +230,8 @@ impl FaultInjector {
         if self.damaged_peers.len() < MAX_DAMAGED_PEER_COUNT {
             self.damaged_peers.push((host_id, simulation.back_up_disk(host_id)));
         }
-        simulation.random.random_range(0..self.damaged_peers.len())
+        let index = self.damaged_peers.iter().position(|(damaged_id, _)| *damaged_id == host_id);
+        index.unwrap_or_else(|| simulation.random.random_range(0..self.damaged_peers.len()))
     }
 
     fn inject_fault(&mut self, simulation: &mut Simulation, fault: Fault) {
@@ -201,6 +257,15 @@ impl FaultInjector {
             Fault::Terminate => apply_to_peers(Simulation::terminate_peer, Recovery::Start),
             Fault::Pause | Fault::PauseClient => {
                 apply_to_peers(Simulation::pause_host, Recovery::Resume)
+            }
+            Fault::Retire => apply_to_peers(
+                |simulation, id| simulation.set_retiring(id, true),
+                Recovery::CancelRetirement,
+            ),
+            Fault::Isolate => {
+                let peers = self.choose_peers(simulation);
+                simulation.partition_hosts(&peers, false);
+                self.schedule_recovery(simulation, Recovery::Heal);
             }
             Fault::Suspend => apply_to_peers(Simulation::suspend_host, Recovery::Resume),
             Fault::FullDisk => apply_to_peers(
@@ -233,7 +298,8 @@ impl FaultInjector {
                     .random
                     .random_range(0..=(MAX_NEW_PEER_COUNT - self.new_peer_count).min(12));
                 self.new_peer_count += count;
-                self.peers.extend(simulation.start_new_peers(count));
+                let new_peers = simulation.start_new_peers(count);
+                self.peers.extend(new_peers.into_iter().filter(|_| !self.is_mild));
             }
         }
     }
@@ -317,6 +383,7 @@ fn apply_recovery(simulation: &mut Simulation, recovery: Recovery) {
             simulation.start_peer(host_id);
         }
         Recovery::Resume(host_id) => simulation.resume_host(host_id),
+        Recovery::CancelRetirement(host_id) => simulation.set_retiring(host_id, false),
         Recovery::Heal => simulation.heal_network(),
         Recovery::RestoreNetwork => simulation.set_network_conditions(NetworkConditions::default()),
         Recovery::FreeDisk(host_id) => simulation.set_disk_full(host_id, false),

@@ -18,6 +18,8 @@ use crate::{
     CachedFile, ClientIo, Counters, FileVersion, HostId, PeerSettings, Simulation, SimulationConfig,
 };
 
+/// In one of this many runs, faults affect only two of 9 or more peers, and no operation may fail.
+const MILD_SEED_PERIOD: u64 = 8;
 const CLIENT_COUNT: usize = 3;
 /// Clients write these concurrently.
 const SHARED_PATH_COUNT: usize = 4;
@@ -54,7 +56,8 @@ pub struct RunReport {
 /// # Panics
 /// If an invariant is violated, or the cluster does not converge after the faults.
 pub fn run_seed(seed: u64) -> RunReport {
-    let mut simulation = start_cluster(seed);
+    let is_mild = seed % MILD_SEED_PERIOD == MILD_SEED_PERIOD - 1;
+    let mut simulation = start_cluster(seed, is_mild);
     let volume: Name = "data".parse().expect("the name is valid");
     let root = RemotePath::from_volume(volume.clone());
     let build_path = |index| root.join(&format!("file{index}")).expect("the name is valid");
@@ -72,7 +75,7 @@ pub fn run_seed(seed: u64) -> RunReport {
         })
         .collect();
     let groups = vec![root.group_key(), root.group_key(), RingKey::root_group()];
-    let mut injector = FaultInjector::new(&mut simulation, clients, groups);
+    let mut injector = FaultInjector::new(&mut simulation, clients, groups, is_mild);
     injector.run(&mut simulation, FAULT_PHASE_DURATION);
     is_stopped.set(true);
     tracing::info!(time = ?simulation.now(), "the faults have ended");
@@ -89,10 +92,11 @@ pub fn run_seed(seed: u64) -> RunReport {
         workloads.into_iter().flat_map(|handle| simulation.wait_for_operation(handle)).collect();
     let failed_operation_count = results.iter().filter(|&&is_answered| !is_answered).count();
     assert!(
-        injector.fault_count > 0 || failed_operation_count == 0,
-        "an operation failed without a fault"
+        !is_mild || failed_operation_count == 0,
+        "{failed_operation_count} operations failed, although at most two peers had faults"
     );
-    let repair_time = check_convergence(&mut simulation, verifier, root);
+    let repair_time = check_convergence(&mut simulation, verifier, root.clone());
+    check_loss_of_two_peers(&mut simulation, root);
     RunReport {
         trace_hash: simulation.get_trace_hash(),
         duration: simulation.now(),
@@ -105,19 +109,21 @@ pub fn run_seed(seed: u64) -> RunReport {
     }
 }
 
-fn start_cluster(seed: u64) -> Simulation {
+fn start_cluster(seed: u64, is_mild: bool) -> Simulation {
     let mut random = ChaCha8Rng::seed_from_u64(!seed);
     let mut config = SimulationConfig::new(seed);
     config.parameters.target_copies = MAX_COPIES.min(random.random_range(MIN_COPIES..10));
     config.latency.end *= *[1, 1, 5, 25].choose(&mut random).expect("there are factors");
     config.disk_latency.end *= *[1, 1, 4, 20].choose(&mut random).expect("there are factors");
-    config.client_timeout = Duration::from_secs(random.random_range(4..=30));
+    if !is_mild {
+        config.client_timeout = random.random_range(Duration::from_secs(4)..config.client_timeout);
+    }
     let mut simulation = Simulation::new(config);
     // Above 20 peers swarms are partial, and above 41 neighbor sets are.
     let peer_count = match random.random_range(0..20) {
         0 => random.random_range(42..60),
         1..4 => random.random_range(15..42),
-        4..9 => random.random_range(3..9),
+        4..9 if !is_mild => random.random_range(3..9),
         _ => random.random_range(9..15),
     };
     let zone_count = random.random_range(1..5);
@@ -163,6 +169,7 @@ async fn run_workload(
             true => cached_file.read(&io).await.map(drop),
             false => run_random_operation(&io, paths, &mut random).await,
         };
+        let result = result.inspect_err(|error| tracing::info!(%error, "an operation failed"));
         let kind = result.err().map(|error| error.kind());
         results.push(!matches!(kind, Some(ErrorKind::Unavailable | ErrorKind::OutcomeUnknown)));
         io.sleep(random.random_range(Duration::ZERO..max_interval)).await;
@@ -197,20 +204,41 @@ async fn run_random_operation(
     }
 }
 
+/// Checks that every file survives the failure of two peers, if enough remain for a quorum.
+fn check_loss_of_two_peers(simulation: &mut Simulation, root: RemotePath) {
+    let mut peers = simulation.list_peers();
+    peers.retain(|&host_id| simulation.is_running(host_id));
+    if peers.len() >= 5 {
+        for &host_id in peers.sample(&mut simulation.random, 2) {
+            simulation.power_off(host_id);
+        }
+        let client = simulation.add_client();
+        simulation
+            .run_operation(client, async move |io| read_all_files(&io, &root).await)
+            .expect("every file is readable after two peers failed");
+        simulation.check_history();
+    }
+}
+
+async fn read_all_files(io: &ClientIo, root: &RemotePath) -> Result<()> {
+    for (path, _) in io.list(&root.volume).await? {
+        io.read(&root.with_path(path)).await?;
+    }
+    Ok(())
+}
+
 /// Checks that the history is linearizable, that the copies settle, that every file is readable
 /// and that dead blobs disappear. Returns the repair time.
 fn check_convergence(simulation: &mut Simulation, client: HostId, root: RemotePath) -> Duration {
     let volume = root.volume.clone();
     let listing = simulation.run_operation(client, async move |io| io.list(&volume).await);
-    let (paths, files): (Vec<_>, Vec<FileVersion>) =
+    let (_, files): (Vec<_>, Vec<FileVersion>) =
         listing.expect("a listing succeeds after the faults").into_iter().unzip();
     simulation.check_history();
     simulation.list_peers().into_iter().for_each(|host_id| simulation.scrub_disk(host_id));
     let repair_time = simulation.wait_for_settled_copies(&files);
     simulation.run_operation(client, async move |io| {
-        for path in paths {
-            io.read(&root.with_path(path)).await.expect("a read succeeds after the repair");
-        }
+        read_all_files(&io, &root).await.expect("every file is readable after the repair");
         let query = Query::GetVolume(root.volume.clone());
         io.query(Group::Root, query).await.expect("the root group answers after the faults");
     });

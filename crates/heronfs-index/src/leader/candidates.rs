@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use heronfs_proto::consensus::Configuration;
 use heronfs_proto::ring::PeerInfo;
-use heronfs_proto::{BootTime, PeerId};
+use heronfs_proto::{BootTime, Contact, PeerId};
 
 use crate::context::Context;
 
@@ -73,6 +73,12 @@ impl Candidates {
 
     fn get_peer(&self, peer_id: PeerId) -> Option<&Arc<PeerInfo>> {
         self.swarm.iter().find(|peer| peer.contact.peer_id == peer_id)
+    }
+
+    /// Returns whether the peer of `contact` is at another address now. If it has also lost its
+    /// disk, only an invitation tells it of the group.
+    pub(super) fn has_moved(&self, contact: Contact) -> bool {
+        self.get_peer(contact.peer_id).is_some_and(|peer| peer.contact != contact)
     }
 
     pub(super) fn is_guest(&self, peer_id: PeerId) -> bool {

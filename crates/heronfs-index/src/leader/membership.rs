@@ -323,7 +323,9 @@ impl Membership {
         while peer_ids.len() < target_count {
             let is_eligible = |id| {
                 !peer_ids.contains(&id)
-                    && !current.has_voter_on(id)
+                    && current
+                        .list_voters()
+                        .all(|(_, voter)| voter.peer_id != id || self.candidates.has_moved(voter))
                     && !self.invitations.contains_key(&id)
             };
             let Some(peer) = self.candidates.select_best(context, &peer_ids, is_eligible) else {

@@ -161,9 +161,10 @@ impl ClientIo {
             mode: RemoveMode::File,
         };
         match self.mutate(&path.volume, mutation).await {
-            Ok(_) => Ok(self.history.acknowledge_write(call)),
-            Err(error) => Err(self.record_failed_write(call, error)),
+            Ok(_) => self.history.acknowledge_write(call),
+            Err(error) => return Err(self.record_failed_write(call, error)),
         }
+        Ok(())
     }
 
     fn record_failed_write(&self, call: usize, error: Error) -> Error {

@@ -126,7 +126,7 @@ impl ClientIo {
         loop {
             self.push_command(match procedure.poll_output()? {
                 Output::Call { call_id, target, request } => {
-                    Command::Call(call_id, target, CallRequest::Control(request))
+                    Command::Call(call_id, target, CallRequest::Control(Box::new(request)))
                 }
                 Output::Cancel(call_id) => Command::Cancel(call_id),
                 Output::Finished(outcome) => return Some(outcome),
@@ -187,8 +187,9 @@ impl ClientIo {
         contacts: &[Contact],
         request: Request,
     ) -> Vec<(Contact, Response)> {
-        let replies =
-            self.call_all(contacts, self.timeout, || CallRequest::Control(request.clone())).await;
+        let replies = self
+            .call_all(contacts, self.timeout, || CallRequest::Control(Box::new(request.clone())))
+            .await;
         replies
             .into_iter()
             .filter_map(|(contact, reply)| Some((contact, reply.into_result().ok()?)))

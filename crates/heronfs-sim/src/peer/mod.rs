@@ -195,7 +195,7 @@ impl Simulation {
                     host_id,
                     Caller::Core(call_id),
                     target,
-                    CallRequest::Control(request),
+                    CallRequest::Control(Box::new(request)),
                 ),
                 PeerOutput::CancelCall(call_id) => self.cancel_call(host_id, Caller::Core(call_id)),
                 PeerOutput::Index(input) => self.queue_index_input(host_id, input),

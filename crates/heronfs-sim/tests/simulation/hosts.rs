@@ -1,9 +1,9 @@
 //! Cloned identities, exchanged addresses and full disks.
 
 use heronfs_client::ErrorKind;
-use heronfs_sim::Simulation;
+use heronfs_sim::{PeerSettings, Simulation};
 
-use crate::fixture::{Cluster, SECOND};
+use crate::fixture::{Cluster, SECOND, get_group};
 
 #[test]
 fn clone_does_not_count_as_a_third_copy() {
@@ -91,4 +91,16 @@ fn index_returns_by_itself_after_every_file_system_was_full() {
     cluster.apply_to_each(&peers, |simulation, host_id| simulation.set_disk_full(host_id, false));
     assert_eq!(cluster.read("file").unwrap(), Some(file));
     cluster.put("other", 1).unwrap();
+}
+
+#[test]
+fn wiped_voter_at_a_new_address_rejoins_a_group_of_three() {
+    let mut cluster = Cluster::start(6, 3);
+    let leader = cluster.find_leader(get_group()).unwrap();
+    let (voter, spare_host) =
+        (cluster.list_other_peers(&[leader])[0], cluster.add_peer(PeerSettings::default()));
+    cluster.swap_addresses(voter, spare_host);
+    cluster.wipe_disk(voter);
+    cluster.start_peer(voter);
+    cluster.put("file", 1).unwrap();
 }
