@@ -1,0 +1,322 @@
+//! A deterministic cluster of index services. Peers are numbered from 0.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::net::SocketAddr;
+use std::sync::Arc;
+use std::time::Duration;
+
+use heronfs_index::{
+    HostedGroup, IndexConfig, IndexInput, IndexOutput, IndexService, MemoryStorage, ReplyToken,
+};
+use heronfs_proto::consensus::MessageBody;
+use heronfs_proto::control::Response;
+use heronfs_proto::index::UnixTime;
+use heronfs_proto::ring::PeerInfo;
+use heronfs_proto::{BootTime, ChunkSize, Contact, Incarnation, PeerId, RingKey, VolumeId};
+use rand::{RngExt, SeedableRng};
+use rand_chacha::ChaCha8Rng;
+
+pub const VOLUME_NAME: &str = "data";
+/// The ring reports a silent peer as down after this long.
+const DETECTION_DELAY: Duration = Duration::from_secs(3);
+const SWARM_SIDE_COUNT: usize = 10;
+
+pub const fn seconds(count: u64) -> Duration {
+    Duration::from_secs(count)
+}
+
+pub const fn milliseconds(count: u64) -> Duration {
+    Duration::from_millis(count)
+}
+
+/// Returns whether a message from the first peer to the second is delivered.
+type Filter = Box<dyn FnMut(usize, usize, &MessageBody) -> bool>;
+
+pub struct Peer {
+    pub contact: Contact,
+    pub zone: String,
+    pub storage: MemoryStorage,
+    pub hosting: Option<HostedGroup>,
+    pub is_handover_complete: bool,
+    service: Option<IndexService>,
+    stopped_at: BootTime,
+    paused_until: BootTime,
+    /// Inputs that were queued for an earlier process are dropped.
+    start_count: u64,
+}
+
+pub struct Cluster {
+    pub now: BootTime,
+    pub random: ChaCha8Rng,
+    pub volume_id: VolumeId,
+    pub peers: Vec<Peer>,
+    /// The range of one-way delays.
+    pub latency: (Duration, Duration),
+    pub loss_probability: f64,
+    /// Directed links that lose everything.
+    pub cut_links: BTreeSet<(usize, usize)>,
+    pub filter: Filter,
+    pub message_count: u64,
+    pub snapshot_page_count: u64,
+    pub replies: BTreeMap<ReplyToken, Response>,
+    /// Added to the wall clock of every peer.
+    pub wall_clock_offset: Duration,
+    /// By arrival time and sequence number: the recipient, its start count and the input.
+    queue: BTreeMap<(BootTime, u64), (usize, u64, IndexInput)>,
+    last_arrivals: BTreeMap<(usize, usize), BootTime>,
+    last_number: u64,
+}
+
+impl Cluster {
+    /// Starts `peer_count` peers without a group.
+    pub fn new(seed: u64, peer_count: usize) -> Self {
+        let mut cluster = Self {
+            now: BootTime::ZERO + seconds(100),
+            random: ChaCha8Rng::seed_from_u64(seed),
+            volume_id: VolumeId::new(VOLUME_NAME, seed),
+            peers: Vec::new(),
+            latency: (Duration::from_micros(100), milliseconds(2)),
+            loss_probability: 0.0,
+            cut_links: BTreeSet::new(),
+            filter: Box::new(|_, _, _| true),
+            message_count: 0,
+            snapshot_page_count: 0,
+            replies: BTreeMap::new(),
+            wall_clock_offset: Duration::ZERO,
+            queue: BTreeMap::new(),
+            last_arrivals: BTreeMap::new(),
+            last_number: 0,
+        };
+        for _ in 0..peer_count {
+            cluster.add_peer();
+        }
+        cluster
+    }
+
+    pub fn get_key(&self) -> RingKey {
+        self.volume_id.ring_key()
+    }
+
+    pub fn add_peer(&mut self) -> usize {
+        let peer = self.peers.len();
+        let address = SocketAddr::from(([10, 0, (peer >> 8) as u8, peer as u8], 1));
+        self.peers.push(Peer {
+            contact: Contact { peer_id: PeerId(self.random.random()), address },
+            zone: String::new(),
+            storage: MemoryStorage::default(),
+            hosting: None,
+            is_handover_complete: false,
+            service: None,
+            stopped_at: BootTime::ZERO,
+            paused_until: BootTime::ZERO,
+            start_count: 0,
+        });
+        self.start(peer);
+        peer
+    }
+
+    pub fn find_peer(&self, peer_id: PeerId) -> usize {
+        self.peers.iter().position(|peer| peer.contact.peer_id == peer_id).unwrap()
+    }
+
+    pub fn is_running(&self, peer: usize) -> bool {
+        self.peers[peer].service.is_some()
+    }
+
+    pub fn list_running(&self) -> Vec<usize> {
+        (0..self.peers.len()).filter(|peer| self.is_running(*peer)).collect()
+    }
+
+    /// Starts a process on `peer`, after a power loss if one is running.
+    pub fn start(&mut self, peer: usize) {
+        self.power_off(peer);
+        let (seed, peer) = (self.random.random(), &mut self.peers[peer]);
+        let chunk_size = ChunkSize::try_from(64 << 10).unwrap();
+        let config = IndexConfig { local: peer.contact, chunk_size, seed };
+        peer.service = Some(IndexService::new(config, Box::new(peer.storage.clone())));
+    }
+
+    pub fn power_off(&mut self, peer: usize) {
+        let peer = &mut self.peers[peer];
+        peer.storage.lose_power();
+        if peer.service.take().is_some() {
+            (peer.stopped_at, peer.paused_until) = (self.now, self.now);
+        }
+        (peer.hosting, peer.is_handover_complete) = (None, false);
+        peer.start_count += 1;
+    }
+
+    pub fn pause(&mut self, peer: usize, duration: Duration) {
+        self.peers[peer].paused_until = self.now + duration;
+    }
+
+    /// Restarts `peer` with the disk `storage`.
+    pub fn replace_disk(&mut self, peer: usize, storage: MemoryStorage) {
+        self.power_off(peer);
+        self.peers[peer].storage = storage;
+        self.start(peer);
+    }
+
+    /// Cuts every link between `side` and the other peers.
+    pub fn isolate(&mut self, side: &[usize]) {
+        for other in (0..self.peers.len()).filter(|peer| !side.contains(peer)) {
+            self.cut_links.extend(side.iter().flat_map(|peer| [(*peer, other), (other, *peer)]));
+        }
+    }
+
+    pub fn heal(&mut self) {
+        self.cut_links.clear();
+        self.filter = Box::new(|_, _, _| true);
+    }
+
+    pub fn generate_number(&mut self) -> u64 {
+        self.last_number += 1;
+        self.last_number
+    }
+
+    /// Gives `input` to `peer` in the next step.
+    pub fn inject(&mut self, peer: usize, input: IndexInput) {
+        self.enqueue(self.now, peer, input);
+    }
+
+    fn enqueue(&mut self, time: BootTime, peer: usize, input: IndexInput) {
+        let key = (time, self.generate_number());
+        self.queue.insert(key, (peer, self.peers[peer].start_count, input));
+    }
+
+    /// Returns the swarm of the group's key as `observer` sees it.
+    pub fn list_swarm(&self, observer: usize) -> Vec<usize> {
+        let is_visible = |peer: &usize| {
+            (self.is_running(*peer) || self.now - self.peers[*peer].stopped_at < DETECTION_DELAY)
+                && !self.cut_links.contains(&(*peer, observer))
+        };
+        let mut swarm: Vec<_> = (0..self.peers.len()).filter(is_visible).collect();
+        let get_ring_key = |peer: &usize| self.peers[*peer].contact.peer_id.ring_key();
+        swarm.sort_by_key(|peer| self.get_key().clockwise_distance_to(get_ring_key(peer)));
+        if swarm.len() > 2 * SWARM_SIDE_COUNT {
+            swarm.drain(SWARM_SIDE_COUNT..swarm.len() - SWARM_SIDE_COUNT);
+        }
+        swarm
+    }
+
+    fn handle_output(&mut self, source: usize, output: IndexOutput) {
+        match output {
+            IndexOutput::Send { to, message } => {
+                let target = self.find_peer(to.peer_id);
+                assert_ne!(source, target, "peer {source} sent a message to itself");
+                self.message_count += 1;
+                self.snapshot_page_count +=
+                    u64::from(matches!(*message.body, MessageBody::SnapshotPage(_)));
+                if self.peers[target].contact == to
+                    && !self.cut_links.contains(&(source, target))
+                    && !self.random.random_bool(self.loss_probability)
+                    && (self.filter)(source, target, &message.body)
+                {
+                    let delay = self.random.random_range(self.latency.0..=self.latency.1);
+                    let arrival = self.last_arrivals.entry((source, target)).or_default();
+                    *arrival = (self.now + delay).max(*arrival);
+                    let (arrival, sender) = (*arrival, self.peers[source].contact.peer_id);
+                    self.enqueue(arrival, target, IndexInput::Message { sender, message });
+                }
+            }
+            IndexOutput::Reply { token, response } => {
+                assert!(
+                    self.replies.insert(token, response).is_none(),
+                    "token {token} has two replies"
+                );
+            }
+            IndexOutput::FindPeers(group) => {
+                let describe = |peer: &Peer| {
+                    Arc::new(PeerInfo {
+                        zone: peer.zone.clone(),
+                        ..PeerInfo::new(peer.contact, Incarnation(0))
+                    })
+                };
+                let swarm = self
+                    .list_swarm(source)
+                    .into_iter()
+                    .map(|peer| describe(&self.peers[peer]))
+                    .collect();
+                let voters = self
+                    .peers
+                    .iter()
+                    .filter(|peer| peer.hosting.is_some())
+                    .map(|peer| peer.contact)
+                    .collect();
+                self.enqueue(
+                    self.now + self.latency.0,
+                    source,
+                    IndexInput::Peers { group, swarm, voters },
+                );
+            }
+            IndexOutput::Hosting { status, .. } => self.peers[source].hosting = status,
+            IndexOutput::HandoverComplete => self.peers[source].is_handover_complete = true,
+        }
+    }
+
+    /// Runs the next event, if it is at or before `limit`. Otherwise moves the time to `limit`.
+    pub fn step(&mut self, limit: BootTime) {
+        let timers = self.peers.iter().enumerate().filter_map(|(index, peer)| {
+            Some((peer.service.as_ref()?.poll_timeout()?.max(peer.paused_until), index))
+        });
+        let timer = timers.min().filter(|(time, _)| *time <= limit);
+        let input_limit = timer.map_or(limit, |(time, _)| time).max(self.now);
+        let (time, peer, input) =
+            match self.queue.first_entry().filter(|entry| entry.key().0 <= input_limit) {
+                Some(entry) => {
+                    let ((time, number), (peer, start_count, input)) = entry.remove_entry();
+                    let Peer { paused_until, .. } = self.peers[peer];
+                    if time < paused_until {
+                        self.queue.insert((paused_until, number), (peer, start_count, input));
+                        return;
+                    }
+                    (time, peer, (start_count == self.peers[peer].start_count).then_some(input))
+                }
+                None => match timer {
+                    Some((time, peer)) => (time, peer, None),
+                    None => return self.now = limit,
+                },
+            };
+        self.now = self.now.max(time);
+        let wall_time =
+            UnixTime((self.now - BootTime::ZERO + self.wall_clock_offset).as_nanos() as i64);
+        let Some(service) = &mut self.peers[peer].service else { return };
+        match input {
+            Some(input) => service.handle_input(self.now, wall_time, input),
+            None => service.handle_timeout(self.now, wall_time),
+        }
+        // Like the daemon, pass all of a peer's queued inputs before polling.
+        let next = self.queue.first_key_value();
+        if next.is_some_and(|((time, _), (next_peer, ..))| *time <= self.now && *next_peer == peer)
+        {
+            return;
+        }
+        for output in std::iter::from_fn(|| service.poll_output()).collect::<Vec<_>>() {
+            self.handle_output(peer, output);
+        }
+    }
+
+    /// Runs until `condition` holds, and returns `false` if it does not within `timeout`.
+    pub fn run_until(
+        &mut self,
+        timeout: Duration,
+        mut condition: impl FnMut(&mut Self) -> bool,
+    ) -> bool {
+        const MAX_STEPS_PER_INSTANT: u32 = 200_000;
+        let (deadline, mut step_count) = (self.now + timeout, 0);
+        while !condition(self) {
+            let previous = self.now;
+            if previous >= deadline {
+                return false;
+            }
+            self.step(deadline);
+            step_count = if self.now == previous { step_count + 1 } else { 0 };
+            assert!(step_count < MAX_STEPS_PER_INSTANT, "a service spins at {previous:?}");
+        }
+        true
+    }
+
+    pub fn run_for(&mut self, duration: Duration) {
+        self.run_until(duration, |_| false);
+    }
+}

@@ -1,0 +1,11 @@
+//! Index groups in virtual time: real services on simulated disks and links.
+
+mod cluster;
+mod elections;
+mod founding;
+mod membership;
+mod operations;
+mod random_faults;
+mod recovery;
+mod storage;
+mod writes;

@@ -1,0 +1,203 @@
+//! Reads and writes under random faults. `HERONFS_SEED_RANGE=100..200` selects other seeds.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use heronfs_index::{IndexInput, MemoryStorage, ReplyToken};
+use heronfs_proto::consensus::Availability;
+use heronfs_proto::control::Response;
+use heronfs_proto::index::{Consistency, IndexError, IndexRequest, Reply, RequestId};
+use rand::RngExt;
+use rand::seq::{IndexedRandom, IteratorRandom};
+
+use crate::cluster::{Cluster, milliseconds};
+use crate::operations::{build_mkdir, build_stat};
+
+const PHASE_COUNT: usize = 3;
+const STEPS_PER_PHASE: usize = 400;
+/// The number of old, empty or corrupt disks that the index tolerates between settled states.
+const MAX_BAD_DISK_COUNT: usize = 2;
+
+enum Operation {
+    Write(String),
+    /// The name, and whether it was known to exist when the read started.
+    Read(String, bool),
+}
+
+#[derive(Default)]
+struct History {
+    pending: BTreeMap<ReplyToken, Operation>,
+    sequence: u64,
+    attempted: Vec<String>,
+    /// Names that must exist from now on.
+    acknowledged: BTreeSet<String>,
+    observed: BTreeSet<String>,
+    refused: BTreeSet<String>,
+}
+
+impl History {
+    fn start_operation(&mut self, cluster: &mut Cluster) {
+        let voters = cluster.peers.iter().enumerate().filter(|(_, peer)| peer.hosting.is_some());
+        let Some((peer, _)) = voters.choose(&mut cluster.random) else { return };
+        let recent = &self.attempted[self.attempted.len().saturating_sub(8)..];
+        let (request, operation) = match recent.choose(&mut cluster.random).cloned() {
+            Some(name) if cluster.random.random_bool(0.6) => {
+                // Only a group of three shows an entry that is on fewer than three peers.
+                let is_known = self.acknowledged.contains(&name)
+                    || (cluster.peers.len() > 3 && self.observed.contains(&name));
+                (build_stat(&name, Consistency::Linearizable), Operation::Read(name, is_known))
+            }
+            _ => {
+                let name = self.attempted.len().to_string();
+                self.attempted.push(name.clone());
+                let request_id =
+                    RequestId { sequence: self.sequence, nonce: self.attempted.len() as u128 };
+                (
+                    IndexRequest::Mutate { request_id, mutations: vec![build_mkdir(&name)] },
+                    Operation::Write(name),
+                )
+            }
+        };
+        self.pending.insert(cluster.send_request(peer, request), operation);
+    }
+
+    fn check_replies(&mut self, cluster: &mut Cluster) {
+        for (token, response) in std::mem::take(&mut cluster.replies) {
+            let Response::Index(response) = response else { panic!("unexpected {response:?}") };
+            self.sequence = self.sequence.max(response.sequence);
+            match (self.pending.remove(&token).unwrap(), response.result) {
+                (Operation::Write(name), Ok(Reply::Outcomes(_))) => {
+                    drop(self.acknowledged.insert(name))
+                }
+                (Operation::Write(name), Err(IndexError::Refused(_) | IndexError::NotVoter)) => {
+                    drop(self.refused.insert(name))
+                }
+                (Operation::Read(name, _), Ok(_)) => drop(self.observed.insert(name)),
+                (Operation::Read(name, is_known), Err(IndexError::NotFound(_))) => {
+                    assert!(!is_known, "stale read of {name}")
+                }
+                (
+                    _,
+                    Err(
+                        IndexError::Unavailable(_)
+                        | IndexError::NotVoter
+                        | IndexError::RequestExpired,
+                    ),
+                ) => {}
+                (_, result) => panic!("unexpected {result:?}"),
+            }
+        }
+    }
+}
+
+#[derive(Default)]
+struct Faults {
+    backups: Vec<(usize, MemoryStorage)>,
+    bad_disks: BTreeSet<usize>,
+}
+
+impl Faults {
+    fn inject(&mut self, cluster: &mut Cluster) {
+        let all: Vec<_> = (0..cluster.peers.len()).collect();
+        let random_peer = *all.choose(&mut cluster.random).unwrap();
+        let peer = cluster
+            .find_leader()
+            .filter(|_| cluster.random.random_bool(0.3))
+            .unwrap_or(random_peer);
+        let subset_size = cluster.random.random_range(1..=all.len());
+        let subset: Vec<_> = all.sample(&mut cluster.random, subset_size).copied().collect();
+        match cluster.random.random_range(0..20) {
+            0 | 1 => cluster.power_off(peer),
+            2 | 3 => cluster.start(peer),
+            4 => cluster.restart_all(&subset),
+            5..=7 => cluster.restart_all(&Vec::from_iter(
+                all.into_iter().filter(|peer| !cluster.is_running(*peer)),
+            )),
+            8 => cluster.isolate(&subset),
+            9 => cluster.cut_links.extend(subset.into_iter().map(|other| (peer, other))),
+            10..=12 => cluster.heal(),
+            13 => {
+                let duration = milliseconds(cluster.random.random_range(0..6000));
+                cluster.pause(peer, duration);
+            }
+            14 => cluster.inject(peer, IndexInput::SetAvailability(Availability::Leaving)),
+            15 => {
+                cluster.inject(subset[0], IndexInput::PeerDown(cluster.peers[peer].contact.peer_id))
+            }
+            16 => self
+                .backups
+                .extend(all.iter().map(|peer| (*peer, cluster.peers[*peer].storage.copy_synced()))),
+            17 => cluster.peers[peer].storage.set_full(cluster.random.random_bool(0.3)),
+            _ if self.bad_disks.len() < MAX_BAD_DISK_COUNT || self.bad_disks.contains(&peer) => {
+                self.bad_disks.insert(peer);
+                let backups = self.backups.iter().filter(|(owner, _)| *owner == peer);
+                let backup =
+                    backups.choose(&mut cluster.random).filter(|_| cluster.random.random_bool(0.7));
+                cluster.replace_disk(
+                    peer,
+                    backup.map_or_else(MemoryStorage::default, |(_, disk)| disk.copy_synced()),
+                );
+            }
+            _ => {}
+        }
+    }
+}
+
+/// Returns the number of acknowledged writes.
+fn run_seed(seed: u64) -> usize {
+    let peer_count = [3, 4, 5, 7, 9, 12, 16][seed as usize % 7];
+    let mut cluster = Cluster::with_group(seed, peer_count);
+    let (mut history, mut faults) = (History::default(), Faults::default());
+    for _ in 0..PHASE_COUNT {
+        cluster.latency.1 = milliseconds(*[1, 40, 150].choose(&mut cluster.random).unwrap());
+        cluster.loss_probability = *[0.0, 0.0, 0.02, 0.1].choose(&mut cluster.random).unwrap();
+        let fault_probability = *[0.03, 0.1, 0.4].choose(&mut cluster.random).unwrap();
+        for _ in 0..STEPS_PER_PHASE {
+            if cluster.random.random_bool(fault_probability) {
+                faults.inject(&mut cluster);
+            }
+            history.start_operation(&mut cluster);
+            let duration = milliseconds(cluster.random.random_range(0..200));
+            cluster.run_for(duration);
+            history.check_replies(&mut cluster);
+        }
+
+        cluster.heal();
+        (cluster.loss_probability, cluster.latency.1) = (0.0, milliseconds(2));
+        for peer in 0..peer_count {
+            cluster.peers[peer].storage.set_full(false);
+            if !cluster.is_running(peer) {
+                cluster.start(peer);
+            }
+            cluster.inject(peer, IndexInput::SetAvailability(Availability::Available));
+        }
+        cluster.run_for(milliseconds(12_000));
+        history.check_replies(&mut cluster);
+        cluster.wait_until_settled(peer_count.min(9));
+        faults.bad_disks.clear();
+        let voters = cluster.list_voters();
+        let names = cluster.list_names(voters[0]);
+        voters
+            .iter()
+            .for_each(|peer| assert_eq!(cluster.list_names(*peer), names, "peer {peer} diverged"));
+        assert_eq!(history.acknowledged.difference(&names).next(), None, "a write was lost");
+        assert_eq!(history.refused.intersection(&names).next(), None, "a refused write is visible");
+    }
+    history.acknowledged.len()
+}
+
+#[test]
+fn random_faults_lose_no_write_and_give_no_stale_read() {
+    let range = std::env::var("HERONFS_SEED_RANGE").unwrap_or_else(|_| "0..28".to_owned());
+    let (start, end) = range.split_once("..").expect("HERONFS_SEED_RANGE is START..END");
+    let seeds = start.parse().unwrap()..end.parse::<u64>().unwrap();
+    let (mut failed_seeds, mut acknowledged_count) = (Vec::new(), 0);
+    for seed in seeds.clone() {
+        match std::panic::catch_unwind(|| run_seed(seed)) {
+            Ok(count) => acknowledged_count += count,
+            Err(_) => failed_seeds.push(seed),
+        }
+    }
+    println!("seeds {seeds:?}: {acknowledged_count} acknowledged writes");
+    assert!(failed_seeds.is_empty(), "failed seeds: {failed_seeds:?}");
+    assert!(acknowledged_count > 20 * seeds.count(), "too few writes were acknowledged");
+}

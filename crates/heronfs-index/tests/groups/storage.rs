@@ -1,0 +1,101 @@
+//! Snapshots, compaction, and full or corrupt disks.
+
+use heronfs_index::MemoryStorage;
+use heronfs_proto::consensus::MessageBody;
+use rand::RngExt;
+
+use crate::cluster::{Cluster, milliseconds, seconds};
+
+#[test]
+fn lagging_voter_receives_a_streamed_snapshot_despite_loss_and_concurrent_writes() {
+    let mut cluster = Cluster::with_group(1, 4);
+    let voters = cluster.list_voters();
+    cluster.power_off(voters[3]);
+    cluster.run_for(seconds(7));
+    cluster.write_batches(voters[0], 60);
+    cluster.loss_probability = 0.05;
+    cluster.start(voters[3]);
+    assert!(cluster.run_until(seconds(10), |cluster| cluster.snapshot_page_count > 0));
+    cluster.write_batches(voters[0], 5);
+    cluster.loss_probability = 0.0;
+    cluster.wait_until_settled(4);
+    assert!(cluster.snapshot_page_count > 20);
+    assert_eq!(cluster.list_names(voters[3]).len(), 65 * 250);
+}
+
+#[test]
+fn interrupted_snapshot_leaves_the_old_log_intact() {
+    let mut cluster = Cluster::with_group(2, 4);
+    let voters = cluster.list_voters();
+    cluster.write(voters[0], "a").unwrap();
+    cluster.run_for(milliseconds(100));
+    let position = cluster.get_report(voters[3]).unwrap().last_position;
+    cluster.power_off(voters[3]);
+    cluster.run_for(seconds(7));
+    cluster.write_batches(voters[0], 60);
+    cluster.filter = Box::new(
+        |_, _, body| !matches!(body, MessageBody::SnapshotPage(page) if page.metadata.is_some()),
+    );
+    cluster.start(voters[3]);
+    cluster.run_for(seconds(3));
+    assert!(cluster.snapshot_page_count > 20);
+    cluster.isolate(&voters[3..]);
+    cluster.start(voters[3]);
+    assert_eq!(cluster.get_report(voters[3]).unwrap().last_position, position);
+}
+
+#[test]
+fn storage_does_not_grow_with_churn() {
+    let mut cluster = Cluster::with_group(3, 3);
+    let mut measure_after_restarts = |restart_count| {
+        for _ in 0..restart_count {
+            cluster.start(2);
+            cluster.run_for(seconds(1));
+        }
+        cluster.wait_until_settled(3);
+        cluster.peers[0].storage.count_used_bytes()
+    };
+    // Each restart appends three configurations, so this passes the first compaction.
+    let early_bytes = measure_after_restarts(1000);
+    let late_bytes = measure_after_restarts(1000);
+    assert!(late_bytes <= early_bytes * 5 / 4, "{early_bytes} bytes grew to {late_bytes}");
+}
+
+#[test]
+fn leader_with_a_full_disk_steps_aside_and_returns() {
+    let mut cluster = Cluster::with_group(4, 5);
+    let voters = cluster.list_voters();
+    cluster.peers[voters[0]].storage.set_full(true);
+    cluster.write(voters[1], "a").unwrap();
+    cluster.run_for(seconds(20));
+    cluster.write(voters[1], "b").unwrap();
+    cluster.peers[voters[0]].storage.set_full(false);
+    cluster.wait_until_settled(5);
+    assert_eq!(cluster.list_names(voters[0]).len(), 2);
+}
+
+#[test]
+fn voter_with_a_flipped_bit_is_restored_from_the_others() {
+    let mut cluster = Cluster::with_group(5, 3);
+    cluster.write_batches(0, 2);
+    for _ in 0..60 {
+        cluster.power_off(2);
+        let random = cluster.random.random();
+        cluster.peers[2].storage.flip_bit(random);
+        cluster.start(2);
+        cluster.wait_until_settled(3);
+        assert_eq!(cluster.list_names(2).len(), 500);
+    }
+    assert!(cluster.snapshot_page_count > 0, "no flipped bit hit a page in use");
+}
+
+#[test]
+fn wiped_voter_catches_up_before_it_answers() {
+    let mut cluster = Cluster::with_group(6, 3);
+    cluster.write(0, "a").unwrap();
+    cluster.replace_disk(0, MemoryStorage::default());
+    while cluster.read(0, "a").inspect(|exists| assert!(exists)).is_err() {
+        cluster.run_for(milliseconds(1));
+        assert!(cluster.message_count < 10_000, "the voter did not return");
+    }
+}
