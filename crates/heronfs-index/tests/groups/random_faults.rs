@@ -66,12 +66,14 @@ impl History {
             self.sequence = self.sequence.max(response.sequence);
             match (self.pending.remove(&token).unwrap(), response.result) {
                 (Operation::Write(name), Ok(Reply::Outcomes(_))) => {
-                    drop(self.acknowledged.insert(name))
+                    self.acknowledged.insert(name);
                 }
                 (Operation::Write(name), Err(IndexError::Refused(_) | IndexError::NotVoter)) => {
-                    drop(self.refused.insert(name))
+                    self.refused.insert(name);
                 }
-                (Operation::Read(name, _), Ok(_)) => drop(self.observed.insert(name)),
+                (Operation::Read(name, _), Ok(_)) => {
+                    self.observed.insert(name);
+                }
                 (Operation::Read(name, is_known), Err(IndexError::NotFound(_))) => {
                     assert!(!is_known, "stale read of {name}")
                 }

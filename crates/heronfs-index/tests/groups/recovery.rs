@@ -188,8 +188,8 @@ fn forced_recovery_redirects_to_the_best_log_and_regrows_from_one_survivor() {
     let mut cluster = Cluster::with_group(8, 9);
     let (voters, _) = write_to_a_bare_majority(&mut cluster);
     voters[1..8].iter().for_each(|peer| cluster.power_off(*peer));
-    cluster.heal();
     cluster.run_for(seconds(10));
+    cluster.heal();
     let force = GroupRequest::ForceRecovery(cluster.get_key());
     let redirect = GroupResponse::Redirect(cluster.peers[voters[0]].contact);
     assert_eq!(cluster.call_group(voters[8], force.clone()), redirect);

@@ -59,14 +59,15 @@ fn entry_on_two_of_three_peers_is_acknowledged_by_no_path() {
 }
 
 #[test]
-fn concurrent_writes_share_one_fsync_and_reads_one_round() {
+fn concurrent_writes_share_one_commit_and_reads_one_round() {
     let mut cluster = Cluster::with_group(4, 9);
     let leader = cluster.list_voters()[0];
     let writes: Vec<_> = (0..100)
         .map(|index| cluster.build_write(leader, vec![build_mkdir(&index.to_string())]).unwrap())
         .collect();
     let reads = vec![build_stat("0", Consistency::Linearizable); 100];
-    for (requests, expected_sync_count) in [(writes, 1), (reads, 0)] {
+    // redb adds an fsync when it grows the file.
+    for (requests, max_sync_count) in [(writes, 2), (reads, 0)] {
         cluster.run_for(milliseconds(50));
         let (sync_count, message_count) =
             (cluster.peers[leader].storage.count_syncs(), cluster.message_count);
@@ -75,7 +76,7 @@ fn concurrent_writes_share_one_fsync_and_reads_one_round() {
         tokens
             .into_iter()
             .for_each(|token| drop(cluster.wait_for_index_response(token).result.unwrap()));
-        assert_eq!(cluster.peers[leader].storage.count_syncs() - sync_count, expected_sync_count);
+        assert!(cluster.peers[leader].storage.count_syncs() - sync_count <= max_sync_count);
         assert!(cluster.message_count - message_count <= 6 * 8);
     }
 }
