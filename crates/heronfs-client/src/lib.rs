@@ -11,7 +11,7 @@ mod read;
 pub mod sequence;
 mod write;
 
-pub use admin::{FileHealth, FsckSummary, RingCrawl};
+pub use admin::{FileHealth, FsckSummary, MemberStatus, RecoveryOutcome, RingCrawl};
 pub use client::Client;
 pub use config::{ClientConfig, DEFAULT_TIMEOUT, Sharing};
 pub use error::{Error, ErrorKind, Result};

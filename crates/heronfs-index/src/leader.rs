@@ -9,7 +9,9 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use heronfs_namespace::{Command, Operation};
-use heronfs_proto::consensus::{Configuration, LogPosition, MemberId, MemberState, MessageBody};
+use heronfs_proto::consensus::{
+    Availability, Configuration, LogPosition, MemberId, MemberState, MessageBody,
+};
 use heronfs_proto::{BootTime, Contact};
 use raft::eraftpb::MessageType;
 
@@ -39,7 +41,7 @@ pub(crate) struct Leader {
     next_maintenance: BootTime,
     /// The index of the last maintenance entry.
     maintenance_index: u64,
-    /// When a voter last reported a seal above this generation.
+    /// When a voter or an invited peer last reported a seal above this generation.
     last_sealed_report: Option<BootTime>,
 }
 
@@ -87,7 +89,12 @@ impl Leader {
     ) {
         let configuration = &node.configuration;
         if state.promised > node.get_generation() {
-            if configuration.has_voter_on(sender.contact.peer_id) && !state.is_running {
+            let peer_id = sender.contact.peer_id;
+            if !configuration.has_voter_on(peer_id) && !self.membership.is_invited(peer_id) {
+                // It cannot join this generation, but it may have state to delete.
+                let sender = Sender { availability: Availability::Leaving, ..sender };
+                self.membership.record_offer(context.now, sender, state);
+            } else if !state.is_running {
                 self.last_sealed_report = Some(context.now);
             }
         } else if configuration.get_contact(sender.member_id).is_none() {

@@ -5,12 +5,14 @@ mod crawl;
 mod founding;
 mod fsck;
 mod peers;
+mod recovery;
 mod volumes;
 
 use std::time::Duration;
 
 pub use crawl::RingCrawl;
 pub use fsck::{FileHealth, FsckSummary};
+pub use recovery::{MemberStatus, RecoveryOutcome};
 
 /// The interval at which a long operation is polled or retried.
 const POLL_INTERVAL: Duration = Duration::from_millis(100);

@@ -55,6 +55,7 @@ impl Group {
             GroupRequest::Found(record) => return self.found(context, token, identity, record),
             GroupRequest::GetStatus(_) => match self.get_configuration() {
                 Some(configuration) => GroupResponse::Status(GroupReport {
+                    member_id: self.member_id,
                     configuration: configuration.clone(),
                     leader: self.get_leader(context.now).map(|leader| leader.peer_id),
                     last_position: store.log().get_last_position(),

@@ -93,6 +93,10 @@ impl Membership {
         self.candidates.update(context, &node.configuration, swarm);
     }
 
+    pub(super) fn is_invited(&self, peer_id: PeerId) -> bool {
+        self.invitations.contains_key(&peer_id)
+    }
+
     pub(super) fn record_offer(&mut self, now: BootTime, sender: Sender, state: &MemberState) {
         if self.offers.len() < MAX_OFFER_COUNT {
             let has_state = state.applied.index > 0 || state.is_running;

@@ -223,13 +223,17 @@ impl Cluster {
     pub fn is_settled(&mut self, voter_count: usize) -> bool {
         let reports: Vec<_> =
             self.list_running().into_iter().filter_map(|peer| self.get_report(peer)).collect();
-        let Some(GroupReport { configuration, leader, last_position, applied_index }) =
+        let Some(GroupReport { configuration, leader, last_position, applied_index, .. }) =
             reports.first()
         else {
             return false;
         };
         reports.len() == voter_count
-            && reports.iter().all(|report| *report == reports[0])
+            && reports.iter().all(|report| {
+                configuration.is_voter(report.member_id)
+                    && GroupReport { member_id: reports[0].member_id, ..report.clone() }
+                        == reports[0]
+            })
             && leader.is_some()
             && *applied_index == last_position.index
             && configuration.list_members().count() == voter_count

@@ -11,7 +11,7 @@
 
 use serde::{Deserialize, Serialize};
 
-use super::{Configuration, LogPosition};
+use super::{Configuration, LogPosition, MemberId};
 use crate::path::Name;
 use crate::{Contact, PeerId, RingKey, VolumeId};
 
@@ -90,6 +90,8 @@ pub enum GroupResponse {
 /// One member's view of its group.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct GroupReport {
+    /// The incarnation that reports.
+    pub member_id: MemberId,
     /// The configuration in effect.
     pub configuration: Configuration,
     /// The leader, if the member has one.

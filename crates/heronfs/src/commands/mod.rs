@@ -30,6 +30,7 @@ mod undelete;
 mod versions;
 mod volume;
 mod volume_access;
+mod volume_index;
 
 use std::{mem, thread};
 

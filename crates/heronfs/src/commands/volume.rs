@@ -6,6 +6,7 @@ use heronfs_proto::path::{Name, PathError};
 use serde_json::json;
 
 use super::volume_access;
+use super::volume_index::{self, RecoverArguments, VotersArguments};
 use crate::context::Context;
 use crate::units::TimeSpan;
 
@@ -31,6 +32,10 @@ pub enum Command {
         /// The new retention, such as 0s, 1h or 7d
         duration: Option<TimeSpan>,
     },
+    /// Show the peers that store a volume's index, with or without a quorum
+    Voters(VotersArguments),
+    /// Restart a volume's index after the permanent loss of its quorum
+    Recover(RecoverArguments),
 }
 
 /// Parses `NAME`, or `/NAME` as it appears in paths.
@@ -40,6 +45,8 @@ pub fn parse_volume_name(text: &str) -> Result<Name, PathError> {
 
 pub async fn run(command: Command, context: &Context) -> anyhow::Result<()> {
     match command {
+        Command::Voters(arguments) => volume_index::list_voters(arguments, context).await,
+        Command::Recover(arguments) => volume_index::recover(arguments, context).await,
         Command::Create { name } => create_volume(name, context).await,
         Command::List => volume_access::list_volumes(context).await,
         Command::Grant(arguments) => volume_access::grant_access(arguments, context).await,

@@ -12,6 +12,7 @@ mod disk_faults;
 mod errors;
 mod graceful_leave;
 mod host_resources;
+mod index_voters;
 mod local_commands;
 mod namespace;
 mod repair;

@@ -1,0 +1,114 @@
+//! Inspection of an index group's voters, and forced recovery after the loss of its quorum.
+
+use std::collections::BTreeMap;
+
+use futures::future::join_all;
+use heronfs_proto::consensus::{GroupReport, GroupRequest, GroupResponse, MIN_VOTER_COUNT};
+use heronfs_proto::control::{Answer, Subject};
+use heronfs_proto::{BootTime, Contact, RingKey};
+use tokio::time::sleep;
+
+use super::{PEER_TIMEOUT, POLL_INTERVAL};
+use crate::error::expect_reply;
+use crate::{Client, Error, Result};
+
+/// A member of an index group, and what it reports.
+#[derive(Clone, Debug)]
+pub struct MemberStatus {
+    /// The peer.
+    pub contact: Contact,
+    /// Its view of the group, or `None` if it did not answer or stores no state of the group.
+    pub report: Option<GroupReport>,
+}
+
+/// The result of [`Client::force_recovery`].
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub enum RecoveryOutcome {
+    /// The group has a quorum, so nothing was changed.
+    NotRequired,
+    /// The group continues in a new epoch, from the best log of `survivors`.
+    Recovered {
+        /// The former voters that were reachable.
+        survivors: Vec<Contact>,
+        /// The former voters that were not. Writes that only they stored are lost.
+        missing: Vec<Contact>,
+    },
+}
+
+impl Client {
+    /// Asks each registered voter of the group `key` for its view. This needs no quorum.
+    pub async fn list_group_members(&self, key: RingKey) -> Result<Vec<MemberStatus>> {
+        let answer = self.look_up_merged(Subject::Voters(key), MIN_VOTER_COUNT).await?;
+        let contacts = expect_reply!(answer, Answer::Peers(contacts) => contacts)?;
+        let mut members = BTreeMap::new();
+        let mut unasked = contacts;
+        // The second round covers the voters that only the reports name.
+        for _ in 0..2 {
+            let statuses = join_all(unasked.iter().map(|peer| self.get_member_status(*peer, key)));
+            members
+                .extend(statuses.await.into_iter().map(|status| (status.contact.peer_id, status)));
+            let reports = members.values().filter_map(|status| status.report.as_ref());
+            let latest =
+                reports.map(|report| &report.configuration).max_by_key(|latest| latest.position);
+            let named = latest.into_iter().flat_map(|latest| latest.list_members());
+            unasked = named
+                .map(|(_, peer)| peer)
+                .filter(|peer| !members.contains_key(&peer.peer_id))
+                .collect();
+        }
+        Ok(members.into_values().collect())
+    }
+
+    async fn get_member_status(&self, contact: Contact, key: RingKey) -> MemberStatus {
+        let client = self.with_timeout(PEER_TIMEOUT);
+        match client.call_group_member(contact, GroupRequest::GetStatus(key)).await {
+            Ok(GroupResponse::Status(report)) => MemberStatus { contact, report: Some(report) },
+            _ => MemberStatus { contact, report: None },
+        }
+    }
+
+    /// Restarts the group `key` from the best reachable log, unless it has or regains a quorum.
+    ///
+    /// Acknowledged writes can be lost. The reclaim of older blobs stays suspended until
+    /// `Mutation::ConfirmRecovery`.
+    pub async fn force_recovery(&self, key: RingKey) -> Result<RecoveryOutcome> {
+        self.require_admin_role()?;
+        let deadline = BootTime::now() + self.timeout();
+        let mut redirect = None;
+        loop {
+            let target = match redirect.take() {
+                Some(contact) => Some(contact),
+                None => self.find_best_log(key).await?,
+            };
+            let response = match target {
+                Some(peer) => {
+                    self.call_group_member(peer, GroupRequest::ForceRecovery(key)).await?
+                }
+                None => GroupResponse::NotMember,
+            };
+            let cause = match response {
+                GroupResponse::NotRequired => return Ok(RecoveryOutcome::NotRequired),
+                GroupResponse::Recovered { survivors, missing } => {
+                    return Ok(RecoveryOutcome::Recovered { survivors, missing });
+                }
+                GroupResponse::Redirect(contact) => {
+                    format!("peer {} has a better log", redirect.insert(contact).address)
+                }
+                GroupResponse::Unavailable(cause) => cause,
+                GroupResponse::NotMember => "no reachable peer stores the index".to_owned(),
+                other => return Err(Error::from_unexpected_reply(other)),
+            };
+            if deadline <= BootTime::now() {
+                return Err(Error::Unavailable(cause));
+            }
+            sleep(POLL_INTERVAL).await;
+        }
+    }
+
+    async fn find_best_log(&self, key: RingKey) -> Result<Option<Contact>> {
+        let members = self.list_group_members(key).await?.into_iter();
+        let logs =
+            members.filter_map(|member| Some((member.report?.last_position, member.contact)));
+        Ok(logs.max().map(|(_, contact)| contact))
+    }
+}

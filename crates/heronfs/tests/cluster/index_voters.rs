@@ -1,0 +1,119 @@
+//! Index voters that fail, or that return with an old, empty or corrupt disk.
+
+use std::fs;
+use std::path::PathBuf;
+
+use crate::fixture::{TestCluster, wait_until};
+
+fn get_index_path(cluster: &TestCluster, peer_index: usize) -> PathBuf {
+    cluster.peers()[peer_index].data_directory().join("index.redb")
+}
+
+/// Waits until /data has `voter_count` live voters with equal logs, and returns them, leader first.
+fn wait_for_voters(cluster: &TestCluster, voter_count: usize) -> Vec<usize> {
+    wait_until(|| {
+        let finished = cluster.run(&["volume", "voters", "data", "--json"]);
+        if finished.exit_code() != Some(0) {
+            return Err(finished.get_stderr());
+        }
+        let mut members = finished.expect_json_lines();
+        members.sort_by_key(|member| member["state"] != "leader");
+        let is_settled = members.len() == voter_count
+            && members[0]["state"] == "leader"
+            && members[1..].iter().all(|member| member["state"] == "follower")
+            && members.iter().all(|member| member["applied_index"] == members[0]["last_index"]);
+        let find_peer = |member: &serde_json::Value| {
+            let mut addresses = cluster.peers().iter().map(|peer| peer.address().to_string());
+            addresses.position(|address| member["address"] == address).unwrap()
+        };
+        is_settled
+            .then(|| members.iter().map(find_peer).collect())
+            .ok_or_else(|| format!("{members:?}"))
+    })
+}
+
+/// Returns a copy of the index of a stopped peer.
+fn back_up_index(cluster: &TestCluster, peer_index: usize) -> Vec<u8> {
+    cluster.kill_peers(&[peer_index]);
+    let backup = fs::read(get_index_path(cluster, peer_index)).unwrap();
+    cluster.restart_peers(&[peer_index]).unwrap();
+    backup
+}
+
+#[test]
+fn old_and_wiped_voters_never_serve_an_old_version() {
+    let cluster = TestCluster::start(9);
+    cluster.put("/data/file", b"old");
+    let voters = wait_for_voters(&cluster, 9);
+    let (current, bad, lagging) = (&voters[..3], &voters[3..5], &voters[5..]);
+    let backup = back_up_index(&cluster, bad[0]);
+    wait_for_voters(&cluster, 9);
+    cluster.kill_peers(lagging);
+    cluster.put("/data/file", b"new");
+
+    // Six of nine voters run, and none of them has the new version.
+    cluster.kill_peers(&[current, bad].concat());
+    fs::write(get_index_path(&cluster, bad[0]), backup).unwrap();
+    fs::remove_file(get_index_path(&cluster, bad[1])).unwrap();
+    cluster.restart_peers(&[bad, lagging].concat()).unwrap();
+    cluster.run(&["cat", "/data/file", "--timeout", "8s"]).expect_failure(4, "unavailable");
+
+    cluster.restart_peers(&current[..1]).unwrap();
+    cluster.assert_content("/data/file", b"new");
+    cluster.restart_peers(&current[1..]).unwrap();
+    wait_for_voters(&cluster, 9);
+}
+
+#[test]
+fn group_replaces_failed_voters_until_none_of_the_first_remains() {
+    let cluster = TestCluster::start(18);
+    let founders = wait_for_voters(&cluster, 9);
+    for (round, victims) in founders.chunks(3).enumerate() {
+        cluster.kill_peers(victims);
+        cluster.run(&["mkdir", &format!("/data/{round}")]).expect_success();
+        wait_for_voters(&cluster, 9);
+    }
+    cluster.restart_peers(&founders).unwrap();
+    assert!(wait_for_voters(&cluster, 9).iter().all(|voter| !founders.contains(voter)));
+    assert_eq!(cluster.list_paths("/data"), ["/data/0", "/data/1", "/data/2"]);
+}
+
+#[test]
+fn two_of_three_voters_with_damaged_index_files_are_restored() {
+    let cluster = TestCluster::start(3);
+    cluster.put("/data/file", b"content");
+    cluster.kill_peers(&[0, 1, 2]);
+    let mut bytes = fs::read(get_index_path(&cluster, 0)).unwrap();
+    bytes.iter_mut().skip(4096).step_by(97).for_each(|byte| *byte ^= 1);
+    fs::write(get_index_path(&cluster, 0), &bytes).unwrap();
+    fs::write(get_index_path(&cluster, 1), &bytes[..5000]).unwrap();
+    cluster.restart_peers(&[0, 1, 2]).unwrap();
+    cluster.assert_content("/data/file", b"content");
+    wait_for_voters(&cluster, 3);
+    assert!(get_index_path(&cluster, 0).with_extension("corrupt").exists());
+}
+
+#[test]
+fn forced_recovery_restores_a_volume_and_the_root_after_the_loss_of_a_majority() {
+    let cluster = TestCluster::start(7);
+    cluster.put("/data/file", b"content");
+    cluster.wait_for_copies(1, 6..=6);
+    let force =
+        |volume| cluster.run(&["volume", "recover", volume, "--force", "--json"]).expect_json();
+    assert_eq!(force("data")["is_recovered"], false);
+    assert_eq!(cluster.run(&["volume", "recover", "data"]).exit_code(), Some(2));
+
+    cluster.kill_peers(&[3, 4, 5, 6]);
+    cluster.run(&["stat", "/data/file", "--timeout", "3s"]).expect_failure(4, "unavailable");
+    for volume in ["data", "/"] {
+        assert_eq!(force(volume)["missing"].as_array().unwrap().len(), 4);
+    }
+    cluster.assert_content("/data/file", b"content");
+    cluster.put("/data/later", b"later");
+    cluster.run(&["volume", "recover", "data", "--confirm"]).expect_success();
+    cluster.run(&["volume", "create", "second"]).expect_success();
+
+    cluster.restart_peers(&[3, 4, 5, 6]).unwrap();
+    wait_for_voters(&cluster, 7);
+    assert_eq!(cluster.list_paths("/data"), ["/data/file", "/data/later"]);
+}
