@@ -90,6 +90,11 @@ impl LeaderMonitor {
         self.measure_silence(now) + GRANT_MARGIN >= self.get_timeout(now)
     }
 
+    /// Returns when the leader was last heard, or else when the monitor was created.
+    pub(crate) fn get_last_heard(&self) -> BootTime {
+        self.last_heard
+    }
+
     /// Records a message from the current leader.
     pub(crate) fn record_heard(&mut self, now: BootTime, leader_id: MemberId) {
         if let Some(silence) = self.silence.take()

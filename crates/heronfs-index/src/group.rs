@@ -186,6 +186,7 @@ impl Group {
             }
             instance.advance(context, needs_leader)?;
         }
+        self.abandon_empty_instance(context)?;
         self.requests.advance(context, self.instance.as_ref())?;
         self.advance_recovery(context)?;
         self.update_hosting(context);

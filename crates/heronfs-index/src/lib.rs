@@ -21,5 +21,5 @@ mod store;
 
 pub use backend::{FileStorage, IndexStorage, MemoryStorage};
 pub use interface::*;
-pub use recovery::quorum::{QuorumReply, build_founding_configuration, has_recovery_quorum};
+pub use recovery::quorum::{QuorumReply, TOLERATED_DISK_COUNT, has_recovery_quorum};
 pub use service::IndexService;

@@ -9,13 +9,14 @@ use std::ops::Range;
 use std::time::Duration;
 
 use heronfs_proto::consensus::{
-    Configuration, Generation, GroupResponse, LogPosition, MemberState, MessageBody,
+    Configuration, Generation, GroupResponse, LogPosition, MIN_VOTER_COUNT, MemberState,
+    MessageBody,
 };
 use heronfs_proto::{BootTime, Contact, PeerId};
 use rand::RngExt;
 
 use self::attempt::{ATTEMPT_TIMEOUT, Attempt, AttemptStatus};
-use self::quorum::{QuorumReply, has_recovery_quorum};
+use self::quorum::{QuorumReply, TOLERATED_DISK_COUNT, has_recovery_quorum};
 use crate::ReplyToken;
 use crate::context::{Context, Host, Sender};
 use crate::store::Store;
@@ -235,8 +236,8 @@ impl Recovery {
                 )
             })
             .collect();
-        let is_possible =
-            !has_other_leader && has_recovery_quorum(configuration, position, &replies);
+        let is_possible = !has_other_leader
+            && has_recovery_quorum(configuration, position, &replies, TOLERATED_DISK_COUNT);
         replies.retain(|peer_id, _| *peer_id == local_id || configuration.has_voter_on(*peer_id));
 
         let is_forced = !is_possible && self.forced.is_some_and(|(_, end)| context.is_due(end));
@@ -317,6 +318,14 @@ fn choose_delay(
             if configuration.list_voters().all(|(_, contact)| has_reported(contact.peer_id)) =>
         {
             Duration::ZERO
+        }
+        // Two empty disks and a log that missed a membership change are a quorum of three voters.
+        // The delay lets a lookup find a successor with a better log.
+        (false, true)
+            if configuration.voters.len() <= MIN_VOTER_COUNT
+                && position.term >= Generation(1).first_term() =>
+        {
+            DEFERRAL / 2
         }
         (false, true) => SETTLE_DELAY,
     }

@@ -3,6 +3,8 @@
 //! An incarnation runs at most one instance in each generation, because it does not store its vote.
 //! So an instance ends only with a greater seal or with a new member ID.
 
+use std::time::Duration;
+
 use heronfs_namespace::{Command, Operation};
 use heronfs_proto::codec::encode;
 use heronfs_proto::consensus::{
@@ -17,6 +19,9 @@ use crate::instance::Instance;
 use crate::recovery::Decision;
 use crate::recovery::quorum::build_founding_configuration;
 use crate::store::Store;
+
+/// A member that has received no snapshot ends after this long without a leader.
+const EMPTY_INSTANCE_TIMEOUT: Duration = Duration::from_secs(15);
 
 impl Group {
     fn stop_instance(&mut self, context: &mut Context) {
@@ -75,10 +80,34 @@ impl Group {
             return Ok(());
         }
         tracing::info!(group = %self.id, "this peer is no longer a member of the index group");
+        self.end_incarnation(context, Some(configuration))
+    }
+
+    /// Ends an instance that has no log and has lost its leader. It has nothing to poll with.
+    pub(super) fn abandon_empty_instance(&mut self, context: &mut Context) -> StorageResult {
+        match &self.instance {
+            Some(instance)
+                if !instance.node.store().has_log()
+                    && context
+                        .is_due(instance.monitor.get_last_heard() + EMPTY_INSTANCE_TIMEOUT) =>
+            {
+                self.end_incarnation(context, self.store().get_removal().cloned())
+            }
+            _ => Ok(()),
+        }
+    }
+
+    /// Deletes the state except the seal and `removal`, and takes a new member ID.
+    fn end_incarnation(
+        &mut self,
+        context: &mut Context,
+        removal: Option<Configuration>,
+    ) -> StorageResult {
         self.stop_instance(context);
-        self.idle_store.clear(&context.host.database, Some(configuration))?;
-        self.requests.fail_all(context.host, "the voter was replaced");
+        self.idle_store.clear(&context.host.database, removal)?;
+        self.requests.fail_all(context.host, "the peer is no longer a member of the group");
         (self.member_id, self.sealed_by) = (context.host.generate_member_id(), None);
+        context.member_id = self.member_id;
         Ok(())
     }
 

@@ -10,7 +10,7 @@ use std::time::Duration;
 use heronfs_proto::consensus::{Generation, MemberState, MessageBody};
 use heronfs_proto::{BootTime, Contact, PeerId};
 
-use super::quorum::{QuorumReply, has_recovery_quorum};
+use super::quorum::{QuorumReply, TOLERATED_DISK_COUNT, has_recovery_quorum};
 use crate::context::{Context, Sender};
 use crate::store::Store;
 
@@ -92,7 +92,12 @@ impl Attempt {
         // Once the proposer has sealed itself, its log no longer changes.
         let has_quorum = replies.contains_key(&context.local.peer_id)
             && (self.is_forced
-                || has_recovery_quorum(configuration, store.log().get_last_position(), replies));
+                || has_recovery_quorum(
+                    configuration,
+                    store.log().get_last_position(),
+                    replies,
+                    TOLERATED_DISK_COUNT,
+                ));
         if has_quorum && self.confirmations.is_some() {
             return AttemptStatus::Decided(std::mem::take(&mut self.promises));
         }

@@ -1,4 +1,4 @@
-//! The counting rules of recovery, as pure functions that the model check shares.
+//! The rules of recovery, as pure functions. The model check uses the same quorum rule.
 
 use std::collections::BTreeMap;
 
@@ -6,7 +6,7 @@ use heronfs_proto::consensus::{Configuration, LogPosition, MIN_VOTER_COUNT, Memb
 use heronfs_proto::{Contact, PeerId};
 
 /// The number of old or empty disks that a recovery tolerates.
-const TOLERATED_DISK_COUNT: usize = 2;
+pub const TOLERATED_DISK_COUNT: usize = 2;
 
 /// What a recovery counts of one peer's reply.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
@@ -23,21 +23,22 @@ pub struct QuorumReply {
 /// configuration is `configuration`, contains every committed entry.
 ///
 /// A voter that has restarted may have an old disk, so each one raises the quorum by one, up to
-/// the number of such disks that is tolerated.
+/// `tolerated_disk_count`, which only the model check sets below [`TOLERATED_DISK_COUNT`].
 pub fn has_recovery_quorum(
     configuration: &Configuration,
     position: LogPosition,
     replies: &BTreeMap<PeerId, QuorumReply>,
+    tolerated_disk_count: usize,
 ) -> bool {
     let has_quorum = |voters: &Members| {
         let replies = voters.values().filter_map(|contact| replies.get(&contact.peer_id));
         let (stateless, stateful): (Vec<&QuorumReply>, _) =
             replies.partition(|reply| reply.position.is_none());
         let counted: Vec<_> =
-            stateful.into_iter().chain(stateless.into_iter().take(TOLERATED_DISK_COUNT)).collect();
+            stateful.into_iter().chain(stateless.into_iter().take(tolerated_disk_count)).collect();
         let restarted_count =
             counted.iter().filter(|reply| !voters.contains_key(&reply.member_id)).count();
-        let required_count = voters.len() / 2 + 1 + restarted_count.min(TOLERATED_DISK_COUNT);
+        let required_count = voters.len() / 2 + 1 + restarted_count.min(tolerated_disk_count);
         counted.len() >= required_count.max(MIN_VOTER_COUNT).min(voters.len())
     };
     replies.values().all(|reply| reply.position <= Some(position))
@@ -46,7 +47,7 @@ pub fn has_recovery_quorum(
 
 /// Returns the first configuration of a new generation: the voters of `last` on the same peers,
 /// each as the incarnation in `promises` if it has one there.
-pub fn build_founding_configuration(
+pub(crate) fn build_founding_configuration(
     last: &Configuration,
     position: LogPosition,
     promises: &BTreeMap<PeerId, QuorumReply>,
