@@ -1,5 +1,6 @@
 //! The locations of the index database: a file, or memory with injectable faults.
 
+mod checksummed;
 mod file;
 mod memory;
 

@@ -5,7 +5,7 @@ use std::rc::Rc;
 use std::time::Duration;
 
 use heronfs_client::{ErrorKind, Result};
-use heronfs_proto::index::Query;
+use heronfs_proto::index::{DEFAULT_RETENTION, Query};
 use heronfs_proto::path::{Name, RemotePath};
 use heronfs_proto::{CHUNKS_PER_SEGMENT, MAX_COPIES, MIN_COPIES, RingKey};
 use heronfs_routing::{Group, Router};
@@ -63,7 +63,7 @@ pub fn run_seed(seed: u64) -> RunReport {
     let build_path = |index| root.join(&format!("file{index}")).expect("the name is valid");
     let paths: Rc<[_]> = (0..SHARED_PATH_COUNT + CONSTANT_PATH_COUNT).map(build_path).collect();
     let clients: Vec<_> = (0..CLIENT_COUNT).map(|_| simulation.add_client()).collect();
-    create_files(&mut simulation, clients[0], paths.clone());
+    create_files(&mut simulation, clients[0], paths.clone(), is_mild);
 
     let is_stopped = Rc::new(Cell::new(false));
     let workloads: Vec<_> = (clients.iter())
@@ -137,10 +137,17 @@ fn start_cluster(seed: u64, is_mild: bool) -> Simulation {
     simulation
 }
 
-fn create_files(simulation: &mut Simulation, client: HostId, paths: Rc<[RemotePath]>) {
+fn create_files(
+    simulation: &mut Simulation,
+    client: HostId,
+    paths: Rc<[RemotePath]>,
+    is_mild: bool,
+) {
     let retention = Duration::from_secs(
         *[0, 10, 86_400].choose(&mut simulation.random).expect("there are values"),
     );
+    // A read fails without any fault if its version is replaced and reclaimed meanwhile.
+    let retention = if is_mild { DEFAULT_RETENTION } else { retention };
     simulation.run_operation(client, async move |io| {
         io.bootstrap().await;
         io.create_volume(&paths[0].volume, retention).await;
@@ -169,7 +176,8 @@ async fn run_workload(
             true => cached_file.read(&io).await.map(drop),
             false => run_random_operation(&io, paths, &mut random).await,
         };
-        let result = result.inspect_err(|error| tracing::info!(%error, "an operation failed"));
+        let result =
+            result.inspect_err(|error| tracing::info!(%error, "an operation returned an error"));
         let kind = result.err().map(|error| error.kind());
         results.push(!matches!(kind, Some(ErrorKind::Unavailable | ErrorKind::OutcomeUnknown)));
         io.sleep(random.random_range(Duration::ZERO..max_interval)).await;

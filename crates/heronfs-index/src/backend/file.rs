@@ -10,6 +10,7 @@ use redb::{BackendError, Builder, Database, DatabaseError, StorageBackend};
 use rustix::fs::{FallocateFlags, fallocate};
 
 use super::IndexStorage;
+use super::checksummed::ChecksummedBackend;
 
 /// The space that stays allocated past the last written byte, so that the index continues to accept
 /// writes, deletes among them, when other data has filled the disk.
@@ -39,7 +40,10 @@ impl IndexStorage for FileStorage {
         if let Some(directory) = self.path.parent().filter(|path| !path.as_os_str().is_empty()) {
             File::open(directory)?.sync_all()?;
         }
-        builder.create_with_backend(PreallocatedFile { file, reserved_end: AtomicU64::new(0) })
+        builder.create_with_backend(ChecksummedBackend::new(PreallocatedFile {
+            file,
+            reserved_end: AtomicU64::new(0),
+        }))
     }
 
     /// Keeps the latest corrupt file beside the database, for diagnosis.

@@ -8,6 +8,7 @@ use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
 use redb::{BackendError, Builder, Database, DatabaseError, StorageBackend};
 
 use super::IndexStorage;
+use super::checksummed::ChecksummedBackend;
 
 const PAGE_BYTES: usize = 4096;
 
@@ -96,7 +97,10 @@ impl IndexStorage for MemoryStorage {
 
     fn open(&self, builder: &Builder) -> Result<Database, DatabaseError> {
         let power_loss_count = self.lock().power_loss_count;
-        builder.create_with_backend(Handle { storage: self.clone(), power_loss_count })
+        builder.create_with_backend(ChecksummedBackend::new(Handle {
+            storage: self.clone(),
+            power_loss_count,
+        }))
     }
 
     fn discard(&self) -> io::Result<()> {
