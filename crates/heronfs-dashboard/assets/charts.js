@@ -20,13 +20,14 @@ export function drawRing(svg, peers, zoneColors) {
       r: radius,
       fill: zoneColors.get(peer.zone),
       class: peer.state,
-      "stroke-width": radius / 3,
+      "stroke-width": radius / 5,
     }, createSvgElement("title", {}, description));
   });
   svg.replaceChildren(
     createSvgElement("circle", { r: RING_RADIUS, class: "grid" }),
     createSvgElement("text", { "text-anchor": "middle" }, "a hollow peer is offline"),
-    ...markers,
+    ...markers.filter((marker) => marker.classList.contains("offline")),
+    ...markers.filter((marker) => !marker.classList.contains("offline")),
   );
 }
 
