@@ -39,6 +39,8 @@ function roundUpAxis(value) {
 
 /** Stacks `layers` ({color, getValue}) over the `samples` ({time}), the first at the bottom. */
 export function drawStackedChart(svg, samples, layers, formatValue) {
+  // An area needs two points.
+  if (samples.length === 1) samples = [{ ...samples[0], time: samples[0].time - 1 }, samples[0]];
   const { width, height } = svg.getBoundingClientRect();
   const startTime = samples[0].time;
   const duration = Math.max(samples.at(-1).time - startTime, 1);

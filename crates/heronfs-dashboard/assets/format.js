@@ -9,6 +9,7 @@ export function formatBytes(byteCount) {
 
 export const formatRate = (bytesPerSecond) => `${formatBytes(bytesPerSecond)}/s`;
 export const formatCount = (count) => count.toLocaleString("en-US");
+export const formatCompactCount = (count) => count.toLocaleString("en-US", { notation: "compact" });
 export const formatQuantity = (count, noun) => `${formatCount(count)} ${noun}${count === 1 ? "" : "s"}`;
 export const formatTime = (unixSeconds) => new Date(unixSeconds * 1000).toLocaleTimeString("en-GB");
 export const computeSum = (values) => values.reduce((sum, value) => sum + value, 0);

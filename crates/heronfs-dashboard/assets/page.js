@@ -2,8 +2,8 @@
 
 import { drawRing, drawStackedChart } from "./charts.js";
 import {
-  computeSum, createColoredLabel, createElement, formatBytes, formatCount, formatQuantity,
-  formatRate, formatTime,
+  computeSum, createColoredLabel, createElement, formatBytes, formatCompactCount, formatCount,
+  formatQuantity, formatRate, formatTime,
 } from "./format.js";
 
 const POLL_INTERVAL_MILLISECONDS = 1000;
@@ -87,7 +87,7 @@ function renderHistory(history, targetCopies) {
   setText("repair-rate", formatRate(sample.repair_bytes_per_second));
   getElement("copy-legend").replaceChildren(...COPY_LAYERS.map(({ label, color, getValue }) =>
     createElement("li", createColoredLabel(color, `${label}: ${formatCount(getValue(sample))}`))));
-  drawStackedChart(getElement("copy-chart"), history, COPY_LAYERS, formatCount);
+  drawStackedChart(getElement("copy-chart"), history, COPY_LAYERS, formatCompactCount);
   const repairLayer = { color: "#2a9d8f", getValue: (sample) => sample.repair_bytes_per_second };
   drawStackedChart(getElement("repair-chart"), history, [repairLayer], formatRate);
 }

@@ -66,6 +66,13 @@ impl RingReport {
     pub fn add_crawl(&mut self, crawl: RingCrawl, now: f64) {
         let mut sample = Sample { time: now, peer_count: crawl.peers.len(), ..Sample::default() };
         self.warnings.clear();
+        if let Some(contact) = crawl.unreachable_peers.first() {
+            self.warnings.push(format!(
+                "{} of the peers in the ring did not answer, such as {}; the totals omit them",
+                crawl.unreachable_peers.len(),
+                contact.address
+            ));
+        }
         for status in crawl.peers {
             let contact = status.summary.contact;
             for (sum, count) in sample.copy_histogram.iter_mut().zip(status.copy_histogram) {
@@ -99,7 +106,9 @@ impl RingReport {
     /// Returns whether the last crawl saw a chunk below the minimum copy count.
     pub fn has_chunks_at_risk(&self) -> bool {
         let minimum = usize::from(heronfs_proto::MIN_COPIES);
-        self.history.back().is_some_and(|sample| sample.copy_histogram[..minimum] != [0; 3])
+        self.history
+            .back()
+            .is_some_and(|sample| sample.copy_histogram[..minimum].iter().any(|count| *count > 0))
     }
 }
 

@@ -4,6 +4,7 @@ use std::collections::VecDeque;
 use std::io;
 use std::net::SocketAddr;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
 
 use heronfs_proto::Role;
@@ -44,6 +45,7 @@ struct Acceptor {
     connections: mpsc::Sender<Connection>,
     client_permits: Arc<Semaphore>,
     peer_permits: Arc<Semaphore>,
+    has_reported_limit: AtomicBool,
 }
 
 impl Listener {
@@ -59,6 +61,7 @@ impl Listener {
             connections: sender,
             client_permits: Arc::new(Semaphore::new(MAX_CLIENT_CONNECTIONS)),
             peer_permits: Arc::new(Semaphore::new(MAX_PEER_CONNECTIONS)),
+            has_reported_limit: AtomicBool::new(false),
         });
         let accept_task = AbortOnDropHandle::new(tokio::spawn(acceptor.accept_sockets(listener)));
         Ok(Self { local_address, connections, _accept_task: accept_task })
@@ -123,9 +126,12 @@ impl Acceptor {
         let mut connection = Connection::new(stream.into(), address, revocations)?;
         let role = connection.remote_identity().role;
         let permits = if role == Role::User { &self.client_permits } else { &self.peer_permits };
-        let permit = permits.clone().try_acquire_owned().map_err(|_| {
-            io::Error::other(format!("the connection limit for role {role:?} is reached"))
-        })?;
+        let Ok(permit) = permits.clone().try_acquire_owned() else {
+            if !self.has_reported_limit.swap(true, Ordering::Relaxed) {
+                tracing::warn!(?role, %address, "the connection limit is reached; closing new ones");
+            }
+            return Err(io::ErrorKind::QuotaExceeded.into());
+        };
         connection.attach_permit(permit);
         // An error means that the listener was dropped.
         let _ = self.connections.send(connection).await;

@@ -7,7 +7,7 @@ use std::sync::Arc;
 use bytes::{BufMut, Bytes};
 use futures::FutureExt;
 use heronfs_proto::path::Name;
-use heronfs_proto::{BLOCK_BYTES, MAX_CHUNKS_PER_BLOB};
+use heronfs_proto::{BLOCK_BYTES, ChunkSize, MAX_CHUNKS_PER_BLOB};
 use heronfs_transfer::{MAX_CONCURRENT_CHUNKS, UPLOAD_WINDOW_BYTES};
 use tokio::io::{AsyncRead, AsyncReadExt};
 use tokio::sync::{OwnedSemaphorePermit, mpsc};
@@ -56,9 +56,18 @@ impl Client {
             buffer: Vec::new(),
             chunk_count: 0,
             task: None,
-            failure: None,
+            failure: validate_length(self.parameters().chunk_size, expected_bytes).err(),
         }
     }
+}
+
+fn validate_length(chunk_size: ChunkSize, length: u64) -> Result<()> {
+    let limit_bytes = chunk_size.get_chunk_offset(MAX_CHUNKS_PER_BLOB);
+    if length > limit_bytes {
+        let message = format!("the content exceeds the limit of {limit_bytes} bytes");
+        return Err(Error::InvalidArgument(message));
+    }
+    Ok(())
 }
 
 impl Upload {
@@ -163,10 +172,10 @@ impl Upload {
 
     async fn send_chunk(&mut self, data: Bytes, permit: OwnedSemaphorePermit) -> Result<()> {
         let (chunk_size, chunk_index) = (self.client.parameters().chunk_size, self.chunk_count);
-        if chunk_index == MAX_CHUNKS_PER_BLOB {
-            let limit_bytes = chunk_size.get_chunk_offset(MAX_CHUNKS_PER_BLOB);
-            let message = format!("the content exceeds the limit of {limit_bytes} bytes");
-            self.failure.get_or_insert(Error::InvalidArgument(message));
+        if let Err(error) =
+            validate_length(chunk_size, chunk_size.get_chunk_offset(chunk_index) + 1)
+        {
+            self.failure.get_or_insert(error);
         }
         if let Some(error) = &self.failure {
             return Err(error.clone());

@@ -144,6 +144,23 @@ async fn garbage_and_silent_sockets_do_not_affect_other_connections() {
     assert_eq!(server.read_frame::<i32>().await.unwrap(), 7);
 }
 
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn users_at_their_connection_limit_do_not_exclude_peers() {
+    heronfs_net::prepare_descriptor_table();
+    let cluster = Cluster::new();
+    let (peer, user) = (cluster.create_peer(), cluster.create_user("helga"));
+    let mut listener = peer.listen(ANY_PORT).unwrap();
+    let mut accepted = Vec::new();
+    for _ in 0..heronfs_net::MAX_CLIENT_CONNECTIONS {
+        accepted.push(connect_pair(&user, &mut listener).await.1);
+    }
+    let mut surplus = user.connect_to_reader(listener.local_address()).await.unwrap();
+    assert!(await_with_timeout(surplus.read_frame::<u8>()).await.is_err());
+    connect_pair(&peer, &mut listener).await;
+    accepted.pop();
+    connect_pair(&user, &mut listener).await;
+}
+
 #[tokio::test]
 async fn connection_moves_to_another_runtime() {
     let peer = Cluster::new().create_peer();

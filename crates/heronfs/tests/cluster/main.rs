@@ -13,6 +13,7 @@ mod errors;
 mod graceful_leave;
 mod host_resources;
 mod index_voters;
+mod limits;
 mod local_commands;
 mod namespace;
 mod repair;
