@@ -1,4 +1,54 @@
 //! The heronfs client library: open, read, write and list.
+//!
+//! A [`Client`] needs a credential, the address of any live peer and a tokio runtime. It needs no
+//! local peer. A write that returns `Ok` is acknowledged: every chunk is fsynced on 3 peers and
+//! the index has committed it. A read returns verified bytes of one version, or an error.
+//!
+//! ```
+//! # #[path = "../tests/support/mod.rs"] mod support;
+//! use futures::TryStreamExt;
+//! use heronfs_client::{
+//!     Client, ClientConfig, Condition, Credential, ErrorKind, OpenOptions, RemotePath, WriteOptions,
+//! };
+//!
+//! #[tokio::main]
+//! async fn main() -> Result<(), Box<dyn std::error::Error>> {
+//!     # let cluster = support::EmbeddedCluster::start().await;
+//!     # let (credential_path, seeds) = (&cluster.credential_path, cluster.seeds.clone());
+//!     let client = Client::new(&Credential::load(credential_path)?, ClientConfig::new(seeds))?;
+//!     let path: RemotePath = "/data/run-17/notes.txt".parse()?;
+//!     let first = client.put(&path, &b"first draft"[..], WriteOptions::default()).await?;
+//!
+//!     // Replace the file only if nobody else has.
+//!     let options = WriteOptions { condition: Condition::Version(first.version), ..Default::default() };
+//!     client.put(&path, &b"final"[..], options.clone()).await?;
+//!     let error = client.put(&path, &b"too late"[..], options).await.unwrap_err();
+//!     assert_eq!(error.kind(), ErrorKind::Conflict);
+//!
+//!     let mut stream = client.read(&path, OpenOptions::default()).await?;
+//!     let mut content = Vec::new();
+//!     while let Some(bytes) = stream.next().await? {
+//!         content.extend_from_slice(&bytes);
+//!     }
+//!     assert_eq!(content, b"final");
+//!
+//!     let listing: Vec<_> = client.list(&"/data".parse()?, true).try_collect().await?;
+//!     assert_eq!(listing[1].path.as_str(), "run-17/notes.txt");
+//!     client.close().await;
+//!     Ok(())
+//! }
+//! ```
+//!
+//! | task | methods of [`Client`] |
+//! |---|---|
+//! | read | [`read`](Client::read) for one pass, [`open`](Client::open) for random access |
+//! | write | [`put`](Client::put), [`put_file`](Client::put_file), [`put_batch`](Client::put_batch) for many files, [`start_upload`](Client::start_upload) and [`commit`](Client::commit) for separate steps |
+//! | browse | [`stat`](Client::stat), [`list`](Client::list), [`list_versions`](Client::list_versions), [`list_volumes`](Client::list_volumes) |
+//! | organize | [`create_directory`](Client::create_directory), [`rename`](Client::rename), [`copy`](Client::copy), [`remove`](Client::remove), [`set_attributes`](Client::set_attributes) |
+//! | administer | [`bootstrap`](Client::bootstrap), [`create_volume`](Client::create_volume), [`check_files`](Client::check_files), [`crawl_ring`](Client::crawl_ring), [`retire_peer`](Client::retire_peer) |
+//!
+//! Every operation retries until [`ClientConfig::timeout`] passes without progress. Dropping the
+//! future of a write cancels it, but a commit that was already sent may still be applied.
 
 mod admin;
 mod client;

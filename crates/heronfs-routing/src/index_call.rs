@@ -13,6 +13,8 @@ use crate::{CallId, CallSet, Lookup, Output, PendingCall, Procedure, Router, Rou
 /// A silent call is cancelled after this long, so that the voter is dialed again. A voter holds
 /// a request for up to 5 s during an election.
 const CALL_TIMEOUT: Duration = Duration::from_secs(6);
+/// During an outage, the interval between lookups of the voters grows to this.
+const MAX_LOOKUP_INTERVAL: Duration = Duration::from_secs(2);
 
 /// An index group.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -65,7 +67,7 @@ pub struct IndexCall {
     /// The voters that failed since the last hedge. They are not asked again before the next one.
     failed_voters: Vec<Contact>,
     lookup: Option<Lookup>,
-    may_start_lookup: bool,
+    next_lookup_at: BootTime,
     existence_check: Option<Box<IndexCall>>,
     may_start_existence_check: bool,
     /// The calls to voters, without those that are known not to have been sent.
@@ -97,7 +99,7 @@ impl IndexCall {
             unasked_voters: router.list_voters(key),
             failed_voters: Vec::new(),
             lookup: None,
-            may_start_lookup: true,
+            next_lookup_at: now,
             existence_check: None,
             may_start_existence_check: true,
             delivery_count: 0,
@@ -174,7 +176,9 @@ impl IndexCall {
     }
 
     fn start_lookup(&mut self, now: BootTime) {
-        if self.lookup.is_none() && std::mem::take(&mut self.may_start_lookup) {
+        if self.lookup.is_none() && self.next_lookup_at <= now {
+            let backoff = ((now - self.started_at) / 4).min(MAX_LOOKUP_INTERVAL);
+            self.next_lookup_at = now + backoff.max(self.hedge_delay);
             // One peer's list may be what failed, so a retry merges the lists of several.
             let answer_count = if self.last_error.is_some() { 3 } else { 1 };
             let (subject, timeout) = (Subject::Voters(self.key), self.deadline - now);
@@ -297,7 +301,6 @@ impl IndexCall {
             self.router.record_failure(now, call.target);
         }
         self.failed_voters.clear();
-        self.may_start_lookup = true;
         if self.unasked_voters.is_empty() || self.calls.iter_pending().count() > 1 {
             self.start_lookup(now);
         }

@@ -8,6 +8,8 @@ mod index_call;
 mod lookup;
 mod procedure;
 mod router;
+#[cfg(feature = "testing")]
+pub mod testing;
 
 pub use index_call::{Group, IndexCall};
 pub use lookup::Lookup;

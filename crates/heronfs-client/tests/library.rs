@@ -1,0 +1,97 @@
+//! The library against real peers.
+
+mod support;
+
+use std::time::Duration;
+
+use bytes::Bytes;
+use futures::{StreamExt, TryStreamExt, stream};
+use heronfs_client::{
+    Client, Condition, ErrorKind, OpenOptions, PutItem, PutSource, RemotePath, WriteOptions,
+};
+use heronfs_proto::hash_tree::hash_content;
+use support::EmbeddedCluster;
+
+fn parse_path(text: &str) -> RemotePath {
+    text.parse().unwrap()
+}
+
+async fn read_file(client: &Client, path: &RemotePath) -> Bytes {
+    let file = client.open(path, OpenOptions::default()).await.unwrap();
+    file.read_at(0, file.entry().size as usize).await.unwrap()
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn pieces_of_any_size_give_the_same_content_and_hash() {
+    let cluster = EmbeddedCluster::start().await;
+    let (client, path) = (cluster.create_client(), parse_path("/data/file"));
+    for length in [0, 1, 65_536, 65_537, 262_144, 262_145, 900_000] {
+        let content: Vec<u8> = (0..length).map(|_| rand::random()).collect();
+        let mut upload = client.start_upload(&path.volume, 0);
+        let (head, tail) = content.split_at(length / 3);
+        for piece in head.chunks(7001) {
+            upload.write(piece).await.unwrap();
+        }
+        upload.write_from(tail).await.unwrap();
+        let stored = upload.finish().await.unwrap();
+        let entry = client.commit(&path, stored, WriteOptions::default()).await.unwrap();
+        assert_eq!(entry.blake3, Some(hash_content(&content)), "{length} bytes");
+        assert!(read_file(&client, &path).await == content, "{length} bytes");
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn items_of_a_batch_fail_independently_and_a_listing_spans_pages() {
+    let cluster = EmbeddedCluster::start().await;
+    let client = cluster.create_client();
+    let options = WriteOptions { condition: Condition::Absent, ..WriteOptions::default() };
+    client.put(&parse_path("/data/existing"), &b"old"[..], options.clone()).await.unwrap();
+    let mut items = vec![
+        ("/data/existing".to_owned(), PutSource::Bytes("new".into())),
+        ("/data/unreadable".to_owned(), PutSource::File(cluster.directory.path().join("missing"))),
+        ("/missing/file".to_owned(), PutSource::Bytes("new".into())),
+    ];
+    items.extend(
+        (0..40)
+            .map(|index| (format!("/data/d/{index}"), PutSource::Bytes(index.to_string().into()))),
+    );
+    items.extend(
+        (0..1100).map(|index| (format!("/data/d/empty-{index}"), PutSource::Bytes(Bytes::new()))),
+    );
+    let build_item = |(path, source): (String, _)| PutItem {
+        path: parse_path(&path),
+        source,
+        options: options.clone(),
+    };
+    let results: Vec<_> = client.put_batch(stream::iter(items).map(build_item)).collect().await;
+
+    let mut failures = Vec::from_iter(
+        results.into_iter().filter_map(|(path, result)| Some((path, result.err()?.kind()))),
+    );
+    failures.sort_by_key(|(path, _)| path.clone());
+    let kinds = Vec::from_iter(failures.into_iter().map(|(_, kind)| kind));
+    assert_eq!(kinds, [ErrorKind::Conflict, ErrorKind::Other, ErrorKind::NotFound]);
+    assert_eq!(read_file(&client, &parse_path("/data/d/39")).await, "39");
+    let listing: Vec<_> = client.list(&parse_path("/data/d"), false).try_collect().await.unwrap();
+    assert_eq!(listing.len(), 1140);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn dropped_content_is_abandoned_and_founding_is_not_repeated() {
+    let cluster = EmbeddedCluster::start().await;
+    let (client, volume) = (cluster.create_client(), "data".parse().unwrap());
+    let count_pending =
+        async || client.get_volume_info(&volume).await.unwrap().usage.pending_upload_count;
+    let mut upload = client.start_upload(&volume, 0);
+    upload.write(b"content").await.unwrap();
+    let stored = upload.finish().await.unwrap();
+    let pending_count = count_pending().await;
+    drop(stored);
+    let wait_for_abandonment = async { while count_pending().await == pending_count {} };
+    tokio::time::timeout(Duration::from_secs(30), wait_for_abandonment).await.unwrap();
+
+    for genesis_name in ["genesis", "another-genesis"] {
+        assert!(!client.bootstrap(&cluster.directory.path().join(genesis_name), 3).await.unwrap());
+    }
+    assert_eq!(client.create_volume(&volume).await.unwrap_err().kind(), ErrorKind::Conflict);
+}

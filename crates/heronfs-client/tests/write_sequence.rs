@@ -1,0 +1,234 @@
+//! The sans-IO write sequence against scripted peers, in virtual time.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use heronfs_client::sequence::{Allocation, BlobUpload, MutateCall, SegmentCopies, StoredBlob};
+use heronfs_client::{Group, Result};
+use heronfs_proto::control::{
+    Answer, CallError, Holder, Location, Request, Response, Subject, Target,
+};
+use heronfs_proto::index::{
+    IndexError, IndexRequest, IndexResponse, MAX_HASH_COUNT, Mutation, Outcome, Reply,
+    UploadRequest,
+};
+use heronfs_proto::{BlobId, BootTime, Capability, Contact, Hash, SegmentId, VolumeId};
+use heronfs_routing::Router;
+use heronfs_routing::testing::{ScriptedDriver, build_contact};
+use heronfs_transfer::UploadError;
+
+const TIMEOUT: Duration = Duration::from_secs(30);
+const BLOB_ID: BlobId = BlobId { volume_id: VolumeId(1), epoch: 1, sequence: 1 };
+
+type CallResult = Option<Result<Response, CallError>>;
+
+fn list_contacts(indexes: impl IntoIterator<Item = u16>) -> Vec<Contact> {
+    indexes.into_iter().map(build_contact).collect()
+}
+
+fn create_router() -> Router {
+    Router::new(vec![build_contact(0).address])
+}
+
+fn reply_from_index(result: Result<Reply, IndexError>) -> CallResult {
+    Some(Ok(Response::Index(IndexResponse { sequence: 5, result })))
+}
+
+/// Peers 0 to 2 are voters. Peers 10 to 15 are the placement, and 20 and 21 hold repaired copies.
+fn answer_call(target: Target, request: &Request) -> CallResult {
+    let answer = match request {
+        Request::Locate(Subject::Voters(_)) => Answer::Peers(list_contacts(0..3)),
+        Request::Locate(Subject::Holders(_)) => {
+            let build_holder = |contact| Holder { contact, zone: String::new(), held: 0b11 };
+            Answer::Holders(list_contacts(20..22).into_iter().map(build_holder).collect())
+        }
+        Request::Locate(_) => Answer::Peers(list_contacts(10..16)),
+        Request::ConfirmCopies(_) => return Some(Ok(Response::Copies(vec![0b11]))),
+        Request::Index {
+            request: IndexRequest::Mutate { .. } | IndexRequest::Abort(_), ..
+        } => {
+            return reply_from_index(Ok(Reply::Outcomes(vec![Ok(Outcome::Done)])));
+        }
+        Request::Index {
+            request: IndexRequest::Upload(UploadRequest::KeepAlive(blob_ids)),
+            ..
+        } => {
+            let capability = Capability("renewed".into());
+            return reply_from_index(Ok(Reply::Uploads { blob_ids: blob_ids.clone(), capability }));
+        }
+        _ => return reply_from_index(Ok(Reply::Done)),
+    };
+    let responder = build_contact(target.address.port());
+    Some(Ok(Response::Location(Location { responder, nearest: Vec::new(), answer: Some(answer) })))
+}
+
+/// Commits two chunks that peers 10 to 15 stored. Returns the exit code, and whether the mutation
+/// was sent. `override_call` returns `None` for the calls that succeed.
+fn run_commit(override_call: impl Fn(u16, &Request) -> Option<CallResult>) -> (u8, bool) {
+    let mut driver = ScriptedDriver::default();
+    let copies =
+        SegmentCopies { chunks: 0b11, holders: list_contacts(10..16).into_iter().collect() };
+    let copies = BTreeMap::from([(SegmentId { blob_id: BLOB_ID, index: 0 }, copies)]);
+    let mutations = vec![Mutation::ConfirmRecovery];
+    let call =
+        MutateCall::new(driver.now, &create_router(), Group::Root, mutations, copies, 9, TIMEOUT);
+    let outcome = driver.run_procedure(call, |_, target, request| {
+        override_call(target.address.port(), request)
+            .unwrap_or_else(|| answer_call(target, request))
+    });
+    assert!(driver.now - BootTime::ZERO <= TIMEOUT + Duration::from_secs(1));
+    let is_mutation = |(_, request): &(Target, Request)| {
+        matches!(request, Request::Index { request: IndexRequest::Mutate { .. }, .. })
+    };
+    (outcome.map_or_else(|error| error.exit_code(), |_| 0), driver.calls.iter().any(is_mutation))
+}
+
+#[test]
+fn commit_is_sent_only_when_3_live_peers_confirm_every_chunk() {
+    let run_with_bitmaps = |bitmaps: &[(u16, u64)]| {
+        run_commit(|port, request| {
+            let bitmap = bitmaps.iter().find(|(index, _)| *index == port);
+            let result = bitmap.map(|&(_, held)| Ok(Response::Copies(vec![held])));
+            matches!(request, Request::ConfirmCopies(_)).then_some(result)
+        })
+    };
+    assert_eq!(run_with_bitmaps(&[(10, 0b11), (12, 0b11), (15, 0b11)]), (0, true));
+    assert_eq!(run_with_bitmaps(&[(10, 0b11), (12, 0b11)]), (4, false));
+    assert_eq!(run_with_bitmaps(&[(10, 0b11), (12, 0b11), (15, 0b01)]), (4, false));
+    assert_eq!(run_with_bitmaps(&[(10, 0b11), (12, 0b11), (14, 0b10), (15, 0b01)]), (0, true));
+    assert_eq!(run_with_bitmaps(&[(10, 0b11), (20, 0b11), (21, 0b11)]), (0, true), "after repair");
+}
+
+#[test]
+fn exit_code_follows_from_what_is_known_of_the_commit() {
+    let run_with_replies = |to_mutation: CallResult, to_abort: CallResult| {
+        let (exit_code, _) = run_commit(|_, request| match request {
+            Request::Index { request: IndexRequest::Mutate { .. }, .. } => {
+                Some(to_mutation.clone())
+            }
+            Request::Index { request: IndexRequest::Abort(_), .. } => Some(to_abort.clone()),
+            _ => None,
+        });
+        exit_code
+    };
+    let applied = reply_from_index(Ok(Reply::Outcomes(vec![Ok(Outcome::Done)])));
+    assert_eq!(run_with_replies(None, applied), 0);
+    assert_eq!(run_with_replies(None, reply_from_index(Err(IndexError::Aborted))), 4);
+    assert_eq!(run_with_replies(Some(Err(CallError::Unreachable(String::new()))), None), 4);
+    assert_eq!(
+        run_with_replies(reply_from_index(Err(IndexError::Refused(String::new()))), None),
+        4
+    );
+    assert_eq!(run_with_replies(None, None), 5);
+    assert_eq!(run_with_replies(Some(Err(CallError::Lost(String::new()))), None), 5);
+    assert_eq!(run_with_replies(None, reply_from_index(Err(IndexError::RequestExpired))), 5);
+    assert_eq!(run_with_replies(None, Some(Ok(Response::Denied("revoked".to_owned())))), 5);
+}
+
+#[test]
+fn group_without_a_quorum_never_receives_the_commit() {
+    assert_eq!(
+        run_commit(|_, request| matches!(request, Request::Index { .. }).then_some(None)),
+        (4, false)
+    );
+}
+
+/// Uploads `chunk_count` chunks, whose input ends at `input_duration`. `is_stored` decides each
+/// transfer.
+fn run_upload(
+    driver: &mut ScriptedDriver,
+    (chunk_count, input_duration): (usize, Duration),
+    answer: impl Fn(Target, &Request) -> CallResult,
+    is_stored: impl Fn(BootTime) -> bool,
+) -> Result<StoredBlob> {
+    let allocation = Allocation {
+        blob_id: BLOB_ID,
+        capability: Capability::default(),
+        requested_at: driver.now,
+    };
+    let mut upload = BlobUpload::new(driver.now, &create_router(), allocation, TIMEOUT);
+    let mut remaining_count = chunk_count;
+    loop {
+        for _ in 0..remaining_count.min(64) {
+            upload.add_chunk(driver.now, Hash([0; 32]), 10);
+            remaining_count -= 1;
+        }
+        while let Some(transfer) = upload.poll_transfer() {
+            let (chunk_id, holders) = (transfer.chunk_id, transfer.candidates.to_vec());
+            let error = UploadError::TooFewHolders { chunk_id, stored_count: 2, failure: None };
+            let result = if is_stored(driver.now) { Ok(holders) } else { Err(error) };
+            upload.handle_transfer_result(driver.now, chunk_id, result);
+        }
+        if remaining_count == 0 && driver.now - BootTime::ZERO >= input_duration {
+            upload.end_input(driver.now);
+        }
+        if let Some(outcome) =
+            driver.run_step(&mut upload, |_, target, request| answer(target, request))
+        {
+            return outcome;
+        }
+    }
+}
+
+#[test]
+fn failed_transfers_are_repeated_until_the_timeout() {
+    for (outage_s, expected_exit_code) in [(20, None), (40, Some(4))] {
+        let is_stored = |now| now - BootTime::ZERO > Duration::from_secs(outage_s);
+        let outcome = run_upload(
+            &mut ScriptedDriver::default(),
+            (70, Duration::ZERO),
+            answer_call,
+            is_stored,
+        );
+        assert_eq!(outcome.as_ref().err().map(|error| error.exit_code()), expected_exit_code);
+        if let Ok(blob) = outcome {
+            assert_eq!(
+                Vec::from_iter(blob.copies.values().map(|copies| copies.chunks)),
+                [u64::MAX, 0b11_1111]
+            );
+        }
+    }
+}
+
+#[test]
+fn idle_input_keeps_the_blob_alive_and_notices_its_expiry() {
+    let input = (1, Duration::from_secs(3600));
+    let mut driver = ScriptedDriver::default();
+    assert!(run_upload(&mut driver, input, answer_call, |_| true).is_ok());
+    let index_calls =
+        driver.calls.iter().filter(|(_, request)| matches!(request, Request::Index { .. }));
+    assert!(index_calls.count() >= 59);
+
+    let report_expiry = |target, request: &Request| match request {
+        Request::Index { .. } => reply_from_index(Ok(Reply::Uploads {
+            blob_ids: Vec::new(),
+            capability: Capability::default(),
+        })),
+        _ => answer_call(target, request),
+    };
+    let outcome = run_upload(&mut ScriptedDriver::default(), input, report_expiry, |_| true);
+    assert_eq!(outcome.unwrap_err().exit_code(), 4);
+}
+
+#[test]
+fn hashes_beyond_one_request_are_appended_in_order() {
+    let (mut driver, chunk_count) = (ScriptedDriver::default(), 2 * MAX_HASH_COUNT + 5);
+    let blob =
+        run_upload(&mut driver, (chunk_count, Duration::ZERO), answer_call, |_| true).unwrap();
+    let mut pages = Vec::from_iter(driver.calls.iter().filter_map(|(_, request)| match request {
+        Request::Index {
+            request: IndexRequest::Upload(UploadRequest::AppendHashes(page)), ..
+        } => Some(page),
+        _ => None,
+    }));
+    pages.dedup();
+    pages.push(&blob.manifest.chunk_hashes);
+    let extents = Vec::from_iter(
+        pages.iter().map(|page| (page.first_chunk_index as usize, page.hashes.len())),
+    );
+    assert_eq!(
+        extents,
+        [(0, MAX_HASH_COUNT), (MAX_HASH_COUNT, MAX_HASH_COUNT), (2 * MAX_HASH_COUNT, 5)]
+    );
+    assert_eq!(blob.manifest.length, 10 * chunk_count as u64);
+}

@@ -1,0 +1,262 @@
+//! Lookups and index calls on a model of a ring, in virtual time.
+
+use std::collections::BTreeSet;
+use std::time::Duration;
+
+use heronfs_proto::control::{Answer, CallError, Location, Request, Response, Subject, Target};
+use heronfs_proto::index::{IndexError, IndexRequest, IndexResponse, Query, Reply, UploadRequest};
+use heronfs_proto::path::Name;
+use heronfs_proto::{BootTime, Contact, RingKey};
+use heronfs_routing::testing::{ROUND_TRIP, ScriptedDriver, build_contact};
+use heronfs_routing::{Group, IndexCall, Lookup, Router, RoutingError};
+
+const TIMEOUT: Duration = Duration::from_secs(30);
+
+/// Each peer knows 20 peers on each side and 8 long links. Silent peers are still in every view.
+struct RingModel {
+    /// In ring order.
+    peers: Vec<Contact>,
+    silent: BTreeSet<Contact>,
+    /// The keys that have an index group, whose voters are the 9 nearest peers.
+    groups: Vec<RingKey>,
+}
+
+impl RingModel {
+    fn new(peer_count: u16) -> Self {
+        let mut peers: Vec<_> = (0..peer_count).map(build_contact).collect();
+        peers.sort();
+        let groups = vec![RingKey::root_group(), RingKey::from_volume_name("data")];
+        Self { peers, silent: BTreeSet::new(), groups }
+    }
+
+    fn create_router(&self) -> Router {
+        Router::new((0..5).map(|index| build_contact(index).address).collect())
+    }
+
+    fn list_around(
+        &self,
+        index: usize,
+        offsets: impl Iterator<Item = isize>,
+        key: RingKey,
+    ) -> Vec<Contact> {
+        let wrap = |offset: isize| {
+            (index as isize + offset).rem_euclid(self.peers.len() as isize) as usize
+        };
+        let mut peers: Vec<_> = offsets.map(|offset| self.peers[wrap(offset)]).collect();
+        peers.sort_by_key(|peer| peer.peer_id.ring_key().distance_to(key));
+        peers.dedup();
+        peers
+    }
+
+    fn list_swarm(&self, key: RingKey) -> Vec<Contact> {
+        self.list_around(
+            self.peers.partition_point(|peer| peer.peer_id.ring_key() < key),
+            -10..10,
+            key,
+        )
+    }
+
+    fn list_voters(&self, key: RingKey) -> Vec<Contact> {
+        self.list_swarm(key)
+            .into_iter()
+            .take(if self.groups.contains(&key) { 9 } else { 0 })
+            .collect()
+    }
+
+    fn answer_call(
+        &self,
+        target: Target,
+        request: &Request,
+    ) -> Option<Result<Response, CallError>> {
+        let responder = build_contact(target.address.port());
+        let response = match request {
+            _ if self.silent.contains(&responder) => return None,
+            Request::Locate(subject) => {
+                Response::Location(self.locate_subject(responder, *subject))
+            }
+            Request::Index { group, .. } if !self.list_voters(*group).contains(&responder) => {
+                Response::Index(IndexError::NotVoter.into())
+            }
+            Request::Index {
+                request: IndexRequest::Query { query: Query::GetVolume(name), .. },
+                ..
+            } if !self.groups.contains(&RingKey::from_volume_name(name.as_str())) => {
+                Response::Index(IndexError::NoSuchVolume(name.clone()).into())
+            }
+            _ => Response::Index(IndexResponse { sequence: 1, result: Ok(Reply::Done) }),
+        };
+        Some(Ok(response))
+    }
+
+    fn locate_subject(&self, responder: Contact, subject: Subject) -> Location {
+        let (key, index) = (subject.ring_key(), self.peers.binary_search(&responder).unwrap());
+        let long_links = [-1500, -500, -170, -60, 60, 170, 500, 1500];
+        let mut nearest = self.list_around(index, (-20..=20).chain(long_links), key);
+        nearest.truncate(8);
+        let swarm = self.list_swarm(key);
+        let answer = swarm.contains(&responder).then(|| match subject {
+            Subject::Voters(_) => Answer::Peers(self.list_voters(key)),
+            _ => Answer::Peers(swarm),
+        });
+        Location { responder, nearest, answer }
+    }
+
+    fn call_index(
+        &self,
+        driver: &mut ScriptedDriver,
+        router: &Router,
+        volume: &str,
+        request: IndexRequest,
+    ) -> (Result<IndexResponse, RoutingError>, Duration) {
+        let (started_at, group) = (driver.now, Group::Volume(volume.parse().unwrap()));
+        let call = IndexCall::new(started_at, router, group, request, TIMEOUT);
+        let outcome =
+            driver.run_procedure(call, |_, target, request| self.answer_call(target, request));
+        (outcome, driver.now - started_at)
+    }
+}
+
+fn build_query() -> IndexRequest {
+    IndexRequest::from_query(Query::GetSequence)
+}
+
+fn build_write() -> IndexRequest {
+    IndexRequest::Upload(UploadRequest::Abandon(Vec::new()))
+}
+
+#[test]
+fn cold_lookups_among_4000_peers_of_which_a_fifth_are_silent_take_few_round_trips() {
+    let mut ring = RingModel::new(4000);
+    ring.silent = (0..4000).step_by(5).map(build_contact).collect();
+    let (mut durations, mut driver) = (Vec::new(), ScriptedDriver::default());
+    for key_index in 0..1000u32 {
+        let (key, started_at) = (RingKey::from_parts(&[&key_index.to_be_bytes()]), driver.now);
+        let lookup = Lookup::new(started_at, &ring.create_router(), Subject::Swarm(key), TIMEOUT);
+        let answer =
+            driver.run_procedure(lookup, |_, target, request| ring.answer_call(target, request));
+        assert_eq!(answer, Ok(Answer::Peers(ring.list_swarm(key))));
+        durations.push(driver.now - started_at);
+    }
+    durations.sort();
+    println!(
+        "p50 {:?}, p99 {:?}, max {:?}, {} calls",
+        durations[499],
+        durations[989],
+        durations[999],
+        driver.calls.len()
+    );
+    assert!(durations[499] <= 6 * ROUND_TRIP && durations[999] <= 60 * ROUND_TRIP);
+    assert!(driver.calls.len() < 30 * durations.len());
+}
+
+#[test]
+fn lookup_outlasts_an_outage_of_every_seed() {
+    let (ring, mut driver) = (RingModel::new(100), ScriptedDriver::default());
+    let recovery = BootTime::ZERO + Duration::from_secs(10);
+    let lookup =
+        Lookup::new(driver.now, &ring.create_router(), Subject::Swarm(RingKey(7)), TIMEOUT);
+    let outcome =
+        driver.run_procedure(lookup, |now, target, request| match target.address.port() {
+            _ if now >= recovery => ring.answer_call(target, request),
+            0 => Some(Err(CallError::Unreachable("refused".to_owned()))),
+            _ => None,
+        });
+    assert!(outcome.is_ok() && driver.now - recovery < Duration::from_secs(1));
+    assert!(driver.calls.len() < 100, "{} calls", driver.calls.len());
+}
+
+#[test]
+fn rejection_is_final_at_once_unless_another_seed_accepts() {
+    let ring = RingModel::new(100);
+    for accepting_seed in [None, Some(4)] {
+        let mut driver = ScriptedDriver::default();
+        let call =
+            IndexCall::new(driver.now, &ring.create_router(), Group::Root, build_query(), TIMEOUT);
+        let outcome =
+            driver.run_procedure(call, |_, target, request| match target.address.port() {
+                0 => None,
+                port if target.peer_id.is_some() || Some(port) == accepting_seed => {
+                    ring.answer_call(target, request)
+                }
+                _ => Some(Err(CallError::Rejected("unknown issuer".to_owned()))),
+            });
+        assert_eq!(matches!(outcome, Err(RoutingError::Rejected(_))), accepting_seed.is_none());
+        assert_eq!(outcome.is_ok(), accepting_seed.is_some());
+        assert!(driver.now - BootTime::ZERO < Duration::from_millis(500));
+    }
+}
+
+#[test]
+fn warm_call_takes_one_round_trip_and_a_silent_leader_delays_only_one_call() {
+    let (mut ring, mut driver) = (RingModel::new(400), ScriptedDriver::default());
+    let router = ring.create_router();
+    ring.call_index(&mut driver, &router, "data", build_query()).0.unwrap();
+    let call_count = driver.calls.len();
+    assert_eq!(ring.call_index(&mut driver, &router, "data", build_query()).1, ROUND_TRIP);
+    assert_eq!(driver.calls.len(), call_count + 1);
+
+    ring.silent.insert(ring.list_voters(RingKey::from_volume_name("data"))[0]);
+    let (outcome, duration) = ring.call_index(&mut driver, &router, "data", build_query());
+    assert!(outcome.is_ok() && duration <= 12 * ROUND_TRIP, "{outcome:?} after {duration:?}");
+    assert_eq!(ring.call_index(&mut driver, &router, "data", build_query()).1, ROUND_TRIP);
+}
+
+#[test]
+fn call_finds_the_group_after_all_cached_voters_were_replaced() {
+    for are_silent in [false, true] {
+        let (mut ring, mut driver) = (RingModel::new(400), ScriptedDriver::default());
+        let (router, key) = (ring.create_router(), RingKey::from_volume_name("data"));
+        let former_voters = ring.list_swarm(RingKey(!key.0))[..9].to_vec();
+        ring.silent.extend(former_voters.iter().filter(|_| are_silent));
+        router.set_voters(driver.now, key, former_voters);
+        let (outcome, duration) = ring.call_index(&mut driver, &router, "data", build_write());
+        assert!(
+            outcome.is_ok() && duration < Duration::from_millis(250),
+            "{outcome:?} after {duration:?}"
+        );
+    }
+}
+
+#[test]
+fn volume_is_not_found_only_if_the_root_group_says_so() {
+    let (mut ring, mut driver) = (RingModel::new(400), ScriptedDriver::default());
+    let name: Name = "missing".parse().unwrap();
+    let (outcome, duration) =
+        ring.call_index(&mut driver, &ring.create_router(), "missing", build_write());
+    assert_eq!(outcome, Err(RoutingError::VolumeNotFound(name)));
+    assert!(duration < 30 * ROUND_TRIP);
+
+    ring.silent.extend(ring.list_voters(RingKey::root_group()));
+    let (outcome, duration) =
+        ring.call_index(&mut driver, &ring.create_router(), "missing", build_write());
+    assert!(matches!(outcome, Err(RoutingError::Unavailable { may_be_delivered: false, .. })));
+    assert_eq!(duration, TIMEOUT);
+    assert!(ring.call_index(&mut driver, &ring.create_router(), "data", build_query()).0.is_ok());
+}
+
+#[test]
+fn timeout_says_whether_a_voter_may_have_the_request() {
+    let ring = RingModel::new(40);
+    let reply_with = |error: IndexError| Some(Ok(Response::Index(error.into())));
+    let cases = [
+        (Some(Err(CallError::Unreachable("refused".to_owned()))), false),
+        (reply_with(IndexError::Refused("no leader".to_owned())), false),
+        (reply_with(IndexError::Unavailable("deposed".to_owned())), true),
+        (Some(Err(CallError::Lost("reset".to_owned()))), true),
+        (None, true),
+    ];
+    for (result, expected) in cases {
+        let mut driver = ScriptedDriver::default();
+        let call =
+            IndexCall::new(driver.now, &ring.create_router(), Group::Root, build_write(), TIMEOUT);
+        let outcome = driver.run_procedure(call, |_, target, request| match request {
+            Request::Index { .. } => result.clone(),
+            _ => ring.answer_call(target, request),
+        });
+        let Err(RoutingError::Unavailable { may_be_delivered, .. }) = outcome else {
+            panic!("{outcome:?}")
+        };
+        assert_eq!(may_be_delivered, expected, "{result:?}");
+        assert!(driver.calls.len() < 1000, "{} calls for {result:?}", driver.calls.len());
+    }
+}
