@@ -136,6 +136,8 @@ def test_daemon_exits_when_it_is_unmounted(cluster, tmp_path):
 
 def test_credential_of_another_cluster_is_refused_before_mounting(cluster, tmp_path):
     cluster.run("init", tmp_path / "other")
-    result = cluster.run("mount", "--credential", tmp_path / "other/admin.pem", tmp_path, check=False)
+    result = cluster.run(
+        "mount", "--credential", tmp_path / "other/admin.pem", tmp_path, check=False
+    )
     assert result.returncode == 6
     assert b"credential rejected" in result.stderr

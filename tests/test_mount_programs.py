@@ -110,7 +110,9 @@ def run_program(*argv: object) -> str:
     return result.stdout
 
 
-def test_cp_preserves_a_tree_with_one_version_per_file(directory, source_tree, second_mount, prefix):
+def test_cp_preserves_a_tree_with_one_version_per_file(
+    directory, source_tree, second_mount, prefix
+):
     run_program("cp", "-a", source_tree, directory.path)
     assert describe_tree(second_mount / "data" / prefix / "tree") == describe_tree(source_tree)
     assert directory.list_version_sizes("tree/a/b/large") == [9 * MIB + 1]

@@ -135,7 +135,9 @@ def test_mapping_written_after_close_is_committed_at_munmap(directory):
 @pytest.mark.parametrize("function", ["flock", "lockf"])
 def test_locks_exclude_other_processes_across_commits(directory, function):
     path = directory / "lock"
-    script = f"import fcntl; fcntl.{function}(open({str(path)!r}, 'a'), {fcntl.LOCK_EX | fcntl.LOCK_NB})"
+    script = (
+        f"import fcntl; fcntl.{function}(open({str(path)!r}, 'a'), {fcntl.LOCK_EX | fcntl.LOCK_NB})"
+    )
 
     def can_lock() -> bool:
         return subprocess.run([sys.executable, "-c", script], capture_output=True).returncode == 0
@@ -157,7 +159,9 @@ def test_sqlite_database_survives_transactions(directory, tmp_path):
             connection.execute("insert into sample values (?)", (value,))
     connection.close()
     directory.run("get", "database", tmp_path / "copy")
-    assert sqlite3.connect(tmp_path / "copy").execute("select sum(value) from sample").fetchone() == (10,)
+    assert sqlite3.connect(tmp_path / "copy").execute(
+        "select sum(value) from sample"
+    ).fetchone() == (10,)
 
 
 def test_listing_spans_pages_and_shows_remote_changes_at_once(directory, tmp_path):
