@@ -16,6 +16,8 @@ from harness.cli import ADAPTER_DIRECTORY, exit_on_signal
 from harness.cluster import TERMINATION_SIGNALS, create_cluster
 from harness.workload import load_workload
 
+Buffer = bytes | bytearray | memoryview
+
 MIB = 1 << 20
 PAGE_BYTES = 4096
 RANDOM_OPERATION_COUNT = 2000
@@ -57,7 +59,7 @@ class MountBenchmark:
                 file.write(self._content[offset : offset + MIB])
             os.fsync(file.fileno())
 
-    def _verify_content(self, actual: bytes | bytearray, expected: bytes | memoryview) -> None:
+    def _verify_content(self, actual: Buffer, expected: Buffer) -> None:
         if bytes(actual) != bytes(expected):
             raise RuntimeError("a read returned wrong bytes")
 
