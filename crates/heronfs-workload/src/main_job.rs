@@ -8,6 +8,7 @@ use std::time::{Duration, Instant};
 use heronfs_local::{LocalCluster, LocalError, VOLUME};
 use heronfs_proto::{ChunkId, ClusterParameters, MAX_COPIES, MIN_COPIES};
 use rand::SeedableRng;
+use rand::seq::SliceRandom;
 use rand_chacha::ChaCha8Rng;
 
 use crate::census::count_copies;
@@ -166,9 +167,7 @@ impl Job<'_> {
     fn run_churn(&mut self) -> Result<(), JobError> {
         let JobOptions { reader_count, phase_duration, is_silent, .. } = *self.options;
         let peers = self.cluster.peers();
-        let mut random = ChaCha8Rng::seed_from_u64(self.options.dataset.seed);
-        let victims =
-            rand::seq::index::sample(&mut random, peers.len(), peers.len() / 5).into_vec();
+        let victims = self.select_victims()?;
         self.run_phase("quiet", &format!("{reader_count} readers and a writer"), |job| {
             job.sleep(phase_duration);
             Ok(())
@@ -195,6 +194,18 @@ impl Job<'_> {
             job.cluster.restart_peers(&victims)?;
             settle(job)
         })
+    }
+
+    /// Selects a fifth of the peers. A random fifth of a small cluster rarely takes a chunk below
+    /// 3 copies, so the first victims are all but two holders of one chunk, which forces a repair.
+    fn select_victims(&self) -> Result<Vec<usize>, LocalError> {
+        let chunk_ids = self.list_live_chunks()?;
+        let mut indexes = Vec::from_iter(0..chunk_ids.len());
+        indexes.shuffle(&mut ChaCha8Rng::seed_from_u64(self.options.dataset.seed));
+        let chunk_id = chunk_ids.iter().flatten().min();
+        let is_holder = |index: &usize| chunk_id.is_some_and(|id| chunk_ids[*index].contains(id));
+        let (holders, others): (Vec<_>, Vec<_>) = indexes.into_iter().partition(is_holder);
+        Ok(holders.into_iter().skip(2).chain(others).take(chunk_ids.len() / 5).collect())
     }
 
     fn sleep(&self, duration: Duration) {

@@ -37,12 +37,12 @@ pub struct Settings {
     pub credential: Option<PathBuf>,
     /// Address of any peer; repeatable or comma-separated
     #[arg(long = "seed", global = true, env = "HERONFS_SEEDS", value_name = "HOST:PORT")]
-    #[arg(value_delimiter = ',', hide_env_values = true)]
+    #[arg(value_delimiter = ',', hide_env_values = true, value_parser = parse_seed)]
     pub seeds: Vec<HostPort>,
     /// Building or other failure domain of this machine
     #[arg(long, global = true, env = "HERONFS_ZONE", value_name = "NAME")]
     pub zone: Option<String>,
-    /// Directory of the client's cache
+    /// Directory of the client's cache and of a mount's spool files
     #[arg(long, global = true, env = "HERONFS_CACHE_DIR", value_name = "DIR")]
     #[serde(alias = "cache_dir")]
     pub cache_dir: Option<PathBuf>,
@@ -69,7 +69,8 @@ pub struct Settings {
 
 impl GlobalArguments {
     /// Completes the arguments from the configuration file, if there is one.
-    pub fn resolve_settings(self) -> Result<Settings, UsageError> {
+    pub fn resolve_settings(mut self) -> Result<Settings, UsageError> {
+        self.settings.seeds.retain(|seed| !seed.0.is_empty());
         let Some(path) = self.config.or_else(find_default_file) else { return Ok(self.settings) };
         let (arguments, file) = (self.settings, load_file(&path)?);
         Ok(Settings {
@@ -84,6 +85,11 @@ impl GlobalArguments {
             peer: file.peer,
         })
     }
+}
+
+/// Accepts an empty item, which an empty variable or a trailing comma gives; it is dropped later.
+fn parse_seed(text: &str) -> Result<HostPort, String> {
+    if text.trim().is_empty() { Ok(HostPort(String::new())) } else { text.parse() }
 }
 
 fn find_default_file() -> Option<PathBuf> {
@@ -121,7 +127,7 @@ fn describe_error(text: &str, error: &toml::de::Error) -> String {
     let line_index = before.matches('\n').count();
     let key = DeTable::parse(text).ok().and_then(|table| find_key(table.get_ref(), before.len()));
     let subject = key.unwrap_or_else(|| text.lines().nth(line_index).unwrap_or("").trim().into());
-    format!(", line {}: `{subject}`: {}", line_index + 1, error.message())
+    format!(", line {}: `{subject:.80}`: {}", line_index + 1, error.message())
 }
 
 /// Returns the dotted name of the innermost key whose text or value includes `offset`.

@@ -6,9 +6,9 @@ use std::path::Path;
 use std::sync::OnceLock;
 use std::time::{Duration, SystemTime};
 
-use futures::future::{join_all, select_ok};
+use futures::future::select_ok;
 use futures::{FutureExt, TryFutureExt};
-use heronfs_client::{Client, ClientConfig, DEFAULT_TIMEOUT, Error, Sharing};
+use heronfs_client::{Client, ClientConfig, DEFAULT_TIMEOUT, Sharing};
 use heronfs_net::Credential;
 use heronfs_proto::index::Entry;
 use heronfs_proto::path::RemotePath;
@@ -17,7 +17,11 @@ use serde::Serialize;
 use crate::configuration::{GlobalArguments, Settings};
 use crate::exit::UsageError;
 use crate::output::{Output, OutputError, describe_entry, print_message};
+use crate::seeds::resolve_seeds;
 use crate::units::HostPort;
+
+/// Operations get this share of `--timeout`, so that the process has exited when it has passed.
+const OPERATION_TIMEOUT_SHARE: f64 = 0.95;
 
 /// The common options, after the environment and the configuration file are applied.
 pub struct Context {
@@ -103,27 +107,10 @@ impl Context {
             } else {
                 Sharing::Disabled
             },
-            timeout: self.get_timeout(),
-            ..ClientConfig::new(self.resolve_addresses(seeds).await?)
+            timeout: self.get_timeout().mul_f64(OPERATION_TIMEOUT_SHARE),
+            ..ClientConfig::new(resolve_seeds(seeds, self.get_timeout()).await?)
         };
         Ok(Client::new(credential, config)?)
-    }
-
-    /// Resolves `hosts` concurrently. It fails only if none resolves within the timeout.
-    pub async fn resolve_addresses(&self, hosts: &[HostPort]) -> anyhow::Result<Vec<SocketAddr>> {
-        let resolve_host = async |HostPort(host): &HostPort| {
-            let result =
-                tokio::time::timeout(self.get_timeout(), tokio::net::lookup_host(host)).await;
-            let result = result.unwrap_or_else(|elapsed| Err(elapsed.into()));
-            result.map(Vec::from_iter).map_err(|error| format!("cannot resolve {host}: {error}"))
-        };
-        let results = join_all(hosts.iter().map(resolve_host)).await;
-        let addresses = Vec::from_iter(results.iter().flatten().flatten().copied());
-        match results.into_iter().find_map(Result::err) {
-            _ if !addresses.is_empty() => Ok(addresses),
-            Some(cause) => Err(Error::Unavailable(cause).into()),
-            None => Err(UsageError::for_missing("--seed", "HERONFS_SEEDS").into()),
-        }
     }
 
     /// Opens standard output for many records.

@@ -4,6 +4,7 @@ use std::process;
 
 use clap::error::ErrorKind;
 use heronfs_net::CredentialError;
+use heronfs_peer::PeerError;
 
 use crate::output::{OutputError, escape_text, print_message};
 
@@ -20,6 +21,7 @@ pub const EXIT_CODE_HELP: &str = "Exit codes:
 
 const OTHER_EXIT_CODE: i32 = 1;
 const USAGE_EXIT_CODE: i32 = 2;
+const DENIED_EXIT_CODE: i32 = 6;
 /// Shells report a process that a signal ended as this plus the signal's number.
 const SIGNAL_EXIT_CODE_BASE: i32 = 128;
 
@@ -78,16 +80,22 @@ pub fn print_error(error: &anyhow::Error) {
 }
 
 fn get_exit_code(error: &anyhow::Error) -> i32 {
+    let credential_error = match error.downcast_ref() {
+        Some(PeerError::Credential(error)) => Some(error),
+        _ => error.downcast_ref(),
+    };
     if let Some(error) = error.downcast_ref::<heronfs_client::Error>() {
         error.exit_code().into()
     } else if let Some(Interrupted { signal_number }) = error.downcast_ref() {
         SIGNAL_EXIT_CODE_BASE + signal_number
-    } else if error.is::<UsageError>() {
+    } else if error.is::<UsageError>()
+        || matches!(error.downcast_ref(), Some(PeerError::InvalidSetting(_)))
+    {
         USAGE_EXIT_CODE
     } else if let Some(CredentialError::NoAuthorityKey | CredentialError::NotFleet(_)) =
-        error.downcast_ref()
+        credential_error
     {
-        heronfs_client::Error::Denied(String::new()).exit_code().into()
+        DENIED_EXIT_CODE
     } else {
         OTHER_EXIT_CODE
     }

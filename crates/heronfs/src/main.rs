@@ -8,6 +8,7 @@ mod logging;
 mod output;
 mod progress;
 mod remote_target;
+mod seeds;
 mod signals;
 mod systemd;
 mod transfer;

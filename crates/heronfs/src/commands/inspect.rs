@@ -20,9 +20,13 @@ pub struct Arguments {
 }
 
 pub fn run(arguments: Arguments, context: &Context) -> anyhow::Result<()> {
+    let chunks = heronfs_store::inspect(&arguments.data_dir)?;
+    if chunks.is_empty() && !arguments.data_dir.join("identity").exists() {
+        print_message(format_args!("warning: no peer has used {}", arguments.data_dir.display()));
+    }
     let mut output = context.open_output();
     let mut corrupt_count = 0;
-    for chunk in heronfs_store::inspect(&arguments.data_dir)? {
+    for chunk in chunks {
         match if arguments.verify { chunk.verify() } else { Ok(()) } {
             Ok(()) => {
                 let record = json!({

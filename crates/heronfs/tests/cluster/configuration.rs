@@ -14,7 +14,7 @@ fn windows_file_with_relative_paths_is_read_and_yields_to_variables_and_argument
     let path = cluster.get_local_path("config.toml");
     fs::write(&path, text).unwrap();
     let mut command = build_bare_command(&["stat", "/data", "--config", path.to_str().unwrap()]);
-    run_command(&mut command, &[]).expect_success();
+    run_command(command.env("HERONFS_SEEDS", ""), &[]).expect_success();
     run_command(command.env("HERONFS_CREDENTIAL", "variable.pem"), &[])
         .expect_failure(1, "variable.pem");
     run_command(command.arg("--credential=argument.pem"), &[]).expect_failure(1, "argument.pem");

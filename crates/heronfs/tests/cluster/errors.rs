@@ -57,6 +57,9 @@ fn credential_of_another_cluster_exits_6() {
         let arguments = [arguments, &["--credential", "other/admin.pem"]].concat();
         cluster.run(&arguments).expect_failure(6, "permission denied");
     }
+    cluster
+        .run(&["peer", "--data-dir=unused", "--listen=127.0.0.1:0"])
+        .expect_failure(6, "peer.pem");
     fs::write(cluster.get_local_path("damaged.pem"), "text").unwrap();
     cluster
         .run(&["ls", "/data", "--credential", "damaged.pem"])

@@ -74,6 +74,7 @@ fn ls_and_du_describe_files_and_directories() {
     let file = cluster.put("/data/a/b/file", b"12345");
     cluster.put("/data/a.txt", b"123");
     cluster.run(&["mkdir", "/data/empty"]).expect_success();
+    assert_eq!(cluster.run(&["ls", "/"]).expect_success(), b"data\n");
     assert_eq!(cluster.run(&["ls", "/data"]).expect_success(), b"a.txt\na\nempty\n");
     assert_eq!(cluster.run(&["ls", "--json", "/data/a/b/file"]).expect_json(), file);
     assert_eq!(cluster.run(&["ls", "--json", "/data/a"]).expect_json()["type"], "directory");
