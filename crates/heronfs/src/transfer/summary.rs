@@ -1,5 +1,7 @@
 //! The totals of an operation on a tree, which continues after the failure of one entry.
 
+use std::io;
+
 use futures::{Stream, StreamExt};
 use heronfs_client::{Error, ErrorKind};
 use heronfs_proto::index::Entry;
@@ -97,5 +99,7 @@ impl TransferSummary {
 fn is_fatal(error: &anyhow::Error) -> bool {
     use ErrorKind::{OutcomeUnknown, PermissionDenied, QuotaExceeded, Unavailable};
     let kind = error.downcast_ref().map(Error::kind);
+    let local_kind = error.downcast_ref().map(io::Error::kind);
     matches!(kind, Some(Unavailable | OutcomeUnknown | PermissionDenied | QuotaExceeded))
+        || matches!(local_kind, Some(io::ErrorKind::StorageFull | io::ErrorKind::QuotaExceeded))
 }
