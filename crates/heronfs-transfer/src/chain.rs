@@ -7,10 +7,10 @@ use std::time::Duration;
 use heronfs_proto::transfer::{MAX_CHAIN_LENGTH, UploadFailure};
 use heronfs_proto::{BootTime, CHUNKS_PER_SEGMENT, Contact, PeerId};
 
-/// A failed holder is not chosen for this long, unless there is no other candidate.
+/// A holder that refused a chunk is not chosen for this long, unless there is no other candidate.
 const FAILURE_PENALTY: Duration = Duration::from_secs(5);
-/// The same for a slow holder. It is longer because detecting one again costs a whole window.
-const SLOW_PENALTY: Duration = Duration::from_secs(30);
+/// The same for a slow or silent holder, which takes about a second to detect again.
+const SLOW_PENALTY: Duration = Duration::from_secs(60);
 /// Each change of the head makes two TCP flows compete for one link, so changes are rare.
 const CHUNKS_PER_HEAD: u32 = 16;
 
@@ -47,7 +47,10 @@ impl Penalties {
 
     pub(crate) fn add_failure(&mut self, now: BootTime, peer_id: PeerId, failure: UploadFailure) {
         self.expiries.retain(|_, expiry| now < *expiry);
-        let penalty = if failure == UploadFailure::Slow { SLOW_PENALTY } else { FAILURE_PENALTY };
+        let penalty = match failure {
+            UploadFailure::Slow | UploadFailure::Unreachable => SLOW_PENALTY,
+            _ => FAILURE_PENALTY,
+        };
         let expiry = self.expiries.entry(peer_id).or_default();
         *expiry = (*expiry).max(now + penalty);
     }
@@ -120,7 +123,7 @@ pub(crate) mod tests {
     #[test]
     fn failed_holder_is_replaced_by_a_spare_until_its_penalty_expires() {
         let mut penalties = Penalties::default();
-        penalties.add_failure(BootTime::ZERO, PeerId(1), UploadFailure::Unreachable);
+        penalties.add_failure(BootTime::ZERO, PeerId(1), UploadFailure::Busy);
         assert_eq!(select_ids(&penalties, BootTime::ZERO, 6, 1), [2, 3, 4, 0]);
         assert_eq!(select_ids(&penalties, BootTime::ZERO + FAILURE_PENALTY, 6, 1), [1, 2, 3, 0]);
     }

@@ -10,12 +10,16 @@ use heronfs_proto::transfer::{CopyState, HolderEvent, UploadFailure};
 use heronfs_proto::{BootTime, Contact, MIN_COPIES, PeerId};
 
 use crate::chain::{Chain, Penalties};
+use crate::uploader::TRANSMIT_WINDOW_BYTES;
 
-/// A holder is never considered slow before a chunk has waited this long for it.
-const MIN_LAG: Duration = Duration::from_millis(600);
-/// A holder that still completes chunks is slow only if its backlog exceeds this many head
-/// durations. A smaller one is left by every bypass, and costs the writer nothing.
-const BACKLOG_FACTOR: u32 = 4;
+/// A holder is never considered slow before a chunk has waited this long for it. It exceeds the
+/// timeout of a silent hop, so the holders behind a dead one are not blamed.
+const MIN_LAG: Duration = Duration::from_secs(1);
+/// A holder that still completes chunks is slow only if a chunk has waited for this many head
+/// durations, and it received less than [`MIN_RATE_SHARE`] of the writer's rate meanwhile. Lag alone
+/// proves nothing: every bypass leaves a backlog, and a full link never works it off.
+const BACKLOG_FACTOR: u32 = 3;
+const MIN_RATE_SHARE: f64 = 0.6;
 /// A head is expected to take at most this many times as long as recent heads did.
 const HEAD_FACTOR: u32 = 2;
 /// A chunk that waits this long for a holder skips it, even if the write then fails.
@@ -29,6 +33,8 @@ pub(crate) struct Attempt {
     length: u32,
     start: BootTime,
     last_event: BootTime,
+    /// The byte total of the receiver of the open hop at `last_event`.
+    receiver_bytes: u64,
     head_duration: Option<Duration>,
 }
 
@@ -67,12 +73,18 @@ impl Attempt {
     }
 }
 
+#[derive(Clone, Copy, Default)]
+struct Receipts {
+    last_time: BootTime,
+    total_bytes: u64,
+}
+
 /// What a writer has learned about holders from all its chunks.
 #[derive(Default)]
 pub(crate) struct ChainMonitor {
     penalties: Penalties,
-    /// The last time at which each holder received a whole chunk, within [`MAX_LAG`].
-    receipt_times: BTreeMap<PeerId, BootTime>,
+    /// The holders that received a whole chunk within [`MAX_LAG`].
+    receipts: BTreeMap<PeerId, Receipts>,
     /// The decaying maximum of the head duration, and the length of the chunks that it describes.
     /// An average would shrink while a full window leaves the writer's link half empty.
     typical_head: Option<(Duration, u32)>,
@@ -87,7 +99,7 @@ impl ChainMonitor {
         (chunk_index, length): (u32, u32),
         earlier_holders: Vec<Contact>,
     ) -> Attempt {
-        self.receipt_times.retain(|_, time| now - *time < MAX_LAG);
+        self.receipts.retain(|_, receipts| now - receipts.last_time < MAX_LAG);
         let holders = self.penalties.select_holders(now, chain, chunk_index, &earlier_holders);
         let holders = holders.into_iter().map(|contact| (contact, None)).collect();
         Attempt {
@@ -96,6 +108,7 @@ impl ChainMonitor {
             length,
             start: now,
             last_event: now,
+            receiver_bytes: 0,
             head_duration: None,
         }
     }
@@ -122,7 +135,9 @@ impl ChainMonitor {
                 }
             }
             CopyState::Received => {
-                self.receipt_times.insert(event.peer_id, now);
+                let receipts = self.receipts.entry(event.peer_id).or_default();
+                receipts.last_time = now;
+                receipts.total_bytes += u64::from(attempt.length);
                 if attempt.head_duration.is_none() {
                     attempt.head_duration = Some(now - attempt.start);
                     self.record_head_duration(now - attempt.start, attempt.length);
@@ -130,6 +145,13 @@ impl ChainMonitor {
             }
             CopyState::Stored => {}
         }
+        attempt.receiver_bytes = self.get_receipts(attempt).total_bytes;
+    }
+
+    /// Returns the receipts of the holder that `attempt` waits for.
+    fn get_receipts(&self, attempt: &Attempt) -> Receipts {
+        let receipts = attempt.find_open_hop().and_then(|(_, peer_id)| self.receipts.get(&peer_id));
+        receipts.copied().unwrap_or_default()
     }
 
     fn record_head_duration(&mut self, duration: Duration, length: u32) {
@@ -191,9 +213,12 @@ impl ChainMonitor {
             }
             return;
         };
-        let is_progressing =
-            self.receipt_times.get(&receiver_id).is_some_and(|time| now - *time < threshold);
-        let is_tolerated = is_progressing && lag < MIN_LAG.max(BACKLOG_FACTOR * expected);
+        let receipts = self.get_receipts(attempt);
+        let is_progressing = now - receipts.last_time < threshold;
+        let received_bytes = receipts.total_bytes.saturating_sub(attempt.receiver_bytes) as f64;
+        let writer_bytes = TRANSMIT_WINDOW_BYTES as f64 * lag.div_duration_f64(expected);
+        let is_tolerated = is_progressing
+            && (lag < BACKLOG_FACTOR * expected || received_bytes >= MIN_RATE_SHARE * writer_bytes);
         let is_known = sender_id
             .into_iter()
             .chain([receiver_id])
@@ -238,7 +263,7 @@ mod tests {
         /// Starts a chunk at second `start`, whose first holders reach `states` 2 s later.
         fn send_chunk(&mut self, start: u64, states: &[CopyState]) -> Attempt {
             let mut attempt =
-                self.monitor.begin_attempt(get_time(start), &self.chain, (0, 1), vec![]);
+                self.monitor.begin_attempt(get_time(start), &self.chain, (0, 4 << 20), vec![]);
             for (final_state, id) in states.iter().zip(0..) {
                 for state in [Received, *final_state] {
                     let event = HolderEvent { peer_id: PeerId(id), state };
@@ -263,12 +288,16 @@ mod tests {
     }
 
     #[test]
-    fn holder_that_completes_other_chunks_may_have_a_backlog() {
-        let mut writer = Writer::new(4);
-        let attempt = writer.send_chunk(0, &[Stored, Stored]);
-        for (second, expected) in [(5, vec![]), (9, vec![]), (10, vec![2])] {
-            writer.send_chunk(second - 2, &[Stored; 4]);
-            assert_eq!(writer.list_bypassed(second, &attempt), expected);
+    fn holder_with_a_backlog_is_bypassed_only_if_its_rate_is_low() {
+        for (chunks_per_head_duration, expected) in [(3, vec![]), (1, vec![2])] {
+            let mut writer = Writer::new(4);
+            let attempt = writer.send_chunk(0, &[Stored, Stored]);
+            for start in [2, 4, 6] {
+                assert_eq!(writer.list_bypassed(start, &attempt), []);
+                (0..chunks_per_head_duration)
+                    .for_each(|_| drop(writer.send_chunk(start, &[Stored; 4])));
+            }
+            assert_eq!(writer.list_bypassed(8, &attempt), expected);
         }
     }
 

@@ -16,7 +16,7 @@ use crate::monitor::ChainMonitor;
 
 /// The bytes that may be on the writer's own link. Further chunks wait, and choose their holders
 /// only when they start.
-const TRANSMIT_WINDOW_BYTES: usize = 12 << 20;
+pub(crate) const TRANSMIT_WINDOW_BYTES: usize = 12 << 20;
 /// The delay before each attempt at one chunk.
 const ATTEMPT_DELAYS_MS: [u64; 5] = [0, 0, 100, 400, 1000];
 
