@@ -41,6 +41,8 @@ pub enum IndexInput {
     PeerDown(PeerId),
     /// This peer starts or stops leaving or retiring.
     SetAvailability(Availability),
+    /// The advertised address of this peer has changed.
+    SetAddress(std::net::SocketAddr),
 }
 
 /// An output of the service.

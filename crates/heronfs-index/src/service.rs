@@ -90,6 +90,12 @@ impl IndexService {
                 });
                 self.dirty_keys.extend(affected);
             }
+            IndexInput::SetAddress(address) => {
+                // A configuration stores the address of each member, so the peer joins again.
+                self.end_incarnations("the address of the voter changed");
+                self.host.config.local.address = address;
+                self.load_deadline.get_or_insert(now);
+            }
             IndexInput::SetAvailability(availability) => {
                 self.host.availability = availability;
                 self.is_handing_over = availability == Availability::Leaving;
@@ -264,14 +270,17 @@ impl IndexService {
     }
 
     /// Ends every incarnation on this peer. They start again, with new IDs, from what is on disk.
-    fn handle_storage_error(&mut self, error: &StorageError) {
-        let reason = format!("the index storage of the voter failed: {error}");
+    fn end_incarnations(&mut self, reason: &str) {
         for mut group in std::mem::take(&mut self.groups).into_values() {
-            group.shut_down(&mut self.host, &reason);
+            group.shut_down(&mut self.host, reason);
         }
         self.deadlines.clear();
         self.host.loopback.clear();
         self.host.database.close();
+    }
+
+    fn handle_storage_error(&mut self, error: &StorageError) {
+        self.end_incarnations(&format!("the index storage of the voter failed: {error}"));
         let now = self.host.now;
         let delay = match self.last_error {
             Some((time, delay)) if now - time < REOPEN_DELAY_RESET => {

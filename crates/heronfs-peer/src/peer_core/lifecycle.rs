@@ -2,6 +2,7 @@
 
 use std::time::Duration;
 
+use heronfs_index::IndexInput;
 use heronfs_proto::BootTime;
 use heronfs_proto::ring::PeerInfo;
 use heronfs_replica::ReplicaInput;
@@ -65,6 +66,7 @@ impl PeerCore {
         });
         if is_moved {
             tracing::info!(address = %host.address, "advertised address changed");
+            self.notify_index(IndexInput::SetAddress(host.address));
             self.expire_registrations(now);
         }
     }
