@@ -1,0 +1,15 @@
+# Dashboard
+
+The peers' copy histograms are cheap to sum, but no peer gossips about a chunk whose holders are all off.
+A page built on them alone shows green while files are unreadable. The first plan, mapping the peers'
+segments at risk to paths, had that flaw. The dashboard therefore also runs `fsck` in a loop of its own,
+again whenever membership changes or anything is at risk, and never for more than half of the time.
+
+The crawl had 64 calls in flight and a 3 s timeout: 800 silent peers would cost 37 s (computed). With 512,
+the time from the start of the crawl to 4,000 peers drawn in Chromium was 2.5 to 2.7 s, and 7.5 s with a
+fifth of the peers silent (3 runs each, test build, loaded machine). These are measured against stub peers
+with real sockets and TLS, not against real peers:
+`cargo run -p heronfs-dashboard --example synthetic_ring -- 4000 20`.
+
+Other users of a workstation can reach a loopback port. A token for the whole page was the alternative;
+only file names need one, so the bare address still shows the rest.

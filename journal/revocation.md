@@ -1,0 +1,28 @@
+# Revocation
+
+A revocation must take effect within 60 s at 4,000 peers and at sharing readers, on open connections too,
+while clocks differ by hours.
+
+| option | verdict |
+|---|---|
+| Capabilities that expire within 60 s | Needs synchronized clocks, and does not cover the index or open connections. |
+| Every peer polls the root group | 4,000 standing connections to 9 workstations, and no revocation while that group is down. |
+| Push to neighbors, plus periodic comparison | Chosen. The list only grows, so merges need no order and no signature. |
+
+Each peer pushes a new name once to each neighbor. The comparison every 10 s sends one 32-byte digest.
+The root group keeps the durable record, and each `revoke` pushes its whole list again.
+
+A sharing reader is not in the ring, so it polls a peer that it is already connected to, and fails closed
+when its list is 40 s old. It starts to poll when it starts to listen, off the read's critical path.
+
+Open connections are not tracked in a table. Each read and write compares one atomic counter, the length
+of the list, and looks its name up only when that has changed.
+
+Measured by `cargo test -p heronfs --test cluster access_control -- --nocapture`, two runs, from the
+start of the command: a holder refused an open connection after 0.05 s, and a sharing reader after 9.9 and
+10.0 s. With 24 peers, one of them restarted with an empty disk, all refused after 0.6 and 0.7 s, the
+time to ask each included. The spread through 4,000 peers was not measured.
+
+Revocation is by name and permanent. Revoking "certificates issued before now" would allow a name to be
+reused, but would compare the clocks of two administrators' machines. Because it is permanent, revoking the
+fleet credential in use would destroy the cluster, so the command first crawls the ring and refuses.
