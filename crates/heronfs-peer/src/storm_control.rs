@@ -10,6 +10,8 @@ use heronfs_proto::{BLOCK_BYTES, BootTime};
 
 /// The interval of counter samples while a pull is active. It bounds the reaction time.
 pub const SAMPLE_INTERVAL: Duration = Duration::from_millis(40);
+/// Counters that are unchanged for this long mean an idle link, not a slow driver.
+const MAX_COUNTER_DELAY: Duration = Duration::from_secs(3);
 /// The capacity estimate is never lower: 20 Mbit/s.
 const MIN_CAPACITY: f64 = 2.5e6;
 /// The time constant with which the capacity estimate forgets a peak.
@@ -85,13 +87,20 @@ pub struct StormControl {
     capacity: f64,
     directions: [DirectionState; 2],
     last_sample: Option<(BootTime, LinkCounters)>,
+    next_sample_time: BootTime,
     is_link_busy: bool,
 }
 
 impl Default for StormControl {
     fn default() -> Self {
         let directions = Default::default();
-        Self { capacity: MIN_CAPACITY, directions, last_sample: None, is_link_busy: false }
+        Self {
+            capacity: MIN_CAPACITY,
+            directions,
+            last_sample: None,
+            next_sample_time: BootTime::ZERO,
+            is_link_busy: false,
+        }
     }
 }
 
@@ -112,12 +121,22 @@ impl StormControl {
 
     /// Returns whether [`SAMPLE_INTERVAL`] has passed since the last sample.
     pub fn needs_sample(&self, now: BootTime) -> bool {
-        self.last_sample.is_none_or(|(time, _)| now - time >= SAMPLE_INTERVAL)
+        self.next_sample_time <= now
     }
 
     /// Updates the estimates. Call it only if [`Self::needs_sample`].
     pub fn handle_sample(&mut self, now: BootTime, counters: LinkCounters) {
+        self.next_sample_time = now + SAMPLE_INTERVAL;
         let pulled_bytes = self.directions.map(|state| state.pulled_bytes);
+        // Some drivers update their counters only every second or two. The bytes of the next
+        // update must count against that whole period, or the capacity would seem much higher.
+        if let Some((last_time, last_counters)) = self.last_sample
+            && counters == last_counters
+            && (pulled_bytes != [0.0; 2] || now - last_time > BURST_PERIOD)
+            && now - last_time < MAX_COUNTER_DELAY
+        {
+            return;
+        }
         self.directions.iter_mut().for_each(|state| state.pulled_bytes = 0.0);
         let Some((last_time, last_counters)) = self.last_sample.replace((now, counters)) else {
             return;
@@ -178,7 +197,8 @@ impl StormControl {
             class_state.backlog_start = now;
         }
         let rate = self.get_rate_limit(now, direction, class);
-        let is_idle = self.is_idle(direction);
+        // A burst fills the link's queue, which delays the requests of a reader in the other direction.
+        let is_idle = self.is_idle(Direction::Send) && self.is_idle(Direction::Receive);
         let state = &mut self.directions[direction as usize];
         let class_state = &mut state.classes[class as usize];
         let period = if is_idle { BURST_PERIOD } else { Duration::from_millis(2) };
@@ -260,6 +280,16 @@ mod tests {
         assert_share(link.control.capacity() / LINK_RATE, 0.95, 1.05);
         assert_share(link.run(10, false, &[Repair])[0], 0.55, 0.62);
         assert!(!link.control.is_link_busy());
+    }
+
+    #[test]
+    fn counters_that_update_every_two_seconds_do_not_inflate_the_capacity() {
+        let mut control = StormControl::default();
+        for milliseconds in (0..20_000).step_by(500) {
+            let counters = [0, milliseconds / 2000 * 2 * LINK_RATE as u64];
+            control.handle_sample(BootTime::ZERO + Duration::from_millis(milliseconds), counters);
+        }
+        assert_share(control.capacity() / LINK_RATE, 0.99, 1.01);
     }
 
     #[test]

@@ -14,6 +14,9 @@ use crate::storm_control::{Direction, StormControl};
 
 /// The bandwidth limit permits a burst of this duration.
 const BANDWIDTH_BURST: Duration = Duration::from_millis(50);
+/// A sample that takes longer is discarded. Its time is uncertain, and one inflated rate would
+/// raise the capacity estimate for a day.
+const MAX_SAMPLE_DURATION: Duration = Duration::from_millis(3);
 
 /// The rate limits of one peer.
 pub(super) struct Limiter {
@@ -67,6 +70,7 @@ impl LimiterState {
         let (interface, control) = self.link.as_mut()?;
         if control.needs_sample(now)
             && let Some(counters) = interface.read_counters()
+            && BootTime::now() - now < MAX_SAMPLE_DURATION
         {
             control.handle_sample(now, counters);
         }
