@@ -65,6 +65,8 @@ pub struct ReplicaControl {
     view_deadline: Deadline,
     news_deadline: Deadline,
     exit_deadline: Deadline,
+    /// The earliest of all deadlines. The owner polls it after inputs to other components too.
+    next_timeout: Option<BootTime>,
 }
 
 impl ReplicaControl {
@@ -98,6 +100,7 @@ impl ReplicaControl {
             view_deadline: Deadline(Some(now)),
             news_deadline: Deadline::default(),
             exit_deadline: Deadline::default(),
+            next_timeout: None,
         };
         for (segment_id, held) in inventory {
             let index = control.table.find_or_insert(segment_id);
@@ -153,6 +156,7 @@ impl ReplicaControl {
             ReplicaInput::SwarmFound(key, members) => self.handle_swarm(now, view, key, &members),
         }
         self.run_pending_work(now, view);
+        self.update_next_timeout();
     }
 
     /// Runs the timers that are due at `now`. An early call has no effect.
@@ -172,6 +176,7 @@ impl ReplicaControl {
         }
         self.run_pending_work(now, view);
         self.publisher.handle_timeout(now, view.local(), &mut self.outbox);
+        self.update_next_timeout();
     }
 
     /// Returns the next action. Call it until `None` after every input.
@@ -181,6 +186,10 @@ impl ReplicaControl {
 
     /// Returns the next deadline for [`Self::handle_timeout`].
     pub fn poll_timeout(&self) -> Option<BootTime> {
+        self.next_timeout
+    }
+
+    fn update_next_timeout(&mut self) {
         let deadlines = [
             self.view_deadline.0,
             self.news_deadline.0,
@@ -192,7 +201,7 @@ impl ReplicaControl {
             self.guest.poll_timeout(),
             Some(self.reclaim.next_sweep_time),
         ];
-        deadlines.into_iter().flatten().min()
+        self.next_timeout = deadlines.into_iter().flatten().min();
     }
 
     /// Announces an upload. Returns `false` if the upload must be refused, because the blob is dead
@@ -207,6 +216,7 @@ impl ReplicaControl {
             activity.uploads.push(chunk_id.bit());
         }
         self.run_pending_work(now, view);
+        self.update_next_timeout();
         is_accepted
     }
 

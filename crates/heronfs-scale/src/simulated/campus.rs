@@ -19,6 +19,7 @@ use crate::report::Sample;
 
 const STEP: Duration = Duration::from_secs(1);
 const SAMPLE_INTERVAL_SECONDS: u64 = 5;
+const MIN_CAPACITY_BYTES: f64 = 100e9;
 /// The cluster runs for this long before a scenario starts.
 const WARM_UP: Duration = Duration::from_secs(20);
 
@@ -180,9 +181,9 @@ fn build_settings(
     let mean_bytes = stored_bytes as f64 / f64::from(options.peers);
     // Each building has all three sizes, unless the number of buildings is a multiple of 3.
     let capacity_bytes = if options.uneven_disks {
-        mean_bytes / 0.7 * [4.0, 2.0, 1.0][index % 3] * 3.0 / 7.0
+        mean_bytes / 0.5 * [4.0, 2.0, 1.0][index % 3] * 3.0 / 7.0
     } else {
-        mean_bytes * 4.0
+        (mean_bytes * 4.0).max(MIN_CAPACITY_BYTES)
     };
     let zone = index.checked_rem(options.buildings).map(|building| format!("building-{building}"));
     PeerSettings {

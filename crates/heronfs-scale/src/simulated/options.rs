@@ -39,7 +39,7 @@ pub struct CampusOptions {
     /// The number of buildings, each a zone with a 10 Gbit/s uplink; 0 for a flat network.
     #[arg(long, default_value_t = 0)]
     pub buildings: usize,
-    /// Sizes the disks 4:2:1 and 70% full in all, instead of equal and a quarter full.
+    /// Sizes the disks 4:2:1 and half full in all, instead of equal and a quarter full.
     #[arg(long)]
     pub uneven_disks: bool,
     /// The number of copies written.
