@@ -240,7 +240,7 @@ impl ReplicaControl {
         self.evaluate_dirty_segments(now, view);
         self.start_drops(now, view);
         self.evaluate_dirty_segments(now, view);
-        self.start_pulls(view);
+        self.start_pulls(now, view);
         self.reclaim.start_requests(&mut self.outbox);
     }
 

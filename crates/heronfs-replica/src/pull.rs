@@ -1,10 +1,10 @@
 //! The queue of claimed chunks, and the pulls in progress.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use heronfs_proto::transfer::TrafficClass;
-use heronfs_proto::{BootTime, CHUNKS_PER_SEGMENT, ChunkBitmap, ChunkId, Contact};
+use heronfs_proto::{BootTime, CHUNKS_PER_SEGMENT, ChunkBitmap, ChunkId, Contact, PeerId};
 use heronfs_ring::View;
 use rand::RngExt;
 
@@ -20,6 +20,8 @@ const MAX_BACKGROUND_PULL_COUNT: usize = MAX_ACTIVE_PULL_COUNT / 2;
 const CLAIM_DELAY: Duration = Duration::from_millis(100);
 /// A pull starts after this time if the index has not said whether the blob is dead.
 const INDEX_TIMEOUT: Duration = Duration::from_secs(1);
+/// A source whose oldest pull is older than this is congested, and repair spreads to the others.
+const CONGESTION_AGE: Duration = Duration::from_secs(1);
 
 /// The pulls of one segment.
 #[derive(Debug, Default, PartialEq, Eq)]
@@ -67,7 +69,8 @@ type QueueEntry = (TrafficClass, BootTime, SegmentIndex);
 pub(crate) struct Pulls {
     /// The segments with waiting chunks: the rarest first, then the oldest claim.
     queue: BTreeSet<QueueEntry>,
-    active_count: usize,
+    /// The outstanding pulls, each with its first source and its start time.
+    active: BTreeMap<ChunkId, (Option<PeerId>, BootTime)>,
 }
 
 impl Pulls {
@@ -116,12 +119,12 @@ impl ReplicaControl {
         state.backoff.expire(now, deadline);
     }
 
-    pub(crate) fn start_pulls(&mut self, view: &View) {
+    pub(crate) fn start_pulls(&mut self, now: BootTime, view: &View) {
         while let Some(&(class, claim_time, index)) = self.pulls.queue.first() {
             let is_background = class == TrafficClass::Background;
             let limit =
                 if is_background { MAX_BACKGROUND_PULL_COUNT } else { MAX_ACTIVE_PULL_COUNT };
-            if self.pulls.active_count >= limit {
+            if self.pulls.active.len() >= limit {
                 return;
             }
             let segment_id = self.table[index].id;
@@ -136,25 +139,40 @@ impl ReplicaControl {
             state.active |= bit;
             state.background |= if is_background { bit } else { 0 };
             self.pulls.update_queue(index, state, true);
-            self.pulls.active_count += 1;
             let chunk_id = segment_id.list_chunks(bit).next().expect("one bit is set");
-            let sources = self.list_sources(view, index, bit);
+            let sources = self.list_sources(now, view, index, bit, class);
+            self.pulls.active.insert(chunk_id, (sources.first().map(|source| source.peer_id), now));
             self.outbox.push(ReplicaOutput::Pull { chunk_id, sources, class });
         }
     }
 
-    /// Returns the holders of a chunk: responsive ones first, then those with an idle link, then
-    /// those in the local zone, and otherwise in random order.
-    fn list_sources(&mut self, view: &View, index: SegmentIndex, bit: ChunkBitmap) -> Vec<Contact> {
+    /// Returns the holders of a chunk, best first: responsive, not congested, with an idle link, in
+    /// the local zone, and with the fewest outstanding pulls. The last criterion gives each of two
+    /// sources a share in proportion to its rate.
+    fn list_sources(
+        &mut self,
+        now: BootTime,
+        view: &View,
+        index: SegmentIndex,
+        bit: ChunkBitmap,
+        class: TrafficClass,
+    ) -> Vec<Contact> {
         let records = self.table[index].records.iter().filter(|record| record.held & bit != 0);
         let mut peers: Vec<_> =
             records.map(|record| &self.subscriber.get_link(record.link_index).peer).collect();
         peers.sort_by_cached_key(|peer| {
-            let is_remote_zone = peer.zone != view.local().zone;
+            let pulls = self.pulls.active.values().filter(|pull| pull.0 == Some(peer.peer_id()));
+            let is_congested = class != TrafficClass::Background
+                && pulls.clone().any(|pull| now - pull.1 > CONGESTION_AGE);
+            let disadvantages = [
+                is_congested,
+                is_congested || peer.link_busy,
+                is_congested || peer.zone != view.local().zone,
+            ];
             (
                 view.is_suspected(peer.peer_id()),
-                peer.link_busy,
-                is_remote_zone,
+                disadvantages,
+                pulls.count(),
                 self.rng.random::<u32>(),
             )
         });
@@ -167,7 +185,7 @@ impl ReplicaControl {
         if state.active & bit == 0 {
             return;
         }
-        self.pulls.active_count -= 1;
+        self.pulls.active.remove(&chunk_id);
         let is_background = state.background & bit != 0;
         if is_stored {
             state.backoff = Backoff::default();

@@ -70,7 +70,11 @@ impl Dataset {
             });
             let holders: Vec<_> =
                 rank_for_placement(key, members).take(copy_count.into()).collect();
-            assert_eq!(holders.len(), copy_count.into(), "the swarm of {segment_id:?} is full");
+            assert_eq!(
+                holders.len(),
+                usize::from(copy_count),
+                "the swarm of {segment_id:?} is full"
+            );
             for holder in holders {
                 let index = peers.partition_point(|peer| peer.peer_id() < holder.peer_id);
                 peers[index].used_bytes +=
