@@ -96,7 +96,9 @@ def test_page_shows_a_shutdown_and_its_repair_and_renders_markup_as_text(browser
         assert browser.title == "heronfs"
         assert count_elements(browser, "body img, body b, body script") == 0
         resources = browser.execute_script("return performance.getEntriesByType('resource')")
-        assert {urlsplit(resource["name"]).netloc for resource in resources} == {urlsplit(url).netloc}
+        assert {urlsplit(resource["name"]).netloc for resource in resources} == {
+            urlsplit(url).netloc
+        }
         assert browser.get_log("browser") == []
     wait_for_text(browser, "#health", "does not answer")
 

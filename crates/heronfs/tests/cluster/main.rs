@@ -16,6 +16,7 @@ mod index_voters;
 mod limits;
 mod local_commands;
 mod namespace;
+mod packaging;
 mod repair;
 mod restart;
 mod round_trip;
