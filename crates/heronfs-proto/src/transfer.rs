@@ -66,6 +66,8 @@ pub enum UploadReply {
     Event(StreamId, HolderEvent),
     /// No event follows for this upload.
     End(StreamId),
+    /// A heartbeat that also says that a block has arrived since the last one.
+    Progress,
 }
 
 /// The progress of one chunk at one holder.

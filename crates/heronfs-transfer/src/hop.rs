@@ -10,7 +10,7 @@ use heronfs_net::{ConnectionKind, ConnectionReader, ConnectionWriter, Network};
 use heronfs_proto::transfer::{
     ChunkHeader, HolderEvent, MAX_CHAIN_LENGTH, StreamId, TransferMode, UploadFrame, UploadReply,
 };
-use heronfs_proto::{Contact, PeerId};
+use heronfs_proto::{BootTime, Contact, PeerId};
 use tokio::io::AsyncWriteExt;
 use tokio::sync::{Notify, mpsc};
 use tokio::time::{Instant, MissedTickBehavior};
@@ -42,6 +42,7 @@ pub(crate) struct HopFailed;
 pub(crate) struct HopPool {
     network: Network,
     hops: Arc<Mutex<HashMap<Contact, Arc<Hop>>>>,
+    last_progress: Arc<Mutex<BootTime>>,
 }
 
 struct Hop {
@@ -76,7 +77,12 @@ pub(crate) struct HopEvents(mpsc::Receiver<Option<HolderEvent>>);
 
 impl HopPool {
     pub(crate) fn new(network: Network) -> Self {
-        Self { network, hops: Arc::default() }
+        Self { network, hops: Arc::default(), last_progress: Arc::default() }
+    }
+
+    /// Returns the last time at which any holder reported a part of a chunk.
+    pub(crate) fn get_last_progress(&self) -> BootTime {
+        *lock(&self.last_progress)
     }
 
     /// Opens a stream to `holder`, connecting if necessary. Fails at once while it is stalled.
@@ -141,7 +147,8 @@ impl HopPool {
             state.handshake_duration = start.elapsed().min(STALL_TIMEOUT);
             state.record_reply();
         }
-        tokio::try_join!(hop.read_replies(reader), hop.write_frames(writer)).map(drop)
+        tokio::try_join!(hop.read_replies(reader, &self.last_progress), hop.write_frames(writer))
+            .map(drop)
     }
 
     /// Fails the streams of a stalled hop. Returns after it removes a dead or idle hop.
@@ -191,13 +198,21 @@ impl HopState {
 }
 
 impl Hop {
-    async fn read_replies(&self, mut reader: ConnectionReader) -> io::Result<()> {
+    async fn read_replies(
+        &self,
+        mut reader: ConnectionReader,
+        last_progress: &Mutex<BootTime>,
+    ) -> io::Result<()> {
         loop {
             let reply = reader.read_frame().await?;
             let mut state = lock(&self.state);
             state.record_reply();
             let (sender, event) = match reply {
                 UploadReply::Heartbeat => continue,
+                UploadReply::Progress => {
+                    *lock(last_progress) = BootTime::now();
+                    continue;
+                }
                 UploadReply::Event(id, event) => (state.streams.get(&id).cloned(), Some(event)),
                 UploadReply::End(id) => (state.streams.remove(&id), None),
             };

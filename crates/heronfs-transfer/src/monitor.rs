@@ -83,6 +83,8 @@ struct Receipts {
 #[derive(Default)]
 pub(crate) struct ChainMonitor {
     penalties: Penalties,
+    /// The last time at which a head reported a part of a chunk.
+    pub last_link_progress: BootTime,
     /// The holders that received a whole chunk within [`MAX_LAG`].
     receipts: BTreeMap<PeerId, Receipts>,
     /// The decaying maximum of the head duration, and the length of the chunks that it describes.
@@ -170,7 +172,10 @@ impl ChainMonitor {
         chain: &Chain,
         attempt: &Attempt,
     ) -> Vec<PeerId> {
-        let lag = now - attempt.last_event;
+        // On a very slow link a chunk takes longer than any fixed timeout.
+        let link_progress =
+            if attempt.is_transmitted() { BootTime::ZERO } else { self.last_link_progress };
+        let lag = now - attempt.last_event.max(link_progress);
         if lag > MAX_LAG.max(BACKLOG_FACTOR * self.typical_head.unwrap_or_default().0) {
             let blocking_ids: Vec<_> = match attempt.find_open_hop() {
                 Some((_, receiver_id)) => vec![receiver_id],
@@ -321,6 +326,15 @@ mod tests {
         let attempt = writer.send_chunk(20, &[]);
         assert_eq!(writer.list_bypassed(23, &attempt), []);
         assert_eq!(writer.list_bypassed(24, &attempt), [0]);
+    }
+
+    #[test]
+    fn head_has_no_timeout_while_blocks_arrive() {
+        let mut writer = Writer::new(4);
+        let attempt = writer.send_chunk(0, &[]);
+        writer.monitor.last_link_progress = get_time(100);
+        assert_eq!(writer.list_bypassed(101, &attempt), []);
+        assert_eq!(writer.list_bypassed(121, &attempt), [0]);
     }
 
     #[test]

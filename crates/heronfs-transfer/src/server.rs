@@ -3,6 +3,7 @@
 use std::collections::HashMap;
 use std::io;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
 
 use bytes::Bytes;
@@ -73,6 +74,7 @@ struct Session {
     streams: std::sync::Mutex<HashMap<StreamId, OpenStream>>,
     replies: mpsc::Sender<UploadReply>,
     overflow: CancellationToken,
+    has_new_blocks: AtomicBool,
 }
 
 impl Session {
@@ -104,6 +106,7 @@ impl Session {
         if !verifier.verify_next(&block) {
             return self.fail_stream(stream_id, UploadFailure::Invalid);
         }
+        self.has_new_blocks.store(true, Ordering::Relaxed);
         blocks.send_modify(|blocks| blocks.push(block));
         if verifier.count_remaining_blocks() > 0
             && let Some(stream) = lock(&self.streams).get_mut(&stream_id)
@@ -123,7 +126,12 @@ impl Session {
             if tokio::time::timeout(HEARTBEAT_INTERVAL, receiving).await.is_err()
                 && !lock(&self.streams).is_empty()
             {
-                batch.push(UploadReply::Heartbeat);
+                let has_new_blocks = self.has_new_blocks.swap(false, Ordering::Relaxed);
+                batch.push(if has_new_blocks {
+                    UploadReply::Progress
+                } else {
+                    UploadReply::Heartbeat
+                });
             }
             let mut encoded = Vec::new();
             for reply in batch.drain(..) {
@@ -162,6 +170,7 @@ impl<S: ChunkSink> UploadServer<S> {
             streams: Default::default(),
             replies,
             overflow: CancellationToken::new(),
+            has_new_blocks: AtomicBool::new(false),
         }));
         let session = &guard.0;
         tokio::select! {

@@ -81,6 +81,12 @@ impl Uploader {
         }))
     }
 
+    /// Returns the last time at which a holder reported a part of a chunk. It tells a slow link
+    /// from a stalled one.
+    pub fn get_last_progress(&self) -> BootTime {
+        self.0.pool.get_last_progress()
+    }
+
     /// Uploads `chunk` to the best candidates of `chain`, and returns the holders that verified
     /// and fsynced it: at least [`MIN_COPIES`], and the target count unless one failed or lagged.
     /// Dropping the future cancels the upload.
@@ -152,7 +158,9 @@ impl UploaderState {
             loop {
                 tokio::time::sleep(HEARTBEAT_INTERVAL).await;
                 let attempt = lock(&attempt);
-                let peer_ids = lock(&self.monitor).check_attempt(BootTime::now(), chain, &attempt);
+                let mut monitor = lock(&self.monitor);
+                monitor.last_link_progress = self.pool.get_last_progress();
+                let peer_ids = monitor.check_attempt(BootTime::now(), chain, &attempt);
                 peer_ids.into_iter().for_each(|peer_id| add_bypass(&bypass_sender, peer_id));
             }
         };

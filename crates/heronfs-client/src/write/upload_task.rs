@@ -72,7 +72,8 @@ pub(super) async fn upload_blob(
             },
             () = tokio::time::sleep(client.timeout() / 8) => {
                 let total_bytes = client.get_progress().uploaded_bytes;
-                if std::mem::replace(&mut uploaded_bytes, total_bytes) != total_bytes {
+                let silence = BootTime::now() - client.write_state().uploader.get_last_progress();
+                if std::mem::replace(&mut uploaded_bytes, total_bytes) != total_bytes || silence < client.timeout() / 8 {
                     upload.handle_link_progress(BootTime::now());
                 }
             }

@@ -1,0 +1,37 @@
+# Storm control
+
+## Problem
+
+Repair must not slow a reader that shares its link, and the reader is usually another process. It must
+also finish within minutes when every link is busy. Link capacity is not configured.
+
+## Options
+
+- **TCP priority (a scavenger congestion control).** Linux has no LEDBAT, and `tcp_lp` is rarely loaded.
+  It gives no floor, and the receiver cannot protect its own downlink. Not built.
+- **The block server's own send rate.** It misses a reader on the pulling host. Not built.
+- **Interface counters, minus the peer's own pulls.** Chosen: one source covers both directions and all
+  processes. `/proc/net/dev` follows the network namespace; sysfs does not, and its `speed` is 10 Gbit/s
+  for any virtual interface.
+
+## Details that mattered
+
+- **A ceiling below the capacity hides the capacity.** If both ends pace smoothly at 60% of an
+  underestimate, the estimate never grows. On an idle link the budget is granted in lumps every 200 ms,
+  so each burst runs at link rate. In the unit model the estimate goes from 20 to 200 Mbit/s within 2 s.
+- **The receiver requests each block.** Pacing reads from a socket does nothing until the receive buffer,
+  several MiB, is full.
+- **The oldest pull goes first.** Eight pulls that share a 4% floor would each show no progress for 30 s.
+- **The error of the foreground estimate cost a tenth of the idle rate** (54% of the link for a ceiling
+  of 60%, in the unit model). Foreground below 10% now counts as none.
+- **One bad sample would inflate the capacity for a day**, and with it the floor and the ceiling. A sample
+  is discarded if the thread was preempted around it, and unchanged counters do not end a period.
+- **The floor.** A quarter of a link repairs in time but slows a reader by 1.33; 4% is invisible but takes
+  5 minutes for one segment at 200 Mbit/s. So it starts at 4% and rises after 60 s of backlog. Rank sends
+  pulls to idle hosts first, so the rise is needed only when a whole swarm is busy.
+
+## Measured
+
+`testbed/transfers repair-idle` and `repair-busy`: 16 peers at 200 Mbit/s, 4 holders of a 256 MiB segment
+lose power. In the busy case one TCP flow fills each direction of every link. Times include detection.
+
