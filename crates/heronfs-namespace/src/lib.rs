@@ -126,16 +126,6 @@ impl Namespace {
         Ok(IndexResponse { sequence: state.header.sequence, result })
     }
 
-    /// Returns the refusal of [`validate_request`], if any.
-    pub fn check_request(
-        &self,
-        _: &ReadTransaction,
-        _: &Identity,
-        request: &IndexRequest,
-    ) -> Result<Option<IndexResponse>, StorageError> {
-        Ok(validate_request(request).err().map(IndexResponse::from))
-    }
-
     /// Returns whether the leader should propose [`Operation::Maintain`]. It calls this about once
     /// a second, and again after each `Maintain` is applied.
     pub fn is_maintenance_due(

@@ -37,7 +37,8 @@ pub use listener::{
 };
 pub use network::{CONNECT_TIMEOUT, ConnectError, HANDSHAKE_TIMEOUT, Network};
 pub use pool::{
-    ControlEvent, ControlPool, MAX_CALLS_PER_CONNECTION, MAX_CONTROL_MESSAGE_BYTES, Responder,
+    ControlEvent, ControlPool, MAX_CALLS_PER_CONNECTION, MAX_CONTROL_MESSAGE_BYTES,
+    MAX_USER_MESSAGE_BYTES, Responder,
 };
 pub use revocation_exchange::RevocationExchange;
 pub use revocation_follower::RevocationFollower;

@@ -20,7 +20,7 @@ use self::driver::LinkDriver;
 use self::link::Link;
 pub use self::link::{MAX_CALLS_PER_CONNECTION, Responder};
 use self::wire::Frame;
-pub use self::wire::MAX_CONTROL_MESSAGE_BYTES;
+pub use self::wire::{MAX_CONTROL_MESSAGE_BYTES, MAX_USER_MESSAGE_BYTES};
 use crate::connection::Connection;
 use crate::network::Network;
 

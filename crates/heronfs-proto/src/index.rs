@@ -1,5 +1,6 @@
 //! Requests to an index group and their results.
 
+mod batch;
 mod entry;
 mod error;
 mod limits;
@@ -33,6 +34,7 @@ pub enum IndexRequest {
         /// Identifies the request across retries.
         request_id: RequestId,
         /// At most [`MAX_BATCH_LENGTH`] mutations.
+        #[serde(deserialize_with = "batch::deserialize_batch")]
         mutations: Vec<Mutation>,
     },
     /// Makes the outcome of a `Mutate` final. The reply is its [`Reply::Outcomes`] if it was
@@ -142,7 +144,9 @@ pub enum Reply {
     /// There is nothing to return.
     Done,
     /// One result for each mutation of a batch.
-    Outcomes(Vec<Result<Outcome, IndexError>>),
+    Outcomes(
+        #[serde(deserialize_with = "batch::deserialize_batch")] Vec<Result<Outcome, IndexError>>,
+    ),
     /// Pending uploads.
     Uploads {
         /// The blobs.

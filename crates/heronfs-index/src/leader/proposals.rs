@@ -3,7 +3,7 @@
 use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
 
-use heronfs_namespace::{Command, Operation};
+use heronfs_namespace::{Command, Operation, validate_request};
 use heronfs_proto::consensus::{MIN_VOTER_COUNT, MessageBody};
 use heronfs_proto::index::{IndexError, IndexRequest, IndexResponse};
 use heronfs_proto::{BootTime, Identity};
@@ -183,9 +183,9 @@ impl Proposals {
                 ),
                 IndexRequest::Query { .. } => (None, None),
                 request if has_room && (is_confirmed || is_recently_confirmed) => {
-                    match namespace.check_request(&transaction, &queued.identity, request)? {
-                        Some(refusal) => (is_confirmed.then_some(applied_index), Some(refusal)),
-                        None => (Some(node.raft.raft_log.last_index() + 1), None),
+                    match validate_request(request) {
+                        Err(error) => (is_confirmed.then_some(applied_index), Some(error.into())),
+                        Ok(()) => (Some(node.raft.raft_log.last_index() + 1), None),
                     }
                 }
                 _ => (None, None),

@@ -119,7 +119,8 @@ impl LinkDriver {
         contact: &mut Option<Contact>,
     ) -> io::Result<()> {
         let is_peer = remote.role == Role::Peer;
-        let mut reader = FrameReader::new(reader, self.pool.get_memory_budget(remote.role));
+        let mut reader =
+            FrameReader::new(reader, remote.role, self.pool.get_memory_budget(remote.role));
         while let Some(frame) = reader.read_frame().await? {
             self.link.lock_state().last_received = Some(Instant::now());
             let event = match frame {

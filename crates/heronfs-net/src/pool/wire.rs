@@ -9,14 +9,17 @@ use std::net::SocketAddr;
 use std::sync::Arc;
 
 use bytes::{Buf, BufMut, Bytes};
-use heronfs_proto::codec;
 use heronfs_proto::control::{PeerMessage, Request, Response};
+use heronfs_proto::{Role, codec};
 use serde::{Deserialize, Serialize};
 use tokio::io::{AsyncRead, AsyncReadExt};
 use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 
 /// The longest encoded message, request or response. The manifest of the largest blob has 8 MiB.
 pub const MAX_CONTROL_MESSAGE_BYTES: usize = 16 << 20;
+/// The largest message that a peer accepts from a user. A decoded list of short items is up to 24
+/// times the size of its encoding.
+pub const MAX_USER_MESSAGE_BYTES: usize = 1 << 20;
 
 /// The limit on unsent bytes in one stream. An empty stream accepts any one message.
 const MAX_QUEUED_BYTES: usize = 16 << 20;
@@ -149,6 +152,7 @@ pub(super) struct FrameReader<R> {
     partial_frames: [PartialFrame; STREAM_COUNT],
     /// One permit for each byte of the incomplete frames of all connections that share it.
     memory_budget: Arc<Semaphore>,
+    max_message_bytes: usize,
 }
 
 #[derive(Default)]
@@ -158,8 +162,13 @@ struct PartialFrame {
 }
 
 impl<R: AsyncRead + Unpin> FrameReader<R> {
-    pub fn new(reader: R, memory_budget: Arc<Semaphore>) -> Self {
-        Self { reader, partial_frames: Default::default(), memory_budget }
+    pub fn new(reader: R, remote_role: Role, memory_budget: Arc<Semaphore>) -> Self {
+        let max_message_bytes = if remote_role == Role::User {
+            MAX_USER_MESSAGE_BYTES
+        } else {
+            MAX_CONTROL_MESSAGE_BYTES
+        };
+        Self { reader, partial_frames: Default::default(), memory_budget, max_message_bytes }
     }
 
     /// Returns the next complete frame, or `None` after an orderly close. Not cancel safe.
@@ -179,8 +188,8 @@ impl<R: AsyncRead + Unpin> FrameReader<R> {
             .filter(|_| length == MAX_FRAGMENT_BYTES || is_last && length < MAX_FRAGMENT_BYTES)
             .ok_or_else(|| invalid(format!("invalid fragment header {header:02x?}")))?;
             let start = partial.bytes.len();
-            if start + length > MAX_CONTROL_MESSAGE_BYTES {
-                return Err(invalid(SendError::TooLarge(start + length).to_string()));
+            if start + length > self.max_message_bytes {
+                return Err(invalid(format!("a message exceeds {} bytes", self.max_message_bytes)));
             }
             if !is_last {
                 let permit = self.memory_budget.clone().try_acquire_many_owned(length as u32);

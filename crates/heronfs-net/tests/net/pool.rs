@@ -205,3 +205,17 @@ async fn garbage_or_a_peer_message_from_a_user_closes_that_connection_only() {
     responder.reply(Response::Copies(Vec::new()));
     call.await.unwrap().unwrap();
 }
+
+#[tokio::test]
+async fn only_a_peer_may_send_a_message_above_the_user_limit() {
+    let cluster = Cluster::new();
+    let mut peer = TestPeer::start(cluster.create_peer());
+    let request = Request::AddRevocations(vec![String::new(); heronfs_net::MAX_USER_MESSAGE_BYTES]);
+    let (user_pool, _) = ControlPool::new(cluster.create_user("helga"));
+    let result = await_with_timeout(user_pool.call(peer.contact, request.clone())).await;
+    assert!(matches!(result, Err(CallError::Lost(_))), "{result:?}");
+
+    let (other, contact) = (TestPeer::start(cluster.create_peer()), peer.contact);
+    let reply = async { peer.receive_request().await.reply(Response::Copies(Vec::new())) };
+    assert!(tokio::join!(other.pool.call(contact, request), reply).0.is_ok());
+}

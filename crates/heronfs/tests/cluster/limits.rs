@@ -52,6 +52,7 @@ fn documented_limits_equal_the_constants() {
         heronfs_net::MAX_PEER_CONNECTIONS,
         heronfs_net::MAX_FRAME_BYTES,
         heronfs_net::MAX_CONTROL_MESSAGE_BYTES,
+        heronfs_net::MAX_USER_MESSAGE_BYTES,
         heronfs_net::MAX_CALLS_PER_CONNECTION,
     ];
     let rows = include_str!("../../../../docs/limits.md").lines().filter_map(|line| {
