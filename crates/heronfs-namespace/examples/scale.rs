@@ -26,8 +26,13 @@ impl Volume {
     fn apply_request(&mut self, request: IndexRequest) -> Result<Reply> {
         let operation = Operation::Request { identity: self.identity.clone(), request };
         let mut transaction = self.database.begin_write()?;
-        transaction.set_durability(if self.sequence.is_multiple_of(64) { Durability::Immediate } else { Durability::None })?;
-        let response = self.namespace.apply(&transaction, &Command { time: UnixTime::now(), operation })?;
+        transaction.set_durability(if self.sequence.is_multiple_of(64) {
+            Durability::Immediate
+        } else {
+            Durability::None
+        })?;
+        let response =
+            self.namespace.apply(&transaction, &Command { time: UnixTime::now(), operation })?;
         transaction.commit()?;
         self.sequence = response.sequence;
         Ok(response.result?)
@@ -43,11 +48,13 @@ impl Volume {
 
     fn add_files(&mut self) -> Result<()> {
         let begin = UploadRequest::Begin { blob_count: BATCH_LENGTH, expected_bytes: 0 };
-        let Reply::Uploads { blob_ids, .. } = self.apply_request(IndexRequest::Upload(begin))? else {
+        let Reply::Uploads { blob_ids, .. } = self.apply_request(IndexRequest::Upload(begin))?
+        else {
             return Err("expected uploads".into());
         };
         let commits = blob_ids.into_iter().map(|blob_id| {
-            let chunk_hashes = ChunkHashes { blob_id, first_chunk_index: 0, hashes: vec![Hash([1; 32])] };
+            let chunk_hashes =
+                ChunkHashes { blob_id, first_chunk_index: 0, hashes: vec![Hash([1; 32])] };
             let blobs = vec![BlobManifest { chunk_hashes, length: 4096 }];
             Ok(Mutation::Commit {
                 destination: build_file_path(blob_id.sequence)?.into(),
@@ -84,7 +91,11 @@ fn main() -> Result<()> {
         identity: Identity { key_id: PeerId(0), role: Role::Admin, name: "admin".into() },
         sequence: 1,
     };
-    let genesis = Genesis::Volume { name: "data".parse()?, volume_id: VolumeId(0), chunk_size: ChunkSize::DEFAULT };
+    let genesis = Genesis::Volume {
+        name: "data".parse()?,
+        volume_id: VolumeId(0),
+        chunk_size: ChunkSize::DEFAULT,
+    };
     let transaction = volume.database.begin_write()?;
     volume.namespace.initialize(&transaction, &genesis)?;
     transaction.commit()?;
@@ -97,15 +108,24 @@ fn main() -> Result<()> {
         }
         let commit_time = start.elapsed() / (file_count - previous_count);
         previous_count = file_count;
-        let open_time = volume.time_queries(|index| Ok(Query::Open { path: build_file_path(index * 97)?, version: None, range: 0..1 }))?;
+        let open_time = volume.time_queries(|index| {
+            Ok(Query::Open { path: build_file_path(index * 97)?, version: None, range: 0..1 })
+        })?;
         let page_time = volume.time_queries(|index| {
             let (name_prefix, start_after) = (String::new(), format!("{:02x}", index * 2));
-            Ok(Query::List { directory: "run".parse()?, name_prefix, start_after, is_recursive: false, limit: 1000 })
+            Ok(Query::List {
+                directory: "run".parse()?,
+                name_prefix,
+                start_after,
+                is_recursive: false,
+                limit: 1000,
+            })
         })?;
         let start = Instant::now();
         for (source, destination) in [("run", "moved"), ("moved", "run")] {
             let destination = destination.parse::<VolumePath>()?.into();
-            volume.apply_mutations(vec![Mutation::Rename { source: source.parse()?, destination }])?;
+            volume
+                .apply_mutations(vec![Mutation::Rename { source: source.parse()?, destination }])?;
         }
         println!(
             "{file_count} files: create {commit_time:.1?} each, open {open_time:.1?}, page of 1,000 \
