@@ -1,12 +1,12 @@
 //! A sparse set of block indexes.
 
-use std::collections::BTreeMap;
 use std::ops::Range;
 
 /// A bitmap that stores only its nonzero 64-bit words.
 #[derive(Clone, Debug, Default)]
 pub(crate) struct BlockSet {
-    words: BTreeMap<u32, u64>,
+    /// Sorted by word index. A set has a few dozen words, which a tree would scatter.
+    words: Vec<(u32, u64)>,
 }
 
 impl BlockSet {
@@ -19,15 +19,20 @@ impl BlockSet {
     }
 
     pub fn get_word(&self, word_index: u32) -> u64 {
-        self.words.get(&word_index).copied().unwrap_or(0)
+        self.find_word(word_index).map_or(0, |position| self.words[position].1)
     }
 
     pub fn set_word(&mut self, word_index: u32, word: u64) {
-        if word == 0 {
-            self.words.remove(&word_index);
-        } else {
-            self.words.insert(word_index, word);
+        match (self.find_word(word_index), word) {
+            (Ok(position), 0) => drop(self.words.remove(position)),
+            (Ok(position), _) => self.words[position].1 = word,
+            (Err(_), 0) => {}
+            (Err(position), _) => self.words.insert(position, (word_index, word)),
         }
+    }
+
+    fn find_word(&self, word_index: u32) -> Result<usize, usize> {
+        self.words.binary_search_by_key(&word_index, |&(index, _)| index)
     }
 
     /// Adds `indexes` to the set if `is_member`, and otherwise removes them.
@@ -51,12 +56,12 @@ impl BlockSet {
     }
 
     pub fn retain_words(&mut self, word_indexes: Range<u32>) {
-        self.words.retain(|word_index, _| word_indexes.contains(word_index));
+        self.words.retain(|(word_index, _)| word_indexes.contains(word_index));
     }
 
     /// Returns the nonzero words with their indexes, in increasing order.
     pub fn iter_words(&self) -> impl Iterator<Item = (u32, u64)> + '_ {
-        self.words.iter().map(|(&word_index, &word)| (word_index, word))
+        self.words.iter().copied()
     }
 }
 

@@ -9,6 +9,7 @@ use heronfs_proto::BlobId;
 
 use crate::block::{Block, BlockId};
 use crate::block_set::BlockSet;
+use crate::server::Bitmap;
 
 /// Leaves room for buffers and code below the client's limit of 256 MiB.
 const CAPACITY_BYTES: usize = 144 << 20;
@@ -34,8 +35,14 @@ impl BlockCache {
         self.blobs.get(&block_id.blob_id)?.blocks.get(&block_id.index)
     }
 
-    pub fn get_word(&self, blob_id: BlobId, word_index: u32) -> u64 {
-        self.blobs.get(&blob_id).map_or(0, |blob| blob.indexes.get_word(word_index))
+    pub fn read_bitmap(&self, blob_id: BlobId, first_word_index: u32) -> Bitmap {
+        let mut bitmap = Bitmap::default();
+        if let Some(blob) = self.blobs.get(&blob_id) {
+            for (word, word_index) in bitmap.iter_mut().zip(first_word_index..) {
+                *word = blob.indexes.get_word(word_index);
+            }
+        }
+        bitmap
     }
 
     pub fn insert_block(&mut self, block_id: BlockId, block: Block) {

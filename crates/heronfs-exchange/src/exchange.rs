@@ -34,8 +34,8 @@ pub struct ExchangeConfig {
 /// What a [`BlockStream`] yields.
 #[derive(Debug)]
 pub enum StreamEvent {
-    /// The next block, verified.
-    Block(Bytes),
+    /// The next blocks, verified: at most 1 MiB.
+    Blocks(Vec<Bytes>),
     /// A holder refused the credential or the capability. Other sources may still deliver.
     Denied(String),
 }
@@ -196,8 +196,8 @@ impl SharedExchange {
                     }
                 });
             }
-            Output::Deliver(stream_id, data) => {
-                state.send_event(stream_id, StreamEvent::Block(data))
+            Output::Deliver(stream_id, batch) => {
+                state.send_event(stream_id, StreamEvent::Blocks(batch))
             }
         }
     }
@@ -246,9 +246,9 @@ impl BlockStream {
         });
     }
 
-    /// Waits for an event, and appends up to `limit` to `events`. This is cancel safe.
-    pub async fn receive_events(&mut self, events: &mut Vec<StreamEvent>, limit: usize) {
-        self.events.recv_many(events, limit).await;
+    /// Returns the next event, or `None` for a prefetch. This is cancel safe.
+    pub async fn receive_event(&mut self) -> Option<StreamEvent> {
+        self.events.recv().await
     }
 }
 

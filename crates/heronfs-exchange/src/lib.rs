@@ -5,6 +5,7 @@
 //! [`BlockServer`].
 
 mod block;
+mod block_buffer;
 mod block_set;
 mod cache;
 mod exchange;

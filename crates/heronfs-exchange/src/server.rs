@@ -3,6 +3,8 @@
 use std::collections::{BTreeMap, VecDeque};
 use std::io::{self, IoSlice};
 use std::net::IpAddr;
+use std::pin::pin;
+use std::sync::LazyLock;
 use std::time::Duration;
 
 use bytes::Bytes;
@@ -14,18 +16,29 @@ use heronfs_proto::read::{
 };
 use heronfs_proto::{Access, BLOCK_BYTES, BlobId, BootTime, Capability, Identity};
 use tokio::io::AsyncWriteExt;
+use tokio::sync::Semaphore;
 use tokio::time::{Instant, sleep_until, timeout};
 
 use crate::block::{Block, BlockId};
 
 /// A connection closes after this long without a message, or with a write that cannot finish.
 const IDLE_TIMEOUT: Duration = Duration::from_secs(60);
-/// The interval between `Have` messages. Each costs a packet on both links.
-const ADVERTISE_INTERVAL: Duration = Duration::from_millis(25);
+/// The longest interval between `Have` messages. One that travels alone costs both ends a wake-up
+/// and a packet, so they are also sent with every block.
+const ADVERTISE_INTERVAL: Duration = Duration::from_millis(64);
 /// One write carries one block more for each of this many queued blocks. A long queue means a
 /// fast link, where fewer system calls matter more than a late cancellation.
 const QUEUED_BLOCKS_PER_BATCHED_BLOCK: usize = 4;
 const MAX_BLOCKS_PER_WRITE: usize = 4;
+
+/// This many connections of a process send blocks at once, and the others wait in turn. Dozens of
+/// concurrent flows would overflow the uplink's queue and all finish their blocks late.
+pub(crate) const CONCURRENT_SEND_COUNT: usize = 4;
+/// A connection that needs longer for its blocks is limited by its reader, and gives up its turn.
+const MAX_TURN_DURATION: Duration = Duration::from_millis(15);
+
+/// The words of a subscription.
+pub(crate) type Bitmap = [u64; ADVERTISED_WORD_COUNT as usize];
 
 /// Where the blocks of one connection come from.
 pub(crate) trait BlockProvider: Send {
@@ -38,8 +51,10 @@ pub(crate) trait BlockProvider: Send {
 
     fn close_blob(&mut self, _blob_id: BlobId) {}
 
-    /// Fills `words` with the bitmaps to advertise, from the word at `first_word_index`.
-    fn read_bitmap(&self, _blob_id: BlobId, _first_word_index: u32, _words: &mut [u64]) {}
+    /// Returns the blocks to advertise, from the word at `first_word_index`.
+    fn read_bitmap(&self, _blob_id: BlobId, _first_word_index: u32) -> Bitmap {
+        Bitmap::default()
+    }
 
     fn wait_for_bandwidth(&self, _byte_count: usize) -> impl Future<Output = ()> + Send {
         std::future::ready(())
@@ -64,11 +79,12 @@ enum ServeError {
 #[derive(Default)]
 struct Subscription {
     first_word_index: u32,
-    advertised: BTreeMap<u32, u64>,
+    advertised: Bitmap,
 }
 
 struct Session<'a, Provider: BlockProvider> {
     network: &'a Network,
+    send_turns: &'a Semaphore,
     provider: Provider,
     remote: Identity,
     remote_ip: IpAddr,
@@ -82,12 +98,14 @@ struct Session<'a, Provider: BlockProvider> {
 /// Answers the requests on `connection` until it ends.
 pub(crate) async fn serve_connection(
     network: &Network,
+    send_turns: &Semaphore,
     connection: Connection,
     provider: impl BlockProvider,
 ) {
     let remote_address = connection.remote_address();
     let mut session = Session {
         network,
+        send_turns,
         provider,
         remote: connection.remote_identity().clone(),
         remote_ip: remote_address.ip().to_canonical(),
@@ -102,6 +120,13 @@ pub(crate) async fn serve_connection(
     if let ServeError::Denied(cause) = error {
         let _ = timeout(IDLE_TIMEOUT, writer.write_frame(&SourceMessage::Denied(cause))).await;
     }
+}
+
+/// Returns a time on a grid that all connections share, so that one wake-up serves them all.
+fn get_next_advertise_time() -> Instant {
+    static ORIGIN: LazyLock<Instant> = LazyLock::new(Instant::now);
+    let interval_count = ORIGIN.elapsed().div_duration_f64(ADVERTISE_INTERVAL) + 0.25;
+    *ORIGIN + ADVERTISE_INTERVAL.mul_f64(interval_count.ceil())
 }
 
 impl<Provider: BlockProvider> Session<'_, Provider> {
@@ -128,18 +153,31 @@ impl<Provider: BlockProvider> Session<'_, Provider> {
                     },
                 }
             }
+            let needs_turn = !self.queue.is_empty() && self.output.is_empty();
+            let turn = if needs_turn { self.send_turns.acquire().await.ok() } else { None };
             while self.output.len() < MAX_QUEUED_BLOCKS
                 && let Some(message) = reader.read_frame().now_or_never()
             {
                 self.handle_message(message?)?;
                 idle_at = Instant::now() + IDLE_TIMEOUT;
             }
-            if !self.subscriptions.is_empty() && advertise_at <= Instant::now() {
-                advertise_at = Instant::now() + ADVERTISE_INTERVAL;
+            let is_due = advertise_at <= Instant::now() || !self.queue.is_empty();
+            if !self.subscriptions.is_empty() && is_due {
+                advertise_at = get_next_advertise_time();
                 self.advertise_blocks()?;
             }
-            self.dequeue_blocks().await?;
-            timeout(IDLE_TIMEOUT, self.flush_output(writer)).await.or(Err(ServeError::Idle))??;
+            if needs_turn {
+                self.dequeue_blocks().await?;
+            }
+            let mut flush = pin!(timeout(IDLE_TIMEOUT, self.flush_output(writer)));
+            let result = match timeout(MAX_TURN_DURATION, &mut flush).await {
+                Ok(result) => result,
+                Err(_) => {
+                    drop(turn);
+                    flush.await
+                }
+            };
+            result.or(Err(ServeError::Idle))??;
         }
     }
 
@@ -184,9 +222,12 @@ impl<Provider: BlockProvider> Session<'_, Provider> {
                 self.authorize_blob(blob_id)?;
                 let subscription = self.subscriptions.entry(blob_id).or_default();
                 let first = position / u64::BITS;
+                let Subscription { first_word_index, advertised } = std::mem::take(subscription);
                 subscription.first_word_index = first;
-                let window = first..first + ADVERTISED_WORD_COUNT;
-                subscription.advertised.retain(|word_index, _| window.contains(word_index));
+                for (word, word_index) in subscription.advertised.iter_mut().zip(first..) {
+                    let old_index = word_index.wrapping_sub(first_word_index) as usize;
+                    *word = advertised.get(old_index).copied().unwrap_or(0);
+                }
             }
             ReaderMessage::Get { blob_id, blocks } => {
                 self.authorize_blob(blob_id)?;
@@ -223,11 +264,11 @@ impl<Provider: BlockProvider> Session<'_, Provider> {
     fn advertise_blocks(&mut self) -> Result<(), FrameError> {
         let mut messages = Vec::new();
         for (&blob_id, Subscription { first_word_index, advertised }) in &mut self.subscriptions {
-            let mut current = [0; ADVERTISED_WORD_COUNT as usize];
-            self.provider.read_bitmap(blob_id, *first_word_index, &mut current);
+            let current = self.provider.read_bitmap(blob_id, *first_word_index);
+            let pairs = std::mem::replace(advertised, current).into_iter().zip(current);
             let words: Vec<_> = (*first_word_index..)
-                .zip(current)
-                .filter(|&(index, word)| advertised.insert(index, word).unwrap_or(0) != word)
+                .zip(pairs)
+                .filter_map(|(index, (old, new))| (old != new).then_some((index, new)))
                 .collect();
             if !words.is_empty() {
                 messages.push(SourceMessage::Have { blob_id, words });

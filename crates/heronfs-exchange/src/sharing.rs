@@ -7,12 +7,14 @@ use std::sync::{Arc, Weak};
 use heronfs_net::{ConnectionKind, RevocationFollower};
 use heronfs_proto::BlobId;
 use heronfs_proto::read::SharingReader;
+use tokio::sync::Semaphore;
 use tokio::task::JoinSet;
 use tokio_util::task::AbortOnDropHandle;
 
 use crate::block::{Block, BlockId};
 use crate::exchange::SharedExchange;
-use crate::server::{BlockProvider, serve_connection};
+use crate::scheduler::Scheduler;
+use crate::server::{Bitmap, BlockProvider, CONCURRENT_SEND_COUNT, serve_connection};
 
 /// A reader serves at most this many others, and closes further connections.
 const MAX_SERVED_READERS: usize = 48;
@@ -28,12 +30,16 @@ pub(crate) fn start_sharing(
     let revocations = RevocationFollower::start(exchange.pool.clone());
     let task = exchange.spawn_task(async move {
         let mut sessions = JoinSet::new();
+        let send_turns = Arc::new(Semaphore::new(CONCURRENT_SEND_COUNT));
         loop {
             let connection = listener.accept().await;
             while sessions.try_join_next().is_some() {}
             if connection.kind() == ConnectionKind::Read && sessions.len() < MAX_SERVED_READERS {
                 let (network, provider) = (network.clone(), CacheProvider(weak_exchange.clone()));
-                let session = async move { serve_connection(&network, connection, provider).await };
+                let send_turns = send_turns.clone();
+                let session = async move {
+                    serve_connection(&network, &send_turns, connection, provider).await
+                };
                 sessions.spawn(revocations.clone().run_while_current(session));
             }
         }
@@ -59,12 +65,9 @@ impl BlockProvider for CacheProvider {
         Vec::new()
     }
 
-    fn read_bitmap(&self, blob_id: BlobId, first_word_index: u32, words: &mut [u64]) {
-        let Some(exchange) = self.0.upgrade() else { return };
-        exchange.inspect_scheduler(|scheduler| {
-            for (word, word_index) in words.iter_mut().zip(first_word_index..) {
-                *word = scheduler.cache().get_word(blob_id, word_index);
-            }
-        });
+    fn read_bitmap(&self, blob_id: BlobId, first_word_index: u32) -> Bitmap {
+        let read_words =
+            |scheduler: &Scheduler| scheduler.cache().read_bitmap(blob_id, first_word_index);
+        self.0.upgrade().map(|exchange| exchange.inspect_scheduler(read_words)).unwrap_or_default()
     }
 }

@@ -11,10 +11,11 @@ use heronfs_proto::control::Target;
 use heronfs_proto::hash_tree::{evaluate_proof, hash_block};
 use heronfs_proto::read::{BlockHeader, MAX_QUEUED_BLOCKS, ReaderMessage, SourceMessage};
 use heronfs_proto::{BLOCK_BYTES, BootTime, ChunkSize};
-use tokio::io::AsyncWriteExt;
+use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::sync::mpsc::UnboundedReceiver;
 
 use crate::block::{Block, BlockId};
+use crate::block_buffer::BlockBuffer;
 use crate::exchange::SharedExchange;
 use crate::scheduler::{ReceivedBlock, Scheduler, SourceId};
 
@@ -74,7 +75,15 @@ impl SourceConnection {
             None => network.connect_to_reader(target.address).await?,
         };
         tracing::debug!(address = %target.address, "source connected");
-        self.update_scheduler(|scheduler, now| scheduler.handle_connected(now, self.source_id));
+        let local_address = connection.with_socket(|socket| socket.local_addr().ok()?.as_socket());
+        let is_local = local_address.is_some_and(|local| local.ip() == target.address.ip());
+        self.update_scheduler(|scheduler, now| {
+            scheduler.handle_connected(
+                now,
+                self.source_id,
+                is_local && !target.address.ip().is_loopback(),
+            )
+        });
         let (reader, writer) = connection.into_split();
         tokio::select! {
             biased;
@@ -131,7 +140,13 @@ impl SourceConnection {
         if !(1..=BLOCK_BYTES).contains(&(length as usize)) {
             return Err(SourceError::InvalidLength(length));
         }
-        let data = reader.read_payload(length as usize).await?;
+        let data = if length as usize == BLOCK_BYTES {
+            let mut buffer = BlockBuffer::allocate().map_err(FrameError::Io)?;
+            reader.read_exact(buffer.as_mut()).await.map_err(FrameError::from)?;
+            buffer.freeze()
+        } else {
+            reader.read_payload(length as usize).await?
+        };
         let block_id = BlockId { blob_id, index: block_index };
         let block_hash = hash_block(block_index.into(), &data);
         let leaf_index = block_id.get_leaf_index(self.chunk_size);

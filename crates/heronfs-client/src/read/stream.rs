@@ -14,8 +14,6 @@ use super::feeder::Feeder;
 use super::file::PinnedVersion;
 use crate::{Error, Result};
 
-/// A batch has at most this many blocks: 1 MiB.
-const MAX_BATCH_BLOCKS: usize = 16;
 /// A wait is counted in these steps, so that a pause of the process does not count as one.
 const WAIT_STEP: Duration = Duration::from_millis(500);
 
@@ -66,24 +64,22 @@ impl ReadStream {
                 return Ok(());
             }
             self.start_fetching().await?;
-            let mut events = Vec::new();
-            let receive = self.feeder.blocks.receive_events(&mut events, MAX_BATCH_BLOCKS);
-            if tokio::time::timeout(WAIT_STEP, receive).await.is_err() {
-                waited += WAIT_STEP;
-                if let Some(cause) = denial {
-                    return Err(Error::Denied(cause));
-                }
-                if waited >= self.feeder.version.client.timeout() {
-                    return Err(self.describe_stall(waited));
-                }
-            }
-            for event in events {
-                match event {
-                    StreamEvent::Block(block) => {
+            match tokio::time::timeout(WAIT_STEP, self.feeder.blocks.receive_event()).await {
+                Ok(Some(StreamEvent::Blocks(blocks))) => {
+                    for block in blocks {
                         let range = self.feeder.consume_block().expect("the block was pushed");
                         self.ready.push_back(block.slice(range));
                     }
-                    StreamEvent::Denied(cause) => denial = Some(cause),
+                }
+                Ok(Some(StreamEvent::Denied(cause))) => denial = Some(cause),
+                Ok(None) | Err(_) => {
+                    waited += WAIT_STEP;
+                    if let Some(cause) = denial {
+                        return Err(Error::Denied(cause));
+                    }
+                    if waited >= self.feeder.version.client.timeout() {
+                        return Err(self.describe_stall(waited));
+                    }
                 }
             }
             let client = &self.feeder.version.client;

@@ -17,6 +17,8 @@ use crate::block_set::iter_indexes;
 /// The cost factor of a scarce source for a block that a reader in this zone has too.
 const SHARED_BLOCK_PENALTY: f64 = 2.0;
 const OTHER_ZONE_PENALTY: f64 = 2.0;
+/// A source on this host is preferred until it stalls, which leaves the others to other readers.
+const LOCAL_SOURCE_FACTOR: f64 = 0.02;
 /// The cost factor for each earlier extent that still has blocks to request.
 const LATER_EXTENT_PENALTY: f64 = 2.0;
 /// The number of extents of a stream that compete for a request.
@@ -138,7 +140,11 @@ impl Scheduler {
             .map(|&source_id| (source_id, &self.sources[&source_id]))
             .filter(|(_, source)| source.count_free_slots() > 0)
             .map(|(source_id, source)| {
-                let penalty = if source.is_other_zone { OTHER_ZONE_PENALTY } else { 1.0 };
+                let penalty = match source {
+                    Source { is_local: true, .. } => LOCAL_SOURCE_FACTOR,
+                    Source { is_other_zone: true, .. } => OTHER_ZONE_PENALTY,
+                    _ => 1.0,
+                };
                 (source_id, source.estimate_cost(now) * penalty)
             })
             .collect();

@@ -39,7 +39,7 @@ const TOTAL_READ_AHEAD_BLOCKS: u64 = 1536;
 const MIN_READ_AHEAD_BLOCKS: u64 = 16;
 /// A stream of this many blocks (4 MiB) joins the reader swarm and uses every holder at once.
 const LONG_STREAM_BLOCKS: u64 = 64;
-const BUSY_TICK: Duration = Duration::from_millis(5);
+const BUSY_TICK: Duration = Duration::from_millis(10);
 const IDLE_TICK: Duration = Duration::from_secs(1);
 
 /// An action for the driver.
@@ -56,8 +56,8 @@ pub(crate) enum Output {
         segment_id: SegmentId,
         is_retry: bool,
     },
-    /// The next verified block of a stream.
-    Deliver(StreamId, Bytes),
+    /// The next verified blocks of a stream.
+    Deliver(StreamId, Vec<Bytes>),
 }
 
 #[derive(Debug)]
@@ -179,10 +179,16 @@ impl Scheduler {
     }
 
     pub fn handle_timeout(&mut self, now: BootTime) {
+        if (now - BootTime::ZERO).as_millis() / 250
+            != (self.ticked_at - BootTime::ZERO).as_millis() / 250
+        {
+            self.trace_state(now);
+        }
         self.ticked_at = now;
         self.mark_overdue_requests(now);
         self.drop_silent_sources(now);
         for stream_id in self.streams.keys().copied().collect::<Vec<_>>() {
+            self.deliver_blocks(now, stream_id);
             self.maintain_links(now, stream_id);
         }
         if now - self.expired_at >= IDLE_TICK || self.has_excess_state() {
@@ -207,6 +213,15 @@ impl Scheduler {
         self.outputs.pop_front()
     }
 
+    fn trace_state(&self, now: BootTime) {
+        tracing::trace!(
+            window = ?self.window,
+            requests = self.window_request_count,
+            cursors = ?Vec::from_iter(self.streams.values().flat_map(|stream| &stream.fetches).map(|fetch| fetch.cursor)),
+            sources = Vec::from_iter(self.sources.values().map(|source| source.describe_state(now))).join(" "),
+        );
+    }
+
     fn allocate_id(&mut self) -> u64 {
         self.next_id += 1;
         self.next_id
@@ -215,11 +230,16 @@ impl Scheduler {
     fn refresh_stream(&mut self, now: BootTime, stream_id: StreamId) {
         let stream = self.streams.get_mut(&stream_id).expect("the caller found the stream");
         stream.admit_blocks(&self.cache);
-        while let Some(data) = stream.pop_block() {
-            self.outputs.push_back(Output::Deliver(stream_id, data));
-        }
+        self.deliver_blocks(now, stream_id);
         self.maintain_links(now, stream_id);
         self.assign_requests(now);
+    }
+
+    fn deliver_blocks(&mut self, now: BootTime, stream_id: StreamId) {
+        let stream = self.streams.get_mut(&stream_id).expect("the caller found the stream");
+        while let Some(batch) = stream.poll_batch(now) {
+            self.outputs.push_back(Output::Deliver(stream_id, batch));
+        }
     }
 
     /// Sends `message` about `blob_id` over an existing link, after an `Open` if one is due.

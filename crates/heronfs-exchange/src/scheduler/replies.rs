@@ -112,8 +112,8 @@ impl Scheduler {
         }
         for (&stream_id, stream) in &mut self.streams {
             stream.accept_block(block_id, &block.data);
-            while let Some(data) = stream.pop_block() {
-                self.outputs.push_back(Output::Deliver(stream_id, data));
+            while let Some(batch) = stream.poll_batch(now) {
+                self.outputs.push_back(Output::Deliver(stream_id, batch));
             }
         }
         self.cache.insert_block(block_id, block);

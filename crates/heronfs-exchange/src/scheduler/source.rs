@@ -37,6 +37,8 @@ pub(super) struct Source {
     /// A sharing reader has no peer ID.
     pub target: Target,
     pub is_other_zone: bool,
+    /// It is on this host, so its blocks cross no link.
+    pub is_local: bool,
     pub is_connected: bool,
     /// In the order of sending.
     pub requests: VecDeque<PendingRequest>,
@@ -54,6 +56,7 @@ impl Source {
         Self {
             target,
             is_other_zone,
+            is_local: false,
             is_connected: false,
             requests: VecDeque::new(),
             active_at: now,
@@ -66,6 +69,24 @@ impl Source {
 
     pub fn is_holder(&self) -> bool {
         self.target.peer_id.is_some()
+    }
+
+    /// Returns `<kind><delivered blocks>/<pending requests>/<latency ms>/<silence ms>`.
+    pub fn describe_state(&self, now: BootTime) -> String {
+        let kind = if !self.is_connected {
+            '?'
+        } else if self.is_holder() {
+            'H'
+        } else {
+            'R'
+        };
+        let (latency_ms, silence_ms) =
+            (self.latency_seconds * 1e3, self.get_silence(now).as_millis());
+        format!(
+            "{kind}{}/{}/{latency_ms:.0}/{silence_ms}",
+            self.delivered_count,
+            self.requests.len()
+        )
     }
 
     /// Records the end of the handshake, which took two round trips.

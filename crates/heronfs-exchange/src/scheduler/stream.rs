@@ -2,13 +2,18 @@
 
 use std::collections::{BTreeMap, VecDeque};
 use std::ops::Range;
+use std::time::Duration;
 
 use bytes::Bytes;
-use heronfs_proto::{BLOCK_BYTES, Capability, ChunkSize, Hash, SegmentId};
+use heronfs_proto::{BLOCK_BYTES, BootTime, Capability, ChunkSize, Hash, SegmentId};
 
 use crate::block::BlockId;
 use crate::block_set::BlockSet;
 use crate::cache::BlockCache;
+
+/// The consumer gets up to 1 MiB at a time, because each wake-up costs as much as a block.
+const BATCH_BLOCKS: usize = 16;
+const MAX_BATCH_DELAY: Duration = Duration::from_millis(50);
 
 /// Identifies a stream.
 pub(crate) type StreamId = u64;
@@ -75,6 +80,9 @@ pub(super) struct Stream {
     /// How many blocks, from the start of the stream, may be fetched.
     pub allowed_count: u64,
     admitted_count: u64,
+    /// The blocks that are next in order and wait for their batch to fill.
+    batch: Vec<Bytes>,
+    delivered_at: Option<BootTime>,
 }
 
 impl Stream {
@@ -117,8 +125,24 @@ impl Stream {
         }
     }
 
-    /// Returns the next block in order, if it has arrived.
-    pub fn pop_block(&mut self) -> Option<Bytes> {
+    /// Returns the next blocks in order, once they are worth waking the consumer for: a full batch,
+    /// the first or the last blocks, or those that have waited long enough.
+    pub fn poll_batch(&mut self, now: BootTime) -> Option<Vec<Bytes>> {
+        while self.batch.len() < BATCH_BLOCKS
+            && let Some(data) = self.pop_block()
+        {
+            self.batch.push(data);
+        }
+        let is_due = self.batch.len() == BATCH_BLOCKS
+            || self.delivered_at.is_none_or(|time| now - time >= MAX_BATCH_DELAY)
+            || self.fetches.iter().all(|fetch| fetch.needed.is_empty());
+        (is_due && !self.batch.is_empty()).then(|| {
+            self.delivered_at = Some(now);
+            std::mem::take(&mut self.batch)
+        })
+    }
+
+    fn pop_block(&mut self) -> Option<Bytes> {
         let fetch = self.fetches.front_mut()?;
         let data = fetch.ready.remove(&fetch.cursor)?;
         fetch.cursor += 1;

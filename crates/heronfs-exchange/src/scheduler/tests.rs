@@ -111,14 +111,14 @@ impl Scenario {
             Output::Connect(source_id, target) => {
                 self.holder_indexes.insert(source_id, target.address.port().into());
                 if !self.is_silent(source_id) {
-                    self.scheduler.handle_connected(now, source_id);
+                    self.scheduler.handle_connected(now, source_id, false);
                 }
             }
             Output::Send(source_id, ReaderMessage::Get { blocks, .. }) => {
                 self.queue.extend(blocks.map(|index| (source_id, index, now)));
             }
             Output::Send(_, ReaderMessage::ReportCorrupt { .. }) => self.report_count += 1,
-            Output::Deliver(_, data) => self.output.extend_from_slice(&data),
+            Output::Deliver(_, batch) => self.output.extend(batch.concat()),
             Output::Send(..) | Output::Disconnect(_) => {}
         }
     }

@@ -1,0 +1,59 @@
+//! Memory for received blocks.
+//!
+//! The cache keeps each block for seconds, so a reader touches fresh memory at its link rate. With
+//! 4 KiB pages that costs 16 page faults for each block, and delays the exit of the process. Blocks
+//! therefore live in slabs of huge pages, and return to a free list.
+
+use std::io;
+use std::sync::{Mutex, MutexGuard};
+
+use bytes::Bytes;
+use heronfs_proto::BLOCK_BYTES;
+use memmap2::{Advice, MmapMut};
+
+const SLAB_BYTES: usize = 4 << 20;
+
+static FREE_SLOTS: Mutex<Vec<&'static mut [u8]>> = Mutex::new(Vec::new());
+
+fn lock_free_slots() -> MutexGuard<'static, Vec<&'static mut [u8]>> {
+    FREE_SLOTS.lock().expect("no holder of the lock panics")
+}
+
+/// [`BLOCK_BYTES`] of a slab, with arbitrary content. Slabs are never unmapped; the cache and the
+/// read-ahead bound their number.
+pub(crate) struct BlockBuffer(&'static mut [u8]);
+
+impl BlockBuffer {
+    pub fn allocate() -> io::Result<Self> {
+        let mut slots = lock_free_slots();
+        if slots.is_empty() {
+            let slab = MmapMut::map_anon(SLAB_BYTES)?;
+            // Small pages work too, if the kernel has no huge ones.
+            let _ = slab.advise(Advice::HugePage);
+            slots.extend(Box::leak(Box::new(slab)).chunks_exact_mut(BLOCK_BYTES).rev());
+        }
+        Ok(Self(slots.pop().expect("a slab has slots")))
+    }
+
+    pub fn freeze(self) -> Bytes {
+        Bytes::from_owner(self)
+    }
+}
+
+impl AsRef<[u8]> for BlockBuffer {
+    fn as_ref(&self) -> &[u8] {
+        self.0
+    }
+}
+
+impl AsMut<[u8]> for BlockBuffer {
+    fn as_mut(&mut self) -> &mut [u8] {
+        self.0
+    }
+}
+
+impl Drop for BlockBuffer {
+    fn drop(&mut self) {
+        lock_free_slots().push(std::mem::take(&mut self.0));
+    }
+}
