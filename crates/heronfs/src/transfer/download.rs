@@ -154,6 +154,9 @@ impl TreeDownload<'_> {
             (self.root.clone(), parent.to_owned(), name.to_owned(), entry.clone());
         let open_parent_unless_identical = move || {
             let directory = root.open_descendant(&parent)?;
+            if let EntryKind::Symlink { target } = &expected.kind {
+                return Ok((!directory.has_symlink(&name, target)).then_some(directory));
+            }
             match directory.open_file(name.as_ref()) {
                 Ok(file) if has_identical_content(&file, &expected)? => {
                     if read_attributes(&file.metadata()?).modified != Some(expected.modified) {
