@@ -105,7 +105,9 @@ def open_flow(sender: Host, receiver: Host) -> socket.socket:
     with sender.call_in_namespace(lambda: socket.create_server((sender.address, 0))) as listener:
         address = listener.getsockname()
         flow = receiver.call_in_namespace(lambda: socket.create_connection(address, 10))
-        threading.Thread(target=send_until_closed, args=(listener.accept()[0],), daemon=True).start()
+        threading.Thread(
+            target=send_until_closed, args=(listener.accept()[0],), daemon=True
+        ).start()
     return flow
 
 

@@ -38,7 +38,9 @@ def draw_peers(axes: Axes, timeline: Timeline) -> None:
 def draw_counts(axes: Axes, timeline: Timeline) -> None:
     for label, color, columns in COUNT_SERIES:
         samples = zip(*(timeline[column] for column in columns), strict=True)
-        axes.plot(timeline["minutes"], list(map(sum, samples)), label=label, color=color)
+        axes.plot(
+            timeline["minutes"], list(map(sum, samples)), label=label, color=color
+        )
     axes.set_yscale("symlog", linthresh=10, linscale=0.5)
     axes.set_ylim(-1, 5e7)
     axes.yaxis.set_major_formatter(EngFormatter(sep=""))
@@ -46,23 +48,35 @@ def draw_counts(axes: Axes, timeline: Timeline) -> None:
 
 def draw_traffic(axes: Axes, timeline: Timeline) -> None:
     samples = zip(timeline["seconds"], timeline["pulled_bytes"], strict=True)
-    rates = [(end[1] - start[1]) / (end[0] - start[0]) / 1e9 for start, end in pairwise(samples)]
+    rates = [
+        (end[1] - start[1]) / (end[0] - start[0]) / 1e9
+        for start, end in pairwise(samples)
+    ]
     axes.fill_between(timeline["minutes"][1:], rates, color="#009e73")
     summary = f"{timeline['pulled_bytes'][-1] / 1e12:.1f} TB in all, peak {max(rates):.0f} GB/s"
-    axes.text(0.98, 0.88, summary, transform=axes.transAxes, horizontalalignment="right")
+    axes.text(
+        0.98, 0.88, summary, transform=axes.transAxes, horizontalalignment="right"
+    )
     axes.set_xlabel("minutes")
 
 
 def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__)
-    parser.add_argument("default_timeline", type=Path, help="the CSV file of the default policy")
-    parser.add_argument("naive_timeline", type=Path, help="the CSV file of --policy naive")
+    parser.add_argument(
+        "default_timeline", type=Path, help="the CSV file of the default policy"
+    )
+    parser.add_argument(
+        "naive_timeline", type=Path, help="the CSV file of --policy naive"
+    )
     parser.add_argument("output_path", type=Path, help="the image to write")
     arguments = parser.parse_args()
 
     figure = Figure(figsize=(10, 6.5), layout="constrained")
     grid = figure.subplots(3, 2, sharex=True, sharey="row", height_ratios=[1, 4, 2.5])
-    columns = {"heronfs": arguments.default_timeline, "naive rule": arguments.naive_timeline}
+    columns = {
+        "heronfs": arguments.default_timeline,
+        "naive rule": arguments.naive_timeline,
+    }
     for column, (title, path) in enumerate(columns.items()):
         timeline = load_timeline(path)
         grid[0, column].set_title(title)
@@ -74,7 +88,11 @@ def main() -> None:
         grid[row, 0].set_ylabel(label)
     handles, labels = grid[1, 0].get_legend_handles_labels()
     figure.legend(
-        handles, labels, title="live copies of a chunk", loc="outside upper center", ncols=4
+        handles,
+        labels,
+        title="live copies of a chunk",
+        loc="outside upper center",
+        ncols=4,
     )
     figure.savefig(arguments.output_path, dpi=110)
 
