@@ -37,6 +37,11 @@ pub(crate) fn plan_pull(context: &Context<'_>, schedule: &mut Schedule) -> PullP
     if missing == 0 {
         return PullPlan::default();
     }
+    if config.policy == Policy::Naive && !fill::is_filling(context, schedule) {
+        let claimed = missing & (census.select_below(MIN_COPIES) | activity.pull.active);
+        let last_copies = claimed & census.select_below(2);
+        return PullPlan { claimed, last_copies, repairs: claimed, deficit: None };
+    }
     let target_copies = context.get_target_copies();
     let repair_threshold = config.policy.get_repair_threshold(target_copies);
     // A move at the minimum count pulls first, so the offered copy does not count.
@@ -65,11 +70,7 @@ pub(crate) fn plan_pull(context: &Context<'_>, schedule: &mut Schedule) -> PullP
         return PullPlan::default();
     }
     let mut planner = Planner { context, counts, threshold, repairs };
-    let mut plan = if config.policy == Policy::Naive && !is_filling {
-        PullPlan { claimed: shortage, ..PullPlan::default() }
-    } else {
-        planner.plan_claims(shortage, class, is_filling, schedule)
-    };
+    let mut plan = planner.plan_claims(shortage, class, is_filling, schedule);
     plan.last_copies = plan.claimed & census.select_below(2);
     plan.repairs = plan.claimed & repairs;
     plan

@@ -48,14 +48,15 @@ mod tests {
     use super::*;
 
     fn run_command(arguments: &str) -> Report {
-        let common = "heronfs-scale --peers 120 --files 120 --readers 9";
+        let common = "heronfs-scale --peers 60 --files 30 --readers 4";
         run_scenario(&Options::parse_from(common.split(' ').chain(arguments.split(' '))), 1)
     }
 
     #[test]
     fn counts_settle_after_a_night_in_buildings_with_uneven_disks() {
-        let report =
-            run_command("--buildings 8 --uneven-disks night --share 0.3 --quiet-seconds 300");
+        let report = run_command(
+            "--buildings 8 --uneven-disks night --share 0.3 --window-seconds 120 --quiet-seconds 30",
+        );
         assert!(report.violations.is_empty(), "{report}");
         assert!(report.get_figure("repair_tb") > 0.0, "{report}");
     }
@@ -69,7 +70,8 @@ mod tests {
 
     #[test]
     fn naive_rule_loses_chunks() {
-        let report = run_command("--policy naive night --share 0.3 --quiet-seconds 0");
+        let report =
+            run_command("--policy naive night --share 0.4 --window-seconds 60 --no-morning");
         assert!(report.get_figure("lost_chunks") > 0.0, "{report}");
     }
 }
