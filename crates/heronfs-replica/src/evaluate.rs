@@ -79,6 +79,7 @@ impl ReplicaControl {
             now,
             unix_seconds: self.get_unix_seconds(now),
             move_time: self.move_time,
+            repair_backlog: self.pulls.repair_backlog,
             config: &self.config,
             view,
             swarm,

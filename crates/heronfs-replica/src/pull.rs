@@ -37,6 +37,8 @@ pub(crate) struct PullState {
     /// The time of the claim, and the time at which the wait for the index ends.
     times: Option<(BootTime, BootTime)>,
     queue_entry: Option<QueueEntry>,
+    /// This segment's share of [`Pulls::repair_backlog`].
+    pub repair_backlog: u32,
 }
 
 impl PullState {
@@ -69,6 +71,8 @@ type QueueEntry = (TrafficClass, BootTime, SegmentIndex);
 pub(crate) struct Pulls {
     /// The segments with waiting chunks: the rarest first, then the oldest claim.
     queue: BTreeSet<QueueEntry>,
+    /// The claimed chunks of all segments that are below the repair threshold.
+    pub repair_backlog: u32,
     /// The outstanding pulls, each with its first source and its start time.
     active: BTreeMap<ChunkId, (Option<PeerId>, BootTime)>,
 }
@@ -100,6 +104,9 @@ impl ReplicaControl {
         let segment_id = segment.id;
         let state = &mut segment.activity_mut().pull;
         state.plan = plan;
+        self.pulls.repair_backlog -= state.repair_backlog;
+        state.repair_backlog = (plan.repairs & plan.claimed).count_ones();
+        self.pulls.repair_backlog += state.repair_backlog;
         let unclaimed = state.active & !plan.claimed & !state.cancelled;
         state.cancelled |= unclaimed;
         for chunk_id in segment_id.list_chunks(unclaimed) {

@@ -94,6 +94,8 @@ pub(crate) struct Context<'a> {
     pub unix_seconds: u32,
     /// Guests keep their copies until this time, because peers are still joining.
     pub move_time: BootTime,
+    /// The chunks below the repair threshold that the local peer has claimed, in all segments.
+    pub repair_backlog: u32,
     pub config: &'a ReplicaConfig,
     pub view: &'a View,
     pub swarm: Swarm<'a>,

@@ -16,6 +16,14 @@ const FILL_DELAY: Duration = Duration::from_secs(1);
 /// The same during an upload, whose last holders can lag behind the first.
 const UPLOAD_DELAY: Duration = Duration::from_secs(5);
 
+/// A peer with this many chunks to repair leaves further segments to the next candidates, so that
+/// the work goes to those that get it done. Last copies are exempt.
+const MAX_REPAIR_BACKLOG: u32 = 512;
+/// The same for a peer whose link is busy, where repair is slow.
+const MAX_BUSY_REPAIR_BACKLOG: u32 = 64;
+/// A claim that waits in the queue is reconsidered at this interval.
+const CLAIM_REVIEW_INTERVAL: Duration = Duration::from_secs(10);
+
 /// The local peer's share of the missing copies.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub(crate) struct PullPlan {
@@ -94,9 +102,11 @@ impl Planner<'_> {
     ) -> PullPlan {
         let Context { now, census, segment, .. } = self.context;
         let previous = segment.activity().pull.plan;
+        // Claims of many segments can add up to more than the room that each one saw.
         let retainable =
-            if class < PeerClass::AboveOfferLimit { shortage } else { shortage & self.repairs };
-        let mut claimed = self.add_claims(previous.claimed & retainable, schedule);
+            if class == PeerClass::HasRoom { shortage } else { shortage & self.repairs };
+        let declined = self.select_declined();
+        let mut claimed = self.add_claims(previous.claimed & retainable & !declined, schedule);
         let mut unclaimed = shortage & !claimed & self.select_needed(class);
         if census.has_flag(|flags| flags.is_dropping) {
             // The marked copy may be unmarked again.
@@ -115,15 +125,28 @@ impl Planner<'_> {
         };
         if deficit != 0 && !schedule.deadline.wait_until(*now, start_time) {
             let round = (*now - start_time).div_duration_f64(RANK_DELAY) as u32;
-            claimed |= self.select_own_share(deficit, round, class);
+            claimed |= self.select_own_share(deficit, round, class) & !declined;
             if deficit & !claimed != 0 {
                 schedule.deadline.schedule(start_time + RANK_DELAY * (round + 1));
             } else if unclaimed & !claimed != 0 {
                 schedule.deadline.schedule(*now);
             }
         }
+        if claimed & self.repairs != 0 {
+            schedule.deadline.schedule(*now + CLAIM_REVIEW_INTERVAL);
+        }
         let deficit = Some((deficit & !claimed, since)).filter(|(chunks, _)| *chunks != 0);
         PullPlan { claimed, deficit, ..PullPlan::default() }
+    }
+
+    /// Returns the chunks that the local peer leaves to others because of its backlog.
+    fn select_declined(&self) -> ChunkBitmap {
+        let Context { census, segment, view, repair_backlog, .. } = self.context;
+        let pull = &segment.activity().pull;
+        let limit =
+            if view.local().link_busy { MAX_BUSY_REPAIR_BACKLOG } else { MAX_REPAIR_BACKLOG };
+        let is_backlogged = pull.active == 0 && repair_backlog - pull.repair_backlog >= limit;
+        if is_backlogged { self.repairs & census.counts.select_at_least(2) } else { 0 }
     }
 
     /// Adds every claim to the counts, and returns the part of `local_claim` that is still needed.

@@ -155,3 +155,17 @@ fn retiring_holder_keeps_one_of_the_last_three_copies() {
     cluster.advance_time(seconds(600));
     cluster.assert_copy_count(segment_id, 3);
 }
+
+#[test]
+fn receiver_releases_its_background_claims_at_the_pull_limit() {
+    let (mut cluster, segment_id) = (Cluster::new(9, 4), create_segment_id(9));
+    cluster.start_all();
+    let holders = cluster.upload_segment(segment_id, 3);
+    let receiver = (0..4).find(|index| !holders.contains(index)).unwrap();
+    while cluster.pull_count == 0 {
+        cluster.advance_time(std::time::Duration::from_millis(10));
+    }
+    set_used_percent(&mut cluster, receiver, 86);
+    cluster.advance_time(seconds(60));
+    assert!(cluster.pull_count < CHUNK_COUNT, "{} chunks were pulled", cluster.pull_count);
+}

@@ -128,3 +128,16 @@ fn naive_policy_overshoots_and_then_deletes_every_copy() {
     cluster.advance_time(seconds(60));
     assert_eq!(cluster.get_count_bounds(), (0, 20));
 }
+
+#[test]
+fn only_candidate_repairs_more_than_its_backlog_limit() {
+    let mut cluster = Cluster::new(10, 3);
+    let segment_ids: Vec<_> = (0..40).map(create_segment_id).collect();
+    for &segment_id in &segment_ids {
+        (0..2).for_each(|index| cluster.peers[index].disk.extend([(segment_id, CHUNKS)]));
+    }
+    cluster.peers[2].info.link_busy = true;
+    cluster.start_all();
+    cluster.advance_time(seconds(30));
+    segment_ids.into_iter().for_each(|segment_id| cluster.assert_copy_count(segment_id, 3));
+}

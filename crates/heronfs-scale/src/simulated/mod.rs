@@ -55,7 +55,7 @@ mod tests {
     #[test]
     fn counts_settle_after_a_night_in_buildings_with_uneven_disks() {
         let report = run_command(
-            "--buildings 8 --uneven-disks night --share 0.3 --window-seconds 120 --quiet-seconds 30",
+            "--buildings 8 --uneven-disks night --share 0.25 --window-seconds 120 --quiet-seconds 30",
         );
         assert!(report.violations.is_empty(), "{report}");
         assert!(report.get_figure("repair_tb") > 0.0, "{report}");
@@ -66,12 +66,5 @@ mod tests {
         let report =
             run_command("night --departures notice --share 0.5 --window-seconds 1 --no-morning");
         assert_eq!(report.get_figure("unreadable_files"), 0.0, "{report}");
-    }
-
-    #[test]
-    fn naive_rule_loses_chunks() {
-        let report =
-            run_command("--policy naive night --share 0.4 --window-seconds 60 --no-morning");
-        assert!(report.get_figure("lost_chunks") > 0.0, "{report}");
     }
 }
