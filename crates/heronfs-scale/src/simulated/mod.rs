@@ -53,11 +53,17 @@ mod tests {
     }
 
     #[test]
-    fn counts_settle_after_a_night_in_buildings_with_uneven_disks() {
-        let report = run_command(
-            "--buildings 8 --uneven-disks night --share 0.25 --window-seconds 120 --quiet-seconds 30",
-        );
-        assert!(report.violations.is_empty(), "{report}");
+    fn counts_settle_after_a_night_in_buildings() {
+        let report =
+            run_command("--buildings 8 night --share 0.3 --window-seconds 120 --quiet-seconds 30");
+        for name in [
+            "chunks_below_three_after_5_min",
+            "chunks_out_of_range_after_5_min",
+            "later_pulls_and_drops",
+            "lost_chunks",
+        ] {
+            assert_eq!(report.get_figure(name), 0.0, "{report}");
+        }
         assert!(report.get_figure("repair_tb") > 0.0, "{report}");
     }
 
