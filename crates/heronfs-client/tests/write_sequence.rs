@@ -232,3 +232,22 @@ fn hashes_beyond_one_request_are_appended_in_order() {
     );
     assert_eq!(blob.manifest.length, 10 * chunk_count as u64);
 }
+
+#[test]
+fn bytes_on_a_slow_link_count_as_progress() {
+    let mut driver = ScriptedDriver::default();
+    let allocation = Allocation {
+        blob_id: BLOB_ID,
+        capability: Capability::default(),
+        requested_at: driver.now,
+    };
+    let mut upload = BlobUpload::new(driver.now, &create_router(), allocation, TIMEOUT);
+    upload.add_chunk(driver.now, Hash([0; 32]), 10);
+    while upload.poll_transfer().is_none() {
+        driver.run_step(&mut upload, |_, target, request| answer_call(target, request));
+    }
+    let received_at = driver.now + Duration::from_secs(25);
+    upload.handle_link_progress(received_at);
+    let outcome = driver.run_procedure(upload, |_, target, request| answer_call(target, request));
+    assert_eq!((outcome.unwrap_err().exit_code(), driver.now), (4, received_at + TIMEOUT));
+}

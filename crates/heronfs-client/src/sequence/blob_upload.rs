@@ -168,11 +168,11 @@ impl BlobUpload {
         self.advance(now);
     }
 
-    /// Reports that another upload of this writer stored a chunk. Unless this upload is failing,
-    /// its chunks are only queued behind the other's, so its timeout restarts.
-    pub fn handle_link_progress(&mut self, now: BootTime) {
+    /// Reports that a holder received bytes of any upload at `received_at`. Unless this upload is failing,
+    /// its chunks only wait for a slow link, so its timeout restarts.
+    pub fn handle_link_progress(&mut self, received_at: BootTime) {
         if self.last_error.is_none() && self.placements.is_empty() {
-            self.progress_at = now;
+            self.progress_at = self.progress_at.max(received_at);
         }
     }
 

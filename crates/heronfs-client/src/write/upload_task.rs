@@ -18,6 +18,9 @@ use super::chunk::{HashedChunk, RootHasher};
 use crate::sequence::{BlobUpload, ChunkTransfer};
 use crate::{Client, Result};
 
+/// How often an upload that only waits checks whether bytes are still arriving at holders.
+const LINK_CHECKS_PER_TIMEOUT: u32 = 8;
+
 /// A chunk that another thread may still be hashing.
 pub(super) type PendingChunk = BoxFuture<'static, Result<HashedChunk>>;
 
@@ -40,8 +43,8 @@ pub(super) async fn upload_blob(
     let mut chains = ChainCache::default();
     let mut transfers = FuturesUnordered::new();
     let mut driver = client.create_call_driver();
-    let mut uploaded_bytes = 0;
     loop {
+        upload.handle_link_progress(client.write_state().uploader.get_last_progress());
         if let Some(outcome) = driver.apply_outputs(&mut upload) {
             return Ok(StoredContent::new(outcome?, root_hasher.finalize(), pending_blob));
         }
@@ -70,13 +73,7 @@ pub(super) async fn upload_blob(
                     upload.end_input(BootTime::now());
                 }
             },
-            () = tokio::time::sleep(client.timeout() / 8) => {
-                let total_bytes = client.get_progress().uploaded_bytes;
-                let silence = BootTime::now() - client.write_state().uploader.get_last_progress();
-                if std::mem::replace(&mut uploaded_bytes, total_bytes) != total_bytes || silence < client.timeout() / 8 {
-                    upload.handle_link_progress(BootTime::now());
-                }
-            }
+            () = tokio::time::sleep(client.timeout() / LINK_CHECKS_PER_TIMEOUT) => {}
             () = driver.deliver_input(&mut upload) => {}
         }
     }
