@@ -126,6 +126,16 @@ def test_signal_unmounts_and_discards_open_files(cluster, prefix, tmp_path, stop
     assert not directory.has_remote("file")
 
 
+def test_daemon_restarts_on_the_mount_point_of_a_killed_one(cluster, tmp_path):
+    with cluster.start_mount(tmp_path / "mount") as daemon:
+        daemon.kill()
+    with expect_errno(errno.ENOTCONN):
+        os.listdir(tmp_path / "mount")
+    with cluster.start("mount", tmp_path / "mount"):
+        wait_until(lambda: os.path.isdir(tmp_path / "mount/data"), "the new mount")
+    assert os.listdir(tmp_path / "mount") == []
+
+
 def test_daemon_exits_when_it_is_unmounted(cluster, tmp_path):
     with cluster.start_mount(tmp_path / "mount", "--read-only") as daemon:
         with expect_errno(errno.EROFS):

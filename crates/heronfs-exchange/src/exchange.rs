@@ -2,6 +2,7 @@
 
 use std::collections::BTreeMap;
 use std::net::SocketAddr;
+use std::ops::Range;
 use std::sync::{Arc, Mutex, MutexGuard, Weak};
 
 use bytes::Bytes;
@@ -14,6 +15,7 @@ use tokio::runtime::Handle;
 use tokio::sync::{Notify, mpsc};
 use tokio_util::task::AbortOnDropHandle;
 
+use crate::block::BlockId;
 use crate::scheduler::{Extent, Output, Scheduler, SourceId, StreamId};
 use crate::sharing::start_sharing;
 use crate::source_connection::run_source_connection;
@@ -120,6 +122,15 @@ impl Exchange {
         self.shared.update_scheduler(|scheduler, _| {
             blob_ids.iter().for_each(|&id| scheduler.update_capability(id, capability.clone()));
         });
+    }
+
+    /// Returns the verified `blocks` of `blob_id` if the cache has all of them.
+    pub fn get_cached_blocks(&self, blob_id: BlobId, blocks: Range<u32>) -> Option<Vec<Bytes>> {
+        self.shared.inspect_scheduler(|scheduler| {
+            let get_data =
+                |index| Some(scheduler.cache().get_block(BlockId { blob_id, index })?.data.clone());
+            blocks.map(get_data).collect()
+        })
     }
 
     /// Returns the number of holders and readers that have a pending request.

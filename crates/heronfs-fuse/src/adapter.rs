@@ -1,12 +1,13 @@
 //! The translation of FUSE requests into operations, and of their results into replies.
 
 use std::ffi::OsStr;
-use std::io;
+use std::io::{self, IoSlice};
 use std::path::Path;
 use std::sync::Arc;
 use std::task::{Context, Waker};
 use std::time::Duration;
 
+use bytes::Bytes;
 use fuser::{
     AccessFlags, Errno, FallocateFlags, FileAttr, FileHandle, FileType, Filesystem, FopenFlags,
     Generation, INodeNo, InitFlags, KernelConfig, LockOwner, Mode, OpenAccMode, OpenFlags, Owner,
@@ -76,9 +77,11 @@ fn send_attributes(reply: ReplyAttr, result: Result<FileAttr>) {
     }
 }
 
-fn send_data(reply: ReplyData, result: Result<impl AsRef<[u8]>>) {
+fn send_data(reply: ReplyData, result: Result<Vec<Bytes>>) {
     match result {
-        Ok(data) => reply.data(data.as_ref()),
+        Ok(pieces) => {
+            reply.data_vectored(&Vec::from_iter(pieces.iter().map(|piece| IoSlice::new(piece))))
+        }
         Err(errno) => reply.error(errno),
     }
 }
@@ -150,7 +153,7 @@ impl Filesystem for Adapter {
     }
 
     fn readlink(&self, _: &Request, inode: INodeNo, reply: ReplyData) {
-        send_data(reply, self.file_system.read_link(inode.0));
+        send_data(reply, self.file_system.read_link(inode.0).map(|target| vec![target.into()]));
     }
 
     fn mknod(

@@ -16,6 +16,7 @@ mod spool;
 
 use std::io;
 use std::path::{Path, PathBuf};
+use std::process::Command;
 use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
 
 use fuser::{Config, MountOption, Session, SessionACL};
@@ -28,8 +29,9 @@ use crate::spool::SpoolDirectory;
 
 /// The default of [`MountOptions::spool_limit_bytes`].
 pub const DEFAULT_SPOOL_LIMIT_BYTES: u64 = 16 << 30;
-/// The bound on the threads that read requests from the kernel.
-const MAX_SESSION_THREAD_COUNT: usize = 8;
+/// The threads that read requests from the kernel. They never wait for the network. The kernel
+/// wakes them in turn, so more of them only make each one colder (journal/mount-performance.md).
+const SESSION_THREAD_COUNT: usize = 2;
 
 /// The settings of a mount.
 #[derive(Clone, Debug)]
@@ -58,6 +60,7 @@ pub async fn serve_mount(
 ) -> io::Result<()> {
     let spool_directory =
         SpoolDirectory::open(&options.spool_directory, options.spool_limit_bytes)?;
+    detach_dead_mount(mount_point)?;
     let file_system = Arc::new(FileSystem::new(client, spool_directory));
     let adapter = Adapter::new(file_system.clone());
     let mut session = Session::new(adapter, mount_point, &build_session_config(&options))?;
@@ -76,6 +79,15 @@ pub async fn serve_mount(
     result
 }
 
+/// A daemon that was killed leaves a mount on which every call fails. This lets it restart.
+fn detach_dead_mount(mount_point: &Path) -> io::Result<()> {
+    if mount_point.metadata().is_err_and(|error| error.kind() == io::ErrorKind::NotConnected) {
+        tracing::info!(mount_point = %mount_point.display(), "detaching a mount without a daemon");
+        Command::new("fusermount3").args(["-u", "-z", "--"]).arg(mount_point).status()?;
+    }
+    Ok(())
+}
+
 fn build_session_config(options: &MountOptions) -> Config {
     let mut config = Config::default();
     config.mount_options = vec![
@@ -87,8 +99,7 @@ fn build_session_config(options: &MountOptions) -> Config {
         if options.is_read_only { MountOption::RO } else { MountOption::RW },
     ];
     config.acl = if options.allow_other { SessionACL::All } else { SessionACL::Owner };
-    let core_count = std::thread::available_parallelism().map_or(1, usize::from);
-    config.n_threads = Some(core_count.clamp(2, MAX_SESSION_THREAD_COUNT));
+    config.n_threads = Some(SESSION_THREAD_COUNT);
     config
 }
 

@@ -4,7 +4,7 @@ use std::sync::atomic::{AtomicBool, Ordering};
 use std::sync::{Arc, Weak};
 use std::time::Duration;
 
-use bytes::{Bytes, BytesMut};
+use bytes::Bytes;
 use fuser::{INodeNo, Notifier};
 use heronfs_client::{Client, Error, File, Name, OpenOptions, RemotePath, VersionId};
 use tokio::time::{sleep, timeout};
@@ -41,8 +41,8 @@ impl PinnedFile {
     }
 
     /// Serves a `read` system call, which needs the version to be current.
-    pub(crate) async fn read_current(&self, offset: u64, length: usize) -> Result<Bytes> {
-        self.file.read_at(offset, length).await.map_err(translate_error)
+    pub(crate) async fn read_current(&self, offset: u64, length: usize) -> Result<Vec<Bytes>> {
+        self.file.read_pieces_at(offset, length).await.map_err(translate_error)
     }
 
     /// Serves a page fault. A mapping is one long read, so a retained version suffices.
@@ -52,7 +52,7 @@ impl PinnedFile {
         length: usize,
         notifier: &Notifier,
         inode_number: u64,
-    ) -> Result<Bytes> {
+    ) -> Result<Vec<Bytes>> {
         let data = self.read_retained(offset, length).await.map_err(translate_error)?;
         if !self.has_cached_pages.swap(true, Ordering::AcqRel) {
             tokio::spawn(invalidate_at_lease_end(
@@ -64,17 +64,17 @@ impl PinnedFile {
         Ok(data)
     }
 
-    async fn read_retained(&self, offset: u64, length: usize) -> Result<Bytes, Error> {
-        match self.file.read_at(offset, length).await {
+    async fn read_retained(&self, offset: u64, length: usize) -> Result<Vec<Bytes>, Error> {
+        match self.file.read_pieces_at(offset, length).await {
             Err(Error::Stale { .. }) => {}
             result => return result,
         }
         let mut stream = self.file.read_range(offset..offset + length as u64);
-        let mut data = BytesMut::with_capacity(length);
+        let mut pieces = Vec::new();
         while let Some(piece) = stream.next().await? {
-            data.extend_from_slice(&piece);
+            pieces.push(piece);
         }
-        Ok(data.freeze())
+        Ok(pieces)
     }
 
     async fn has_lease(&self) -> bool {

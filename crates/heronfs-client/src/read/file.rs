@@ -4,12 +4,12 @@ use std::collections::BTreeMap;
 use std::ops::Range;
 use std::sync::{Arc, Mutex, MutexGuard};
 
-use bytes::Bytes;
+use bytes::{Buf, Bytes};
 use heronfs_proto::index::{
     ChunkHashes, Entry, MAX_HASH_COUNT, Opened, Query, Reply, VersionStatus,
 };
 use heronfs_proto::path::RemotePath;
-use heronfs_proto::{BlobId, BootTime, Capability, Hash};
+use heronfs_proto::{BLOCK_BYTES, BlobId, BootTime, Capability, Hash};
 
 use super::read_ahead::ReadAhead;
 use super::{Lease, ReadStream};
@@ -84,17 +84,28 @@ impl File {
     /// Reads `length` bytes at `offset`, or fewer at the end of the file, and reads ahead if the
     /// calls are sequential. It fails with [`Error::Stale`] unless the version is current.
     pub async fn read_at(&self, offset: u64, length: usize) -> Result<Bytes> {
+        let mut pieces = self.read_pieces_at(offset, length).await?;
+        Ok(if pieces.len() == 1 { pieces.remove(0) } else { pieces.concat().into() })
+    }
+
+    /// Like [`Self::read_at`], but returns the bytes in pieces of at most 64 KiB, without a copy.
+    pub async fn read_pieces_at(&self, offset: u64, length: usize) -> Result<Vec<Bytes>> {
         self.check_current().await?;
         let range = offset..offset.saturating_add(length as u64);
-        let mut stream = self.read_range(range.clone());
         let read_all = async {
-            stream.start_fetching().await?;
+            let cached = self.version.get_cached_pieces(range.clone());
+            let mut stream = cached.is_none().then(|| self.read_range(range.clone()));
+            if let Some(stream) = &mut stream {
+                stream.start_fetching().await?;
+            }
             self.read_ahead.lock().await.record_read(&self.version, range).await?;
-            let mut pieces = Vec::new();
-            while let Some(piece) = stream.next().await? {
+            let mut pieces = cached.unwrap_or_default();
+            while let Some(stream) = &mut stream
+                && let Some(piece) = stream.next().await?
+            {
                 pieces.push(piece);
             }
-            Ok(if pieces.len() == 1 { pieces.remove(0) } else { pieces.concat().into() })
+            Ok(pieces)
         };
         let result = read_all.await;
         self.check_current().await?;
@@ -165,6 +176,24 @@ impl PinnedVersion {
         let mut state = self.lock_state();
         (state.lease, state.capability) = (Lease::new(requested_at, status), capability);
         Ok(())
+    }
+
+    /// Returns the bytes of `range` if it is within one blob and the cache has all its blocks.
+    fn get_cached_pieces(&self, range: Range<u64>) -> Option<Vec<Bytes>> {
+        const BLOCK_LENGTH: u64 = BLOCK_BYTES as u64;
+        let blob_index =
+            self.blob_offsets.partition_point(|&offset| offset <= range.start).checked_sub(1)?;
+        let (blob, blob_offset) = (self.entry.blobs[blob_index], self.blob_offsets[blob_index]);
+        let (start, end) =
+            (range.start - blob_offset, range.end.min(self.entry.size) - blob_offset);
+        if start >= end || end > blob.length {
+            return None;
+        }
+        let blocks = (start / BLOCK_LENGTH) as u32..end.div_ceil(BLOCK_LENGTH) as u32;
+        let mut pieces = self.client.exchange().get_cached_blocks(blob.blob_id, blocks)?;
+        pieces.last_mut()?.truncate(((end - 1) % BLOCK_LENGTH + 1) as usize);
+        pieces.first_mut()?.advance((start % BLOCK_LENGTH) as usize);
+        Some(pieces)
     }
 
     /// Returns the hashes of the chunks in `chunks`, which is within one segment.

@@ -162,12 +162,12 @@ impl FileSystem {
         offset: u64,
         length: usize,
         caller: Caller,
-    ) -> Result<Bytes> {
+    ) -> Result<Vec<Bytes>> {
         let file = self.files.get_handle(handle_id)?;
         let pinned = match &file.content {
             FileContent::Pinned(pinned) => pinned,
             FileContent::Draft(draft) => {
-                return Ok(draft.lock_content().await?.read_at(offset, length).await?.into());
+                return Ok(vec![draft.lock_content().await?.read_at(offset, length).await?.into()]);
             }
         };
         let data = match (caller, self.notifier.get()) {
