@@ -1,0 +1,119 @@
+#!/usr/bin/env python3
+"""Removes one safety mechanism at a time from the source, and checks that a test then fails.
+
+Each mutation edits the working tree and is reverted afterwards. Arguments select mutations by name.
+"""
+
+import re
+import subprocess
+import sys
+from dataclasses import dataclass
+from pathlib import Path
+
+REPOSITORY = Path(__file__).resolve().parent.parent
+
+
+@dataclass(frozen=True)
+class Mutation:
+    """Replaces the first match of `pattern` in `path`. A test of `packages` must then fail."""
+
+    name: str
+    path: str
+    pattern: str
+    replacement: str
+    packages: tuple[str, ...]
+
+
+MUTATIONS = [
+    Mutation(
+        "witness",
+        "heronfs-replica/src/drop.rs",
+        r"if self\.config\.policy == Policy::Naive && plan\.required_count == 0",
+        "if true",
+        ("heronfs-sim", "heronfs-replica"),
+    ),
+    Mutation(
+        "chunk-fsync",
+        "heronfs-store/src/writer.rs",
+        r'self\.file\.sync_data\(\)\.with_context\("fsync", &self\.partial_path\)\?;',
+        "",
+        ("heronfs-store",),
+    ),
+    Mutation(
+        "index-fsync",
+        "heronfs-index/src/store.rs",
+        r"Durability::Immediate(, \|transaction\| \{\s+if is_truncation)",
+        r"Durability::None\1",
+        ("heronfs-sim", "heronfs-index"),
+    ),
+    Mutation(
+        "seal",
+        "heronfs-index/src/group/lifecycle.rs",
+        r"if generation < record\.promised\s+\|\|",
+        "if",
+        ("heronfs-sim", "heronfs-index"),
+    ),
+    Mutation(
+        "old-disk-quorum",
+        "heronfs-index/src/recovery/quorum.rs",
+        r"\+ restarted_count\.min\(TOLERATED_DISK_COUNT\)",
+        "+ 0 * restarted_count",
+        ("heronfs-sim", "heronfs-index"),
+    ),
+    Mutation(
+        "lease",
+        "heronfs-client/src/read/lease.rs",
+        r"now - self\.requested_at < LEASE_DURATION",
+        "now >= self.requested_at",
+        ("heronfs-sim", "heronfs-client"),
+    ),
+    Mutation(
+        "read-hash",
+        "heronfs-exchange/src/scheduler/stream.rs",
+        r"chunk_hash == Some\(expected_hash\)",
+        "chunk_hash.or(Some(expected_hash)).is_some()",
+        ("heronfs-exchange",),
+    ),
+    Mutation(
+        "transfer-hash",
+        "heronfs-transfer/src/digest.rs",
+        r"hash_block\(block_index, block\) == \*expected_hash",
+        "(hash_block(block_index, block) == *expected_hash || true)",
+        ("heronfs-transfer",),
+    ),
+]
+
+
+def list_failed_tests(mutation: Mutation) -> list[str]:
+    """Returns the names of the tests that fail while `mutation` is applied."""
+    path = REPOSITORY / "crates" / mutation.path
+    source = path.read_text()
+    mutated_source, match_count = re.subn(mutation.pattern, mutation.replacement, source, count=1)
+    if match_count == 0:
+        sys.exit(f"{path} does not match the pattern of mutation {mutation.name}")
+    command = ["cargo", "test", "--profile=simulation", "--no-fail-fast", "--tests"]
+    command += [f"--package={package}" for package in mutation.packages]
+    try:
+        path.write_text(mutated_source)
+        result = subprocess.run(command, cwd=REPOSITORY, capture_output=True, text=True)
+    finally:
+        path.write_text(source)
+    if "test result:" not in result.stdout:
+        sys.exit(f"mutation {mutation.name} does not build:\n{result.stderr}")
+    return re.findall(r"^test (\S+) .*FAILED$", result.stdout, re.MULTILINE)
+
+
+def main() -> int:
+    selected = [mutation for mutation in MUTATIONS if mutation.name in sys.argv or not sys.argv[1:]]
+    missed_count = 0
+    for mutation in selected:
+        failed_tests = list_failed_tests(mutation)
+        missed_count += not failed_tests
+        print(f"{mutation.name}: {len(failed_tests)} tests fail", flush=True)
+        for test in failed_tests:
+            print(f"    {test}", flush=True)
+    return 1 if missed_count else 0
+
+
+if __name__ == "__main__":
+    sys.exit(main())
