@@ -47,7 +47,14 @@ MUTATIONS = [
         ("heronfs-sim", "heronfs-index"),
     ),
     Mutation(
-        "seal",
+        "seal-fsync",
+        "heronfs-index/src/store.rs",
+        r"(self\.record\.promised = generation;\s+database\.write\(Durability::)Immediate",
+        r"\1None",
+        ("heronfs-sim", "heronfs-index"),
+    ),
+    Mutation(
+        "seal-check",
         "heronfs-index/src/group/lifecycle.rs",
         r"if generation < record\.promised\s+\|\|",
         "if",
@@ -56,7 +63,7 @@ MUTATIONS = [
     Mutation(
         "old-disk-quorum",
         "heronfs-index/src/recovery/quorum.rs",
-        r"\+ restarted_count\.min\(TOLERATED_DISK_COUNT\)",
+        r"\+ restarted_count\.min\(tolerated_disk_count\)",
         "+ 0 * restarted_count",
         ("heronfs-sim", "heronfs-index"),
     ),

@@ -3,8 +3,10 @@
 use std::cell::Cell;
 use std::rc::Rc;
 
-use heronfs_index::MemoryStorage;
-use heronfs_proto::consensus::{GroupRequest, GroupResponse, MessageBody};
+use heronfs_index::{IndexInput, MemoryStorage};
+use heronfs_proto::consensus::{
+    Availability, ConsensusMessage, GroupReport, GroupRequest, GroupResponse, MessageBody,
+};
 use heronfs_proto::index::{IndexError, Mutation, Query, Reply, VolumeInfo};
 use rand::RngExt;
 use rand::seq::SliceRandom;
@@ -106,6 +108,41 @@ fn sealed_peers_never_rejoin_the_old_generation_even_after_a_restart() {
     assert_eq!(cluster.get_report(voters[8]).unwrap().last_position, position);
     cluster.heal();
     cluster.wait_until_settled(9);
+}
+
+#[test]
+fn sealed_peers_ignore_a_delayed_join_of_the_old_generation() {
+    let mut cluster = Cluster::with_group(3, 9);
+    let GroupReport { configuration, last_position, .. } = cluster.get_report(0).unwrap();
+    let voters = seal_without_a_decision(&mut cluster, 7);
+    cluster.run_for(milliseconds(10));
+    cluster.filter = Box::new(|_, _, body| !matches!(body, MessageBody::Seal { .. }));
+    let find_member = |cluster: &Cluster, peer: usize| {
+        let contact = cluster.peers[peer].contact;
+        configuration.list_voters().find(|(_, voter)| *voter == contact).unwrap()
+    };
+    // These three have not restarted, so with the two that are cut off they are a majority.
+    for &peer in &voters[2..5] {
+        let ((sender_id, leader), (member_id, _)) =
+            (find_member(&cluster, voters[0]), find_member(&cluster, peer));
+        let body = MessageBody::Join {
+            member_id,
+            configuration: configuration.clone(),
+            diverged_position: None,
+        };
+        let message = ConsensusMessage {
+            group_id: cluster.volume_id,
+            sender_id,
+            sender_address: leader.address,
+            availability: Availability::Available,
+            body: Box::new(body),
+        };
+        cluster.inject(peer, IndexInput::Message { sender: leader.peer_id, message });
+    }
+    cluster.isolate(&voters[..5]);
+    cluster.run_for(seconds(5));
+    assert!(cluster.write(voters[0], "a").is_err());
+    assert_eq!(cluster.get_report(voters[2]).unwrap().last_position, last_position);
 }
 
 #[test]

@@ -186,7 +186,7 @@ impl Ring {
     }
 
     /// Changes the local [`PeerInfo`], for example to set `leaving`. The near neighbors are told at
-    /// once, except of a change to `used_bytes` alone, which travels with later probes.
+    /// once, unless only `used_bytes` changed, within one percent of the capacity.
     ///
     /// # Panics
     /// If `update` changes the peer ID or the incarnation.
