@@ -1,11 +1,12 @@
 //! Recovery after the loss of a quorum of incarnations.
 
-use std::cell::Cell;
+use std::cell::{Cell, RefCell};
 use std::rc::Rc;
 
 use heronfs_index::{IndexInput, MemoryStorage};
 use heronfs_proto::consensus::{
-    Availability, ConsensusMessage, GroupReport, GroupRequest, GroupResponse, MessageBody,
+    Availability, ConsensusMessage, GroupReport, GroupRequest, GroupResponse, MemberState,
+    MessageBody,
 };
 use heronfs_proto::index::{IndexError, Mutation, Query, Reply, VolumeInfo};
 use rand::RngExt;
@@ -110,13 +111,39 @@ fn sealed_peers_never_rejoin_the_old_generation_even_after_a_restart() {
     cluster.wait_until_settled(9);
 }
 
+/// Returns the state in the next poll that `peer` sends. Discards every message until then.
+fn capture_state(cluster: &mut Cluster, peer: usize) -> MemberState {
+    let captured = Rc::new(RefCell::new(None));
+    let slot = captured.clone();
+    cluster.filter = Box::new(move |from, _, body| {
+        if let MessageBody::Poll(state) = body
+            && from == peer
+        {
+            slot.replace(Some(state.clone()));
+        }
+        false
+    });
+    assert!(cluster.run_until(seconds(10), |_| captured.borrow().is_some()));
+    captured.take().unwrap()
+}
+
+#[test]
+fn seal_survives_a_power_cut() {
+    let mut cluster = Cluster::with_group(3, 9);
+    let voters = seal_without_a_decision(&mut cluster, 7);
+    cluster.run_for(milliseconds(10));
+    let sealed = capture_state(&mut cluster, voters[2]);
+    assert!(!sealed.is_running);
+    cluster.restart_all(&voters[2..3]);
+    assert_eq!(capture_state(&mut cluster, voters[2]).promised, sealed.promised);
+}
+
 #[test]
 fn sealed_peers_ignore_a_delayed_join_of_the_old_generation() {
     let mut cluster = Cluster::with_group(3, 9);
     let GroupReport { configuration, last_position, .. } = cluster.get_report(0).unwrap();
     let voters = seal_without_a_decision(&mut cluster, 7);
     cluster.run_for(milliseconds(10));
-    cluster.filter = Box::new(|_, _, body| !matches!(body, MessageBody::Seal { .. }));
     let find_member = |cluster: &Cluster, peer: usize| {
         let contact = cluster.peers[peer].contact;
         configuration.list_voters().find(|(_, voter)| *voter == contact).unwrap()
@@ -139,8 +166,9 @@ fn sealed_peers_ignore_a_delayed_join_of_the_old_generation() {
         };
         cluster.inject(peer, IndexInput::Message { sender: leader.peer_id, message });
     }
+    assert!(!capture_state(&mut cluster, voters[2]).is_running);
     cluster.isolate(&voters[..5]);
-    cluster.run_for(seconds(5));
+    cluster.filter = Box::new(|_, _, body| !matches!(body, MessageBody::Seal { .. }));
     assert!(cluster.write(voters[0], "a").is_err());
     assert_eq!(cluster.get_report(voters[2]).unwrap().last_position, last_position);
 }
