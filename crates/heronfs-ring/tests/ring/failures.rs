@@ -29,6 +29,7 @@ fn every_neighbor_detects_a_silent_failure_in_about_3_seconds() {
     let mut cluster = Cluster::start_converged(1, 100);
     for victim in 10..30 {
         let detection_time = measure_detection_time(&mut cluster, &[victim]);
+        println!("peer {victim} was removed by every neighbor after {detection_time:?}");
         assert!(detection_time <= Duration::from_millis(3600), "took {detection_time:?}");
         cluster.wait_for_convergence(Duration::from_secs(1));
         cluster.advance_time(Duration::from_millis(1370));
@@ -41,6 +42,7 @@ fn adjacent_failures_are_detected_together_and_the_gap_closes() {
         let mut cluster = Cluster::start_converged(2, 200);
         let victims = cluster.list_running()[50..50 + victim_count].to_vec();
         let detection_time = measure_detection_time(&mut cluster, &victims);
+        println!("{victim_count} adjacent peers were removed after {detection_time:?}");
         assert!(
             detection_time <= Duration::from_millis(4100),
             "{victim_count} took {detection_time:?}"
