@@ -17,7 +17,7 @@ A reader is a new process that opens dozens of connections, and its latency coun
 **Jitter entropy.** `.cargo/config.toml` sets the variable, but `cargo install --git` ignores that file.
 Documenting a longer command would leave the default install slow, and ring halves the AES-GCM rate. A
 handshake uses the generator only for its nonce and its X25519 key, so `key_exchange.rs` takes both from
-`getrandom`. Only key generation (`init`, `credential create`, a peer's first start) still pays.
+`getrandom`. Under gdb, `cat` never reaches `RAND_bytes`. Only key generation (`init`, `credential create`, a peer's first start) still pays.
 
 **Descriptor table.** Linux doubles the table at 64, 128 and 256 descriptors, and waits for an RCU grace
 period if threads share it. One `F_DUPFD` to 1023 before the first thread removed the stall in 3 of 3
