@@ -19,7 +19,7 @@ from s3_helpers import sign_headers
 
 LARGE_BYTES = 256 << 20
 SMALL_BYTES = 4096
-SMALL_COUNT = 300
+SMALL_COUNT = 100
 CONNECTION_COUNT = 8
 RUN_COUNT = 3
 

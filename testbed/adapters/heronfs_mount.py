@@ -37,6 +37,12 @@ class HeronfsMountAdapter(heronfs.HeronfsAdapter):
     def parse_listing(self, output: str) -> list[str]:
         return output.split()
 
+    def drop_client_cache(self, host: Host) -> None:
+        """The mount caches blocks in memory, so each cold read gets a new one."""
+        if not heronfs.KEEPS_CLIENT_CACHE and (host.directory / "mount").is_mount():
+            host.stop_last_daemon()
+        self.get_mounted_directory(host)
+
     def get_mounted_directory(self, host: Host) -> Path:
         """Mount the file system on first use."""
         path = host.directory / "mount"

@@ -6,7 +6,7 @@ from collections import defaultdict
 from pathlib import Path
 from xml.etree import ElementTree
 
-from adapters.heronfs import VOLUME, HeronfsAdapter
+from adapters.heronfs import KEEPS_CLIENT_CACHE, VOLUME, HeronfsAdapter
 from harness.adapter import ByteRange, wait_until
 from harness.host import Host
 
@@ -52,6 +52,12 @@ class HeronfsS3Adapter(HeronfsAdapter):
         if listing.findtext("{*}IsTruncated") != "false":
             raise RuntimeError("the volume has more than the 1,000 files of one listing page")
         return [key.text or "" for key in listing.iterfind("{*}Contents/{*}Key")]
+
+    def drop_client_cache(self, host: Host) -> None:
+        """The endpoint caches blocks in memory, so each cold read gets a new one."""
+        if not KEEPS_CLIENT_CACHE and is_listening(host):
+            host.stop_last_daemon()
+        self._get_bucket_url(host)
 
     def _get_bucket_url(self, host: Host) -> str:
         """Start the endpoint of `host` on first use, and again after a power-off."""
