@@ -49,7 +49,10 @@ impl Files {
         }
         let mut command = cluster.build_client_command();
         run_command(
-            command.args(["put", "-r"]).arg(source_directory).arg(format!("/{VOLUME}/files")),
+            command
+                .args(["put", "-r", "--timeout=120s"])
+                .arg(source_directory)
+                .arg(format!("/{VOLUME}/files")),
         )?;
         Ok(fs::remove_dir_all(source_directory)?)
     }
