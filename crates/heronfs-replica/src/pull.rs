@@ -53,19 +53,24 @@ impl PullState {
     }
 
     /// Returns the rarest chunks that have no pull yet.
-    fn select_waiting(&self) -> Option<(TrafficClass, ChunkBitmap)> {
-        let PullPlan { claimed, last_copies, repairs, .. } = self.plan;
-        let classes = [
+    fn select_waiting(&self) -> Option<(Priority, ChunkBitmap)> {
+        let PullPlan { claimed, uncounted, last_copies, repairs, .. } = self.plan;
+        let levels = [
+            (TrafficClass::LastCopy, uncounted),
             (TrafficClass::LastCopy, last_copies),
             (TrafficClass::Repair, repairs),
             (TrafficClass::Background, claimed),
         ];
-        let waiting = classes.map(|(class, chunks)| (class, chunks & claimed & !self.active));
-        waiting.into_iter().find(|&(_, chunks)| chunks != 0)
+        let mut waiting = (0..)
+            .zip(levels)
+            .map(|(level, (class, chunks))| ((level, class), chunks & claimed & !self.active));
+        waiting.find(|&(_, chunks)| chunks != 0)
     }
 }
 
-type QueueEntry = (TrafficClass, BootTime, SegmentIndex);
+/// The position among the levels of urgency, and the class of that level.
+type Priority = (u8, TrafficClass);
+type QueueEntry = (Priority, BootTime, SegmentIndex);
 
 #[derive(Debug, Default)]
 pub(crate) struct Pulls {
@@ -80,7 +85,7 @@ pub(crate) struct Pulls {
 impl Pulls {
     fn update_queue(&mut self, index: SegmentIndex, state: &mut PullState, is_ready: bool) {
         let waiting = state.select_waiting().zip(state.times).filter(|_| is_ready);
-        let entry = waiting.map(|((class, _), (claim_time, _))| (class, claim_time, index));
+        let entry = waiting.map(|((priority, _), (claim_time, _))| (priority, claim_time, index));
         if let Some(previous) = std::mem::replace(&mut state.queue_entry, entry) {
             self.queue.remove(&previous);
         }
@@ -127,7 +132,7 @@ impl ReplicaControl {
     }
 
     pub(crate) fn start_pulls(&mut self, now: BootTime, view: &View) {
-        while let Some(&(class, claim_time, index)) = self.pulls.queue.first() {
+        while let Some(&((_, class), claim_time, index)) = self.pulls.queue.first() {
             let is_background = class == TrafficClass::Background;
             let limit =
                 if is_background { MAX_BACKGROUND_PULL_COUNT } else { MAX_ACTIVE_PULL_COUNT };

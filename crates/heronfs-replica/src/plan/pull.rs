@@ -29,6 +29,8 @@ const CLAIM_REVIEW_INTERVAL: Duration = Duration::from_secs(10);
 pub(crate) struct PullPlan {
     /// The chunks that it pulls, and advertises as pulling bits.
     pub claimed: ChunkBitmap,
+    /// The claimed chunks whose holders are all leaving.
+    pub uncounted: ChunkBitmap,
     /// The claimed chunks with at most one copy.
     pub last_copies: ChunkBitmap,
     /// The claimed chunks below the repair threshold.
@@ -48,7 +50,7 @@ pub(crate) fn plan_pull(context: &Context<'_>, schedule: &mut Schedule) -> PullP
     if config.policy == Policy::Naive && !fill::is_filling(context, schedule) {
         let claimed = missing & (census.select_below(MIN_COPIES) | activity.pull.active);
         let last_copies = claimed & census.select_below(2);
-        return PullPlan { claimed, last_copies, repairs: claimed, deficit: None };
+        return PullPlan { claimed, last_copies, repairs: claimed, ..PullPlan::default() };
     }
     let target_copies = context.get_target_copies();
     let repair_threshold = config.policy.get_repair_threshold(target_copies);
@@ -79,6 +81,7 @@ pub(crate) fn plan_pull(context: &Context<'_>, schedule: &mut Schedule) -> PullP
     }
     let mut planner = Planner { context, counts, threshold, repairs };
     let mut plan = planner.plan_claims(shortage, class, is_filling, schedule);
+    plan.uncounted = plan.claimed & census.select_below(1);
     plan.last_copies = plan.claimed & census.select_below(2);
     plan.repairs = plan.claimed & repairs;
     plan

@@ -141,3 +141,16 @@ fn only_candidate_repairs_more_than_its_backlog_limit() {
     cluster.advance_time(seconds(30));
     segment_ids.into_iter().for_each(|segment_id| cluster.assert_copy_count(segment_id, 3));
 }
+
+#[test]
+fn chunks_of_leaving_holders_precede_other_last_copies() {
+    let mut cluster = Cluster::new(11, 3);
+    cluster.peers[0].disk.extend((0..50).map(|sequence| (create_segment_id(sequence), CHUNKS)));
+    let segment_id = create_segment_id(50);
+    cluster.peers[1].disk.insert(segment_id, CHUNKS);
+    cluster.start_all();
+    cluster.update_peer(1, |info| info.leaving = true);
+    cluster.advance_time(std::time::Duration::from_millis(500));
+    cluster.stop_peers([1]);
+    cluster.assert_copy_count(segment_id, 2);
+}
