@@ -5,7 +5,9 @@ use std::io::ErrorKind;
 
 use heronfs_namespace::StorageError;
 use heronfs_proto::codec::DecodeError;
-use redb::{Builder, Durability, ReadTransaction, ReadableDatabase, WriteTransaction};
+use redb::{
+    Builder, CompactionMode, Durability, ReadTransaction, ReadableDatabase, WriteTransaction,
+};
 
 use crate::IndexStorage;
 
@@ -37,11 +39,13 @@ pub(crate) fn is_corruption(error: &StorageError) -> bool {
 pub(crate) struct Database {
     pub(crate) storage: Box<dyn IndexStorage>,
     handle: OnceCell<redb::Database>,
+    /// Whether a group's state was deleted since the last compaction.
+    pub(crate) is_compaction_due: bool,
 }
 
 impl Database {
     pub(crate) fn new(storage: Box<dyn IndexStorage>) -> Self {
-        Self { storage, handle: OnceCell::new() }
+        Self { storage, handle: OnceCell::new(), is_compaction_due: false }
     }
 
     fn get_handle(&self) -> StorageResult<&redb::Database> {
@@ -57,6 +61,13 @@ impl Database {
     /// Closes the database. The next use opens it again and checks its integrity.
     pub(crate) fn close(&mut self) {
         self.handle.take();
+    }
+
+    /// Returns free pages to the file system. No transaction may be open.
+    pub(crate) fn compact(&mut self) -> StorageResult {
+        self.is_compaction_due = false;
+        let Some(handle) = self.handle.get_mut() else { return Ok(()) };
+        handle.compact(CompactionMode::Balanced).map(drop).map_err(convert_error)
     }
 
     pub(crate) fn begin_read(&self) -> StorageResult<ReadTransaction> {

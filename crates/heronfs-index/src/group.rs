@@ -90,6 +90,10 @@ impl Group {
         !self.store().has_log() && self.instance.is_none()
     }
 
+    pub(crate) fn is_leader(&self) -> bool {
+        self.instance.as_ref().is_some_and(|instance| instance.leader.is_some())
+    }
+
     /// Returns the configuration in effect or, without an instance, the last one in the log.
     fn get_configuration(&self) -> Option<&Configuration> {
         let running = self.instance.as_ref().map(|instance| &instance.node.configuration);

@@ -133,6 +133,13 @@ impl IndexService {
             {
                 self.is_handing_over = false;
                 return Some(IndexOutput::HandoverComplete);
+            } else if self.host.database.is_compaction_due
+                && !self.groups.values().any(Group::is_leader)
+            {
+                // A leader must not block for this long, and it may have snapshots open.
+                if let Err(error) = self.host.database.compact() {
+                    self.handle_storage_error(&error);
+                }
             } else {
                 return None;
             }

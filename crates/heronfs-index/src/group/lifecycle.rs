@@ -105,6 +105,7 @@ impl Group {
     ) -> StorageResult {
         self.stop_instance(context);
         self.idle_store.clear(&context.host.database, removal)?;
+        context.host.database.is_compaction_due = true;
         self.requests.fail_all(context.host, "the peer is no longer a member of the group");
         (self.member_id, self.sealed_by) = (context.host.generate_member_id(), None);
         context.member_id = self.member_id;

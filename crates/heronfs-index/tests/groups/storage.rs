@@ -1,7 +1,7 @@
 //! Snapshots, compaction, and full or corrupt disks.
 
-use heronfs_index::MemoryStorage;
-use heronfs_proto::consensus::MessageBody;
+use heronfs_index::{IndexInput, MemoryStorage};
+use heronfs_proto::consensus::{Availability, MessageBody};
 use rand::RngExt;
 
 use crate::cluster::{Cluster, milliseconds, seconds};
@@ -98,4 +98,17 @@ fn wiped_voter_catches_up_before_it_answers() {
         cluster.run_for(milliseconds(1));
         assert!(cluster.message_count < 10_000, "the voter did not return");
     }
+}
+
+#[test]
+fn removed_voter_releases_its_disk_space() {
+    let mut cluster = Cluster::with_group(7, 4);
+    let voters = cluster.list_voters();
+    cluster.write_batches(voters[0], 40);
+    let used_bytes = cluster.peers[voters[3]].storage.count_used_bytes();
+    cluster.inject(voters[3], IndexInput::SetAvailability(Availability::Retiring));
+    cluster.wait_until_settled(3);
+    cluster.run_for(seconds(60));
+    let remaining_bytes = cluster.peers[voters[3]].storage.count_used_bytes();
+    assert!(remaining_bytes < used_bytes / 10, "{remaining_bytes} of {used_bytes} bytes remain");
 }

@@ -5,12 +5,12 @@ use std::path::PathBuf;
 
 use crate::fixture::{TestCluster, wait_until};
 
-fn get_index_path(cluster: &TestCluster, peer_index: usize) -> PathBuf {
+pub fn get_index_path(cluster: &TestCluster, peer_index: usize) -> PathBuf {
     cluster.peers()[peer_index].data_directory().join("index.redb")
 }
 
 /// Waits until /data has `voter_count` live voters with equal logs, and returns them, leader first.
-fn wait_for_voters(cluster: &TestCluster, voter_count: usize) -> Vec<usize> {
+pub fn wait_for_voters(cluster: &TestCluster, voter_count: usize) -> Vec<usize> {
     wait_until(|| {
         let finished = cluster.run(&["volume", "voters", "data", "--json"]);
         if finished.exit_code() != Some(0) {

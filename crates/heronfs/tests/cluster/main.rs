@@ -12,6 +12,7 @@ mod disk_faults;
 mod errors;
 mod graceful_leave;
 mod host_resources;
+mod index_scale;
 mod index_voters;
 mod limits;
 mod local_commands;

@@ -1,0 +1,228 @@
+//! An exhaustive model check of recovery together with elections and voter replacement.
+//!
+//! The property is that no committed entry is lost. Messages are abstracted: a step happens at its
+//! recipient, at any time at which its precondition holds. The ignored tests check larger bounds.
+
+mod raft;
+mod recovery;
+mod state;
+
+use heronfs_index::TOLERATED_DISK_COUNT;
+use stateright::{Checker, HasDiscoveries, Model, Property};
+
+use crate::state::{Disk, Entry, Peer, State};
+
+const SAFETY: &str = "no committed entry is lost";
+
+/// A simpler rule that the model must reject.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+enum Defect {
+    /// A reply does not stop the peer's Raft instance.
+    NoSeal,
+    /// A restart forgets the seal.
+    SealOfIncarnation,
+    /// The quorum is counted in a configuration that is not the last of the log.
+    AppliedConfiguration,
+    /// The proposer founds the generation after the first round.
+    NoConfirmation,
+    /// Restarted peers do not raise the quorum.
+    NoMargin,
+}
+
+#[derive(Clone, Copy, Debug, Default)]
+struct RecoveryModel {
+    voter_count: usize,
+    /// Peers that are not voters at the start.
+    spare_count: usize,
+    /// The number of peers whose disk may be rolled back or wiped, any number of times. The quorum
+    /// rule tolerates as many.
+    bad_disk_count: usize,
+    max_generation: u8,
+    max_write_count: u8,
+    max_election_count: u8,
+    max_learner_count: u8,
+    defect: Option<Defect>,
+}
+
+/// A named step and its result.
+type Action = (&'static str, State);
+
+struct Successors<'a>(&'a mut Vec<Action>);
+
+impl Successors<'_> {
+    fn add(&mut self, name: &'static str, state: &State, update: impl FnOnce(&mut State)) {
+        let mut next = state.clone();
+        update(&mut next);
+        next.normalize();
+        self.0.push((name, next));
+    }
+}
+
+impl Model for RecoveryModel {
+    type State = State;
+    type Action = Action;
+
+    fn init_states(&self) -> Vec<State> {
+        let disk = Disk { log: Some(0), ..Disk::default() };
+        let voter = Peer { disk, member_of: 1, named: 1, term: Some(0), ..Peer::default() };
+        let mut state = State {
+            peers: [vec![voter; self.voter_count], vec![Peer::default(); self.spare_count]]
+                .concat(),
+            entries: vec![Entry { parent: None, term: 0, sets: 1, is_founding: true }],
+            committed: 0,
+            set_count: 1,
+            leader_count: 0,
+            used_generations: 0,
+            write_count: 0,
+            election_count: 0,
+            learner_count: 0,
+            has_lost_entry: false,
+        };
+        state.start_term(0, 0, 1);
+        state.normalize();
+        vec![state]
+    }
+
+    fn actions(&self, state: &State, actions: &mut Vec<Action>) {
+        let mut successors = Successors(actions);
+        // Equal peers have equal steps.
+        let is_distinct =
+            |index: &usize| *index == 0 || state.peers[*index] != state.peers[*index - 1];
+        for index in (0..state.peers.len()).filter(is_distinct) {
+            self.add_raft_steps(state, index, &mut successors);
+            self.add_recovery_steps(state, index, &mut successors);
+        }
+    }
+
+    fn next_state(&self, _: &State, (_, next): Action) -> Option<State> {
+        Some(next)
+    }
+
+    fn properties(&self) -> Vec<Property<Self>> {
+        vec![
+            Property::always(SAFETY, |_, state: &State| !state.has_lost_entry),
+            Property::sometimes("every generation commits", |model: &Self, state: &State| {
+                let log = state.list_entries(Some(state.committed));
+                log.filter(|id| state.get_entry(*id).is_founding).count()
+                    > model.max_generation.into()
+            }),
+        ]
+    }
+}
+
+impl RecoveryModel {
+    /// Returns the steps of an execution that loses an entry, if there is one.
+    fn find_violation(self) -> Option<Vec<&'static str>> {
+        let thread_count =
+            std::thread::available_parallelism().map_or(1, |count| count.get().min(4));
+        let checker = self.checker().threads(thread_count).finish_when(HasDiscoveries::AnyFailures);
+        let checker = checker.spawn_dfs().join();
+        let violation = checker.discovery(SAFETY);
+        let steps =
+            violation.map(|path| path.into_actions().iter().map(|(name, _)| *name).collect());
+        println!("{self:?}: {} states, violation {steps:?}", checker.unique_state_count());
+        if steps.is_none() {
+            checker.assert_properties();
+        }
+        steps
+    }
+
+    fn assert_safe(self) {
+        assert_eq!(self.find_violation(), None);
+    }
+
+    fn assert_unsafe_with(self, defect: Defect) {
+        assert!(Self { defect: Some(defect), ..self }.find_violation().is_some());
+    }
+}
+
+/// One write and one recovery.
+fn build_model(voter_count: usize, bad_disk_count: usize) -> RecoveryModel {
+    RecoveryModel {
+        voter_count,
+        bad_disk_count,
+        max_generation: 1,
+        max_write_count: 1,
+        ..RecoveryModel::default()
+    }
+}
+
+/// Two recoveries, whose founding entries are the only new ones.
+fn build_model_with_two_recoveries(voter_count: usize, bad_disk_count: usize) -> RecoveryModel {
+    RecoveryModel {
+        max_generation: 2,
+        max_write_count: 0,
+        ..build_model(voter_count, bad_disk_count)
+    }
+}
+
+/// One replacement, by a spare peer or by a new incarnation, and one recovery.
+fn build_model_with_replacement(voter_count: usize, bad_disk_count: usize) -> RecoveryModel {
+    RecoveryModel {
+        spare_count: 1,
+        max_learner_count: 1,
+        ..build_model(voter_count, bad_disk_count)
+    }
+}
+
+// With one bad disk, five voters are the smallest group in which a recovery can lack a peer.
+
+#[test]
+fn one_recovery_is_safe() {
+    build_model(5, 1).assert_safe();
+    for voter_count in 3..=7 {
+        build_model(voter_count, TOLERATED_DISK_COUNT).assert_safe();
+    }
+}
+
+#[test]
+fn recovery_is_safe_across_terms() {
+    RecoveryModel { max_election_count: 1, max_write_count: 0, ..build_model(5, 1) }.assert_safe();
+    RecoveryModel { max_election_count: 2, ..build_model(3, TOLERATED_DISK_COUNT) }.assert_safe();
+}
+
+#[test]
+fn concurrent_and_consecutive_recoveries_are_safe() {
+    build_model_with_two_recoveries(5, 1).assert_safe();
+}
+
+#[test]
+fn recovery_is_safe_with_replaced_peers_on_old_disks() {
+    build_model_with_replacement(3, 1).assert_safe();
+    RecoveryModel { max_write_count: 0, ..build_model_with_replacement(4, TOLERATED_DISK_COUNT) }
+        .assert_safe();
+}
+
+#[test]
+fn each_simpler_rule_loses_an_entry() {
+    build_model(5, 1).assert_unsafe_with(Defect::NoSeal);
+    build_model(5, 1).assert_unsafe_with(Defect::NoMargin);
+    build_model_with_two_recoveries(5, 1).assert_unsafe_with(Defect::SealOfIncarnation);
+    build_model_with_two_recoveries(5, 1).assert_unsafe_with(Defect::NoConfirmation);
+    build_model_with_replacement(3, 1).assert_unsafe_with(Defect::AppliedConfiguration);
+}
+
+/// The documented limit: of three voters, two suffice to replace the third. If both then lose their
+/// disks and the third returns, no peer of the old configuration knows of the new one.
+#[test]
+fn three_voters_do_not_tolerate_two_bad_disks_after_one_missed_a_membership_change() {
+    assert!(build_model_with_replacement(3, TOLERATED_DISK_COUNT).find_violation().is_some());
+}
+
+#[test]
+#[ignore = "takes about 15 minutes in a release build"]
+fn recovery_is_safe_within_larger_bounds() {
+    let models = [
+        build_model(9, TOLERATED_DISK_COUNT),
+        build_model_with_replacement(4, TOLERATED_DISK_COUNT),
+        RecoveryModel { max_write_count: 0, ..build_model_with_replacement(5, 1) },
+        RecoveryModel { max_write_count: 1, ..build_model_with_two_recoveries(5, 1) },
+        build_model_with_two_recoveries(7, TOLERATED_DISK_COUNT),
+        RecoveryModel {
+            max_election_count: 1,
+            max_learner_count: 1,
+            ..build_model_with_two_recoveries(3, TOLERATED_DISK_COUNT)
+        },
+    ];
+    models.into_iter().for_each(RecoveryModel::assert_safe);
+}

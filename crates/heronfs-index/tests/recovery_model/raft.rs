@@ -1,0 +1,277 @@
+//! The steps inside one generation: elections, replication, commits and voter replacement.
+
+use crate::state::{
+    Disk, Entry, Leadership, Peer, SetMask, State, TERMS_PER_GENERATION, get_generation, list_sets,
+};
+use crate::{RecoveryModel, Successors};
+
+impl State {
+    /// Makes `leader` the leader of `term`, with `sets` in effect.
+    pub fn start_term(&mut self, leader: usize, term: u8, sets: SetMask) {
+        let is_later = term > self.get_entry(self.committed).term;
+        self.has_lost_entry |=
+            is_later && !self.contains(self.peers[leader].disk.log, self.committed);
+        self.peers[leader].term = Some(term);
+        self.peers[leader].leadership =
+            Some(Leadership { slot: self.leader_count, sets, is_pending: false });
+        self.leader_count += 1;
+    }
+
+    /// Appends an entry on `leader`, which has none pending.
+    pub fn append(&mut self, leader: usize, sets: SetMask, is_founding: bool) {
+        let peer = &mut self.peers[leader];
+        self.entries.push(Entry {
+            parent: peer.disk.log,
+            term: peer.term.unwrap(),
+            sets,
+            is_founding,
+        });
+        peer.disk.log = Some(self.entries.len() as u8 - 1);
+        let leadership = peer.leadership.as_mut().unwrap();
+        leadership.is_pending = true;
+        peer.acknowledgements[usize::from(leadership.slot)] = peer.named;
+    }
+}
+
+/// Returns whether `peer` runs, or may start, an instance that accepts messages of `term`.
+fn accepts_term(peer: &Peer, term: u8) -> bool {
+    peer.disk.promised <= get_generation(term) && peer.term <= Some(term)
+}
+
+fn follow_term(peer: &mut Peer, term: u8) {
+    if peer.term != Some(term) {
+        (peer.term, peer.leadership, peer.proposal) = (Some(term), None, None);
+        peer.disk.promised = get_generation(term);
+    }
+}
+
+impl RecoveryModel {
+    pub fn add_raft_steps(&self, state: &State, index: usize, successors: &mut Successors) {
+        let Some(term) = state.peers[index].term else { return };
+        let Some(leadership) = state.peers[index].leadership else {
+            return self.add_elections(state, index, term, successors);
+        };
+        for follower in (0..state.peers.len()).filter(|follower| *follower != index) {
+            add_replication(state, index, follower, successors);
+        }
+        if leadership.is_pending {
+            return add_commit(state, index, leadership, self.bad_disk_count, successors);
+        }
+        if state.write_count < self.max_write_count {
+            successors.add("write", state, |next| {
+                next.write_count += 1;
+                next.append(index, 0, false);
+            });
+        }
+        self.add_membership_changes(state, index, successors);
+    }
+
+    fn add_elections(
+        &self,
+        state: &State,
+        candidate: usize,
+        term: u8,
+        successors: &mut Successors,
+    ) {
+        let Peer { disk: Disk { log, .. }, named, .. } = state.peers[candidate];
+        let has_founding_entry = log
+            .is_some_and(|last| get_generation(state.get_entry(last).term) == get_generation(term));
+        if state.election_count == self.max_election_count || !has_founding_entry {
+            return;
+        }
+        let next_term = state
+            .peers
+            .iter()
+            .filter_map(|peer| peer.term)
+            .chain(state.entries.iter().map(|entry| entry.term));
+        let next_term =
+            next_term.filter(|other| get_generation(*other) == get_generation(term)).max().unwrap()
+                + 1;
+        assert!(next_term % TERMS_PER_GENERATION != 0, "too many elections in one generation");
+        // A configuration takes effect when the candidate knows that it is committed.
+        let mut configurations = state.list_configurations(log);
+        let last_id = configurations.next().unwrap();
+        let last = state.get_entry(last_id);
+        let applied = (last.is_founding || state.contains(Some(state.committed), last_id))
+            .then_some(last.sets);
+        let previous =
+            configurations.next().filter(|_| !last.is_founding).map(|id| state.get_entry(id).sets);
+        for sets in applied.into_iter().chain(previous).filter(|sets| sets & named != 0) {
+            for voter_mask in
+                (0..1_u32 << state.peers.len()).filter(|mask| mask >> candidate & 1 == 1)
+            {
+                let is_voter = |index: usize| voter_mask >> index & 1 == 1;
+                let can_vote = |peer: &Peer| {
+                    peer.named & sets != 0
+                        && accepts_term(peer, next_term)
+                        && state.get_position(peer.disk.log) <= state.get_position(log)
+                };
+                let has_majority_without = |omitted| {
+                    state.has_majority(sets, |index, peer| {
+                        if is_voter(index) && Some(index) != omitted { peer.named } else { 0 }
+                    })
+                };
+                let voters = (0..state.peers.len()).filter(|index| is_voter(*index));
+                if voters.clone().all(|index| can_vote(&state.peers[index]))
+                    && has_majority_without(None)
+                    && !voters
+                        .clone()
+                        .any(|index| index != candidate && has_majority_without(Some(index)))
+                {
+                    successors.add("elect", state, |next| {
+                        next.election_count += 1;
+                        voters.for_each(|index| follow_term(&mut next.peers[index], next_term));
+                        next.start_term(candidate, next_term, sets);
+                        next.append(candidate, 0, false);
+                    });
+                }
+            }
+        }
+    }
+
+    fn add_membership_changes(&self, state: &State, leader: usize, successors: &mut Successors) {
+        let Peer {
+            disk: Disk { log, .. },
+            term: Some(term),
+            leadership: Some(Leadership { sets, .. }),
+            ..
+        } = state.peers[leader]
+        else {
+            unreachable!("the peer is a leader");
+        };
+        if list_sets(sets).count() == 2 {
+            // Sets are allocated in order, and the outgoing one first.
+            return successors.add("leave joint", state, |next| {
+                next.append(leader, list_sets(sets).last().unwrap(), false)
+            });
+        }
+        let can_commit = |state: &State| {
+            state
+                .has_majority(sets, |_, peer| if accepts_term(peer, term) { peer.named } else { 0 })
+        };
+        for (index, peer) in state.peers.iter().enumerate().filter(|(index, _)| *index != leader) {
+            if state.learner_count < self.max_learner_count {
+                self.visit_incarnations(state, index, |state| {
+                    if state.peers[index].named & sets == 0 && can_commit(state) {
+                        successors.add("add learner", state, |next| {
+                            next.learner_count += 1;
+                            next.peers[index].learner_in = Some(get_generation(term));
+                        });
+                    }
+                });
+            }
+            if peer.learner_in == Some(get_generation(term))
+                && peer.term == Some(term)
+                && peer.disk.log == log
+            {
+                let is_replaceable = |other: usize| match peer.member_of & sets {
+                    0 => other != leader && state.peers[other].member_of & sets != 0,
+                    _ => other == index,
+                };
+                for replaced in (0..state.peers.len()).filter(|other| is_replaceable(*other)) {
+                    successors.add("enter joint", state, |next| {
+                        enter_joint(next, leader, sets, replaced, index)
+                    });
+                }
+            }
+            let configuration_id = state.list_configurations(log).next();
+            let is_stale = state.get_position(state.list_configurations(peer.disk.log).next())
+                <= state.get_position(configuration_id);
+            if peer.member_of & sets == 0
+                && peer.learner_in.is_none()
+                && peer.disk.log.is_some()
+                && !peer.disk.is_removed
+                && is_stale
+            {
+                successors.add("remove", state, |next| {
+                    next.peers[index].restart(Disk {
+                        log: configuration_id,
+                        is_removed: true,
+                        ..peer.disk
+                    });
+                });
+            }
+        }
+    }
+}
+
+fn enter_joint(
+    state: &mut State,
+    leader: usize,
+    old_set: SetMask,
+    replaced: usize,
+    learner: usize,
+) {
+    let new_set = state.allocate_set();
+    for (index, peer) in state.peers.iter_mut().enumerate() {
+        if index == learner {
+            (peer.member_of, peer.named, peer.learner_in) =
+                (peer.member_of | new_set, peer.named | new_set, None);
+        } else if index != replaced {
+            peer.member_of |= new_set * u8::from(peer.member_of & old_set != 0);
+            peer.named |= new_set * u8::from(peer.named & old_set != 0);
+        }
+    }
+    state.append(leader, old_set | new_set, false);
+}
+
+/// The follower receives any prefix of the leader's log.
+fn add_replication(state: &State, leader: usize, follower: usize, successors: &mut Successors) {
+    let (Peer { disk: Disk { log, .. }, term: Some(term), leadership: Some(leadership), .. }, peer) =
+        (state.peers[leader], state.peers[follower])
+    else {
+        unreachable!("the peer is a leader");
+    };
+    let is_member = peer.named & (leadership.sets | state.get_last_sets(log)) != 0
+        || peer.learner_in == Some(get_generation(term));
+    if !is_member || !accepts_term(&peer, term) {
+        return;
+    }
+    for last_id in state.list_entries(log) {
+        // A removed peer restarts from a snapshot, which is at least as late as its removal.
+        let is_contained = state.contains(peer.disk.log, last_id) && !peer.disk.is_removed;
+        if (is_contained && Some(last_id) != log)
+            || (peer.disk.is_removed && !state.contains(Some(last_id), peer.disk.log.unwrap()))
+        {
+            break;
+        }
+        successors.add("replicate", state, |next| {
+            let peer = &mut next.peers[follower];
+            follow_term(peer, term);
+            if !is_contained {
+                (peer.disk.log, peer.disk.is_removed) = (Some(last_id), false);
+            }
+            if Some(last_id) == log {
+                peer.acknowledgements[usize::from(leadership.slot)] |= peer.named & leadership.sets;
+            }
+        });
+    }
+}
+
+fn add_commit(
+    state: &State,
+    leader: usize,
+    leadership: Leadership,
+    bad_disk_count: usize,
+    successors: &mut Successors,
+) {
+    if !state.has_majority(leadership.sets, |_, peer| {
+        peer.acknowledgements[usize::from(leadership.slot)]
+    }) {
+        return;
+    }
+    successors.add("commit", state, |next| {
+        let log = state.peers[leader].disk.log;
+        let slot = usize::from(leadership.slot);
+        let copy_count = state.peers.iter().filter(|peer| peer.acknowledgements[slot] != 0).count();
+        if copy_count <= bad_disk_count {
+            // In a group of three, the entry is committed but is not acknowledged.
+        } else if state.contains(log, state.committed) {
+            next.committed = log.unwrap();
+        } else {
+            next.has_lost_entry |= !state.contains(Some(state.committed), log.unwrap());
+        }
+        next.peers[leader].leadership =
+            Some(Leadership { sets: state.get_last_sets(log), is_pending: false, ..leadership });
+    });
+}

@@ -1,0 +1,185 @@
+//! Restarts, bad disks and the steps of recovery.
+
+use std::collections::BTreeMap;
+use std::net::SocketAddr;
+
+use heronfs_index::{QuorumReply, has_recovery_quorum};
+use heronfs_proto::consensus::{Configuration, LogPosition, MemberId};
+use heronfs_proto::{Contact, PeerId};
+
+use crate::state::{
+    Disk, Entry, Peer, Promise, SetMask, State, TERMS_PER_GENERATION, get_generation, list_sets,
+};
+use crate::{Defect, RecoveryModel, Successors};
+
+impl Peer {
+    /// Starts a new incarnation on `disk`.
+    pub fn restart(&mut self, disk: Disk) {
+        let Self { has_had_bad_disk, member_of, promises, acknowledgements, .. } = *self;
+        let promises = promises.map(|promise| Some(Promise { is_current: false, ..promise? }));
+        *self = Self {
+            disk,
+            has_had_bad_disk,
+            member_of,
+            promises,
+            acknowledgements,
+            ..Self::default()
+        };
+    }
+}
+
+impl RecoveryModel {
+    /// Calls `visit` with `state`, and with each state in which the peer at `index` has restarted.
+    ///
+    /// A stopped peer is indistinguishable from a slow one, so a restart needs to happen only just
+    /// before the first step of the new incarnation.
+    pub fn visit_incarnations(&self, state: &State, index: usize, mut visit: impl FnMut(&State)) {
+        visit(state);
+        let peer = state.peers[index];
+        let forget_seal =
+            |log: Option<u8>| log.map_or(0, |last| get_generation(state.get_entry(last).term));
+        let mut visit_restart = |disk, is_bad| {
+            let mut next = state.clone();
+            next.peers[index].restart(disk);
+            next.peers[index].has_had_bad_disk |= is_bad;
+            visit(&next);
+        };
+        match self.defect {
+            Some(Defect::SealOfIncarnation) => {
+                visit_restart(Disk { promised: forget_seal(peer.disk.log), ..peer.disk }, false)
+            }
+            _ => visit_restart(peer.disk, false),
+        }
+        let bad_disk_count = state.peers.iter().filter(|peer| peer.has_had_bad_disk).count();
+        if peer.has_had_bad_disk || bad_disk_count < self.bad_disk_count {
+            // Any log that is no better than the present one covers every backup.
+            let logs = (0..state.entries.len() as u8).map(Some).chain([None]);
+            for log in
+                logs.filter(|log| state.get_position(*log) <= state.get_position(peer.disk.log))
+            {
+                let disk = Disk { log, is_removed: false, promised: forget_seal(log) };
+                if disk != peer.disk {
+                    visit_restart(disk, true);
+                }
+            }
+        }
+    }
+
+    pub fn add_recovery_steps(&self, state: &State, index: usize, successors: &mut Successors) {
+        let unused = (1..=self.max_generation)
+            .filter(|generation| state.used_generations >> generation & 1 == 0);
+        for generation in unused {
+            self.visit_incarnations(state, index, |state| {
+                let disk = state.peers[index].disk;
+                if disk.log.is_some() && !disk.is_removed && disk.promised < generation {
+                    successors.add("propose", state, |next| {
+                        next.used_generations |= 1 << generation;
+                        seal(&mut next.peers[index], generation);
+                        next.peers[index].proposal = Some(generation);
+                        self.record_promise(next, index, index);
+                    });
+                }
+            });
+        }
+        let Some(generation) = state.peers[index].proposal else { return };
+        let (log, sets) = (state.peers[index].disk.log, self.get_counted_sets(state, index));
+        for (other, peer) in state.peers.iter().enumerate() {
+            if other == index || peer.member_of & sets == 0 {
+                continue;
+            }
+            self.visit_incarnations(state, other, |state| {
+                // A proposer that learns of a better log gives up, which adds no behavior.
+                let disk = state.peers[other].disk;
+                if disk.promised < generation
+                    && state.get_position(disk.log) <= state.get_position(log)
+                {
+                    successors.add("promise", state, |next| {
+                        if self.defect != Some(Defect::NoSeal) {
+                            seal(&mut next.peers[other], generation);
+                        }
+                        self.record_promise(next, index, other);
+                    });
+                }
+            });
+        }
+        if self.has_quorum(state, generation, sets) {
+            successors.add("found", state, |next| found_generation(next, index, generation, sets));
+        }
+    }
+
+    fn get_counted_sets(&self, state: &State, proposer: usize) -> SetMask {
+        let log = state.peers[proposer].disk.log;
+        // The applied index is not fsynced, so it can be as old as the generation.
+        let is_counted =
+            |entry: &Entry| entry.is_founding || self.defect != Some(Defect::AppliedConfiguration);
+        state.list_configurations(log).map(|id| state.get_entry(id)).find(is_counted).unwrap().sets
+    }
+
+    fn record_promise(&self, state: &mut State, proposer: usize, index: usize) {
+        let generation = usize::from(state.peers[proposer].proposal.unwrap());
+        let sets = self.get_counted_sets(state, proposer);
+        let peer = &mut state.peers[index];
+        let promise = Promise {
+            has_state: peer.disk.log.is_some(),
+            named: peer.named & sets,
+            is_current: true,
+        };
+        peer.promises[generation] = Some(promise);
+    }
+
+    /// Applies the product's quorum rule to the promises that a confirmation round would confirm.
+    ///
+    /// A promise that can be confirmed could also be confirmed at any earlier time, so the round
+    /// is equivalent to one atomic step at its start.
+    fn has_quorum(&self, state: &State, generation: u8, sets: SetMask) -> bool {
+        let position = LogPosition::default();
+        let get_contact = |index: usize| Contact {
+            peer_id: PeerId(index as u128),
+            address: SocketAddr::from(([0; 4], 0)),
+        };
+        let skips_confirmation =
+            matches!(self.defect, Some(Defect::NoConfirmation | Defect::NoSeal));
+        let tolerance = if self.defect == Some(Defect::NoMargin) { 0 } else { self.bad_disk_count };
+        list_sets(sets).all(|set| {
+            let (mut configuration, mut replies) = (Configuration::default(), BTreeMap::new());
+            for (index, peer) in
+                state.peers.iter().enumerate().filter(|(_, peer)| peer.member_of & set != 0)
+            {
+                let (voter_id, contact) = (MemberId(index as u64), get_contact(index));
+                configuration.voters.insert(voter_id, contact);
+                if let Some(promise) = peer.promises[usize::from(generation)]
+                    && (skips_confirmation
+                        || (promise.is_current && peer.disk.promised == generation))
+                {
+                    let member_id =
+                        if promise.named & set != 0 { voter_id } else { MemberId(u64::MAX) };
+                    let position = promise.has_state.then_some(position);
+                    replies.insert(contact.peer_id, QuorumReply { member_id, contact, position });
+                }
+            }
+            has_recovery_quorum(&configuration, position, &replies, tolerance)
+        })
+    }
+}
+
+fn seal(peer: &mut Peer, generation: u8) {
+    (peer.term, peer.leadership, peer.proposal, peer.learner_in) = (None, None, None, None);
+    peer.disk.promised = generation;
+}
+
+fn found_generation(state: &mut State, proposer: usize, generation: u8, sets: SetMask) {
+    let mut new_sets = 0;
+    for old_set in list_sets(sets) {
+        let new_set = state.allocate_set();
+        new_sets |= new_set;
+        for peer in state.peers.iter_mut().filter(|peer| peer.member_of & old_set != 0) {
+            let promise = peer.promises[usize::from(generation)];
+            let is_named = promise.map_or(peer.named & old_set != 0, |promise| promise.is_current);
+            peer.member_of |= new_set;
+            peer.named |= new_set * u8::from(is_named);
+        }
+    }
+    state.peers[proposer].proposal = None;
+    state.start_term(proposer, generation * TERMS_PER_GENERATION, new_sets);
+    state.append(proposer, new_sets, true);
+}
