@@ -12,7 +12,7 @@ use redb::{
 use crate::IndexStorage;
 
 /// The limit of redb's page cache. Other pages come from the kernel's cache.
-const CACHE_BYTES: usize = 4 << 20;
+const CACHE_BYTES: usize = 1 << 20;
 
 pub(crate) type StorageResult<T = ()> = Result<T, StorageError>;
 

@@ -22,6 +22,9 @@ const MAX_APPLY_COUNT: usize = 256;
 /// The same for their size.
 const MAX_APPLY_BYTES: usize = 256 << 10;
 
+/// A group is idle, and keeps less of its log, after this long without a new entry.
+const IDLE_DELAY: Duration = Duration::from_secs(10);
+
 /// A Raft node and the state of its current role.
 pub(crate) struct Instance {
     pub(crate) node: Node,
@@ -29,6 +32,7 @@ pub(crate) struct Instance {
     /// Present while the node is the leader.
     pub(crate) leader: Option<Box<Leader>>,
     pub(crate) snapshot_receiver: SnapshotReceiver,
+    last_append: BootTime,
 }
 
 impl Instance {
@@ -43,6 +47,7 @@ impl Instance {
             monitor: LeaderMonitor::new(context.now),
             leader: None,
             snapshot_receiver: SnapshotReceiver::default(),
+            last_append: context.now,
         })
     }
 
@@ -144,6 +149,10 @@ impl Instance {
         }
         self.update_role(context);
         self.snapshot_receiver.advance(context, &self.node)?;
+        if context.now - self.last_append >= IDLE_DELAY {
+            let required_index = self.get_required_index(context.now);
+            self.node.store_mut().compact_idle_log(&context.host.database, required_index)?;
+        }
         // A leader writes its log in parallel with its followers.
         if self.leader.is_some() || !self.node.has_unstable_entries() {
             self.send_messages(context)?;
@@ -153,12 +162,13 @@ impl Instance {
 
     /// Fsyncs new entries, and sends the messages that depend on them.
     pub(crate) fn persist(&mut self, context: &mut Context) -> StorageResult {
-        let required_index = self
-            .leader
-            .as_ref()
-            .map_or(u64::MAX, |leader| leader.get_required_index(context.now, &self.node));
-        self.node.persist(&context.host.database, required_index)?;
+        self.last_append = context.now;
+        self.node.persist(&context.host.database, self.get_required_index(context.now))?;
         self.send_messages(context)
+    }
+
+    fn get_required_index(&self, now: BootTime) -> u64 {
+        self.leader.as_ref().map_or(u64::MAX, |leader| leader.get_required_index(now, &self.node))
     }
 
     fn get_applicable_index(&self) -> u64 {

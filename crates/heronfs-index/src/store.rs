@@ -16,7 +16,7 @@ use heronfs_proto::{RingKey, VolumeId};
 use redb::{Durability, WriteTransaction};
 use serde::{Deserialize, Serialize};
 
-use self::log::Log;
+use self::log::{IDLE_RETAINED_BYTES, Log, RETAINED_BYTES};
 use crate::database::{Database, StorageResult};
 
 /// Everything durable about a group except its log entries and its state machine.
@@ -171,14 +171,30 @@ impl Store {
             }
             tables::write_entries(transaction, key, first_index, &entries)?;
             self.log.append(first_index, entries);
-            if self.log.compact(self.record.applied.index, required_index) {
-                self.record.compacted = self.log.get_compacted_position();
-                tables::delete_entries(transaction, key, 0..=self.record.compacted.index)?;
-                self.write_record(transaction)?;
+            if self.log.compact(self.record.applied.index, required_index, RETAINED_BYTES) {
+                self.write_compaction(transaction)?;
             }
             Ok(())
         })?;
         if is_truncation || has_configuration { self.update_last_configuration() } else { Ok(()) }
+    }
+
+    /// Compacts the log of an idle group further. See [`Self::append`] for `required_index`.
+    pub(crate) fn compact_idle_log(
+        &mut self,
+        database: &Database,
+        required_index: u64,
+    ) -> StorageResult {
+        if !self.log.compact(self.record.applied.index, required_index, IDLE_RETAINED_BYTES) {
+            return Ok(());
+        }
+        database.write(Durability::Immediate, |transaction| self.write_compaction(transaction))
+    }
+
+    fn write_compaction(&mut self, transaction: &WriteTransaction) -> StorageResult {
+        self.record.compacted = self.log.get_compacted_position();
+        tables::delete_entries(transaction, self.get_key(), 0..=self.record.compacted.index)?;
+        self.write_record(transaction)
     }
 
     /// Applies the committed entries up to `last_index`, without an fsync: the log is durable.

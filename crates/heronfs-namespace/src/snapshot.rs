@@ -1,5 +1,7 @@
 //! Export and import of a state, a page at a time.
 
+use std::ops::Bound;
+
 use bytes::Bytes;
 use heronfs_proto::codec::{decode, encode};
 use redb::{ReadTransaction, ReadableTable, WriteTransaction};
@@ -49,17 +51,18 @@ impl Namespace {
     }
 
     /// Verifies and stores the [`SnapshotPage::data`] of one page. Call [`Self::delete`] before the
-    /// first page.
+    /// first page, and import the pages in order.
     pub fn import_page(
         &self,
         transaction: &WriteTransaction,
         data: &[u8],
     ) -> Result<(), StorageError> {
         let mut table = transaction.open_table(self.get_definition())?;
+        let mut cursor = table.upper_bound_mut(Bound::<&[u8]>::Unbounded)?;
         for (key, record) in decode::<Vec<(Bytes, Bytes)>>(data)? {
             verify_record(&key, &record)?;
-            table.insert(&key[..], &record[..])?;
+            cursor.insert_before(&key[..], &record[..]).map_err(redb::Error::from)?;
         }
-        Ok(())
+        Ok(cursor.close().map_err(redb::Error::from)?)
     }
 }

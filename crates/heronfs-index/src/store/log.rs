@@ -6,8 +6,10 @@ use heronfs_proto::consensus::{LogEntry, LogPosition};
 
 /// A log is compacted to this many applied entries once it has a quarter more.
 const RETAINED_ENTRY_COUNT: usize = 2048;
-/// The same for its size.
-const RETAINED_BYTES: usize = 2 << 20;
+/// The same for its size while it grows, so that a voter that restarts needs no snapshot.
+pub(crate) const RETAINED_BYTES: usize = 8 << 20;
+/// The same for its size in an idle group.
+pub(crate) const IDLE_RETAINED_BYTES: usize = 128 << 10;
 /// Above this size, entries are no longer retained for a member that is catching up.
 const MAX_BYTES: usize = 64 << 20;
 
@@ -55,15 +57,20 @@ impl Log {
 
     /// Discards old entries up to `applied_index` and, if the size permits, only up to
     /// `required_index`. Returns whether it discarded any.
-    pub(super) fn compact(&mut self, applied_index: u64, required_index: u64) -> bool {
+    pub(super) fn compact(
+        &mut self,
+        applied_index: u64,
+        required_index: u64,
+        retained_bytes: usize,
+    ) -> bool {
         if self.entries.len() <= RETAINED_ENTRY_COUNT * 5 / 4
-            && self.byte_count <= RETAINED_BYTES * 5 / 4
+            && self.byte_count <= retained_bytes * 5 / 4
         {
             return false;
         }
         let previous_index = self.compacted.index;
         while self.compacted.index < applied_index
-            && (self.entries.len() > RETAINED_ENTRY_COUNT || self.byte_count > RETAINED_BYTES)
+            && (self.entries.len() > RETAINED_ENTRY_COUNT || self.byte_count > retained_bytes)
             && (self.compacted.index < required_index || self.byte_count > MAX_BYTES)
             && let Some(entry) = self.entries.pop_front()
         {

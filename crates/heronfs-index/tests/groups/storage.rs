@@ -13,6 +13,8 @@ fn lagging_voter_receives_a_streamed_snapshot_despite_loss_and_concurrent_writes
     cluster.power_off(voters[3]);
     cluster.run_for(seconds(7));
     cluster.write_batches(voters[0], 60);
+    // The log is compacted once the group is idle.
+    cluster.run_for(seconds(15));
     cluster.loss_probability = 0.05;
     cluster.start(voters[3]);
     assert!(cluster.run_until(seconds(10), |cluster| cluster.snapshot_page_count > 0));
@@ -33,6 +35,8 @@ fn interrupted_snapshot_leaves_the_old_log_intact() {
     cluster.power_off(voters[3]);
     cluster.run_for(seconds(7));
     cluster.write_batches(voters[0], 60);
+    // The log is compacted once the group is idle.
+    cluster.run_for(seconds(15));
     cluster.filter = Box::new(
         |_, _, body| !matches!(body, MessageBody::SnapshotPage(page) if page.metadata.is_some()),
     );

@@ -218,6 +218,19 @@ fn recovery_is_safe_within_larger_bounds() {
         RecoveryModel { max_write_count: 0, ..build_model_with_replacement(5, 1) },
         RecoveryModel { max_write_count: 1, ..build_model_with_two_recoveries(5, 1) },
         build_model_with_two_recoveries(7, TOLERATED_DISK_COUNT),
+        RecoveryModel { max_election_count: 1, ..build_model_with_two_recoveries(5, 1) },
+        RecoveryModel { max_generation: 3, ..build_model_with_two_recoveries(5, 1) },
+        RecoveryModel {
+            max_generation: 2,
+            max_write_count: 0,
+            ..build_model_with_replacement(3, 1)
+        },
+        RecoveryModel {
+            spare_count: 2,
+            max_learner_count: 2,
+            max_write_count: 0,
+            ..build_model(3, 1)
+        },
         RecoveryModel {
             max_election_count: 1,
             max_learner_count: 1,
