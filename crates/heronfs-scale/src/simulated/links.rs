@@ -1,6 +1,8 @@
 //! The time that a pull takes: the product's storm control at both hosts, and the building uplinks.
 //!
-//! Each class of each link is a queue, served at the rate that applies when the transfer starts.
+//! Each class of each link is a queue. A transfer's duration must be known when it starts, so it is
+//! computed at the rate of an idle link, and the time that the queue then loses to readers and to
+//! higher classes delays the following transfers.
 
 use std::cell::RefCell;
 use std::rc::Rc;
@@ -8,6 +10,7 @@ use std::time::Duration;
 
 use heronfs_peer::storm_control::{Direction, LinkCounters, StormControl};
 use heronfs_proto::BootTime;
+use heronfs_proto::transfer::TrafficClass;
 use heronfs_sim::{HostId, LinkModel, Transfer};
 
 /// The payload rate of a 1 Gbit/s link, in bytes per second.
@@ -15,6 +18,9 @@ pub const LINK_RATE: f64 = 117e6;
 const UPLINK_RATE: f64 = 10.0 * LINK_RATE;
 /// Pulls are TCP flows among the readers' flows, so they get this share of a saturated uplink.
 const MIN_UPLINK_SHARE: f64 = 0.1;
+
+const CLASSES: [TrafficClass; 3] =
+    [TrafficClass::LastCopy, TrafficClass::Repair, TrafficClass::Background];
 
 /// Bytes per second, indexed by [`Direction`].
 pub type Rates = [f64; 2];
@@ -28,10 +34,15 @@ struct Queue {
 impl Queue {
     /// Returns the time at which `byte_count` bytes that are added at `now` have passed.
     fn enqueue(&mut self, now: Duration, byte_count: u64, rate: f64) -> Duration {
-        let start = if self.transfer_count == 0 { now } else { now.max(self.busy_until) };
+        let start = now.max(self.busy_until);
         self.transfer_count += 1;
         self.busy_until = start + Duration::from_secs_f64(byte_count as f64 / rate);
         self.busy_until
+    }
+
+    /// Accounts for `elapsed` time in which the queue had only `share` of its rate.
+    fn add_delay(&mut self, elapsed: Duration, share: f64) {
+        self.busy_until += elapsed.mul_f64((1.0 - share).max(0.0));
     }
 }
 
@@ -43,6 +54,20 @@ struct HostLink {
     queues: [[Queue; 3]; 2],
 }
 
+impl HostLink {
+    fn delay_queues(&mut self, now: BootTime, elapsed: Duration, idle_rates: [f64; 3]) {
+        for direction in [Direction::Send, Direction::Receive] {
+            let queues = self.queues[direction as usize].iter_mut().zip(CLASSES);
+            for (queue, class) in queues.filter(|(queue, _)| queue.transfer_count > 0) {
+                // A request without bytes tells storm control that the class has a backlog.
+                let _ = self.control.request_bytes(now, direction, class, 0);
+                let rate = self.control.get_rate_limit(now, direction, class);
+                queue.add_delay(elapsed, rate / idle_rates[class as usize]);
+            }
+        }
+    }
+}
+
 #[derive(Clone, Default)]
 struct Uplink {
     reader_rates: Rates,
@@ -52,6 +77,8 @@ struct Uplink {
 pub struct Links {
     hosts: Vec<HostLink>,
     uplinks: Vec<Uplink>,
+    /// The rate of each class on an idle link.
+    idle_rates: [f64; 3],
     last_sample_time: Duration,
     /// The bytes of all transfers that started, also those that were cancelled or failed.
     pub started_bytes: u64,
@@ -65,8 +92,20 @@ impl Links {
         let mut link = HostLink { counters: [LINK_RATE as u64; 2], ..HostLink::default() };
         link.control.handle_sample(BootTime::ZERO + (now - Duration::from_secs(1)), [0; 2]);
         link.control.handle_sample(BootTime::ZERO + now, link.counters);
+        let (mut idle_control, idle_time) =
+            (link.control.clone(), BootTime::ZERO + now + Duration::from_secs(20));
+        idle_control.handle_sample(idle_time, link.counters);
+        let idle_rates =
+            CLASSES.map(|class| idle_control.get_rate_limit(idle_time, Direction::Send, class));
         let (hosts, uplinks) = (vec![link; peer_count], vec![Uplink::default(); building_count]);
-        Self { hosts, uplinks, last_sample_time: now, started_bytes: 0, uplink_bytes: 0 }
+        Self {
+            hosts,
+            uplinks,
+            idle_rates,
+            last_sample_time: now,
+            started_bytes: 0,
+            uplink_bytes: 0,
+        }
     }
 
     /// Returns the uplinks that traffic from `source` to `destination` crosses, if any.
@@ -95,6 +134,17 @@ impl Links {
                 *counter += (rate.min(LINK_RATE) * elapsed.as_secs_f64()) as u64;
             }
             link.control.handle_sample(BootTime::ZERO + now, link.counters);
+            link.delay_queues(BootTime::ZERO + now, elapsed, self.idle_rates);
+        }
+        for uplink in &mut self.uplinks {
+            for (queue, reader_rate) in uplink.queues.iter_mut().zip(uplink.reader_rates) {
+                if queue.transfer_count > 0 {
+                    queue.add_delay(
+                        elapsed,
+                        (1.0 - reader_rate / UPLINK_RATE).max(MIN_UPLINK_SHARE),
+                    );
+                }
+            }
         }
     }
 
@@ -117,22 +167,16 @@ impl LinkModel for SharedLinks {
         let Transfer { source, destination, byte_count, class } = transfer;
         let mut end_time = now;
         for (direction, host_id) in list_ends(transfer) {
-            let link = &mut links.hosts[host_id.0];
-            // A request without bytes tells storm control that the class has a backlog.
-            let _ = link.control.request_bytes(BootTime::ZERO + now, direction, class, 0);
-            let rate = link.control.get_rate_limit(BootTime::ZERO + now, direction, class);
-            end_time = end_time.max(
-                link.queues[direction as usize][class as usize].enqueue(now, byte_count, rate),
-            );
+            let queue = &mut links.hosts[host_id.0].queues[direction as usize][class as usize];
+            end_time =
+                end_time.max(queue.enqueue(now, byte_count, links.idle_rates[class as usize]));
         }
         links.started_bytes += byte_count;
         if let Some(buildings) = links.find_uplinks(source, destination) {
             links.uplink_bytes += byte_count;
             for (direction, building) in buildings.into_iter().enumerate() {
-                let uplink = &mut links.uplinks[building];
-                let rate = (UPLINK_RATE - uplink.reader_rates[direction])
-                    .max(MIN_UPLINK_SHARE * UPLINK_RATE);
-                end_time = end_time.max(uplink.queues[direction].enqueue(now, byte_count, rate));
+                let queue = &mut links.uplinks[building].queues[direction];
+                end_time = end_time.max(queue.enqueue(now, byte_count, UPLINK_RATE));
             }
         }
         end_time - now
