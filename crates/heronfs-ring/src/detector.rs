@@ -224,6 +224,6 @@ impl Probe {
     }
 }
 
-fn scale_timeout(timeout: Duration, health_score: u32) -> Duration {
+pub(crate) fn scale_timeout(timeout: Duration, health_score: u32) -> Duration {
     timeout * (2 + health_score) / 2
 }

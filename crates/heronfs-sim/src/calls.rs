@@ -32,7 +32,7 @@ pub(crate) enum CallRequest {
 
 #[derive(Debug)]
 pub(crate) enum CallReply {
-    Control(Response),
+    Control(Box<Response>),
     /// Whether the chunk is now durable at the holder, or was read intact.
     Chunk(bool),
     Failed(CallError),
@@ -41,7 +41,7 @@ pub(crate) enum CallReply {
 impl CallReply {
     pub fn into_result(self) -> Result<Response, CallError> {
         match self {
-            Self::Control(response) => Ok(response),
+            Self::Control(response) => Ok(*response),
             Self::Failed(error) => Err(error),
             Self::Chunk(_) => unreachable!("a control request has a control reply"),
         }
@@ -128,9 +128,7 @@ impl Simulation {
         call.callee = None;
         let caller_host = call.host_id;
         match self.draw_arrival_time(host_id, caller_host) {
-            Some(time) => {
-                self.schedule_local(time, caller_host, LocalEvent::Reply(token, Box::new(reply)))
-            }
+            Some(time) => self.schedule_local(time, caller_host, LocalEvent::Reply(token, reply)),
             None => self.fail_call(token, CallError::Lost("the reply was lost".to_owned()), false),
         }
     }
@@ -154,7 +152,7 @@ impl Simulation {
         self.schedule_local(
             self.now + delay,
             host_id,
-            LocalEvent::Reply(token, Box::new(CallReply::Failed(error))),
+            LocalEvent::Reply(token, CallReply::Failed(error)),
         );
     }
 

@@ -36,7 +36,7 @@ pub(crate) enum LocalEvent {
     IndexStep,
     IndexTimeout,
     Input(Box<PeerInput>),
-    Reply(CallToken, Box<CallReply>),
+    Reply(CallToken, CallReply),
     /// The pull with this number tries its next source, or its transfer ends.
     PullStep(ChunkId, u64),
     /// A chunk becomes durable. The process learns of it in a later event.

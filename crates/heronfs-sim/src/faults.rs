@@ -173,14 +173,14 @@ impl Simulation {
         clone_id
     }
 
-    /// Powers two peers off and exchanges their addresses.
+    /// Exchanges the addresses of two hosts. A running peer is told of its new one.
     pub fn swap_addresses(&mut self, first: HostId, second: HostId) {
         let addresses = [second, first].map(|host_id| self.get_contact(host_id).address);
         for (host_id, address) in [first, second].into_iter().zip(addresses) {
-            self.power_off(host_id);
             tracing::info!(time = ?self.now, host = host_id.0, %address, "new address");
             self.hosts[host_id.0].contact.address = address;
             self.network.address_owners[get_address_index(address)] = host_id;
+            self.report_host_state(host_id);
         }
     }
 

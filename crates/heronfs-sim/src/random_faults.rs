@@ -288,10 +288,13 @@ impl FaultInjector {
             }
             Fault::SwapAddresses => {
                 let pair = [self.choose_peer(simulation), self.choose_peer(simulation)];
+                for host_id in pair {
+                    if simulation.random.random() {
+                        simulation.power_off(host_id);
+                        self.schedule_recovery(simulation, Recovery::Start(host_id));
+                    }
+                }
                 simulation.swap_addresses(pair[0], pair[1]);
-                pair.into_iter().for_each(|host_id| {
-                    self.schedule_recovery(simulation, Recovery::Start(host_id))
-                });
             }
             Fault::NewPeers => {
                 let count = simulation

@@ -190,7 +190,7 @@ impl Simulation {
             }
             Event::Local { process_number, .. } if process_number != host.process_number => {}
             Event::Local { event: LocalEvent::Reply(token, reply), .. } => {
-                self.complete_call(token, *reply)
+                self.complete_call(token, reply)
             }
             Event::Local { .. } if host.client.is_some() => self.handle_client_timeout(host_id),
             Event::Local { event, .. } => self.handle_peer_event(host_id, event),

@@ -7,13 +7,15 @@ use heronfs_proto::{BootTime, Contact, PeerId};
 use rand::seq::IndexedRandom;
 
 use super::Ring;
+use crate::detector::scale_timeout;
 use crate::{ConnectionFailure, DownReason, MAX_NEIGHBOR_COUNT};
 
 /// The number of neighbors that are asked for each indirect probe.
 const INDIRECT_PROBE_COUNT: usize = 3;
 /// A timer that is later than this means that the process stalled.
 const STALL_THRESHOLD: Duration = Duration::from_millis(200);
-/// After a stall of this length, neighbors may have failed or joined unnoticed.
+/// After a stall of this length, neighbors may have failed or joined unnoticed. It grows with the
+/// health score, so that a starved process does not add a sweep to its load after every stall.
 const PAUSE_THRESHOLD: Duration = Duration::from_secs(3);
 
 impl Ring {
@@ -58,10 +60,11 @@ impl Ring {
     }
 
     pub(super) fn handle_lateness(&mut self, now: BootTime, lateness: Duration) {
+        let is_pause = lateness >= scale_timeout(PAUSE_THRESHOLD, self.get_health_score());
         if lateness >= STALL_THRESHOLD {
             self.detector.record_stall(now, lateness);
         }
-        if lateness >= PAUSE_THRESHOLD {
+        if is_pause {
             self.stability.record_pause(now);
             self.publish_stability();
             self.discovery.record_change(now);

@@ -7,8 +7,8 @@ use std::time::Duration;
 use heronfs_proto::control::Target;
 use heronfs_proto::{BootTime, Contact, Incarnation, PeerId, RingKey, codec};
 use heronfs_ring::{
-    ConnectionFailure, MAX_NEIGHBOR_COUNT, NEAR_NEIGHBORS_PER_SIDE, PeerInfo, Ring, RingConfig,
-    RingEvent, RingMessage, RingOutput, View,
+    ConnectionFailure, DownReason, MAX_NEIGHBOR_COUNT, NEAR_NEIGHBORS_PER_SIDE, PeerInfo, Ring,
+    RingConfig, RingEvent, RingMessage, RingOutput, View,
 };
 use rand::{RngExt, SeedableRng};
 use rand_chacha::ChaCha8Rng;
@@ -43,6 +43,8 @@ pub struct Cluster {
     pub random: ChaCha8Rng,
     pub loss_probability: f64,
     pub max_latency: Duration,
+    /// The time that each event takes on one processor that all hosts share.
+    pub event_cost: Duration,
     pub cut_pairs: Vec<[usize; 2]>,
     pub message_count: u64,
     pub sent_bytes: u64,
@@ -80,6 +82,7 @@ impl Cluster {
             random,
             loss_probability: 0.0,
             max_latency: Duration::from_millis(2),
+            event_cost: Duration::ZERO,
             cut_pairs: Vec::new(),
             message_count: 0,
             sent_bytes: 0,
@@ -138,6 +141,12 @@ impl Cluster {
         self.hosts.iter().flat_map(|host| host.events.iter().map(|(_, event)| event))
     }
 
+    pub fn count_silent_removals(&self) -> usize {
+        self.list_events()
+            .filter(|event| matches!(event, RingEvent::Down(_, DownReason::Silent)))
+            .count()
+    }
+
     /// Returns whether each peer's near neighbors are exactly the nearest peers on its side.
     pub fn is_converged(&self) -> bool {
         let running = self.list_running();
@@ -185,25 +194,31 @@ impl Cluster {
 
     pub fn advance_time(&mut self, duration: Duration) {
         let end = self.now + duration;
-        while let Some(entry) = self.queue.first_entry().filter(|entry| entry.key().0 <= end) {
+        while let Some(entry) =
+            self.queue.first_entry().filter(|entry| self.now.max(entry.key().0) <= end)
+        {
             let ((time, _), (index, event)) = entry.remove_entry();
-            self.now = time;
-            self.handle_event(index, event);
+            let is_obsolete =
+                matches!(event, Event::Timeout) && self.hosts[index].timer != Some(time);
+            if !is_obsolete {
+                self.now = self.now.max(time) + self.event_cost;
+                self.handle_event(index, event);
+            }
         }
-        self.now = end;
+        self.now = self.now.max(end);
     }
 
     fn handle_event(&mut self, index: usize, event: Event) {
         let (now, host) = (self.now, &mut self.hosts[index]);
         if host.paused_until > now {
             let paused_until = host.paused_until;
-            if matches!(event, Event::Timeout) && host.timer == Some(now) {
+            if matches!(event, Event::Timeout) {
                 host.timer = Some(paused_until);
             }
             return self.schedule_event(paused_until, index, event);
         }
         match (event, &mut host.ring) {
-            (Event::Timeout, ring) if host.timer == Some(now) => {
+            (Event::Timeout, ring) => {
                 host.timer = None;
                 ring.iter_mut().for_each(|ring| ring.handle_timeout(now));
             }

@@ -2,16 +2,10 @@
 
 use std::time::Duration;
 
-use heronfs_ring::{DownReason, RingEvent};
+use heronfs_ring::RingEvent;
+use rand::RngExt;
 
 use crate::cluster::Cluster;
-
-fn count_silent_removals(cluster: &Cluster) -> usize {
-    cluster
-        .list_events()
-        .filter(|event| matches!(event, RingEvent::Down(_, DownReason::Silent)))
-        .count()
-}
 
 /// Powers `victims` off, and returns the time until no peer has one of them as a near neighbor.
 fn measure_detection_time(cluster: &mut Cluster, victims: &[usize]) -> Duration {
@@ -64,7 +58,7 @@ fn refused_connection_is_detected_by_the_next_probe() {
     let mut cluster = Cluster::start_converged(4, 60);
     cluster.hosts[9].ring = None;
     cluster.wait_for_convergence(Duration::from_millis(1600));
-    assert_eq!(count_silent_removals(&cluster), 0);
+    assert_eq!(cluster.count_silent_removals(), 0);
 }
 
 #[test]
@@ -73,9 +67,9 @@ fn indirect_probes_hide_a_short_cut_between_adjacent_peers() {
     let running = cluster.list_running();
     cluster.cut_pairs.push([running[0], running[1]]);
     cluster.advance_time(Duration::from_secs(12));
-    assert_eq!(count_silent_removals(&cluster), 0);
+    assert_eq!(cluster.count_silent_removals(), 0);
     cluster.advance_time(Duration::from_secs(12));
-    assert_eq!(count_silent_removals(&cluster), 2);
+    assert_eq!(cluster.count_silent_removals(), 2);
     cluster.cut_pairs.clear();
     cluster.wait_for_convergence(Duration::from_secs(3));
 }
@@ -100,7 +94,7 @@ fn overloaded_network_causes_no_removal_and_no_probe_storm() {
     cluster.max_latency = Duration::from_millis(600);
     cluster.message_count = 0;
     cluster.advance_time(Duration::from_secs(60));
-    assert_eq!(count_silent_removals(&cluster), 0);
+    assert_eq!(cluster.count_silent_removals(), 0);
     let messages_per_second = cluster.message_count / 100 / 60;
     assert!(messages_per_second < 40, "each peer sent {messages_per_second} messages/s");
 }
@@ -131,4 +125,20 @@ fn restarted_peers_wait_at_most_2_minutes_for_their_recent_neighbors() {
     let wait = cluster
         .wait_until(Duration::from_secs(122), |cluster| cluster.get_view(0).is_view_stable());
     assert!(wait >= Duration::from_secs(120), "stable after {wait:?}");
+}
+
+#[test]
+fn peers_that_all_stall_for_seconds_cause_no_probe_storm() {
+    let mut cluster = Cluster::start_converged(10, 100);
+    cluster.message_count = 0;
+    for _ in 0..1200 {
+        for host in cluster.hosts.iter_mut().filter(|host| host.paused_until < cluster.now) {
+            host.paused_until =
+                cluster.now + Duration::from_millis(cluster.random.random_range(0..8000));
+        }
+        cluster.advance_time(Duration::from_millis(100));
+    }
+    assert_eq!(cluster.count_silent_removals(), 0);
+    let messages_per_second = cluster.message_count / 100 / 120;
+    assert!(messages_per_second < 10, "each peer sent {messages_per_second} messages/s");
 }

@@ -77,3 +77,13 @@ fn ring_grows_from_9_to_4000_peers() {
     }
     cluster.wait_for_convergence(Duration::from_secs(3));
 }
+
+#[test]
+fn ring_forms_on_a_processor_that_barely_sustains_its_idle_traffic() {
+    let mut cluster = Cluster::new(3, 150);
+    cluster.event_cost = Duration::from_secs(1) / (10 * 150);
+    (0..150).for_each(|index| cluster.start_peer(index));
+    cluster.wait_for_convergence(Duration::from_secs(60));
+    cluster.advance_time(Duration::from_secs(90));
+    assert_eq!(cluster.count_silent_removals(), 0);
+}

@@ -189,7 +189,7 @@ impl Simulation {
             match output {
                 PeerOutput::Send(target, message) => self.send_message(host_id, target, message),
                 PeerOutput::Reply(token, response) => {
-                    self.send_reply(host_id, token.0, CallReply::Control(response))
+                    self.send_reply(host_id, token.0, CallReply::Control(Box::new(response)))
                 }
                 PeerOutput::Call(call_id, target, request) => self.start_call(
                     host_id,

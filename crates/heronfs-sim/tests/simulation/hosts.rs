@@ -44,6 +44,8 @@ fn cluster_continues_after_every_pair_of_peers_swaps_addresses() {
     let mut cluster = Cluster::start(2, 10);
     let file = cluster.put_and_settle("file", 2);
     let peers = cluster.list_peers();
+    // The other four peers keep running.
+    cluster.apply_to_each(&peers[..6], Simulation::power_off);
     peers.chunks(2).for_each(|pair| cluster.swap_addresses(pair[0], pair[1]));
     cluster.apply_to_each(&peers, Simulation::start_peer);
     assert_eq!(cluster.read("file").unwrap(), Some(file));
