@@ -79,13 +79,15 @@ impl Penalties {
     ///
     /// The head changes after the first chunk and then every [`CHUNKS_PER_HEAD`] chunks, so a slow
     /// head also appears behind a faster holder, where it can be detected. Penalized holders are
-    /// used only to reach the target, and come last.
+    /// used only to reach the target, and come last. A holder on the writer's host comes just
+    /// before them: if it forwarded, each byte would cross the writer's uplink twice.
     pub(crate) fn select_holders(
         &self,
         now: BootTime,
         chain: &Chain,
         chunk_index: u32,
         stored: &[Contact],
+        mut is_local: impl FnMut(&Contact) -> bool,
     ) -> Vec<Contact> {
         let missing_count = chain.target_copies.saturating_sub(stored.len());
         let (mut penalized, mut holders): (Vec<Contact>, Vec<Contact>) = chain
@@ -94,13 +96,14 @@ impl Penalties {
             .filter(|contact| !stored.contains(contact))
             .partition(|contact| self.is_penalized(now, contact.peer_id));
         holders.truncate(missing_count);
+        let local_holders: Vec<_> = holders.extract_if(.., |contact| is_local(contact)).collect();
         if !holders.is_empty() {
             let head_index = (chunk_index % CHUNKS_PER_SEGMENT).div_ceil(CHUNKS_PER_HEAD) as usize
                 % holders.len();
             holders.rotate_left(head_index);
         }
         penalized.sort_by_key(|contact| self.expiries[&contact.peer_id]);
-        holders.extend(penalized);
+        holders.extend(local_holders.into_iter().chain(penalized));
         holders.truncate(missing_count);
         holders
     }
@@ -116,7 +119,7 @@ pub(crate) mod tests {
 
     fn select_ids(penalties: &Penalties, now: BootTime, count: u128, index: u32) -> Vec<u128> {
         let chain = Chain::new((0..count).map(build_contact).collect(), 4);
-        let holders = penalties.select_holders(now, &chain, index, &[]);
+        let holders = penalties.select_holders(now, &chain, index, &[], |_| false);
         holders.iter().map(|contact| contact.peer_id.0).collect()
     }
 
@@ -133,6 +136,18 @@ pub(crate) mod tests {
         let mut penalties = Penalties::default();
         penalties.add_failure(BootTime::ZERO, PeerId(1), UploadFailure::Slow);
         assert_eq!(select_ids(&penalties, BootTime::ZERO, 4, 1), [2, 3, 0, 1]);
+    }
+
+    #[test]
+    fn holder_on_the_host_of_the_writer_never_forwards() {
+        let (penalties, chain) =
+            (Penalties::default(), Chain::new((0..6).map(build_contact).collect(), 4));
+        let is_local = |contact: &Contact| *contact == build_contact(1);
+        for chunk_index in 0..CHUNKS_PER_SEGMENT {
+            let holders =
+                penalties.select_holders(BootTime::ZERO, &chain, chunk_index, &[], is_local);
+            assert_eq!(holders[3..], [build_contact(1)]);
+        }
     }
 
     #[test]

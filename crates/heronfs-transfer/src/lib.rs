@@ -12,6 +12,7 @@ mod chain;
 mod digest;
 mod forward;
 mod hop;
+mod local_addresses;
 mod monitor;
 mod server;
 mod uploader;

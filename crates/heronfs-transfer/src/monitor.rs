@@ -1,7 +1,7 @@
 //! The writer's view of its chains, and the detection of slow holders. It is sans-IO.
 //!
 //! The yardstick is the *head duration*: the time from the start of a chunk until the first holder
-//! has received it, which is about three chunk times on the writer's link.
+//! has received it, if the transmit window is full. That is three chunk times on the writer's link.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
@@ -10,7 +10,7 @@ use heronfs_proto::transfer::{CopyState, HolderEvent, UploadFailure};
 use heronfs_proto::{BootTime, Contact, MIN_COPIES, PeerId};
 
 use crate::chain::{Chain, Penalties};
-use crate::uploader::TRANSMIT_WINDOW_BYTES;
+use crate::uploader::{MIN_CHUNKS_IN_TRANSMIT_WINDOW, TRANSMIT_WINDOW_BYTES};
 
 /// A holder is never considered slow before a chunk has waited this long for it. It exceeds the
 /// timeout of a silent hop, so the holders behind a dead one are not blamed.
@@ -25,12 +25,21 @@ const HEAD_FACTOR: u32 = 2;
 /// A chunk that waits this long for a holder skips it, even if the write then fails.
 const MAX_LAG: Duration = Duration::from_secs(20);
 
+/// A chunk that is about to be sent.
+#[derive(Clone, Copy)]
+pub(crate) struct ChunkStart {
+    pub index: u32,
+    pub length: u32,
+    /// The bytes in the transmit window, this chunk included.
+    pub queued_bytes: usize,
+}
+
 /// One chunk on one chain.
 pub(crate) struct Attempt {
     holders: Vec<(Contact, Option<CopyState>)>,
     /// The holders that stored the chunk in earlier attempts.
     earlier_holders: Vec<Contact>,
-    length: u32,
+    chunk: ChunkStart,
     start: BootTime,
     last_event: BootTime,
     /// The byte total of the receiver of the open hop at `last_event`.
@@ -83,12 +92,14 @@ struct Receipts {
 #[derive(Default)]
 pub(crate) struct ChainMonitor {
     penalties: Penalties,
+    /// The last time at which a holder dropped out of a chain, which delays those behind it.
+    last_bypass: BootTime,
+    last_bypassed_id: Option<PeerId>,
     /// The last time at which a head reported a part of a chunk.
     pub last_link_progress: BootTime,
     /// The holders that received a whole chunk within [`MAX_LAG`].
     receipts: BTreeMap<PeerId, Receipts>,
     /// The decaying maximum of the head duration, and the length of the chunks that it describes.
-    /// An average would shrink while a full window leaves the writer's link half empty.
     typical_head: Option<(Duration, u32)>,
 }
 
@@ -98,16 +109,18 @@ impl ChainMonitor {
         &mut self,
         now: BootTime,
         chain: &Chain,
-        (chunk_index, length): (u32, u32),
+        chunk: ChunkStart,
         earlier_holders: Vec<Contact>,
+        is_local: impl FnMut(&Contact) -> bool,
     ) -> Attempt {
         self.receipts.retain(|_, receipts| now - receipts.last_time < MAX_LAG);
-        let holders = self.penalties.select_holders(now, chain, chunk_index, &earlier_holders);
+        let holders =
+            self.penalties.select_holders(now, chain, chunk.index, &earlier_holders, is_local);
         let holders = holders.into_iter().map(|contact| (contact, None)).collect();
         Attempt {
             holders,
             earlier_holders,
-            length,
+            chunk,
             start: now,
             last_event: now,
             receiver_bytes: 0,
@@ -131,6 +144,11 @@ impl ChainMonitor {
         match event.state {
             CopyState::Failed(failure) => {
                 attempt.start = now;
+                if matches!(failure, UploadFailure::Slow | UploadFailure::Unreachable)
+                    && self.last_bypassed_id.replace(event.peer_id) != Some(event.peer_id)
+                {
+                    self.last_bypass = now;
+                }
                 // A bypass only confirms this writer's own verdict, and must not prolong it.
                 if failure != UploadFailure::Slow {
                     self.penalties.add_failure(now, event.peer_id, failure);
@@ -139,10 +157,14 @@ impl ChainMonitor {
             CopyState::Received => {
                 let receipts = self.receipts.entry(event.peer_id).or_default();
                 receipts.last_time = now;
-                receipts.total_bytes += u64::from(attempt.length);
+                receipts.total_bytes += u64::from(attempt.chunk.length);
                 if attempt.head_duration.is_none() {
-                    attempt.head_duration = Some(now - attempt.start);
-                    self.record_head_duration(now - attempt.start, attempt.length);
+                    // A chunk that has the link to itself arrives sooner, though the rate is equal.
+                    let scale = (TRANSMIT_WINDOW_BYTES as f64 / attempt.chunk.queued_bytes as f64)
+                        .clamp(1.0, MIN_CHUNKS_IN_TRANSMIT_WINDOW as f64);
+                    let duration = (now - attempt.start).mul_f64(scale);
+                    attempt.head_duration = Some(duration);
+                    self.record_head_duration(duration, attempt.chunk.length);
                 }
             }
             CopyState::Stored => {}
@@ -200,14 +222,14 @@ impl ChainMonitor {
     }
 
     fn penalize_slow_holder(&mut self, now: BootTime, attempt: &Attempt) {
-        let typical_head = self.typical_head.filter(|(_, length)| *length >= attempt.length);
+        let typical_head = self.typical_head.filter(|(_, length)| *length >= attempt.chunk.length);
         let expected = match (attempt.head_duration, typical_head) {
             (Some(duration), typical) => duration.max(typical.unwrap_or_default().0),
             (None, Some((duration, _))) => HEAD_FACTOR * duration,
             (None, None) => return,
         };
         let (lag, threshold) = (now - attempt.last_event, expected.max(MIN_LAG));
-        if lag < threshold {
+        if lag.min(now - self.last_bypass) < threshold {
             return;
         }
         let Some((sender_id, receiver_id)) = attempt.find_open_hop() else {
@@ -250,6 +272,9 @@ mod tests {
     use super::*;
     use crate::chain::tests::build_contact;
 
+    const CHUNK: ChunkStart =
+        ChunkStart { index: 0, length: 4 << 20, queued_bytes: TRANSMIT_WINDOW_BYTES };
+
     fn get_time(seconds: u64) -> BootTime {
         BootTime::ZERO + Duration::from_secs(seconds)
     }
@@ -268,7 +293,7 @@ mod tests {
         /// Starts a chunk at second `start`, whose first holders reach `states` 2 s later.
         fn send_chunk(&mut self, start: u64, states: &[CopyState]) -> Attempt {
             let mut attempt =
-                self.monitor.begin_attempt(get_time(start), &self.chain, (0, 4 << 20), vec![]);
+                self.monitor.begin_attempt(get_time(start), &self.chain, CHUNK, vec![], |_| false);
             for (final_state, id) in states.iter().zip(0..) {
                 for state in [Received, *final_state] {
                     let event = HolderEvent { peer_id: PeerId(id), state };

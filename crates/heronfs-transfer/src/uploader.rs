@@ -12,11 +12,14 @@ use tokio::sync::{Semaphore, watch};
 use crate::chain::Chain;
 use crate::forward::{ChunkFeed, add_bypass, forward_chunk};
 use crate::hop::{HEARTBEAT_INTERVAL, HopPool, lock};
-use crate::monitor::ChainMonitor;
+use crate::local_addresses::LocalAddresses;
+use crate::monitor::{ChainMonitor, ChunkStart};
 
 /// The bytes that may be on the writer's own link. Further chunks wait, and choose their holders
 /// only when they start.
 pub(crate) const TRANSMIT_WINDOW_BYTES: usize = 12 << 20;
+/// A chunk never takes the whole window, so the link stays busy between two chunks.
+pub(crate) const MIN_CHUNKS_IN_TRANSMIT_WINDOW: usize = 3;
 /// The delay before each attempt at one chunk.
 const ATTEMPT_DELAYS_MS: [u64; 5] = [0, 0, 100, 400, 1000];
 
@@ -62,6 +65,7 @@ struct UploaderState {
     pool: HopPool,
     transmit_window: Semaphore,
     monitor: Mutex<ChainMonitor>,
+    local_addresses: Mutex<LocalAddresses>,
 }
 
 /// The results of the attempts at one chunk.
@@ -78,6 +82,7 @@ impl Uploader {
             pool: HopPool::new(network),
             transmit_window: Semaphore::new(TRANSMIT_WINDOW_BYTES),
             monitor: Mutex::default(),
+            local_addresses: Mutex::default(),
         }))
     }
 
@@ -131,16 +136,16 @@ impl UploaderState {
         outcome: &mut Outcome,
     ) {
         let (chunk_index, length) = (header.chunk_id.index, header.digest.length);
-        // A chunk never takes the whole window, so the link stays busy between two chunks.
-        let permit_count = length.min(TRANSMIT_WINDOW_BYTES as u32 / 3);
+        let permit_count =
+            length.min((TRANSMIT_WINDOW_BYTES / MIN_CHUNKS_IN_TRANSMIT_WINDOW) as u32);
         let mut transmit_permit = self.transmit_window.acquire_many(permit_count).await.ok();
+        let queued_bytes = TRANSMIT_WINDOW_BYTES - self.transmit_window.available_permits();
+        let chunk = ChunkStart { index: chunk_index, length, queued_bytes: queued_bytes.max(1) };
         let stored = std::mem::take(&mut outcome.stored);
-        let attempt = lock(&self.monitor).begin_attempt(
-            BootTime::now(),
-            chain,
-            (chunk_index, length),
-            stored,
-        );
+        let is_local =
+            |holder: &Contact| lock(&self.local_addresses).is_on_local_link(holder.address.ip());
+        let attempt =
+            lock(&self.monitor).begin_attempt(BootTime::now(), chain, chunk, stored, is_local);
         header.downstream = attempt.list_holders().collect();
         let attempt = Mutex::new(attempt);
         let (bypass_sender, bypassed_ids) = watch::channel(Vec::new());
@@ -148,6 +153,7 @@ impl UploaderState {
         let handle_event = |event: HolderEvent| {
             let mut attempt = lock(&attempt);
             lock(&self.monitor).handle_event(BootTime::now(), &mut attempt, event);
+            tracing::trace!(chunk_index, ?event);
             transmit_permit.take_if(|_| attempt.is_transmitted());
             if let CopyState::Failed(failure) = event.state {
                 tracing::debug!(chunk_index, peer_id = %event.peer_id, %failure, "holder did not store a chunk");
@@ -171,5 +177,6 @@ impl UploaderState {
             () = bypass_slow_holders => {}
         }
         outcome.stored = lock(&attempt).list_stored().collect();
+        tracing::trace!(chunk_index, copy_count = outcome.stored.len(), "attempt ended");
     }
 }
