@@ -6,9 +6,9 @@ use std::rc::Rc;
 use heronfs_index::{IndexInput, MemoryStorage};
 use heronfs_proto::consensus::{
     Availability, ConsensusMessage, GroupReport, GroupRequest, GroupResponse, MemberState,
-    MessageBody,
+    MessageBody, RaftMessageKind,
 };
-use heronfs_proto::index::{IndexError, Mutation, Query, Reply, VolumeInfo};
+use heronfs_proto::index::{IndexError, IndexRequest, Mutation, Query, Reply, VolumeInfo};
 use rand::RngExt;
 use rand::seq::SliceRandom;
 
@@ -264,4 +264,35 @@ fn forced_recovery_redirects_to_the_best_log_and_regrows_from_one_survivor() {
     let new_peers = [cluster.add_peer(), cluster.add_peer()];
     cluster.wait_until_settled(3);
     cluster.write(new_peers[0], "b").unwrap();
+}
+
+#[test]
+fn recovery_counts_in_both_halves_of_a_configuration_that_is_not_applied() {
+    let mut cluster = Cluster::with_group(9, 12);
+    let voters = cluster.list_voters();
+    cluster.latency = (milliseconds(1), milliseconds(1));
+    let old_voters = voters.clone();
+    cluster.filter = Box::new(move |from, _, body| {
+        old_voters.contains(&from)
+            || !matches!(body, MessageBody::Raft(message) if message.kind == RaftMessageKind::AppendResponse && !message.reject)
+    });
+    for peer in &voters[6..] {
+        cluster.inject(*peer, IndexInput::SetAvailability(Availability::Leaving));
+    }
+    // The leader learns in one batch that all three learners have caught up.
+    cluster.run_for(seconds(2));
+    cluster.heal();
+    cluster.send_request(voters[0], IndexRequest::from_query(Query::GetSequence));
+    cluster.run_for(milliseconds(3));
+    cluster.pause(voters[0], milliseconds(10));
+    cluster.run_for(milliseconds(11));
+    let report = cluster.get_report(voters[0]).unwrap();
+    assert_eq!(report.configuration.learners.len(), 3);
+    assert_eq!(report.last_position.index, report.applied_index + 1, "no joint entry is pending");
+    (0..12).for_each(|peer| cluster.power_off(peer));
+    cluster.restart_all(&voters);
+    cluster.run_for(seconds(20));
+    assert_eq!(cluster.find_leader(), None, "six of the nine incoming voters are no quorum");
+    cluster.start((0..12).find(|peer| !voters.contains(peer)).unwrap());
+    assert_eq!(cluster.read(voters[0], "a"), Ok(false));
 }
