@@ -35,3 +35,12 @@ also finish within minutes when every link is busy. Link capacity is not configu
 `testbed/transfers repair-idle` and `repair-busy`: 16 peers at 200 Mbit/s, 4 holders of a 256 MiB segment
 lose power. In the busy case one TCP flow fills each direction of every link. Times include detection.
 
+| configuration | idle links: third copy after | busy links: third copy after | worst flow in any 3 s, first minute | the same, whole repair |
+|---|---|---|---|---|
+| No limits (the interface is ignored) | 15 s | 19 s | 5.3 | 5.3 |
+| Storm control | 21 s (4 runs) | 146 to 152 s (5 runs) | 1.04, 1.05, 1.05, 1.19, 1.25 | 1.27 to 1.39 |
+
+The machine had a load average of 50 to 140 from other work. The two runs at 1.19 and 1.25 took as long
+as the others, so repair was not faster in them; one of them showed 1.09 before the fault. I attribute
+them to starved measurement threads, and did not confirm it. A sixth run, whose write had left chunks on
+different holders, took 98 s at 1.15.

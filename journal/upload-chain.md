@@ -6,7 +6,7 @@ A writer must send each byte once, get 6 fsynced copies, run at its link rate, a
 or slow holder. Every holder of a chain then receives at 100% of its link, so there is no slack.
 
 All figures are measured with `testbed/transfers` (16 peers, 200 Mbit/s, 512 MiB, tmpfs) on a 32-core
-machine that other work kept at a load average of 70 to 140. Single runs; the noise is one-sided.
+machine that other work kept at a load average of 50 to 140. Each figure is one run; the noise is one-sided.
 
 ## Decisions that held
 
@@ -26,7 +26,11 @@ machine that other work kept at a load average of 70 to 140. Single runs; the no
 | 1 with the lag rule disabled | 1.035; a chunk takes 1.1 to 2.2 s through the chain | | |
 | The same with a fixed head | 1.022; 0.75 to 0.85 s | | |
 | 2. Head changes every 16 chunks; oldest chunk first; bypass in place; slow means no chunk completed, or a lag of 4 head durations | 1.02 | 1.12, 1.22, 1.36 | 0 to 3 |
-| 3. A backlog counts only if the holder's rate is also low; silent holders are avoided for 60 s | 1.02 | 1.04, 1.12 | 0 |
+| 3. A backlog counts only if the holder's rate is also low; silent holders are avoided for 60 s | 1.02 to 1.14 | 1.04, 1.04, 1.12, 1.36, 1.50 | 0 to 3 |
+| 4. The head duration is scaled to a full window; no verdict just after a bypass | | 1.07, 1.10, 1.30 | 0 |
+| 5. A holder on the writer's host comes last | 1.03, 1.03, 1.04 | 1.04, 1.10, 1.10 | 0 |
+
+With one holder powered off, version 4 gave 1.03 to 1.41 (7 runs) and version 5 gives 1.06 to 1.09 (3 runs).
 
 Rotation was my guess for better link use. It is worse: each link carries competing flows that start
 and stop, and on a full link the queue is a random walk, which the lag rule took for a slow holder.
@@ -35,6 +39,11 @@ Latency is the wrong signal in general. Each bypass leaves a backlog of about a 
 and a full link never works it off, so one correct verdict caused a cascade of wrong ones. Throughput
 does not have this problem, once hops send the oldest chunk first and completions are evenly spaced.
 
+I blamed the runs at 1.3 to 1.4 on machine load at first. A timeline of each chunk's arrivals
+showed the writer at exactly half its rate for part of one segment: the peer on the writer's own host
+was in the middle of the chain, and forwarded over the same uplink. It happens in 6 of 16 segments on
+this cluster and almost never among 4,000 peers, but it is the usual case in a small one.
+
 Other bugs that the runs found:
 
 - The lag timeout (0.6 s) was shorter than the heartbeat timeout (0.7 s), so the holder behind a dead
@@ -42,7 +51,8 @@ Other bugs that the runs found:
 - A dead holder was tried again every 5 s, at 0.7 s each time: 1.30 and 1.40 with a power-off.
 - A holder with a slow uplink has already stored the chunk, so it was never "pending" and never bypassed.
 - An average of the head duration shrinks while the window is full, and the next burst then looks slow.
-  It is now a decaying maximum.
+  It is now a decaying maximum, scaled to a full transmit window. Without the scaling, a stalled window
+  overstated the writer's rate 2.5 times, and healthy holders fell below 60% of it.
 - On a link of a few Mbit/s one chunk takes longer than the client's timeout. Heartbeats now say
   whether blocks arrive.
 
