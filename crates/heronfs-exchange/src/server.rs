@@ -25,7 +25,7 @@ use crate::block::{Block, BlockId};
 const IDLE_TIMEOUT: Duration = Duration::from_secs(60);
 /// The longest interval between `Have` messages. One that travels alone costs both ends a wake-up
 /// and a packet, so they are also sent with every block.
-const ADVERTISE_INTERVAL: Duration = Duration::from_millis(64);
+pub(crate) const ADVERTISE_INTERVAL: Duration = Duration::from_millis(64);
 /// One write carries one block more for each of this many queued blocks. A long queue means a
 /// fast link, where fewer system calls matter more than a late cancellation.
 const QUEUED_BLOCKS_PER_BATCHED_BLOCK: usize = 4;

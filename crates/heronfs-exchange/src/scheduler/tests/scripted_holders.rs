@@ -6,7 +6,7 @@ use heronfs_proto::control::Holder;
 use heronfs_proto::hash_tree::{ChunkTree, evaluate_proof, hash_block, hash_blocks};
 use heronfs_proto::{Contact, PeerId, VolumeId};
 
-use super::*;
+use super::super::*;
 use crate::block::{Block, BlockId, to_wrapping_micros};
 
 const BLOB_ID: BlobId = BlobId { volume_id: VolumeId(1), epoch: 1, sequence: 1 };

@@ -1,0 +1,5 @@
+//! Tests of the scheduler in virtual time.
+
+mod link_model;
+mod scripted_holders;
+mod swarm;
