@@ -31,7 +31,12 @@ pub(crate) struct Block {
 }
 
 impl Block {
-    pub fn into_frame(self, block_id: BlockId, now: BootTime) -> (BlockHeader, Bytes) {
+    pub fn into_frame(
+        self,
+        block_id: BlockId,
+        now: BootTime,
+        backlog: u32,
+    ) -> (BlockHeader, Bytes) {
         let header = BlockHeader {
             blob_id: block_id.blob_id,
             block_index: block_id.index,
@@ -39,6 +44,7 @@ impl Block {
             leaf_count: self.leaf_count,
             proof: self.proof,
             sent_at_micros: to_wrapping_micros(now),
+            backlog,
         };
         (header, self.data)
     }

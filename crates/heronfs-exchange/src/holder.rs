@@ -9,10 +9,9 @@ use heronfs_proto::hash_tree::ChunkTree;
 use heronfs_proto::read::SharingReader;
 use heronfs_proto::{BLOCK_BYTES, BlobId, ChunkId, ChunkSize, Hash};
 use rustix::buffer::spare_capacity;
-use tokio::sync::Semaphore;
 
 use crate::block::{Block, BlockId};
-use crate::server::{BlockProvider, CONCURRENT_SEND_COUNT, serve_connection};
+use crate::server::{BlockProvider, Uplink, serve_connection};
 use crate::tracker::ReaderTracker;
 
 /// A connection keeps this many chunk files open: readers in a swarm interleave a few chunks.
@@ -48,7 +47,7 @@ pub trait ChunkSource: Send + Sync + 'static {
 pub struct BlockServer<Source> {
     network: Network,
     source: Source,
-    send_turns: Semaphore,
+    uplink: Uplink,
     tracker: Mutex<ReaderTracker>,
     connection_count: AtomicU64,
     served_bytes: AtomicU64,
@@ -60,7 +59,7 @@ impl<Source: ChunkSource> BlockServer<Source> {
         Arc::new(Self {
             network,
             source,
-            send_turns: Semaphore::new(CONCURRENT_SEND_COUNT),
+            uplink: Uplink::default(),
             tracker: Mutex::default(),
             connection_count: AtomicU64::new(0),
             served_bytes: AtomicU64::new(0),
@@ -71,7 +70,7 @@ impl<Source: ChunkSource> BlockServer<Source> {
     pub async fn serve_connection(self: Arc<Self>, connection: Connection) {
         let connection_id = self.connection_count.fetch_add(1, Ordering::Relaxed);
         let provider = HolderProvider { server: &self, connection_id, chunks: Vec::new() };
-        serve_connection(&self.network, &self.send_turns, connection, provider).await;
+        serve_connection(&self.network, &self.uplink, connection, provider).await;
     }
 
     /// Returns the total length of the blocks that were sent.

@@ -5,6 +5,7 @@ use std::io::{self, IoSlice};
 use std::net::IpAddr;
 use std::pin::pin;
 use std::sync::LazyLock;
+use std::sync::atomic::{AtomicUsize, Ordering};
 use std::time::Duration;
 
 use bytes::Bytes;
@@ -33,9 +34,22 @@ const MAX_BLOCKS_PER_WRITE: usize = 4;
 
 /// This many connections of a process send blocks at once, and the others wait in turn. Dozens of
 /// concurrent flows would overflow the uplink's queue and all finish their blocks late.
-pub(crate) const CONCURRENT_SEND_COUNT: usize = 4;
+const CONCURRENT_SEND_COUNT: usize = 4;
 /// A connection that needs longer for its blocks is limited by its reader, and gives up its turn.
 const MAX_TURN_DURATION: Duration = Duration::from_millis(15);
+
+/// What the connections of one server share.
+pub(crate) struct Uplink {
+    send_turns: Semaphore,
+    /// The blocks that are queued on all of them.
+    backlog: AtomicUsize,
+}
+
+impl Default for Uplink {
+    fn default() -> Self {
+        Self { send_turns: Semaphore::new(CONCURRENT_SEND_COUNT), backlog: AtomicUsize::new(0) }
+    }
+}
 
 /// The words of a subscription.
 pub(crate) type Bitmap = [u64; ADVERTISED_WORD_COUNT as usize];
@@ -84,7 +98,9 @@ struct Subscription {
 
 struct Session<'a, Provider: BlockProvider> {
     network: &'a Network,
-    send_turns: &'a Semaphore,
+    uplink: &'a Uplink,
+    /// This connection's part of the uplink's backlog.
+    reported_backlog: usize,
     provider: Provider,
     remote: Identity,
     remote_ip: IpAddr,
@@ -98,14 +114,15 @@ struct Session<'a, Provider: BlockProvider> {
 /// Answers the requests on `connection` until it ends.
 pub(crate) async fn serve_connection(
     network: &Network,
-    send_turns: &Semaphore,
+    uplink: &Uplink,
     connection: Connection,
     provider: impl BlockProvider,
 ) {
     let remote_address = connection.remote_address();
     let mut session = Session {
         network,
-        send_turns,
+        uplink,
+        reported_backlog: 0,
         provider,
         remote: connection.remote_identity().clone(),
         remote_ip: remote_address.ip().to_canonical(),
@@ -153,8 +170,9 @@ impl<Provider: BlockProvider> Session<'_, Provider> {
                     },
                 }
             }
+            self.exchange_backlog();
             let needs_turn = !self.queue.is_empty() && self.output.is_empty();
-            let turn = if needs_turn { self.send_turns.acquire().await.ok() } else { None };
+            let turn = if needs_turn { self.uplink.send_turns.acquire().await.ok() } else { None };
             while self.output.len() < MAX_QUEUED_BLOCKS
                 && let Some(message) = reader.read_frame().now_or_never()
             {
@@ -169,6 +187,7 @@ impl<Provider: BlockProvider> Session<'_, Provider> {
             if needs_turn {
                 self.dequeue_blocks().await?;
             }
+            self.exchange_backlog();
             let mut flush = pin!(timeout(IDLE_TIMEOUT, self.flush_output(writer)));
             let result = match timeout(MAX_TURN_DURATION, &mut flush).await {
                 Ok(result) => result,
@@ -179,6 +198,13 @@ impl<Provider: BlockProvider> Session<'_, Provider> {
             };
             result.or(Err(ServeError::Idle))??;
         }
+    }
+
+    /// Publishes the length of this connection's queue, and returns that of the others.
+    fn exchange_backlog(&mut self) -> usize {
+        let previous = std::mem::replace(&mut self.reported_backlog, self.queue.len());
+        let change = self.reported_backlog.wrapping_sub(previous);
+        self.uplink.backlog.fetch_add(change, Ordering::Relaxed) - previous
     }
 
     fn authorize_blob(&self, blob_id: BlobId) -> Result<(), ServeError> {
@@ -286,7 +312,8 @@ impl<Provider: BlockProvider> Session<'_, Provider> {
                 continue;
             };
             self.provider.wait_for_bandwidth(block.data.len()).await;
-            let (header, data) = block.into_frame(block_id, BootTime::now());
+            let backlog = self.exchange_backlog() as u32;
+            let (header, data) = block.into_frame(block_id, BootTime::now(), backlog);
             self.queue_message(&SourceMessage::Block(header))?;
             self.output.push(data);
         }
@@ -319,6 +346,8 @@ impl<Provider: BlockProvider> Session<'_, Provider> {
 
 impl<Provider: BlockProvider> Drop for Session<'_, Provider> {
     fn drop(&mut self) {
+        self.queue.clear();
+        self.exchange_backlog();
         for &blob_id in self.capabilities.keys() {
             self.provider.close_blob(blob_id);
         }

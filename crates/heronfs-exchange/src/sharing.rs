@@ -7,14 +7,13 @@ use std::sync::{Arc, Weak};
 use heronfs_net::{ConnectionKind, RevocationFollower};
 use heronfs_proto::BlobId;
 use heronfs_proto::read::SharingReader;
-use tokio::sync::Semaphore;
 use tokio::task::JoinSet;
 use tokio_util::task::AbortOnDropHandle;
 
 use crate::block::{Block, BlockId};
 use crate::exchange::SharedExchange;
 use crate::scheduler::Scheduler;
-use crate::server::{Bitmap, BlockProvider, CONCURRENT_SEND_COUNT, serve_connection};
+use crate::server::{Bitmap, BlockProvider, Uplink, serve_connection};
 
 /// A reader serves at most this many others, and closes further connections.
 const MAX_SERVED_READERS: usize = 48;
@@ -30,16 +29,15 @@ pub(crate) fn start_sharing(
     let revocations = RevocationFollower::start(exchange.pool.clone());
     let task = exchange.spawn_task(async move {
         let mut sessions = JoinSet::new();
-        let send_turns = Arc::new(Semaphore::new(CONCURRENT_SEND_COUNT));
+        let uplink = Arc::new(Uplink::default());
         loop {
             let connection = listener.accept().await;
             while sessions.try_join_next().is_some() {}
             if connection.kind() == ConnectionKind::Read && sessions.len() < MAX_SERVED_READERS {
                 let (network, provider) = (network.clone(), CacheProvider(weak_exchange.clone()));
-                let send_turns = send_turns.clone();
-                let session = async move {
-                    serve_connection(&network, &send_turns, connection, provider).await
-                };
+                let uplink = uplink.clone();
+                let session =
+                    async move { serve_connection(&network, &uplink, connection, provider).await };
                 sessions.spawn(revocations.clone().run_while_current(session));
             }
         }

@@ -135,8 +135,15 @@ impl SourceConnection {
         reader: &mut ConnectionReader,
         header: BlockHeader,
     ) -> Result<ReceivedBlock, SourceError> {
-        let BlockHeader { blob_id, block_index, length, leaf_count, proof, sent_at_micros } =
-            header;
+        let BlockHeader {
+            blob_id,
+            block_index,
+            length,
+            leaf_count,
+            proof,
+            sent_at_micros,
+            backlog,
+        } = header;
         if !(1..=BLOCK_BYTES).contains(&(length as usize)) {
             return Err(SourceError::InvalidLength(length));
         }
@@ -156,6 +163,7 @@ impl SourceConnection {
             block: Block { data, leaf_count, proof },
             chunk_hash,
             sent_at_micros,
+            backlog,
         })
     }
 }

@@ -125,4 +125,6 @@ pub struct BlockHeader {
     pub proof: Vec<Hash>,
     /// The sender's clock in microseconds, modulo 2^32. Only differences of these are meaningful.
     pub sent_at_micros: u32,
+    /// The number of blocks that other readers have queued at the sender.
+    pub backlog: u32,
 }

@@ -1,6 +1,6 @@
 //! Applies what sources send: blocks, refusals and bitmaps.
 
-use heronfs_proto::read::{ADVERTISED_WORD_COUNT, ReaderMessage};
+use heronfs_proto::read::{ADVERTISED_WORD_COUNT, MAX_QUEUED_BLOCKS, ReaderMessage};
 use heronfs_proto::{BlobId, BootTime, Hash};
 
 use super::source::{PendingRequest, SourceId};
@@ -15,15 +15,17 @@ pub(crate) struct ReceivedBlock {
     /// The hash that the block and its proof give for the chunk; `None` if the proof is malformed.
     pub chunk_hash: Option<Hash>,
     pub sent_at_micros: u32,
+    pub backlog: u32,
 }
 
 impl Scheduler {
     pub fn handle_block(&mut self, now: BootTime, source_id: SourceId, received: ReceivedBlock) {
-        let ReceivedBlock { block_id, block, chunk_hash, sent_at_micros } = received;
+        let ReceivedBlock { block_id, block, chunk_hash, sent_at_micros, backlog } = received;
         let Some(request) = self.complete_request(source_id, block_id) else { return };
         let source = self.sources.get_mut(&source_id).expect("the source had the request");
         let latency = now - request.sent_at;
         let queue_delay = source.record_block(now, latency, sent_at_micros);
+        source.record_backlog(self.window.get_block_time() * backlog.min(MAX_QUEUED_BLOCKS as u32));
         self.window.record_block(now, latency, queue_delay, source.round_trip);
 
         let mut fetches = self.streams.values().flat_map(|stream| &stream.fetches);

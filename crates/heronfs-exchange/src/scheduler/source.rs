@@ -14,6 +14,9 @@ const INITIAL_REQUEST_LIMIT: usize = 3;
 const LATENCY_WEIGHT: f64 = 0.3;
 /// The cost of an unused source halves in this time, so that a past delay is eventually retested.
 const IDLE_HALF_LIFE_SECONDS: f64 = 0.5;
+/// TCP shares an uplink equally, so a reader that has no other source cannot push the others away
+/// with latency alone. Its queue at the source is therefore added to their cost, this many times.
+const BACKLOG_FACTOR: f64 = 24.0;
 /// Added to every latency, so that differences far below a block's transfer time do not count.
 const BASE_COST_SECONDS: f64 = 0.002;
 /// The minimum one-way delay rises by 1 µs for each of these, to follow the drift between clocks.
@@ -46,6 +49,8 @@ pub(super) struct Source {
     pub active_at: BootTime,
     pub round_trip: Duration,
     latency_seconds: f64,
+    /// The time that the source needs for the requests of other readers.
+    backlog_seconds: f64,
     delivered_count: usize,
     /// The smallest difference between the two clocks at a block's departure and arrival.
     min_one_way_micros: Option<u32>,
@@ -62,6 +67,7 @@ impl Source {
             active_at: now,
             round_trip: Duration::ZERO,
             latency_seconds: 0.0,
+            backlog_seconds: 0.0,
             delivered_count: 0,
             min_one_way_micros: None,
         }
@@ -108,11 +114,14 @@ impl Source {
     /// Returns the price of one more request: latency times queue length. A busy uplink raises it
     /// for every reader, so those that have another source move there.
     pub fn estimate_cost(&self, now: BootTime) -> f64 {
+        let surcharge = self.backlog_seconds * BACKLOG_FACTOR;
         let latency_seconds = match self.requests.front() {
-            Some(oldest) => self.latency_seconds.max((now - oldest.sent_at).as_secs_f64()),
+            Some(oldest) => {
+                self.latency_seconds.max((now - oldest.sent_at).as_secs_f64()) + surcharge
+            }
             None => {
                 let half_lives = (now - self.active_at).as_secs_f64() / IDLE_HALF_LIFE_SECONDS;
-                self.latency_seconds * (-half_lives).exp2()
+                (self.latency_seconds + surcharge) * (-half_lives).exp2()
             }
         };
         (latency_seconds + BASE_COST_SECONDS) * (self.requests.len() + 1) as f64
@@ -127,6 +136,10 @@ impl Source {
     pub fn take_request(&mut self, block_id: BlockId) -> Option<PendingRequest> {
         let index = self.requests.iter().position(|request| request.block_id == block_id)?;
         self.requests.remove(index)
+    }
+
+    pub fn record_backlog(&mut self, backlog: Duration) {
+        self.backlog_seconds += (backlog.as_secs_f64() - self.backlog_seconds) * LATENCY_WEIGHT;
     }
 
     /// Records a block that took `latency`, and returns how long it was queued on its way.

@@ -54,6 +54,11 @@ impl Window {
         self.latency
     }
 
+    /// Returns the usual interval between two blocks.
+    pub fn get_block_time(&self) -> Duration {
+        self.latency.div_f64(self.block_count)
+    }
+
     /// Excludes the time without requests before `now` from the rate.
     pub fn resume(&mut self, now: BootTime) {
         (self.interval_start, self.interval_block_count) = (now, 0);

@@ -74,6 +74,8 @@ pub struct Model {
     pub cross_zone_block_count: u64,
     hosts: Vec<Host>,
     trackers: BTreeMap<usize, ReaderTracker>,
+    /// The queued blocks of each source, by host and reader.
+    backlogs: BTreeMap<(usize, Option<usize>), usize>,
     readers: Vec<Option<Reader>>,
     connections: Vec<Connection>,
     agenda: BinaryHeap<Reverse<(BootTime, usize)>>,
@@ -208,7 +210,8 @@ impl Model {
                 self.schedule(arrival, move |model| model.serve_message(index, message));
             }
             Output::Disconnect(source_id) => {
-                self.connections[reader.connections[&source_id]].is_closed = true
+                let index = reader.connections[&source_id];
+                self.close_connection(index);
             }
             Output::Deliver(_, batch) => {
                 reader.consumed_count += batch.len() as u64;
@@ -261,7 +264,7 @@ impl Model {
         self.finished
             .push_back((reader.host, (self.now - reader.started_at).div_duration_f64(link_time)));
         for &index in reader.connections.values() {
-            self.connections[index].is_closed = true;
+            self.close_connection(index);
             let tracker = self.trackers.entry(self.connections[index].source_host).or_default();
             tracker.leave_blob(get_blob_id(reader.file_index), index as u64);
         }
@@ -270,9 +273,20 @@ impl Model {
                 self.send_reply(index, |scheduler, now, source_id| {
                     scheduler.handle_disconnected(now, source_id)
                 });
-                self.connections[index].is_closed = true;
+                self.close_connection(index);
             }
         }
+    }
+
+    fn close_connection(&mut self, index: usize) {
+        self.connections[index].is_closed = true;
+        let queue = std::mem::take(&mut self.connections[index].queue);
+        self.reduce_backlog(index, queue.len());
+    }
+
+    fn reduce_backlog(&mut self, index: usize, block_count: usize) {
+        let Connection { source_host, source_reader, .. } = self.connections[index];
+        *self.backlogs.entry((source_host, source_reader)).or_default() -= block_count;
     }
 
     fn send_reply(
@@ -289,6 +303,8 @@ impl Model {
 
     fn serve_message(&mut self, index: usize, message: ReaderMessage) {
         let connection = &mut self.connections[index];
+        let backlog =
+            self.backlogs.entry((connection.source_host, connection.source_reader)).or_default();
         match message {
             _ if connection.is_closed => {}
             ReaderMessage::Join { blob_id, reader } => match connection.source_reader {
@@ -311,6 +327,7 @@ impl Model {
                 }
             }
             ReaderMessage::Get { blocks, .. } => {
+                *backlog += blocks.len();
                 connection.queue.extend(blocks);
                 self.send_packets(index);
             }
@@ -319,6 +336,7 @@ impl Model {
                     connection.queue.iter().position(|&queued| queued == block_index)
                 {
                     connection.queue.remove(position);
+                    *backlog -= 1;
                     let block_id = BlockId { blob_id, index: block_index };
                     self.send_reply(index, move |scheduler, now, id| {
                         scheduler.handle_missing_block(now, id, block_id, true)
@@ -362,6 +380,7 @@ impl Model {
         {
             if self.connections[index].current.is_none() {
                 let Some(block_index) = self.connections[index].queue.pop_front() else { return };
+                self.reduce_backlog(index, 1);
                 self.connections[index].current = Some((block_index, PACKETS_PER_BLOCK, self.now));
                 self.advertise_blocks(index);
             }
@@ -401,6 +420,8 @@ impl Model {
             },
             chunk_hash: Some(CHUNK_HASH),
             sent_at_micros: to_wrapping_micros(dequeued_at),
+            backlog: (self.backlogs[&(source_host, source_reader)]
+                - self.connections[index].queue.len()) as u32,
         };
         self.schedule(arrival, move |model| {
             model.update_reader(id, |scheduler, now| {

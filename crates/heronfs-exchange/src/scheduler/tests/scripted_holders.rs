@@ -144,7 +144,7 @@ impl Scenario {
         self.scheduler.handle_block(
             now,
             source_id,
-            ReceivedBlock { block_id, block, chunk_hash, sent_at_micros },
+            ReceivedBlock { block_id, block, chunk_hash, sent_at_micros, backlog: 0 },
         );
     }
 

@@ -8,6 +8,8 @@ use rand_chacha::ChaCha8Rng;
 
 use super::link_model::{Model, ModelFile};
 
+const FLASH_BLOCKS: u32 = 4096;
+
 /// Starts `reader_count` reads of one file at once. Returns the model and the worst slowdown.
 fn run_flash_crowd(reader_count: usize, zone_count: usize, block_count: u32) -> (Model, f64) {
     let file = ModelFile { block_count, holder_hosts: (reader_count..reader_count + 6).collect() };
@@ -15,7 +17,9 @@ fn run_flash_crowd(reader_count: usize, zone_count: usize, block_count: u32) -> 
     for host in 0..reader_count {
         model.start_read(host, 0, Duration::from_micros(200) * host as u32);
     }
-    let worst_slowdown = (0..reader_count).map(|_| model.finish_next_read().1).fold(0.0, f64::max);
+    let slowdowns = Vec::from_iter((0..reader_count).map(|_| model.finish_next_read().1));
+    println!("flash median {:.3}", slowdowns[reader_count / 2]);
+    let worst_slowdown = slowdowns.into_iter().fold(0.0, f64::max);
     (model, worst_slowdown)
 }
 
@@ -67,21 +71,25 @@ fn flash_crowd_mostly_stays_within_its_zones() {
 
 #[test]
 #[ignore = "a benchmark: cargo test --release -p heronfs-exchange -- --ignored --nocapture"]
-fn report_slowdowns() {
-    std::thread::scope(|scope| {
-        for (reader_count, zone_count) in [(40, 1), (300, 1), (40, 4), (300, 10)] {
-            scope.spawn(move || {
-                let (model, worst_slowdown) = run_flash_crowd(reader_count, zone_count, 4096);
-                let copy_count = model.cross_zone_block_count as f64 / 4096.0 / zone_count as f64;
-                println!("flash, {reader_count} readers in {zone_count} zones: max {worst_slowdown:.3}, {copy_count:.2} copies enter a zone");
-            });
-        }
-        let runs =
-            Vec::from_iter((0..24).map(|seed| scope.spawn(move || run_zipf_readers(seed, 200))));
-        let mut slowdowns = Vec::from_iter(runs.into_iter().flat_map(|run| run.join().unwrap()));
-        slowdowns.sort_by(f64::total_cmp);
-        let percentiles =
-            [500, 900, 990, 999].map(|permille| slowdowns[slowdowns.len() * permille / 1000]);
-        println!("zipf, {} reads: p50, p90, p99, p99.9 {percentiles:.3?}", slowdowns.len());
-    });
+fn report_flash_slowdowns() {
+    for (reader_count, zone_count) in [(40, 1), (300, 1), (40, 4)] {
+        let (model, worst_slowdown) = run_flash_crowd(reader_count, zone_count, FLASH_BLOCKS);
+        let copy_count =
+            model.cross_zone_block_count as f64 / f64::from(FLASH_BLOCKS) / zone_count as f64;
+        println!(
+            "flash, {reader_count} readers in {zone_count} zones: max {worst_slowdown:.3}, {copy_count:.2} copies enter a zone"
+        );
+    }
+}
+
+#[test]
+#[ignore = "a benchmark: cargo test --release -p heronfs-exchange -- --ignored --nocapture"]
+fn report_zipf_slowdowns() {
+    let runs =
+        Vec::from_iter((0..16).map(|seed| std::thread::spawn(move || run_zipf_readers(seed, 120))));
+    let mut slowdowns = Vec::from_iter(runs.into_iter().flat_map(|run| run.join().unwrap()));
+    slowdowns.sort_by(f64::total_cmp);
+    let percentiles =
+        [500, 900, 990, 999].map(|permille| slowdowns[slowdowns.len() * permille / 1000]);
+    println!("zipf, {} reads: p50, p90, p99, p99.9 {percentiles:.3?}", slowdowns.len());
 }
