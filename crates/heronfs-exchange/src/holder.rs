@@ -7,7 +7,7 @@ use std::sync::{Arc, Mutex, MutexGuard};
 use heronfs_net::{Connection, Network};
 use heronfs_proto::hash_tree::ChunkTree;
 use heronfs_proto::read::SharingReader;
-use heronfs_proto::{BLOCK_BYTES, BlobId, ChunkId, ChunkSize, Hash};
+use heronfs_proto::{BLOCK_BYTES, BlobId, BootTime, ChunkId, ChunkSize, Hash};
 use rustix::buffer::spare_capacity;
 
 use crate::block::{Block, BlockId};
@@ -142,6 +142,10 @@ impl<Source: ChunkSource> BlockProvider for HolderProvider<'_, Source> {
 
     fn join_blob(&mut self, blob_id: BlobId, reader: Option<SharingReader>) -> Vec<SharingReader> {
         self.server.lock_tracker().join_blob(blob_id, self.connection_id, reader)
+    }
+
+    fn admit_request(&mut self, blob_id: BlobId) -> bool {
+        self.server.lock_tracker().admit_request(BootTime::now(), blob_id, self.connection_id)
     }
 
     fn close_blob(&mut self, blob_id: BlobId) {

@@ -12,8 +12,8 @@ use bytes::Bytes;
 use futures::FutureExt;
 use heronfs_net::{Connection, ConnectionReader, ConnectionWriter, FrameError, Network};
 use heronfs_proto::read::{
-    ADVERTISED_WORD_COUNT, MAX_OPEN_BLOBS, MAX_QUEUED_BLOCKS, MAX_ZONE_BYTES, ReaderMessage,
-    SharingReader, SourceMessage,
+    ADVERTISED_WORD_COUNT, MAX_OPEN_BLOBS, MAX_QUEUED_BLOCKS, MAX_ZONE_BYTES, MissingCause,
+    ReaderMessage, SharingReader, SourceMessage,
 };
 use heronfs_proto::{Access, BLOCK_BYTES, BlobId, BootTime, Capability, Identity};
 use tokio::io::AsyncWriteExt;
@@ -60,6 +60,11 @@ pub(crate) trait BlockProvider: Send {
 
     /// Records that `reader` reads the blob, and returns other readers for it.
     fn join_blob(&mut self, blob_id: BlobId, reader: Option<SharingReader>) -> Vec<SharingReader>;
+
+    /// Returns whether a request for blocks of the blob is served.
+    fn admit_request(&mut self, _blob_id: BlobId) -> bool {
+        true
+    }
 
     fn report_corrupt_block(&mut self, _block_id: BlockId) {}
 
@@ -260,7 +265,12 @@ impl<Provider: BlockProvider> Session<'_, Provider> {
                 if self.queue.len() + blocks.len() > MAX_QUEUED_BLOCKS {
                     return Err(ServeError::LimitExceeded("queued blocks"));
                 }
-                self.queue.extend(blocks.map(|index| BlockId { blob_id, index }));
+                let mut block_ids = blocks.map(|index| BlockId { blob_id, index });
+                if self.provider.admit_request(blob_id) {
+                    self.queue.extend(block_ids);
+                } else {
+                    block_ids.try_for_each(|id| self.queue_missing(id, MissingCause::Busy))?;
+                }
             }
             ReaderMessage::Cancel { blob_id, block_index: index } => {
                 self.cancel_requests(|block_id| block_id == BlockId { blob_id, index })?;
@@ -279,7 +289,7 @@ impl<Provider: BlockProvider> Session<'_, Provider> {
     ) -> Result<(), FrameError> {
         for block_id in std::mem::take(&mut self.queue) {
             if is_cancelled(block_id) {
-                self.queue_missing(block_id, true)?;
+                self.queue_missing(block_id, MissingCause::Cancelled)?;
             } else {
                 self.queue.push_back(block_id);
             }
@@ -308,7 +318,7 @@ impl<Provider: BlockProvider> Session<'_, Provider> {
         for _ in 0..block_count.min(MAX_BLOCKS_PER_WRITE) {
             let Some(block_id) = self.queue.pop_front() else { break };
             let Some(block) = self.provider.read_block(block_id) else {
-                self.queue_missing(block_id, false)?;
+                self.queue_missing(block_id, MissingCause::Absent)?;
                 continue;
             };
             self.provider.wait_for_bandwidth(block.data.len()).await;
@@ -320,9 +330,9 @@ impl<Provider: BlockProvider> Session<'_, Provider> {
         Ok(())
     }
 
-    fn queue_missing(&mut self, block_id: BlockId, is_cancelled: bool) -> Result<(), FrameError> {
+    fn queue_missing(&mut self, block_id: BlockId, cause: MissingCause) -> Result<(), FrameError> {
         let BlockId { blob_id, index: block_index } = block_id;
-        self.queue_message(&SourceMessage::Missing { blob_id, block_index, is_cancelled })
+        self.queue_message(&SourceMessage::Missing { blob_id, block_index, cause })
     }
 
     fn queue_message(&mut self, message: &SourceMessage) -> Result<(), FrameError> {

@@ -105,13 +105,13 @@ impl SourceConnection {
                         scheduler.handle_block(now, source_id, received)
                     });
                 }
-                SourceMessage::Missing { blob_id, block_index: index, is_cancelled } => {
+                SourceMessage::Missing { blob_id, block_index: index, cause } => {
                     self.update_scheduler(|scheduler, now| {
                         scheduler.handle_missing_block(
                             now,
                             source_id,
                             BlockId { blob_id, index },
-                            is_cancelled,
+                            cause,
                         );
                     });
                 }

@@ -1,18 +1,40 @@
 //! A holder's record of who is reading each blob, from which it refers readers to each other.
 
 use std::collections::BTreeMap;
+use std::time::Duration;
 
-use heronfs_proto::BlobId;
 use heronfs_proto::read::SharingReader;
+use heronfs_proto::{BlobId, BootTime};
 use rand::seq::IteratorRandom;
 
 /// A referral has up to this many readers from each of three groups.
 const GROUP_LENGTH: usize = 4;
 
+/// A holder serves this many readers of one blob at a time. If it queued the requests of a whole
+/// crowd, most blocks would already be in the swarm by their turn, and new ones would enter slowly.
+const SLOT_COUNT: usize = 12;
+/// A slot is free after this long without a request, or once it is as old as the second limit.
+const SLOT_IDLE_TIMEOUT: Duration = Duration::from_millis(100);
+const MAX_SLOT_AGE: Duration = Duration::from_secs(1);
+
+#[derive(Debug)]
+struct Slot {
+    connection_id: u64,
+    granted_at: BootTime,
+    used_at: BootTime,
+}
+
+#[derive(Debug, Default)]
+struct Crowd {
+    /// By connection, in order of arrival.
+    readers: Vec<(u64, SharingReader)>,
+    slots: Vec<Slot>,
+}
+
 /// The sharing readers of each blob, by connection. An entry ends with its connection.
 #[derive(Debug, Default)]
 pub(crate) struct ReaderTracker {
-    readers: BTreeMap<BlobId, Vec<(u64, SharingReader)>>,
+    crowds: BTreeMap<BlobId, Crowd>,
 }
 
 impl ReaderTracker {
@@ -28,7 +50,7 @@ impl ReaderTracker {
         newcomer: Option<SharingReader>,
     ) -> Vec<SharingReader> {
         self.leave_blob(blob_id, connection_id);
-        let known = self.readers.get(&blob_id).map_or(&[][..], Vec::as_slice);
+        let known = self.crowds.get(&blob_id).map_or(&[][..], |crowd| &crowd.readers);
         let latest = known.iter().rev().map(|(_, reader)| reader);
         let zone = newcomer.as_ref().map(|reader| &reader.zone);
         let same_zone = latest.clone().filter(|reader| Some(&reader.zone) == zone);
@@ -40,16 +62,37 @@ impl ReaderTracker {
             }
         }
         if let Some(newcomer) = newcomer {
-            self.readers.entry(blob_id).or_default().push((connection_id, newcomer));
+            self.crowds.entry(blob_id).or_default().readers.push((connection_id, newcomer));
         }
         referrals
     }
 
+    /// Returns whether to serve a request. Only a member of a crowd is refused: it has other
+    /// readers to ask, whereas one that reads a short range or does not share may have none.
+    pub fn admit_request(&mut self, now: BootTime, blob_id: BlobId, connection_id: u64) -> bool {
+        let Some(Crowd { readers, slots }) = self.crowds.get_mut(&blob_id) else { return true };
+        if readers.len() <= SLOT_COUNT || readers.iter().all(|(id, _)| *id != connection_id) {
+            return true;
+        }
+        slots.retain(|slot| {
+            now - slot.used_at < SLOT_IDLE_TIMEOUT && now - slot.granted_at < MAX_SLOT_AGE
+        });
+        let has_free_slot = slots.len() < SLOT_COUNT;
+        match slots.iter_mut().find(|slot| slot.connection_id == connection_id) {
+            Some(slot) => slot.used_at = now,
+            None if has_free_slot => {
+                slots.push(Slot { connection_id, granted_at: now, used_at: now })
+            }
+            None => return false,
+        }
+        true
+    }
+
     pub fn leave_blob(&mut self, blob_id: BlobId, connection_id: u64) {
-        if let Some(readers) = self.readers.get_mut(&blob_id) {
+        if let Some(Crowd { readers, .. }) = self.crowds.get_mut(&blob_id) {
             readers.retain(|(id, _)| *id != connection_id);
             if readers.is_empty() {
-                self.readers.remove(&blob_id);
+                self.crowds.remove(&blob_id);
             }
         }
     }

@@ -83,14 +83,14 @@ pub enum ReaderMessage {
 pub enum SourceMessage {
     /// A block, whose bytes follow the frame.
     Block(BlockHeader),
-    /// The source does not have a block, or the request was cancelled.
+    /// A requested block is not sent.
     Missing {
         /// The blob.
         blob_id: BlobId,
         /// The block.
         block_index: u32,
-        /// Whether this confirms a [`ReaderMessage::Cancel`] or a [`ReaderMessage::Close`].
-        is_cancelled: bool,
+        /// Why it is not sent.
+        cause: MissingCause,
     },
     /// Other readers of a blob, the most useful first.
     Readers {
@@ -108,6 +108,17 @@ pub enum SourceMessage {
     },
     /// The capability for a blob is refused. The source closes the connection.
     Denied(String),
+}
+
+/// Why a requested block is not sent.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum MissingCause {
+    /// The source does not have it.
+    Absent,
+    /// The reader sent [`ReaderMessage::Cancel`] or [`ReaderMessage::Close`].
+    Cancelled,
+    /// The holder is serving enough readers of the blob. They will have the block soon.
+    Busy,
 }
 
 /// Describes a block and proves that it belongs to its chunk.

@@ -16,7 +16,7 @@ use crate::block_set::iter_indexes;
 
 /// The cost factor of a scarce source for a block that a reader in this zone has too.
 const SHARED_BLOCK_PENALTY: f64 = 2.0;
-const OTHER_ZONE_PENALTY: f64 = 2.0;
+const OTHER_ZONE_PENALTY: f64 = 8.0;
 /// A source on this host is preferred until it stalls, which leaves the others to other readers.
 const LOCAL_SOURCE_FACTOR: f64 = 0.02;
 /// The cost factor for each earlier extent that still has blocks to request.
@@ -70,7 +70,7 @@ impl Scheduler {
         let is_eligible = |&index: &u32| {
             needed.contains(index) && available.contains(index) && !blob.requested.contains(index)
         };
-        let max_length = run_length.min(self.sources[&source_id].count_free_slots());
+        let max_length = run_length.min(self.sources[&source_id].count_free_slots(now));
         let length = (first..).take(max_length).take_while(is_eligible).count() as u32;
         self.request_blocks(now, source_id, blob_id, first..first + length);
         self.last_served_stream_id = stream_id;
@@ -138,7 +138,7 @@ impl Scheduler {
     pub(super) fn rank_sources(&self, now: BootTime, blob: &Blob) -> Vec<(SourceId, f64)> {
         let mut ranking: Vec<_> = (blob.links.keys())
             .map(|&source_id| (source_id, &self.sources[&source_id]))
-            .filter(|(_, source)| source.count_free_slots() > 0)
+            .filter(|(_, source)| source.count_free_slots(now) > 0)
             .map(|(source_id, source)| {
                 let penalty = match source {
                     Source { is_local: true, .. } => LOCAL_SOURCE_FACTOR,

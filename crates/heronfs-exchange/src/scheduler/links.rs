@@ -22,8 +22,8 @@ const LOOKUP_RETRY_DELAY: Duration = Duration::from_millis(100);
 const MAX_LOOKUP_RETRY_DOUBLINGS: u32 = 4;
 const RECONNECT_DELAY: Duration = Duration::from_millis(500);
 /// A reader dials this many referred readers, and those that dial it up to the second limit.
-const MAX_REFERRED_READERS: usize = 7;
-const MAX_LINKED_READERS: usize = 14;
+const MAX_REFERRED_READERS: usize = 8;
+const MAX_LINKED_READERS: usize = 18;
 /// At either limit, a reader that has delivered nothing for this long is replaced.
 const UNUSED_READER_TIMEOUT: Duration = Duration::from_secs(3);
 /// Sharing readers learn the new position after this many blocks.

@@ -1,11 +1,16 @@
 //! Applies what sources send: blocks, refusals and bitmaps.
 
-use heronfs_proto::read::{ADVERTISED_WORD_COUNT, MAX_QUEUED_BLOCKS, ReaderMessage};
+use heronfs_proto::read::{ADVERTISED_WORD_COUNT, MAX_QUEUED_BLOCKS, MissingCause, ReaderMessage};
 use heronfs_proto::{BlobId, BootTime, Hash};
+use rand::RngExt;
+use std::time::Duration;
 
 use super::source::{PendingRequest, SourceId};
 use super::{Output, Scheduler};
 use crate::block::{Block, BlockId};
+
+/// The mean time for which a holder that refused a request is not asked again.
+const BUSY_DELAY: Duration = Duration::from_millis(300);
 
 /// A block that is hashed but not yet compared with the index.
 #[derive(Debug)]
@@ -44,10 +49,15 @@ impl Scheduler {
         now: BootTime,
         source_id: SourceId,
         block_id: BlockId,
-        is_cancelled: bool,
+        cause: MissingCause,
     ) {
-        if self.complete_request(source_id, block_id).is_some() && !is_cancelled {
-            self.withdraw_block(source_id, block_id);
+        match self.complete_request(source_id, block_id).map(|_| cause) {
+            Some(MissingCause::Absent) => self.withdraw_block(source_id, block_id),
+            Some(MissingCause::Busy) => {
+                let source = self.sources.get_mut(&source_id).expect("the source had the request");
+                source.busy_until = now + BUSY_DELAY.mul_f64(self.rng.random_range(0.5..1.5));
+            }
+            Some(MissingCause::Cancelled) | None => {}
         }
         self.assign_requests(now);
     }

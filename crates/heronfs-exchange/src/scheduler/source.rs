@@ -47,6 +47,7 @@ pub(super) struct Source {
     pub requests: VecDeque<PendingRequest>,
     /// The time of the latest block, or of the start or end of connecting.
     pub active_at: BootTime,
+    pub busy_until: BootTime,
     pub round_trip: Duration,
     latency_seconds: f64,
     /// The time that the source needs for the requests of other readers.
@@ -65,6 +66,7 @@ impl Source {
             is_connected: false,
             requests: VecDeque::new(),
             active_at: now,
+            busy_until: BootTime::ZERO,
             round_trip: Duration::ZERO,
             latency_seconds: 0.0,
             backlog_seconds: 0.0,
@@ -103,8 +105,9 @@ impl Source {
     }
 
     /// Returns how many more blocks may be requested now.
-    pub fn count_free_slots(&self) -> usize {
-        if !self.is_connected || self.requests.front().is_some_and(|request| request.is_overdue) {
+    pub fn count_free_slots(&self, now: BootTime) -> usize {
+        let is_late = self.requests.front().is_some_and(|request| request.is_overdue);
+        if !self.is_connected || is_late || now < self.busy_until {
             return 0;
         }
         let limit = (INITIAL_REQUEST_LIMIT + self.delivered_count).min(MAX_QUEUED_BLOCKS / 2);

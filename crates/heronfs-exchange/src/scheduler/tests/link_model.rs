@@ -8,6 +8,7 @@ use std::collections::BinaryHeap;
 use std::net::SocketAddr;
 
 use heronfs_proto::control::Holder;
+use heronfs_proto::read::MissingCause;
 use heronfs_proto::{Contact, Hash, PeerId, VolumeId};
 
 use super::super::*;
@@ -301,6 +302,12 @@ impl Model {
         });
     }
 
+    fn send_missing(&mut self, index: usize, block_id: BlockId, cause: MissingCause) {
+        self.send_reply(index, move |scheduler, now, id| {
+            scheduler.handle_missing_block(now, id, block_id, cause)
+        });
+    }
+
     fn serve_message(&mut self, index: usize, message: ReaderMessage) {
         let connection = &mut self.connections[index];
         let backlog =
@@ -326,7 +333,19 @@ impl Model {
                     self.advertise_periodically(index);
                 }
             }
-            ReaderMessage::Get { blocks, .. } => {
+            ReaderMessage::Get { blob_id, blocks } => {
+                let tracker = self.trackers.entry(connection.source_host).or_default();
+                if connection.source_reader.is_none()
+                    && !tracker.admit_request(self.now, blob_id, index as u64)
+                {
+                    return blocks.for_each(|block_index| {
+                        self.send_missing(
+                            index,
+                            BlockId { blob_id, index: block_index },
+                            MissingCause::Busy,
+                        )
+                    });
+                }
                 *backlog += blocks.len();
                 connection.queue.extend(blocks);
                 self.send_packets(index);
@@ -337,10 +356,11 @@ impl Model {
                 {
                     connection.queue.remove(position);
                     *backlog -= 1;
-                    let block_id = BlockId { blob_id, index: block_index };
-                    self.send_reply(index, move |scheduler, now, id| {
-                        scheduler.handle_missing_block(now, id, block_id, true)
-                    });
+                    self.send_missing(
+                        index,
+                        BlockId { blob_id, index: block_index },
+                        MissingCause::Cancelled,
+                    );
                 }
             }
             _ => {}

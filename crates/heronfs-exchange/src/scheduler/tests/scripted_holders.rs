@@ -4,6 +4,7 @@ use std::net::SocketAddr;
 
 use heronfs_proto::control::Holder;
 use heronfs_proto::hash_tree::{ChunkTree, evaluate_proof, hash_block, hash_blocks};
+use heronfs_proto::read::MissingCause;
 use heronfs_proto::{Contact, PeerId, VolumeId};
 
 use super::super::*;
@@ -129,7 +130,12 @@ impl Scenario {
         let mut data = self.content[start..CONTENT_BYTES.min(start + BLOCK_BYTES)].to_vec();
         match self.get_behavior(source_id) {
             Behavior::Empty => {
-                return self.scheduler.handle_missing_block(now, source_id, block_id, false);
+                return self.scheduler.handle_missing_block(
+                    now,
+                    source_id,
+                    block_id,
+                    MissingCause::Absent,
+                );
             }
             Behavior::Corrupt => data[7] ^= 1,
             _ => {}
