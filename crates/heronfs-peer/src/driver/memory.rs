@@ -1,8 +1,23 @@
-//! Returns freed heap memory to the host.
+//! Returns freed heap memory to the host, but not between two writes to a connection.
 
 use std::time::Duration;
 
 const RELEASE_INTERVAL: Duration = Duration::from_secs(10);
+
+/// One write to a reader allocates and frees over 512 KiB of blocks and TLS records. At glibc's
+/// default thresholds the heap shrinks after each write, and the next one faults the pages in again.
+#[cfg(target_env = "gnu")]
+#[expect(unsafe_code, reason = "no safe wrapper of mallopt exists")]
+pub(super) fn configure_allocator() {
+    const THRESHOLD_BYTES: libc::c_int = 2 << 20;
+    for parameter in [libc::M_TRIM_THRESHOLD, libc::M_MMAP_THRESHOLD] {
+        // SAFETY: `mallopt` takes no pointers, and both parameters only affect later allocations.
+        unsafe { libc::mallopt(parameter, THRESHOLD_BYTES) };
+    }
+}
+
+#[cfg(not(target_env = "gnu"))]
+pub(super) fn configure_allocator() {}
 
 /// glibc keeps the memory of freed transfer buffers: about 50 MiB after one large upload.
 #[cfg(target_env = "gnu")]

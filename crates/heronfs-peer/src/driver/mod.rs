@@ -91,6 +91,7 @@ fn lock<T>(mutex: &Mutex<T>) -> MutexGuard<'_, T> {
 /// the leave at once. Calls `on_ready` with the peer's ID and advertised address once it accepts
 /// connections. Must not be called inside an async runtime.
 pub fn run(config: PeerConfig, on_ready: impl FnOnce(Contact)) -> Result<(), PeerError> {
+    memory::configure_allocator();
     let resources = Resources::open(&config)?;
     let (store, state) = (resources.store.clone(), resources.state.clone());
     let control_runtime = Builder::new_current_thread().enable_all().build();

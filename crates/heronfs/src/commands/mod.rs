@@ -39,8 +39,8 @@ pub use peer::PeerSettings;
 
 use crate::context::Context;
 
-/// More workers cost start-up time and thread IDs, and one client cannot use them.
-const MAX_WORKER_THREADS: usize = 4;
+/// One for each holder of a segment. More workers cost start-up time and add no read rate.
+const MAX_WORKER_THREADS: usize = 6;
 const MAX_BLOCKING_THREADS: usize = 64;
 
 #[derive(Subcommand)]
