@@ -33,6 +33,7 @@ pub(crate) struct Network {
     pub last_protocol_step: Option<[HostId; 2]>,
     /// Nothing from the source arrives at the destination before this time.
     stalled_until: BTreeMap<(HostId, HostId), Duration>,
+    last_stall_end: Duration,
 }
 
 fn is_protocol_step(message: &PeerMessage) -> bool {
@@ -56,6 +57,11 @@ fn is_protocol_step(message: &PeerMessage) -> bool {
 }
 
 impl Simulation {
+    /// Advances until every stalled packet has arrived.
+    pub(crate) fn wait_for_stalled_packets(&mut self) {
+        self.advance_time(self.network.last_stall_end.saturating_sub(self.now));
+    }
+
     pub(crate) fn resolve_target(&self, target: Target) -> HostId {
         self.network.address_owners[get_address_index(target.address)]
     }
@@ -103,6 +109,7 @@ impl Simulation {
         {
             let stall = conditions.max_stall.mul_f64(self.random.random::<f64>().powi(4));
             self.network.stalled_until.insert(link, arrival_time + stall);
+            self.network.last_stall_end = self.network.last_stall_end.max(arrival_time + stall);
             return Some(arrival_time + stall);
         }
         Some(arrival_time)

@@ -139,6 +139,11 @@ impl FaultInjector {
         }
     }
 
+    /// Returns whether a fault may have damaged the disk of `host_id`.
+    pub fn is_damaged(&self, host_id: HostId) -> bool {
+        self.damaged_peers.iter().any(|(damaged_id, _)| *damaged_id == host_id)
+    }
+
     /// Injects faults for `duration`, then ends all of them.
     pub fn run(&mut self, simulation: &mut Simulation, duration: Duration) {
         let end = simulation.now + duration;

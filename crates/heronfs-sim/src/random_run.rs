@@ -5,11 +5,12 @@ use std::rc::Rc;
 use std::time::Duration;
 
 use heronfs_client::{ErrorKind, Result};
+use heronfs_proto::consensus::TARGET_VOTER_COUNT;
 use heronfs_proto::index::{DEFAULT_RETENTION, Query};
 use heronfs_proto::path::{Name, RemotePath};
 use heronfs_proto::{CHUNKS_PER_SEGMENT, MAX_COPIES, MIN_COPIES, RingKey};
 use heronfs_routing::{Group, Router};
-use rand::seq::IndexedRandom;
+use rand::seq::{IndexedRandom, SliceRandom};
 use rand::{RngExt, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 
@@ -28,6 +29,8 @@ const CONSTANT_PATH_COUNT: usize = 4;
 const FAULT_PHASE_DURATION: Duration = Duration::from_secs(60);
 /// The index answers this soon after the last fault has ended.
 const INDEX_RECOVERY_TIMEOUT: Duration = Duration::from_secs(120);
+/// A voter holds a request for at most this long.
+const REQUEST_HOLD_TIME: Duration = Duration::from_secs(5);
 const RECLAIM_TIMEOUT: Duration = Duration::from_secs(3600);
 
 /// What happened in a run that violated nothing.
@@ -96,7 +99,7 @@ pub fn run_seed(seed: u64) -> RunReport {
         "{failed_operation_count} operations failed, although at most two peers had faults"
     );
     let repair_time = check_convergence(&mut simulation, verifier, root.clone());
-    check_loss_of_two_peers(&mut simulation, root);
+    check_loss_of_two_peers(&mut simulation, root, &injector);
     RunReport {
         trace_hash: simulation.get_trace_hash(),
         duration: simulation.now(),
@@ -213,11 +216,20 @@ async fn run_random_operation(
 }
 
 /// Checks that every file survives the failure of two peers, if enough remain for a quorum.
-fn check_loss_of_two_peers(simulation: &mut Simulation, root: RemotePath) {
+fn check_loss_of_two_peers(
+    simulation: &mut Simulation,
+    root: RemotePath,
+    injector: &FaultInjector,
+) {
     let mut peers = simulation.list_peers();
     peers.retain(|&host_id| simulation.is_running(host_id));
     if peers.len() >= 5 {
-        for &host_id in peers.sample(&mut simulation.random, 2) {
+        peers.shuffle(&mut simulation.random);
+        // An undetected flipped bit is a further failure, which only a full group tolerates.
+        if peers.len() < TARGET_VOTER_COUNT {
+            peers.sort_by_key(|&host_id| !injector.is_damaged(host_id));
+        }
+        for &host_id in &peers[..2] {
             simulation.power_off(host_id);
         }
         let client = simulation.add_client();
@@ -238,6 +250,9 @@ async fn read_all_files(io: &ClientIo, root: &RemotePath) -> Result<()> {
 /// Checks that the history is linearizable, that the copies settle, that every file is readable
 /// and that dead blobs disappear. Returns the repair time.
 fn check_convergence(simulation: &mut Simulation, client: HostId, root: RemotePath) -> Duration {
+    // A write whose outcome is unknown may still be on its way, and would replace a listed file.
+    simulation.wait_for_stalled_packets();
+    simulation.advance_time(REQUEST_HOLD_TIME);
     let volume = root.volume.clone();
     let listing = simulation.run_operation(client, async move |io| io.list(&volume).await);
     let (_, files): (Vec<_>, Vec<FileVersion>) =

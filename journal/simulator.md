@@ -1,0 +1,70 @@
+# The deterministic simulator
+
+## Problem
+
+The promises must hold in interleavings that a test of real processes meets once in thousands of runs and cannot repeat.
+
+## Decisions
+
+- **An event loop of our own, not turmoil or madsim.** The peer, the index and the write sequence are sans-IO, so there is no async
+  runtime to simulate. The cost is that the drivers are models and can differ from the real ones.
+- **Client operations are futures, polled by the event loop with a no-op waker.** An enum of states for each operation would have
+  repeated the sequences that the product already has as procedures. A scenario is now a few lines of sequential code.
+- **Chunks have no bytes.** A chunk is two bits on a disk, which is what lets one process hold thousands of peers. Hash checks are
+  therefore tested in their own crates.
+- **Checks run in the events that can violate them.** Only a deletion lowers a copy count voluntarily, so the count is checked there,
+  through an index from segments to hosts. A scan after every event would cost more than the run.
+- **A copy that a fault destroyed in the last 10 s counts for a drop,** because a witness may be that old. My first check of
+  acknowledgements was wrong in a similar way: seed 125 corrupted a copy between its upload and its confirmation, which no writer can
+  know. Corrupted copies now count there; wiped ones do not.
+- **Linearizability by porcupine, one register per path.** A cached read enters the history as a read that began 10 s earlier, so one
+  check covers the lease, lost writes, visible refused writes and reappearing deletes.
+- **Faults are aimed.** Uniformly timed faults rarely land inside a vote or a seal, which last milliseconds. A run now follows up to 10%
+  of such messages with a fault at one end. That raised the faults per seed from 23 to 35; I did not measure its yield alone.
+
+A seed simulates about 120 s and 175,000 events, and takes about 0.85 core-seconds (measured on a loaded machine). redb and the
+allocator were about half of the profile, and the simulator's own code 4%.
+
+## Bugs found
+
+| seed | bug | fix |
+|---|---|---|
+| 1381 | A voter that lost its disk and changed its address never heard from the leader again. A group of three then refused every write for good. | The leader invites a voter's peer when the ring shows it at another address. |
+| 795 | redb panicked on a bit that flipped while the database was open. It checks pages only at open, and the value checksums do not cover keys or branch pages. A direct test then showed the worse case: the first flip hid 1 of 2,000 rows with no error. An absent blob row means that the blob is dead, so one bit on one follower could have had live data reclaimed. | A layer under redb remembers a CRC of each page, in memory, and fails a read that differs. The format is unchanged. |
+
+The simulator finds the second class of bug rarely, because its databases fit in redb's cache. Seed numbers refer to the fault
+generator of that time.
+
+## Failures that were errors of the checks
+
+I traced each to its cause before I changed the check.
+
+| seed | report | cause | change |
+|---|---|---|---|
+| 519 | A read failed with faults on only two peers. | With a retention of 0, the version was replaced and reclaimed during the read. | Those runs retain versions. |
+| 6200 | A listed file had no copies. | A write whose outcome was unknown was stalled between two voters, committed after the final listing, and replaced the file. | The final listing waits for stalled packets. |
+| 6798 | The index was unavailable after two of five peers failed. | A third voter had a flipped bit and found it only then. | Below 9 peers, the two that fail are those with damaged disks. |
+
+The last shows a limit of the product: nothing scrubs the index database, so a damaged page stays unnoticed until it is read or the
+peer restarts.
+
+## The checks can fail
+
+`tests/check_mutations.py` removes one mechanism at a time and runs the tests of the crates concerned.
+
+| removed | failing tests | for example |
+|---|---|---|
+| the witness step: delete as soon as gossip shows a surplus | 12, of which 4 in the simulator | `ten_copies_with_stale_gossip_and_holders_paused_in_mid_drop_never_fall_below_six` |
+| the fsync of a chunk | 2 | `commit_fsyncs_the_whole_file_and_then_its_final_directory_entry` |
+| the fsync of the index log | 15, of which 7 in the simulator | `power_cuts_of_every_peer_right_after_an_acknowledgement_lose_nothing` |
+| the fsync of the seal | 1 | `seal_survives_a_power_cut` |
+| the check of the seal when a leader asks a peer to join | 1 | `sealed_peers_ignore_a_delayed_join_of_the_old_generation` |
+| the larger recovery quorum for restarted voters | 3, of which 1 in the simulator | `old_and_wiped_voters_give_no_stale_answer_while_the_current_voters_are_cut_off` |
+| the expiry of a lease | 4, all in the simulator | `client_paused_across_an_overwrite_revalidates_before_it_serves_its_cache` |
+| the reader's hash check | 2 | `no_byte_is_delivered_if_every_copy_is_corrupt` |
+| the hash check of uploads and pulls | 1 | `block_that_does_not_match_its_hash_is_stored_nowhere` |
+
+**At first no test caught either removal of the seal.** The leader also declines to readmit a peer that reports a seal, which hides the
+peer's own check unless a join is delayed. The existing test of a restart left the old generation without a quorum anyway. The two
+tests in the table were written for this, and observe the peer's state directly: no test shows a lost write without the seal, and the
+fixed sample of random seeds does not notice its removal.
