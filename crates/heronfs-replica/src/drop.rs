@@ -51,6 +51,12 @@ impl Drops {
         };
     }
 
+    /// Ends the attempt of a segment whose marked chunks are all lost. Its replies must not decide a
+    /// later mark, of this segment or of another that reuses `index`.
+    pub fn remove_attempt(&mut self, index: SegmentIndex) {
+        self.attempts.retain(|_, attempt| attempt.index != index);
+    }
+
     pub fn poll_timeout(&self) -> Option<BootTime> {
         self.attempts.values().map(|attempt| attempt.deadline).min()
     }

@@ -237,6 +237,9 @@ impl ReplicaControl {
             segment.held &= !chunks;
             let activity = segment.activity_mut();
             activity.marked &= !chunks;
+            if activity.marked == 0 {
+                self.drops.remove_attempt(index);
+            }
             activity.deleting |= chunks;
             activity.invalidated |= chunks & activity.get_transferring_chunks();
             self.outbox.push(ReplicaOutput::Delete(segment.id, chunks, reason));

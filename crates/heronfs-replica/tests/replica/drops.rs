@@ -118,3 +118,27 @@ fn marked_chunk_is_neither_confirmed_nor_overwritten() {
         segment_id.list_chunks(CHUNKS).next().unwrap()
     ));
 }
+
+#[test]
+fn replies_to_a_mark_whose_chunks_were_lost_do_not_decide_a_later_mark() {
+    let (mut cluster, segment_id, holders) = start_with_segment(5, 6, 6);
+    let holder = holders[0];
+    freeze_gossip(&mut cluster, || seconds(2));
+    propose_drop(&mut cluster, segment_id, holder, &holders, 3);
+    for chunk_id in segment_id.list_chunks(CHUNKS) {
+        cluster.deliver(holder, ReplicaInput::ChunkLost(chunk_id));
+    }
+    cluster.advance_time(seconds(1));
+    for chunk_id in segment_id.list_chunks(CHUNKS) {
+        let (control, view) = cluster.peers[holder].process.as_mut().unwrap();
+        assert!(control.begin_upload(cluster.now, view, chunk_id));
+        *cluster.peers[holder].disk.entry(segment_id).or_default() |= chunk_id.bit();
+        cluster.deliver(holder, ReplicaInput::UploadFinished { chunk_id, is_stored: true });
+    }
+    // No witness hears of the second mark.
+    cluster.message_filter =
+        Box::new(|_, _, body| matches!(body, ReplicaBody::Witness(_)).then_some(seconds(2)));
+    propose_drop(&mut cluster, segment_id, holder, &holders, 3);
+    cluster.advance_time(seconds(20));
+    cluster.assert_copy_count(segment_id, 6);
+}
