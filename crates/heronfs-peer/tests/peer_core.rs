@@ -247,3 +247,21 @@ fn small_change_in_used_space_is_announced_late_and_a_threshold_at_once() {
     assert_eq!(report_usage(8490, 30), 8490);
     assert_eq!(report_usage(8510, 0), 8510);
 }
+
+#[test]
+fn new_address_reaches_the_index_and_the_voter_records_of_neighbors() {
+    let (mut cluster, group) = (Cluster::start(3), RingKey(0));
+    let identity = Identity { key_id: PeerId(7), role: Role::Admin, name: "admin".to_owned() };
+    let request = Request::Group(GroupRequest::Reserve(VolumeId(1)));
+    cluster.send_input(0, PeerInput::Request(RequestToken(1), identity, request));
+    cluster.host_group(0, group, true);
+    let address = SocketAddr::from(([127, 0, 0, 2], 0));
+    let (used_bytes, capacity_bytes) = (0, u64::MAX);
+    let host = HostState { address, used_bytes, capacity_bytes, stability: 0, is_link_busy: false };
+    cluster.send_input(0, PeerInput::HostState(host));
+    cluster.advance_time(Duration::from_secs(2));
+    let is_notice = |action: &_| matches!(action, PeerOutput::Index(IndexInput::SetAddress(_)));
+    assert!(cluster.actions[0].iter().any(is_notice));
+    let expected = Answer::Peers(vec![Contact { peer_id: PeerId(0), address }]);
+    assert_eq!(cluster.locate_voters(1, group), Some(expected));
+}

@@ -121,7 +121,7 @@ fn measure_large_volume() {
     let cluster = TestCluster::start(18);
     cluster.run(&["volume", "create", "small"]).expect_success();
     let runtime = Runtime::new().unwrap();
-    let credential = Credential::load(&cluster.admin_credential_path()).unwrap();
+    let credential = Credential::load(cluster.admin_credential_path()).unwrap();
     let addresses = cluster.peers().iter().map(|peer| peer.address()).collect();
     let client =
         runtime.block_on(async { Client::new(&credential, ClientConfig::new(addresses)).unwrap() });
