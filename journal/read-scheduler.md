@@ -1,0 +1,104 @@
+# The read scheduler and the reader swarm
+
+The figure is p99 slowdown on the testbed: 100 peers, 200 Mbit/s links with 20 ms queues. "Measured" rows ran on an
+otherwise idle 32-core guest unless noted. "Modelled" rows come from `scheduler/tests/link_model.rs`, which runs the real
+scheduler on FIFO links without loss.
+
+## Roofline
+
+A 64 MiB file needs 2.8 s, so 1.15 leaves 420 ms and 1.08 leaves 225 ms. Fixed costs are about 30 ms from process start
+to the first block, and 1.3% of protocol bytes (proofs, TLS records, bitmaps). The floor is therefore about 1.02 for the
+smallest file. A failure detector (3 s) or even one TCP retransmission timeout (200 ms) in the critical path uses the
+budget, so the scheduler cannot wait for either.
+
+## Designs considered and not built
+
+- **A window for each source**, as in libtorrent. With 16 sources, one block each is already 43 ms of queue on a 24 ms
+  link buffer, and every source stays in use even when it is the scarce one. One window with a choice of source has
+  neither problem.
+- **Chains**, each reader pulling in order from the one before. They use every uplink fully, but one slow reader slows
+  all behind it, and the head of the chain exits when it is done.
+- **Rarest first over the whole file.** It delays the first byte by seconds and needs the file in memory.
+
+## Step 1: the first version
+
+One window steered by one-way delay, cost = latency × queue length, three-step hedging, 12 to 20 reader partners, and a
+bitmap to each every 25 ms. Measured `flash` p99: 1.146, 1.062, 1.049, at 20.0 to 21.9 core-seconds per GB.
+
+**A wrong turn.** On a machine shared with compilers the same binary gave 2.18, 2.06 and (after step 2) 1.66, and time
+went into reading those traces as scheduler faults. They were CPU starvation: the testbed costs 14 to 22 core-seconds per
+GB for every system, nearly all of it in wake-ups, `tbf` and veth, and the harness's consumer threads stalled. BLAKE3 was
+1.6% of the profile. Nothing about scheduling can be learned on a loaded machine.
+
+## Step 2: fewer wake-ups
+
+The profile was flat and dominated by cache misses, so the cost follows the number of wake-ups. Bitmaps (800 messages a
+second each way, for 365 blocks) now travel with blocks, or every 64 ms on one timer. There are 7 to 14 partners, the
+consumer gets 1 MiB batches, blocks live in huge pages, and a holder on the same host is preferred. These were measured
+together, not one by one: `flash` p99 1.031 at 16.9 core-seconds per GB, and `steady` 1.027 (one run each).
+
+| single change on top of step 2, `flash`, one run each | p50 | p99 |
+|---|---|---|
+| none | 1.024 | 1.031 |
+| no limit on concurrent sends (4 otherwise) | 1.029 | 1.033 |
+| one worker thread | 1.025 | 1.087 |
+| window of at least 16 blocks | 1.028 | 1.095 |
+
+The send limit gains 0.005 at most here, which is within the noise: the kernel accepts about a block for each socket, so
+the limit rarely binds. It was kept to bound the burst of a holder with hundreds of cold connections. The two p99 values
+near 1.09 are each a single read that lost about 0.7 s; its cause was not found.
+
+## Step 3: the tail during a shutdown
+
+`dusk.toml` (48 to 80 MiB files, 20 peers off in 22 s) makes stalls weigh more than `night.toml`. Measured p99 for seeds
+1 to 3: step 1 gave 1.101, 1.078, 1.311, and step 2 gave 1.083, 1.141, 1.128. A repeat of seed 3 gave 1.057, because peer
+IDs, and so the placement, differ between runs.
+
+The guess had been that the tail comes from dead holders. The traces said otherwise: the slow reads had no stall. They
+ran at 120 to 280 blocks a second instead of 365 in the last third of the file, where no reader was ahead of them and two
+to four holders were left. Readers with other sources kept using those holders.
+
+| tried, measured on `dusk` seed 3 | p99 |
+|---|---|
+| A holder costs 8 times as much, not 2, for a block that a reader has | 1.130 |
+| The same, a window of at least 12 blocks and a smaller random spread | 1.291 |
+
+Neither helped, and placement noise was larger than any effect, so the model was written. It reproduced the tail (1.16).
+The cause is that TCP shares an uplink equally among flows. A reader with one request at a saturated holder sees a normal
+latency, so latency carries no price. The holder now reports the queue of the other readers with each block:
+
+| weight of the reported queue (modelled, 1,920 reads, 3 to 6 live holders) | p90 | p99 | p99.9 |
+|---|---|---|---|
+| 0 | 1.029 | 1.158 | 1.341 |
+| 8 | 1.017 | 1.041 | 1.102 |
+| 8, and a window of at least 12 blocks | 1.017 | 1.039 | 1.117 |
+| 30 | 1.013 | 1.036 | 1.076 |
+
+The weight is 24. `docs/performance.md` has the measured result.
+
+## Step 4: 300 readers at once
+
+The model showed what 40 readers hide. For a 64 MiB file the worst of 300 readers had 1.84, against 1.08 for 40. Each
+holder had a second of requests queued, chosen when the blocks were new and duplicates by their turn. New blocks then
+enter the swarm at (random spread) / (holder latency).
+
+| modelled, 300 readers, 64 MiB, each change alone | median | worst |
+|---|---|---|
+| before | 1.68 | 1.84 |
+| 12 to 24 partners | 1.65 | 1.83 |
+| spread of 100 blocks, not 384 (confirms the cause) | 3.29 | 3.37 |
+| the queue price of step 3 | 1.86 | 1.90 |
+| **12 slots at each holder; the others retry** | **1.09** | **1.26** |
+| 24 slots | 1.11 | 1.34 |
+| 12 slots and 10 to 20 partners | 1.09 | 1.21 |
+
+The product has 12 slots and 8 to 18 partners. What remains is mostly the start, so it shrinks with the file size.
+
+Raising the cost of another zone from 2 to 8 cut the copies that enter each of 4 zones from 2.4 to 0.7 (some zones have
+a holder), with no change in slowdown.
+
+## Left alone
+
+- A cache on disk. Segments have different holders, so 144 MiB of history is enough to share a file of any size. It
+  would help only a repeated read by a new process.
+- `SO_RCVLOWAT`, which would save about two of five wake-ups for each block.
