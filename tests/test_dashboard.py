@@ -26,12 +26,17 @@ def browser():
     options = webdriver.ChromeOptions()
     for argument in (
         "--headless=new",
-        "--no-sandbox",
+        "--no-first-run",
         "--disable-background-networking",
+        "--disable-component-update",
+        "--disable-quic",
+        "--disable-sync",
         "--host-resolver-rules=MAP * ~NOTFOUND, EXCLUDE 127.0.0.1",
         "--window-size=1320,1100",
     ):
         options.add_argument(argument)
+    if os.geteuid() == 0:
+        options.add_argument("--no-sandbox")  # Chromium does not start as root with its sandbox.
     options.set_capability("goog:loggingPrefs", {"browser": "ALL"})
     with webdriver.Chrome(options, webdriver.ChromeService(driver_path)) as browser:
         yield browser

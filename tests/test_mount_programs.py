@@ -27,12 +27,12 @@ def test_h5py_in_every_mode(directory):
         file.create_dataset("dark", data=dark, compression="gzip")
     with h5py.File(directory / "scan.h5", "r+") as file:
         file["frames"][7] = frames[7] = 0
-        file.attrs["operator"] = "Helga"
+        file.attrs["detector"] = "camera-2"
     for source in directory / "scan.h5", io.BytesIO(directory.read_remote("scan.h5")):
         with h5py.File(source, "r") as file:
             assert np.array_equal(file["frames"], frames)
             assert np.array_equal(file["dark"], dark)
-            assert file.attrs["operator"] == "Helga"
+            assert file.attrs["detector"] == "camera-2"
     assert len(directory.list_version_sizes("scan.h5")) == 3
 
 

@@ -137,15 +137,15 @@ def test_each_key_has_the_grants_of_its_credential(s3, cluster, prefix, tmp_path
         tables.append(f'[[key]]\naccess-key="{access}"\nsecret-key="s"\ncredential="{access}.pem"')
     (tmp_path / "keys.toml").write_text("\n".join(tables))
     with cluster.start_s3("--keys", tmp_path / "keys.toml") as url:
-        writer, reader, stranger = (
+        writer, reader, ungranted = (
             create_client(url, key, "s") for key in ["write", "read", "none"]
         )
         writer.put_object(Bucket=BUCKET, Key=prefix, Body=b"a")
         for refused in [
             lambda: reader.put_object(Bucket=BUCKET, Key=prefix, Body=b"b"),
             lambda: reader.delete_object(Bucket=BUCKET, Key=prefix),
-            lambda: read_object(stranger, prefix),
-            lambda: list_keys(stranger, prefix),
+            lambda: read_object(ungranted, prefix),
+            lambda: list_keys(ungranted, prefix),
             lambda: writer.create_bucket(Bucket=prefix),
         ]:
             with expect_error("AccessDenied"):

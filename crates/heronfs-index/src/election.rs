@@ -15,29 +15,26 @@ use crate::context::Context;
 use crate::leader::HEARTBEAT_INTERVAL;
 use crate::node::Node;
 
-const fn milliseconds(count: u64) -> Duration {
-    Duration::from_millis(count)
-}
 
 /// A heartbeat is overdue after this long.
-const HEARTBEAT_TIMEOUT: Duration = HEARTBEAT_INTERVAL.saturating_add(milliseconds(500));
+const HEARTBEAT_TIMEOUT: Duration = HEARTBEAT_INTERVAL.saturating_add(Duration::from_millis(500));
 /// The silence after which a follower pings the leader, and the interval between pings.
-const PING_INTERVAL: Duration = milliseconds(100);
+const PING_INTERVAL: Duration = Duration::from_millis(100);
 /// The silence after which a follower asks the other voters to ping the leader.
-const SUSPICION_DELAY: Duration = milliseconds(200);
+const SUSPICION_DELAY: Duration = Duration::from_millis(200);
 /// The silence after which a follower campaigns. It grows from the start of the range to twice the
 /// longest recent silence that the leader ended, so that a slow leader is not deposed repeatedly.
-const ELECTION_TIMEOUT: Range<Duration> = milliseconds(600)..milliseconds(1400);
+const ELECTION_TIMEOUT: Range<Duration> = Duration::from_millis(600)..Duration::from_millis(1400);
 /// How long a silence affects the election timeout.
 const SILENCE_RETENTION: Duration = Duration::from_secs(60);
 /// The time that a ping still gets after a hint that the leader is down.
-const HINT_TIMEOUT: Duration = milliseconds(200);
+const HINT_TIMEOUT: Duration = Duration::from_millis(200);
 /// A follower grants pre-votes from this long before its own election timeout.
-const GRANT_MARGIN: Duration = milliseconds(250);
+const GRANT_MARGIN: Duration = Duration::from_millis(250);
 /// The delay between the first campaigns of consecutive voters.
-const CAMPAIGN_STAGGER: Duration = milliseconds(50);
+const CAMPAIGN_STAGGER: Duration = Duration::from_millis(50);
 /// The delay after a campaign or a granted vote.
-const CAMPAIGN_BACKOFF: Range<Duration> = milliseconds(200)..milliseconds(450);
+const CAMPAIGN_BACKOFF: Range<Duration> = Duration::from_millis(200)..Duration::from_millis(450);
 /// Without a leader for this long, a voter campaigns at this interval.
 const SLOW_CAMPAIGN_INTERVAL: Duration = Duration::from_secs(2);
 

@@ -145,7 +145,7 @@ impl Store {
     }
 
     /// Raises the seal to `generation`, durably.
-    pub(crate) fn promise(&mut self, database: &Database, generation: Generation) -> StorageResult {
+    pub(crate) fn record_promise(&mut self, database: &Database, generation: Generation) -> StorageResult {
         if generation <= self.record.promised {
             return Ok(());
         }
@@ -242,7 +242,7 @@ impl Store {
     }
 
     /// Creates the first state of the group if this peer has a reservation for it.
-    pub(crate) fn found(
+    pub(crate) fn write_genesis(
         &mut self,
         database: &Database,
         genesis: &Genesis,

@@ -54,7 +54,7 @@ fn main() -> Result<()> {
     let cluster = cluster?;
     let directory = tempfile::tempdir()?;
     let path = directory.path().join("user.pem");
-    cluster.admin.issue(Role::User, "helga")?.save(&path)?;
+    cluster.admin.issue(Role::User, "analyst")?.save(&path)?;
     let (user, cpu_time) = measure_cpu(|| Network::new(&Credential::load(&path)?));
     println!("load a credential and configure TLS: {cpu_time:?}");
     let (user, peer) = (user?, Network::new(&cluster.peer)?);

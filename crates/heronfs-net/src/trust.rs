@@ -199,7 +199,7 @@ mod tests {
     #[test]
     fn user_key_and_another_fleet_certificate_certify_nothing() {
         let (cluster, trust_store) = create_trust_store();
-        let user = cluster.admin.issue(Role::User, "helga").unwrap();
+        let user = cluster.admin.issue(Role::User, "analyst").unwrap();
         let other_fleet = cluster.admin.issue(Role::Peer, "other").unwrap();
         for (signer, presented) in [(&user, &user), (&cluster.peer, &other_fleet)] {
             let leaf = sign_certificate(signer, &["peer.heronfs.internal"], IsCa::NoCa);

@@ -37,7 +37,7 @@ fn call_core(
     role: Role,
     request: Request,
 ) -> (Response, Vec<PeerOutput>) {
-    let identity = Identity { key_id: PeerId(7), role, name: "helga".to_owned() };
+    let identity = Identity { key_id: PeerId(7), role, name: "analyst".to_owned() };
     core.handle_input(now, PeerInput::Request(RequestToken(0), identity, request));
     let mut outputs: Vec<_> = std::iter::from_fn(|| core.poll_output()).collect();
     let position = outputs.iter().position(|output| matches!(output, PeerOutput::Reply(..)));

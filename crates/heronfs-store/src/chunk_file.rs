@@ -31,7 +31,7 @@ impl Trailer {
     }
 
     /// Checks that the trailer is self-consistent and belongs to this file.
-    fn describes(&self, chunk_id: ChunkId, length: u32) -> bool {
+    fn matches_chunk(&self, chunk_id: ChunkId, length: u32) -> bool {
         (self.chunk_id, self.length) == (chunk_id, length)
             && self.block_hashes.len() == (length as usize).div_ceil(BLOCK_BYTES)
             && merge_hashes(&self.block_hashes) == self.chunk_hash
@@ -69,7 +69,7 @@ impl ChunkFile {
         let mut record = vec![0; Trailer::get_max_bytes(length)];
         let record_bytes = file.read_at(&mut record, length.into()).with_context("read", &path)?;
         let cause = match decode_record::<Trailer>(&record[..record_bytes]) {
-            Ok(trailer) if trailer.describes(chunk_id, length) => {
+            Ok(trailer) if trailer.matches_chunk(chunk_id, length) => {
                 return Ok(Self { file, path, trailer });
             }
             Ok(_) => "its trailer does not match its file name".to_owned(),

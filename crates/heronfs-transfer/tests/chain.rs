@@ -249,7 +249,7 @@ async fn block_that_does_not_match_its_hash_is_stored_nowhere() {
 #[tokio::test]
 async fn unauthorized_writer_is_denied() {
     let fixture = Fixture::start(3, &[]);
-    let user = fixture.cluster.admin.issue(Role::User, "helga").unwrap();
+    let user = fixture.cluster.admin.issue(Role::User, "analyst").unwrap();
     let (uploader, chunk) = (Uploader::new(Network::new(&user).unwrap()), build_chunk(0, 10));
     let expected = UploadError::Denied(chunk.chunk_id);
     assert_eq!(uploader.upload_chunk(&fixture.chain, chunk).await, Err(expected));

@@ -52,7 +52,7 @@ impl Group {
                 })?;
                 GroupResponse::Reserved
             }
-            GroupRequest::Found(record) => return self.found(context, token, identity, record),
+            GroupRequest::Found(record) => return self.found_group(context, token, identity, record),
             GroupRequest::GetStatus(_) => match self.get_configuration() {
                 Some(configuration) => GroupResponse::Status(GroupReport {
                     member_id: self.member_id,
@@ -76,7 +76,7 @@ impl Group {
 
     /// Stores the first state, whose voters are placeholders. An ordinary recovery then starts the
     /// first generation, so a repeated request is no more dangerous than an old disk.
-    fn found(
+    fn found_group(
         &mut self,
         context: &mut Context,
         token: ReplyToken,
@@ -110,7 +110,7 @@ impl Group {
             let voters = (1..).map(MemberId).zip(voters).collect();
             let configuration =
                 Configuration { position: GENESIS_POSITION, voters, ..Configuration::default() };
-            self.idle_store.found(&context.host.database, &genesis, configuration)?;
+            self.idle_store.write_genesis(&context.host.database, &genesis, configuration)?;
         }
         if self.is_inactive() {
             return Ok(Some(GroupResponse::NotMember));

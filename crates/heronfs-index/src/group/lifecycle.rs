@@ -61,7 +61,7 @@ impl Group {
             tracing::warn!(group = %self.id, "discarding index entries that a recovery did not keep");
             self.idle_store.clear(&context.host.database, None)?;
         }
-        self.idle_store.promise(&context.host.database, generation)?;
+        self.idle_store.record_promise(&context.host.database, generation)?;
         let instance = self.start_instance(context, configuration)?;
         instance.monitor.record_heard(context.now, sender.member_id);
         Ok(())
@@ -124,7 +124,7 @@ impl Group {
             leader.is_some_and(|leader| leader.peer_id != sender.contact.peer_id);
         if generation > self.store().record().promised && !is_confirmation && !has_other_leader {
             self.stop_instance(context);
-            self.idle_store.promise(&context.host.database, generation)?;
+            self.idle_store.record_promise(&context.host.database, generation)?;
             self.sealed_by = Some(sender.member_id);
             if sender.member_id != self.member_id {
                 self.get_recovery(context.now).defer_attempts(context.now);

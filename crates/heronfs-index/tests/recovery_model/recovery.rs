@@ -74,7 +74,7 @@ impl RecoveryModel {
                 if disk.log.is_some() && !disk.is_removed && disk.promised < generation {
                     successors.add("propose", state, |next| {
                         next.used_generations |= 1 << generation;
-                        seal(&mut next.peers[index], generation);
+                        seal_log(&mut next.peers[index], generation);
                         next.peers[index].proposal = Some(generation);
                         self.record_promise(next, index, index);
                     });
@@ -95,7 +95,7 @@ impl RecoveryModel {
                 {
                     successors.add("promise", state, |next| {
                         if self.defect != Some(Defect::NoSeal) {
-                            seal(&mut next.peers[other], generation);
+                            seal_log(&mut next.peers[other], generation);
                         }
                         self.record_promise(next, index, other);
                     });
@@ -162,7 +162,7 @@ impl RecoveryModel {
     }
 }
 
-fn seal(peer: &mut Peer, generation: u8) {
+fn seal_log(peer: &mut Peer, generation: u8) {
     (peer.term, peer.leadership, peer.proposal, peer.learner_in) = (None, None, None, None);
     peer.disk.promised = generation;
 }

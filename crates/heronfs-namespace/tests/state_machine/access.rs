@@ -72,11 +72,11 @@ fn duplicate_of_a_denied_write_stays_denied_after_a_grant() {
         mutations: vec![build_commit("file", Content::default())],
     };
     let operation = heronfs_namespace::Operation::Request {
-        identity: build_identity(Role::User, "helga"),
+        identity: build_identity(Role::User, "analyst"),
         request,
     };
     let denial = group.apply_operation(operation.clone());
-    group.apply_mutation(build_grant("helga", Access::Write)).unwrap();
+    group.apply_mutation(build_grant("analyst", Access::Write)).unwrap();
     assert_eq!(group.apply_operation(operation), denial);
     assert!(group.get_entry("file").is_err());
 }
@@ -101,12 +101,12 @@ fn root_group_assigns_one_uuid_to_a_name() {
         root.apply_mutation(build_creation(3)),
         Err(IndexError::AlreadyExists("/data".into()))
     );
-    root.apply_mutation(Mutation::Revoke { name: "helga".into() }).unwrap();
+    root.apply_mutation(Mutation::Revoke { name: "analyst".into() }).unwrap();
 
     root.identity = build_identity(Role::Peer, "fleet");
     assert_eq!(
         root.run_query(Query::ListRevocations),
-        Ok(Reply::Revocations(vec!["helga".into()]))
+        Ok(Reply::Revocations(vec!["analyst".into()]))
     );
     for mutation in [build_creation(4), Mutation::Revoke { name: "admin".into() }] {
         assert_eq!(root.apply_mutation(mutation), Err(IndexError::RoleDenied("fleet".into())));

@@ -140,11 +140,6 @@ impl Responder {
         let result = frame.and_then(|frame| self.link.queue_frame(frame));
         self.abandon_cause = result.err().map(|error| format!("response not sent: {error}"));
     }
-
-    /// Returns whether the caller's connection has closed, so that no response can reach it.
-    pub fn is_closed(&self) -> bool {
-        self.link.lock_state().failure.is_some()
-    }
 }
 
 impl Drop for Responder {

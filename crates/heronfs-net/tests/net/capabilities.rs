@@ -11,7 +11,7 @@ fn build_blob_id(sequence: u64) -> BlobId {
 fn capability_grants_only_its_blobs_access_and_key() {
     let cluster = Cluster::new();
     let (issuer, verifier) = (cluster.create_peer(), cluster.create_user("sharing-reader"));
-    let user = cluster.create_user("helga");
+    let user = cluster.create_user("analyst");
     let blob_ids = [7, 3, 4, 5].map(build_blob_id);
     let capability = issuer.issue_capability(user.identity(), &blob_ids, Access::Read);
     let verify = |remote: &Network, blob_id, access| {
@@ -22,17 +22,17 @@ fn capability_grants_only_its_blobs_access_and_key() {
         assert!(verify(&user, blob_id, Access::Write).is_err());
         assert!(verify(&user, BlobId { epoch: 1, ..blob_id }, Access::Read).is_err());
     }
-    let same_name = cluster.create_user("helga");
+    let same_name = cluster.create_user("analyst");
     let result = verify(&same_name, blob_ids[0], Access::Read);
     assert!(matches!(result, Err(CapabilityError::WrongKey)));
-    verifier.add_revocations(["helga".to_owned()]);
+    verifier.add_revocations(["analyst".to_owned()]);
     assert!(matches!(verify(&user, blob_ids[0], Access::Read), Err(CapabilityError::Revoked(_))));
 }
 
 #[test]
 fn capability_needs_a_valid_peer_as_its_signer() {
     let cluster = Cluster::new();
-    let (holder, user) = (cluster.create_peer(), cluster.create_user("helga"));
+    let (holder, user) = (cluster.create_peer(), cluster.create_user("analyst"));
     let blob_id = build_blob_id(1);
     let issue =
         |signer: &Network| signer.issue_capability(user.identity(), &[blob_id], Access::Write);

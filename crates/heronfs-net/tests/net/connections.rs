@@ -13,7 +13,7 @@ use crate::{ANY_PORT, Cluster, await_with_timeout, connect_pair};
 #[tokio::test]
 async fn both_ends_learn_identity_and_exchange_frames_with_payloads() {
     let cluster = Cluster::new();
-    let (peer, user) = (cluster.create_peer(), cluster.create_user("helga"));
+    let (peer, user) = (cluster.create_peer(), cluster.create_user("analyst"));
     let (client, server) = connect_pair(&user, &mut peer.listen(ANY_PORT).unwrap()).await;
     assert_eq!(client.remote_identity(), peer.identity());
     assert_eq!(server.remote_identity(), user.identity());
@@ -70,7 +70,7 @@ async fn oversized_frame_is_refused_at_both_ends() {
 #[tokio::test]
 async fn dial_checks_cluster_role_and_peer_id() {
     let cluster = Cluster::new();
-    let (peer, user) = (cluster.create_peer(), cluster.create_user("helga"));
+    let (peer, user) = (cluster.create_peer(), cluster.create_user("analyst"));
     let (peer_listener, user_listener) =
         (peer.listen(ANY_PORT).unwrap(), user.listen(ANY_PORT).unwrap());
     let (address, kind) = (peer_listener.local_address(), ConnectionKind::Control);
@@ -89,14 +89,14 @@ async fn dial_checks_cluster_role_and_peer_id() {
 #[tokio::test]
 async fn revocation_ends_open_connections_and_refuses_new_ones() {
     let cluster = Cluster::new();
-    let (peer, user) = (cluster.create_peer(), cluster.create_user("helga"));
+    let (peer, user) = (cluster.create_peer(), cluster.create_user("analyst"));
     let mut listener = peer.listen(ANY_PORT).unwrap();
     let (mut client, mut server) = connect_pair(&user, &mut listener).await;
     peer.add_revocations(["other".to_owned()]);
     client.write_frame(&1).await.unwrap();
     assert_eq!(server.read_frame::<i32>().await.unwrap(), 1);
 
-    peer.add_revocations(["helga".to_owned()]);
+    peer.add_revocations(["analyst".to_owned()]);
     client.write_frame(&2).await.unwrap();
     assert!(matches!(server.read_frame::<i32>().await, Err(FrameError::Rejected(_))));
     assert!(matches!(server.write_frame(&3).await, Err(FrameError::Rejected(_))));
@@ -112,7 +112,7 @@ async fn expired_credential_is_refused_with_the_cause() {
     let cluster = Cluster::new();
     let listener = cluster.create_peer().listen(ANY_PORT).unwrap();
     let credential =
-        cluster.admin.issue_with_validity(Role::User, "helga", Duration::ZERO).unwrap();
+        cluster.admin.issue_with_validity(Role::User, "analyst", Duration::ZERO).unwrap();
     // Certificate times have a resolution of one second.
     while credential.expires_at().elapsed().unwrap() <= Duration::from_secs(1) {
         tokio::time::sleep(Duration::from_millis(50)).await;
@@ -148,7 +148,7 @@ async fn garbage_and_silent_sockets_do_not_affect_other_connections() {
 async fn users_at_their_connection_limit_do_not_exclude_peers() {
     heronfs_net::prepare_descriptor_table();
     let cluster = Cluster::new();
-    let (peer, user) = (cluster.create_peer(), cluster.create_user("helga"));
+    let (peer, user) = (cluster.create_peer(), cluster.create_user("analyst"));
     let mut listener = peer.listen(ANY_PORT).unwrap();
     let mut accepted = Vec::new();
     for _ in 0..heronfs_net::MAX_CLIENT_CONNECTIONS {

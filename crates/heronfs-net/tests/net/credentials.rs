@@ -11,7 +11,7 @@ use crate::Cluster;
 fn saved_credential_is_private_and_keeps_identity_and_parameters() {
     let parameters = ClusterParameters { chunk_size: ChunkSize::MIN, target_copies: 4 };
     let cluster = create_cluster(parameters).unwrap();
-    let user = cluster.admin.issue(Role::User, "helga.brandt@lab").unwrap();
+    let user = cluster.admin.issue(Role::User, "imaging.analyst@lab").unwrap();
     let directory = tempfile::tempdir().unwrap();
     for credential in [&cluster.admin, &cluster.peer, &user] {
         let path = directory.path().join(credential.name());
@@ -68,7 +68,7 @@ fn only_the_authority_key_issues_credentials() {
     let cluster = Cluster::new();
     let second_admin = cluster.admin.issue(Role::Admin, "second").unwrap();
     for credential in [&cluster.fleet, &second_admin] {
-        let result = credential.issue(Role::User, "helga");
+        let result = credential.issue(Role::User, "analyst");
         assert!(matches!(result, Err(CredentialError::NoAuthorityKey)));
     }
     assert!(matches!(cluster.admin.derive_ephemeral_peer(), Err(CredentialError::NotFleet(_))));

@@ -116,7 +116,7 @@ async fn ring_message_overtakes_a_large_response() {
 async fn oversized_or_dropped_response_fails_only_its_call() {
     let cluster = Cluster::new();
     let mut peer = TestPeer::start(cluster.create_peer());
-    let (pool, _) = ControlPool::new(cluster.create_user("helga"));
+    let (pool, _) = ControlPool::new(cluster.create_user("analyst"));
     let surviving_call = spawn_call(&pool, peer.contact);
     let surviving_responder = peer.receive_request().await;
 
@@ -135,7 +135,7 @@ async fn oversized_or_dropped_response_fails_only_its_call() {
 async fn call_beyond_the_per_connection_limit_fails_at_once() {
     let cluster = Cluster::new();
     let mut peer = TestPeer::start(cluster.create_peer());
-    let (pool, _) = ControlPool::new(cluster.create_user("helga"));
+    let (pool, _) = ControlPool::new(cluster.create_user("analyst"));
     let (mut calls, mut responders) = (JoinSet::new(), Vec::new());
     for _ in 0..MAX_CALLS_PER_CONNECTION {
         calls.spawn(spawn_call(&pool, peer.contact));
@@ -177,8 +177,8 @@ async fn idle_connection_closes_without_a_hint() {
 async fn revoked_caller_is_rejected_with_the_cause() {
     let cluster = Cluster::new();
     let peer = TestPeer::start(cluster.create_peer());
-    peer.pool.network().add_revocations(["helga".to_owned()]);
-    let (pool, _) = ControlPool::new(cluster.create_user("helga"));
+    peer.pool.network().add_revocations(["analyst".to_owned()]);
+    let (pool, _) = ControlPool::new(cluster.create_user("analyst"));
     let result = spawn_call(&pool, peer.contact).await.unwrap();
     assert!(matches!(&result, Err(CallError::Rejected(cause)) if cause.contains("revoked")));
 }
@@ -187,7 +187,7 @@ async fn revoked_caller_is_rejected_with_the_cause() {
 async fn garbage_or_a_peer_message_from_a_user_closes_that_connection_only() {
     let cluster = Cluster::new();
     let mut peer = TestPeer::start(cluster.create_peer());
-    let user = cluster.create_user("helga");
+    let user = cluster.create_user("analyst");
     let (pool, _) = ControlPool::new(user.clone());
     let call = spawn_call(&pool, peer.contact);
     let responder = peer.receive_request().await;
@@ -211,7 +211,7 @@ async fn only_a_peer_may_send_a_message_above_the_user_limit() {
     let cluster = Cluster::new();
     let mut peer = TestPeer::start(cluster.create_peer());
     let request = Request::AddRevocations(vec![String::new(); heronfs_net::MAX_USER_MESSAGE_BYTES]);
-    let (user_pool, _) = ControlPool::new(cluster.create_user("helga"));
+    let (user_pool, _) = ControlPool::new(cluster.create_user("analyst"));
     let result = await_with_timeout(user_pool.call(peer.contact, request.clone())).await;
     assert!(matches!(result, Err(CallError::Lost(_))), "{result:?}");
 

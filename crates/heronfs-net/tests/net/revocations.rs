@@ -71,14 +71,14 @@ async fn revocation_spreads_along_neighbors_reaches_late_peers_and_survives_a_re
     let peers: Vec<_> = (0..20).map(start_peer).collect();
     peers.windows(2).for_each(|pair| pair[0].add_neighbor(&pair[1]));
     let admin = Network::new(&cluster.admin).unwrap();
-    request_revocation(admin, &peers[0], vec!["helga".to_owned()]).await;
-    wait_until(|| peers.iter().all(|peer| peer.network.is_revoked("helga"))).await;
+    request_revocation(admin, &peers[0], vec!["analyst".to_owned()]).await;
+    wait_until(|| peers.iter().all(|peer| peer.network.is_revoked("analyst"))).await;
 
     let late_peer = start_peer(20);
     late_peer.add_neighbor(&peers[5]);
     wait_until(|| directory.path().join("20/revocations").exists()).await;
     drop((peers, late_peer));
-    assert!(start_peer(20).network.is_revoked("helga"));
+    assert!(start_peer(20).network.is_revoked("analyst"));
 }
 
 #[tokio::test]
@@ -87,7 +87,7 @@ async fn users_invalid_names_and_too_many_names_revoke_nothing() {
     let directory = tempfile::tempdir().unwrap();
     let peer = ExchangingPeer::start(&cluster, directory.path());
     let response =
-        request_revocation(cluster.create_user("helga"), &peer, vec!["admin".into()]).await;
+        request_revocation(cluster.create_user("analyst"), &peer, vec!["admin".into()]).await;
     assert!(matches!(response, Response::Denied(_)));
     let too_many = (0..=heronfs_proto::index::MAX_REVOCATIONS).map(|index| index.to_string());
     for names in [vec!["a b".to_owned()], too_many.collect()] {
@@ -103,7 +103,7 @@ async fn follower_serves_only_after_it_has_the_list() {
     let cluster = Cluster::new();
     let directory = tempfile::tempdir().unwrap();
     let peer = ExchangingPeer::start(&cluster, directory.path());
-    peer.network.add_revocations(["helga".to_owned()]);
+    peer.network.add_revocations(["analyst".to_owned()]);
     let (pool, _) = ControlPool::new(cluster.create_user("reader"));
     let follower = RevocationFollower::start(pool.clone());
 
@@ -113,6 +113,6 @@ async fn follower_serves_only_after_it_has_the_list() {
 
     pool.preconnect(peer.contact);
     let mut is_revoked = false;
-    follower.run_while_current(async { is_revoked = pool.network().is_revoked("helga") }).await;
+    follower.run_while_current(async { is_revoked = pool.network().is_revoked("analyst") }).await;
     assert!(is_revoked);
 }

@@ -86,27 +86,27 @@ impl DataPlane {
     }
 
     /// Re-hashes a chunk from the disk, and withdraws it if it is corrupt or its file is missing.
-    pub(super) async fn verify_chunk(&self, priority: Priority, chunk_id: ChunkId) -> Verdict {
+    pub(super) async fn verify_chunk(&self, priority: Priority, chunk_id: ChunkId) -> VerifyOutcome {
         let verify = move |store: &Store| match store.verify_chunk(chunk_id) {
-            Ok(()) => Verdict::Intact,
+            Ok(()) => VerifyOutcome::Intact,
             Err(StoreError::NotFound(_)) if store.get_chunk_length(chunk_id).is_none() => {
-                Verdict::Unknown
+                VerifyOutcome::Unknown
             }
             // A shortage of descriptors or memory says nothing about the chunk.
             Err(StoreError::Io { cause, .. }) if !is_media_error(&cause) => {
                 tracing::warn!(%chunk_id, error = %cause, "cannot re-hash a chunk");
-                Verdict::Unknown
+                VerifyOutcome::Unknown
             }
             Err(error) => {
                 tracing::error!(%chunk_id, %error, "withdrawing a corrupt or missing chunk");
-                Verdict::Lost
+                VerifyOutcome::Lost
             }
         };
-        let verdict = self.disk.run_blocking(priority, verify).await;
-        if verdict == Verdict::Lost {
+        let outcome = self.disk.run_blocking(priority, verify).await;
+        if outcome == VerifyOutcome::Lost {
             self.core.send_input(PeerInput::ChunkLost(chunk_id)).await;
         }
-        verdict
+        outcome
     }
 
     pub(super) async fn verify_chunks(
@@ -117,7 +117,7 @@ impl DataPlane {
     ) {
         let mut intact = 0;
         for chunk_id in segment_id.list_chunks(chunks) {
-            if self.verify_chunk(Priority::Background, chunk_id).await == Verdict::Intact {
+            if self.verify_chunk(Priority::Background, chunk_id).await == VerifyOutcome::Intact {
                 intact |= chunk_id.bit();
             }
         }
@@ -139,7 +139,7 @@ impl DataPlane {
 
 /// The result of a re-hash.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub(super) enum Verdict {
+pub(super) enum VerifyOutcome {
     Intact,
     /// The chunk is corrupt, unreadable or missing, and has been withdrawn.
     Lost,

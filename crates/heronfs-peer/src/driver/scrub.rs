@@ -7,7 +7,7 @@ use heronfs_proto::ChunkId;
 use heronfs_proto::admin::ScrubProgress;
 use heronfs_store::Store;
 
-use super::data_plane::{DataPlane, Verdict};
+use super::data_plane::{DataPlane, VerifyOutcome};
 use super::disk::Priority;
 use super::state_file::StateWriter;
 use crate::PeerInput;
@@ -31,9 +31,9 @@ pub(super) async fn run_requested_scrub(plane: Arc<DataPlane>) {
     let mut progress = ScrubProgress { total_chunk_count, is_running: true, ..Default::default() };
     for chunk_id in chunk_ids {
         plane.core.send_input(PeerInput::ScrubProgress(progress)).await;
-        let verdict = plane.verify_chunk(Priority::Background, chunk_id).await;
+        let outcome = plane.verify_chunk(Priority::Background, chunk_id).await;
         progress.checked_chunk_count += 1;
-        progress.corrupt_chunk_count += u64::from(verdict == Verdict::Lost);
+        progress.corrupt_chunk_count += u64::from(outcome == VerifyOutcome::Lost);
     }
     let progress = ScrubProgress { is_running: false, is_finished: true, ..progress };
     tracing::info!(total_chunk_count, progress.corrupt_chunk_count, "scrub finished");

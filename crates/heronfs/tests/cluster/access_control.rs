@@ -57,7 +57,7 @@ fn create_foreign_admin(cluster: &TestCluster) {
 fn index_enforces_grants_and_roles() {
     let cluster = TestCluster::start(3);
     cluster.put(FILE, b"secret");
-    create_credential(&cluster, "user", "helga");
+    create_credential(&cluster, "user", "analyst");
     create_foreign_admin(&cluster);
     fs::copy(cluster.directory().join("credentials/peer.pem"), cluster.get_local_path("fleet.pem"))
         .unwrap();
@@ -67,22 +67,22 @@ fn index_enforces_grants_and_roles() {
         [&["put", "-", FILE], &["mkdir", "/data/new"], &["mv", FILE, "/data/new"], &["rm", FILE]];
 
     for arguments in reads.iter().chain(&writes) {
-        run_as(&cluster, "helga", arguments).expect_failure(DENIED, "permission denied");
+        run_as(&cluster, "analyst", arguments).expect_failure(DENIED, "permission denied");
         run_as(&cluster, "foreign/admin", arguments).expect_failure(DENIED, "another cluster");
     }
-    assert!(run_as(&cluster, "helga", &["volume", "list"]).expect_success().is_empty());
+    assert!(run_as(&cluster, "analyst", &["volume", "list"]).expect_success().is_empty());
 
-    grant_access(&cluster, "helga", "read");
-    assert_eq!(run_as(&cluster, "helga", &["cat", FILE]).expect_success(), b"secret");
+    grant_access(&cluster, "analyst", "read");
+    assert_eq!(run_as(&cluster, "analyst", &["cat", FILE]).expect_success(), b"secret");
     for arguments in writes {
-        run_as(&cluster, "helga", arguments).expect_failure(DENIED, "permission denied");
+        run_as(&cluster, "analyst", arguments).expect_failure(DENIED, "permission denied");
     }
 
-    grant_access(&cluster, "helga", "write");
-    run_as(&cluster, "helga", &["put", "-", FILE]).expect_success();
+    grant_access(&cluster, "analyst", "write");
+    run_as(&cluster, "analyst", &["put", "-", FILE]).expect_success();
     cluster.assert_content(FILE, b"input");
     let volume = cluster.run(&["volume", "list", "--json"]).expect_json();
-    assert_eq!(volume["grants"]["helga"], "write");
+    assert_eq!(volume["grants"]["analyst"], "write");
 
     let peer_address = cluster.peers()[0].address().to_string();
     let administration: [&[&str]; 8] = [
@@ -96,13 +96,13 @@ fn index_enforces_grants_and_roles() {
         &["retire", &peer_address],
     ];
     for arguments in administration {
-        for name in ["helga", "fleet"] {
+        for name in ["analyst", "fleet"] {
             run_as(&cluster, name, arguments).expect_failure(DENIED, "");
         }
     }
 
-    grant_access(&cluster, "helga", "none");
-    run_as(&cluster, "helga", &["cat", FILE]).expect_failure(DENIED, "permission denied");
+    grant_access(&cluster, "analyst", "none");
+    run_as(&cluster, "analyst", &["cat", FILE]).expect_failure(DENIED, "permission denied");
 }
 
 /// A `cat` whose output is not consumed, so that it keeps sharing the start of [`FILE`].
@@ -186,15 +186,15 @@ fn holders_and_sharing_readers_require_a_capability_and_follow_revocations() {
     let cluster = TestCluster::start(3);
     let entry = cluster.put(FILE, &generate_content("shared", 24 << 20));
     cluster.put("/data/other", b"other");
-    create_user(&cluster, "helga", "read");
-    create_credential(&cluster, "user", "stranger");
+    create_user(&cluster, "analyst", "read");
+    create_credential(&cluster, "user", "ungranted");
     create_foreign_admin(&cluster);
     let sharing_reader = SharingReader::start(&cluster);
     let sources = [cluster.peers()[1].address(), sharing_reader.address];
 
     let blob_id = entry["blobs"][0].as_str().unwrap().parse().unwrap();
     let client = BlockClient { runtime: tokio::runtime::Runtime::new().unwrap(), blob_id };
-    let capability = client.fetch_capability(&cluster, "helga", FILE);
+    let capability = client.fetch_capability(&cluster, "analyst", FILE);
     let expect_refusal = |name: &str, source, capability: &Capability, cause: &str| {
         let connection = client.connect(&load_credential(&cluster, name), source);
         let result =
@@ -204,27 +204,27 @@ fn holders_and_sharing_readers_require_a_capability_and_follow_revocations() {
             "{name}, {source}: {result:?}"
         );
     };
-    let other_capability = client.fetch_capability(&cluster, "helga", "/data/other");
+    let other_capability = client.fetch_capability(&cluster, "analyst", "/data/other");
     let mut open_connections = sources.map(|source| {
-        expect_refusal("stranger", source, &Capability::default(), "no capability");
-        expect_refusal("stranger", source, &capability, "another key");
-        expect_refusal("helga", source, &other_capability, "does not grant");
+        expect_refusal("ungranted", source, &Capability::default(), "no capability");
+        expect_refusal("ungranted", source, &capability, "another key");
+        expect_refusal("analyst", source, &other_capability, "does not grant");
         expect_refusal("foreign/admin", source, &capability, "another cluster");
-        let mut connection = client.connect(&load_credential(&cluster, "helga"), source).unwrap();
+        let mut connection = client.connect(&load_credential(&cluster, "analyst"), source).unwrap();
         client.read_block(&mut connection, &capability).unwrap();
         connection
     });
 
     let start = Instant::now();
-    cluster.run(&["credential", "revoke", "helga"]).expect_success();
+    cluster.run(&["credential", "revoke", "analyst"]).expect_success();
     for (connection, source) in open_connections.iter_mut().zip(sources) {
         wait_until(|| {
             client.read_block(connection, &capability).err().ok_or("still served".into())
         });
         println!("{source} refused the open connection after {:?}", start.elapsed());
-        expect_refusal("helga", source, &capability, "revoked");
+        expect_refusal("analyst", source, &capability, "revoked");
     }
-    run_as(&cluster, "helga", &["stat", FILE]).expect_failure(DENIED, "revoked");
+    run_as(&cluster, "analyst", &["stat", FILE]).expect_failure(DENIED, "revoked");
     assert!(start.elapsed() < REVOCATION_BOUND);
 }
 
@@ -232,11 +232,11 @@ fn holders_and_sharing_readers_require_a_capability_and_follow_revocations() {
 fn holder_refuses_an_upload_with_a_read_capability() {
     let cluster = TestCluster::start(3);
     let blob_id = cluster.put(FILE, b"original")["blobs"][0].as_str().unwrap().parse().unwrap();
-    create_user(&cluster, "helga", "read");
+    create_user(&cluster, "analyst", "read");
     let client = BlockClient { runtime: tokio::runtime::Runtime::new().unwrap(), blob_id };
-    let capability = client.fetch_capability(&cluster, "helga", FILE);
+    let capability = client.fetch_capability(&cluster, "analyst", FILE);
     let result = client.runtime.block_on(async {
-        let credential = load_credential(&cluster, "helga");
+        let credential = load_credential(&cluster, "analyst");
         let peers = Client::new(&credential, ClientConfig::new(cluster.seeds().to_vec())).unwrap();
         let holders = peers.look_up_swarm(heronfs_proto::RingKey(0)).await.unwrap();
         let chunk = heronfs_transfer::OutgoingChunk {
@@ -256,35 +256,35 @@ fn holder_refuses_an_upload_with_a_read_capability() {
 fn revocation_reaches_distant_and_returning_peers() {
     // More peers than the swarm to which the command sends the name.
     let cluster = TestCluster::start(24);
-    create_user(&cluster, "helga", "read");
+    create_user(&cluster, "analyst", "read");
     let returning_index = 23;
     cluster.kill_peers(&[returning_index]);
     let start = Instant::now();
-    cluster.run(&["credential", "revoke", "helga"]).expect_success();
+    cluster.run(&["credential", "revoke", "analyst"]).expect_success();
     cluster.peers()[returning_index].wipe().unwrap();
     cluster.restart_peers(&[returning_index]).unwrap();
     for peer in cluster.peers() {
         let arguments = ["status", "--peer", &peer.address().to_string()];
-        wait_until(|| match run_as(&cluster, "helga", &arguments).exit_code() {
+        wait_until(|| match run_as(&cluster, "analyst", &arguments).exit_code() {
             Some(DENIED) => Ok(()),
             exit_code => Err(format!("{arguments:?} exits with {exit_code:?}")),
         });
     }
     println!("every peer refused the credential after {:?}", start.elapsed());
     assert!(start.elapsed() < REVOCATION_BOUND);
-    assert_eq!(cluster.run(&["credential", "revoked"]).expect_success(), b"helga\n");
+    assert_eq!(cluster.run(&["credential", "revoked"]).expect_success(), b"analyst\n");
 }
 
 #[test]
 fn write_over_quota_is_refused_and_leaves_nothing() {
     let cluster = TestCluster::start(3);
-    create_user(&cluster, "helga", "write");
+    create_user(&cluster, "analyst", "write");
     cluster.run(&["volume", "quota", "data", "1MiB"]).expect_success();
     cluster.put(FILE, &generate_content("small", CHUNK_BYTES));
     let content = generate_content("large", 2 << 20);
     fs::write(cluster.get_local_path("large"), &content).unwrap();
 
-    run_as(&cluster, "helga", &["put", "large", "/data/new/large"]).expect_failure(DENIED, "quota");
+    run_as(&cluster, "analyst", &["put", "large", "/data/new/large"]).expect_failure(DENIED, "quota");
     // The length of a pipe is unknown, so its chunks are stored before the index can refuse them.
     cluster
         .run_with_input(&["put", "-", "/data/new/large"], &content)
@@ -299,7 +299,7 @@ fn write_over_quota_is_refused_and_leaves_nothing() {
     cluster.wait_for_copies(1, 3..=3);
 
     cluster.run(&["volume", "quota", "data", "none"]).expect_success();
-    run_as(&cluster, "helga", &["put", "large", "/data/new/large"]).expect_success();
+    run_as(&cluster, "analyst", &["put", "large", "/data/new/large"]).expect_success();
 }
 
 #[test]
@@ -307,7 +307,7 @@ fn fleet_rotation_keeps_peer_ids_and_data_and_excludes_the_old_credential() {
     let cluster = TestCluster::start(5);
     let content = generate_content("rotation", 4 * CHUNK_BYTES);
     cluster.put(FILE, &content);
-    create_user(&cluster, "helga", "read");
+    create_user(&cluster, "analyst", "read");
     cluster.run(&["credential", "revoke", "peer"]).expect_failure(2, "5 live peers");
     cluster.run(&["credential", "revoke", "admin"]).expect_failure(2, "cannot revoke itself");
 
@@ -321,12 +321,12 @@ fn fleet_rotation_keeps_peer_ids_and_data_and_excludes_the_old_credential() {
         peer.wait_for_exit();
         peer.start().unwrap();
         assert_eq!(cluster.get_status(index)["peer_id"], peer_id);
-        assert!(run_as(&cluster, "helga", &["cat", FILE]).expect_success() == content);
+        assert!(run_as(&cluster, "analyst", &["cat", FILE]).expect_success() == content);
     }
 
     cluster.run(&["credential", "revoke", "peer"]).expect_success();
     run_as(&cluster, "old", &["status"]).expect_failure(DENIED, "revoked");
-    assert!(run_as(&cluster, "helga", &["cat", FILE]).expect_success() == content);
+    assert!(run_as(&cluster, "analyst", &["cat", FILE]).expect_success() == content);
     let arguments = ["credential", "create", "--role", "peer", "--name", "peer", "--output", "x"];
     cluster.run(&arguments).expect_failure(2, "revoked");
 }
@@ -345,10 +345,10 @@ fn restored_backup_administers_the_cluster_and_never_founds_a_second_index() {
     fs::remove_file(cluster.get_local_path("restored/admin.pem.genesis")).unwrap();
     assert_eq!(run_restored(&["bootstrap", "--json"]).expect_json()["is_new"], false);
 
-    run_restored(&["credential", "create", "--role=user", "--name=helga", "--output=helga.pem"])
+    run_restored(&["credential", "create", "--role=user", "--name=analyst", "--output=analyst.pem"])
         .expect_success();
-    run_restored(&["volume", "grant", "data", "helga", "--access", "read"]).expect_success();
-    assert_eq!(run_as(&cluster, "helga", &["cat", FILE]).expect_success(), b"kept");
+    run_restored(&["volume", "grant", "data", "analyst", "--access", "read"]).expect_success();
+    assert_eq!(run_as(&cluster, "analyst", &["cat", FILE]).expect_success(), b"kept");
 }
 
 #[test]
@@ -365,13 +365,13 @@ fn credentials_are_created_offline_are_private_and_announce_their_expiry() {
     };
     create("a b").expect_failure(2, "credential name");
     create("peer").expect_failure(2, "reserved");
-    create("helga").expect_success();
-    create("helga").expect_failure(7, "already exists");
+    create("analyst").expect_success();
+    create("analyst").expect_failure(7, "already exists");
     for name in ["admin.pem", "peer.pem", "user.pem"] {
         let mode = fs::metadata(directory.path().join(name)).unwrap().permissions().mode();
         assert_eq!(mode & 0o777, 0o600, "{name}");
     }
     let shown = run(&["credential", "show", "--json", "--credential", "user.pem"]);
     assert!(shown.get_stderr().contains("in 29 days"), "{}", shown.get_stderr());
-    assert_eq!(shown.expect_json()["name"], "helga");
+    assert_eq!(shown.expect_json()["name"], "analyst");
 }

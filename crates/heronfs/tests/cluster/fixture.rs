@@ -5,13 +5,14 @@ use std::fs;
 use std::io::Write;
 use std::ops::{Deref, DerefMut};
 use std::path::{Path, PathBuf};
-use std::process::{Command, Output, Stdio};
+use std::process::{Child, Command, Output, Stdio};
 use std::thread;
 use std::time::{Duration, Instant};
 
 use heronfs_local::{ClusterOptions, LocalCluster};
 use heronfs_proto::{ChunkId, ChunkSize};
 use heronfs_workload::Content;
+use rustix::process::{Pid, Signal, kill_process};
 use serde_json::Value;
 use tempfile::TempDir;
 
@@ -181,6 +182,24 @@ pub fn run_command(command: &mut Command, input: &[u8]) -> Finished {
         child.wait_with_output().unwrap()
     });
     Finished { arguments: format!("{:?}", Vec::from_iter(command.get_args())), output }
+}
+
+/// A background process that does not outlive its test.
+pub struct KillOnDrop(pub Child);
+
+impl KillOnDrop {
+    /// Sends `signal`, waits for the process to exit, and returns its exit code.
+    pub fn stop_with(mut self, signal: Signal) -> Option<i32> {
+        kill_process(Pid::from_child(&self.0), signal).unwrap();
+        self.0.wait().unwrap().code()
+    }
+}
+
+impl Drop for KillOnDrop {
+    fn drop(&mut self) {
+        // It has usually exited already.
+        let _ = self.0.kill().and_then(|()| self.0.wait());
+    }
 }
 
 /// A command that has exited.

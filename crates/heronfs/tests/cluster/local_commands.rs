@@ -3,37 +3,20 @@
 use std::fs;
 use std::io::{BufRead, BufReader};
 use std::path::Path;
-use std::process::{Child, Command, Stdio};
+use std::process::{Command, Stdio};
 
-use rustix::process::{Pid, Signal, kill_process};
+use rustix::process::Signal;
 use tempfile::tempdir;
 
-use crate::fixture::{Finished, PROGRAM, build_bare_command, run_command, wait_until};
+use crate::fixture::{Finished, KillOnDrop, PROGRAM, build_bare_command, run_command, wait_until};
 
-/// A `heronfs` process that is killed if the test fails.
-struct Background(Child);
-
-impl Background {
-    /// Starts `heronfs dev` with `arguments`, and waits for its first line of output.
-    fn start_dev(directory: &Path, arguments: &[&str]) -> Self {
-        let mut command = build_bare_command(&[&["dev"], arguments].concat());
-        let mut dev = Self(command.current_dir(directory).stdout(Stdio::piped()).spawn().unwrap());
-        let line = BufReader::new(dev.0.stdout.as_mut().unwrap()).lines().next();
-        assert!(line.unwrap().unwrap().contains("ready"));
-        dev
-    }
-
-    fn stop(mut self, signal: Signal) -> Option<i32> {
-        kill_process(Pid::from_child(&self.0), signal).unwrap();
-        self.0.wait().unwrap().code()
-    }
-}
-
-impl Drop for Background {
-    fn drop(&mut self) {
-        // It has usually exited already.
-        let _ = self.0.kill().and_then(|()| self.0.wait());
-    }
+/// Starts `heronfs dev` with `arguments`, and waits for its first line of output.
+fn start_dev(directory: &Path, arguments: &[&str]) -> KillOnDrop {
+    let mut command = build_bare_command(&[&["dev"], arguments].concat());
+    let mut dev = KillOnDrop(command.current_dir(directory).stdout(Stdio::piped()).spawn().unwrap());
+    let line = BufReader::new(dev.0.stdout.as_mut().unwrap()).lines().next();
+    assert!(line.unwrap().unwrap().contains("ready"));
+    dev
 }
 
 fn run_script(directory: &Path, script: &str) -> Finished {
@@ -53,23 +36,23 @@ fn wait_for_exit(pid_path: &Path) {
 #[test]
 fn dev_reopens_its_directory_and_its_peers_end_with_it() {
     let directory = tempdir().unwrap();
-    let (directory, name) = (directory.path(), "Helga's cluster");
+    let (directory, name) = (directory.path(), "analyst's cluster");
     let run_client = |script: &str| run_script(directory, &format!(". \"./{name}/env\"; {script}"));
     let wait_for_peer_exits = || {
         (0..4).for_each(|index| wait_for_exit(&directory.join(format!("{name}/peers/{index}/pid"))))
     };
 
-    let dev = Background::start_dev(directory, &["--peers=4", "--directory", name]);
+    let dev = start_dev(directory, &["--peers=4", "--directory", name]);
     run_client("echo content | heronfs put - /data/file").expect_success();
     run_client(&format!("heronfs dev --directory \"{name}\"")).expect_failure(1, "is running");
-    assert_eq!(dev.stop(Signal::INT), Some(0));
+    assert_eq!(dev.stop_with(Signal::INT), Some(0));
     wait_for_peer_exits();
     assert!(!directory.join(name).join("env").exists());
 
-    let dev = Background::start_dev(directory, &["--directory", name]);
+    let dev = start_dev(directory, &["--directory", name]);
     assert_eq!(run_client("heronfs cat /data/file").expect_success(), b"content\n");
     assert!(!directory.join(name).join("peers/4").exists());
-    dev.stop(Signal::KILL);
+    dev.stop_with(Signal::KILL);
     wait_for_peer_exits();
 }
 
@@ -90,10 +73,10 @@ fn interrupted_demo_cleans_up() {
     let directory = tempdir().unwrap();
     let mut command = build_bare_command(&["demo", "--peers=5"]);
     let mut demo =
-        Background(command.env("TMPDIR", directory.path()).stderr(Stdio::piped()).spawn().unwrap());
+        KillOnDrop(command.env("TMPDIR", directory.path()).stderr(Stdio::piped()).spawn().unwrap());
     let mut lines = BufReader::new(demo.0.stderr.take().unwrap()).lines();
     assert!(lines.any(|line| line.unwrap().contains("quiet")));
-    assert_eq!(demo.stop(Signal::INT), Some(130));
+    assert_eq!(demo.stop_with(Signal::INT), Some(130));
     assert_eq!(fs::read_dir(directory.path()).unwrap().count(), 0);
 }
 
@@ -106,7 +89,7 @@ fn readme_transcript_is_reproduced() {
     let (commands, expected): (Vec<_>, Vec<_>) = lines.partition(|line| line.starts_with("$ "));
     assert!(!commands.is_empty() && !expected.is_empty());
     let directory = tempdir().unwrap();
-    let _dev = Background::start_dev(directory.path(), &[]);
+    let _dev = start_dev(directory.path(), &[]);
     let script = Vec::from_iter(commands.iter().map(|line| &line[2..])).join("\n");
     let actual = String::from_utf8(run_script(directory.path(), &script).expect_success()).unwrap();
     assert_eq!(Vec::from_iter(actual.lines()), expected);

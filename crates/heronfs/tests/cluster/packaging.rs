@@ -4,22 +4,13 @@ use std::fs;
 use std::io::{BufRead, BufReader, Read, Write};
 use std::net::TcpStream;
 use std::os::unix::net::UnixDatagram;
-use std::process::{Child, Stdio};
+use std::process::Stdio;
 use std::time::Duration;
 
-use crate::fixture::{build_bare_command, run_command};
+use crate::fixture::{KillOnDrop, build_bare_command, run_command};
 
 const CONFIGURATION: &str = include_str!("../../../../packaging/config.toml");
 const ALERT_RULES: &str = include_str!("../../../../packaging/prometheus-alerts.yml");
-
-struct KillOnDrop(Child);
-
-impl Drop for KillOnDrop {
-    fn drop(&mut self) {
-        let _ = self.0.kill();
-        let _ = self.0.wait();
-    }
-}
 
 #[test]
 fn peer_accepts_every_example_key_notifies_systemd_and_exports_the_alerted_metrics() {
