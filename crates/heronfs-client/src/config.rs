@@ -23,7 +23,7 @@ pub struct ClientConfig {
     pub seeds: Vec<SocketAddr>,
     /// The zone of this host; empty if it has none.
     pub zone: String,
-    /// The directory for the spool files of a mount.
+    /// The directory for the spool files of a mount. Blocks are cached in memory only.
     pub cache_directory: Option<PathBuf>,
     /// Whether reads share blocks.
     pub sharing: Sharing,

@@ -31,3 +31,60 @@ pub fn print_completions(CompletionArguments { shell }: CompletionArguments) -> 
 pub fn write_man_pages(arguments: ManPageArguments) -> anyhow::Result<()> {
     Ok(clap_mangen::generate_to(CommandLine::command(), arguments.output_directory)?)
 }
+
+#[cfg(test)]
+mod tests {
+    use std::collections::BTreeSet;
+
+    use clap::Command;
+
+    use super::*;
+
+    const REFERENCE: &str = include_str!("../../../../docs/cli.md");
+
+    /// Returns the visible commands below `command` that have no subcommands, with their full names.
+    fn list_leaf_commands<'a>(command: &'a Command, prefix: &str) -> Vec<(String, &'a Command)> {
+        let visible = command.get_subcommands().filter(|command| !command.is_hide_set());
+        let list_leaves = |command: &'a Command| {
+            let name = format!("{prefix}{}", command.get_name());
+            if command.has_subcommands() {
+                list_leaf_commands(command, &format!("{name} "))
+            } else {
+                vec![(name, command)]
+            }
+        };
+        visible.flat_map(list_leaves).collect()
+    }
+
+    /// Returns the first code span of each row of the tables whose header starts with `header`.
+    fn list_row_heads(header: &str) -> impl Iterator<Item = &'static str> {
+        let tables = REFERENCE.split("\n\n").filter(move |table| table.starts_with(header));
+        tables.flat_map(|table| table.lines().filter_map(|row| row.split('`').nth(1)))
+    }
+
+    #[test]
+    fn reference_lists_exactly_the_commands_and_their_options() {
+        let root = CommandLine::command();
+        let mut synopses = Vec::from_iter(list_row_heads("| command | effect |"));
+        // The header of the table of peer keys has a code span too.
+        let peer_keys = list_row_heads("| key in `[peer]`").skip(1);
+        let peer_synopsis = peer_keys.fold("peer".to_owned(), |text, key| text + " --" + key);
+        synopses.push(&peer_synopsis);
+
+        for (name, command) in list_leaf_commands(&root, "") {
+            let is_synopsis = |text: &mut &str| format!("{text} ").starts_with(&format!("{name} "));
+            let rows = Vec::from_iter(synopses.extract_if(.., is_synopsis));
+            assert!(!rows.is_empty(), "docs/cli.md has no row for `{name}`");
+            let words = rows.iter().flat_map(|row| row.split([' ', '[', ']']));
+            let mut documented = BTreeSet::from_iter(words.filter(|word| word.starts_with('-')));
+            for option in command.get_arguments().filter(|argument| !argument.is_positional()) {
+                let long = option.get_long().map(|long| format!("--{long}"));
+                let forms = long.into_iter().chain(option.get_short().map(|short| format!("-{short}")));
+                let listed_count = forms.filter(|form| documented.remove(form.as_str())).count();
+                assert!(listed_count > 0, "docs/cli.md omits `{name} {}`", option.get_id());
+            }
+            assert!(documented.is_empty(), "`{name}` has no options {documented:?}");
+        }
+        assert!(synopses.is_empty(), "docs/cli.md lists unknown commands: {synopses:?}");
+    }
+}
