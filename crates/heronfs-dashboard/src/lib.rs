@@ -10,10 +10,11 @@ mod volumes;
 
 use std::io;
 use std::net::SocketAddr;
-use std::sync::{Arc, Mutex, MutexGuard};
+use std::sync::Arc;
 use std::time::{Duration, SystemTime};
 
 use heronfs_client::Client;
+use parking_lot::Mutex;
 use serde::Serialize;
 use tokio::net::TcpListener;
 use tokio::time::{Instant, sleep};
@@ -53,14 +54,7 @@ impl<Report> Survey<Report> {
     }
 }
 
-#[derive(Clone, Default)]
-struct SharedState(Arc<Mutex<ClusterState>>);
-
-impl SharedState {
-    fn lock(&self) -> MutexGuard<'_, ClusterState> {
-        self.0.lock().expect("no holder of the lock panics")
-    }
-}
+type SharedState = Arc<Mutex<ClusterState>>;
 
 /// A bound dashboard that is not yet serving.
 pub struct Dashboard {

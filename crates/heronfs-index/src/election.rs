@@ -15,7 +15,6 @@ use crate::context::Context;
 use crate::leader::HEARTBEAT_INTERVAL;
 use crate::node::Node;
 
-
 /// A heartbeat is overdue after this long.
 const HEARTBEAT_TIMEOUT: Duration = HEARTBEAT_INTERVAL.saturating_add(Duration::from_millis(500));
 /// The silence after which a follower pings the leader, and the interval between pings.

@@ -145,7 +145,11 @@ impl Store {
     }
 
     /// Raises the seal to `generation`, durably.
-    pub(crate) fn record_promise(&mut self, database: &Database, generation: Generation) -> StorageResult {
+    pub(crate) fn record_promise(
+        &mut self,
+        database: &Database,
+        generation: Generation,
+    ) -> StorageResult {
         if generation <= self.record.promised {
             return Ok(());
         }

@@ -4,11 +4,11 @@ use std::fs::{self, File};
 use std::net::{SocketAddr, TcpStream};
 use std::path::{Path, PathBuf};
 use std::process::{Child, Command, ExitStatus, Stdio};
-use std::sync::{Mutex, MutexGuard, PoisonError};
 use std::thread;
 use std::time::{Duration, Instant};
 
 use heronfs_store::StoredChunk;
+use parking_lot::Mutex;
 use rustix::process::{Pid, Signal, kill_process};
 
 use crate::LocalError;
@@ -62,7 +62,7 @@ impl LocalPeer {
 
     /// Returns the process ID if the peer is running or paused. Reaps it if it has exited.
     pub fn get_process_id(&self) -> Option<u32> {
-        let child = &mut self.lock_process().child;
+        let child = &mut self.process.lock().child;
         child.take_if(|child| !matches!(child.try_wait(), Ok(None)));
         child.as_ref().map(Child::id)
     }
@@ -74,7 +74,7 @@ impl LocalPeer {
 
     /// Returns whether the peer is running and not paused.
     pub fn is_live(&self) -> bool {
-        self.is_running() && !self.lock_process().is_paused
+        self.is_running() && !self.process.lock().is_paused
     }
 
     /// Starts the peer unless it is running, and waits until it listens.
@@ -102,19 +102,19 @@ impl LocalPeer {
 
     /// Waits for the exit. Returns `None` if the peer was not running.
     pub fn wait_for_exit(&self) -> Option<ExitStatus> {
-        self.lock_process().child.take()?.wait().ok()
+        self.process.lock().child.take()?.wait().ok()
     }
 
     /// Sends SIGSTOP. The peer's connections stay open and silent, as after a power-off.
     pub fn pause(&self) {
         self.send_signal(Signal::STOP);
-        self.lock_process().is_paused = true;
+        self.process.lock().is_paused = true;
     }
 
     /// Sends SIGCONT.
     pub fn resume(&self) {
         self.send_signal(Signal::CONT);
-        self.lock_process().is_paused = false;
+        self.process.lock().is_paused = false;
     }
 
     /// Kills the peer and removes everything in its data directory except its identity.
@@ -143,7 +143,7 @@ impl LocalPeer {
         fs::create_dir_all(&self.directory).with_context("create", &self.directory)?;
         let log_path = self.log_path();
         let log = File::options().create(true).append(true).open(&log_path);
-        let Process { command, child, is_paused } = &mut *self.lock_process();
+        let Process { command, child, is_paused } = &mut *self.process.lock();
         *is_paused = false;
         let result = command.stderr(log.with_context("open", &log_path)?).spawn();
         // This closes the log, so that a large cluster holds no descriptor per peer.
@@ -169,13 +169,9 @@ impl LocalPeer {
     }
 
     pub(crate) fn send_signal(&self, signal: Signal) {
-        if let Some(child) = &self.lock_process().child {
+        if let Some(child) = &self.process.lock().child {
             // A signal to an unreaped child cannot fail.
             let _ = kill_process(Pid::from_child(child), signal);
         }
-    }
-
-    fn lock_process(&self) -> MutexGuard<'_, Process> {
-        self.process.lock().unwrap_or_else(PoisonError::into_inner)
     }
 }

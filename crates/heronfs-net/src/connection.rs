@@ -3,12 +3,13 @@
 use std::io::{self, IoSlice};
 use std::net::SocketAddr;
 use std::pin::Pin;
-use std::sync::{Arc, Mutex, MutexGuard};
+use std::sync::Arc;
 use std::task::{Context, Poll};
 
 use bytes::{Buf, BufMut};
 use heronfs_proto::Identity;
 use heronfs_proto::codec::{self, DecodeError, PROTOCOL_VERSION};
+use parking_lot::Mutex;
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 use socket2::SockRef;
@@ -97,10 +98,6 @@ struct SharedStream {
     permit: Option<OwnedSemaphorePermit>,
 }
 
-fn lock_stream(shared: &Mutex<SharedStream>) -> MutexGuard<'_, SharedStream> {
-    shared.lock().expect("no holder of the lock panics")
-}
-
 /// A mutually authenticated TLS connection. Its I/O fails once the remote credential is revoked.
 pub struct Connection {
     kind: ConnectionKind,
@@ -155,7 +152,7 @@ impl Connection {
     }
 
     pub(crate) fn attach_permit(&mut self, permit: OwnedSemaphorePermit) {
-        lock_stream(&self.writer.shared).permit = Some(permit);
+        self.writer.shared.lock().permit = Some(permit);
     }
 
     /// Returns the negotiated protocol.
@@ -181,7 +178,7 @@ impl Connection {
     /// Moves the socket to the I/O driver of the current runtime. A task on another runtime than
     /// the listener's calls this first.
     pub fn reregister(&mut self) -> io::Result<()> {
-        let mut shared = lock_stream(&self.writer.shared);
+        let mut shared = self.writer.shared.lock();
         let socket = &mut shared.stream.get_mut().0.socket;
         *socket = TcpStream::from_std(SockRef::from(&*socket).try_clone()?.into())?;
         Ok(())
@@ -230,7 +227,7 @@ impl ConnectionReader {
         while let missing_bytes @ 1.. = length.saturating_sub(self.partial_frame.len()) {
             let mut output = (&mut self.partial_frame).limit(missing_bytes);
             let read_bytes = std::future::poll_fn(|context| {
-                let mut shared = lock_stream(&self.shared);
+                let mut shared = self.shared.lock();
                 shared.revocation_check.verify_remote()?;
                 tokio_util::io::poll_read_buf(Pin::new(&mut shared.stream), context, &mut output)
             });
@@ -290,7 +287,7 @@ impl ConnectionWriter {
 
     /// Calls `function` with the TCP socket, to get or set options.
     pub fn with_socket<R>(&self, function: impl FnOnce(SockRef<'_>) -> R) -> R {
-        function(SockRef::from(&lock_stream(&self.shared).stream.get_ref().0.socket))
+        function(SockRef::from(&self.shared.lock().stream.get_ref().0.socket))
     }
 }
 
@@ -300,7 +297,7 @@ impl AsyncRead for ConnectionReader {
         context: &mut Context<'_>,
         output: &mut ReadBuf<'_>,
     ) -> Poll<io::Result<()>> {
-        let mut shared = lock_stream(&self.shared);
+        let mut shared = self.shared.lock();
         shared.revocation_check.verify_remote()?;
         Pin::new(&mut shared.stream).poll_read(context, output)
     }
@@ -320,7 +317,7 @@ impl AsyncWrite for ConnectionWriter {
         context: &mut Context<'_>,
         slices: &[IoSlice<'_>],
     ) -> Poll<io::Result<usize>> {
-        let mut shared = lock_stream(&self.shared);
+        let mut shared = self.shared.lock();
         shared.revocation_check.verify_remote()?;
         Pin::new(&mut shared.stream).poll_write_vectored(context, slices)
     }
@@ -330,11 +327,11 @@ impl AsyncWrite for ConnectionWriter {
     }
 
     fn poll_flush(self: Pin<&mut Self>, context: &mut Context<'_>) -> Poll<io::Result<()>> {
-        Pin::new(&mut lock_stream(&self.shared).stream).poll_flush(context)
+        Pin::new(&mut self.shared.lock().stream).poll_flush(context)
     }
 
     fn poll_shutdown(self: Pin<&mut Self>, context: &mut Context<'_>) -> Poll<io::Result<()>> {
-        Pin::new(&mut lock_stream(&self.shared).stream).poll_shutdown(context)
+        Pin::new(&mut self.shared.lock().stream).poll_shutdown(context)
     }
 }
 

@@ -6,12 +6,13 @@ mod wire;
 
 use std::collections::BTreeMap;
 use std::net::SocketAddr;
+use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
-use std::sync::{Arc, Mutex, MutexGuard};
 use std::time::Duration;
 
 use heronfs_proto::control::{CallError, PeerMessage, Request, Response, Target};
 use heronfs_proto::{Contact, Identity, Role};
+use parking_lot::{Mutex, MutexGuard};
 use tokio::runtime::Handle;
 use tokio::sync::{Semaphore, mpsc};
 use tokio_util::sync::{CancellationToken, DropGuard};
@@ -113,8 +114,7 @@ impl ControlPool {
     /// Sets the address at which others reach this peer, so that they reuse the connections that
     /// it dials. A peer calls this before its first message, and when its address changes.
     pub fn set_advertised_address(&self, address: SocketAddr) {
-        *self.state.advertised_address.lock().expect("no holder of the lock panics") =
-            Some(address);
+        *self.state.advertised_address.lock() = Some(address);
     }
 
     /// Serves an accepted connection of kind `Control`.
@@ -173,7 +173,7 @@ impl ControlPool {
             return link.clone();
         }
         let link = Link::new(true);
-        let address = *self.state.advertised_address.lock().expect("no holder of the lock panics");
+        let address = *self.state.advertised_address.lock();
         if let Some(advertised_address) = address {
             (Frame::Hello { advertised_address }.encode())
                 .and_then(|frame| link.queue_frame(frame))
@@ -198,7 +198,7 @@ impl ControlPool {
 
 impl PoolState {
     fn lock_links(&self) -> MutexGuard<'_, BTreeMap<Target, Arc<Link>>> {
-        self.links.lock().expect("no holder of the lock panics")
+        self.links.lock()
     }
 
     fn get_memory_budget(&self, role: Role) -> Arc<Semaphore> {

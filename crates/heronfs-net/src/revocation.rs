@@ -2,9 +2,10 @@
 
 use std::collections::BTreeSet;
 use std::io;
+use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering};
-use std::sync::{Arc, RwLock};
 
+use parking_lot::RwLock;
 use rustls::CertificateError;
 
 /// A set that only grows, so lists from different sources merge in any order.
@@ -18,17 +19,17 @@ pub(crate) struct RevocationList {
 impl RevocationList {
     /// Adds `new_names`. Returns whether the set grew.
     pub fn extend(&self, new_names: impl IntoIterator<Item = String>) -> bool {
-        let mut names = self.names.write().expect("no holder of the lock panics");
+        let mut names = self.names.write();
         names.extend(new_names);
         self.name_count.swap(names.len(), Ordering::Release) != names.len()
     }
 
     pub fn contains(&self, name: &str) -> bool {
-        self.names.read().expect("no holder of the lock panics").contains(name)
+        self.names.read().contains(name)
     }
 
     pub fn list_names(&self) -> Vec<String> {
-        self.names.read().expect("no holder of the lock panics").iter().cloned().collect()
+        self.names.read().iter().cloned().collect()
     }
 }
 

@@ -1,9 +1,10 @@
 //! Turns a certificate chain into a verified [`Identity`].
 
 use std::collections::HashSet;
-use std::sync::{Arc, Mutex};
+use std::sync::Arc;
 
 use heronfs_proto::{Identity, PeerId, Role};
+use parking_lot::Mutex;
 use rustls::CertificateError;
 use rustls::pki_types::{
     AlgorithmIdentifier, CertificateDer, InvalidSignature, SignatureVerificationAlgorithm,
@@ -119,12 +120,11 @@ impl SignatureVerificationAlgorithm for CachingEd25519 {
             hasher.update(&(part.len() as u64).to_le_bytes()).update(part);
         }
         let digest = hasher.finalize();
-        let lock_digests = || self.valid_digests.lock().expect("no holder of the lock panics");
-        if lock_digests().contains(&digest) {
+        if self.valid_digests.lock().contains(&digest) {
             return Ok(());
         }
         ED25519.verify_signature(public_key, message, signature)?;
-        let mut valid_digests = lock_digests();
+        let mut valid_digests = self.valid_digests.lock();
         if valid_digests.len() >= MAX_CACHED_SIGNATURES {
             valid_digests.clear();
         }

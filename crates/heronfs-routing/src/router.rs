@@ -2,11 +2,12 @@
 
 use std::collections::BTreeMap;
 use std::net::SocketAddr;
-use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
+use std::sync::Arc;
 use std::time::Duration;
 
 use heronfs_proto::control::Target;
 use heronfs_proto::{BootTime, Contact, PeerId, RingKey};
+use parking_lot::{Mutex, MutexGuard};
 
 use crate::CallId;
 
@@ -78,7 +79,7 @@ impl Router {
     }
 
     fn lock_state(&self) -> MutexGuard<'_, State> {
-        self.0.lock().unwrap_or_else(PoisonError::into_inner)
+        self.0.lock()
     }
 
     /// Returns the seeds.

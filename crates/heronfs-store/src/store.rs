@@ -3,11 +3,12 @@
 use std::collections::BTreeMap;
 use std::fs::{File, TryLockError};
 use std::path::{Path, PathBuf};
+use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
-use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
 
 use heronfs_proto::codec::encode_record;
 use heronfs_proto::{ChunkBitmap, ChunkId, ChunkSize, Hash, SegmentId};
+use parking_lot::Mutex;
 
 use crate::chunk_file::Trailer;
 use crate::error::IoContext;
@@ -72,10 +73,6 @@ pub(crate) fn get_footprint(length: u32) -> u64 {
         .next_multiple_of(ALLOCATION_UNIT_BYTES)
 }
 
-fn lock<T>(mutex: &Mutex<T>) -> MutexGuard<'_, T> {
-    mutex.lock().unwrap_or_else(PoisonError::into_inner)
-}
-
 fn lock_directory(path: &Path) -> Result<File, StoreError> {
     let directory = File::open(path).with_context("open", path)?;
     match directory.try_lock() {
@@ -124,7 +121,7 @@ impl Store {
     /// Returns the durable chunks of each segment, from memory.
     pub fn get_inventory(&self) -> BTreeMap<SegmentId, ChunkBitmap> {
         let mut bitmaps = BTreeMap::new();
-        for chunk_id in lock(&self.0.inventory).keys() {
+        for chunk_id in self.0.inventory.lock().keys() {
             *bitmaps.entry(chunk_id.segment_id()).or_default() |= chunk_id.bit();
         }
         bitmaps
@@ -132,7 +129,7 @@ impl Store {
 
     /// Returns the length of `chunk_id` if it is durable, from memory.
     pub fn get_chunk_length(&self, chunk_id: ChunkId) -> Option<u32> {
-        lock(&self.0.inventory).get(&chunk_id).copied()
+        self.0.inventory.lock().get(&chunk_id).copied()
     }
 
     /// Makes chunks leave at least `reserve_bytes` of the file system free for other users.
@@ -151,7 +148,7 @@ impl Store {
                 .saturating_sub(RESERVED_FREE_BYTES.min(total_bytes / 20).max(reserve_bytes))
         });
         Usage {
-            chunk_count: lock(&self.0.inventory).len() as u64,
+            chunk_count: self.0.inventory.lock().len() as u64,
             used_bytes,
             capacity_bytes: used_bytes.saturating_add(free_bytes).min(self.get_capacity_limit()),
         }
@@ -194,8 +191,8 @@ impl Store {
     /// Deletes a chunk, and returns whether it was stored. It leaves the inventory even if the
     /// unlink fails. A power failure can undo the deletion, which only adds a copy.
     pub fn delete_chunk(&self, chunk_id: ChunkId) -> Result<bool, StoreError> {
-        let _guard = lock(&self.0.mutation_lock);
-        let Some(length) = lock(&self.0.inventory).remove(&chunk_id) else { return Ok(false) };
+        let _guard = self.0.mutation_lock.lock();
+        let Some(length) = self.0.inventory.lock().remove(&chunk_id) else { return Ok(false) };
         self.release_space(get_footprint(length));
         remove_optional_file(&self.get_chunk_path(chunk_id, length))?;
         Ok(true)
@@ -203,7 +200,7 @@ impl Store {
 
     /// Reads the metadata of every segment. After a crash or corruption it can be an earlier state.
     pub fn load_segment_metadata(&self) -> Result<BTreeMap<SegmentId, Vec<u8>>, StoreError> {
-        lock(&self.0.metadata_log).load()
+        self.0.metadata_log.lock().load()
     }
 
     /// Sets the metadata of a segment, or removes it if `value` is `None`. The update survives a
@@ -214,12 +211,12 @@ impl Store {
         segment_id: SegmentId,
         value: Option<&[u8]>,
     ) -> Result<(), StoreError> {
-        lock(&self.0.metadata_log).append(segment_id, value)
+        self.0.metadata_log.lock().append(segment_id, value)
     }
 
     /// Makes all earlier metadata updates durable.
     pub fn sync_segment_metadata(&self) -> Result<(), StoreError> {
-        lock(&self.0.metadata_log).sync()
+        self.0.metadata_log.lock().sync()
     }
 
     pub(crate) fn get_chunk_path(&self, chunk_id: ChunkId, length: u32) -> PathBuf {
@@ -241,13 +238,13 @@ impl Store {
     /// Fsyncs the directory entry of a renamed chunk file, then adds the chunk to the inventory.
     pub(crate) fn publish_chunk(&self, chunk_id: ChunkId, length: u32) -> Result<(), StoreError> {
         sync_directory(&self.0.chunk_directory)?;
-        let _guard = lock(&self.0.mutation_lock);
+        let _guard = self.0.mutation_lock.lock();
         // The deletion of an earlier copy may have removed the file since the rename.
         if !self.get_chunk_path(chunk_id, length).exists() {
             return Err(StoreError::NotFound(chunk_id));
         }
         self.0.used_bytes.fetch_add(get_footprint(length), Ordering::Relaxed);
-        let Some(old_length) = lock(&self.0.inventory).insert(chunk_id, length) else {
+        let Some(old_length) = self.0.inventory.lock().insert(chunk_id, length) else {
             return Ok(());
         };
         self.release_space(get_footprint(old_length));

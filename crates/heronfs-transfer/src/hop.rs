@@ -2,7 +2,7 @@
 
 use std::collections::{BTreeMap, HashMap};
 use std::io::{self, IoSlice};
-use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
+use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
@@ -11,6 +11,7 @@ use heronfs_proto::transfer::{
     ChunkHeader, HolderEvent, MAX_CHAIN_LENGTH, StreamId, TransferMode, UploadFrame, UploadReply,
 };
 use heronfs_proto::{BootTime, Contact, PeerId};
+use parking_lot::Mutex;
 use tokio::io::AsyncWriteExt;
 use tokio::sync::{Notify, mpsc};
 use tokio::time::{Instant, MissedTickBehavior};
@@ -28,10 +29,6 @@ const IDLE_TIMEOUT: Duration = Duration::from_secs(5);
 const BLOCKS_PER_WRITE: usize = 4;
 /// Each holder of a chain causes at most three events: received, stored and failed.
 const EVENT_QUEUE_LENGTH: usize = 4 * (MAX_CHAIN_LENGTH + 1);
-
-pub(crate) fn lock<T>(mutex: &Mutex<T>) -> MutexGuard<'_, T> {
-    mutex.lock().unwrap_or_else(PoisonError::into_inner)
-}
 
 /// The next holder closed the connection or stopped responding.
 #[derive(Debug)]
@@ -82,7 +79,7 @@ impl HopPool {
 
     /// Returns the last time at which any holder reported a part of a chunk.
     pub(crate) fn get_last_progress(&self) -> BootTime {
-        *lock(&self.last_progress)
+        *self.last_progress.lock()
     }
 
     /// Opens a stream to `holder`, connecting if necessary. Fails at once while it is stalled.
@@ -91,9 +88,9 @@ impl HopPool {
         holder: Contact,
         header: ChunkHeader,
     ) -> Result<(HopStream, HopEvents), HopFailed> {
-        let mut hops = lock(&self.hops);
+        let mut hops = self.hops.lock();
         let hop = hops.entry(holder).or_insert_with(|| self.spawn_hop(holder));
-        let mut state = lock(&hop.state);
+        let mut state = hop.state.lock();
         if state.is_stalled {
             return Err(HopFailed);
         }
@@ -131,11 +128,11 @@ impl HopPool {
             biased;
             Err(error) = self.exchange_frames(holder, &hop) => {
                 tracing::debug!(holder = %holder.address, %error, "upload connection failed");
-                lock(&self.hops).remove(&holder);
+                self.hops.lock().remove(&holder);
             }
             () = self.monitor_hop(holder, &hop) => {}
         }
-        lock(&hop.state).streams.clear();
+        hop.state.lock().streams.clear();
     }
 
     async fn exchange_frames(&self, holder: Contact, hop: &Hop) -> io::Result<()> {
@@ -143,7 +140,7 @@ impl HopPool {
         let connecting = self.network.connect(holder.into(), ConnectionKind::Transfer);
         let (reader, writer) = connecting.await.map_err(io::Error::other)?.into_split();
         {
-            let mut state = lock(&hop.state);
+            let mut state = hop.state.lock();
             state.handshake_duration = start.elapsed().min(STALL_TIMEOUT);
             state.record_reply();
         }
@@ -157,8 +154,8 @@ impl HopPool {
         interval.set_missed_tick_behavior(MissedTickBehavior::Delay);
         loop {
             interval.tick().await;
-            let mut hops = lock(&self.hops);
-            let mut state = lock(&hop.state);
+            let mut hops = self.hops.lock();
+            let mut state = hop.state.lock();
             let silence = state.last_activity.elapsed();
             let is_idle = state.streams.is_empty() && silence > IDLE_TIMEOUT;
             if is_idle || (state.is_stalled && silence > DEAD_TIMEOUT) {
@@ -205,12 +202,12 @@ impl Hop {
     ) -> io::Result<()> {
         loop {
             let reply = reader.read_frame().await?;
-            let mut state = lock(&self.state);
+            let mut state = self.state.lock();
             state.record_reply();
             let (sender, event) = match reply {
                 UploadReply::Heartbeat => continue,
                 UploadReply::Progress => {
-                    *lock(last_progress) = BootTime::now();
+                    *last_progress.lock() = BootTime::now();
                     continue;
                 }
                 UploadReply::Event(id, event) => (state.streams.get(&id).cloned(), Some(event)),
@@ -227,7 +224,7 @@ impl Hop {
     async fn write_frames(&self, mut writer: ConnectionWriter) -> io::Result<()> {
         writer.write_frame(&TransferMode::Upload).await?;
         loop {
-            let pieces = lock(&self.state).take_frames()?;
+            let pieces = self.state.lock().take_frames()?;
             if pieces.is_empty() {
                 writer.flush().await?;
                 self.has_frames.notified().await;
@@ -247,12 +244,12 @@ impl Hop {
 
 impl HopStream {
     pub(crate) fn send_block(&self, index: usize, block: Bytes) {
-        lock(&self.hop.state).blocks.insert((self.stream_id, index), block);
+        self.hop.state.lock().blocks.insert((self.stream_id, index), block);
         self.hop.has_frames.notify_one();
     }
 
     pub(crate) fn send_bypass(&self, peer_id: PeerId) {
-        lock(&self.hop.state).control_frames.push(UploadFrame::Bypass(self.stream_id, peer_id));
+        self.hop.state.lock().control_frames.push(UploadFrame::Bypass(self.stream_id, peer_id));
         self.hop.has_frames.notify_one();
     }
 
@@ -264,7 +261,7 @@ impl HopStream {
 
 impl Drop for HopStream {
     fn drop(&mut self) {
-        let mut state = lock(&self.hop.state);
+        let mut state = self.hop.state.lock();
         state.streams.remove(&self.stream_id);
         let own_blocks = (self.stream_id, 0)..(self.stream_id, usize::MAX);
         state.blocks.extract_if(own_blocks, |_, _| true).for_each(drop);

@@ -19,7 +19,7 @@ use tokio_util::sync::{CancellationToken, DropGuard};
 
 use crate::digest::BlockVerifier;
 use crate::forward::{ChunkFeed, add_bypass, forward_chunk};
-use crate::hop::{HEARTBEAT_INTERVAL, HopPool, lock};
+use crate::hop::{HEARTBEAT_INTERVAL, HopPool};
 
 /// The bytes of all uploads in progress. At the bound, an upload fails with `Busy`.
 const BUFFER_BUDGET_BYTES: usize = 256 << 20;
@@ -71,7 +71,7 @@ struct OpenStream {
 /// The state that the tasks of one connection share.
 struct Session {
     local_id: PeerId,
-    streams: std::sync::Mutex<HashMap<StreamId, OpenStream>>,
+    streams: parking_lot::Mutex<HashMap<StreamId, OpenStream>>,
     replies: mpsc::Sender<UploadReply>,
     overflow: CancellationToken,
     has_new_blocks: AtomicBool,
@@ -90,7 +90,7 @@ impl Session {
     }
 
     fn end_stream(&self, stream_id: StreamId) {
-        lock(&self.streams).remove(&stream_id);
+        self.streams.lock().remove(&stream_id);
         self.send_reply(UploadReply::End(stream_id));
     }
 
@@ -101,7 +101,7 @@ impl Session {
 
     /// Ignores a block of a stream that has ended: the sender may not know that yet.
     fn handle_block(&self, stream_id: StreamId, block: Bytes) {
-        let get_receiving = || lock(&self.streams).get_mut(&stream_id)?.receiving.take();
+        let get_receiving = || self.streams.lock().get_mut(&stream_id)?.receiving.take();
         let Some((mut verifier, blocks)) = get_receiving() else { return };
         if !verifier.verify_next(&block) {
             return self.fail_stream(stream_id, UploadFailure::Invalid);
@@ -109,7 +109,7 @@ impl Session {
         self.has_new_blocks.store(true, Ordering::Relaxed);
         blocks.send_modify(|blocks| blocks.push(block));
         if verifier.count_remaining_blocks() > 0
-            && let Some(stream) = lock(&self.streams).get_mut(&stream_id)
+            && let Some(stream) = self.streams.lock().get_mut(&stream_id)
         {
             stream.receiving = Some((verifier, blocks));
         }
@@ -124,7 +124,7 @@ impl Session {
         loop {
             let receiving = replies.recv_many(&mut batch, REPLY_QUEUE_LENGTH);
             if tokio::time::timeout(HEARTBEAT_INTERVAL, receiving).await.is_err()
-                && !lock(&self.streams).is_empty()
+                && !self.streams.lock().is_empty()
             {
                 let has_new_blocks = self.has_new_blocks.swap(false, Ordering::Relaxed);
                 batch.push(if has_new_blocks {
@@ -148,7 +148,7 @@ struct SessionGuard(Arc<Session>);
 
 impl Drop for SessionGuard {
     fn drop(&mut self) {
-        lock(&self.0.streams).clear();
+        self.0.streams.lock().clear();
     }
 }
 
@@ -200,7 +200,7 @@ impl<S: ChunkSink> UploadServer<S> {
     ) -> io::Result<()> {
         match reader.read_frame().await? {
             UploadFrame::Begin(stream_id, header) => {
-                if lock(&session.streams).contains_key(&stream_id) {
+                if session.streams.lock().contains_key(&stream_id) {
                     return Err(io::Error::other(format!("{stream_id:?} is already open")));
                 }
                 if let Err(failure) = self.begin_stream(sender, session, stream_id, header) {
@@ -214,7 +214,7 @@ impl<S: ChunkSink> UploadServer<S> {
             }
             UploadFrame::Cancel(stream_id) => session.end_stream(stream_id),
             UploadFrame::Bypass(stream_id, peer_id) => {
-                if let Some(stream) = lock(&session.streams).get(&stream_id) {
+                if let Some(stream) = session.streams.lock().get(&stream_id) {
                     add_bypass(&stream.bypassed_ids, peer_id);
                 }
             }
@@ -249,7 +249,7 @@ impl<S: ChunkSink> UploadServer<S> {
             bypassed_ids: bypass_sender,
             _stop_forwarding: cancellation.clone().drop_guard(),
         };
-        lock(&session.streams).insert(stream_id, stream);
+        session.streams.lock().insert(stream_id, stream);
         let task = StreamTask {
             sink: self.sink.clone(),
             pool: self.pool.clone(),

@@ -1,17 +1,18 @@
 //! The writer's end of a chain.
 
-use std::sync::{Arc, Mutex};
+use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
 use heronfs_net::Network;
 use heronfs_proto::transfer::{ChunkDigest, ChunkHeader, CopyState, HolderEvent, UploadFailure};
 use heronfs_proto::{BLOCK_BYTES, BootTime, Capability, ChunkId, Contact, Hash, MIN_COPIES};
+use parking_lot::Mutex;
 use tokio::sync::{Semaphore, watch};
 
 use crate::chain::Chain;
 use crate::forward::{ChunkFeed, add_bypass, forward_chunk};
-use crate::hop::{HEARTBEAT_INTERVAL, HopPool, lock};
+use crate::hop::{HEARTBEAT_INTERVAL, HopPool};
 use crate::local_addresses::LocalAddresses;
 use crate::monitor::{ChainMonitor, ChunkStart};
 
@@ -143,16 +144,16 @@ impl UploaderState {
         let chunk = ChunkStart { index: chunk_index, length, queued_bytes: queued_bytes.max(1) };
         let stored = std::mem::take(&mut outcome.stored);
         let is_local =
-            |holder: &Contact| lock(&self.local_addresses).is_on_local_link(holder.address.ip());
+            |holder: &Contact| self.local_addresses.lock().is_on_local_link(holder.address.ip());
         let attempt =
-            lock(&self.monitor).begin_attempt(BootTime::now(), chain, chunk, stored, is_local);
+            self.monitor.lock().begin_attempt(BootTime::now(), chain, chunk, stored, is_local);
         header.downstream = attempt.list_holders().collect();
         let attempt = Mutex::new(attempt);
         let (bypass_sender, bypassed_ids) = watch::channel(Vec::new());
 
         let handle_event = |event: HolderEvent| {
-            let mut attempt = lock(&attempt);
-            lock(&self.monitor).handle_event(BootTime::now(), &mut attempt, event);
+            let mut attempt = attempt.lock();
+            self.monitor.lock().handle_event(BootTime::now(), &mut attempt, event);
             tracing::trace!(chunk_index, ?event);
             transmit_permit.take_if(|_| attempt.is_transmitted());
             if let CopyState::Failed(failure) = event.state {
@@ -163,8 +164,8 @@ impl UploaderState {
         let bypass_slow_holders = async {
             loop {
                 tokio::time::sleep(HEARTBEAT_INTERVAL).await;
-                let attempt = lock(&attempt);
-                let mut monitor = lock(&self.monitor);
+                let attempt = attempt.lock();
+                let mut monitor = self.monitor.lock();
                 monitor.last_link_progress = self.pool.get_last_progress();
                 let peer_ids = monitor.check_attempt(BootTime::now(), chain, &attempt);
                 peer_ids.into_iter().for_each(|peer_id| add_bypass(&bypass_sender, peer_id));
@@ -176,7 +177,7 @@ impl UploaderState {
             () = forward_chunk(&self.pool, header, feed, handle_event) => {}
             () = bypass_slow_holders => {}
         }
-        outcome.stored = lock(&attempt).list_stored().collect();
+        outcome.stored = attempt.lock().list_stored().collect();
         tracing::trace!(chunk_index, copy_count = outcome.stored.len(), "attempt ended");
     }
 }

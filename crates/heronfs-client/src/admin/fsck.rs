@@ -1,7 +1,7 @@
 //! The live copy count of every chunk of a set of files, from the holders themselves.
 
 use std::collections::BTreeSet;
-use std::sync::{Arc, Mutex, PoisonError};
+use std::sync::Arc;
 
 use futures::future::{Either, join_all, ready};
 use futures::{Stream, StreamExt, TryStreamExt, stream};
@@ -10,6 +10,7 @@ use heronfs_proto::control::{Answer, Request, Response, Subject};
 use heronfs_proto::index::{Entry, ListedEntry};
 use heronfs_proto::path::RemotePath;
 use heronfs_proto::{CHUNKS_PER_SEGMENT, ChunkBitmap, Contact, MIN_COPIES, SegmentId};
+use parking_lot::Mutex;
 
 use super::PEER_TIMEOUT;
 use crate::error::expect_reply;
@@ -151,15 +152,14 @@ impl FileChecker {
     }
 
     async fn ask_holder(&self, holder: Contact, segment_id: SegmentId) -> ChunkBitmap {
-        let lock_silent_peers = || self.silent_peers.lock().unwrap_or_else(PoisonError::into_inner);
-        if lock_silent_peers().contains(&holder) {
+        if self.silent_peers.lock().contains(&holder) {
             return 0;
         }
         let request = Request::ConfirmCopies(vec![segment_id]);
         match self.client.with_timeout(PEER_TIMEOUT).call_peer(holder, request).await {
             Ok(Response::Copies(bitmaps)) => bitmaps.first().copied().unwrap_or(0),
             _ => {
-                lock_silent_peers().insert(holder);
+                self.silent_peers.lock().insert(holder);
                 0
             }
         }

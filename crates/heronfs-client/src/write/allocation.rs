@@ -1,12 +1,13 @@
 //! The allocation of blob IDs, and the release of those that are never committed.
 
 use std::collections::BTreeMap;
-use std::sync::{Arc, Mutex, PoisonError};
+use std::sync::Arc;
 use std::time::Duration;
 
 use heronfs_proto::index::{IndexRequest, Reply, UploadRequest};
 use heronfs_proto::path::Name;
 use heronfs_proto::{BlobId, BootTime};
+use parking_lot::Mutex;
 
 use crate::error::expect_reply;
 use crate::sequence::Allocation;
@@ -33,7 +34,7 @@ struct VolumeSpares {
 
 impl SpareBlobs {
     fn get_volume(&self, volume: &Name) -> Arc<tokio::sync::Mutex<VolumeSpares>> {
-        let mut volumes = self.0.lock().unwrap_or_else(PoisonError::into_inner);
+        let mut volumes = self.0.lock();
         let now = BootTime::now();
         volumes.retain(|_, spares| {
             Arc::strong_count(spares) > 1

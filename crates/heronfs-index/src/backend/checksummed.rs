@@ -6,8 +6,8 @@
 //! time that it was written or first read. That takes 8 bytes of memory for each 4 KiB.
 
 use std::io;
-use std::sync::{Mutex, MutexGuard, PoisonError};
 
+use parking_lot::{Mutex, MutexGuard};
 use redb::{BackendError, StorageBackend};
 
 const PAGE_BYTES: usize = 4096;
@@ -27,7 +27,7 @@ impl<B> ChecksummedBackend<B> {
 
     /// Returns the checksums, extended to cover the bytes before `end_offset`.
     fn lock_checksums(&self, end_offset: usize) -> MutexGuard<'_, Vec<Option<u32>>> {
-        let mut checksums = self.checksums.lock().unwrap_or_else(PoisonError::into_inner);
+        let mut checksums = self.checksums.lock();
         let page_count = end_offset.div_ceil(PAGE_BYTES).max(checksums.len());
         checksums.resize(page_count, None);
         checksums

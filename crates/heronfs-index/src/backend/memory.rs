@@ -3,8 +3,9 @@
 use std::collections::BTreeMap;
 use std::io;
 use std::ops::Range;
-use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
+use std::sync::Arc;
 
+use parking_lot::{Mutex, MutexGuard};
 use redb::{BackendError, Builder, Database, DatabaseError, StorageBackend};
 
 use super::IndexStorage;
@@ -35,7 +36,7 @@ pub struct MemoryStorage(Arc<Mutex<Disk>>);
 
 impl MemoryStorage {
     fn lock(&self) -> MutexGuard<'_, Disk> {
-        self.0.lock().unwrap_or_else(PoisonError::into_inner)
+        self.0.lock()
     }
 
     /// Discards every write since the last fsync. Call it before the service is dropped.

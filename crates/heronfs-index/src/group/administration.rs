@@ -52,7 +52,9 @@ impl Group {
                 })?;
                 GroupResponse::Reserved
             }
-            GroupRequest::Found(record) => return self.found_group(context, token, identity, record),
+            GroupRequest::Found(record) => {
+                return self.found_group(context, token, identity, record);
+            }
             GroupRequest::GetStatus(_) => match self.get_configuration() {
                 Some(configuration) => GroupResponse::Status(GroupReport {
                     member_id: self.member_id,

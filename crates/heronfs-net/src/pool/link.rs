@@ -1,10 +1,11 @@
 //! The state of one control connection that its task shares with senders, callers and responders.
 
 use std::collections::HashMap;
-use std::sync::{Arc, Mutex, MutexGuard};
+use std::sync::Arc;
 use std::time::Duration;
 
 use heronfs_proto::control::{CallError, Response};
+use parking_lot::{Mutex, MutexGuard};
 use tokio::sync::{Notify, oneshot};
 use tokio::time::Instant;
 
@@ -56,7 +57,7 @@ impl Link {
     }
 
     pub fn lock_state(&self) -> MutexGuard<'_, LinkState> {
-        self.state.lock().expect("no holder of the lock panics")
+        self.state.lock()
     }
 
     pub fn queue_frame(&self, frame: EncodedFrame) -> Result<(), SendError> {

@@ -86,7 +86,11 @@ impl DataPlane {
     }
 
     /// Re-hashes a chunk from the disk, and withdraws it if it is corrupt or its file is missing.
-    pub(super) async fn verify_chunk(&self, priority: Priority, chunk_id: ChunkId) -> VerifyOutcome {
+    pub(super) async fn verify_chunk(
+        &self,
+        priority: Priority,
+        chunk_id: ChunkId,
+    ) -> VerifyOutcome {
         let verify = move |store: &Store| match store.verify_chunk(chunk_id) {
             Ok(()) => VerifyOutcome::Intact,
             Err(StoreError::NotFound(_)) if store.get_chunk_length(chunk_id).is_none() => {

@@ -1,15 +1,14 @@
 //! Applies storm control and the optional bandwidth limit to transfers.
 
 use std::collections::BTreeSet;
-use std::sync::Mutex;
 use std::time::Duration;
 
 use heronfs_proto::BootTime;
 use heronfs_proto::transfer::TrafficClass;
+use parking_lot::Mutex;
 use tokio::sync::Notify;
 
 use super::host::Interface;
-use super::lock;
 use crate::storm_control::{Direction, StormControl};
 
 /// The bandwidth limit permits a burst of this duration.
@@ -60,7 +59,7 @@ struct Waiter<'a> {
 
 impl Drop for Waiter<'_> {
     fn drop(&mut self) {
-        lock(&self.limiter.state).waiters[self.direction as usize].remove(&self.ticket);
+        self.limiter.state.lock().waiters[self.direction as usize].remove(&self.ticket);
         self.limiter.waiter_left.notify_waiters();
     }
 }
@@ -85,14 +84,14 @@ impl Limiter {
 
     /// Selects the interface to measure. A change discards the estimates.
     pub(super) fn set_interface(&self, name: Option<String>) {
-        let link = &mut lock(&self.state).link;
+        let link = &mut self.state.lock().link;
         if link.as_ref().map(|(interface, _)| interface.name()) != name.as_deref() {
             *link = name.and_then(Interface::open).map(|interface| (interface, Default::default()));
         }
     }
 
     pub(super) fn measure_link(&self) -> LinkState {
-        let mut state = lock(&self.state);
+        let mut state = self.state.lock();
         let control = state.sample_link(BootTime::now());
         control.map_or_else(LinkState::default, |control| LinkState {
             is_busy: control.is_link_busy(),
@@ -101,7 +100,7 @@ impl Limiter {
     }
 
     pub(super) fn issue_ticket(&self, class: TrafficClass) -> PullTicket {
-        let mut state = lock(&self.state);
+        let mut state = self.state.lock();
         state.ticket_count += 1;
         PullTicket { class, sequence: state.ticket_count }
     }
@@ -113,7 +112,7 @@ impl Limiter {
         ticket: PullTicket,
         byte_count: usize,
     ) {
-        lock(&self.state).waiters[direction as usize].insert(ticket);
+        self.state.lock().waiters[direction as usize].insert(ticket);
         let _waiter = Waiter { limiter: self, direction, ticket };
         loop {
             let waiter_left = self.waiter_left.notified();
@@ -133,7 +132,7 @@ impl Limiter {
         ticket: PullTicket,
         byte_count: usize,
     ) -> Option<Result<(), Duration>> {
-        let (now, mut state) = (BootTime::now(), lock(&self.state));
+        let (now, mut state) = (BootTime::now(), self.state.lock());
         let older_tickets = PullTicket { sequence: 0, ..ticket }..ticket;
         if state.waiters[direction as usize].range(older_tickets).next().is_some() {
             return None;
@@ -149,7 +148,7 @@ impl Limiter {
         let Some(limit) = self.bandwidth_limit else { return };
         let now = BootTime::now();
         let delay = {
-            let paid_until = &mut lock(&self.state).paid_until[direction as usize];
+            let paid_until = &mut self.state.lock().paid_until[direction as usize];
             let duration = Duration::from_secs_f64(byte_count as f64 / limit.max(1) as f64);
             *paid_until = now.max(*paid_until) + duration;
             (*paid_until - now).saturating_sub(BANDWIDTH_BURST)

@@ -26,7 +26,7 @@ mod state_file;
 
 use std::io;
 use std::net::SocketAddr;
-use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
+use std::sync::Arc;
 use std::time::Duration;
 
 use heronfs_net::{ControlPool, CredentialError, RevocationExchange};
@@ -81,10 +81,6 @@ pub enum PeerError {
     /// A thread, an event loop or a signal handler cannot be created.
     #[error("cannot start the peer's threads: {0}")]
     Runtime(io::Error),
-}
-
-fn lock<T>(mutex: &Mutex<T>) -> MutexGuard<'_, T> {
-    mutex.lock().unwrap_or_else(PoisonError::into_inner)
 }
 
 /// Runs a peer until SIGTERM or SIGINT, then leaves the ring and returns. A second signal ends

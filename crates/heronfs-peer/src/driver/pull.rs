@@ -2,7 +2,7 @@
 
 use std::collections::VecDeque;
 use std::io;
-use std::sync::{Arc, Mutex};
+use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
@@ -11,6 +11,7 @@ use heronfs_proto::transfer::{ChunkDigest, PullReply, PullRequest, TrafficClass,
 use heronfs_proto::{BLOCK_BYTES, BootTime, ChunkId, Contact};
 use heronfs_replica::MAX_ACTIVE_PULL_COUNT;
 use heronfs_transfer::{BlockVerifier, read_block};
+use parking_lot::Mutex;
 use tokio::sync::Semaphore;
 use tokio::time::timeout;
 use tokio_util::sync::CancellationToken;
@@ -18,7 +19,6 @@ use tokio_util::sync::CancellationToken;
 use super::data_plane::DataPlane;
 use super::disk::Priority;
 use super::limiter::PullTicket;
-use super::lock;
 use crate::PeerInput;
 use crate::storm_control::Direction;
 
@@ -39,18 +39,18 @@ pub(super) struct PullConnections(Mutex<Vec<(Contact, BootTime, PullConnection)>
 impl PullConnections {
     pub(super) fn close_expired(&self) {
         let now = BootTime::now();
-        lock(&self.0).retain(|(_, released_at, _)| now - *released_at < REUSE_TIMEOUT);
+        self.0.lock().retain(|(_, released_at, _)| now - *released_at < REUSE_TIMEOUT);
     }
 
     fn take_connection(&self, source: Contact) -> Option<PullConnection> {
         self.close_expired();
-        let mut connections = lock(&self.0);
+        let mut connections = self.0.lock();
         let index = connections.iter().rposition(|(contact, ..)| *contact == source)?;
         Some(connections.remove(index).2)
     }
 
     fn release_connection(&self, source: Contact, connection: PullConnection) {
-        let mut connections = lock(&self.0);
+        let mut connections = self.0.lock();
         if connections.len() == MAX_ACTIVE_PULL_COUNT {
             connections.remove(0);
         }

@@ -1,14 +1,14 @@
 //! Gives the block server access to the store, and re-hashes the chunks that readers distrust.
 
 use std::collections::BTreeSet;
-use std::sync::{Arc, Mutex};
+use std::sync::Arc;
 
 use heronfs_exchange::{ChunkSource, OpenChunk};
 use heronfs_proto::ChunkId;
+use parking_lot::Mutex;
 
 use super::data_plane::DataPlane;
 use super::disk::Priority;
-use super::lock;
 use crate::storm_control::Direction;
 
 /// Further reports are ignored while this many re-hashes run. The next read repeats them.
@@ -36,12 +36,12 @@ impl ChunkSource for StoredChunks {
     }
 
     fn report_suspect_chunk(&self, chunk_id: ChunkId) {
-        let mut suspect_ids = lock(&self.suspect_ids);
+        let mut suspect_ids = self.suspect_ids.lock();
         if suspect_ids.len() < MAX_SUSPECT_COUNT && suspect_ids.insert(chunk_id) {
             let (plane, suspect_ids) = (self.plane.clone(), self.suspect_ids.clone());
             tokio::spawn(async move {
                 plane.verify_chunk(Priority::Background, chunk_id).await;
-                lock(&suspect_ids).remove(&chunk_id);
+                suspect_ids.lock().remove(&chunk_id);
             });
         }
     }

@@ -3,18 +3,18 @@
 use std::collections::BTreeMap;
 use std::net::SocketAddr;
 use std::path::{Path, PathBuf};
-use std::sync::{Arc, Mutex};
+use std::sync::Arc;
 use std::time::Duration;
 
 use heronfs_proto::codec::{decode_record, encode_record};
 use heronfs_proto::{ChunkId, Contact, SegmentId};
 use heronfs_store::{Store, write_file_atomically};
+use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 use tokio::sync::Notify;
 
 use super::disk::{Disk, Priority};
 use super::host::get_unix_seconds;
-use super::lock;
 use crate::uptime::UptimeHistory;
 
 const STATE_FILE: &str = "peer.state";
@@ -80,19 +80,19 @@ impl StateWriter {
 
     /// Reads or changes the state. A change is written with the next periodic write.
     pub(super) fn update_state<T>(&self, update: impl FnOnce(&mut PeerState) -> T) -> T {
-        update(&mut lock(&self.pending).state)
+        update(&mut self.pending.lock().state)
     }
 
     /// Changes the state and writes it soon.
     pub(super) fn persist_state(&self, update: impl FnOnce(&mut PeerState)) {
-        let mut pending = lock(&self.pending);
+        let mut pending = self.pending.lock();
         update(&mut pending.state);
         pending.is_state_changed = true;
         self.has_updates.notify_one();
     }
 
     pub(super) fn persist_metadata(&self, segment_id: SegmentId, value: Option<Vec<u8>>) {
-        lock(&self.pending).metadata.insert(segment_id, value);
+        self.pending.lock().metadata.insert(segment_id, value);
         self.has_updates.notify_one();
     }
 
@@ -104,7 +104,7 @@ impl StateWriter {
         loop {
             tokio::select! {
                 () = self.has_updates.notified() => {}
-                _ = periodic_write.tick() => lock(&self.pending).is_state_changed = true,
+                _ = periodic_write.tick() => self.pending.lock().is_state_changed = true,
             }
             let writer = self.clone();
             disk.run_blocking(Priority::Background, move |store| writer.write_updates(store)).await;
@@ -114,9 +114,9 @@ impl StateWriter {
 
     /// Writes what has changed, which blocks. A failure only loses hints, so it is logged.
     pub(super) fn write_updates(&self, store: &Store) {
-        let _guard = lock(&self.write_lock);
+        let _guard = self.write_lock.lock();
         let (record, metadata) = {
-            let mut pending = lock(&self.pending);
+            let mut pending = self.pending.lock();
             let is_changed = std::mem::take(&mut pending.is_state_changed);
             (
                 is_changed.then(|| encode_record(&pending.state)),

@@ -79,7 +79,8 @@ mod tests {
             let mut documented = BTreeSet::from_iter(words.filter(|word| word.starts_with('-')));
             for option in command.get_arguments().filter(|argument| !argument.is_positional()) {
                 let long = option.get_long().map(|long| format!("--{long}"));
-                let forms = long.into_iter().chain(option.get_short().map(|short| format!("-{short}")));
+                let forms =
+                    long.into_iter().chain(option.get_short().map(|short| format!("-{short}")));
                 let listed_count = forms.filter(|form| documented.remove(form.as_str())).count();
                 assert!(listed_count > 0, "docs/cli.md omits `{name} {}`", option.get_id());
             }

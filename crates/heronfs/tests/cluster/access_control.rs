@@ -284,7 +284,8 @@ fn write_over_quota_is_refused_and_leaves_nothing() {
     let content = generate_content("large", 2 << 20);
     fs::write(cluster.get_local_path("large"), &content).unwrap();
 
-    run_as(&cluster, "analyst", &["put", "large", "/data/new/large"]).expect_failure(DENIED, "quota");
+    run_as(&cluster, "analyst", &["put", "large", "/data/new/large"])
+        .expect_failure(DENIED, "quota");
     // The length of a pipe is unknown, so its chunks are stored before the index can refuse them.
     cluster
         .run_with_input(&["put", "-", "/data/new/large"], &content)
@@ -345,8 +346,14 @@ fn restored_backup_administers_the_cluster_and_never_founds_a_second_index() {
     fs::remove_file(cluster.get_local_path("restored/admin.pem.genesis")).unwrap();
     assert_eq!(run_restored(&["bootstrap", "--json"]).expect_json()["is_new"], false);
 
-    run_restored(&["credential", "create", "--role=user", "--name=analyst", "--output=analyst.pem"])
-        .expect_success();
+    run_restored(&[
+        "credential",
+        "create",
+        "--role=user",
+        "--name=analyst",
+        "--output=analyst.pem",
+    ])
+    .expect_success();
     run_restored(&["volume", "grant", "data", "analyst", "--access", "read"]).expect_success();
     assert_eq!(run_as(&cluster, "analyst", &["cat", FILE]).expect_success(), b"kept");
 }

@@ -13,7 +13,8 @@ use crate::fixture::{Finished, KillOnDrop, PROGRAM, build_bare_command, run_comm
 /// Starts `heronfs dev` with `arguments`, and waits for its first line of output.
 fn start_dev(directory: &Path, arguments: &[&str]) -> KillOnDrop {
     let mut command = build_bare_command(&[&["dev"], arguments].concat());
-    let mut dev = KillOnDrop(command.current_dir(directory).stdout(Stdio::piped()).spawn().unwrap());
+    let mut dev =
+        KillOnDrop(command.current_dir(directory).stdout(Stdio::piped()).spawn().unwrap());
     let line = BufReader::new(dev.0.stdout.as_mut().unwrap()).lines().next();
     assert!(line.unwrap().unwrap().contains("ready"));
     dev
