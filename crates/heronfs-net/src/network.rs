@@ -31,6 +31,10 @@ const KEEPALIVE: TcpKeepalive = TcpKeepalive::new()
     .with_interval(Duration::from_secs(10))
     .with_retries(3);
 
+/// The reader's request window is tuned for CUBIC, which also needs less CPU than BBR
+/// (journal/loopback-roofline.md).
+const CONGESTION_CONTROL: &[u8] = b"cubic";
+
 /// No connection was established, so no application data was sent.
 #[derive(Debug, thiserror::Error)]
 #[allow(missing_docs, reason = "the messages document the variants")]
@@ -191,5 +195,8 @@ impl Network {
 pub(crate) fn prepare_socket(socket: TcpStream) -> io::Result<BufferedSocket> {
     socket.set_nodelay(true)?;
     SockRef::from(&socket).set_tcp_keepalive(&KEEPALIVE)?;
+    // An unprivileged process keeps the host's default unless `tcp_allowed_congestion_control`
+    // lists this one.
+    let _ = SockRef::from(&socket).set_tcp_congestion(CONGESTION_CONTROL);
     Ok(BufferedSocket::new(socket))
 }
