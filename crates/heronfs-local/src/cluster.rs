@@ -188,6 +188,9 @@ impl LocalCluster {
         if let Some(zone_index) = index.checked_rem(self.options.zone_count) {
             command.arg(format!("--zone=zone-{zone_index}"));
         }
+        if let Some(first_group_id) = self.options.first_group_id {
+            command.gid(first_group_id + index as u32);
+        }
         command.stdout(Stdio::null()).process_group(self.process_group.id());
         let directory = self.directory().join(format!("peers/{index}"));
         LocalPeer::new(command, self.addresses.get_address(index), directory)

@@ -24,12 +24,22 @@ pub struct ClusterOptions {
     pub zone_count: usize,
     /// Additional arguments of `heronfs peer`.
     pub peer_arguments: Vec<String>,
+    /// Peer `i` runs with this group ID plus `i`, which packet filters can match. Needs root.
+    pub first_group_id: Option<u32>,
 }
 
 impl ClusterOptions {
     /// Returns the default settings for `peer_count` peers.
     pub fn new(program: PathBuf, directory: PathBuf, peer_count: usize) -> Self {
         let parameters = ClusterParameters::default();
-        Self { program, directory, peer_count, parameters, zone_count: 0, peer_arguments: vec![] }
+        Self {
+            program,
+            directory,
+            peer_count,
+            parameters,
+            zone_count: 0,
+            peer_arguments: vec![],
+            first_group_id: None,
+        }
     }
 }

@@ -11,6 +11,7 @@ mod data_directories;
 mod disk_faults;
 mod errors;
 mod graceful_leave;
+mod history;
 mod host_resources;
 mod index_scale;
 mod index_voters;
