@@ -111,6 +111,12 @@ impl Requests {
             IndexRequest::Query {
                 query: Query::Resolve(_) | Query::GetBlobStatuses(_), ..
             } => forward,
+            // This answer tells a client that a mutation can be acknowledged now. A majority of a
+            // group of 3 serves reads, but cannot do that.
+            IndexRequest::Query {
+                query: Query::GetSequence,
+                consistency: Consistency::Linearizable,
+            } => forward,
             IndexRequest::Query { consistency, .. } => {
                 let is_tentative = is_current && *consistency == Consistency::Tentative;
                 Progress::Read { read_index: is_tentative.then_some(0) }

@@ -84,7 +84,7 @@ impl Procedures {
     pub(super) fn check_blobs(&mut self, now: BootTime, view: &View, blob_ids: Vec<BlobId>) {
         let group = Group::from(blob_ids[0].volume_id);
         self.add_contacts(now, view, group.ring_key());
-        // A follower applies only committed entries and `Dead` is final, so it may answer.
+        // The leader answers this query at any consistency, from a state that is on 3 peers.
         let query = Query::GetBlobStatuses(blob_ids.clone());
         let request = IndexRequest::Query { query, consistency: Consistency::Tentative };
         let call = IndexCall::new(now, &self.router, group, request, PROCEDURE_TIMEOUT);

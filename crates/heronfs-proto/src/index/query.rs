@@ -15,7 +15,8 @@ use crate::{Access, BlobId, Capability, Contact, VolumeId};
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[expect(missing_docs, reason = "each variant documents its fields")]
 pub enum Query {
-    /// `Done`: only for [`super::IndexResponse::sequence`]. A tentative answer suffices.
+    /// `Done`: only for [`super::IndexResponse::sequence`]. A linearizable answer also shows that
+    /// enough voters are live to acknowledge a write.
     GetSequence,
     /// `Outcomes` if the request was applied, `Done` if it has not been applied yet.
     Resolve(RequestId),

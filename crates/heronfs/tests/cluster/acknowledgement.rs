@@ -66,6 +66,13 @@ fn write_with_two_live_peers_is_refused_and_never_appears() {
             .run_with_input(&["put", "--timeout=3s", "-", "/data/refused"], content)
             .expect_failure(4, "unavailable");
     }
+    for arguments in [
+        &["mkdir", "/data/refused"][..],
+        &["mv", "/data/kept", "/data/refused"],
+        &["rm", "/data/kept"],
+    ] {
+        cluster.run(&[arguments, &["--timeout=2s"]].concat()).expect_failure(4, "unavailable");
+    }
     cluster.restart_peers(&[0]).unwrap();
     cluster.put("/data/later", b"later");
     check_continuously(Duration::from_secs(3), || {
