@@ -165,7 +165,7 @@ impl PinnedVersion {
         }
     }
 
-    async fn renew_lease(&self) -> Result<()> {
+    pub async fn renew_lease(&self) -> Result<()> {
         let requested_at = BootTime::now();
         let reply = self.client.query(&self.path.volume, Query::Renew(self.entry.version)).await?;
         let (status, blob_ids, capability) = expect_reply!(

@@ -8,6 +8,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use heronfs_exchange::{MAX_READ_AHEAD_BLOCKS, StreamEvent};
 use heronfs_proto::index::{Entry, VersionStatus};
+use tokio::time::{Instant, timeout_at};
 
 use super::File;
 use super::feeder::Feeder;
@@ -59,12 +60,14 @@ impl ReadStream {
     /// Waits for bytes unless the range is finished, and then for a lease that permits serving them.
     async fn fill_ready(&mut self) -> Result<()> {
         let (mut waited, mut denial) = (Duration::ZERO, None);
+        // A denial does not restart the step, or holders that keep refusing would end no step.
+        let mut step_end = Instant::now() + WAIT_STEP;
         while self.ready.is_empty() {
             if self.feeder.is_finished() {
                 return Ok(());
             }
             self.start_fetching().await?;
-            match tokio::time::timeout(WAIT_STEP, self.feeder.blocks.receive_event()).await {
+            match timeout_at(step_end, self.feeder.blocks.receive_event()).await {
                 Ok(Some(StreamEvent::Blocks(blocks))) => {
                     for block in blocks {
                         let range = self.feeder.consume_block().expect("the block was pushed");
@@ -74,12 +77,15 @@ impl ReadStream {
                 Ok(Some(StreamEvent::Denied(cause))) => denial = Some(cause),
                 Ok(None) | Err(_) => {
                     waited += WAIT_STEP;
-                    if let Some(cause) = denial {
-                        return Err(Error::Denied(cause));
+                    if denial.is_some() {
+                        // One holder can be wrong, as by its clock, so the index decides. The
+                        // renewal fails if access has ended, and replaces an expired capability.
+                        self.feeder.version.renew_lease().await?;
                     }
                     if waited >= self.feeder.version.client.timeout() {
-                        return Err(self.describe_stall(waited));
+                        return Err(self.describe_stall(waited, denial));
                     }
+                    step_end = Instant::now() + WAIT_STEP;
                 }
             }
             let client = &self.feeder.version.client;
@@ -94,8 +100,12 @@ impl ReadStream {
         }
     }
 
-    fn describe_stall(&self, waited: Duration) -> Error {
+    fn describe_stall(&self, waited: Duration, denial: Option<String>) -> Error {
         let (path, offset) = (&self.feeder.version.path, self.feeder.position());
-        Error::Unavailable(format!("no holder served {path} at offset {offset} in {waited:?}"))
+        let refusal =
+            denial.map(|cause| format!("; a holder refused: {cause}")).unwrap_or_default();
+        Error::Unavailable(format!(
+            "no holder served {path} at offset {offset} in {waited:?}{refusal}"
+        ))
     }
 }
