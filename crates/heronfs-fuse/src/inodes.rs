@@ -89,6 +89,10 @@ impl InodeTable {
     }
 
     /// Returns the inode of `entry`, which was at `path` at `validated_at` or later.
+    ///
+    /// A file that another client has renamed gets a second inode. The kernel answers a rename
+    /// between two names of one inode with success, without asking the daemon. A removed inode is
+    /// not reused either: its version can be current if another client renamed it just before.
     pub(crate) fn insert_entry(
         &mut self,
         path: &RemotePath,
@@ -97,7 +101,10 @@ impl InodeTable {
     ) -> u64 {
         let mut number = self.predict_number(path, entry.version);
         while let Some(inode) = self.inodes.get_mut(&number) {
-            if inode.get_version() == Some(entry.version) && inode.path.volume == path.volume {
+            let is_same_version =
+                inode.get_version() == Some(entry.version) && inode.path.volume == path.volume;
+            if is_same_version && !inode.is_removed && (inode.path == *path || entry.is_directory())
+            {
                 (inode.entry, inode.validated_at) = (Some(entry), validated_at);
                 if inode.path != *path {
                     self.move_inode(number, path);
@@ -236,9 +243,13 @@ mod tests {
     }
 
     fn look_up(table: &mut InodeTable, path: &str, version: u64) -> u64 {
+        look_up_kind(table, path, version, EntryKind::Directory)
+    }
+
+    fn look_up_kind(table: &mut InodeTable, path: &str, version: u64, kind: EntryKind) -> u64 {
         let entry = Entry {
             version: VersionId(version),
-            kind: EntryKind::Directory,
+            kind,
             size: 0,
             mode: 0o755,
             modified: Default::default(),
@@ -266,6 +277,25 @@ mod tests {
         assert_eq!(table.find_inode(&parse_path("/v/a")).unwrap().0, new_number);
         table.forget_lookups(new_number, 1);
         assert!(table.inodes.is_empty() && table.by_path.is_empty());
+    }
+
+    #[test]
+    fn file_renamed_elsewhere_never_has_one_inode_under_two_names() {
+        let mut table = InodeTable::default();
+        let source = look_up_kind(&mut table, "/v/a", 2, EntryKind::File);
+        let destination = look_up_kind(&mut table, "/v/b", 2, EntryKind::File);
+        assert_ne!(source, destination);
+        table.forget_lookups(source, 1);
+        assert_eq!(look_up_kind(&mut table, "/v/b", 2, EntryKind::File), destination);
+    }
+
+    #[test]
+    fn version_that_survives_a_local_unlink_gets_an_inode_that_commits() {
+        let mut table = InodeTable::default();
+        look_up_kind(&mut table, "/v/a", 2, EntryKind::File);
+        table.remove_path(&parse_path("/v/a"));
+        let number = look_up_kind(&mut table, "/v/a", 2, EntryKind::File);
+        assert!(!table.get_inode(number).unwrap().is_removed);
     }
 
     #[test]

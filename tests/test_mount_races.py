@@ -1,0 +1,56 @@
+"""Renames on two mounts that overlap between the kernel's lookups and the daemon's request."""
+
+import os
+import random
+import time
+from concurrent.futures import ThreadPoolExecutor
+from pathlib import Path
+
+import pytest
+
+RACE_COUNT = 100
+MAX_START_DELAY_S = 0.003
+
+
+@pytest.fixture
+def second_directory(directory, second_mount, prefix):
+    """`directory` on the second mount."""
+    return second_mount / "data" / prefix
+
+
+def try_rename(paths: tuple[Path, Path]) -> bool:
+    time.sleep(random.uniform(0, MAX_START_DELAY_S))
+    try:
+        os.rename(*paths)
+    except FileNotFoundError:
+        return False
+    return True
+
+
+def race_renames(*renames: tuple[Path, Path]) -> list[bool]:
+    with ThreadPoolExecutor(len(renames)) as executor:
+        return list(executor.map(try_rename, renames))
+
+
+def test_only_one_of_two_mounts_renames_a_file(directory, second_directory):
+    for _ in range(RACE_COUNT):
+        (directory / "queued").write_bytes(b"job")
+        results = race_renames(
+            (directory / "queued", directory / "claimed"),
+            (second_directory / "queued", second_directory / "claimed"),
+        )
+        assert sorted(results) == [False, True]
+
+
+def test_write_after_a_rename_race_is_committed(directory, second_directory):
+    for _ in range(RACE_COUNT):
+        for name in "a", "b":
+            (second_directory / name).write_bytes(b"old")
+        # The descriptor keeps the inode of the version that both renames affect.
+        with open(directory / "b", "rb"):
+            race_renames(
+                (directory / "a", directory / "b"),
+                (second_directory / "b", second_directory / "c"),
+            )
+            (directory / "c").write_bytes(b"new")
+        assert (second_directory / "c").read_bytes() == b"new"
