@@ -97,3 +97,49 @@ impl ReaderTracker {
         }
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use heronfs_proto::VolumeId;
+
+    use super::*;
+
+    const BLOB_ID: BlobId = BlobId { volume_id: VolumeId(1), epoch: 0, sequence: 0 };
+
+    fn describe_reader(port: u16, zone: &str) -> SharingReader {
+        SharingReader { address: ([127, 0, 0, 1], port).into(), zone: zone.to_owned() }
+    }
+
+    fn create_crowd(reader_count: u16) -> ReaderTracker {
+        let mut tracker = ReaderTracker::default();
+        for port in 0..reader_count {
+            let zone = if port == 3 { "east" } else { "west" };
+            tracker.join_blob(BLOB_ID, port.into(), Some(describe_reader(port, zone)));
+        }
+        tracker
+    }
+
+    #[test]
+    fn referrals_start_with_the_own_zone_and_the_latest_arrivals() {
+        let referrals = create_crowd(50).join_blob(BLOB_ID, 99, Some(describe_reader(99, "east")));
+        let ports = Vec::from_iter(referrals.iter().map(|reader| reader.address.port()));
+        assert_eq!(ports[..5], [3, 49, 48, 47, 46]);
+        assert!(!ports.contains(&99));
+    }
+
+    #[test]
+    fn full_slots_refuse_only_members_of_the_crowd_and_only_briefly() {
+        let (mut tracker, now) = (create_crowd(50), BootTime::ZERO);
+        let admitted_count = (0..50).filter(|&id| tracker.admit_request(now, BLOB_ID, id)).count();
+        assert_eq!(admitted_count, SLOT_COUNT);
+        assert!(tracker.admit_request(now, BLOB_ID, 99));
+        assert!(tracker.admit_request(now + SLOT_IDLE_TIMEOUT, BLOB_ID, 49));
+    }
+
+    #[test]
+    fn blob_is_forgotten_with_its_last_reader() {
+        let mut tracker = create_crowd(2);
+        (0..2).for_each(|connection_id| tracker.leave_blob(BLOB_ID, connection_id));
+        assert!(tracker.crowds.is_empty());
+    }
+}

@@ -43,11 +43,21 @@ impl Scheduler {
     ) {
         let Some(blob) = self.blobs.get_mut(&segment_id.blob_id) else { return };
         let Some(segment) = blob.segments.get_mut(&segment_id.index) else { return };
-        holders.shuffle(&mut self.rng);
-        holders.sort_by_key(|holder| (holder.zone != self.zone, holder.held.count_zeros()));
         if segment.holders.is_empty() {
             segment.located_at = now;
         }
+        // A lookup can fail or be incomplete, so it never displaces a holder that is connected.
+        for known in std::mem::take(&mut segment.holders) {
+            let source = self.source_ids.get(&known.contact.into()).map(|id| &self.sources[id]);
+            if source.is_some_and(|source| source.is_connected)
+                && holders.iter().all(|holder| holder.contact != known.contact)
+            {
+                holders.push(known);
+            }
+        }
+        holders.shuffle(&mut self.rng);
+        holders.sort_by_key(|holder| (holder.zone != self.zone, holder.held.count_zeros()));
+
         (segment.is_locating, segment.progress_at) = (false, now);
         segment.holders = holders.clone();
         for holder in &holders {

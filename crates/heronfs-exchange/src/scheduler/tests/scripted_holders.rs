@@ -249,3 +249,13 @@ fn idle_scheduler_forgets_its_sources_and_stops_its_timer() {
     assert_eq!(scenario.scheduler.poll_timeout(), None);
     assert_eq!(scenario.scheduler.window_request_count, 0);
 }
+
+#[test]
+fn failed_lookup_does_not_displace_connected_holders() {
+    let mut scenario = Scenario::new(&[Behavior::Healthy; 3]);
+    scenario.run_steps(10);
+    let now = scenario.get_time();
+    scenario.scheduler.handle_holders(now, SEGMENT_ID, Vec::new());
+    scenario.scheduler.expire_unused_state(now);
+    assert_eq!(scenario.scheduler.blobs[&BLOB_ID].links.len(), 3);
+}
