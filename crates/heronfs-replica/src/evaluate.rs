@@ -18,6 +18,9 @@ use crate::{DeleteReason, ReplicaControl, ReplicaOutput};
 
 /// The primary repeats a proposal to a guest at most this often.
 const PROPOSAL_INTERVAL: Duration = Duration::from_secs(2);
+/// The local claim postpones the fill and drop decisions of the evaluation that withdraws it. They
+/// are made again after this long.
+const WITHDRAWN_CLAIM_DELAY: Duration = Duration::from_millis(100);
 
 impl ReplicaControl {
     pub(crate) fn evaluate_segment(&mut self, now: BootTime, view: &View, index: SegmentIndex) {
@@ -30,7 +33,12 @@ impl ReplicaControl {
         } else {
             self.decide(now, view, index, &mut schedule)
         };
+        let had_claim = self.table[index].activity().pull.has_claim();
         self.apply_pull_plan(now, index, pull_plan, &mut schedule.deadline);
+        let segment = &self.table[index];
+        if had_claim && !segment.activity().pull.has_claim() && segment.held != 0 {
+            schedule.deadline.schedule(now + WITHDRAWN_CLAIM_DELAY);
+        }
         let is_at_risk = view.local().leaving && self.is_needed_as_source(now, view, index);
         set_membership(&mut self.segments_at_risk, index, is_at_risk);
         set_membership(&mut self.waiting_segments, index, schedule.depends_on_view || is_at_risk);

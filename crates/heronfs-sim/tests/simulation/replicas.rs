@@ -7,7 +7,7 @@ use std::time::Duration;
 use heronfs_proto::ChunkSize;
 use heronfs_proto::control::{Answer, PeerMessage, Subject};
 use heronfs_proto::replica::{ReplicaBody, ReplicaMessage};
-use heronfs_sim::{FairShareLinks, Simulation};
+use heronfs_sim::{FairShareLinks, PeerSettings, Simulation};
 use rand::RngExt;
 
 use crate::fixture::{Cluster, SECOND, get_first_chunk};
@@ -179,4 +179,29 @@ fn leaving_holders_hand_over_every_chunk() {
     cluster.wait_until(21 * SECOND, |cluster| !holders.iter().any(|&id| cluster.is_running(id)));
     assert!(cluster.count_live_copies(file).iter().all(|&count| count >= 3));
     assert_eq!(cluster.read("file").unwrap(), Some(file));
+}
+
+#[test]
+fn peer_that_withdraws_its_queued_claims_drops_its_partial_surplus() {
+    // With five peers the files stay below their target, so a sixth pulls in the background.
+    let mut cluster = Cluster::start(5, 5);
+    cluster.set_link_model(Box::new(FairShareLinks::new(40e6)));
+    let files: Vec<_> =
+        (0..4).map(|index| cluster.put(&format!("file{index}"), 64).unwrap()).collect();
+    let start_holder = |cluster: &mut Cluster, chunks| {
+        let host_id = cluster.add_peer(PeerSettings::default());
+        for &file in &files {
+            cluster.insert_chunks(host_id, get_first_chunk(file).segment_id(), chunks);
+        }
+        cluster.start_peer(host_id);
+        host_id
+    };
+    let puller = start_holder(&mut cluster, 0xf);
+    cluster.wait_until(120 * SECOND, |cluster| cluster.counters().pulled_chunk_count > 0);
+    cluster.pause_host(puller);
+    start_holder(&mut cluster, u64::MAX);
+    cluster.advance_time(20 * SECOND);
+    cluster.resume_host(puller);
+    cluster.wait_for_settled_copies(&files);
+    assert!(files.iter().all(|&file| cluster.count_live_copies(file) == [6; 64]));
 }
