@@ -32,8 +32,9 @@ allocator were about half of the profile, and the simulator's own code 4%.
 | 1381 | A voter that lost its disk and changed its address never heard from the leader again. A group of three then refused every write for good. | The leader invites a voter's peer when the ring shows it at another address. |
 | 795 | redb panicked on a bit that flipped while the database was open. It checks pages only at open, and the value checksums do not cover keys or branch pages. A direct test then showed the worse case: the first flip hid 1 of 2,000 rows with no error. An absent blob row means that the blob is dead, so one bit on one follower could have had live data reclaimed. | A layer under redb remembers a CRC of each page, in memory, and fails a read that differs. The format is unchanged. |
 | 7282 | A drop attempt outlived its mark when every marked chunk was found corrupt. The segment's table slot was freed and the late witness reply crashed the peer. Had the slot been reused, or the chunks stored and marked again, those replies would have decided the later mark. | The attempt ends with its last marked chunk. |
+| 894 | A chunk stayed at 7 copies for good. The holder's own queued claim postponed its drop in the evaluation that withdrew the claim, and nothing triggered another. | The segment is evaluated again 100 ms later. |
 
-The simulator finds the second class of bug rarely, because its databases fit in redb's cache. Seed numbers refer to the fault
+The simulator finds bugs like that of seed 795 rarely, because its databases fit in redb's cache. Seed numbers refer to the fault
 generator of that time.
 
 ## Failures that were errors of the checks
