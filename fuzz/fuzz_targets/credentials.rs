@@ -75,11 +75,17 @@ fn run_action(action: Action) {
     }
 }
 
+fn build_seeds() -> [Vec<u8>; 3] {
+    let build_edits = || vec![Edit::Overwrite(90, vec![b'A'])];
+    let actions = [
+        Action::EditText(0, build_edits()),
+        Action::EditBlock(2, 1, build_edits()),
+        Action::EditCapability(build_edits()),
+    ];
+    actions.map(|action| encode_sequence([action]))
+}
+
 fuzz_target!(
-    init: {
-        let build_edits = || vec![Edit::Overwrite(90, vec![b'A'])];
-        let actions = [Action::EditText(0, build_edits()), Action::EditBlock(2, 1, build_edits()), Action::EditCapability(build_edits())];
-        write_seeds(actions.map(|action| encode_sequence([action])));
-    },
+    init: write_seeds(build_seeds()),
     |input: &[u8]| decode_sequence(input).into_iter().take(1).for_each(run_action)
 );

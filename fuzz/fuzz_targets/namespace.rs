@@ -23,7 +23,10 @@ enum Action {
 }
 
 thread_local! {
-    static DATABASE: Database = Database::builder().set_cache_size(16 << 20).create_with_backend(InMemoryBackend::new()).unwrap();
+    static DATABASE: Database = Database::builder()
+        .set_cache_size(16 << 20)
+        .create_with_backend(InMemoryBackend::new())
+        .unwrap();
 }
 
 fn run_actions(database: &Database, actions: Vec<Action>) {

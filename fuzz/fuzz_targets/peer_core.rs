@@ -240,8 +240,12 @@ fn build_seed() -> Vec<u8> {
     encode_sequence(actions)
 }
 
+fn build_request_seed() -> Vec<u8> {
+    encode_sequence(list_requests().into_iter().map(|request| Action::Request(0, request)))
+}
+
 fuzz_target!(
-    init: write_seeds([build_seed(), encode_sequence(list_requests().into_iter().map(|request| Action::Request(0, request)))]),
+    init: write_seeds([build_seed(), build_request_seed()]),
     |input: &[u8]| {
         let mut harness = Harness::start(None);
         decode_sequence(input).into_iter().for_each(|action| harness.run_action(action));

@@ -130,4 +130,7 @@ fn build_seed() -> Vec<u8> {
     ])
 }
 
-fuzz_target!(init: write_seeds([build_seed()]), |input: &[u8]| create_runtime().block_on(read_from_source(decode_sequence(input))));
+fuzz_target!(
+    init: write_seeds([build_seed()]),
+    |input: &[u8]| create_runtime().block_on(read_from_source(decode_sequence(input)))
+);

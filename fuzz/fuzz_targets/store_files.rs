@@ -90,10 +90,17 @@ fn run_actions(actions: Vec<Action>) {
     }
 }
 
-fuzz_target!(
-    init: write_seeds([
-        encode_sequence([Action::EditFile(0, Edit::Overwrite(3, vec![0])), Action::EditRecord(1, Edit::Overwrite(9, vec![1]))]),
-        encode_sequence([Action::EditRecord(0, Edit::Overwrite(22, vec![1])), Action::EditName(Edit::Overwrite(37, vec![b'1']))]),
-    ]),
-    |input: &[u8]| run_actions(decode_sequence(input))
-);
+fn build_seeds() -> [Vec<u8>; 2] {
+    [
+        encode_sequence([
+            Action::EditFile(0, Edit::Overwrite(3, vec![0])),
+            Action::EditRecord(1, Edit::Overwrite(9, vec![1])),
+        ]),
+        encode_sequence([
+            Action::EditRecord(0, Edit::Overwrite(22, vec![1])),
+            Action::EditName(Edit::Overwrite(37, vec![b'1'])),
+        ]),
+    ]
+}
+
+fuzz_target!(init: write_seeds(build_seeds()), |input: &[u8]| run_actions(decode_sequence(input)));

@@ -64,13 +64,19 @@ fn generate_action() -> impl Strategy<Value = Action> {
         1..5u32,
     );
     prop_oneof![
-        4 => (generate_destination(), 1..3 * CHUNK_BYTES).prop_map(|(destination, length)| Action::Put { destination, length }),
+        4 => (generate_destination(), 1..3 * CHUNK_BYTES)
+            .prop_map(|(destination, length)| Action::Put { destination, length }),
         1 => generate_destination().prop_map(Action::CreateDirectory),
-        3 => (generate_path(), generate_destination()).prop_map(|(source, destination)| Action::Rename(source, destination)),
-        2 => (generate_path(), generate_destination()).prop_map(|(source, destination)| Action::Copy(source, destination)),
-        2 => (generate_path(), mode).prop_map(|(path, mode)| Action::Remove(path, mode)),
+        3 => (generate_path(), generate_destination())
+            .prop_map(|(source, destination)| Action::Rename(source, destination)),
+        2 => (generate_path(), generate_destination())
+            .prop_map(|(source, destination)| Action::Copy(source, destination)),
+        2 => (generate_path(), mode)
+            .prop_map(|(path, mode)| Action::Remove(path, mode)),
         1 => (1..8u64).prop_map(Action::AdvanceMinutes),
-        2 => listing.prop_map(|(directory, name_prefix, start_after, is_recursive, limit)| Action::List { directory, name_prefix, start_after, is_recursive, limit }),
+        2 => listing.prop_map(|(directory, name_prefix, start_after, is_recursive, limit)| {
+            Action::List { directory, name_prefix, start_after, is_recursive, limit }
+        }),
     ]
 }
 
