@@ -70,3 +70,16 @@ peer restarts.
 peer's own check unless a join is delayed. The existing test of a restart left the old generation without a quorum anyway. The two
 tests in the table were written for this, and observe the peer's state directly: no test shows a lost write without the seal, and the
 fixed sample of random seeds does not notice its removal.
+
+## Long runs
+
+The code changed between runs, and a seed's execution changes with it.
+
+| code | seeds | violations |
+|---|---|---|
+| after the fixes for seeds 1381 and 795 | 0 to 4,999 | none |
+| later the same day | from 5,000, stopped after about 2,300 | 7282, and the two errors of the checks |
+| after the fix for seed 7282 | 0 to 3,999 | 894 |
+| after the fix for seed 894 | 2800 from 4,000 | 0 |
+
+No single version has passed 10,000 seeds yet. That takes about 2.5 core-hours.
