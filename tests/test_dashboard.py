@@ -90,6 +90,7 @@ def test_page_shows_a_shutdown_and_its_repair_and_renders_markup_as_text(browser
         with cluster.start(
             *("peer", "--credential", tmp_path / "credentials/peer.pem", "--zone", MARKUP_ZONE),
             *("--data-dir", tmp_path / "new", "--listen", "127.0.0.1:0", "--leave-timeout", "0s"),
+            *("--reserve", "0"),  # The test machine may have less free space than the default.
         ):
             wait_for_text(browser, "#zones", MARKUP_ZONE)
             wait_for_text(browser, "#health", "Every chunk has at least 3 copies")
