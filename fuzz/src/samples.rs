@@ -88,7 +88,7 @@ pub fn list_index_requests() -> Vec<IndexRequest> {
         Query::GetBlobStatuses(vec![build_blob_id(2)]),
     ];
     let uploads = [
-        UploadRequest::Begin { blob_count: 4, expected_bytes: 1 },
+        UploadRequest::Begin { blob_count: 4, expected_bytes: 1, nonce: None },
         UploadRequest::KeepAlive(vec![build_blob_id(2)]),
     ];
     let mutations = mutations.into_iter().zip(0..).map(|(mutation, nonce)| IndexRequest::Mutate {

@@ -47,7 +47,8 @@ impl Volume {
     }
 
     fn add_files(&mut self) -> Result<()> {
-        let begin = UploadRequest::Begin { blob_count: BATCH_LENGTH, expected_bytes: 0 };
+        let begin =
+            UploadRequest::Begin { blob_count: BATCH_LENGTH, expected_bytes: 0, nonce: None };
         let Reply::Uploads { blob_ids, .. } = self.apply_request(IndexRequest::Upload(begin))?
         else {
             return Err("expected uploads".into());

@@ -83,7 +83,7 @@ impl WritableState<'_> {
         self.check_access(identity, Access::Write)?;
         let owner = identity.key_id;
         let blob_ids = match request {
-            UploadRequest::Begin { blob_count, expected_bytes } => {
+            UploadRequest::Begin { blob_count, expected_bytes, .. } => {
                 if *expected_bytes > 0 {
                     self.enforce_quota(0, *expected_bytes)?;
                 }

@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use heronfs_proto::codec::encode;
-use heronfs_proto::index::{IndexError, IndexRequest, Reply, RequestId};
+use heronfs_proto::index::{IndexError, IndexRequest, Reply, RequestId, UploadRequest};
 use heronfs_proto::{Identity, PeerId};
 
 use crate::error::{Result, StorageError};
@@ -70,6 +70,13 @@ impl WritableState<'_> {
         match request {
             IndexRequest::Query { .. } => {
                 Ok(Err(IndexError::InvalidRequest("a query cannot enter the log".into())))
+            }
+            // It never expires: once its outcome is discarded, a repeat only allocates spare blobs.
+            IndexRequest::Upload(request @ UploadRequest::Begin { nonce: Some(nonce), .. }) => {
+                let request_id = RequestId { sequence: self.header.sequence, nonce: *nonce };
+                self.run_once(identity.key_id, request_id, |state| {
+                    state.run_atomically(|state| state.apply_upload_request(identity, request))
+                })
             }
             IndexRequest::Upload(request) => {
                 self.run_atomically(|state| state.apply_upload_request(identity, request))

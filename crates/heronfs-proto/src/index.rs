@@ -80,6 +80,9 @@ pub enum UploadRequest {
         blob_count: u32,
         /// The total length if known, else 0, so that an upload over quota is refused early.
         expected_bytes: u64,
+        /// A random number, so that a hedged or repeated request gets the first reply. Without
+        /// one, each delivery allocates blobs.
+        nonce: Option<u128>,
     },
     /// Restarts the [`UPLOAD_TIMEOUT`] of at most [`MAX_BATCH_LENGTH`] blobs. The reply is
     /// [`Reply::Uploads`], with those that are still pending.

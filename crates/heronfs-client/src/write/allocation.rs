@@ -84,7 +84,11 @@ impl Client {
         expected_bytes: u64,
     ) -> Result<Vec<Allocation>> {
         let requested_at = BootTime::now();
-        let request = IndexRequest::Upload(UploadRequest::Begin { blob_count, expected_bytes });
+        let request = IndexRequest::Upload(UploadRequest::Begin {
+            blob_count,
+            expected_bytes,
+            nonce: Some(rand::random()),
+        });
         let (blob_ids, capability) = expect_reply!(
             self.call_index(volume, request).await?,
             Reply::Uploads { blob_ids, capability } => (blob_ids, capability)

@@ -141,7 +141,11 @@ fn delayed_heartbeat_responses_do_not_confirm_a_read_on_a_deposed_leader() {
 #[test]
 fn leader_expires_an_abandoned_upload() {
     let mut cluster = Cluster::with_group(7, 3);
-    let begin = IndexRequest::Upload(UploadRequest::Begin { blob_count: 1, expected_bytes: 0 });
+    let begin = IndexRequest::Upload(UploadRequest::Begin {
+        blob_count: 1,
+        expected_bytes: 0,
+        nonce: None,
+    });
     let Ok(Reply::Uploads { blob_ids, .. }) = cluster.call(0, begin).result else {
         panic!("no upload")
     };

@@ -38,7 +38,11 @@ fn each_identity_has_exactly_its_granted_access() {
         ] {
             assert_eq!(group.run_query(query).is_ok(), access >= Access::Read, "{role:?} {name}");
         }
-        let begin = IndexRequest::Upload(UploadRequest::Begin { blob_count: 1, expected_bytes: 0 });
+        let begin = IndexRequest::Upload(UploadRequest::Begin {
+            blob_count: 1,
+            expected_bytes: 0,
+            nonce: None,
+        });
         assert_eq!(group.apply_request(begin).is_ok(), access == Access::Write);
         assert_eq!(
             group.apply_mutation(build_commit("new", Content::default())).is_ok(),

@@ -117,7 +117,7 @@ fn quota_cuts_retention_oldest_first_but_not_below_one_hour() {
         IndexError::QuotaExceeded { quota_bytes: 30, stored_bytes: 30, required_bytes: 5 };
     assert_eq!(group.put_file("new/file", 5), Err(refusal.clone()));
     assert!(group.get_entry("new").is_err(), "the refused write created a parent");
-    let begin = UploadRequest::Begin { blob_count: 1, expected_bytes: 5 };
+    let begin = UploadRequest::Begin { blob_count: 1, expected_bytes: 5, nonce: None };
     assert_eq!(group.apply_request(IndexRequest::Upload(begin)), Err(refusal));
 
     group.advance_time(MIN_FORCED_RETENTION);

@@ -112,7 +112,7 @@ impl Group {
     }
 
     pub fn begin_upload(&self) -> BlobId {
-        let request = UploadRequest::Begin { blob_count: 1, expected_bytes: 0 };
+        let request = UploadRequest::Begin { blob_count: 1, expected_bytes: 0, nonce: None };
         match self.apply_request(IndexRequest::Upload(request)) {
             Ok(Reply::Uploads { blob_ids, .. }) => blob_ids[0],
             other => panic!("expected an upload, got {other:?}"),

@@ -27,6 +27,21 @@ fn retry_returns_the_first_outcome_and_changes_nothing() {
 }
 
 #[test]
+fn repeated_begin_returns_the_same_blobs_and_allocates_none() {
+    let group = Group::create_volume();
+    let begin_upload = |nonce| {
+        let request = UploadRequest::Begin { blob_count: 1, expected_bytes: 0, nonce: Some(nonce) };
+        match group.apply_request(IndexRequest::Upload(request)) {
+            Ok(Reply::Uploads { blob_ids, .. }) => blob_ids[0],
+            other => panic!("expected an upload, got {other:?}"),
+        }
+    };
+    let blob_id = begin_upload(71);
+    assert_eq!(begin_upload(71), blob_id);
+    assert_eq!(begin_upload(72).sequence, blob_id.sequence + 1);
+}
+
+#[test]
 fn aborted_request_is_never_applied() {
     let mut group = Group::create_volume();
     let request_id = group.create_request_id();
@@ -85,7 +100,11 @@ fn oversized_requests_are_refused() {
     for request in [
         IndexRequest::Mutate { request_id, mutations: too_long },
         IndexRequest::Mutate { request_id, mutations: too_large },
-        IndexRequest::Upload(UploadRequest::Begin { blob_count: u32::MAX, expected_bytes: 0 }),
+        IndexRequest::Upload(UploadRequest::Begin {
+            blob_count: u32::MAX,
+            expected_bytes: 0,
+            nonce: None,
+        }),
     ] {
         assert!(matches!(group.apply_request(request), Err(IndexError::LimitExceeded { .. })));
     }

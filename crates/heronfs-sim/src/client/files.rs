@@ -65,7 +65,7 @@ impl ClientIo {
     /// Allocates a blob and stores its chunks.
     pub async fn upload_blob(&self, volume: &Name, chunk_count: u32) -> Result<StoredBlob> {
         let (requested_at, request) =
-            (self.now(), UploadRequest::Begin { blob_count: 1, expected_bytes: 0 });
+            (self.now(), UploadRequest::Begin { blob_count: 1, expected_bytes: 0, nonce: None });
         let reply = self.call_index(volume, IndexRequest::Upload(request)).await?;
         let Reply::Uploads { blob_ids, capability } = reply else {
             panic!("Begin returned {reply:?}")

@@ -1,10 +1,11 @@
 //! The directories and contents of a run, and the identification of the bytes that a read returns.
 
 use std::collections::BTreeMap;
+use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
-use std::sync::{Arc, Mutex};
 
 use heronfs_workload::Content;
+use parking_lot::Mutex;
 use rand::{Rng, RngExt};
 
 use crate::history::{ContentId, Files, NAME_COUNT, Response};
@@ -33,7 +34,7 @@ impl Catalog {
             self.selection_count.fetch_add(1, Ordering::Relaxed) / OPERATIONS_PER_ROTATION;
         let index =
             rotation * ACTIVE_DIRECTORY_COUNT + random.random_range(..ACTIVE_DIRECTORY_COUNT);
-        let mut directories = self.directories.lock().unwrap();
+        let mut directories = self.directories.lock();
         directories
             .entry(index)
             .or_insert_with(|| Directory { index, ..Default::default() })
@@ -41,7 +42,7 @@ impl Catalog {
     }
 
     pub fn list_directories(&self) -> Vec<Directory> {
-        self.directories.lock().unwrap().values().cloned().collect()
+        self.directories.lock().values().cloned().collect()
     }
 }
 
@@ -67,7 +68,7 @@ impl Directory {
     /// Returns a content that no other write to this directory has.
     pub fn allocate_content(&self, random: &mut impl Rng) -> ContentId {
         let max_bytes = if random.random_ratio(1, 200) { MAX_LARGE_BYTES } else { MAX_SMALL_BYTES };
-        let mut content_ids = self.content_ids.lock().unwrap();
+        let mut content_ids = self.content_ids.lock();
         loop {
             let content_id = random.random_range(MIN_BYTES..max_bytes);
             if !content_ids.contains(&content_id) {
@@ -100,7 +101,7 @@ impl Directory {
     }
 
     fn list_matching_contents(&self, offset: u64, bytes: &[u8]) -> Vec<ContentId> {
-        let mut content_ids = self.content_ids.lock().unwrap().clone();
+        let mut content_ids = self.content_ids.lock().clone();
         let first_bytes = &bytes[..bytes.len().min(MIN_BYTES as usize)];
         content_ids.retain(|content_id| {
             let content = self.get_content(*content_id);

@@ -45,6 +45,8 @@ impl FaultInjector<'_> {
         let target_indexes = self.select_targets(kind)?;
         // Most faults are short, and a few outlast the clients' timeout.
         let duration = self.options.max_fault_duration.mul_f64(self.random.random::<f64>().powi(4));
+        let duration =
+            if kind == FaultKind::PauseClient { CLIENT_PAUSE_DURATION } else { duration };
         let start = self.run_start.elapsed();
         eprintln!("{start:.1?}: {kind:?} of {target_indexes:?} for {duration:.1?}");
         self.run_fault(kind, &target_indexes, duration)?;
@@ -135,7 +137,7 @@ impl FaultInjector<'_> {
             FaultKind::Partition => network::start_partition(cluster, indexes)?,
             FaultKind::PauseClient => {
                 self.daemons[indexes[0]].send_signal(Signal::STOP);
-                thread::sleep(CLIENT_PAUSE_DURATION);
+                thread::sleep(duration);
                 self.daemons[indexes[0]].send_signal(Signal::CONT);
                 return Ok(());
             }

@@ -30,7 +30,11 @@ fn build_path(volume: &str, file_index: u32) -> RemotePath {
 
 async fn create_batch(client: &Client, volume: &str, file_indexes: Range<u32>) {
     let name: Name = volume.parse().unwrap();
-    let begin = UploadRequest::Begin { blob_count: file_indexes.len() as u32, expected_bytes: 0 };
+    let begin = UploadRequest::Begin {
+        blob_count: file_indexes.len() as u32,
+        expected_bytes: 0,
+        nonce: None,
+    };
     let reply = client.call_index(&name, IndexRequest::Upload(begin)).await.unwrap();
     let Reply::Uploads { blob_ids, .. } = reply else { panic!("unexpected {reply:?}") };
     let mutations = file_indexes.zip(blob_ids).map(|(file_index, blob_id)| {

@@ -96,7 +96,7 @@ fn upload_beyond_the_pending_limit_is_refused_while_reads_continue() {
         let client = Client::new(&credential, ClientConfig::new(cluster.seeds().to_vec())).unwrap();
         let volume: Name = "data".parse().unwrap();
         let begin_uploads = |blob_count| {
-            let request = UploadRequest::Begin { blob_count, expected_bytes: 0 };
+            let request = UploadRequest::Begin { blob_count, expected_bytes: 0, nonce: None };
             client.call_index(&volume, IndexRequest::Upload(request))
         };
         // A hedged request allocates twice, so the number of requests that fit is not fixed.
