@@ -40,6 +40,8 @@ pub(super) struct PinnedVersion {
 struct VersionState {
     lease: Lease,
     capability: Capability,
+    /// The error of the latest renewal, if the index denied it.
+    denial: Option<Error>,
     /// By blob and first chunk index.
     hash_pages: BTreeMap<(BlobId, u32), Vec<Hash>>,
     fetched_page_count: usize,
@@ -57,6 +59,7 @@ impl File {
         let state = VersionState {
             lease: Lease::new(requested_at, status),
             capability,
+            denial: None,
             hash_pages: pages
                 .map(|page| ((page.blob_id, page.first_chunk_index), page.hashes))
                 .collect(),
@@ -143,11 +146,8 @@ impl PinnedVersion {
         loop {
             let (lease, now) = (self.lock_state().lease, BootTime::now());
             if let Some(status) = lease.get_status(now) {
-                if lease.is_renewal_due(now)
-                    && let Ok(guard) = self.renewal.clone().try_lock_owned()
-                {
-                    let version = self.clone();
-                    tokio::spawn(async move { drop((version.renew_lease().await, guard)) });
+                if lease.is_renewal_due(now) {
+                    self.start_renewal();
                 }
                 return Ok(status);
             }
@@ -165,9 +165,29 @@ impl PinnedVersion {
         }
     }
 
-    pub async fn renew_lease(&self) -> Result<()> {
+    /// Fails if the latest renewal was denied. Otherwise starts one that is due or `is_urgent`,
+    /// without waiting for it.
+    pub fn check_access(self: &Arc<Self>, is_urgent: bool) -> Result<()> {
+        let lease = self.lock_state().lease;
+        if is_urgent || lease.is_renewal_due(BootTime::now()) {
+            self.start_renewal();
+        }
+        self.lock_state().denial.clone().map_or(Ok(()), Err)
+    }
+
+    fn start_renewal(self: &Arc<Self>) {
+        if let Ok(guard) = self.renewal.clone().try_lock_owned() {
+            let version = self.clone();
+            tokio::spawn(async move { drop((version.renew_lease().await, guard)) });
+        }
+    }
+
+    async fn renew_lease(&self) -> Result<()> {
         let requested_at = BootTime::now();
-        let reply = self.client.query(&self.path.volume, Query::Renew(self.entry.version)).await?;
+        let result = self.client.query(&self.path.volume, Query::Renew(self.entry.version)).await;
+        let is_denial = |error: &&Error| error.kind() == crate::ErrorKind::PermissionDenied;
+        self.lock_state().denial = result.as_ref().err().filter(is_denial).cloned();
+        let reply = result?;
         let (status, blob_ids, capability) = expect_reply!(
             reply,
             Reply::Renewed { status, blob_ids, capability } => (status, blob_ids, capability)

@@ -77,11 +77,9 @@ impl ReadStream {
                 Ok(Some(StreamEvent::Denied(cause))) => denial = Some(cause),
                 Ok(None) | Err(_) => {
                     waited += WAIT_STEP;
-                    if denial.is_some() {
-                        // One holder can be wrong, as by its clock, so the index decides. The
-                        // renewal fails if access has ended, and replaces an expired capability.
-                        self.feeder.version.renew_lease().await?;
-                    }
+                    // One holder can be wrong, as by its clock, so the index decides. A renewal
+                    // fails if access has ended, and replaces an expired capability.
+                    self.feeder.version.check_access(denial.is_some())?;
                     if waited >= self.feeder.version.client.timeout() {
                         return Err(self.describe_stall(waited, denial));
                     }

@@ -16,6 +16,7 @@ use heronfs_proto::index::{
 use heronfs_proto::path::{Name, RemotePath, VolumePath};
 use heronfs_proto::{BlobId, ChunkId, Contact, Hash, MIN_COPIES};
 use heronfs_transfer::UploadError;
+use rand::RngExt;
 
 use super::ClientIo;
 use super::io::Command;
@@ -64,8 +65,8 @@ impl ClientIo {
 
     /// Allocates a blob and stores its chunks.
     pub async fn upload_blob(&self, volume: &Name, chunk_count: u32) -> Result<StoredBlob> {
-        let (requested_at, request) =
-            (self.now(), UploadRequest::Begin { blob_count: 1, expected_bytes: 0, nonce: None });
+        let (requested_at, nonce) = (self.now(), Some(self.create_random().random()));
+        let request = UploadRequest::Begin { blob_count: 1, expected_bytes: 0, nonce };
         let reply = self.call_index(volume, IndexRequest::Upload(request)).await?;
         let Reply::Uploads { blob_ids, capability } = reply else {
             panic!("Begin returned {reply:?}")
