@@ -15,12 +15,12 @@ use libfuzzer_sys::fuzz_target;
 use serde::{Deserialize, Serialize};
 
 #[derive(Serialize, Deserialize)]
-enum Action {
+enum Corruption {
     /// Edits the text of a credential.
-    EditText(u8, Vec<Edit>),
+    Text(u8, Vec<Edit>),
     /// Edits the bytes of one PEM block of a credential.
-    EditBlock(u8, u8, Vec<Edit>),
-    EditCapability(Vec<Edit>),
+    Block(u8, u8, Vec<Edit>),
+    Capability(Vec<Edit>),
 }
 
 /// The user, admin and fleet credentials, and the network of a peer.
@@ -46,22 +46,22 @@ fn check_credential(original: &Credential, text: &[u8]) {
     }
 }
 
-fn run_action(action: Action) {
+fn apply_corruption(corruption: Corruption) {
     let (credentials, peer) = &*CLUSTER;
     let get_credential = |index: u8| &credentials[usize::from(index) % credentials.len()];
-    match action {
-        Action::EditText(index, edits) => {
+    match corruption {
+        Corruption::Text(index, edits) => {
             let credential = get_credential(index);
             check_credential(credential, &apply_edits(credential.to_pem().into_bytes(), &edits));
         }
-        Action::EditBlock(index, block_index, edits) => {
+        Corruption::Block(index, block_index, edits) => {
             let credential = get_credential(index);
             let mut blocks = pem::parse_many(credential.to_pem()).unwrap();
             let Some(block) = blocks.get_mut(usize::from(block_index)) else { return };
             *block = pem::Pem::new(block.tag(), apply_edits(block.contents().to_vec(), &edits));
             check_credential(credential, pem::encode_many(&blocks).as_bytes());
         }
-        Action::EditCapability(edits) => {
+        Corruption::Capability(edits) => {
             let user = credentials[0].identity();
             let capability = peer.issue_capability(user, &[build_blob_id(1)], Access::Read);
             let capability = Capability(apply_edits(capability.0.to_vec(), &edits).into());
@@ -77,15 +77,15 @@ fn run_action(action: Action) {
 
 fn build_seeds() -> [Vec<u8>; 3] {
     let build_edits = || vec![Edit::Overwrite(90, vec![b'A'])];
-    let actions = [
-        Action::EditText(0, build_edits()),
-        Action::EditBlock(2, 1, build_edits()),
-        Action::EditCapability(build_edits()),
+    let corruptions = [
+        Corruption::Text(0, build_edits()),
+        Corruption::Block(2, 1, build_edits()),
+        Corruption::Capability(build_edits()),
     ];
-    actions.map(|action| encode_sequence([action]))
+    corruptions.map(|corruption| encode_sequence([corruption]))
 }
 
 fuzz_target!(
     init: write_seeds(build_seeds()),
-    |input: &[u8]| decode_sequence(input).into_iter().take(1).for_each(run_action)
+    |input: &[u8]| decode_sequence(input).into_iter().take(1).for_each(apply_corruption)
 );

@@ -12,7 +12,7 @@ use heronfs_fuzz::{decode_sequence, encode_sequence, write_seeds};
 use heronfs_net::{ConnectionWriter, ControlPool, Network, create_cluster};
 use heronfs_proto::control::Holder;
 use heronfs_proto::hash_tree::hash_block;
-use heronfs_proto::read::{BlockHeader, ReaderMessage, SharingReader, SourceMessage};
+use heronfs_proto::read::{BlockHeader, MissingCause, ReaderMessage, SharingReader, SourceMessage};
 use heronfs_proto::{BLOCK_BYTES, Capability, Contact, SegmentId};
 use libfuzzer_sys::fuzz_target;
 use serde::{Deserialize, Serialize};
@@ -85,10 +85,9 @@ async fn read_from_source(pieces: Vec<Piece>) {
     };
     let receive = async {
         let mut expected_blocks = CONTENT.chunks(BLOCK_BYTES);
-        loop {
-            let mut events = Vec::new();
-            stream.receive_events(&mut events, 1).await;
-            if let Some(StreamEvent::Block(block)) = events.pop() {
+        while let Some(event) = stream.receive_event().await {
+            let StreamEvent::Blocks(blocks) = event else { continue };
+            for block in blocks {
                 assert!(
                     expected_blocks.next() == Some(&block[..]),
                     "the reader delivered a wrong block"
@@ -114,6 +113,7 @@ fn build_seed() -> Vec<u8> {
             leaf_count: 1,
             proof: Vec::new(),
             sent_at_micros: 0,
+            backlog: 0,
         }))
     };
     encode_sequence([
@@ -126,7 +126,11 @@ fn build_seed() -> Vec<u8> {
         Piece::Payload(false),
         build_header(1, 3),
         Piece::Payload(true),
-        Piece::Message(SourceMessage::Missing { blob_id, block_index: 1, is_cancelled: false }),
+        Piece::Message(SourceMessage::Missing {
+            blob_id,
+            block_index: 1,
+            cause: MissingCause::Absent,
+        }),
     ])
 }
 

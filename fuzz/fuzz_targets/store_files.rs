@@ -15,16 +15,16 @@ use serde::{Deserialize, Serialize};
 const CONTENT: &[u8] = b"the content of a chunk";
 
 #[derive(Serialize, Deserialize)]
-enum Action {
+enum Corruption {
     /// Edits the chunk file, the metadata log or the format file.
-    EditFile(u8, Edit),
+    File(u8, Edit),
     /// Edits the record in that file and restores its checksum.
-    EditRecord(u8, Edit),
+    Record(u8, Edit),
     /// Edits the name of the chunk file.
-    EditName(Edit),
+    Name(Edit),
 }
 
-fn run_actions(actions: Vec<Action>) {
+fn apply_corruptions(corruptions: Vec<Corruption>) {
     let directory = tempfile::tempdir().unwrap();
     let open_store = || {
         Store::open(
@@ -46,12 +46,12 @@ fn run_actions(actions: Vec<Action>) {
         (directory.path().join("segments.log"), 4),
         (directory.path().join("format"), 0),
     ];
-    for action in actions {
-        match action {
-            Action::EditFile(index, ref edit) | Action::EditRecord(index, ref edit) => {
+    for corruption in corruptions {
+        match corruption {
+            Corruption::File(index, ref edit) | Corruption::Record(index, ref edit) => {
                 let (path, record_offset) = &files[usize::from(index) % files.len()];
                 let mut bytes = fs::read(path).unwrap();
-                if matches!(action, Action::EditFile(..)) {
+                if matches!(corruption, Corruption::File(..)) {
                     edit.apply(&mut bytes);
                 } else {
                     let mut record = bytes.split_off(bytes.len().min(*record_offset));
@@ -60,7 +60,7 @@ fn run_actions(actions: Vec<Action>) {
                 }
                 fs::write(path, bytes).unwrap();
             }
-            Action::EditName(edit) => {
+            Corruption::Name(edit) => {
                 let path = &mut files[0].0;
                 let mut name = path.file_name().unwrap().as_encoded_bytes().to_vec();
                 edit.apply(&mut name);
@@ -93,14 +93,14 @@ fn run_actions(actions: Vec<Action>) {
 fn build_seeds() -> [Vec<u8>; 2] {
     [
         encode_sequence([
-            Action::EditFile(0, Edit::Overwrite(3, vec![0])),
-            Action::EditRecord(1, Edit::Overwrite(9, vec![1])),
+            Corruption::File(0, Edit::Overwrite(3, vec![0])),
+            Corruption::Record(1, Edit::Overwrite(9, vec![1])),
         ]),
         encode_sequence([
-            Action::EditRecord(0, Edit::Overwrite(22, vec![1])),
-            Action::EditName(Edit::Overwrite(37, vec![b'1'])),
+            Corruption::Record(0, Edit::Overwrite(22, vec![1])),
+            Corruption::Name(Edit::Overwrite(37, vec![b'1'])),
         ]),
     ]
 }
 
-fuzz_target!(init: write_seeds(build_seeds()), |input: &[u8]| run_actions(decode_sequence(input)));
+fuzz_target!(init: write_seeds(build_seeds()), |input: &[u8]| apply_corruptions(decode_sequence(input)));

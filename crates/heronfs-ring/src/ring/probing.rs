@@ -122,10 +122,10 @@ impl Ring {
         let peer_ids: Vec<_> = self.view.suspect_ids.iter().copied().filter(is_near).collect();
         let Some(&suspect_id) = peer_ids.choose(&mut self.random) else { return };
         // The peers nearest to a suspect are its neighbors.
-        let helpers = self.view.list_nearest(suspect_id.ring_key());
-        for &helper in helpers.sample(&mut self.random, INDIRECT_PROBE_COUNT) {
+        let relays = self.view.list_nearest(suspect_id.ring_key());
+        for &relay in relays.sample(&mut self.random, INDIRECT_PROBE_COUNT) {
             self.send(
-                helper,
+                relay,
                 RingBody::Suspect { peer_ids: peer_ids.clone(), is_reply_requested: true },
             );
         }

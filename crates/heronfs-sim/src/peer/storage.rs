@@ -23,11 +23,6 @@ impl Simulation {
         self.register_segment_host(host_id, segment_id);
     }
 
-    /// Stores the metadata of replica control on the disk of a peer, for its next start.
-    pub fn insert_metadata(&mut self, host_id: HostId, segment_id: SegmentId, metadata: Vec<u8>) {
-        self.hosts[host_id.0].disk.content.metadata.insert(segment_id, metadata);
-    }
-
     pub(crate) fn register_segment_host(&mut self, host_id: HostId, segment_id: SegmentId) {
         let host_ids = self.segment_hosts.entry(segment_id).or_default();
         if !host_ids.contains(&host_id) {

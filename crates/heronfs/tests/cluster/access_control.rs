@@ -136,13 +136,13 @@ fn revocation_ends_a_running_read() {
     let cluster = TestCluster::start(6);
     // Larger than the read-ahead, so the read needs the holders after the revocation.
     cluster.put(FILE, &generate_content("revoked", 72 << 20));
-    create_user(&cluster, "helga", "read");
+    create_user(&cluster, "analyst", "read");
     let mut command = cluster.build_command(&["cat", FILE]);
-    command.env("HERONFS_CREDENTIAL", "helga.pem").stdout(Stdio::piped()).stderr(Stdio::null());
+    command.env("HERONFS_CREDENTIAL", "analyst.pem").stdout(Stdio::piped()).stderr(Stdio::null());
     let mut process = command.spawn().unwrap();
     let mut output = process.stdout.take().unwrap();
     output.read_exact(&mut [0]).unwrap();
-    cluster.run(&["credential", "revoke", "helga"]).expect_success();
+    cluster.run(&["credential", "revoke", "analyst"]).expect_success();
     std::thread::spawn(move || std::io::copy(&mut output, &mut std::io::sink()));
     let status = wait_until(|| process.try_wait().unwrap().ok_or("cat is running".to_owned()));
     assert_eq!(status.code(), Some(DENIED));
