@@ -4,6 +4,7 @@
 //! decision. [`run`] drives it with real sockets and disks; a simulator can drive it too.
 
 mod config;
+mod contention;
 mod driver;
 mod peer_core;
 pub mod storm_control;

@@ -54,7 +54,16 @@ pub enum UploadFrame {
     /// Discards an incomplete upload, and stops forwarding a complete one.
     Cancel(StreamId),
     /// The holder that forwards the chunk to this peer skips it, and forwards to the next one.
-    Bypass(StreamId, PeerId),
+    Bypass(StreamId, Bypass),
+}
+
+/// A holder that the writer no longer waits for.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Bypass {
+    /// The holder.
+    pub peer_id: PeerId,
+    /// The peer that takes its position in the chain, unless the holder already has a result.
+    pub replacement: Option<Contact>,
 }
 
 /// A frame from a holder to the sender before it in the chain.
@@ -88,6 +97,9 @@ pub enum CopyState {
     Stored,
     /// The holder will not store the chunk.
     Failed(UploadFailure),
+    /// The upload competes with other traffic on the holder's link. This is advice to the writer:
+    /// the holder continues, and its state is unchanged.
+    Contended,
 }
 
 /// Why a holder did not store a chunk.

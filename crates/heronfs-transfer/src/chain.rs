@@ -4,8 +4,9 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::Duration;
 
-use heronfs_proto::transfer::{MAX_CHAIN_LENGTH, UploadFailure};
+use heronfs_proto::transfer::{Bypass, MAX_CHAIN_LENGTH, UploadFailure};
 use heronfs_proto::{BootTime, CHUNKS_PER_SEGMENT, Contact, PeerId};
+use parking_lot::Mutex;
 
 /// A holder that refused a chunk is not chosen for this long, unless there is no other candidate.
 const FAILURE_PENALTY: Duration = Duration::from_secs(5);
@@ -13,12 +14,20 @@ const FAILURE_PENALTY: Duration = Duration::from_secs(5);
 const SLOW_PENALTY: Duration = Duration::from_secs(60);
 /// Each change of the head makes two TCP flows compete for one link, so changes are rare.
 const CHUNKS_PER_HEAD: u32 = 16;
+/// The holders of one segment that may be replaced because their links are contended.
+pub(crate) const MAX_REPLACEMENTS: usize = 4;
 
-/// The candidates for the holders of one segment.
+/// The candidates for the holders of one segment. Clones share their replacements.
 #[derive(Clone, Debug)]
 pub struct Chain {
-    candidates: Arc<[Contact]>,
+    state: Arc<Mutex<ChainState>>,
     target_copies: usize,
+}
+
+#[derive(Debug)]
+struct ChainState {
+    candidates: Vec<Contact>,
+    replacements: Vec<Bypass>,
 }
 
 impl Chain {
@@ -27,7 +36,17 @@ impl Chain {
         let mut seen_ids = BTreeSet::new();
         candidates.retain(|contact| seen_ids.insert(contact.peer_id));
         let target_copies = usize::from(target_copies).min(MAX_CHAIN_LENGTH);
-        Self { candidates: candidates.into(), target_copies }
+        let state = ChainState { candidates, replacements: Vec::new() };
+        Self { state: Arc::new(Mutex::new(state)), target_copies }
+    }
+
+    pub(crate) fn target_copies(&self) -> usize {
+        self.target_copies
+    }
+
+    /// Returns the contended holders that have been replaced, each with its replacement.
+    pub(crate) fn list_replacements(&self) -> Vec<Bypass> {
+        self.state.lock().replacements.clone()
     }
 }
 
@@ -71,8 +90,36 @@ impl Penalties {
 
     /// Counts the candidates of `chain` that have no penalty and are not in `used_ids`.
     pub(crate) fn count_spares(&self, now: BootTime, chain: &Chain, used_ids: &[PeerId]) -> usize {
-        let peer_ids = chain.candidates.iter().map(|contact| contact.peer_id);
+        let state = chain.state.lock();
+        let peer_ids = state.candidates.iter().map(|contact| contact.peer_id);
         peer_ids.filter(|id| !used_ids.contains(id) && !self.is_penalized(now, *id)).count()
+    }
+
+    /// Moves the best spare to the position of the holder `peer_id`, which becomes the last spare.
+    /// Does nothing without a usable spare, or after [`MAX_REPLACEMENTS`].
+    pub(crate) fn replace_holder(
+        &self,
+        now: BootTime,
+        chain: &Chain,
+        peer_id: PeerId,
+        mut is_local: impl FnMut(&Contact) -> bool,
+    ) {
+        let ChainState { candidates, replacements } = &mut *chain.state.lock();
+        let is_replaced = |id| replacements.iter().any(|bypass| bypass.peer_id == id);
+        if replacements.len() >= MAX_REPLACEMENTS || is_replaced(peer_id) {
+            return;
+        }
+        let mut usable =
+            candidates.iter().enumerate().filter(|(_, it)| !self.is_penalized(now, it.peer_id));
+        let holders: Vec<_> = usable.by_ref().take(chain.target_copies).collect();
+        let holder = holders.into_iter().find(|(_, it)| it.peer_id == peer_id);
+        let spare = usable.find(|(_, it)| !is_replaced(it.peer_id) && !is_local(it));
+        if let Some(((holder_index, &holder), (spare_index, &spare))) = holder.zip(spare) {
+            tracing::debug!(%peer_id, spare_id = %spare.peer_id, "replacing a contended holder");
+            candidates[holder_index] = candidates.remove(spare_index);
+            candidates.push(holder);
+            replacements.push(Bypass { peer_id, replacement: Some(spare) });
+        }
     }
 
     /// Returns the chain for a chunk that `stored` already hold.
@@ -91,6 +138,8 @@ impl Penalties {
     ) -> Vec<Contact> {
         let missing_count = chain.target_copies.saturating_sub(stored.len());
         let (mut penalized, mut holders): (Vec<Contact>, Vec<Contact>) = chain
+            .state
+            .lock()
             .candidates
             .iter()
             .filter(|contact| !stored.contains(contact))
@@ -136,6 +185,21 @@ pub(crate) mod tests {
         let mut penalties = Penalties::default();
         penalties.add_failure(BootTime::ZERO, PeerId(1), UploadFailure::Slow);
         assert_eq!(select_ids(&penalties, BootTime::ZERO, 4, 1), [2, 3, 0, 1]);
+    }
+
+    #[test]
+    fn contended_holders_are_replaced_in_position_while_spares_and_the_bound_permit() {
+        for (candidate_count, expected) in
+            [(4, [0, 1, 2, 3]), (5, [4, 1, 2, 3]), (20, [4, 5, 6, 7])]
+        {
+            let penalties = Penalties::default();
+            let chain = Chain::new((0..candidate_count).map(build_contact).collect(), 4);
+            for id in [0, 0, 1, 2, 3, 4] {
+                penalties.replace_holder(BootTime::ZERO, &chain, PeerId(id), |_| false);
+            }
+            let holders = penalties.select_holders(BootTime::ZERO, &chain, 0, &[], |_| false);
+            assert_eq!(holders, expected.map(build_contact));
+        }
     }
 
     #[test]

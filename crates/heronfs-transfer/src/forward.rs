@@ -2,12 +2,16 @@
 
 use bytes::Bytes;
 use heronfs_proto::transfer::{
-    ChunkHeader, CopyState, HolderEvent, MAX_CHAIN_LENGTH, UploadFailure,
+    Bypass, ChunkHeader, CopyState, HolderEvent, MAX_CHAIN_LENGTH, UploadFailure,
 };
 use heronfs_proto::{Contact, PeerId};
 use tokio::sync::watch;
 
+use crate::chain::MAX_REPLACEMENTS;
 use crate::hop::{HopFailed, HopPool};
+
+/// The bound on [`ChunkFeed::bypasses`]: one for each holder and each replacement.
+const MAX_BYPASS_COUNT: usize = MAX_CHAIN_LENGTH + MAX_REPLACEMENTS;
 
 /// The inputs of a chunk that arrive while it is being sent. Both lists only grow.
 #[derive(Clone)]
@@ -15,16 +19,21 @@ pub(crate) struct ChunkFeed {
     /// The verified blocks so far. They stay in memory, so a bypass can send them again.
     pub blocks: watch::Receiver<Vec<Bytes>>,
     /// The holders that the writer no longer waits for.
-    pub bypassed_ids: watch::Receiver<Vec<PeerId>>,
+    pub bypasses: watch::Receiver<Vec<Bypass>>,
 }
 
-/// Adds `peer_id` to [`ChunkFeed::bypassed_ids`], unless it is there or the list is full.
-pub(crate) fn add_bypass(bypassed_ids: &watch::Sender<Vec<PeerId>>, peer_id: PeerId) {
-    bypassed_ids.send_if_modified(|peer_ids| {
-        let is_new = peer_ids.len() < MAX_CHAIN_LENGTH && !peer_ids.contains(&peer_id);
-        peer_ids.extend(is_new.then_some(peer_id));
+/// Adds `bypass` to [`ChunkFeed::bypasses`]. Returns false if its holder is there or the list is full.
+pub(crate) fn add_bypass(bypasses: &watch::Sender<Vec<Bypass>>, bypass: Bypass) -> bool {
+    bypasses.send_if_modified(|bypasses| {
+        let is_new =
+            bypasses.len() < MAX_BYPASS_COUNT && find_bypass(bypasses, bypass.peer_id).is_none();
+        bypasses.extend(is_new.then_some(bypass));
         is_new
-    });
+    })
+}
+
+fn find_bypass(bypasses: &[Bypass], peer_id: PeerId) -> Option<Bypass> {
+    bypasses.iter().copied().find(|bypass| bypass.peer_id == peer_id)
 }
 
 /// Sends a chunk to the holders in `header.downstream`, and passes their events to `on_event`.
@@ -37,11 +46,12 @@ pub(crate) async fn forward_chunk(
     feed: ChunkFeed,
     mut on_event: impl FnMut(HolderEvent),
 ) {
+    let mut replacement_count = 0;
     while !header.downstream.is_empty() {
         let holder = header.downstream.remove(0);
         let mut finished_ids: Vec<PeerId> = Vec::new();
         let record_event = |event: HolderEvent| {
-            if event.state != CopyState::Received {
+            if matches!(event.state, CopyState::Stored | CopyState::Failed(_)) {
                 finished_ids.push(event.peer_id);
             }
             on_event(event);
@@ -50,6 +60,13 @@ pub(crate) async fn forward_chunk(
         if !finished_ids.contains(&holder.peer_id) {
             let state = CopyState::Failed(result.err().unwrap_or(UploadFailure::Unreachable));
             on_event(HolderEvent { peer_id: holder.peer_id, state });
+            if result == Err(UploadFailure::Slow) && replacement_count < MAX_REPLACEMENTS {
+                let bypass = find_bypass(&feed.bypasses.borrow(), holder.peer_id);
+                if let Some(replacement) = bypass.and_then(|bypass| bypass.replacement) {
+                    header.downstream.insert(0, replacement);
+                    replacement_count += 1;
+                }
+            }
         }
         header.downstream.retain(|contact| !finished_ids.contains(&contact.peer_id));
     }
@@ -65,10 +82,10 @@ async fn send_to_holder(
     pool: &HopPool,
     holder: Contact,
     header: ChunkHeader,
-    ChunkFeed { mut blocks, mut bypassed_ids }: ChunkFeed,
+    ChunkFeed { mut blocks, mut bypasses }: ChunkFeed,
     mut on_event: impl FnMut(HolderEvent),
 ) -> Result<(), UploadFailure> {
-    if bypassed_ids.borrow().contains(&holder.peer_id) {
+    if find_bypass(&bypasses.borrow(), holder.peer_id).is_some() {
         return Err(UploadFailure::Slow);
     }
     let (stream, mut events) = pool.open_stream(holder, header)?;
@@ -80,11 +97,11 @@ async fn send_to_holder(
                 Some(event) => on_event(event),
                 None => break,
             },
-            Some(peer_id) = wait_for_item(&mut bypassed_ids, bypass_count) => {
-                if peer_id == holder.peer_id {
+            Some(bypass) = wait_for_item(&mut bypasses, bypass_count) => {
+                if bypass.peer_id == holder.peer_id {
                     return Err(UploadFailure::Slow);
                 }
-                stream.send_bypass(peer_id);
+                stream.send_bypass(bypass);
                 bypass_count += 1;
             }
             Some(block) = wait_for_item(&mut blocks, block_count) => {

@@ -8,9 +8,10 @@ use std::time::Duration;
 use bytes::Bytes;
 use heronfs_net::{ConnectionKind, ConnectionReader, ConnectionWriter, Network};
 use heronfs_proto::transfer::{
-    ChunkHeader, HolderEvent, MAX_CHAIN_LENGTH, StreamId, TransferMode, UploadFrame, UploadReply,
+    Bypass, ChunkHeader, HolderEvent, MAX_CHAIN_LENGTH, StreamId, TransferMode, UploadFrame,
+    UploadReply,
 };
-use heronfs_proto::{BootTime, Contact, PeerId};
+use heronfs_proto::{BootTime, Contact};
 use parking_lot::Mutex;
 use tokio::io::AsyncWriteExt;
 use tokio::sync::{Notify, mpsc};
@@ -248,8 +249,8 @@ impl HopStream {
         self.hop.has_frames.notify_one();
     }
 
-    pub(crate) fn send_bypass(&self, peer_id: PeerId) {
-        self.hop.state.lock().control_frames.push(UploadFrame::Bypass(self.stream_id, peer_id));
+    pub(crate) fn send_bypass(&self, bypass: Bypass) {
+        self.hop.state.lock().control_frames.push(UploadFrame::Bypass(self.stream_id, bypass));
         self.hop.has_frames.notify_one();
     }
 

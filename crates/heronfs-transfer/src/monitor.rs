@@ -6,7 +6,7 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use heronfs_proto::transfer::{CopyState, HolderEvent, UploadFailure};
+use heronfs_proto::transfer::{Bypass, CopyState, HolderEvent, UploadFailure};
 use heronfs_proto::{BootTime, Contact, MIN_COPIES, PeerId};
 
 use crate::chain::{Chain, Penalties};
@@ -39,6 +39,8 @@ pub(crate) struct Attempt {
     holders: Vec<(Contact, Option<CopyState>)>,
     /// The holders that stored the chunk in earlier attempts.
     earlier_holders: Vec<Contact>,
+    /// The replacements that were sent. Each takes effect if its holder then fails as `Slow`.
+    replacements: Vec<Bypass>,
     chunk: ChunkStart,
     start: BootTime,
     last_event: BootTime,
@@ -61,6 +63,44 @@ impl Attempt {
     pub(crate) fn list_stored(&self) -> impl Iterator<Item = Contact> {
         let stored = self.holders.iter().filter(|(_, state)| *state == Some(CopyState::Stored));
         stored.map(|(contact, _)| *contact).chain(self.earlier_holders.iter().copied())
+    }
+
+    /// Calls `send_bypass` for each replaced holder of `chain` that has not received the chunk.
+    /// `send_bypass` returns false if that holder is already bypassed.
+    pub(crate) fn request_replacements(
+        &mut self,
+        chain: &Chain,
+        mut send_bypass: impl FnMut(Bypass) -> bool,
+    ) {
+        for bypass in chain.list_replacements() {
+            let is_receiving = self
+                .holders
+                .iter()
+                .any(|(it, state)| it.peer_id == bypass.peer_id && state.is_none());
+            let is_spare_used = self
+                .list_holders()
+                .chain(self.list_stored())
+                .any(|it| Some(it) == bypass.replacement);
+            if is_receiving && !is_spare_used && send_bypass(bypass) {
+                self.replacements.push(bypass);
+            }
+        }
+    }
+
+    /// Returns whether a replacement was requested in this attempt.
+    pub(crate) fn has_replacements(&self) -> bool {
+        !self.replacements.is_empty()
+    }
+
+    /// Inserts the replacement of the holder `peer_id`, if it has one, directly after it.
+    fn insert_replacement(&mut self, peer_id: PeerId) {
+        let bypass = self.replacements.iter().find(|bypass| bypass.peer_id == peer_id);
+        if let Some(spare) = bypass.and_then(|bypass| bypass.replacement)
+            && let Some(index) = self.holders.iter().position(|(it, _)| it.peer_id == peer_id)
+            && !self.list_holders().any(|it| it == spare)
+        {
+            self.holders.insert(index + 1, (spare, None));
+        }
     }
 
     fn list_pending(&self) -> impl Iterator<Item = PeerId> {
@@ -120,6 +160,7 @@ impl ChainMonitor {
         Attempt {
             holders,
             earlier_holders,
+            replacements: Vec::new(),
             chunk,
             start: now,
             last_event: now,
@@ -128,7 +169,18 @@ impl ChainMonitor {
         }
     }
 
-    /// Applies `event`. A holder that is not in the chain is ignored, and `Stored` is final.
+    /// Replaces the holder `peer_id` of `chain`, which reported contention, if a spare exists.
+    pub(crate) fn handle_contention(
+        &self,
+        now: BootTime,
+        chain: &Chain,
+        peer_id: PeerId,
+        is_local: impl FnMut(&Contact) -> bool,
+    ) {
+        self.penalties.replace_holder(now, chain, peer_id, is_local);
+    }
+
+    /// Applies `event`, which is not `Contended`. A holder that is not in the chain is ignored, and `Stored` is final.
     pub(crate) fn handle_event(
         &mut self,
         now: BootTime,
@@ -150,7 +202,9 @@ impl ChainMonitor {
                     self.last_bypass = now;
                 }
                 // A bypass only confirms this writer's own verdict, and must not prolong it.
-                if failure != UploadFailure::Slow {
+                if failure == UploadFailure::Slow {
+                    attempt.insert_replacement(event.peer_id);
+                } else {
                     self.penalties.add_failure(now, event.peer_id, failure);
                 }
             }
@@ -167,7 +221,7 @@ impl ChainMonitor {
                     self.record_head_duration(duration, attempt.chunk.length);
                 }
             }
-            CopyState::Stored => {}
+            CopyState::Stored | CopyState::Contended => {}
         }
         attempt.receiver_bytes = self.get_receipts(attempt).total_bytes;
     }

@@ -9,8 +9,8 @@ use std::time::Duration;
 use bytes::Bytes;
 use heronfs_net::{Connection, ConnectionReader, ConnectionWriter, Network};
 use heronfs_proto::transfer::{
-    ChunkDigest, ChunkHeader, CopyState, HolderEvent, MAX_CHAIN_LENGTH, StreamId, UploadFailure,
-    UploadFrame, UploadReply,
+    Bypass, ChunkDigest, ChunkHeader, CopyState, HolderEvent, MAX_CHAIN_LENGTH, StreamId,
+    UploadFailure, UploadFrame, UploadReply,
 };
 use heronfs_proto::{BLOCK_BYTES, Capability, ChunkId, ChunkSize, Identity, PeerId};
 use tokio::io::AsyncWriteExt;
@@ -49,6 +49,12 @@ pub trait ChunkSink: Send + Sync + 'static {
     fn wait_for_bandwidth(&self, _byte_count: usize) -> impl Future<Output = ()> + Send {
         async {}
     }
+
+    /// Records `byte_count` received bytes, and returns whether uploads currently compete with
+    /// other traffic for the host's link.
+    fn measure_contention(&self, _byte_count: usize) -> bool {
+        false
+    }
 }
 
 /// Serves the upload connections of one peer.
@@ -64,7 +70,8 @@ pub struct UploadServer<S> {
 struct OpenStream {
     /// Present until the last block has arrived.
     receiving: Option<(BlockVerifier, watch::Sender<Vec<Bytes>>)>,
-    bypassed_ids: watch::Sender<Vec<PeerId>>,
+    bypasses: watch::Sender<Vec<Bypass>>,
+    is_contention_reported: bool,
     _stop_forwarding: DropGuard,
 }
 
@@ -87,6 +94,16 @@ impl Session {
     fn report_state(&self, stream_id: StreamId, state: CopyState) {
         let event = HolderEvent { peer_id: self.local_id, state };
         self.send_reply(UploadReply::Event(stream_id, event));
+    }
+
+    /// Reports contention once for each stream that has blocks left to receive.
+    fn report_contention(&self, stream_id: StreamId) {
+        if let Some(stream) = self.streams.lock().get_mut(&stream_id)
+            && stream.receiving.is_some()
+            && !std::mem::replace(&mut stream.is_contention_reported, true)
+        {
+            self.report_state(stream_id, CopyState::Contended);
+        }
     }
 
     fn end_stream(&self, stream_id: StreamId) {
@@ -210,12 +227,16 @@ impl<S: ChunkSink> UploadServer<S> {
             UploadFrame::Block(stream_id, length) => {
                 let block = read_block(reader, length).await?;
                 self.sink.wait_for_bandwidth(block.len()).await;
+                let is_contended = self.sink.measure_contention(block.len());
                 session.handle_block(stream_id, block);
+                if is_contended {
+                    session.report_contention(stream_id);
+                }
             }
             UploadFrame::Cancel(stream_id) => session.end_stream(stream_id),
-            UploadFrame::Bypass(stream_id, peer_id) => {
+            UploadFrame::Bypass(stream_id, bypass) => {
                 if let Some(stream) = session.streams.lock().get(&stream_id) {
-                    add_bypass(&stream.bypassed_ids, peer_id);
+                    add_bypass(&stream.bypasses, bypass);
                 }
             }
         }
@@ -242,11 +263,12 @@ impl<S: ChunkSink> UploadServer<S> {
         header.capability = Capability::default();
         header.downstream.retain(|holder| holder.peer_id != self.local_id);
         let (block_sender, blocks) = watch::channel(Vec::new());
-        let (bypass_sender, bypassed_ids) = watch::channel(Vec::new());
+        let (bypass_sender, bypasses) = watch::channel(Vec::new());
         let cancellation = CancellationToken::new();
         let stream = OpenStream {
             receiving: Some((verifier, block_sender)),
-            bypassed_ids: bypass_sender,
+            bypasses: bypass_sender,
+            is_contention_reported: false,
             _stop_forwarding: cancellation.clone().drop_guard(),
         };
         session.streams.lock().insert(stream_id, stream);
@@ -258,7 +280,7 @@ impl<S: ChunkSink> UploadServer<S> {
             cancellation,
             _permit: permit,
         };
-        tokio::spawn(task.run(header, ChunkFeed { blocks, bypassed_ids }));
+        tokio::spawn(task.run(header, ChunkFeed { blocks, bypasses }));
         Ok(())
     }
 }

@@ -5,12 +5,14 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use heronfs_net::Network;
-use heronfs_proto::transfer::{ChunkDigest, ChunkHeader, CopyState, HolderEvent, UploadFailure};
+use heronfs_proto::transfer::{
+    Bypass, ChunkDigest, ChunkHeader, CopyState, HolderEvent, UploadFailure,
+};
 use heronfs_proto::{BLOCK_BYTES, BootTime, Capability, ChunkId, Contact, Hash, MIN_COPIES};
 use parking_lot::Mutex;
 use tokio::sync::{Semaphore, watch};
 
-use crate::chain::Chain;
+use crate::chain::{Chain, MAX_REPLACEMENTS};
 use crate::forward::{ChunkFeed, add_bypass, forward_chunk};
 use crate::hop::{HEARTBEAT_INTERVAL, HopPool};
 use crate::local_addresses::LocalAddresses;
@@ -74,6 +76,8 @@ struct UploaderState {
 struct Outcome {
     stored: Vec<Contact>,
     failures: Vec<UploadFailure>,
+    /// Whether the last attempt replaced a contended holder.
+    has_replacements: bool,
 }
 
 impl Uploader {
@@ -112,6 +116,12 @@ impl Uploader {
                 tokio::time::sleep(Duration::from_millis(delay_ms)).await;
             }
             self.0.run_attempt(chain, header.clone(), blocks.clone(), &mut outcome).await;
+            // A replacement must not cost a copy. If the spare failed, another candidate gets it.
+            for _ in 0..MAX_REPLACEMENTS {
+                if outcome.has_replacements && outcome.stored.len() < chain.target_copies() {
+                    self.0.run_attempt(chain, header.clone(), blocks.clone(), &mut outcome).await;
+                }
+            }
             if outcome.stored.len() >= MIN_COPIES.into() {
                 return Ok(outcome.stored);
             }
@@ -149,9 +159,13 @@ impl UploaderState {
             self.monitor.lock().begin_attempt(BootTime::now(), chain, chunk, stored, is_local);
         header.downstream = attempt.list_holders().collect();
         let attempt = Mutex::new(attempt);
-        let (bypass_sender, bypassed_ids) = watch::channel(Vec::new());
+        let (bypass_sender, bypasses) = watch::channel(Vec::new());
 
         let handle_event = |event: HolderEvent| {
+            if event.state == CopyState::Contended {
+                let monitor = self.monitor.lock();
+                return monitor.handle_contention(BootTime::now(), chain, event.peer_id, is_local);
+            }
             let mut attempt = attempt.lock();
             self.monitor.lock().handle_event(BootTime::now(), &mut attempt, event);
             tracing::trace!(chunk_index, ?event);
@@ -164,20 +178,23 @@ impl UploaderState {
         let bypass_slow_holders = async {
             loop {
                 tokio::time::sleep(HEARTBEAT_INTERVAL).await;
-                let attempt = attempt.lock();
+                let mut attempt = attempt.lock();
+                attempt.request_replacements(chain, |bypass| add_bypass(&bypass_sender, bypass));
                 let mut monitor = self.monitor.lock();
                 monitor.last_link_progress = self.pool.get_last_progress();
-                let peer_ids = monitor.check_attempt(BootTime::now(), chain, &attempt);
-                peer_ids.into_iter().for_each(|peer_id| add_bypass(&bypass_sender, peer_id));
+                for peer_id in monitor.check_attempt(BootTime::now(), chain, &attempt) {
+                    add_bypass(&bypass_sender, Bypass { peer_id, replacement: None });
+                }
             }
         };
-        let feed = ChunkFeed { blocks, bypassed_ids };
+        let feed = ChunkFeed { blocks, bypasses };
         tokio::select! {
             biased;
             () = forward_chunk(&self.pool, header, feed, handle_event) => {}
             () = bypass_slow_holders => {}
         }
         outcome.stored = attempt.lock().list_stored().collect();
+        outcome.has_replacements = attempt.lock().has_replacements();
         tracing::trace!(chunk_index, copy_count = outcome.stored.len(), "attempt ended");
     }
 }

@@ -31,6 +31,10 @@ enum Behavior {
     /// Forwards, and never finishes its fsync.
     StalledDisk,
     Full,
+    /// Reports contention, and is otherwise healthy.
+    Contended,
+    /// Reports contention with the first block, and reads no other.
+    ContendedAndStalled,
 }
 
 struct MemorySink {
@@ -72,9 +76,14 @@ impl ChunkSink for MemorySink {
         match self.behavior {
             Behavior::CrashesInMidChunk if block_index >= 3 => self.crash.notify_one(),
             Behavior::StalledLink => {}
+            Behavior::ContendedAndStalled if block_index >= 1 => {}
             _ => return,
         }
         std::future::pending().await
+    }
+
+    fn measure_contention(&self, _byte_count: usize) -> bool {
+        matches!(self.behavior, Behavior::Contended | Behavior::ContendedAndStalled)
     }
 }
 
@@ -219,6 +228,33 @@ async fn holder_that_is_alive_but_makes_no_progress_is_replaced() {
         assert_eq!(fixture.upload_chunk(1, CHUNK_BYTES).await.unwrap(), expected, "{behavior:?}");
     });
     futures::future::join_all(checks).await;
+}
+
+#[tokio::test]
+async fn spare_takes_over_the_chunk_in_flight_from_a_contended_holder() {
+    for contended_index in [0, 2, 5] {
+        let fixture = Fixture::start(7, &[(contended_index, Behavior::ContendedAndStalled)]);
+        let expected: Vec<_> = (0..7).filter(|index| *index != contended_index).collect();
+        assert_eq!(fixture.upload_chunk(0, CHUNK_BYTES).await.unwrap(), expected);
+        assert_eq!(fixture.upload_chunk(1, CHUNK_BYTES).await.unwrap(), expected);
+    }
+}
+
+#[tokio::test]
+async fn replacement_that_fails_does_not_cost_a_copy() {
+    let fixture = Fixture::start(8, &[(2, Behavior::ContendedAndStalled), (6, Behavior::Full)]);
+    assert_eq!(fixture.upload_chunk(0, CHUNK_BYTES).await.unwrap(), [0, 1, 3, 4, 5, 7]);
+}
+
+#[tokio::test]
+async fn every_chunk_has_six_copies_if_all_holders_are_contended() {
+    for holder_count in [6, 7, 12] {
+        let faults: Vec<_> = (0..holder_count).map(|index| (index, Behavior::Contended)).collect();
+        let fixture = Fixture::start(holder_count, &faults);
+        for chunk_index in 0..4 {
+            assert_eq!(fixture.upload_chunk(chunk_index, CHUNK_BYTES).await.unwrap().len(), 6);
+        }
+    }
 }
 
 #[tokio::test]

@@ -189,4 +189,8 @@ impl ChunkSink for DataPlane {
             self.limiter.wait_for_bandwidth(Direction::Send, byte_count),
         );
     }
+
+    fn measure_contention(&self, byte_count: usize) -> bool {
+        self.limiter.measure_contention(byte_count)
+    }
 }

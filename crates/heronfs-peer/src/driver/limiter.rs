@@ -9,6 +9,7 @@ use parking_lot::Mutex;
 use tokio::sync::Notify;
 
 use super::host::Interface;
+use crate::contention::ContentionMeter;
 use crate::storm_control::{Direction, StormControl};
 
 /// The bandwidth limit permits a burst of this duration.
@@ -28,6 +29,7 @@ pub(super) struct Limiter {
 struct LimiterState {
     /// `None` on loopback, where there is no link to protect.
     link: Option<(Interface, StormControl)>,
+    contention: ContentionMeter,
     /// The pulls that wait, by direction. The oldest of a class goes first, so that chunks
     /// complete one after the other instead of all at the end.
     waiters: [BTreeSet<PullTicket>; 2],
@@ -97,6 +99,15 @@ impl Limiter {
             is_busy: control.is_link_busy(),
             capacity: control.capacity(),
         })
+    }
+
+    /// Records `byte_count` received upload bytes, and returns whether uploads compete with other
+    /// traffic. It is always false on loopback.
+    pub(super) fn measure_contention(&self, byte_count: usize) -> bool {
+        let LimiterState { link, contention, .. } = &mut *self.state.lock();
+        let Some((interface, control)) = link else { return false };
+        let read_counter = || Some(interface.read_counters()?[Direction::Receive as usize]);
+        contention.record_upload(BootTime::now(), byte_count, control.capacity(), read_counter)
     }
 
     pub(super) fn issue_ticket(&self, class: TrafficClass) -> PullTicket {
