@@ -41,6 +41,9 @@ pub(crate) struct Attempt {
     earlier_holders: Vec<Contact>,
     /// The replacements that were sent. Each takes effect if its holder then fails as `Slow`.
     replacements: Vec<Bypass>,
+    /// The replacements that the chain had at the start. They do not apply: a holder that is
+    /// chosen after its replacement is needed for the target.
+    earlier_replacement_count: usize,
     chunk: ChunkStart,
     start: BootTime,
     last_event: BootTime,
@@ -72,7 +75,7 @@ impl Attempt {
         chain: &Chain,
         mut send_bypass: impl FnMut(Bypass) -> bool,
     ) {
-        for bypass in chain.list_replacements() {
+        for bypass in chain.list_replacements().into_iter().skip(self.earlier_replacement_count) {
             let is_receiving = self
                 .holders
                 .iter()
@@ -161,6 +164,7 @@ impl ChainMonitor {
             holders,
             earlier_holders,
             replacements: Vec::new(),
+            earlier_replacement_count: chain.list_replacements().len(),
             chunk,
             start: now,
             last_event: now,
@@ -394,6 +398,21 @@ mod tests {
             HolderEvent { peer_id: PeerId(2), state: CopyState::Failed(UploadFailure::Slow) };
         writer.monitor.handle_event(get_time(4), &mut attempt, event);
         assert_eq!(writer.list_bypassed(6, &attempt), [1]);
+    }
+
+    #[test]
+    fn contended_holder_is_used_again_after_its_replacement_fails() {
+        let mut writer = Writer::new(5);
+        let mut attempt = writer.send_chunk(0, &[]);
+        writer.monitor.handle_contention(get_time(0), &writer.chain, PeerId(1), |_| false);
+        attempt.request_replacements(&writer.chain, |_| true);
+        assert!(attempt.has_replacements());
+
+        writer.monitor.penalties.add_failure(get_time(0), PeerId(4), UploadFailure::NoSpace);
+        let mut attempt = writer.send_chunk(1, &[]);
+        attempt.request_replacements(&writer.chain, |_| true);
+        assert!(attempt.list_holders().any(|holder| holder.peer_id == PeerId(1)));
+        assert!(!attempt.has_replacements());
     }
 
     #[test]
