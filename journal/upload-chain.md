@@ -56,6 +56,36 @@ Other bugs that the runs found:
 - On a link of a few Mbit/s one chunk takes longer than the client's timeout. Heartbeats now say
   whether blocks arrive.
 
+## Reads on a holder's host
+
+The worst reads of `testbed/workloads/writers.toml` shared their link with an upload: their hosts
+received 1.4 to 1.6 times the file's bytes. `link_busy` cannot prevent that. It is sampled every 500 ms,
+a segment is placed only once, and a holder's own uploads count as foreground traffic and set it too.
+
+A holder now reports contention, and the writer puts a spare in its position. I rejected two simpler
+options without measuring them. Avoiding the holder only for new chunks leaves 12 MiB or more in flight,
+which is 28% of a 43 MiB read. A plain bypass leaves those chunks with 5 copies.
+
+| measured, load average 90 to 160 | before | after |
+|---|---|---|
+| `writers.toml`: p99 read slowdown | 1.33, 1.21, 1.47, 1.44 | 1.10, 1.07, 1.17, 1.10 |
+| `writers.toml`: worst read | 1.37, 1.22, 1.47, 1.44 | 1.10, 1.09, 1.17, 1.10 |
+| `writers.toml`: total put time over link time | 2.33, 2.09, 2.28, 2.51 | 1.85, 1.88, 1.83, 1.79 |
+| `writers.toml`: preload, in seconds | 18, 20, 22, 25 | 27, 25, 17, 28 |
+| `testbed/transfers put` (6 copies in every run) | 1.10, 1.15, 1.08 | 1.07, 1.07, 1.15, 1.08, 1.15 |
+| `testbed/transfers put-slow` | 1.10 | 1.18, 1.15 |
+| `testbed/transfers put-power-off` | not run | 1.13 |
+
+No read or write failed. The first three workload runs of "after" lack one later fix: a holder that was
+chosen again because its replacement had failed could be replaced by that same peer, which cost a copy.
+
+`put` is above its earlier 1.04 with both binaries, so these runs cannot show a cost of a few percent.
+The preload and `put-slow` may be slower; there are too few runs to tell.
+
+The writer does not know zones, so a replacement can reduce a segment's spread, as any spare can.
+Several peers on one interface see each other's uploads as contention, which costs at most
+4 replacements for each segment. Two uploads to the same holder are not contention.
+
 ## Left out
 
 A head that is only 2 to 3 times slower is found when the head changes, not before. A file of one chunk
