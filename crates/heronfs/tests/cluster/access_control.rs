@@ -308,14 +308,13 @@ fn write_over_quota_is_refused_and_leaves_nothing() {
         .run_with_input(&["put", "-", "/data/new/large"], &content)
         .expect_failure(DENIED, "quota");
     assert_eq!(cluster.list_paths("/data"), [FILE]);
-    let get_stored_bytes =
-        || cluster.run(&["volume", "list", "--json"]).expect_json()["stored_bytes"].clone();
-    assert_eq!(get_stored_bytes(), CHUNK_BYTES);
-    // Peers delete only dead blobs, and this wait ends long before the upload timeout, so both
-    // uploads were abandoned. `pending_upload_count` cannot show that: it includes the unused blob
-    // IDs of a hedged `Begin`.
+    // This ends long before the index would time the uploads out.
+    wait_until(|| {
+        let volume = cluster.run(&["volume", "list", "--json"]).expect_json();
+        assert_eq!(volume["stored_bytes"], CHUNK_BYTES);
+        (volume["pending_upload_count"] == 0).then_some(()).ok_or(volume.to_string())
+    });
     cluster.wait_for_copies(1, 3..=3);
-    assert_eq!(get_stored_bytes(), CHUNK_BYTES);
 
     cluster.run(&["volume", "quota", "data", "none"]).expect_success();
     run_as(&cluster, "analyst", &["put", "large", "/data/new/large"]).expect_success();
