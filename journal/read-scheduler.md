@@ -92,10 +92,30 @@ enter the swarm at (random spread) / (holder latency).
 | 24 slots | 1.11 | 1.34 |
 | 12 slots and 10 to 20 partners | 1.09 | 1.21 |
 
-The product has 12 slots and 8 to 18 partners. What remains is mostly the start, so it shrinks with the file size.
+The product has 12 slots and 8 to 18 partners. The guess that the rest was a fixed cost at the start was wrong: with
+256 MiB the median was still 1.107.
 
 Raising the cost of another zone from 2 to 8 cut the copies that enter each of 4 zones from 2.4 to 0.7 (some zones have
 a holder), with no change in slowdown.
+
+## Step 5: 1 Gbit/s
+
+Every constant had been chosen in milliseconds at 200 Mbit/s. At five times the rate the same delays hold five times as
+many blocks, and a block's path through the swarm no longer fits in the 64 MiB of read-ahead.
+
+| modelled, 1 Gbit/s, 300 readers, 256 MiB, each change alone | median | worst |
+|---|---|---|
+| before | 1.48 | 1.90 |
+| queue target of 2.5 ms, not 10 | 1.27 | 1.34 |
+| bitmaps every 13 ms, not 64 | 1.34 | 1.78 |
+| spread of 900 blocks, not 384 | 1.35 | 1.79 |
+| slot timeout of 25 ms and retry after 80 ms | 1.20 | 1.59 |
+| **built: target and retry follow the rate, slots expire by request count, spread 768** | **1.12** | **1.21** |
+| that, and bitmaps every 24 ms | 1.07 | 1.14 |
+
+The target stops at 4 ms because the model has no scheduling delays and a real host does. More frequent bitmaps were not
+built: they cost CPU time on every link, and gain only in the largest crowds on fast ones. The Zipf p99 at 1 Gbit/s fell
+from 1.125 to 1.041. At 200 Mbit/s it went from 1.040 to 1.030, and the median of 300 readers from 1.107 to 1.056.
 
 ## Left alone
 

@@ -17,11 +17,15 @@ const SLOT_COUNT: usize = 12;
 const SLOT_IDLE_TIMEOUT: Duration = Duration::from_millis(100);
 const MAX_SLOT_AGE: Duration = Duration::from_secs(1);
 
+/// On a fast link, a slot is free sooner: after this many requests in the other slots.
+const SLOT_IDLE_REQUESTS: u32 = 40;
+
 #[derive(Debug)]
 struct Slot {
     connection_id: u64,
     granted_at: BootTime,
     used_at: BootTime,
+    other_request_count: u32,
 }
 
 #[derive(Debug, Default)]
@@ -75,16 +79,22 @@ impl ReaderTracker {
             return true;
         }
         slots.retain(|slot| {
-            now - slot.used_at < SLOT_IDLE_TIMEOUT && now - slot.granted_at < MAX_SLOT_AGE
+            now - slot.used_at < SLOT_IDLE_TIMEOUT
+                && slot.other_request_count < SLOT_IDLE_REQUESTS
+                && now - slot.granted_at < MAX_SLOT_AGE
         });
         let has_free_slot = slots.len() < SLOT_COUNT;
         match slots.iter_mut().find(|slot| slot.connection_id == connection_id) {
-            Some(slot) => slot.used_at = now,
-            None if has_free_slot => {
-                slots.push(Slot { connection_id, granted_at: now, used_at: now })
-            }
+            Some(slot) => (slot.used_at, slot.other_request_count) = (now, 0),
+            None if has_free_slot => slots.push(Slot {
+                connection_id,
+                granted_at: now,
+                used_at: now,
+                other_request_count: 0,
+            }),
             None => return false,
         }
+        slots.iter_mut().for_each(|slot| slot.other_request_count += 1);
         true
     }
 

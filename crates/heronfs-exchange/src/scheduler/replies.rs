@@ -3,14 +3,16 @@
 use heronfs_proto::read::{ADVERTISED_WORD_COUNT, MAX_QUEUED_BLOCKS, MissingCause, ReaderMessage};
 use heronfs_proto::{BlobId, BootTime, Hash};
 use rand::RngExt;
+use std::ops::Range;
 use std::time::Duration;
 
 use super::source::{PendingRequest, SourceId};
 use super::{Output, Scheduler};
 use crate::block::{Block, BlockId};
 
-/// The mean time for which a holder that refused a request is not asked again.
-const BUSY_DELAY: Duration = Duration::from_millis(300);
+/// A holder that refused a request is not asked again for a random multiple of the window's target
+/// delay in this range: 300 ms on average at 200 Mbit/s.
+const BUSY_DELAY_FACTORS: Range<f64> = 15.0..45.0;
 
 /// A block that is hashed but not yet compared with the index.
 #[derive(Debug)]
@@ -55,7 +57,11 @@ impl Scheduler {
             Some(MissingCause::Absent) => self.withdraw_block(source_id, block_id),
             Some(MissingCause::Busy) => {
                 let source = self.sources.get_mut(&source_id).expect("the source had the request");
-                source.busy_until = now + BUSY_DELAY.mul_f64(self.rng.random_range(0.5..1.5));
+                source.busy_until = now
+                    + Duration::from_secs_f64(
+                        self.window.get_target_seconds()
+                            * self.rng.random_range(BUSY_DELAY_FACTORS),
+                    );
             }
             Some(MissingCause::Cancelled) | None => {}
         }

@@ -10,16 +10,19 @@ use heronfs_proto::BootTime;
 
 const MIN_BLOCKS: f64 = 8.0;
 const MAX_BLOCKS: f64 = 384.0;
-/// The window grows for each block that was queued for less than this, and otherwise shrinks.
-const TARGET_QUEUE_DELAY: Duration = Duration::from_millis(10);
+/// The window grows for each block that was queued for less than a target, and otherwise shrinks.
+/// The target is the time for this many blocks, because every block in a queue delays its spread
+/// through a swarm. Its lower bound is above the scheduling delays of a busy host.
+const TARGET_QUEUE_BLOCKS: f64 = 4.0;
+const TARGET_QUEUE_SECONDS: (f64, f64) = (0.004, 0.010);
 /// In equilibrium, a fraction `DECREASE / (INCREASE + DECREASE)` of the blocks is below the target.
 const INCREASE_BLOCKS: f64 = 0.5;
 const DECREASE_BLOCKS: f64 = 0.1;
-/// The window covers at least this much time at the measured rate, so that other traffic that
+/// The window covers at least this many targets at the measured rate, so that other traffic that
 /// fills the queue cannot starve the reader.
-const MIN_DURATION_SECONDS: f64 = 0.020;
-/// The window covers at most this much time, for links whose queue is shorter than the target.
-const MAX_DURATION_SECONDS: f64 = 0.080;
+const MIN_TARGET_COUNT: f64 = 2.0;
+/// The window covers at most this many targets, for links whose queue is shorter than the target.
+const MAX_TARGET_COUNT: f64 = 8.0;
 const RATE_INTERVAL: Duration = Duration::from_millis(20);
 const RATE_WEIGHT: f64 = 0.25;
 const LATENCY_WEIGHT: f64 = 0.1;
@@ -59,6 +62,12 @@ impl Window {
         self.latency.div_f64(self.block_count)
     }
 
+    /// Returns the queueing delay at which the window settles.
+    pub fn get_target_seconds(&self) -> f64 {
+        let (min_seconds, max_seconds) = TARGET_QUEUE_SECONDS;
+        (TARGET_QUEUE_BLOCKS / self.blocks_per_second).clamp(min_seconds, max_seconds)
+    }
+
     /// Excludes the time without requests before `now` from the rate.
     pub fn resume(&mut self, now: BootTime) {
         (self.interval_start, self.interval_block_count) = (now, 0);
@@ -86,12 +95,18 @@ impl Window {
             self.resume(now);
         }
 
-        self.block_count +=
-            if queue_delay < TARGET_QUEUE_DELAY { INCREASE_BLOCKS } else { -DECREASE_BLOCKS };
+        let target_seconds = self.get_target_seconds();
+        self.block_count += if queue_delay.as_secs_f64() < target_seconds {
+            INCREASE_BLOCKS
+        } else {
+            -DECREASE_BLOCKS
+        };
         let count_blocks = |seconds| self.blocks_per_second * (seconds + round_trip.as_secs_f64());
         if self.blocks_per_second > 0.0 {
-            let (min, max) =
-                (self.blocks_per_second * MIN_DURATION_SECONDS, count_blocks(MAX_DURATION_SECONDS));
+            let (min, max) = (
+                self.blocks_per_second * MIN_TARGET_COUNT * target_seconds,
+                count_blocks(MAX_TARGET_COUNT * target_seconds),
+            );
             self.block_count = self.block_count.clamp(min, max);
         }
         self.block_count = self.block_count.clamp(MIN_BLOCKS, MAX_BLOCKS);
