@@ -110,12 +110,16 @@ many blocks, and a block's path through the swarm no longer fits in the 64 MiB o
 | bitmaps every 13 ms, not 64 | 1.34 | 1.78 |
 | spread of 900 blocks, not 384 | 1.35 | 1.79 |
 | slot timeout of 25 ms and retry after 80 ms | 1.20 | 1.59 |
-| **built: target and retry follow the rate, slots expire by request count, spread 768** | **1.12** | **1.21** |
-| that, and bitmaps every 24 ms | 1.07 | 1.14 |
+| **built: target and retry follow the rate, slots expire by request count** | **1.20** | **1.27** |
+| that, and a spread of 768 | 1.12 | 1.21 |
+| that, a spread of 768, and bitmaps every 24 ms | 1.07 | 1.14 |
 
 The target stops at 4 ms because the model has no scheduling delays and a real host does. More frequent bitmaps were not
-built: they cost CPU time on every link, and gain only in the largest crowds on fast ones. The Zipf p99 at 1 Gbit/s fell
-from 1.125 to 1.041. At 200 Mbit/s it went from 1.040 to 1.030, and the median of 300 readers from 1.107 to 1.056.
+built: they cost CPU time on every link, and gain only in the largest crowds on fast ones.
+
+The wider spread was built and taken out again. More blocks then arrive out of order and must pass through the output pipe
+after the last one, which the model, with its infinitely fast consumer, cannot show. Real runs on a loaded machine did not
+settle it: 20 readers of 64 MiB had a median of 1.088 with it, and 1.045, 1.073 and 1.082 without.
 
 ## Left alone
 

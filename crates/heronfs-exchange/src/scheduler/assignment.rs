@@ -25,8 +25,8 @@ const LATER_EXTENT_PENALTY: f64 = 2.0;
 const MAX_COMPETING_EXTENTS: usize = 4;
 /// A scarce source gets a random block among this many for each reader at the same position, so
 /// that the readers fetch different blocks and then exchange them.
-const SPREAD_BLOCKS_PER_RIVAL: usize = 48;
-const MAX_SPREAD_BLOCKS: usize = 768;
+const SPREAD_BLOCKS_PER_RIVAL: usize = 24;
+const MAX_SPREAD_BLOCKS: usize = 384;
 /// One request covers this fraction of the window, which batches the requests of a fast link.
 const REQUESTS_PER_WINDOW: usize = 24;
 
