@@ -16,7 +16,7 @@ The promises must hold in interleavings that a test of real processes meets once
   through an index from segments to hosts. A scan after every event would cost more than the run.
 - **A copy that a fault destroyed in the last 10 s counts for a drop,** because a witness may be that old. My first check of
   acknowledgements was wrong in a similar way: seed 125 corrupted a copy between its upload and its confirmation, which no writer can
-  know. Corrupted copies now count there; wiped ones do not.
+  know. A corrupt copy now counts there if the peer still held it when the confirmation began.
 - **Linearizability by porcupine, one register per path.** A cached read enters the history as a read that began 10 s earlier, so one
   check covers the lease, lost writes, visible refused writes and reappearing deletes.
 - **Faults are aimed.** Uniformly timed faults rarely land inside a vote or a seal, which last milliseconds. A run now follows up to 10%
@@ -45,10 +45,23 @@ I traced each to its cause before I changed the check.
 |---|---|---|---|
 | 519 | A read failed with faults on only two peers. | With a retention of 0, the version was replaced and reclaimed during the read. | Those runs retain versions. |
 | 6200 | A listed file had no copies. | A write whose outcome was unknown was stalled between two voters, committed after the final listing, and replaced the file. | The final listing waits for stalled packets. |
-| 6798 | The index was unavailable after two of five peers failed. | A third voter had a flipped bit and found it only then. | Below 9 peers, the two that fail are those with damaged disks. |
+| 6798 | The index was unavailable after two of five peers failed. | A third voter had a flipped bit and found it only then. | Below 9 peers, those that had a flipped index bit are the first to fail. |
 
 The last shows a limit of the product: nothing scrubs the index database, so a damaged page stays unnoticed until it is read or the
 peer restarts.
+
+## A review of the changed checks
+
+An independent review found that three of those changes had made a check less strict than its cause required.
+
+| check | what it accepted | now |
+|---|---|---|
+| 3 copies at an acknowledgement | Any copy that was ever corrupted counted, even one discarded or wiped before the confirmation. | A corrupt copy counts only if the peer held it at or after the start of the confirmation. |
+| the failure of two further peers | Below 9 peers it preferred every peer with a disk fault, also wiped, restored, cloned and chunk-corrupted ones, which must have recovered by then. | It prefers only peers that had a `CorruptIndex` fault. |
+| 3 to 6 copies within 15 minutes | The timeout and the repair time began after the first write, the wait for stalled packets and a further 5 s. | Both begin when the faults end. |
+
+Copies are first counted after that wait, so the reported repair time is now an upper bound, and never below 5 s. The review also
+found a weakened scale test and a wrong bound on the link model's error: see [replica-policies.md](replica-policies.md).
 
 ## The checks can fail
 

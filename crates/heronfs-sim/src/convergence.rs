@@ -33,7 +33,19 @@ impl Simulation {
     /// Returns the time until the counts were last out of range. Panics after 15 minutes.
     #[track_caller]
     pub fn wait_for_settled_copies(&mut self, files: &[FileVersion]) -> Duration {
-        let (started_at, mut quiet_since, mut repair_time) = (self.now, self.now, Duration::ZERO);
+        self.wait_for_settled_copies_since(files, self.now)
+    }
+
+    /// Like [`Self::wait_for_settled_copies`], but the timeout and the result count from
+    /// `started_at`. The counts before this call are unknown, so they are taken as out of range.
+    #[track_caller]
+    pub(crate) fn wait_for_settled_copies_since(
+        &mut self,
+        files: &[FileVersion],
+        started_at: Duration,
+    ) -> Duration {
+        let (mut quiet_since, mut repair_time) = (self.now, self.now - started_at);
+        assert!(repair_time < REPAIR_TIMEOUT, "the first count of copies is {repair_time:?} late");
         let count_changes =
             |this: &Self| this.counters.pulled_chunk_count + this.counters.dropped_chunk_count;
         while self.now - quiet_since < QUIET_PERIOD {

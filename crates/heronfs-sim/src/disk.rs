@@ -47,6 +47,24 @@ impl Clone for Backup {
     }
 }
 
+/// The times at which something happened to chunks.
+#[derive(Default)]
+struct ChunkLog(BTreeMap<SegmentId, Vec<(Duration, ChunkBitmap)>>);
+
+impl ChunkLog {
+    fn record_chunks(&mut self, now: Duration, segment_id: SegmentId, chunks: ChunkBitmap) {
+        if chunks != 0 {
+            self.0.entry(segment_id).or_default().push((now, chunks));
+        }
+    }
+
+    /// Returns the chunks that were recorded at or after `since`.
+    fn get_chunks_since(&self, segment_id: SegmentId, since: Duration) -> ChunkBitmap {
+        let records = self.0.get(&segment_id).into_iter().flatten();
+        records.filter(|(time, _)| *time >= since).fold(0, |union, (_, chunks)| union | chunks)
+    }
+}
+
 #[derive(Default)]
 pub(crate) struct Disk {
     pub content: Backup,
@@ -54,9 +72,9 @@ pub(crate) struct Disk {
     /// Something else has filled the file system.
     pub is_full: bool,
     /// The intact chunks that faults have destroyed, and when.
-    destroyed: BTreeMap<SegmentId, Vec<(Duration, ChunkBitmap)>>,
-    /// The chunks that were ever corrupted, which no writer can know when it confirms its copies.
-    pub corrupted: BTreeMap<SegmentId, ChunkBitmap>,
+    destroyed: ChunkLog,
+    /// The corrupt chunks that were unlinked or wiped, and when.
+    removed_corrupt: ChunkLog,
     undo_log: VecDeque<(Duration, UndoRecord)>,
 }
 
@@ -74,9 +92,13 @@ impl Disk {
     /// at or after `since`.
     pub fn get_kept_chunks(&self, segment_id: SegmentId, since: Duration) -> ChunkBitmap {
         let kept = self.get_intact_chunks(segment_id) & !self.get_segment(segment_id).deleting;
-        let destructions = self.destroyed.get(&segment_id).into_iter().flatten();
-        let recent = destructions.filter(|(time, _)| *time >= since);
-        recent.fold(kept, |chunks, (_, destroyed)| chunks | destroyed)
+        kept | self.destroyed.get_chunks_since(segment_id, since)
+    }
+
+    /// Returns the corrupt chunks that the disk holds, and those removed at or after `since`.
+    pub fn get_corrupt_chunks(&self, segment_id: SegmentId, since: Duration) -> ChunkBitmap {
+        self.get_segment(segment_id).corrupt
+            | self.removed_corrupt.get_chunks_since(segment_id, since)
     }
 
     /// Applies `update` to a segment, and maintains the chunk count.
@@ -108,6 +130,7 @@ impl Disk {
         let StoredSegment { held, corrupt, .. } = self.get_segment(segment_id);
         let unlinked =
             StoredSegment { held: held & chunks, corrupt: corrupt & chunks, deleting: 0 };
+        self.removed_corrupt.record_chunks(now, segment_id, unlinked.corrupt);
         self.log_undo(now, UndoRecord::Unlink(segment_id, unlinked));
         self.update_segment(segment_id, |segment| {
             segment.held &= !chunks;
@@ -117,13 +140,12 @@ impl Disk {
 
     pub fn corrupt_chunk(&mut self, now: Duration, chunk_id: ChunkId) {
         self.record_destruction(now, chunk_id.segment_id(), chunk_id.bit());
-        *self.corrupted.entry(chunk_id.segment_id()).or_default() |= chunk_id.bit();
         self.update_segment(chunk_id.segment_id(), |segment| segment.corrupt |= chunk_id.bit());
     }
 
     fn record_destruction(&mut self, now: Duration, segment_id: SegmentId, chunks: ChunkBitmap) {
         let chunks = chunks & self.get_kept_chunks(segment_id, Duration::MAX);
-        self.destroyed.entry(segment_id).or_default().push((now, chunks));
+        self.destroyed.record_chunks(now, segment_id, chunks);
     }
 
     pub fn write_metadata(
@@ -185,6 +207,8 @@ impl Disk {
     pub fn restore_content(&mut self, now: Duration, backup: Backup) {
         for segment_id in self.content.segments.keys().copied().collect::<Vec<_>>() {
             self.record_destruction(now, segment_id, ChunkBitmap::MAX);
+            let corrupt = self.get_segment(segment_id).corrupt;
+            self.removed_corrupt.record_chunks(now, segment_id, corrupt);
         }
         self.content = backup;
         self.content.index.set_full(self.is_full);

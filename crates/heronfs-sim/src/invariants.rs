@@ -105,7 +105,8 @@ impl Simulation {
     }
 
     /// Each chunk of an acknowledged blob is durable on 3 distinct peers. `confirmed_at` is the
-    /// time at which the writer began to confirm the copies.
+    /// time at which the writer began to confirm the copies. A writer cannot detect corruption, so
+    /// a corrupt copy counts if its peer still held it at or after `confirmed_at`.
     pub(crate) fn check_acknowledgement(
         &self,
         blob_id: BlobId,
@@ -120,7 +121,7 @@ impl Simulation {
             let segment_id = chunk_id.segment_id();
             let copy_count = self.count_peers(chunk_id, |_, disk| {
                 disk.get_kept_chunks(segment_id, confirmed_at)
-                    | disk.corrupted.get(&segment_id).unwrap_or(&0)
+                    | disk.get_corrupt_chunks(segment_id, confirmed_at)
             });
             assert!(
                 copy_count >= MIN_COPIES.into(),

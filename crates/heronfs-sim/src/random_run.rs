@@ -48,7 +48,7 @@ pub struct RunReport {
     pub failed_operation_count: usize,
     /// The time from the end of the faults until the index accepted a write.
     pub index_recovery_time: Duration,
-    /// The time from then until every chunk had 3 to 6 copies.
+    /// An upper bound on the time from the end of the faults until every chunk had 3 to 6 copies.
     pub repair_time: Duration,
     /// The totals of the simulation.
     pub counters: Counters,
@@ -83,14 +83,14 @@ pub fn run_seed(seed: u64) -> RunReport {
     is_stopped.set(true);
     tracing::info!(time = ?simulation.now(), "the faults have ended");
 
-    let (verifier, recovery_started_at) = (simulation.add_client(), simulation.now());
+    let (verifier, faults_ended_at) = (simulation.add_client(), simulation.now());
     let last_path = build_path(paths.len());
     let last_write = simulation.run_operation(verifier, async move |mut io| {
         io.timeout = INDEX_RECOVERY_TIMEOUT;
         io.put(&last_path, 1).await
     });
     last_write.expect("a write succeeds after the faults");
-    let index_recovery_time = simulation.now() - recovery_started_at;
+    let index_recovery_time = simulation.now() - faults_ended_at;
     let results: Vec<_> =
         workloads.into_iter().flat_map(|handle| simulation.wait_for_operation(handle)).collect();
     let failed_operation_count = results.iter().filter(|&&is_answered| !is_answered).count();
@@ -98,7 +98,7 @@ pub fn run_seed(seed: u64) -> RunReport {
         !is_mild || failed_operation_count == 0,
         "{failed_operation_count} operations failed, although at most two peers had faults"
     );
-    let repair_time = check_convergence(&mut simulation, verifier, root.clone());
+    let repair_time = check_convergence(&mut simulation, verifier, root.clone(), faults_ended_at);
     check_loss_of_two_peers(&mut simulation, root, &injector);
     RunReport {
         trace_hash: simulation.get_trace_hash(),
@@ -227,7 +227,7 @@ fn check_loss_of_two_peers(
         peers.shuffle(&mut simulation.random);
         // An undetected flipped bit is a further failure, which only a full group tolerates.
         if peers.len() < TARGET_VOTER_COUNT {
-            peers.sort_by_key(|&host_id| !injector.is_damaged(host_id));
+            peers.sort_by_key(|&host_id| !injector.has_index_corruption(host_id));
         }
         for &host_id in &peers[..2] {
             simulation.power_off(host_id);
@@ -248,8 +248,13 @@ async fn read_all_files(io: &ClientIo, root: &RemotePath) -> Result<()> {
 }
 
 /// Checks that the history is linearizable, that the copies settle, that every file is readable
-/// and that dead blobs disappear. Returns the repair time.
-fn check_convergence(simulation: &mut Simulation, client: HostId, root: RemotePath) -> Duration {
+/// and that dead blobs disappear. Returns the repair time, measured from `faults_ended_at`.
+fn check_convergence(
+    simulation: &mut Simulation,
+    client: HostId,
+    root: RemotePath,
+    faults_ended_at: Duration,
+) -> Duration {
     // A write whose outcome is unknown may still be on its way, and would replace a listed file.
     simulation.wait_for_stalled_packets();
     simulation.advance_time(REQUEST_HOLD_TIME);
@@ -259,7 +264,7 @@ fn check_convergence(simulation: &mut Simulation, client: HostId, root: RemotePa
         listing.expect("a listing succeeds after the faults").into_iter().unzip();
     simulation.check_history();
     simulation.list_peers().into_iter().for_each(|host_id| simulation.scrub_disk(host_id));
-    let repair_time = simulation.wait_for_settled_copies(&files);
+    let repair_time = simulation.wait_for_settled_copies_since(&files, faults_ended_at);
     simulation.run_operation(client, async move |io| {
         read_all_files(&io, &root).await.expect("every file is readable after the repair");
         let query = Query::GetVolume(root.volume.clone());
