@@ -8,8 +8,10 @@ departure until every chunk with a live copy has 3; the run stops counting at 30
 
 The simulator needs a transfer's duration when it starts. The first model used the rate limit of that instant. A read that
 occupied a source for 2 s therefore gave the 35 transfers queued meanwhile the 4% floor, and blocked the source for 30 s. The
-second model (commit 81073cf) queues at the idle rate and charges the time that readers actually take. It is optimistic by
-at most one window of 8 chunks when a link becomes busy. Nobody else has reviewed that change.
+second model (commit 81073cf) queues at the idle rate and charges the time that readers actually take. It is optimistic when
+a link becomes busy, because the lost time delays only later transfers, never those already queued. I first put that at one window
+of 8 chunks at most, which a review showed to be wrong. At a share s of the idle rate, the error is about 8(1-s)/s chunks: about
+110 at the 4% floor, where s is 4/60 (calculated, not measured). The second model's times are therefore too short on busy links.
 
 Most seeds ran before I found this, so **the first model's times are too long, and it has too many unreadable files**. Traffic
 and settling barely depend on the model. The rerun also includes the backlog limit and the last two fixes below.
@@ -67,6 +69,20 @@ finished together, all deleted. `Policy::Naive` now finishes the pulls that it s
 | One of 40 buildings at once | 20 | No unreadable file, and no repair. |
 | 15% laptops, 1,000 peers, 3 hours | 1 | 156, 29 and 15 GB an hour. None of 106,292 reads failed and none of 21,349 writes was refused. |
 | 10,000 peers, 150 TB (first model, random sources) | 1 | 2.6 TB, no unreadable file, 284 chunks below 3 after 5 minutes. One write took 5.7 s. |
+
+## A weakened test, restored and failing
+
+Commit 21054b1 replaced `counts_settle_after_a_night_in_buildings_with_uneven_disks` with a less strict test: no uneven disks, a
+share of 0.3 instead of 0.25, and four figures instead of every limit. An independent review found that. The original is back,
+unchanged, beside its replacement. **It fails**, and is marked `#[ignore]` with the figures (simulated, 60 peers, seed 1):
+
+| Figure | Value | Limit |
+|---|---|---|
+| `pulls_per_missing_copy` | 2.564 | 1.050 |
+| `repair_tb` | 0.009 | 0.004 |
+
+Both are excess repair traffic. No chunk was lost or out of range after 5 minutes, and no read failed. The cause has not been
+traced. `cargo test -p heronfs-scale -- --ignored` reproduces it.
 
 ## Open
 
