@@ -1,0 +1,94 @@
+# 10, 100 and 1,000 hosts
+
+All figures are measured, one run at each size, with `scripts/run-host` (docs/benchmarks.md). Hosts were single-core
+VMs with 4 GiB, 4 peers each, in 7 zones, on links of 200 Mbit/s each way with a 2 ms round trip and an MTU of 60,000.
+Their traffic passes through tunnels that use the VM's core, and processors differ by up to a factor of 2. Slowdown is
+the time of `heronfs cat`, from process start to exit, over the time of its bytes at 200 Mbit/s. It is below 1 when a
+peer on the reader's host has part of the file. A failed read would count as infinite; there was none.
+
+## 1,000 hosts
+
+Commit 4e3ed20, 4,000 peers, 300 readers with Zipf popularity, 200 files of 1 to 2 GB (302 GB, 72,074 chunks) and 4
+writers of small files. To fit the time, flash was cut to 100 s, repair to 90 s, return and faults to 120 s each, and
+settling plus audit to 180 s. The preload took 210 s. The shutdown had its full 600 s.
+
+| phase | reads | p50 | p90 | p99 | max | plain TCP p50, p99 |
+|---|---|---|---|---|---|---|
+| Flash crowd, 1.83 GB | 300 | 1.298 | 1.304 | **1.313** | 1.35 | 1.014, 1.071 (same hosts, idle) |
+| Quiet | 686 | 1.035 | 1.263 | 1.343 | 1.45 | 1.063, 1.147 |
+| 800 peers power off silently | 3,169 | 1.026 | 1.154 | **1.424** | 2.00 | 1.072, 1.234 |
+| Repair | 712 | 1.032 | 1.271 | 1.593 | 1.83 | 1.099, 1.222 |
+| Return | 873 | 1.030 | 1.192 | 1.562 | 1.83 | 1.078, 1.255 |
+| 200 peers paused, 400 cut off | 846 | 1.030 | 1.129 | 1.334 | 1.43 | 1.072, 1.255 |
+| Audit | 200 | 1.025 | 1.045 | 1.138 | 1.17 | |
+
+**Both speed targets were missed:** 1.15 for the shutdown and 1.3 for the flash crowd. Except in the first row, plain
+TCP ran between 20 other pairs of hosts, whose peers also served reads.
+
+No read failed and the checker found no violation, also among 142 writes, 40 deletes and 795 reads of the small files.
+Six VMs were lost unplanned, three of them readers; their records end at the last collection before the loss, so the
+reads that they made after it are unknown.
+
+| census | chunks by live copies |
+|---|---|
+| After the preload | all at 6 |
+| End of the shutdown | 43 at 1, 243 at 2, the rest at 3 to 6 |
+| 90 s later | 39 at 2, the rest at 3 to 6 |
+| After the return | all at 5 or 6 |
+| 80 s and 180 s after the faults | 2,112 at 5 and 69,962 at 6, both times |
+
+The hosts returned before the last 39 chunks were seen repaired, so this run does not show the end of repair with the
+peers still off. The second and third censuses also lack three lost VMs, which may still have been running then.
+
+| idle, per peer | 100 hosts | 1,000 hosts |
+|---|---|---|
+| Most neighbors in any 10 s sample of the run | 40 | 40 |
+| Largest resident memory on a host, median and max | 18.2, 23.1 MiB | 19.1, 28.5 MiB |
+| Traffic each way, median | 1.8 KB/s | 1.5 KB/s |
+
+While 4,000 peers joined within 30 s through six seeds, one seed logged 48 neighbors, and had 78 MiB resident soon
+after. No peer exceeded 50 MiB in the samples.
+
+## What broke: many readers of one file
+
+The tail was already there in the quiet phase, so churn was not the main cause. In the shutdown, 282 of the 326 reads
+above 1.15 were of the two most popular files, and the slowdown followed the number of concurrent readers of a file:
+
+| concurrent readers | up to 2 | 4 | 8 | 16 | 32 | 64 |
+|---|---|---|---|---|---|---|
+| p50 | 1.017 | 1.017 | 1.019 | 1.024 | 1.046 | 1.129 |
+| p99 | 1.18 | 1.14 | 1.21 | 1.19 | 1.31 | 1.60 |
+
+In the flash crowd, readers supplied 98% of the bytes. Their CPU was at 70% (median), their downlinks at 159 Mbit/s, and
+a tenth of their uplinks at 195 Mbit/s or more.
+
+The rehearsal on 100 hosts had hidden this: its 30 readers gave a p99 of 1.07 in the flash crowd, the quiet phase and the
+shutdown. It also ran an earlier scheduler, with BBR, so the first guesses were CUBIC and the zone penalty. Both were
+wrong. During the audit, eight groups of about 37 idle readers each read one 1 GB file, all at once:
+
+| client | p50 of each group | max |
+|---|---|---|
+| Unchanged | 1.346, 1.361 | 1.49 |
+| BBR on the readers' sockets | 1.333, 1.352 | 1.43 |
+| All readers in one zone | 1.331, 1.396 | 1.44 |
+| Request window of 100 to 200 ms instead of 20 to 80 ms | **1.159, 1.158** | 1.19 |
+
+The request window (`scheduler/window.rs`) is therefore the measured bottleneck. The likely mechanism, not measured: it
+treats all queueing delay as that of the reader's downlink and shrinks, but in a swarm the queues are on the uplinks.
+The wider window was not tried on links with short queues, where the narrow one prevents losses, and this run's figures
+are without it. About 0.05 of each figure above is the 2 s until the first byte. That delay appeared when hundreds of
+readers started at once (0.3 s otherwise), and this network delays the first packet between two hosts.
+
+## Smaller findings
+
+- Concurrent uploads do not all reach their holders directly. With ingress oversubscribed 1.2 times, writes had a slowdown
+  of 2.7, and the median host pulled 31 of its 438 chunks afterwards (54 on 100 hosts).
+- Reads of 1 to 8 MiB first shared a record file with the large ones and gave a p99 of 3.3, which was their start-up time.
+  They now have their own file and are reported in seconds: p50 0.45, p99 1.04.
+
+## 10 hosts
+
+- **Power cuts.** All 10 hosts lost power and their unsynced writes 22 times, under 10 writers. The last acknowledgement
+  came at most 0.5 s before each of the 21 timed cuts. All 1,250 acknowledged files were intact after the last cut.
+- **The package.** Installation, a volume, a user, a mount, `retire` and a rolling restart of 9 peers: 246 reads, none
+  failed. The hosts had no systemd, so the unit's command was started by hand as the service's user.
