@@ -94,5 +94,6 @@ The code changed between runs, and a seed's execution changes with it.
 | later the same day | from 5,000, stopped after about 2,300 | 7282, and the two errors of the checks |
 | after the fix for seed 7282 | 0 to 3,999 | 894 |
 | after the fix for seed 894 | 2800 from 4,000 | 0 |
+| with the stricter checks after the review | 0 to 2,099 | none |
 
 No single version has passed 10,000 seeds yet. That takes about 2.5 core-hours.
