@@ -121,6 +121,26 @@ The wider spread was built and taken out again. More blocks then arrive out of o
 after the last one, which the model, with its infinitely fast consumer, cannot show. Real runs on a loaded machine did not
 settle it: 20 readers of 64 MiB had a median of 1.088 with it, and 1.045, 1.073 and 1.082 without.
 
+## Open: the window on links with deep queues
+
+On 1,000 hosts, crowds ran at 1.3 to 1.35, and a window of 100 to 200 ms gave 1.16 (`many-hosts.md`). The one-way delay
+that steers the window includes the source's uplink queue. On the testbed, TCP small queues keep that short; behind a
+tunnel they do not, so a reader shrinks its window because of a queue that is not its own.
+
+Removing the model's limit of two packets for each connection reproduces part of it:
+
+| modelled, 150 readers in 7 zones, 256 MiB | median | worst |
+|---|---|---|
+| short uplink queues | 1.029 | 1.050 |
+| unlimited uplink queues | 1.119 | 1.373 |
+| those, and a floor of 60 ms instead of 20 | 1.062 | 1.166 |
+| those, and a floor that adds the time from a request to its block's departure | 1.102 | 1.285 |
+| those, and another zone at twice the cost instead of 8 times (on the real hosts, zones made no difference) | 1.050 | 1.161 |
+
+A fixed floor of 60 ms was not adopted, because it seems to cost on short queues: `dusk` had a p50 of 1.092 and a p99 of
+1.33 with it, against 1.041 and 1.22 without (one run each, on a loaded machine). The next thing to try is to shrink the
+window only for the delay that all sources have in common, or to probe upward whenever the rate is below its peak.
+
 ## Left alone
 
 - A cache on disk. Segments have different holders, so 144 MiB of history is enough to share a file of any size. It

@@ -93,7 +93,7 @@ The code changed between runs, and a seed's execution changes with it.
 | after the fixes for seeds 1381 and 795 | 0 to 4,999 | none |
 | later the same day | from 5,000, stopped after about 2,300 | 7282, and the two errors of the checks |
 | after the fix for seed 7282 | 0 to 3,999 | 894 |
-| after the fix for seed 894 | 2800 from 4,000 | 0 |
+| after the fix for seed 894 | 0 to 9,999, in three runs of one binary | none |
 | with the stricter checks after the review | 0 to 2,099 | none |
 
-No single version has passed 10,000 seeds yet. That takes about 2.5 core-hours.
+The 10,000 seeds take about 2.5 core-hours. They ran before the checks were made stricter again after their review.

@@ -1,0 +1,19 @@
+# The baseline
+
+The tag `baseline` is commit 7315e74: the first version that ran end to end with its real-process tests. It has the
+reader swarm, but none of steps 2 to 5 of `read-scheduler.md`. Later versions are measured against it.
+
+Measured on an idle 32-vCPU guest, alternately with 386e6fe, seeds 1, 2 and 3. No read failed, no check was violated, and
+`night` with seed 1 passed the copy-count check on both.
+
+| figure | baseline | 386e6fe |
+|---|---|---|
+| `night`, p99 of the reads in the window | 1.055, 1.079, 1.137 | 1.059, 1.035, 1.041 |
+| `night`, slowest read | 1.057, 1.140, 1.359 | 1.187, 1.044, 1.062 |
+| `night`, core-seconds per GB | 18.6, 19.1, 18.1 | 16.5, 16.1, 16.6 |
+| `flash`, p99 | 1.059, 1.056, 1.070 | 1.038, 1.036, 1.036 |
+| `steady`, p99 | not run | 1.031, 1.030, 1.040 |
+
+The `night` ranges overlap, so three seeds do not prove that gain; the gains in `flash` and in CPU time are outside the
+baseline's range. Loopback reads were not measured at the tag. The nearest figure is from 197bc83, before the changes of
+`loopback-roofline.md`: 3.30 GB/s, at 1.14 core-seconds per GB at the reader and 0.93 at the holders.
