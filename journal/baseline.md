@@ -12,8 +12,11 @@ Measured on an idle 32-vCPU guest, alternately with 386e6fe, seeds 1, 2 and 3. N
 | `night`, slowest read | 1.057, 1.140, 1.359 | 1.187, 1.044, 1.062 |
 | `night`, core-seconds per GB | 18.6, 19.1, 18.1 | 16.5, 16.1, 16.6 |
 | `flash`, p99 | 1.059, 1.056, 1.070 | 1.038, 1.036, 1.036 |
-| `steady`, p99 | not run | 1.031, 1.030, 1.040 |
+| `steady`, p99 | 1.046 (seed 1 only, on a second machine) | 1.031, 1.030, 1.040 |
 
 The `night` ranges overlap, so three seeds do not prove that gain; the gains in `flash` and in CPU time are outside the
-baseline's range. Loopback reads were not measured at the tag. The nearest figure is from 197bc83, before the changes of
-`loopback-roofline.md`: 3.30 GB/s, at 1.14 core-seconds per GB at the reader and 0.93 at the holders.
+baseline's range.
+
+On that second machine, built without link-time optimization, `heronfs-bench loopback --peers 8 --size 2GiB` at the tag
+gave 1.83 GB/s to `/dev/null` (1.75 to 1.90), at 1.36 core-seconds per GB at the reader and 1.13 at the holders, and a
+first byte after 18 ms. The figures of `loopback-roofline.md` are from the first machine, so the two do not compare.
