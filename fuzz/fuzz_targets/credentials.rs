@@ -10,7 +10,7 @@ use heronfs_fuzz::cluster::PARAMETERS;
 use heronfs_fuzz::samples::build_blob_id;
 use heronfs_fuzz::{Edit, decode_sequence, encode_sequence, write_seeds};
 use heronfs_net::{Credential, Network, create_cluster};
-use heronfs_proto::{Access, Capability, Role};
+use heronfs_proto::{Access, Capability, CapabilityTerms, Role};
 use libfuzzer_sys::fuzz_target;
 use serde::{Deserialize, Serialize};
 
@@ -63,7 +63,9 @@ fn apply_corruption(corruption: Corruption) {
         }
         Corruption::Capability(edits) => {
             let user = credentials[0].identity();
-            let capability = peer.issue_capability(user, &[build_blob_id(1)], Access::Read);
+            let (blob_ids, access) = (vec![build_blob_id(1)], Access::Read);
+            let terms = CapabilityTerms { blob_ids, access, sequence: 1, limit_bytes: 0 };
+            let capability = peer.issue_capability(user, &terms);
             let capability = Capability(apply_edits(capability.0.to_vec(), &edits).into());
             assert!(
                 peer.verify_capability(&capability, user, build_blob_id(1), Access::Write).is_err()

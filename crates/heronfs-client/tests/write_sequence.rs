@@ -30,6 +30,11 @@ fn create_router() -> Router {
     Router::new(vec![build_contact(0).address])
 }
 
+fn build_allocation(requested_at: BootTime) -> Allocation {
+    let capability = Capability::default();
+    Allocation { blob_id: BLOB_ID, capability, limit_bytes: u64::MAX, requested_at }
+}
+
 fn reply_from_index(result: Result<Reply, IndexError>) -> CallResult {
     Some(Ok(Response::Index(IndexResponse { sequence: 5, result })))
 }
@@ -141,11 +146,7 @@ fn run_upload(
     answer: impl Fn(Target, &Request) -> CallResult,
     is_stored: impl Fn(BootTime) -> bool,
 ) -> Result<StoredBlob> {
-    let allocation = Allocation {
-        blob_id: BLOB_ID,
-        capability: Capability::default(),
-        requested_at: driver.now,
-    };
+    let allocation = build_allocation(driver.now);
     let mut upload = BlobUpload::new(driver.now, &create_router(), allocation, TIMEOUT);
     let mut remaining_count = chunk_count;
     loop {
@@ -211,6 +212,39 @@ fn idle_input_keeps_the_blob_alive_and_notices_its_expiry() {
 }
 
 #[test]
+fn chunks_wait_for_their_reservation_and_a_refusal_ends_the_upload() {
+    let answer_within_quota = |_, target, request: &Request| match request {
+        &Request::Index {
+            request: IndexRequest::Upload(UploadRequest::Reserve { blob_id, length }),
+            ..
+        } => reply_from_index(if length <= 25 {
+            let (blob_ids, capability) = (vec![blob_id], Capability("reserved".into()));
+            Ok(Reply::LimitedUploads { blob_ids, capability, limit_bytes: length })
+        } else {
+            Err(IndexError::QuotaExceeded { quota_bytes: 25, stored_bytes: 20, required_bytes: 10 })
+        }),
+        _ => answer_call(target, request),
+    };
+    let mut driver = ScriptedDriver::default();
+    let allocation = Allocation { limit_bytes: 0, ..build_allocation(driver.now) };
+    let mut upload = BlobUpload::new(driver.now, &create_router(), allocation, TIMEOUT);
+    for _ in 0..3 {
+        upload.add_chunk(driver.now, Hash([0; 32]), 10);
+    }
+    let mut transfers = Vec::new();
+    let outcome = loop {
+        transfers.extend(std::iter::from_fn(|| upload.poll_transfer()));
+        if let Some(outcome) = driver.run_step(&mut upload, answer_within_quota) {
+            break outcome;
+        }
+    };
+    assert_eq!(outcome.unwrap_err().exit_code(), 6);
+    for transfer in transfers {
+        assert_eq!((transfer.chunk_id.index, &*transfer.capability.0), (0, &b"reserved"[..]));
+    }
+}
+
+#[test]
 fn hashes_beyond_one_request_are_appended_in_order() {
     let (mut driver, chunk_count) = (ScriptedDriver::default(), 2 * MAX_HASH_COUNT + 5);
     let blob =
@@ -236,11 +270,7 @@ fn hashes_beyond_one_request_are_appended_in_order() {
 #[test]
 fn bytes_on_a_slow_link_count_as_progress() {
     let mut driver = ScriptedDriver::default();
-    let allocation = Allocation {
-        blob_id: BLOB_ID,
-        capability: Capability::default(),
-        requested_at: driver.now,
-    };
+    let allocation = build_allocation(driver.now);
     let mut upload = BlobUpload::new(driver.now, &create_router(), allocation, TIMEOUT);
     upload.add_chunk(driver.now, Hash([0; 32]), 10);
     while upload.poll_transfer().is_none() {

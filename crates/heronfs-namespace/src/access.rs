@@ -1,10 +1,12 @@
 //! Roles and the access list of a volume.
 
-use heronfs_proto::index::{IndexError, MAX_GRANTS, Mutation, Query, VolumeInfo};
+use heronfs_proto::index::{
+    IndexError, IndexResponse, MAX_GRANTS, Mutation, Query, Reply, VolumeInfo,
+};
 use heronfs_proto::{Access, Identity, Role};
 
 use crate::Genesis;
-use crate::error::{Result, check_argument, check_limit};
+use crate::error::{Result, StorageError, check_argument, check_limit, split_failure};
 use crate::keys;
 use crate::state::{State, Table, WritableState};
 use crate::validation::validate_credential_name;
@@ -75,6 +77,23 @@ impl<T: Table> State<T> {
         }
     }
 
+    /// The peer signs a capability for [`Reply::Uploads`]. That can be the stored reply to an
+    /// earlier request, so the grant and the quota are applied to it here, in the current state.
+    pub fn build_response(
+        &self,
+        identity: &Identity,
+        result: Result<Reply, IndexError>,
+    ) -> Result<IndexResponse, StorageError> {
+        let result = match result {
+            Ok(Reply::Uploads { blob_ids, .. }) => split_failure(
+                self.check_access(identity, Access::Write)
+                    .and_then(|()| self.build_uploads_reply(blob_ids)),
+            )?,
+            result => result,
+        };
+        Ok(IndexResponse { sequence: self.header.sequence, result })
+    }
+
     pub fn get_volume_info(&self, identity: &Identity) -> Result<VolumeInfo> {
         let grants = match identity.role {
             Role::Admin => self.list_values(keys::grants())?,
@@ -85,10 +104,13 @@ impl<T: Table> State<T> {
             epoch: self.header.epoch,
             is_reclaim_suspended: self.header.is_reclaim_suspended,
             quota_bytes: self.header.quota_bytes,
+            reserved_bytes: self.get_reserved_bytes()?,
             retention: self.header.retention,
             usage: self.header.usage,
             access: self.get_access(identity)?,
             grants: grants.into_iter().collect(),
+            sequence: self.header.sequence,
+            changed: self.header.wall_time,
         })
     }
 }

@@ -89,16 +89,13 @@ impl WritableState<'_> {
                 }
                 (0..*blob_count).map(|_| self.allocate_blob(owner)).collect::<Result<_>>()?
             }
-            UploadRequest::KeepAlive(blob_ids) => {
-                let mut pending_blob_ids = Vec::new();
-                for &blob_id in blob_ids {
-                    if let Some(pending) = self.find_pending_blob(owner, blob_id)? {
-                        self.end_upload(blob_id, pending.deadline)?;
-                        self.start_upload(blob_id, owner, pending.hash_count)?;
-                        pending_blob_ids.push(blob_id);
-                    }
+            UploadRequest::KeepAlive(blob_ids) => self.extend_uploads(owner, blob_ids)?,
+            &UploadRequest::Reserve { blob_id, length } => {
+                let blob_ids = self.extend_uploads(owner, &[blob_id])?;
+                if !blob_ids.is_empty() {
+                    self.reserve_space(blob_id, length)?;
                 }
-                pending_blob_ids
+                blob_ids
             }
             UploadRequest::AppendHashes(chunk_hashes) => {
                 let pending = self.store_chunk_hashes(owner, chunk_hashes)?;
@@ -116,6 +113,19 @@ impl WritableState<'_> {
             }
         };
         Ok(Reply::Uploads { blob_ids, capability: Capability::default() })
+    }
+
+    /// Restarts the timeout of those of `blob_ids` that are pending, and returns them.
+    fn extend_uploads(&mut self, owner: PeerId, blob_ids: &[BlobId]) -> Result<Vec<BlobId>> {
+        let mut pending_blob_ids = Vec::new();
+        for &blob_id in blob_ids {
+            if let Some(pending) = self.find_pending_blob(owner, blob_id)? {
+                self.end_upload(blob_id, pending.deadline)?;
+                self.start_upload(blob_id, owner, pending.hash_count)?;
+                pending_blob_ids.push(blob_id);
+            }
+        }
+        Ok(pending_blob_ids)
     }
 
     fn allocate_blob(&mut self, owner: PeerId) -> Result<BlobId> {
@@ -204,6 +214,7 @@ impl WritableState<'_> {
             }
             self.put(keys::blob(blob_id), &BlobRecord::Live { length, reference_count: 1 })?;
             self.header.usage.stored_bytes += length;
+            self.release_reservation(blob_id, length)?;
             extents.push(BlobExtent { blob_id, length });
         }
         Ok(extents)
@@ -241,6 +252,7 @@ impl WritableState<'_> {
             self.spend_work(1);
         }
         self.spend_work(1);
+        self.release_reservation(blob_id, u64::MAX)?;
         Ok(self.delete(keys::blob(blob_id))?)
     }
 }

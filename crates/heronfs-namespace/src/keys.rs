@@ -150,3 +150,12 @@ pub(crate) fn volumes() -> Key<VolumeRecord> {
 pub(crate) fn revocations() -> Key<String> {
     from_tag(15)
 }
+
+/// The bytes that a blob is charged in addition to its committed length.
+pub(crate) fn reservation(blob_id: BlobId) -> Key<u64> {
+    from_tag(16).with_blob(blob_id)
+}
+
+pub(crate) fn reservation_total() -> Key<u64> {
+    from_tag(17)
+}

@@ -12,6 +12,7 @@ mod listing;
 mod multipart;
 mod mutations;
 mod queries;
+mod quota;
 mod records;
 mod removal;
 mod requests;
@@ -111,7 +112,10 @@ impl Namespace {
         let mut state = State::load(transaction.open_table(self.get_definition())?)?;
         let result = state.apply_command(command)?;
         state.save_header()?;
-        Ok(IndexResponse { sequence: state.header.sequence, result })
+        match &command.operation {
+            Operation::Request { identity, .. } => state.build_response(identity, result),
+            _ => Ok(IndexResponse { sequence: state.header.sequence, result }),
+        }
     }
 
     /// Answers `query` for `identity`.
@@ -123,7 +127,7 @@ impl Namespace {
     ) -> Result<IndexResponse, StorageError> {
         let state = State::load(transaction.open_table(self.get_definition())?)?;
         let result = error::split_failure(state.answer_query(identity, query))?;
-        Ok(IndexResponse { sequence: state.header.sequence, result })
+        state.build_response(identity, result)
     }
 
     /// Returns whether the leader should propose [`Operation::Maintain`]. It calls this about once

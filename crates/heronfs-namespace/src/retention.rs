@@ -1,8 +1,8 @@
-//! Retained versions, the quota, and the expiry of everything that has a deadline.
+//! Retained versions, and the expiry of everything that has a deadline.
 
 use std::time::Duration;
 
-use heronfs_proto::index::{Entry, IndexError, MIN_FORCED_RETENTION, UnixTime};
+use heronfs_proto::index::{Entry, MIN_FORCED_RETENTION, UnixTime};
 use heronfs_proto::path::VolumePath;
 
 use crate::error::{Result, StorageError};
@@ -84,21 +84,6 @@ impl WritableState<'_> {
             }
         }
         Ok(())
-    }
-
-    /// Makes space for a write, or refuses it. `added_bytes` of the write are already counted in
-    /// the usage, and `pending_bytes` are not.
-    pub fn enforce_quota(&mut self, added_bytes: u64, pending_bytes: u64) -> Result<()> {
-        let Some(quota_bytes) = self.header.quota_bytes else { return Ok(()) };
-        let stored_bytes = self.header.usage.stored_bytes - added_bytes;
-        if let Some(target_bytes) = quota_bytes.checked_sub(pending_bytes) {
-            self.release_space(target_bytes)?;
-            if self.header.usage.stored_bytes <= target_bytes {
-                return Ok(());
-            }
-        }
-        let required_bytes = added_bytes + pending_bytes;
-        Err(IndexError::QuotaExceeded { quota_bytes, stored_bytes, required_bytes }.into())
     }
 
     /// Expires uploads, multipart uploads and retained versions, within the work budget.

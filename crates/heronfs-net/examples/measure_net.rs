@@ -4,7 +4,9 @@ use std::error::Error;
 use std::time::Duration;
 
 use heronfs_net::{ConnectionKind, Credential, Listener, Network, create_cluster};
-use heronfs_proto::{Access, BLOCK_BYTES, BlobId, ClusterParameters, Role, VolumeId};
+use heronfs_proto::{
+    Access, BLOCK_BYTES, BlobId, CapabilityTerms, ClusterParameters, Role, VolumeId,
+};
 use rustix::time::{ClockId, clock_gettime};
 use tokio::runtime::{Builder, Runtime};
 
@@ -60,8 +62,13 @@ fn main() -> Result<()> {
     let (user, peer) = (user?, Network::new(&cluster.peer)?);
 
     let blob_id = BlobId { volume_id: VolumeId::new("data", 1), epoch: 0, sequence: 1 };
-    let (capability, cpu_time) =
-        measure_cpu(|| peer.issue_capability(user.identity(), &[blob_id], Access::Read));
+    let terms = CapabilityTerms {
+        blob_ids: vec![blob_id],
+        access: Access::Read,
+        sequence: 1,
+        limit_bytes: 0,
+    };
+    let (capability, cpu_time) = measure_cpu(|| peer.issue_capability(user.identity(), &terms));
     println!("issue a capability of {} bytes: {cpu_time:?}", capability.0.len());
     for attempt in ["first", "second"] {
         let (result, cpu_time) = measure_cpu(|| {

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use heronfs_proto::{Access, BlobId, Capability, Identity, PeerId, Role};
+use heronfs_proto::{Access, BlobId, Capability, CapabilityTerms, ChunkId, Identity, PeerId, Role};
 use rustls::pki_types::UnixTime;
 use serde::{Deserialize, Serialize};
 
@@ -33,12 +33,18 @@ pub enum CapabilityError {
     NotGranted { blob_id: BlobId, access: Access },
     #[error("credential {0:?} is revoked")]
     Revoked(String),
+    #[error("the grant of credential {0:?} was removed after the capability was issued")]
+    GrantRemoved(String),
+    #[error("the chunk ends at byte {end_offset}, but the upload has reserved {limit_bytes} bytes")]
+    BeyondReservation { end_offset: u64, limit_bytes: u64 },
 }
 
 #[derive(Serialize, Deserialize)]
 struct Claims {
     key_id: PeerId,
     access: Access,
+    sequence: u64,
+    limit_bytes: u64,
     expiry_unix_seconds: u64,
     blob_ranges: Vec<BlobRange>,
 }
@@ -68,22 +74,19 @@ fn merge_into_ranges(blob_ids: &[BlobId]) -> Vec<BlobRange> {
 }
 
 impl Network {
-    /// Grants `holder` `access` to `blob_ids`. Only a peer's signature is accepted. Peers and
+    /// Grants `terms` to `holder`. Only a peer's signature is accepted. Peers and
     /// administrators need no capability and get an empty one.
-    pub fn issue_capability(
-        &self,
-        holder: &Identity,
-        blob_ids: &[BlobId],
-        access: Access,
-    ) -> Capability {
+    pub fn issue_capability(&self, holder: &Identity, terms: &CapabilityTerms) -> Capability {
         if holder.role != Role::User {
             return Capability::default();
         }
         let claims = Claims {
             key_id: holder.key_id,
-            access,
+            access: terms.access,
+            sequence: terms.sequence,
+            limit_bytes: terms.limit_bytes,
             expiry_unix_seconds: UnixTime::now().as_secs() + CAPABILITY_LIFETIME.as_secs(),
-            blob_ranges: merge_into_ranges(blob_ids),
+            blob_ranges: merge_into_ranges(&terms.blob_ids),
         };
         Capability(self.sign(SIGNATURE_CONTEXT, &claims))
     }
@@ -96,6 +99,30 @@ impl Network {
         blob_id: BlobId,
         access: Access,
     ) -> Result<(), CapabilityError> {
+        self.verify_claims(capability, remote, blob_id, access, 0)
+    }
+
+    /// Checks that `remote` may write `length` bytes as `chunk_id`.
+    pub fn verify_upload_capability(
+        &self,
+        capability: &Capability,
+        remote: &Identity,
+        chunk_id: ChunkId,
+        length: u64,
+    ) -> Result<(), CapabilityError> {
+        let offset = self.parameters().chunk_size.get_chunk_offset(chunk_id.index);
+        let end_offset = offset.saturating_add(length);
+        self.verify_claims(capability, remote, chunk_id.blob_id, Access::Write, end_offset)
+    }
+
+    fn verify_claims(
+        &self,
+        capability: &Capability,
+        remote: &Identity,
+        blob_id: BlobId,
+        access: Access,
+        end_offset: u64,
+    ) -> Result<(), CapabilityError> {
         if self.is_revoked(&remote.name) {
             return Err(CapabilityError::Revoked(remote.name.clone()));
         }
@@ -106,6 +133,7 @@ impl Network {
             return Err(CapabilityError::Missing);
         }
         let (issuer, claims): (_, Claims) = self.verify(SIGNATURE_CONTEXT, &capability.0)?;
+        let revocations = &self.trust_store().revocations;
         if issuer.role != Role::Peer {
             Err(CapabilityError::WrongIssuer(issuer.role))
         } else if claims.key_id != remote.key_id {
@@ -116,6 +144,15 @@ impl Network {
             || !claims.blob_ranges.iter().any(|range| range.contains(blob_id))
         {
             Err(CapabilityError::NotGranted { blob_id, access })
+        } else if revocations.is_grant_removed(
+            &remote.name,
+            blob_id.volume_id,
+            access,
+            claims.sequence,
+        ) {
+            Err(CapabilityError::GrantRemoved(remote.name.clone()))
+        } else if end_offset > claims.limit_bytes {
+            Err(CapabilityError::BeyondReservation { end_offset, limit_bytes: claims.limit_bytes })
         } else {
             Ok(())
         }

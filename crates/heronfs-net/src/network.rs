@@ -6,7 +6,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use heronfs_proto::control::{CallError, Target};
-use heronfs_proto::{ClusterParameters, Identity, PeerId, Role};
+use heronfs_proto::{ClusterParameters, Identity, PeerId, Revocations, Role};
 use rustls::pki_types::ServerName;
 use socket2::{SockRef, TcpKeepalive};
 use tokio::net::TcpStream;
@@ -117,10 +117,9 @@ impl Network {
         self.0.credential.parameters()
     }
 
-    /// Refuses the credentials called `names` from now on, on open connections too. Returns
-    /// whether any name is new.
-    pub fn add_revocations(&self, names: impl IntoIterator<Item = String>) -> bool {
-        self.0.trust_store.revocations.extend(names)
+    /// Applies `revocations` from now on, on open connections too. Returns whether any is new.
+    pub fn add_revocations(&self, revocations: Revocations) -> bool {
+        self.0.trust_store.revocations.extend(revocations)
     }
 
     /// Returns whether this process knows that the credential `name` is revoked.
@@ -128,9 +127,9 @@ impl Network {
         self.0.trust_store.revocations.contains(name)
     }
 
-    /// Returns the revoked names that this process knows, in order.
-    pub fn list_revocations(&self) -> Vec<String> {
-        self.0.trust_store.revocations.list_names()
+    /// Returns the revocations that this process knows, in order.
+    pub fn list_revocations(&self) -> Revocations {
+        self.0.trust_store.revocations.list_entries()
     }
 
     /// Binds `address` and accepts connections of every kind and role. Must be called inside a

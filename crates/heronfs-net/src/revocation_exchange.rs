@@ -1,6 +1,6 @@
 //! Spreads revocations from peer to peer, and to sharing readers.
 //!
-//! A peer that learns a name stores it and pushes it to its neighbors. It also compares its list
+//! A peer that learns a revocation stores it and pushes it to its neighbors. It also compares its list
 //! with one neighbor's periodically, which repairs lost pushes. No index group is involved, so a
 //! revocation spreads while the root group is unavailable.
 
@@ -11,8 +11,9 @@ use std::{fs, io};
 
 use heronfs_proto::codec::{decode_record, encode, encode_record};
 use heronfs_proto::control::{CallError, Request, Response, Target};
-use heronfs_proto::index::MAX_REVOCATIONS;
-use heronfs_proto::{Contact, Identity, Role};
+use heronfs_proto::index::{MAX_GRANT_REMOVALS, MAX_REVOCATIONS};
+use heronfs_proto::{Contact, Identity, Revocations, Role};
+use serde::de::DeserializeOwned;
 use tokio::sync::Notify;
 use tokio::task::spawn_blocking;
 use tokio::time::{sleep, timeout};
@@ -27,10 +28,11 @@ pub(crate) const REVOCATION_SYNC_INTERVAL: Duration = Duration::from_secs(10);
 
 pub(crate) const RETRY_INTERVAL: Duration = Duration::from_millis(250);
 const CALL_TIMEOUT: Duration = Duration::from_secs(3);
-const FILE_NAME: &str = "revocations";
+const NAMES_FILE_NAME: &str = "revocations";
+const GRANT_REMOVALS_FILE_NAME: &str = "grant-removals";
 
-fn compute_digest(names: &[String]) -> [u8; 32] {
-    blake3::hash(&encode(names)).into()
+fn compute_digest(revocations: &Revocations) -> [u8; 32] {
+    blake3::hash(&encode(revocations)).into()
 }
 
 impl ControlPool {
@@ -38,7 +40,7 @@ impl ControlPool {
     pub(crate) async fn fetch_revocations(&self, target: Target) -> Result<bool, CallError> {
         let digest = compute_digest(&self.network().list_revocations());
         match timeout(CALL_TIMEOUT, self.call(target, Request::ListRevocations { digest })).await {
-            Ok(Ok(Response::Revocations(names))) => Ok(self.network().add_revocations(names)),
+            Ok(Ok(Response::Revocations(list))) => Ok(self.network().add_revocations(list)),
             Ok(Err(error)) => Err(error),
             Ok(Ok(_)) | Err(_) => {
                 Err(CallError::Lost(format!("{} sent no revocation list", target.address)))
@@ -51,20 +53,18 @@ impl ControlPool {
 #[derive(Clone)]
 pub struct RevocationExchange {
     pool: ControlPool,
-    path: PathBuf,
+    data_directory: PathBuf,
     list_grew: Arc<Notify>,
 }
 
 impl RevocationExchange {
     /// Loads the list in `data_directory`. A damaged list is skipped; neighbors restore it.
     pub fn open(pool: ControlPool, data_directory: &Path) -> Self {
-        let path = data_directory.join(FILE_NAME);
-        match load_names(&path) {
-            Ok(names) => drop(pool.network().add_revocations(names)),
-            Err(error) if error.kind() == io::ErrorKind::NotFound => {}
-            Err(error) => tracing::warn!(path = %path.display(), %error, "cannot load revocations"),
-        }
-        Self { pool, path, list_grew: Arc::default() }
+        pool.network().add_revocations(Revocations {
+            names: load_list(&data_directory.join(NAMES_FILE_NAME)),
+            grant_removals: load_list(&data_directory.join(GRANT_REMOVALS_FILE_NAME)),
+        });
+        Self { pool, data_directory: data_directory.to_owned(), list_grew: Arc::default() }
     }
 
     /// Returns the response to `request` if it concerns revocations.
@@ -72,19 +72,19 @@ impl RevocationExchange {
         let network = self.pool.network();
         Some(match request {
             Request::ListRevocations { digest } => {
-                let names = network.list_revocations();
-                let is_known = compute_digest(&names) == *digest;
-                Response::Revocations(if is_known { Vec::new() } else { names })
+                let list = network.list_revocations();
+                let is_known = compute_digest(&list) == *digest;
+                Response::Revocations(if is_known { Revocations::default() } else { list })
             }
             Request::AddRevocations(_) if caller.role == Role::User => {
                 Response::Denied(format!("user {:?} may not revoke credentials", caller.name))
             }
-            Request::AddRevocations(names) => match validate_additions(network, caller, names) {
+            Request::AddRevocations(list) => match validate_additions(network, caller, list) {
                 Ok(()) => {
-                    if network.add_revocations(names.iter().cloned()) {
+                    if network.add_revocations(list.clone()) {
                         self.list_grew.notify_one();
                     }
-                    Response::Revocations(Vec::new())
+                    Response::Revocations(Revocations::default())
                 }
                 Err(cause) => Response::Failed(cause),
             },
@@ -101,27 +101,29 @@ impl RevocationExchange {
         &self,
         list_neighbors: &impl Fn() -> F,
     ) {
-        let mut known_names = self.pool.network().list_revocations();
+        let mut known = self.pool.network().list_revocations();
         loop {
             self.list_grew.notified().await;
-            let names = self.pool.network().list_revocations();
-            let is_new = |name: &&String| known_names.binary_search(name).is_err();
-            let new_names: Vec<_> = names.iter().filter(is_new).cloned().collect();
-            tracing::info!(names = ?new_names, "credentials are revoked");
+            let list = self.pool.network().list_revocations();
+            let additions = subtract_revocations(&list, &known);
+            tracing::info!(?additions, "credentials or grants are revoked");
             for neighbor in list_neighbors().await {
                 let (pool, request) =
-                    (self.pool.clone(), Request::AddRevocations(new_names.clone()));
+                    (self.pool.clone(), Request::AddRevocations(additions.clone()));
                 tokio::spawn(
                     async move { timeout(CALL_TIMEOUT, pool.call(neighbor, request)).await },
                 );
             }
-            let (path, record) = (self.path.clone(), encode_record(&names));
-            if let Ok(Err(error)) =
-                spawn_blocking(move || replace_private_file(&path, &record)).await
-            {
-                tracing::warn!(path = %self.path.display(), %error, "cannot store revocations");
-            }
-            known_names = names;
+            self.store_record(NAMES_FILE_NAME, encode_record(&list.names)).await;
+            self.store_record(GRANT_REMOVALS_FILE_NAME, encode_record(&list.grant_removals)).await;
+            known = list;
+        }
+    }
+
+    async fn store_record(&self, file_name: &str, record: Vec<u8>) {
+        let path = self.data_directory.join(file_name);
+        if let Ok(Err(error)) = spawn_blocking(move || replace_private_file(&path, &record)).await {
+            tracing::warn!(file_name, %error, "cannot store revocations");
         }
     }
 
@@ -146,20 +148,43 @@ impl RevocationExchange {
     }
 }
 
-fn load_names(path: &Path) -> io::Result<Vec<String>> {
-    decode_record(&fs::read(path)?).map_err(io::Error::other)
+fn load_list<T: DeserializeOwned>(path: &Path) -> Vec<T> {
+    let result = fs::read(path).and_then(|record| decode_record(&record).map_err(io::Error::other));
+    result.unwrap_or_else(|error| {
+        if error.kind() != io::ErrorKind::NotFound {
+            tracing::warn!(path = %path.display(), %error, "cannot load revocations");
+        }
+        Vec::new()
+    })
 }
 
-/// Peers may exceed the limit, because each side of a partition can have filled its own list.
+/// Returns the items of `list` that are not in `known`, which is sorted.
+fn subtract_revocations(list: &Revocations, known: &Revocations) -> Revocations {
+    fn subtract_items<T: Ord + Clone>(items: &[T], known_items: &[T]) -> Vec<T> {
+        items.iter().filter(|item| known_items.binary_search(item).is_err()).cloned().collect()
+    }
+    Revocations {
+        names: subtract_items(&list.names, &known.names),
+        grant_removals: subtract_items(&list.grant_removals, &known.grant_removals),
+    }
+}
+
+/// Peers may exceed the limits, because each side of a partition can have filled its own list.
 fn validate_additions(
     network: &Network,
     caller: &Identity,
-    names: &[String],
+    list: &Revocations,
 ) -> Result<(), String> {
-    let limit = if caller.role == Role::Peer { 2 * MAX_REVOCATIONS } else { MAX_REVOCATIONS };
-    let new_name_count = names.iter().filter(|name| !network.is_revoked(name)).count();
-    if new_name_count > 0 && network.list_revocations().len() + new_name_count > limit {
-        return Err(format!("the limit of {limit} revoked credentials is reached"));
-    }
-    names.iter().try_for_each(|name| validate_credential_name(name)).map_err(|e| e.to_string())
+    let known = network.list_revocations();
+    let new = subtract_revocations(list, &known);
+    let check_count = |subject: &str, known_count: usize, new_count: usize, limit: usize| {
+        let limit = if caller.role == Role::Peer { 2 * limit } else { limit };
+        let is_exceeded = new_count > 0 && known_count + new_count > limit;
+        if is_exceeded { Err(format!("the limit of {limit} {subject} is reached")) } else { Ok(()) }
+    };
+    check_count("revoked credentials", known.names.len(), new.names.len(), MAX_REVOCATIONS)?;
+    let (known_count, new_count) = (known.grant_removals.len(), new.grant_removals.len());
+    check_count("recently removed grants", known_count, new_count, MAX_GRANT_REMOVALS)?;
+    let mut names = new.names.iter().chain(new.grant_removals.iter().map(|removal| &removal.user));
+    names.try_for_each(|name| validate_credential_name(name)).map_err(|error| error.to_string())
 }

@@ -9,7 +9,7 @@ use crate::consensus::{ConsensusMessage, GroupRequest, GroupResponse};
 use crate::index::{IndexRequest, IndexResponse};
 use crate::replica::ReplicaMessage;
 use crate::ring::RingMessage;
-use crate::{ChunkBitmap, Contact, PeerId, RingKey, SegmentId};
+use crate::{ChunkBitmap, Contact, PeerId, Revocations, RingKey, SegmentId};
 
 /// A one-way message between peers. Delivery is at most once. Messages to one peer stay in order
 /// unless the connection is replaced, which can also lose any number of them without notice.
@@ -91,9 +91,9 @@ pub enum Request {
         /// The hash of the caller's list. The reply is empty if the peer has the same list.
         digest: [u8; 32],
     },
-    /// Revokes credential names. For administrators and peers. The reply is an empty
+    /// Revokes credentials or grants. For administrators and peers. The reply is an empty
     /// [`Response::Revocations`].
-    AddRevocations(Vec<String>),
+    AddRevocations(Revocations),
 }
 
 /// The reply to a [`Request`].
@@ -118,8 +118,8 @@ pub enum Response {
     Failed(String),
     /// The reply to [`Request::Group`].
     Group(GroupResponse),
-    /// Revoked credential names.
-    Revocations(Vec<String>),
+    /// The revoked credentials and grants.
+    Revocations(Revocations),
 }
 
 /// A call ended without a [`Response`].

@@ -3,7 +3,8 @@
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
-use crate::PeerId;
+use crate::index::UnixTime;
+use crate::{BlobId, PeerId, VolumeId};
 
 /// The role in a certificate.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -31,6 +32,55 @@ pub struct Identity {
 /// verifies it. The index returns it empty and the peer's driver signs it before the reply is sent.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Capability(pub Bytes);
+
+/// What a [`Capability`] permits.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct CapabilityTerms {
+    /// The blobs.
+    pub blob_ids: Vec<BlobId>,
+    /// The access to them.
+    pub access: Access,
+    /// The sequence number of the index state in which the grant was checked.
+    pub sequence: u64,
+    /// No blob may be written beyond this length.
+    pub limit_bytes: u64,
+}
+
+/// A user's access to a volume was reduced, which invalidates earlier capabilities.
+#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct GrantRemoval {
+    /// The name of the user's credential.
+    pub user: String,
+    /// The volume.
+    pub volume_id: VolumeId,
+    /// The access that earlier capabilities still give.
+    pub remaining_access: Access,
+    /// A capability is earlier if its [`CapabilityTerms::sequence`] is below this.
+    pub sequence: u64,
+    /// The wall clock of the volume's leader. It only decides when the record is discarded.
+    pub time: UnixTime,
+}
+
+/// What peers and sharing readers refuse although its signature is valid.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Revocations {
+    /// The names of revoked credentials.
+    pub names: Vec<String>,
+    /// The recent reductions of grants.
+    pub grant_removals: Vec<GrantRemoval>,
+}
+
+impl Revocations {
+    /// Revokes the credentials called `names`, and no grant.
+    pub fn from_names(names: impl IntoIterator<Item = impl Into<String>>) -> Self {
+        Self { names: names.into_iter().map(Into::into).collect(), grant_removals: Vec::new() }
+    }
+
+    /// Returns whether nothing is revoked.
+    pub fn is_empty(&self) -> bool {
+        self.names.is_empty() && self.grant_removals.is_empty()
+    }
+}
 
 /// A level of access to a volume or a blob. `Write` includes `Read`.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]

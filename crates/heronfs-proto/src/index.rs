@@ -14,7 +14,7 @@ pub use mutation::*;
 pub use query::*;
 use serde::{Deserialize, Serialize};
 
-use crate::{Access, BlobId, Capability, Hash};
+use crate::{Access, BlobId, Capability, CapabilityTerms, Hash};
 
 /// A request to an index group. Every request is safe to repeat and to hedge.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -93,6 +93,14 @@ pub enum UploadRequest {
     /// Declares at most [`MAX_BATCH_LENGTH`] blobs dead, if they are still pending. The reply is
     /// [`Reply::Done`].
     Abandon(Vec<BlobId>),
+    /// Charges the length of a pending blob to the quota, so that holders accept its chunks. A
+    /// reservation only grows. The reply is that of a `KeepAlive` for the blob.
+    Reserve {
+        /// The blob.
+        blob_id: BlobId,
+        /// The total length.
+        length: u64,
+    },
 }
 
 /// The hashes of consecutive chunks of a blob.
@@ -124,20 +132,26 @@ impl From<IndexError> for IndexResponse {
 
 impl IndexResponse {
     /// Returns the capability that the peer must sign for the caller, and what it covers.
-    pub fn get_capability_mut(&mut self) -> Option<(&mut Capability, Vec<BlobId>, Access)> {
-        match self.result.as_mut().ok()? {
-            Reply::Opened(opened) => {
-                let blob_ids = opened.entry.blobs.iter().map(|blob| blob.blob_id).collect();
-                Some((&mut opened.capability, blob_ids, Access::Read))
+    pub fn get_capability_mut(&mut self) -> Option<(&mut Capability, CapabilityTerms)> {
+        let (capability, blob_ids, access, limit_bytes) = match self.result.as_mut().ok()? {
+            Reply::Opened(Opened { entry, capability, .. }) => {
+                (capability, entry.blobs.iter().map(|blob| blob.blob_id).collect(), Access::Read, 0)
             }
             Reply::Renewed { blob_ids, capability, .. } => {
-                Some((capability, blob_ids.clone(), Access::Read))
+                (capability, blob_ids.clone(), Access::Read, 0)
             }
             Reply::Uploads { blob_ids, capability } => {
-                Some((capability, blob_ids.clone(), Access::Write))
+                (capability, blob_ids.clone(), Access::Write, u64::MAX)
             }
-            _ => None,
-        }
+            Reply::LimitedUploads { blob_ids, capability, limit_bytes } => {
+                (capability, blob_ids.clone(), Access::Write, *limit_bytes)
+            }
+            _ => return None,
+        };
+        Some((
+            capability,
+            CapabilityTerms { blob_ids, access, sequence: self.sequence, limit_bytes },
+        ))
     }
 }
 
@@ -190,4 +204,13 @@ pub enum Reply {
     Volumes(Page<VolumeRecord, crate::path::Name>),
     /// The revoked credential names, sorted.
     Revocations(Vec<String>),
+    /// Replaces `Uploads` in a volume that has a quota.
+    LimitedUploads {
+        /// The blobs.
+        blob_ids: Vec<BlobId>,
+        /// Permits writing them.
+        capability: Capability,
+        /// A longer blob needs an [`UploadRequest::Reserve`].
+        limit_bytes: u64,
+    },
 }

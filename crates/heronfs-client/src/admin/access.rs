@@ -3,9 +3,9 @@
 use futures::future::join_all;
 use heronfs_net::validate_credential_name;
 use heronfs_proto::control::Request;
-use heronfs_proto::index::{Mutation, Query, Reply};
+use heronfs_proto::index::{Mutation, Query, Reply, VolumeInfo};
 use heronfs_proto::path::Name;
-use heronfs_proto::{Access, MIN_COPIES, RingKey};
+use heronfs_proto::{Access, GrantRemoval, MIN_COPIES, Revocations, RingKey};
 use heronfs_routing::Group;
 
 use super::PEER_TIMEOUT;
@@ -17,10 +17,40 @@ fn validate_name(name: &str) -> Result<()> {
 }
 
 impl Client {
-    /// Sets the access of every user credential named `user` to `volume`.
+    /// Sets the access of every user credential named `user` to `volume`. If that takes access away,
+    /// holders and sharing readers refuse the user's earlier capabilities within 60 s.
     pub async fn grant_access(&self, volume: &Name, user: &str, access: Access) -> Result<()> {
         validate_name(user)?;
-        self.mutate(volume, Mutation::Grant { user: user.to_owned(), access }).await.map(drop)
+        // An unchanged grant counts as reduced, so that a repeat completes a failed call.
+        let may_reduce = match access {
+            Access::None => true,
+            Access::Read => self.get_volume_info(volume).await?.grants.contains_key(user),
+            Access::Write => false,
+        };
+        self.mutate(volume, Mutation::Grant { user: user.to_owned(), access }).await?;
+        if !may_reduce {
+            return Ok(());
+        }
+        self.invalidate_capabilities(volume, user, access).await.map_err(|error| {
+            Error::OutcomeUnknown(format!(
+                "the index has the new grant, but holders may still accept earlier capabilities of \
+                 {user:?}; repeat the command ({error})"
+            ))
+        })
+    }
+
+    async fn invalidate_capabilities(
+        &self,
+        volume: &Name,
+        user: &str,
+        remaining_access: Access,
+    ) -> Result<()> {
+        let VolumeInfo { volume_id, sequence, changed: time, .. } =
+            self.get_volume_info(volume).await?;
+        let removal =
+            GrantRemoval { user: user.to_owned(), volume_id, remaining_access, sequence, time };
+        self.push_revocations(Revocations { names: Vec::new(), grant_removals: vec![removal] })
+            .await
     }
 
     /// Limits the bytes that `volume` stores, counting one copy. `None` removes the limit.
@@ -45,11 +75,11 @@ impl Client {
                 "credential {name:?} cannot revoke itself; use another administrator credential"
             )));
         }
-        self.push_revocations(vec![name.to_owned()]).await?;
+        self.push_revocations(Revocations::from_names([name])).await?;
         let record_revocation = async {
             self.mutate(Group::Root, Mutation::Revoke { name: name.to_owned() }).await?;
             // The whole list restores any name that the peers have lost.
-            self.push_revocations(self.list_revocations().await?).await
+            self.push_revocations(Revocations::from_names(self.list_revocations().await?)).await
         };
         record_revocation.await.map_err(|error| {
             Error::OutcomeUnknown(format!(
@@ -65,11 +95,11 @@ impl Client {
         expect_reply!(reply, Reply::Revocations(names) => names)
     }
 
-    /// Sends `names` to one swarm, from which they spread. Three peers must accept them.
-    async fn push_revocations(&self, names: Vec<String>) -> Result<()> {
+    /// Sends `revocations` to one swarm, from which they spread. Three peers must accept them.
+    async fn push_revocations(&self, revocations: Revocations) -> Result<()> {
         let peers = self.look_up_swarm(RingKey::root_group()).await?;
         let client = self.with_timeout(PEER_TIMEOUT);
-        let push = |&peer| client.call_peer(peer, Request::AddRevocations(names.clone()));
+        let push = |&peer| client.call_peer(peer, Request::AddRevocations(revocations.clone()));
         let results = join_all(peers.iter().map(push)).await;
         let accepted_count = results.iter().filter(|result| result.is_ok()).count();
         match results.into_iter().find_map(Result::err) {

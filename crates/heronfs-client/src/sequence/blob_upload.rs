@@ -1,4 +1,4 @@
-//! The upload of one blob: placement, retries, keep-alives and the list of chunk hashes.
+//! The upload of one blob: placement, retries, reservations, keep-alives and the list of chunk hashes.
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::sync::Arc;
@@ -28,8 +28,26 @@ pub struct Allocation {
     pub blob_id: BlobId,
     /// Permits writing the blob.
     pub capability: Capability,
+    /// The length that `capability` permits.
+    pub limit_bytes: u64,
     /// The time at which the request that allocated the blob was sent.
     pub requested_at: BootTime,
+}
+
+impl Allocation {
+    /// Returns the blobs in `reply`, the answer to an [`UploadRequest`] sent at `requested_at`.
+    pub fn list_from_reply(reply: Reply, requested_at: BootTime) -> Result<Vec<Self>> {
+        let (blob_ids, capability, limit_bytes) = match reply {
+            Reply::Uploads { blob_ids, capability } => (blob_ids, capability, u64::MAX),
+            Reply::LimitedUploads { blob_ids, capability, limit_bytes } => {
+                (blob_ids, capability, limit_bytes)
+            }
+            reply => return Err(Error::UnexpectedReply(format!("{reply:?}"))),
+        };
+        let build_allocation =
+            |blob_id| Self { blob_id, capability: capability.clone(), limit_bytes, requested_at };
+        Ok(blob_ids.into_iter().map(build_allocation).collect())
+    }
 }
 
 /// An instruction to send one chunk. Its result goes to [`BlobUpload::handle_transfer_result`].
@@ -75,11 +93,18 @@ pub struct BlobUpload {
     unplaced_chunks: BTreeSet<ChunkId>,
     placements: BTreeMap<SegmentId, Placement>,
     candidates: BTreeMap<SegmentId, Arc<[Contact]>>,
-    transfers: VecDeque<ChunkTransfer>,
+    transfers: VecDeque<(ChunkId, Arc<[Contact]>)>,
+    /// The chunks that were repeated with a new capability after the holders refused them.
+    denied_chunks: BTreeSet<ChunkId>,
+    expected_bytes: u64,
     unstored_chunk_count: u32,
     copies: BTreeMap<SegmentId, SegmentCopies>,
     keep_alive: Option<IndexCall>,
     keep_alive_at: BootTime,
+    /// The number of chunks that the capability is known to permit.
+    permitted_chunk_count: u32,
+    /// The number of chunks that the last reservation was requested for.
+    requested_chunk_count: u32,
     hash_append: Option<IndexCall>,
     /// The most recent failure, unless a chunk has been stored since.
     last_error: Option<String>,
@@ -104,13 +129,22 @@ impl BlobUpload {
             placements: BTreeMap::new(),
             candidates: BTreeMap::new(),
             transfers: VecDeque::new(),
+            denied_chunks: BTreeSet::new(),
+            expected_bytes: 0,
             unstored_chunk_count: 0,
             copies: BTreeMap::new(),
             keep_alive: None,
+            permitted_chunk_count: 0,
+            requested_chunk_count: 0,
             hash_append: None,
             last_error: None,
             progress_at: now,
         }
+    }
+
+    /// Under a quota, reserves `expected_bytes` at once instead of a length that grows with the input.
+    pub fn with_expected_bytes(self, expected_bytes: u64) -> Self {
+        Self { expected_bytes, ..self }
     }
 
     /// Appends a chunk of `length` bytes. The caller keeps its bytes until it is stored.
@@ -136,7 +170,11 @@ impl BlobUpload {
 
     /// Returns the next chunk to send.
     pub fn poll_transfer(&mut self) -> Option<ChunkTransfer> {
-        self.transfers.pop_front()
+        let is_permitted = self.manifest.length <= self.allocation.limit_bytes;
+        let (chunk_id, candidates) = self.transfers.pop_front_if(|(chunk_id, _)| {
+            is_permitted || chunk_id.index < self.permitted_chunk_count
+        })?;
+        Some(ChunkTransfer { chunk_id, candidates, capability: self.allocation.capability.clone() })
     }
 
     /// Applies the result of a transfer: the holders that fsynced `chunk_id`, or an error, after
@@ -155,6 +193,11 @@ impl BlobUpload {
                 self.unstored_chunk_count -= 1;
                 self.last_error = None;
                 self.progress_at = now;
+            }
+            // The grant may have been removed and given again, so the index decides.
+            Err(UploadError::Denied(_)) if self.denied_chunks.insert(chunk_id) => {
+                (self.allocation.limit_bytes, self.permitted_chunk_count) = (0, 0);
+                self.queue_chunk(chunk_id, now);
             }
             Err(error @ UploadError::Denied(_)) => {
                 self.finish(Err(Error::Denied(error.to_string())))
@@ -179,8 +222,7 @@ impl BlobUpload {
     /// Queues the transfer of `chunk_id`, or schedules the placement of its segment at `place_at`.
     fn queue_chunk(&mut self, chunk_id: ChunkId, place_at: BootTime) {
         if let Some(candidates) = self.candidates.get(&chunk_id.segment_id()).cloned() {
-            let capability = self.allocation.capability.clone();
-            self.transfers.push_back(ChunkTransfer { chunk_id, candidates, capability });
+            self.transfers.push_back((chunk_id, candidates));
         } else {
             self.unplaced_chunks.insert(chunk_id);
             self.placements.entry(chunk_id.segment_id()).or_insert(Placement::Scheduled(place_at));
@@ -226,25 +268,36 @@ impl BlobUpload {
         IndexCall::new(now, &self.router, group, IndexRequest::Upload(request), self.timeout)
     }
 
-    /// A keep-alive that times out is repeated later: the blob outlives several of them.
+    /// Sends a reservation while the input exceeds the capability's limit, and otherwise periodic
+    /// keep-alives. A keep-alive may time out: the blob outlives several of them.
     fn advance_keep_alive(&mut self, now: BootTime) -> Result<()> {
         let blob_id = self.allocation.blob_id;
-        if self.keep_alive_at <= now {
-            self.keep_alive_at = now + UPLOAD_KEEP_ALIVE_INTERVAL;
-            if self.keep_alive.is_none() {
-                let request = UploadRequest::KeepAlive(vec![blob_id]);
+        loop {
+            if self.keep_alive.is_none() && self.manifest.length > self.allocation.limit_bytes {
+                let length = self.manifest.length.max(self.expected_bytes);
+                let request = UploadRequest::Reserve { blob_id, length };
                 self.keep_alive = Some(self.start_index_call(now, request));
+                self.requested_chunk_count = self.chunk_count;
             }
-        }
-        if let Some(Ok(response)) = drain_index_call(&mut self.calls, &mut self.keep_alive) {
-            match response.result? {
-                Reply::Uploads { blob_ids, capability } if blob_ids.contains(&blob_id) => {
-                    self.allocation.capability = capability;
+            if self.keep_alive_at <= now {
+                self.keep_alive_at = now + UPLOAD_KEEP_ALIVE_INTERVAL;
+                if self.keep_alive.is_none() {
+                    let request = UploadRequest::KeepAlive(vec![blob_id]);
+                    self.keep_alive = Some(self.start_index_call(now, request));
                 }
-                _ => return Err(IndexError::UploadExpired(blob_id).into()),
+            }
+            match drain_index_call(&mut self.calls, &mut self.keep_alive) {
+                Some(Ok(response)) => {
+                    let allocation = Allocation::list_from_reply(response.result?, now)?.pop();
+                    self.allocation = allocation.ok_or(IndexError::UploadExpired(blob_id))?;
+                    self.permitted_chunk_count = self.requested_chunk_count;
+                }
+                Some(Err(error)) if self.manifest.length > self.allocation.limit_bytes => {
+                    return Err(error.into());
+                }
+                Some(Err(_)) | None => return Ok(()),
             }
         }
-        Ok(())
     }
 
     fn advance_hash_append(&mut self, now: BootTime) -> Result<()> {

@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
-use heronfs_proto::index::{IndexRequest, Reply, UploadRequest};
+use heronfs_proto::index::{IndexRequest, UploadRequest};
 use heronfs_proto::path::Name;
 use heronfs_proto::{BlobId, BootTime};
 use parking_lot::Mutex;
@@ -89,13 +89,8 @@ impl Client {
             expected_bytes,
             nonce: Some(rand::random()),
         });
-        let (blob_ids, capability) = expect_reply!(
-            self.call_index(volume, request).await?,
-            Reply::Uploads { blob_ids, capability } => (blob_ids, capability)
-        )?;
-        let build_allocation =
-            |blob_id| Allocation { blob_id, capability: capability.clone(), requested_at };
-        Ok(blob_ids.into_iter().rev().map(build_allocation).collect())
+        let reply = self.call_index(volume, request).await?;
+        Ok(Allocation::list_from_reply(reply, requested_at)?.into_iter().rev().collect())
     }
 }
 

@@ -46,8 +46,8 @@ struct UploadTask {
 }
 
 impl Client {
-    /// Starts to store content in `volume`. `expected_bytes` is its length if known, else 0; it
-    /// lets the index refuse an upload over quota before it starts.
+    /// Starts to store content in `volume`. `expected_bytes` is its length if known, else 0.
+    /// Under a quota it is reserved at the start, and stays charged if the content is shorter.
     pub fn start_upload(&self, volume: &Name, expected_bytes: u64) -> Upload {
         Upload {
             client: self.clone(),

@@ -86,6 +86,29 @@ fn duplicate_of_a_denied_write_stays_denied_after_a_grant() {
 }
 
 #[test]
+fn stored_reply_gives_no_capability_after_the_grant_is_removed() {
+    let mut group = Group::create_volume();
+    let (admin, user) = (group.identity.clone(), build_identity(Role::User, "analyst"));
+    group.apply_mutation(build_grant("analyst", Access::Write)).unwrap();
+    let request_id = group.create_request_id();
+    let nonce = Some(request_id.nonce);
+    let begin =
+        IndexRequest::Upload(UploadRequest::Begin { blob_count: 1, expected_bytes: 0, nonce });
+    group.identity = user.clone();
+    group.apply_request(begin.clone()).unwrap();
+    group.identity = admin;
+    group.apply_mutation(build_grant("analyst", Access::Read)).unwrap();
+    group.identity = user;
+    for result in [
+        group.apply_request(begin),
+        group.apply_request(IndexRequest::Abort(request_id)),
+        group.run_query(Query::Resolve(request_id)),
+    ] {
+        assert!(matches!(result, Err(IndexError::AccessDenied { .. })), "{result:?}");
+    }
+}
+
+#[test]
 fn root_group_assigns_one_uuid_to_a_name() {
     let mut root = Group::from_genesis(&Genesis::Root);
     let name: Name = "data".parse().unwrap();

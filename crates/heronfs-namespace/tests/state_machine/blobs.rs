@@ -142,6 +142,43 @@ fn zero_retention_frees_a_replaced_version_before_the_quota_check() {
     assert_eq!(group.get_blob_status(replaced.blobs[0].blob_id), BlobStatus::Dead);
 }
 
+/// Returns the length that the capability permits.
+fn reserve_space(group: &Group, blob_id: BlobId, length: u64) -> Result<u64, IndexError> {
+    match group.apply_request(IndexRequest::Upload(UploadRequest::Reserve { blob_id, length }))? {
+        Reply::LimitedUploads { limit_bytes, .. } => Ok(limit_bytes),
+        other => panic!("expected a limited upload, got {other:?}"),
+    }
+}
+
+#[test]
+fn reservations_count_against_the_quota_until_commit_abandonment_or_expiry() {
+    const MIB: u64 = 1 << 20;
+    let mut group = Group::create_volume();
+    group.apply_batch(vec![
+        Mutation::SetQuota(Some(10 * MIB)),
+        Mutation::SetRetention(Duration::ZERO),
+    ]);
+    let [committed, abandoned, expired] = [(); 3].map(|()| group.begin_upload());
+    assert_eq!(reserve_space(&group, committed, 0), Ok(UNRESERVED_UPLOAD_BYTES));
+    assert_eq!(reserve_space(&group, committed, 4 * MIB), Ok(4 * MIB));
+    assert_eq!(reserve_space(&group, committed, MIB), Ok(4 * MIB), "a late duplicate");
+    assert_eq!(reserve_space(&group, abandoned, 6 * MIB), Ok(6 * MIB));
+    for length in [1, u64::MAX] {
+        let result = reserve_space(&group, expired, length);
+        assert!(matches!(result, Err(IndexError::QuotaExceeded { .. })), "{result:?}");
+    }
+    assert!(matches!(group.put_file("other", 1), Err(IndexError::QuotaExceeded { .. })));
+
+    group.apply_mutation(build_commit("file", build_content(committed, 3 * MIB))).unwrap();
+    assert_eq!(group.get_volume_info().reserved_bytes, 7 * MIB, "the unused 1 MiB stays charged");
+    group.apply_request(IndexRequest::Upload(UploadRequest::Abandon(vec![abandoned]))).unwrap();
+    assert_eq!(reserve_space(&group, expired, 6 * MIB), Ok(6 * MIB));
+    group.advance_time(UPLOAD_TIMEOUT);
+    group.apply_mutation(build_remove("file", RemoveMode::File)).unwrap();
+    reserve_space(&group, expired, MIB).unwrap();
+    assert_eq!(group.get_volume_info().reserved_bytes, 0);
+}
+
 fn create_multipart(group: &mut Group) -> MultipartId {
     match group.apply_mutation(Mutation::CreateMultipart {
         path: parse_path("file"),

@@ -114,7 +114,9 @@ impl Group {
     pub fn begin_upload(&self) -> BlobId {
         let request = UploadRequest::Begin { blob_count: 1, expected_bytes: 0, nonce: None };
         match self.apply_request(IndexRequest::Upload(request)) {
-            Ok(Reply::Uploads { blob_ids, .. }) => blob_ids[0],
+            Ok(Reply::Uploads { blob_ids, .. } | Reply::LimitedUploads { blob_ids, .. }) => {
+                blob_ids[0]
+            }
             other => panic!("expected an upload, got {other:?}"),
         }
     }
@@ -147,8 +149,12 @@ impl Group {
     }
 
     pub fn get_usage(&self) -> Usage {
+        self.get_volume_info().usage
+    }
+
+    pub fn get_volume_info(&self) -> VolumeInfo {
         match self.run_query(Query::GetVolumeInfo) {
-            Ok(Reply::VolumeInfo(info)) => info.usage,
+            Ok(Reply::VolumeInfo(info)) => info,
             other => panic!("expected volume information, got {other:?}"),
         }
     }

@@ -1,10 +1,71 @@
-use heronfs_net::{CapabilityError, Network, SignatureError};
-use heronfs_proto::{Access, BlobId, Capability, Role, VolumeId};
+use std::time::SystemTime;
+
+use heronfs_net::{CAPABILITY_LIFETIME, CapabilityError, Network, SignatureError};
+use heronfs_proto::{
+    Access, BlobId, Capability, CapabilityTerms, ChunkId, GrantRemoval, Revocations, Role, VolumeId,
+};
 
 use crate::Cluster;
 
 fn build_blob_id(sequence: u64) -> BlobId {
     BlobId { volume_id: VolumeId::new("data", 1), epoch: 0, sequence }
+}
+
+fn build_terms(blob_ids: &[BlobId], access: Access) -> CapabilityTerms {
+    CapabilityTerms { blob_ids: blob_ids.to_vec(), access, sequence: 10, limit_bytes: u64::MAX }
+}
+
+pub fn build_grant_removal(user: &str, remaining_access: Access, sequence: u64) -> GrantRemoval {
+    let (volume_id, time) = (build_blob_id(0).volume_id, SystemTime::now().into());
+    GrantRemoval { user: user.to_owned(), volume_id, remaining_access, sequence, time }
+}
+
+#[test]
+fn grant_removal_invalidates_only_earlier_capabilities_of_its_user_volume_and_access() {
+    let cluster = Cluster::new();
+    let (user, blob_id) = (cluster.create_user("analyst"), build_blob_id(1));
+    let removal = build_grant_removal("analyst", Access::None, 11);
+    let expired_time = (SystemTime::now() - 3 * CAPABILITY_LIFETIME).into();
+    for (grant_removals, expected_read_and_write) in [
+        (vec![removal.clone()], [false, false]),
+        (vec![removal.clone(), GrantRemoval { sequence: 3, ..removal.clone() }], [false, false]),
+        (vec![GrantRemoval { remaining_access: Access::Read, ..removal.clone() }], [true, false]),
+        (vec![GrantRemoval { sequence: 10, ..removal.clone() }], [true, true]),
+        (vec![GrantRemoval { user: "other".into(), ..removal.clone() }], [true, true]),
+        (vec![GrantRemoval { volume_id: VolumeId(2), ..removal.clone() }], [true, true]),
+        (vec![GrantRemoval { time: expired_time, ..removal.clone() }], [true, true]),
+    ] {
+        let (peer, list) =
+            (cluster.create_peer(), Revocations { names: Vec::new(), grant_removals });
+        let capability =
+            peer.issue_capability(user.identity(), &build_terms(&[blob_id], Access::Write));
+        peer.add_revocations(list.clone());
+        let is_permitted =
+            |access| peer.verify_capability(&capability, user.identity(), blob_id, access).is_ok();
+        assert_eq!(
+            [Access::Read, Access::Write].map(is_permitted),
+            expected_read_and_write,
+            "{list:?}"
+        );
+    }
+}
+
+#[test]
+fn upload_capability_ends_at_its_limit() {
+    let cluster = Cluster::new();
+    let (peer, user, blob_id) =
+        (cluster.create_peer(), cluster.create_user("analyst"), build_blob_id(1));
+    let limit_bytes = peer.parameters().chunk_size.bytes() + 7;
+    let terms = CapabilityTerms { limit_bytes, ..build_terms(&[blob_id], Access::Write) };
+    let capability = peer.issue_capability(user.identity(), &terms);
+    let is_permitted = |(index, length)| {
+        let chunk_id = ChunkId { blob_id, index };
+        peer.verify_upload_capability(&capability, user.identity(), chunk_id, length).is_ok()
+    };
+    assert_eq!(
+        [(1, 7), (1, 8), (2, 1), (1, u64::MAX)].map(is_permitted),
+        [true, false, false, false]
+    );
 }
 
 #[test]
@@ -13,7 +74,8 @@ fn capability_grants_only_its_blobs_access_and_key() {
     let (issuer, verifier) = (cluster.create_peer(), cluster.create_user("sharing-reader"));
     let user = cluster.create_user("analyst");
     let blob_ids = [7, 3, 4, 5].map(build_blob_id);
-    let capability = issuer.issue_capability(user.identity(), &blob_ids, Access::Read);
+    let capability =
+        issuer.issue_capability(user.identity(), &build_terms(&blob_ids, Access::Read));
     let verify = |remote: &Network, blob_id, access| {
         verifier.verify_capability(&capability, remote.identity(), blob_id, access)
     };
@@ -25,7 +87,7 @@ fn capability_grants_only_its_blobs_access_and_key() {
     let same_name = cluster.create_user("analyst");
     let result = verify(&same_name, blob_ids[0], Access::Read);
     assert!(matches!(result, Err(CapabilityError::WrongKey)));
-    verifier.add_revocations(["analyst".to_owned()]);
+    verifier.add_revocations(Revocations::from_names(["analyst"]));
     assert!(matches!(verify(&user, blob_ids[0], Access::Read), Err(CapabilityError::Revoked(_))));
 }
 
@@ -34,8 +96,9 @@ fn capability_needs_a_valid_peer_as_its_signer() {
     let cluster = Cluster::new();
     let (holder, user) = (cluster.create_peer(), cluster.create_user("analyst"));
     let blob_id = build_blob_id(1);
-    let issue =
-        |signer: &Network| signer.issue_capability(user.identity(), &[blob_id], Access::Write);
+    let issue = |signer: &Network| {
+        signer.issue_capability(user.identity(), &build_terms(&[blob_id], Access::Write))
+    };
     let verify = |capability: &Capability| {
         holder.verify_capability(capability, user.identity(), blob_id, Access::Read)
     };
@@ -51,7 +114,7 @@ fn capability_needs_a_valid_peer_as_its_signer() {
         damaged[index] ^= 1;
         assert!(verify(&Capability(damaged.into())).is_err(), "byte {index} is not protected");
     }
-    holder.add_revocations(["peer".to_owned()]);
+    holder.add_revocations(Revocations::from_names(["peer"]));
     assert!(verify(&valid).is_err(), "the signature cache must not hide a revocation");
 }
 
@@ -60,7 +123,7 @@ fn peers_and_administrators_need_no_capability() {
     let cluster = Cluster::new();
     let (peer, blob_id) = (cluster.create_peer(), build_blob_id(1));
     for identity in [peer.identity(), cluster.admin.identity()] {
-        let capability = peer.issue_capability(identity, &[blob_id], Access::Write);
+        let capability = peer.issue_capability(identity, &build_terms(&[blob_id], Access::Write));
         assert!(capability.0.is_empty());
         peer.verify_capability(&capability, identity, blob_id, Access::Write).unwrap();
     }

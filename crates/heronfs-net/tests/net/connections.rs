@@ -4,7 +4,7 @@ use heronfs_net::{
     ConnectError, ConnectionKind, FrameError, MAX_FRAME_BYTES, MAX_PENDING_HANDSHAKES, Network,
 };
 use heronfs_proto::control::Target;
-use heronfs_proto::{PeerId, Role};
+use heronfs_proto::{PeerId, Revocations, Role};
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::TcpStream;
 
@@ -92,11 +92,11 @@ async fn revocation_ends_open_connections_and_refuses_new_ones() {
     let (peer, user) = (cluster.create_peer(), cluster.create_user("analyst"));
     let mut listener = peer.listen(ANY_PORT).unwrap();
     let (mut client, mut server) = connect_pair(&user, &mut listener).await;
-    peer.add_revocations(["other".to_owned()]);
+    peer.add_revocations(Revocations::from_names(["other"]));
     client.write_frame(&1).await.unwrap();
     assert_eq!(server.read_frame::<i32>().await.unwrap(), 1);
 
-    peer.add_revocations(["analyst".to_owned()]);
+    peer.add_revocations(Revocations::from_names(["analyst"]));
     client.write_frame(&2).await.unwrap();
     assert!(matches!(server.read_frame::<i32>().await, Err(FrameError::Rejected(_))));
     assert!(matches!(server.write_frame(&3).await, Err(FrameError::Rejected(_))));

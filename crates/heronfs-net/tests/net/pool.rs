@@ -6,7 +6,7 @@ use heronfs_net::{
 };
 use heronfs_proto::control::{CallError, PeerMessage, Request, Response};
 use heronfs_proto::ring::{PeerInfo, RingBody, RingMessage};
-use heronfs_proto::{Contact, Incarnation, PeerId};
+use heronfs_proto::{Contact, Incarnation, PeerId, Revocations};
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::sync::mpsc::Receiver;
 use tokio::task::{JoinHandle, JoinSet};
@@ -177,7 +177,7 @@ async fn idle_connection_closes_without_a_hint() {
 async fn revoked_caller_is_rejected_with_the_cause() {
     let cluster = Cluster::new();
     let peer = TestPeer::start(cluster.create_peer());
-    peer.pool.network().add_revocations(["analyst".to_owned()]);
+    peer.pool.network().add_revocations(Revocations::from_names(["analyst"]));
     let (pool, _) = ControlPool::new(cluster.create_user("analyst"));
     let result = spawn_call(&pool, peer.contact).await.unwrap();
     assert!(matches!(&result, Err(CallError::Rejected(cause)) if cause.contains("revoked")));
@@ -210,7 +210,10 @@ async fn garbage_or_a_peer_message_from_a_user_closes_that_connection_only() {
 async fn only_a_peer_may_send_a_message_above_the_user_limit() {
     let cluster = Cluster::new();
     let mut peer = TestPeer::start(cluster.create_peer());
-    let request = Request::AddRevocations(vec![String::new(); heronfs_net::MAX_USER_MESSAGE_BYTES]);
+    let request = Request::AddRevocations(Revocations::from_names(vec![
+            "";
+            heronfs_net::MAX_USER_MESSAGE_BYTES
+        ]));
     let (user_pool, _) = ControlPool::new(cluster.create_user("analyst"));
     let result = await_with_timeout(user_pool.call(peer.contact, request.clone())).await;
     assert!(matches!(result, Err(CallError::Lost(_))), "{result:?}");

@@ -3,10 +3,11 @@ use std::sync::{Arc, Mutex};
 use std::time::Duration;
 
 use heronfs_net::{ControlEvent, ControlPool, Network, RevocationExchange, RevocationFollower};
-use heronfs_proto::Contact;
 use heronfs_proto::control::{Request, Response};
+use heronfs_proto::{Access, Contact, Revocations};
 use tokio::task::JoinSet;
 
+use crate::capabilities::build_grant_removal;
 use crate::pool::TestPeer;
 use crate::{Cluster, await_with_timeout};
 
@@ -54,12 +55,8 @@ async fn wait_until(condition: impl Fn() -> bool) {
     .await;
 }
 
-async fn request_revocation(
-    caller: Network,
-    peer: &ExchangingPeer,
-    names: Vec<String>,
-) -> Response {
-    ControlPool::new(caller).0.call(peer.contact, Request::AddRevocations(names)).await.unwrap()
+async fn request_revocation(caller: Network, peer: &ExchangingPeer, list: Revocations) -> Response {
+    ControlPool::new(caller).0.call(peer.contact, Request::AddRevocations(list)).await.unwrap()
 }
 
 #[tokio::test]
@@ -71,14 +68,16 @@ async fn revocation_spreads_along_neighbors_reaches_late_peers_and_survives_a_re
     let peers: Vec<_> = (0..20).map(start_peer).collect();
     peers.windows(2).for_each(|pair| pair[0].add_neighbor(&pair[1]));
     let admin = Network::new(&cluster.admin).unwrap();
-    request_revocation(admin, &peers[0], vec!["analyst".to_owned()]).await;
-    wait_until(|| peers.iter().all(|peer| peer.network.is_revoked("analyst"))).await;
+    let grant_removals = vec![build_grant_removal("former", Access::None, 5)];
+    let list = Revocations { grant_removals, ..Revocations::from_names(["analyst"]) };
+    request_revocation(admin, &peers[0], list.clone()).await;
+    wait_until(|| peers.iter().all(|peer| peer.network.list_revocations() == list)).await;
 
     let late_peer = start_peer(20);
     late_peer.add_neighbor(&peers[5]);
-    wait_until(|| directory.path().join("20/revocations").exists()).await;
+    wait_until(|| directory.path().join("20/grant-removals").exists()).await;
     drop((peers, late_peer));
-    assert!(start_peer(20).network.is_revoked("analyst"));
+    assert_eq!(start_peer(20).network.list_revocations(), list);
 }
 
 #[tokio::test]
@@ -86,14 +85,27 @@ async fn users_invalid_names_and_too_many_names_revoke_nothing() {
     let cluster = Cluster::new();
     let directory = tempfile::tempdir().unwrap();
     let peer = ExchangingPeer::start(&cluster, directory.path());
-    let response =
-        request_revocation(cluster.create_user("analyst"), &peer, vec!["admin".into()]).await;
+    let response = request_revocation(
+        cluster.create_user("analyst"),
+        &peer,
+        Revocations::from_names(["admin"]),
+    )
+    .await;
     assert!(matches!(response, Response::Denied(_)));
     let too_many = (0..=heronfs_proto::index::MAX_REVOCATIONS).map(|index| index.to_string());
-    for names in [vec!["a b".to_owned()], too_many.collect()] {
-        let response =
-            request_revocation(Network::new(&cluster.admin).unwrap(), &peer, names).await;
-        assert!(matches!(response, Response::Failed(_)));
+    let grant_removals = (0..=heronfs_proto::index::MAX_GRANT_REMOVALS)
+        .map(|index| build_grant_removal(&index.to_string(), Access::None, 1))
+        .collect();
+    for (list, expected_cause) in [
+        (Revocations::from_names(["a b"]), "credential name"),
+        (Revocations::from_names(too_many), "limit of 2048 revoked credentials"),
+        (
+            Revocations { names: Vec::new(), grant_removals },
+            "limit of 4096 recently removed grants",
+        ),
+    ] {
+        let response = request_revocation(Network::new(&cluster.admin).unwrap(), &peer, list).await;
+        assert!(matches!(response, Response::Failed(cause) if cause.contains(expected_cause)));
     }
     assert!(peer.network.list_revocations().is_empty());
 }
@@ -103,7 +115,7 @@ async fn follower_serves_only_after_it_has_the_list() {
     let cluster = Cluster::new();
     let directory = tempfile::tempdir().unwrap();
     let peer = ExchangingPeer::start(&cluster, directory.path());
-    peer.network.add_revocations(["analyst".to_owned()]);
+    peer.network.add_revocations(Revocations::from_names(["analyst"]));
     let (pool, _) = ControlPool::new(cluster.create_user("reader"));
     let follower = RevocationFollower::start(pool.clone());
 

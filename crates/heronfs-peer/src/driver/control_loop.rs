@@ -213,8 +213,8 @@ impl ControlLoop {
         let network = &self.plane.network;
         match response {
             Response::Index(response) => {
-                if let Some((capability, blob_ids, access)) = response.get_capability_mut() {
-                    *capability = network.issue_capability(caller, &blob_ids, access);
+                if let Some((capability, terms)) = response.get_capability_mut() {
+                    *capability = network.issue_capability(caller, &terms);
                 }
             }
             Response::Status(status) => {

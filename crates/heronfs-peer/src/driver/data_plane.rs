@@ -6,7 +6,7 @@ use bytes::Bytes;
 use heronfs_net::Network;
 use heronfs_proto::hash_tree::merge_hashes;
 use heronfs_proto::transfer::{ChunkDigest, ChunkHeader, UploadFailure};
-use heronfs_proto::{Access, BootTime, ChunkBitmap, ChunkId, Identity, SegmentId};
+use heronfs_proto::{BootTime, ChunkBitmap, ChunkId, Identity, SegmentId};
 use heronfs_replica::VerifyId;
 use heronfs_store::{Store, StoreError};
 use heronfs_transfer::ChunkSink;
@@ -159,8 +159,10 @@ fn is_media_error(error: &std::io::Error) -> bool {
 
 impl ChunkSink for DataPlane {
     fn is_authorized(&self, sender: &Identity, header: &ChunkHeader) -> bool {
-        let blob_id = header.chunk_id.blob_id;
-        self.network.verify_capability(&header.capability, sender, blob_id, Access::Write).is_ok()
+        let ChunkHeader { capability, chunk_id, digest, .. } = header;
+        self.network
+            .verify_upload_capability(capability, sender, *chunk_id, digest.length.into())
+            .is_ok()
     }
 
     async fn store_chunk(

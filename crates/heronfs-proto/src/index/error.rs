@@ -48,8 +48,8 @@ pub enum IndexError {
     #[error("permission denied: the role of credential {0:?} does not permit this request")]
     RoleDenied(String),
     #[error(
-        "over quota: the volume stores {stored_bytes} of {quota_bytes} bytes, retained versions \
-         included, and the write needs {required_bytes} more"
+        "over quota: the volume uses {stored_bytes} of {quota_bytes} bytes, retained versions and \
+         running uploads included, and the write needs {required_bytes} more"
     )]
     QuotaExceeded { quota_bytes: u64, stored_bytes: u64, required_bytes: u64 },
 

@@ -26,6 +26,10 @@ pub const MAX_MULTIPART_UPLOADS: u64 = 1 << 14;
 pub const MAX_GRANTS: usize = 2048;
 /// The largest number of revoked credential names.
 pub const MAX_REVOCATIONS: usize = 2048;
+/// The largest number of grant removals that have not expired.
+pub const MAX_GRANT_REMOVALS: usize = 4096;
+/// A blob of up to this length needs no reservation, so a small write costs no additional request.
+pub const UNRESERVED_UPLOAD_BYTES: u64 = 64 << 10;
 /// The longest credential name in a grant or a revocation.
 pub const MAX_CREDENTIAL_NAME_BYTES: usize = 255;
 

@@ -170,7 +170,7 @@ pub struct Usage {
     pub file_bytes: u64,
     /// The number of retained versions.
     pub retained_version_count: u64,
-    /// The total length of the live blobs, each counted once. The quota limits this.
+    /// The total length of the live blobs, each counted once.
     pub stored_bytes: u64,
     /// The number of pending uploads.
     pub pending_upload_count: u64,
@@ -187,8 +187,10 @@ pub struct VolumeInfo {
     pub epoch: u64,
     /// Whether a forced recovery awaits confirmation.
     pub is_reclaim_suspended: bool,
-    /// The limit on [`Usage::stored_bytes`].
+    /// The limit on the sum of [`Usage::stored_bytes`] and `reserved_bytes`.
     pub quota_bytes: Option<u64>,
+    /// The space that uploads have reserved and not committed.
+    pub reserved_bytes: u64,
     /// How long versions are retained.
     pub retention: Duration,
     /// The usage.
@@ -197,6 +199,10 @@ pub struct VolumeInfo {
     pub access: Access,
     /// The access list; empty unless the caller is an administrator.
     pub grants: BTreeMap<String, Access>,
+    /// The [`super::IndexResponse::sequence`] of this answer.
+    pub sequence: u64,
+    /// The leader's wall clock at the last change.
+    pub changed: UnixTime,
 }
 
 /// What the root group knows of a volume.

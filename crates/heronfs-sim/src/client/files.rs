@@ -73,7 +73,7 @@ impl ClientIo {
         };
         let blob_id = blob_ids[0];
         self.history.record_allocation(blob_id);
-        let allocation = Allocation { blob_id, capability, requested_at };
+        let allocation = Allocation { blob_id, capability, limit_bytes: u64::MAX, requested_at };
         let mut upload = BlobUpload::new(self.now(), &self.router, allocation, self.timeout);
         for index in 0..chunk_count {
             upload.add_chunk(

@@ -2,7 +2,7 @@
 
 use std::ffi::OsStr;
 use std::fs::File;
-use std::io;
+use std::io::{self, Seek};
 use std::os::fd::AsFd;
 use std::path::{Path, PathBuf};
 
@@ -62,7 +62,9 @@ async fn put_file(client: &Client, arguments: Arguments, context: &Context) -> a
     let file = file.with_context(|| format!("cannot open {}", local.display()))?;
     let remote = remote.resolve(name)?;
     let metadata = Some(file.metadata()?).filter(|metadata| metadata.is_file());
-    let expected_bytes = size.map(|size| size.0).or(metadata.as_ref().map(|file| file.len()));
+    let position = (&file).stream_position().unwrap_or(0);
+    let remaining_bytes = metadata.as_ref().map(|file| file.len().saturating_sub(position));
+    let expected_bytes = size.map(|size| size.0).or(remaining_bytes);
 
     let progress = TransferProgress::start(client, expected_bytes);
     let upload = client.start_upload(&remote.volume, expected_bytes.unwrap_or(0));

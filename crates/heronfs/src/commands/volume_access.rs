@@ -44,7 +44,7 @@ pub struct QuotaArguments {
     /// The volume
     #[arg(value_parser = parse_volume_name)]
     volume: Name,
-    /// The most bytes in one copy of its files and retained versions, or `none`
+    /// The most bytes in one copy of its files, retained versions and running uploads, or `none`
     #[arg(value_parser = parse_quota)]
     size: Quota,
 }
@@ -128,6 +128,7 @@ fn describe_volume(name: &Name, info: &VolumeInfo) -> Value {
         "file_bytes": info.usage.file_bytes,
         "stored_bytes": info.usage.stored_bytes,
         "pending_upload_count": info.usage.pending_upload_count,
+        "reserved_bytes": info.reserved_bytes,
         "quota_bytes": info.quota_bytes,
         "retention_seconds": info.retention.as_secs(),
         "grants": Map::from_iter(grants),

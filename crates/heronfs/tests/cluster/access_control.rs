@@ -1,55 +1,43 @@
 //! Grants, quotas, revocation, fleet rotation and the backup of the CA key.
 
 use std::fs;
-use std::io::Read;
-use std::net::SocketAddr;
+use std::io::{Read, Write};
 use std::os::unix::fs::PermissionsExt;
-use std::process::{Child, Stdio};
+use std::process::Stdio;
 use std::time::{Duration, Instant};
 
-use heronfs_client::{Client, ClientConfig};
-use heronfs_net::{Connection, Credential, FrameError, Network};
-use heronfs_proto::index::{Opened, Query, Reply};
-use heronfs_proto::path::RemotePath;
-use heronfs_proto::read::{ReaderMessage, SourceMessage};
-use heronfs_proto::{BlobId, Capability};
-
 use crate::fixture::{
-    CHUNK_BYTES, Finished, TestCluster, build_bare_command, generate_content, run_command,
-    wait_until,
+    CHUNK_BYTES, Finished, KillOnDrop, TestCluster, build_bare_command, generate_content,
+    run_command, wait_until,
 };
 
-const DENIED: i32 = 6;
-const REVOCATION_BOUND: Duration = Duration::from_secs(60);
-const FILE: &str = "/data/file";
+pub const DENIED: i32 = 6;
+pub const REVOCATION_BOUND: Duration = Duration::from_secs(60);
+pub const FILE: &str = "/data/file";
 
 /// Creates `<name>.pem` in the test's directory.
-fn create_credential(cluster: &TestCluster, role: &str, name: &str) {
+pub fn create_credential(cluster: &TestCluster, role: &str, name: &str) {
     let output = format!("{name}.pem");
     let arguments = ["credential", "create", "--role", role, "--name", name, "--output", &output];
     cluster.run(&arguments).expect_success();
 }
 
-fn grant_access(cluster: &TestCluster, user: &str, access: &str) {
+pub fn grant_access(cluster: &TestCluster, user: &str, access: &str) {
     cluster.run(&["volume", "grant", "data", user, "--access", access]).expect_success();
 }
 
-fn create_user(cluster: &TestCluster, name: &str, access: &str) {
+pub fn create_user(cluster: &TestCluster, name: &str, access: &str) {
     create_credential(cluster, "user", name);
     grant_access(cluster, name, access);
 }
 
 /// Runs a command with `<name>.pem`, and with `input` as its standard input.
-fn run_as(cluster: &TestCluster, name: &str, arguments: &[&str]) -> Finished {
+pub fn run_as(cluster: &TestCluster, name: &str, arguments: &[&str]) -> Finished {
     let mut command = cluster.build_command(arguments);
     run_command(command.env("HERONFS_CREDENTIAL", format!("{name}.pem")), b"input")
 }
 
-fn load_credential(cluster: &TestCluster, name: &str) -> Credential {
-    Credential::load(cluster.get_local_path(format!("{name}.pem"))).unwrap()
-}
-
-fn create_foreign_admin(cluster: &TestCluster) {
+pub fn create_foreign_admin(cluster: &TestCluster) {
     cluster.run(&["init", "foreign"]).expect_success();
 }
 
@@ -105,32 +93,6 @@ fn index_enforces_grants_and_roles() {
     run_as(&cluster, "analyst", &["cat", FILE]).expect_failure(DENIED, "permission denied");
 }
 
-/// A `cat` whose output is not consumed, so that it keeps sharing the start of [`FILE`].
-struct SharingReader {
-    process: Child,
-    address: SocketAddr,
-}
-
-impl SharingReader {
-    fn start(cluster: &TestCluster) -> Self {
-        // No other process binds this address, so the port that a peer has reserved is free on it.
-        let port = cluster.peers()[0].address().port();
-        let address = SocketAddr::from(([127, 255, 255, 1], port));
-        let mut command =
-            cluster.build_command(&["cat", FILE, "--share-listen", &address.to_string()]);
-        let mut process = command.stdout(Stdio::piped()).spawn().unwrap();
-        process.stdout.as_mut().unwrap().read_exact(&mut [0]).unwrap();
-        Self { process, address }
-    }
-}
-
-impl Drop for SharingReader {
-    fn drop(&mut self) {
-        let _ = self.process.kill();
-        let _ = self.process.wait();
-    }
-}
-
 #[test]
 fn revocation_ends_a_running_read() {
     let cluster = TestCluster::start(6);
@@ -148,125 +110,29 @@ fn revocation_ends_a_running_read() {
     assert_eq!(status.code(), Some(DENIED));
 }
 
-/// Speaks the block protocol directly, as a modified client would.
-struct BlockClient {
-    runtime: tokio::runtime::Runtime,
-    blob_id: BlobId,
-}
-
-impl BlockClient {
-    fn fetch_capability(&self, cluster: &TestCluster, name: &str, path: &str) -> Capability {
-        self.runtime.block_on(async {
-            let config = ClientConfig::new(cluster.seeds().to_vec());
-            let client = Client::new(&load_credential(cluster, name), config).unwrap();
-            let RemotePath { volume, path } = path.parse().unwrap();
-            match client.query(&volume, Query::Open { path, version: None, range: 0..1 }).await {
-                Ok(Reply::Opened(Opened { capability, .. })) => capability,
-                reply => panic!("expected an opened file, got {reply:?}"),
-            }
-        })
-    }
-
-    fn connect(&self, credential: &Credential, source: SocketAddr) -> Result<Connection, String> {
-        let network = Network::new(credential).unwrap();
-        self.runtime.block_on(network.connect_to_reader(source)).map_err(|error| error.to_string())
-    }
-
-    /// Requests the first block. The error is the cause of the refusal.
-    fn read_block(
-        &self,
-        connection: &mut Connection,
-        capability: &Capability,
-    ) -> Result<(), String> {
-        let (blob_id, capability) = (self.blob_id, capability.clone());
-        let reply = self.runtime.block_on(async {
-            connection.write_frame(&ReaderMessage::Open { blob_id, capability }).await?;
-            // After a refusal this write can fail, and the read names the cause.
-            let _ = connection.write_frame(&ReaderMessage::Get { blob_id, blocks: 0..1 }).await;
-            let reply = connection.read_frame().await?;
-            if let SourceMessage::Block(header) = &reply {
-                let mut payload = vec![0; header.length as usize];
-                tokio::io::AsyncReadExt::read_exact(connection, &mut payload).await?;
-            }
-            Ok::<_, FrameError>(reply)
-        });
-        match reply.map_err(|error| error.to_string())? {
-            SourceMessage::Block(_) => Ok(()),
-            SourceMessage::Denied(cause) => Err(cause),
-            reply => panic!("expected a block or a refusal, got {reply:?}"),
-        }
-    }
-}
-
 #[test]
-fn holders_and_sharing_readers_require_a_capability_and_follow_revocations() {
+fn running_upload_counts_against_the_quota_and_survives_a_restored_grant() {
     let cluster = TestCluster::start(3);
-    let entry = cluster.put(FILE, &generate_content("shared", 24 << 20));
-    cluster.put("/data/other", b"other");
-    create_user(&cluster, "analyst", "read");
-    create_credential(&cluster, "user", "ungranted");
-    create_foreign_admin(&cluster);
-    let sharing_reader = SharingReader::start(&cluster);
-    let sources = [cluster.peers()[1].address(), sharing_reader.address];
+    create_user(&cluster, "analyst", "write");
+    cluster.run(&["volume", "quota", "data", "3MiB"]).expect_success();
+    let content = generate_content("running", 3 << 20);
+    let mut command = cluster.build_command(&["put", "-", FILE]);
+    command.env("HERONFS_CREDENTIAL", "analyst.pem").stdin(Stdio::piped());
+    let mut process = KillOnDrop(command.spawn().unwrap());
+    let mut input = process.0.stdin.take().unwrap();
+    input.write_all(&content[..2 << 20]).unwrap();
+    cluster.wait_for_copies((2 << 20) / CHUNK_BYTES, 3..=3);
+    cluster
+        .run_with_input(&["put", "-", "/data/other"], &content[..2 << 20])
+        .expect_failure(DENIED, "quota");
 
-    let blob_id = entry["blobs"][0].as_str().unwrap().parse().unwrap();
-    let client = BlockClient { runtime: tokio::runtime::Runtime::new().unwrap(), blob_id };
-    let capability = client.fetch_capability(&cluster, "analyst", FILE);
-    let expect_refusal = |name: &str, source, capability: &Capability, cause: &str| {
-        let connection = client.connect(&load_credential(&cluster, name), source);
-        let result =
-            connection.and_then(|mut connection| client.read_block(&mut connection, capability));
-        assert!(
-            result.as_ref().is_err_and(|text| text.contains(cause)),
-            "{name}, {source}: {result:?}"
-        );
-    };
-    let other_capability = client.fetch_capability(&cluster, "analyst", "/data/other");
-    let mut open_connections = sources.map(|source| {
-        expect_refusal("ungranted", source, &Capability::default(), "no capability");
-        expect_refusal("ungranted", source, &capability, "another key");
-        expect_refusal("analyst", source, &other_capability, "does not grant");
-        expect_refusal("foreign/admin", source, &capability, "another cluster");
-        let mut connection = client.connect(&load_credential(&cluster, "analyst"), source).unwrap();
-        client.read_block(&mut connection, &capability).unwrap();
-        connection
-    });
-
-    let start = Instant::now();
-    cluster.run(&["credential", "revoke", "analyst"]).expect_success();
-    for (connection, source) in open_connections.iter_mut().zip(sources) {
-        wait_until(|| {
-            client.read_block(connection, &capability).err().ok_or("still served".into())
-        });
-        println!("{source} refused the open connection after {:?}", start.elapsed());
-        expect_refusal("analyst", source, &capability, "revoked");
-    }
-    run_as(&cluster, "analyst", &["stat", FILE]).expect_failure(DENIED, "revoked");
-    assert!(start.elapsed() < REVOCATION_BOUND);
-}
-
-#[test]
-fn holder_refuses_an_upload_with_a_read_capability() {
-    let cluster = TestCluster::start(3);
-    let blob_id = cluster.put(FILE, b"original")["blobs"][0].as_str().unwrap().parse().unwrap();
-    create_user(&cluster, "analyst", "read");
-    let client = BlockClient { runtime: tokio::runtime::Runtime::new().unwrap(), blob_id };
-    let capability = client.fetch_capability(&cluster, "analyst", FILE);
-    let result = client.runtime.block_on(async {
-        let credential = load_credential(&cluster, "analyst");
-        let peers = Client::new(&credential, ClientConfig::new(cluster.seeds().to_vec())).unwrap();
-        let holders = peers.look_up_swarm(heronfs_proto::RingKey(0)).await.unwrap();
-        let chunk = heronfs_transfer::OutgoingChunk {
-            chunk_id: heronfs_proto::ChunkId { blob_id, index: 1 },
-            data: b"appended".as_slice().into(),
-            block_hashes: vec![heronfs_proto::hash_tree::hash_block(2, b"appended")],
-            capability,
-        };
-        let uploader = heronfs_transfer::Uploader::new(peers.network().clone());
-        uploader.upload_chunk(&heronfs_transfer::Chain::new(holders, 3), chunk).await
-    });
-    assert!(matches!(result, Err(heronfs_transfer::UploadError::Denied(_))), "{result:?}");
-    assert_eq!(cluster.count_copies().unwrap().len(), 1);
+    grant_access(&cluster, "analyst", "none");
+    grant_access(&cluster, "analyst", "write");
+    input.write_all(&content[2 << 20..]).unwrap();
+    drop(input);
+    assert!(process.0.wait().unwrap().success());
+    cluster.assert_content(FILE, &content);
+    assert_eq!(cluster.run(&["volume", "list", "--json"]).expect_json()["reserved_bytes"], 0);
 }
 
 #[test]
@@ -303,7 +169,7 @@ fn write_over_quota_is_refused_and_leaves_nothing() {
 
     run_as(&cluster, "analyst", &["put", "large", "/data/new/large"])
         .expect_failure(DENIED, "quota");
-    // The length of a pipe is unknown, so its chunks are stored before the index can refuse them.
+    // The length of a pipe is unknown, so its first chunks can be stored before the index refuses it.
     cluster
         .run_with_input(&["put", "-", "/data/new/large"], &content)
         .expect_failure(DENIED, "quota");

@@ -44,6 +44,7 @@ fn documented_limits_equal_the_constants() {
         index::MAX_REQUEST_BYTES,
         index::MAX_PAGE_LENGTH,
         index::MAX_REVOCATIONS,
+        index::MAX_GRANT_REMOVALS,
         read::MAX_QUEUED_BLOCKS,
         read::MAX_OPEN_BLOBS,
         heronfs_net::MAX_CREDENTIAL_NAME_BYTES,

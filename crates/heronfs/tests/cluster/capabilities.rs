@@ -1,0 +1,244 @@
+//! What holders and sharing readers accept from a client that speaks their protocols directly.
+
+use std::io::Read;
+use std::net::SocketAddr;
+use std::process::{Child, Stdio};
+use std::time::Instant;
+
+use heronfs_client::sequence::Allocation;
+use heronfs_client::{Client, ClientConfig};
+use heronfs_net::{Connection, Credential, FrameError, Network};
+use heronfs_proto::hash_tree::hash_block;
+use heronfs_proto::index::{IndexRequest, Opened, Query, Reply, UploadRequest};
+use heronfs_proto::path::{Name, RemotePath};
+use heronfs_proto::read::{ReaderMessage, SourceMessage};
+use heronfs_proto::{BLOCK_BYTES, BlobId, BootTime, Capability, ChunkId, RingKey};
+use heronfs_transfer::{Chain, OutgoingChunk, UploadError, Uploader};
+
+use crate::access_control::{
+    DENIED, FILE, REVOCATION_BOUND, create_credential, create_foreign_admin, create_user,
+    grant_access, run_as,
+};
+use crate::fixture::{CHUNK_BYTES, TestCluster, generate_content, wait_until};
+
+fn load_credential(cluster: &TestCluster, name: &str) -> Credential {
+    Credential::load(cluster.get_local_path(format!("{name}.pem"))).unwrap()
+}
+
+fn create_client(cluster: &TestCluster, name: &str) -> Client {
+    Client::new(&load_credential(cluster, name), ClientConfig::new(cluster.seeds().to_vec()))
+        .unwrap()
+}
+
+/// A `cat` whose output is not consumed, so that it keeps sharing the start of [`FILE`].
+struct SharingReader {
+    process: Child,
+    address: SocketAddr,
+}
+
+impl SharingReader {
+    fn start(cluster: &TestCluster) -> Self {
+        // No other process binds this address, so the port that a peer has reserved is free on it.
+        let port = cluster.peers()[0].address().port();
+        let address = SocketAddr::from(([127, 255, 255, 1], port));
+        let mut command =
+            cluster.build_command(&["cat", FILE, "--share-listen", &address.to_string()]);
+        let mut process = command.stdout(Stdio::piped()).spawn().unwrap();
+        process.stdout.as_mut().unwrap().read_exact(&mut [0]).unwrap();
+        Self { process, address }
+    }
+}
+
+impl Drop for SharingReader {
+    fn drop(&mut self) {
+        let _ = self.process.kill();
+        let _ = self.process.wait();
+    }
+}
+
+/// Speaks the block protocol directly, as a modified client would.
+struct BlockClient {
+    runtime: tokio::runtime::Runtime,
+    blob_id: BlobId,
+}
+
+impl BlockClient {
+    fn fetch_capability(&self, cluster: &TestCluster, name: &str, path: &str) -> Capability {
+        self.runtime.block_on(async {
+            let client = create_client(cluster, name);
+            let RemotePath { volume, path } = path.parse().unwrap();
+            match client.query(&volume, Query::Open { path, version: None, range: 0..1 }).await {
+                Ok(Reply::Opened(Opened { capability, .. })) => capability,
+                reply => panic!("expected an opened file, got {reply:?}"),
+            }
+        })
+    }
+
+    fn begin_upload(&self, cluster: &TestCluster) -> Allocation {
+        self.runtime.block_on(async {
+            let volume: Name = "data".parse().unwrap();
+            let begin = UploadRequest::Begin { blob_count: 1, expected_bytes: 0, nonce: None };
+            let client = create_client(cluster, "analyst");
+            let reply = client.call_index(&volume, IndexRequest::Upload(begin)).await.unwrap();
+            Allocation::list_from_reply(reply, BootTime::now()).unwrap().remove(0)
+        })
+    }
+
+    fn upload_chunk(
+        &self,
+        cluster: &TestCluster,
+        blob_id: BlobId,
+        index: u32,
+        capability: &Capability,
+    ) -> Result<(), UploadError> {
+        self.runtime.block_on(async {
+            let client = create_client(cluster, "analyst");
+            let holders = client.look_up_swarm(RingKey(0)).await.unwrap();
+            let block_index = u64::from(index) * (CHUNK_BYTES / BLOCK_BYTES) as u64;
+            let chunk = OutgoingChunk {
+                chunk_id: ChunkId { blob_id, index },
+                data: b"appended".as_slice().into(),
+                block_hashes: vec![hash_block(block_index, b"appended")],
+                capability: capability.clone(),
+            };
+            let uploader = Uploader::new(client.network().clone());
+            uploader.upload_chunk(&Chain::new(holders, 3), chunk).await.map(drop)
+        })
+    }
+
+    fn connect(&self, credential: &Credential, source: SocketAddr) -> Result<Connection, String> {
+        let network = Network::new(credential).unwrap();
+        self.runtime.block_on(network.connect_to_reader(source)).map_err(|error| error.to_string())
+    }
+
+    /// Requests the first block. The error is the cause of the refusal.
+    fn read_block(
+        &self,
+        connection: &mut Connection,
+        capability: &Capability,
+    ) -> Result<(), String> {
+        let (blob_id, capability) = (self.blob_id, capability.clone());
+        let reply = self.runtime.block_on(async {
+            connection.write_frame(&ReaderMessage::Open { blob_id, capability }).await?;
+            // After a refusal this write can fail, and the read names the cause.
+            let _ = connection.write_frame(&ReaderMessage::Get { blob_id, blocks: 0..1 }).await;
+            let reply = connection.read_frame().await?;
+            if let SourceMessage::Block(header) = &reply {
+                let mut payload = vec![0; header.length as usize];
+                tokio::io::AsyncReadExt::read_exact(connection, &mut payload).await?;
+            }
+            Ok::<_, FrameError>(reply)
+        });
+        match reply.map_err(|error| error.to_string())? {
+            SourceMessage::Block(_) => Ok(()),
+            SourceMessage::Denied(cause) => Err(cause),
+            reply => panic!("expected a block or a refusal, got {reply:?}"),
+        }
+    }
+}
+
+#[test]
+fn holders_and_sharing_readers_require_a_capability_and_follow_revocations() {
+    let cluster = TestCluster::start(3);
+    let entry = cluster.put(FILE, &generate_content("shared", 24 << 20));
+    cluster.put("/data/other", b"other");
+    create_user(&cluster, "analyst", "read");
+    create_credential(&cluster, "user", "ungranted");
+    create_foreign_admin(&cluster);
+    let sharing_reader = SharingReader::start(&cluster);
+    let sources = [cluster.peers()[1].address(), sharing_reader.address];
+
+    let blob_id = entry["blobs"][0].as_str().unwrap().parse().unwrap();
+    let client = BlockClient { runtime: tokio::runtime::Runtime::new().unwrap(), blob_id };
+    let capability = client.fetch_capability(&cluster, "analyst", FILE);
+    let expect_refusal = |name: &str, source, capability: &Capability, cause: &str| {
+        let connection = client.connect(&load_credential(&cluster, name), source);
+        let result =
+            connection.and_then(|mut connection| client.read_block(&mut connection, capability));
+        assert!(
+            result.as_ref().is_err_and(|text| text.contains(cause)),
+            "{name}, {source}: {result:?}"
+        );
+    };
+    let other_capability = client.fetch_capability(&cluster, "analyst", "/data/other");
+    let mut open_connections = sources.map(|source| {
+        expect_refusal("ungranted", source, &Capability::default(), "no capability");
+        expect_refusal("ungranted", source, &capability, "another key");
+        expect_refusal("analyst", source, &other_capability, "does not grant");
+        expect_refusal("foreign/admin", source, &capability, "another cluster");
+        let mut connection = client.connect(&load_credential(&cluster, "analyst"), source).unwrap();
+        client.read_block(&mut connection, &capability).unwrap();
+        connection
+    });
+
+    let start = Instant::now();
+    cluster.run(&["credential", "revoke", "analyst"]).expect_success();
+    for (connection, source) in open_connections.iter_mut().zip(sources) {
+        wait_until(|| {
+            client.read_block(connection, &capability).err().ok_or("still served".into())
+        });
+        println!("{source} refused the open connection after {:?}", start.elapsed());
+        expect_refusal("analyst", source, &capability, "revoked");
+    }
+    run_as(&cluster, "analyst", &["stat", FILE]).expect_failure(DENIED, "revoked");
+    assert!(start.elapsed() < REVOCATION_BOUND);
+}
+
+#[test]
+fn holders_and_sharing_readers_refuse_the_capabilities_of_a_removed_grant() {
+    let cluster = TestCluster::start(3);
+    let entry = cluster.put(FILE, &generate_content("shared", 24 << 20));
+    create_user(&cluster, "analyst", "write");
+    let sharing_reader = SharingReader::start(&cluster);
+    let sources = [cluster.peers()[1].address(), sharing_reader.address];
+    let blob_id = entry["blobs"][0].as_str().unwrap().parse().unwrap();
+    let client = BlockClient { runtime: tokio::runtime::Runtime::new().unwrap(), blob_id };
+    let connect = |source| client.connect(&load_credential(&cluster, "analyst"), source).unwrap();
+    let capability = client.fetch_capability(&cluster, "analyst", FILE);
+    let allocation = client.begin_upload(&cluster);
+    client.upload_chunk(&cluster, allocation.blob_id, 0, &allocation.capability).unwrap();
+
+    grant_access(&cluster, "analyst", "read");
+    let result = client.upload_chunk(&cluster, allocation.blob_id, 1, &allocation.capability);
+    assert!(matches!(result, Err(UploadError::Denied(_))), "{result:?}");
+    let mut open_connections = sources.map(connect);
+    for connection in &mut open_connections {
+        client.read_block(connection, &capability).unwrap();
+    }
+
+    let start = Instant::now();
+    grant_access(&cluster, "analyst", "none");
+    for (connection, source) in open_connections.iter_mut().zip(sources) {
+        let cause = wait_until(|| {
+            client.read_block(connection, &capability).err().ok_or("still served".into())
+        });
+        println!("{source} refused the open connection after {:?}", start.elapsed());
+        assert!(cause.contains("was removed"), "{cause}");
+    }
+    assert!(start.elapsed() < REVOCATION_BOUND);
+
+    grant_access(&cluster, "analyst", "read");
+    let new_capability = client.fetch_capability(&cluster, "analyst", FILE);
+    for source in sources {
+        client.read_block(&mut connect(source), &capability).unwrap_err();
+        client.read_block(&mut connect(source), &new_capability).unwrap();
+    }
+}
+
+#[test]
+fn holder_refuses_an_upload_with_a_read_capability_or_beyond_its_reservation() {
+    let cluster = TestCluster::start(3);
+    let blob_id = cluster.put(FILE, b"original")["blobs"][0].as_str().unwrap().parse().unwrap();
+    create_user(&cluster, "analyst", "write");
+    cluster.run(&["volume", "quota", "data", "1GB"]).expect_success();
+    let client = BlockClient { runtime: tokio::runtime::Runtime::new().unwrap(), blob_id };
+    let allocation = client.begin_upload(&cluster);
+    for (blob_id, capability) in [
+        (blob_id, client.fetch_capability(&cluster, "analyst", FILE)),
+        (allocation.blob_id, allocation.capability),
+    ] {
+        let result = client.upload_chunk(&cluster, blob_id, 1, &capability);
+        assert!(matches!(result, Err(UploadError::Denied(_))), "{result:?}");
+    }
+    assert_eq!(cluster.count_copies().unwrap().len(), 1);
+}
