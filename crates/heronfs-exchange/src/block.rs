@@ -6,7 +6,7 @@ use heronfs_proto::{BlobId, BootTime, ChunkId, ChunkSize, Hash};
 
 /// A block of a blob.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
-pub(crate) struct BlockId {
+pub struct BlockId {
     pub blob_id: BlobId,
     pub index: u32,
 }
@@ -24,7 +24,7 @@ impl BlockId {
 
 /// Everything that a source sends for one block.
 #[derive(Clone, Debug)]
-pub(crate) struct Block {
+pub struct Block {
     pub data: Bytes,
     pub leaf_count: u32,
     pub proof: Vec<Hash>,

@@ -4,12 +4,14 @@
 //! [`BlockStream`] from holders and from other readers, and serves them in turn. A holder runs a
 //! [`BlockServer`].
 
+#[expect(missing_docs, reason = "exported only for the simulator")]
 mod block;
 mod block_buffer;
 mod block_set;
 mod cache;
 mod exchange;
 mod holder;
+#[expect(missing_docs, reason = "exported only for the simulator")]
 mod scheduler;
 mod server;
 mod sharing;
@@ -19,3 +21,6 @@ mod tracker;
 pub use exchange::{BlockStream, Exchange, ExchangeConfig, Locator, StreamEvent};
 pub use holder::{BlockServer, ChunkSource, OpenChunk};
 pub use scheduler::{Extent, MAX_READ_AHEAD_BLOCKS};
+// The simulator drives the scheduler itself.
+pub use block::{Block, BlockId};
+pub use scheduler::{Output, ReceivedBlock, Scheduler, SourceId, StreamId};

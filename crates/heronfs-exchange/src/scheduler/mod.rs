@@ -22,12 +22,12 @@ use rand::SeedableRng;
 use rand_chacha::ChaCha8Rng;
 
 use self::blob::{Blob, Segment};
-pub(crate) use self::replies::ReceivedBlock;
+pub use self::replies::ReceivedBlock;
 use self::source::Source;
-pub(crate) use self::source::SourceId;
+pub use self::source::SourceId;
 pub use self::stream::Extent;
 use self::stream::Stream;
-pub(crate) use self::stream::StreamId;
+pub use self::stream::StreamId;
 use self::window::Window;
 use crate::cache::BlockCache;
 
@@ -44,7 +44,7 @@ const IDLE_TICK: Duration = Duration::from_secs(1);
 
 /// An action for the driver.
 #[derive(Debug)]
-pub(crate) enum Output {
+pub enum Output {
     /// Connect, and report the result with `handle_connected` or `handle_disconnected`.
     Connect(SourceId, Target),
     Send(SourceId, ReaderMessage),
@@ -61,7 +61,7 @@ pub(crate) enum Output {
 }
 
 #[derive(Debug)]
-pub(crate) struct Scheduler {
+pub struct Scheduler {
     chunk_size: ChunkSize,
     zone: String,
     /// This reader, once it listens.
@@ -107,7 +107,7 @@ impl Scheduler {
         }
     }
 
-    pub fn cache(&self) -> &BlockCache {
+    pub(crate) fn cache(&self) -> &BlockCache {
         &self.cache
     }
 

@@ -16,7 +16,7 @@ const BUSY_DELAY_FACTORS: Range<f64> = 15.0..45.0;
 
 /// A block that is hashed but not yet compared with the index.
 #[derive(Debug)]
-pub(crate) struct ReceivedBlock {
+pub struct ReceivedBlock {
     pub block_id: BlockId,
     pub block: Block,
     /// The hash that the block and its proof give for the chunk; `None` if the proof is malformed.

@@ -23,7 +23,7 @@ const BASE_COST_SECONDS: f64 = 0.002;
 const MICROS_PER_DRIFT_MICRO: u128 = 5_000;
 
 /// Identifies one connection attempt to a source.
-pub(crate) type SourceId = u64;
+pub type SourceId = u64;
 
 #[derive(Clone, Copy, Debug)]
 pub(super) struct PendingRequest {

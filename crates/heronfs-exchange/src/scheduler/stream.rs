@@ -16,7 +16,7 @@ const BATCH_BLOCKS: usize = 16;
 const MAX_BATCH_DELAY: Duration = Duration::from_millis(50);
 
 /// Identifies a stream.
-pub(crate) type StreamId = u64;
+pub type StreamId = u64;
 
 /// Consecutive blocks within one segment.
 #[derive(Clone, Debug)]
