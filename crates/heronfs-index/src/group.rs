@@ -201,7 +201,10 @@ impl Group {
         let now = context.now;
         let leader = self.instance.as_ref().and_then(|instance| instance.leader.as_ref());
         let is_needed = match leader {
-            Some(leader) => leader.has_sealed_voter(now),
+            Some(leader) => {
+                leader.has_excluded_voter(now)
+                    || self.recovery.as_ref().is_some_and(Recovery::is_forced)
+            }
             None => self.get_leader(now).is_none(),
         };
         if !is_needed || !self.store().has_log() {

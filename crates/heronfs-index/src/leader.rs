@@ -4,6 +4,7 @@ mod candidates;
 mod followers;
 mod membership;
 mod proposals;
+mod three_voters;
 
 use std::collections::BTreeMap;
 use std::time::Duration;
@@ -20,6 +21,8 @@ pub(crate) use self::followers::HEARTBEAT_INTERVAL;
 use self::membership::Membership;
 pub(crate) use self::proposals::Origin;
 use self::proposals::Proposals;
+pub(crate) use self::three_voters::get_three_voters;
+use self::three_voters::{find_blocking_voter, is_change_incomplete};
 use crate::context::{Context, Sender};
 use crate::database::StorageResult;
 use crate::node::Node;
@@ -28,8 +31,8 @@ use crate::snapshot::{SnapshotSender, TransferStatus};
 /// The least interval between checks for expired uploads and versions. An idle leader checks at
 /// each heartbeat.
 const MAINTENANCE_INTERVAL: Duration = Duration::from_secs(1);
-/// How long a report of a sealed voter remains a reason to start a new generation.
-const SEALED_REPORT_TIMEOUT: Duration = Duration::from_secs(5);
+/// How long a report of an excluded voter remains a reason to start a new generation.
+const EXCLUSION_REPORT_TIMEOUT: Duration = Duration::from_secs(5);
 
 /// The state that ends with a term as leader.
 pub(crate) struct Leader {
@@ -41,8 +44,8 @@ pub(crate) struct Leader {
     next_maintenance: BootTime,
     /// The index of the last maintenance entry.
     maintenance_index: u64,
-    /// When a voter or an invited peer last reported a seal above this generation.
-    last_sealed_report: Option<BootTime>,
+    /// When a voter or an invited peer that cannot join this generation last reported.
+    last_exclusion_report: Option<BootTime>,
 }
 
 impl Leader {
@@ -55,7 +58,7 @@ impl Leader {
             snapshots: BTreeMap::new(),
             next_maintenance: now,
             maintenance_index: 0,
-            last_sealed_report: None,
+            last_exclusion_report: None,
         }
     }
 
@@ -63,9 +66,15 @@ impl Leader {
         self.proposals.return_queued(context);
     }
 
-    /// Returns whether a failed recovery has sealed a voter, which only a new generation readmits.
-    pub(crate) fn has_sealed_voter(&self, now: BootTime) -> bool {
-        self.last_sealed_report.is_some_and(|time| now - time < SEALED_REPORT_TIMEOUT)
+    /// Returns whether the group cannot count a new peer until a failed voter returns.
+    pub(crate) fn has_blocking_voter(&self, now: BootTime, node: &Node) -> bool {
+        find_blocking_voter(now, node, &self.followers).is_some()
+    }
+
+    /// Returns whether only a new generation readmits a voter: a failed recovery has sealed it, or
+    /// it restarted during a change that needs it.
+    pub(crate) fn has_excluded_voter(&self, now: BootTime) -> bool {
+        self.last_exclusion_report.is_some_and(|time| now - time < EXCLUSION_REPORT_TIMEOUT)
     }
 
     /// Returns the index after which responsive members still need the log.
@@ -95,10 +104,13 @@ impl Leader {
                 let sender = Sender { availability: Availability::Leaving, ..sender };
                 self.membership.record_offer(context.now, sender, state);
             } else if !state.is_running {
-                self.last_sealed_report = Some(context.now);
+                self.last_exclusion_report = Some(context.now);
             }
         } else if configuration.get_contact(sender.member_id).is_none() {
             self.membership.record_offer(context.now, sender, state);
+            if is_change_incomplete(node) && configuration.has_voter_on(sender.contact.peer_id) {
+                self.last_exclusion_report = Some(context.now);
+            }
         } else if !state.is_running || state.promised < node.get_generation() {
             let body = MessageBody::Join {
                 member_id: sender.member_id,

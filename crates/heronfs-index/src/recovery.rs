@@ -9,8 +9,7 @@ use std::ops::Range;
 use std::time::Duration;
 
 use heronfs_proto::consensus::{
-    Configuration, Generation, GroupResponse, LogPosition, MIN_VOTER_COUNT, MemberState,
-    MessageBody,
+    Configuration, Generation, GroupResponse, LogPosition, MemberState, MessageBody,
 };
 use heronfs_proto::{BootTime, Contact, PeerId};
 use rand::RngExt;
@@ -103,6 +102,10 @@ impl Recovery {
         }
         self.forced = Some((token, host.now + FORCED_POLL_DURATION));
         (self.next_poll, self.next_lookup) = (host.now, host.now);
+    }
+
+    pub(crate) fn is_forced(&self) -> bool {
+        self.forced.is_some()
     }
 
     /// Polls `contact` from now on. `is_current` lets its address replace an earlier one.
@@ -318,14 +321,6 @@ fn choose_delay(
             if configuration.list_voters().all(|(_, contact)| has_reported(contact.peer_id)) =>
         {
             Duration::ZERO
-        }
-        // Two empty disks and a log that missed a membership change are a quorum of three voters.
-        // The delay lets a lookup find a successor with a better log.
-        (false, true)
-            if configuration.voters.len() <= MIN_VOTER_COUNT
-                && position.term >= Generation(1).first_term() =>
-        {
-            DEFERRAL / 2
         }
         (false, true) => SETTLE_DELAY,
     }

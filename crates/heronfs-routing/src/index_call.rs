@@ -73,6 +73,8 @@ pub struct IndexCall {
     /// The calls to voters, without those that are known not to have been sent.
     delivery_count: usize,
     last_error: Option<String>,
+    /// The leader's latest reason for a refusal, which says more than the failure of another voter.
+    last_refusal: Option<String>,
     hedge_delay: Duration,
     hedge_at: BootTime,
     started_at: BootTime,
@@ -104,6 +106,7 @@ impl IndexCall {
             may_start_existence_check: true,
             delivery_count: 0,
             last_error: None,
+            last_refusal: None,
             hedge_delay,
             hedge_at: now + hedge_delay,
             started_at: now,
@@ -118,7 +121,8 @@ impl IndexCall {
 
     /// Cancels the pending calls and finishes with [`RoutingError::Unavailable`].
     pub fn abort(&mut self) {
-        let obstacle = match (&self.last_error, &self.lookup) {
+        let obstacle = match (self.last_refusal.as_ref().or(self.last_error.as_ref()), &self.lookup)
+        {
             (Some(error), _) => error.clone(),
             (None, _) if self.delivery_count > 0 => "no voter answered".to_owned(),
             (None, Some(lookup)) => lookup.describe_obstacle(),
@@ -349,6 +353,9 @@ impl Procedure for IndexCall {
                 Err(error @ IndexError::Unavailable(_)) => error.to_string(),
                 Err(error @ (IndexError::NotVoter | IndexError::Refused(_))) => {
                     self.delivery_count -= 1;
+                    if error != IndexError::NotVoter {
+                        self.last_refusal = Some(error.to_string());
+                    }
                     error.to_string()
                 }
                 _ => return self.handle_answer(now, call, response),

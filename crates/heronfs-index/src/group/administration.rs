@@ -5,8 +5,8 @@ use std::time::Duration;
 
 use heronfs_namespace::Genesis;
 use heronfs_proto::consensus::{
-    Configuration, GenesisRecord, GroupReport, GroupRequest, GroupResponse, LogPosition, MemberId,
-    TARGET_VOTER_COUNT,
+    Configuration, GenesisRecord, GroupReport, GroupRequest, GroupResponse, LogPosition,
+    MIN_VOTER_COUNT, MemberId, TARGET_VOTER_COUNT,
 };
 use heronfs_proto::index::{IndexRequest, Query};
 use heronfs_proto::{BootTime, Identity, RingKey};
@@ -16,6 +16,8 @@ use super::Group;
 use crate::ReplyToken;
 use crate::context::Context;
 use crate::database::StorageResult;
+use crate::instance::Instance;
+use crate::leader::get_three_voters;
 use crate::recovery::Recovery;
 use crate::requests::Caller;
 use crate::store::tables::update_reservations;
@@ -66,14 +68,30 @@ impl Group {
                 None => GroupResponse::NotMember,
             },
             GroupRequest::ForceRecovery(_) if !store.has_log() => GroupResponse::NotMember,
-            GroupRequest::ForceRecovery(_) if self.get_leader(context.now).is_some() => {
-                GroupResponse::NotRequired
-            }
-            GroupRequest::ForceRecovery(_) => {
-                self.get_recovery(context.now).force(context.host, token);
-                return Ok(None);
-            }
+            GroupRequest::ForceRecovery(_) => return Ok(self.force_recovery(context, token)),
         }))
+    }
+
+    /// Starts a forced recovery if the group has no leader, or needs a failed voter to accept writes.
+    fn force_recovery(
+        &mut self,
+        context: &mut Context,
+        token: ReplyToken,
+    ) -> Option<GroupResponse> {
+        let now = context.now;
+        if let Some((Instance { node, leader, .. }, contact)) =
+            self.instance.as_ref().zip(self.get_leader(now))
+        {
+            match leader {
+                Some(leader) if leader.has_blocking_voter(now, node) => {}
+                None if get_three_voters(&node.configuration).is_some() => {
+                    return Some(GroupResponse::Redirect(contact));
+                }
+                _ => return Some(GroupResponse::NotRequired),
+            }
+        }
+        self.get_recovery(now).force(context.host, token);
+        None
     }
 
     /// Stores the first state, whose voters are placeholders. An ordinary recovery then starts the
@@ -92,10 +110,10 @@ impl Group {
         let peer_ids: BTreeSet<_> = voters.iter().map(|contact| contact.peer_id).collect();
         if key != volume_id.ring_key()
             || peer_ids.len() != voters.len()
-            || !(1..=TARGET_VOTER_COUNT).contains(&voters.len())
+            || !(MIN_VOTER_COUNT..=TARGET_VOTER_COUNT).contains(&voters.len())
         {
             let reason = format!(
-                "the ID must match the name, with 1 to {TARGET_VOTER_COUNT} distinct voters"
+                "the ID must match the name, with {MIN_VOTER_COUNT} to {TARGET_VOTER_COUNT} distinct voters"
             );
             return Ok(Some(GroupResponse::Denied(reason)));
         }

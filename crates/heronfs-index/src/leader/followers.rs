@@ -9,6 +9,7 @@ use std::time::Duration;
 use heronfs_proto::consensus::{Availability, MIN_VOTER_COUNT, MemberId};
 use heronfs_proto::{BootTime, PeerId};
 
+use super::three_voters::is_change_incomplete;
 use crate::context::{Context, Sender};
 use crate::node::Node;
 use crate::raft_codec::set_round;
@@ -21,6 +22,8 @@ const RETRY_INTERVAL: Duration = Duration::from_millis(100);
 const FAILURE_TIMEOUT: Duration = Duration::from_secs(3);
 /// The same after a hint that the member is down.
 const HINTED_FAILURE_TIMEOUT: Duration = Duration::from_secs(1);
+/// A member is responsive if no message to it has been unanswered for this long.
+const RESPONSIVE_SILENCE: Duration = Duration::from_millis(500);
 /// The leader steps down after this much silence of a majority.
 const QUORUM_TIMEOUT: Duration = Duration::from_secs(2);
 
@@ -150,9 +153,13 @@ impl Followers {
     }
 
     /// Returns how long a message to `member_id` has been unanswered.
-    pub(super) fn measure_silence(&self, now: BootTime, member_id: MemberId) -> Duration {
+    fn measure_silence(&self, now: BootTime, member_id: MemberId) -> Duration {
         let silent_since = self.members.get(&member_id).and_then(|follower| follower.silent_since);
         silent_since.map_or(Duration::ZERO, |start| now - start)
+    }
+
+    pub(super) fn is_responsive(&self, now: BootTime, member_id: MemberId) -> bool {
+        self.measure_silence(now, member_id) < RESPONSIVE_SILENCE
     }
 
     pub(super) fn is_failed(&self, now: BootTime, member_id: MemberId) -> bool {
@@ -165,9 +172,7 @@ impl Followers {
     }
 
     pub(super) fn has_lost_quorum(&self, context: &Context, node: &Node) -> bool {
-        let is_responsive =
-            |member_id| self.measure_silence(context.now, member_id) < QUORUM_TIMEOUT;
-        !node.configuration.has_quorum(is_responsive)
+        !node.configuration.has_quorum(|id| self.measure_silence(context.now, id) < QUORUM_TIMEOUT)
     }
 
     pub(super) fn send_heartbeats(&mut self, context: &mut Context, node: &mut Node) {
@@ -201,8 +206,10 @@ pub(super) fn is_write_quorum(node: &Node, predicate: impl Fn(MemberId) -> bool)
     node.configuration.has_quorum(&predicate) && has_enough_peers(node, predicate)
 }
 
-/// Returns whether the voters that satisfy `predicate` are on [`MIN_VOTER_COUNT`] distinct peers.
+/// Returns whether the voters that satisfy `predicate` are on [`MIN_VOTER_COUNT`] distinct peers,
+/// and every later recovery will count in a configuration that has them.
 pub(super) fn has_enough_peers(node: &Node, predicate: impl Fn(MemberId) -> bool) -> bool {
     let voters = node.configuration.list_voters().filter(|(member_id, _)| predicate(*member_id));
     voters.map(|(_, contact)| contact.peer_id).collect::<BTreeSet<_>>().len() >= MIN_VOTER_COUNT
+        && !is_change_incomplete(node)
 }

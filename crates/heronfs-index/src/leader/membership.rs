@@ -17,6 +17,7 @@ use raft::eraftpb::MessageType;
 
 use super::candidates::Candidates;
 use super::followers::Followers;
+use super::three_voters::{can_begin_change, is_change_incomplete};
 use crate::context::{Context, Sender};
 use crate::node::Node;
 
@@ -32,8 +33,6 @@ const MAX_OFFER_COUNT: usize = 64;
 const TRANSFER_TIMEOUT: Duration = Duration::from_millis(500);
 /// A learner has caught up if it has what was committed about this long ago.
 const CATCH_UP_LAG: Duration = Duration::from_millis(250);
-/// A member is responsive if no message to it has been unanswered for this long.
-const RESPONSIVE_SILENCE: Duration = Duration::from_millis(500);
 /// The largest number of guests that are replaced at once.
 const MAX_GUEST_MOVE_COUNT: usize = 2;
 
@@ -146,12 +145,14 @@ impl Membership {
         }
         let current = &node.configuration;
         let next = if !current.outgoing_voters.is_empty() {
-            let can_leave = current.voters.contains_key(&context.member_id);
+            let can_leave =
+                current.voters.contains_key(&context.member_id) && !is_change_incomplete(node);
             can_leave.then(|| Configuration { outgoing_voters: Members::new(), ..current.clone() })
         } else {
-            self.plan_promotion(context, node, &census)
+            let can_promote = can_begin_change(now, node, followers);
+            self.plan_promotion(context, node, &census, can_promote)
                 .or_else(|| self.plan_learners(context, current, followers, &census))
-                .or_else(|| self.plan_departures(context, current, &census))
+                .or_else(|| self.plan_departures(context, current, &census, can_promote))
         };
         if let Some(next) = next {
             node.propose_configuration(next);
@@ -192,7 +193,7 @@ impl Membership {
             .keys()
             .copied()
             .filter(|id| is_better(census.get_health(*id)) && node.get_matched_index(*id) > 0)
-            .filter(|id| followers.measure_silence(now, *id) < RESPONSIVE_SILENCE)
+            .filter(|id| followers.is_responsive(now, *id))
             .max_by_key(|id| (census.get_health(*id), node.get_matched_index(*id)));
         let Some(successor_id) = successor_id else { return false };
         if !self.last_transfer.is_none_or(|start| context.is_due(start + 2 * TRANSFER_TIMEOUT)) {
@@ -210,6 +211,7 @@ impl Membership {
         context: &Context,
         node: &Node,
         census: &Census,
+        can_promote: bool,
     ) -> Option<Configuration> {
         let current = &node.configuration;
         let target_index = self.catch_up_target.0.max(1);
@@ -220,7 +222,7 @@ impl Membership {
                 unneeded_ids.push(learner_id);
                 continue;
             }
-            if node.get_matched_index(learner_id) < target_index {
+            if !can_promote || node.get_matched_index(learner_id) < target_index {
                 continue;
             }
             let is_full = next.voters.len() >= TARGET_VOTER_COUNT;
@@ -273,8 +275,7 @@ impl Membership {
             // A live predecessor at another address means that the data directory was cloned.
             let is_restart = predecessors.all(|(id, member)| {
                 id != context.member_id
-                    && (member.address == contact.address
-                        || followers.measure_silence(now, id) >= RESPONSIVE_SILENCE)
+                    && (member.address == contact.address || !followers.is_responsive(now, id))
             });
             if is_restart && availability != Availability::Leaving {
                 learners.retain(|_, learner| learner.peer_id != peer_id);
@@ -348,11 +349,13 @@ impl Membership {
         context: &mut Context,
         current: &Configuration,
         census: &Census,
+        can_promote: bool,
     ) -> Option<Configuration> {
         let now = context.now;
         self.notified_ids.retain(|id| census.0.get(id) == Some(&Health::Leaving));
         let is_inviting = self.invitations.values().any(|time| now - *time < INVITATION_TIMEOUT);
-        if !current.learners.is_empty() || is_inviting || !self.candidates.is_fresh(now) {
+        let has_replacement = can_promote && !current.learners.is_empty();
+        if has_replacement || is_inviting || !self.candidates.is_fresh(now) {
             return None;
         }
         for (member_id, contact) in &current.voters {

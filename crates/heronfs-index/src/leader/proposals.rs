@@ -9,6 +9,7 @@ use heronfs_proto::index::{IndexError, IndexRequest, IndexResponse};
 use heronfs_proto::{BootTime, Identity};
 
 use super::followers::{Followers, has_enough_peers, is_write_quorum};
+use super::three_voters::find_blocking_voter;
 use crate::context::{Context, Sender};
 use crate::database::StorageResult;
 use crate::node::Node;
@@ -128,9 +129,7 @@ impl Proposals {
         }
         while let Some(queued) = self.queued.pop_front_if(|queued| context.is_due(queued.deadline))
         {
-            let reason = format!(
-                "the leader is overloaded, or reaches no quorum of at least {MIN_VOTER_COUNT} peers"
-            );
+            let reason = describe_refusal(context.now, node, followers);
             queued.origin.reply(context, IndexError::Refused(reason).into());
         }
         self.send_replies(context, node);
@@ -225,5 +224,18 @@ impl Proposals {
                 reply.origin.reply(context, reply.response.expect("the entry is applied"));
             }
         }
+    }
+}
+
+fn describe_refusal(now: BootTime, node: &Node, followers: &Followers) -> String {
+    match find_blocking_voter(now, node, followers) {
+        Some(voter) => format!(
+            "voter {} is unreachable, and an index on {MIN_VOTER_COUNT} peers needs all of them to \
+             add another; start it or, if it is gone for good, run `heronfs volume recover --force`",
+            voter.address
+        ),
+        None => format!(
+            "the leader is overloaded, or reaches no quorum of at least {MIN_VOTER_COUNT} peers"
+        ),
     }
 }

@@ -1,6 +1,6 @@
 //! The rules of recovery, as pure functions. The model check uses the same quorum rule.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use heronfs_proto::consensus::{Configuration, LogPosition, MIN_VOTER_COUNT, MemberId, Members};
 use heronfs_proto::{Contact, PeerId};
@@ -41,7 +41,10 @@ pub fn has_recovery_quorum(
         let required_count = voters.len() / 2 + 1 + restarted_count.min(tolerated_disk_count);
         counted.len() >= required_count.max(MIN_VOTER_COUNT).min(voters.len())
     };
-    replies.values().all(|reply| reply.position <= Some(position))
+    // A forced recovery can leave one or two voters, all of whose disks may be old.
+    let peer_ids: BTreeSet<_> = configuration.list_voters().map(|(_, it)| it.peer_id).collect();
+    peer_ids.len() >= MIN_VOTER_COUNT
+        && replies.values().all(|reply| reply.position <= Some(position))
         && configuration.list_voter_sets().all(has_quorum)
 }
 

@@ -8,4 +8,5 @@ mod operations;
 mod random_faults;
 mod recovery;
 mod storage;
+mod three_voters;
 mod writes;

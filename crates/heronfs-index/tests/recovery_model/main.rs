@@ -27,6 +27,8 @@ enum Defect {
     NoConfirmation,
     /// Restarted peers do not raise the quorum.
     NoMargin,
+    /// A majority of three voters suffices to replace the third.
+    ChangeByMajority,
 }
 
 #[derive(Clone, Copy, Debug, Default)]
@@ -189,6 +191,7 @@ fn concurrent_and_consecutive_recoveries_are_safe() {
 #[test]
 fn recovery_is_safe_with_replaced_peers_on_old_disks() {
     build_model_with_replacement(3, 1).assert_safe();
+    build_model_with_replacement(3, TOLERATED_DISK_COUNT).assert_safe();
     RecoveryModel { max_write_count: 0, ..build_model_with_replacement(4, TOLERATED_DISK_COUNT) }
         .assert_safe();
 }
@@ -200,13 +203,8 @@ fn each_simpler_rule_loses_an_entry() {
     build_model_with_two_recoveries(5, 1).assert_unsafe_with(Defect::SealOfIncarnation);
     build_model_with_two_recoveries(5, 1).assert_unsafe_with(Defect::NoConfirmation);
     build_model_with_replacement(3, 1).assert_unsafe_with(Defect::AppliedConfiguration);
-}
-
-/// The documented limit: of three voters, two suffice to replace the third. If both then lose their
-/// disks and the third returns, no peer of the old configuration knows of the new one.
-#[test]
-fn three_voters_do_not_tolerate_two_bad_disks_after_one_missed_a_membership_change() {
-    assert!(build_model_with_replacement(3, TOLERATED_DISK_COUNT).find_violation().is_some());
+    build_model_with_replacement(3, TOLERATED_DISK_COUNT)
+        .assert_unsafe_with(Defect::ChangeByMajority);
 }
 
 #[test]
@@ -223,13 +221,17 @@ fn recovery_is_safe_within_larger_bounds() {
         RecoveryModel {
             max_generation: 2,
             max_write_count: 0,
-            ..build_model_with_replacement(3, 1)
+            ..build_model_with_replacement(3, TOLERATED_DISK_COUNT)
         },
         RecoveryModel {
             spare_count: 2,
             max_learner_count: 2,
             max_write_count: 0,
-            ..build_model(3, 1)
+            ..build_model(3, TOLERATED_DISK_COUNT)
+        },
+        RecoveryModel {
+            max_election_count: 1,
+            ..build_model_with_replacement(3, TOLERATED_DISK_COUNT)
         },
         RecoveryModel {
             max_election_count: 1,

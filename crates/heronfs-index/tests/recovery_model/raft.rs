@@ -1,9 +1,11 @@
 //! The steps inside one generation: elections, replication, commits and voter replacement.
 
+use heronfs_proto::consensus::MIN_VOTER_COUNT;
+
 use crate::state::{
     Disk, Entry, Leadership, Peer, SetMask, State, TERMS_PER_GENERATION, get_generation, list_sets,
 };
-use crate::{RecoveryModel, Successors};
+use crate::{Defect, RecoveryModel, Successors};
 
 impl State {
     /// Makes `leader` the leader of `term`, with `sets` in effect.
@@ -55,7 +57,9 @@ impl RecoveryModel {
             add_replication(state, index, follower, successors);
         }
         if leadership.is_pending {
-            return add_commit(state, index, leadership, self.bad_disk_count, successors);
+            let is_acknowledgeable = !self.is_change_incomplete(state, index);
+            let min_copy_count = is_acknowledgeable.then_some(self.bad_disk_count + 1);
+            return add_commit(state, index, leadership, min_copy_count, successors);
         }
         if state.write_count < self.max_write_count {
             successors.add("write", state, |next| {
@@ -64,6 +68,21 @@ impl RecoveryModel {
             });
         }
         self.add_membership_changes(state, index, successors);
+    }
+
+    /// Returns whether the last configuration of `leader` is joint, and too few of three outgoing
+    /// peers have stored it. A peer with a bad disk counts, because it may have had it.
+    fn is_change_incomplete(&self, state: &State, leader: usize) -> bool {
+        let entry_id = state.list_configurations(state.peers[leader].disk.log).next().unwrap();
+        let sets = state.get_entry(entry_id).sets;
+        let outgoing_set = list_sets(sets).next().unwrap();
+        let outgoing = state.peers.iter().filter(|peer| peer.member_of & outgoing_set != 0);
+        let has_stored =
+            |peer: &&Peer| peer.has_had_bad_disk || state.contains(peer.disk.log, entry_id);
+        self.defect != Some(Defect::ChangeByMajority)
+            && sets != outgoing_set
+            && outgoing.clone().count() == MIN_VOTER_COUNT
+            && outgoing.filter(has_stored).count() <= self.bad_disk_count
     }
 
     fn add_elections(
@@ -139,6 +158,9 @@ impl RecoveryModel {
         else {
             unreachable!("the peer is a leader");
         };
+        if self.is_change_incomplete(state, leader) {
+            return;
+        }
         if list_sets(sets).count() == 2 {
             // Sets are allocated in order, and the outgoing one first.
             return successors.add("leave joint", state, |next| {
@@ -248,11 +270,12 @@ fn add_replication(state: &State, leader: usize, follower: usize, successors: &m
     }
 }
 
+/// Without a `min_copy_count`, the leader acknowledges nothing.
 fn add_commit(
     state: &State,
     leader: usize,
     leadership: Leadership,
-    bad_disk_count: usize,
+    min_copy_count: Option<usize>,
     successors: &mut Successors,
 ) {
     if !state.has_majority(leadership.sets, |_, peer| {
@@ -264,7 +287,7 @@ fn add_commit(
         let log = state.peers[leader].disk.log;
         let slot = usize::from(leadership.slot);
         let copy_count = state.peers.iter().filter(|peer| peer.acknowledgements[slot] != 0).count();
-        if copy_count <= bad_disk_count {
+        if min_copy_count.is_none_or(|min_count| copy_count < min_count) {
             // In a group of three, the entry is committed but is not acknowledged.
         } else if state.contains(log, state.committed) {
             next.committed = log.unwrap();

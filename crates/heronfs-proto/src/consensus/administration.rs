@@ -27,7 +27,7 @@ pub struct GenesisRecord {
     pub volume_id: VolumeId,
     /// The name of the volume, or `None` for the root group.
     pub name: Option<Name>,
-    /// Up to [`TARGET_VOTER_COUNT`] distinct peers that have reserved `volume_id`.
+    /// [`MIN_VOTER_COUNT`] to [`TARGET_VOTER_COUNT`] distinct peers that have reserved `volume_id`.
     pub voters: Vec<Contact>,
 }
 
@@ -40,8 +40,8 @@ pub enum GroupRequest {
     Found(GenesisRecord),
     /// The reply is `Status`.
     GetStatus(RingKey),
-    /// Restarts a group that has lost its quorum from the best log that is reachable. The reply is
-    /// `Recovered`, `NotRequired` or `Redirect`.
+    /// Restarts a group from the best log that is reachable, if it has lost its quorum or has three
+    /// voters and cannot replace a failed one. The reply is `Recovered`, `NotRequired` or `Redirect`.
     ForceRecovery(RingKey),
 }
 
@@ -77,7 +77,7 @@ pub enum GroupResponse {
     },
     /// The group has a quorum, so nothing was changed.
     NotRequired,
-    /// This peer has a better log. Repeat the request there.
+    /// This peer has a better log, or is the leader. Repeat the request there.
     Redirect(Contact),
     /// The peer stores no state of the group, or for `Found`, no reservation.
     NotMember,

@@ -34,7 +34,7 @@ pub enum Command {
     },
     /// Show the peers that store a volume's index, with or without a quorum
     Voters(VotersArguments),
-    /// Restart a volume's index after the permanent loss of its quorum
+    /// Restart a volume's index after the permanent loss of its quorum, or of one of 3 voters
     Recover(RecoverArguments),
 }
 

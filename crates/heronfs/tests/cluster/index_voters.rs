@@ -117,3 +117,20 @@ fn forced_recovery_restores_a_volume_and_the_root_after_the_loss_of_a_majority()
     wait_for_voters(&cluster, 7);
     assert_eq!(cluster.list_paths("/data"), ["/data/file", "/data/later"]);
 }
+
+#[test]
+fn forced_recovery_replaces_a_lost_peer_in_a_cluster_of_three() {
+    let mut cluster = TestCluster::start(3);
+    cluster.put("/data/file", b"content");
+    cluster.kill_peers(&[2]);
+    cluster.add_peers(1).unwrap();
+    wait_until(|| {
+        let stderr = cluster.run(&["mkdir", "/data/refused", "--timeout", "3s"]).get_stderr();
+        stderr.contains("volume recover --force").then_some(()).ok_or(stderr)
+    });
+    cluster.assert_content("/data/file", b"content");
+    let outcome = cluster.run(&["volume", "recover", "data", "--force", "--json"]).expect_json();
+    assert_eq!(outcome["missing"][0], cluster.peers()[2].address().to_string());
+    cluster.put("/data/later", b"later");
+    assert_eq!(cluster.list_paths("/data"), ["/data/file", "/data/later"]);
+}

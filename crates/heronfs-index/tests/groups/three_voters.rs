@@ -1,0 +1,121 @@
+//! A group on three peers, in which two bad disks leave one peer to know of a membership change.
+
+use heronfs_index::MemoryStorage;
+use heronfs_proto::consensus::{GroupRequest, GroupResponse, MessageBody};
+use heronfs_proto::index::IndexError;
+
+use crate::cluster::{Cluster, milliseconds, seconds};
+
+/// Powers off the third voter `delay_ms` after a fourth peer starts, or before it for `None`, and
+/// tries to write. Then the third returns, the other two lose their disks and the fourth is off.
+fn check_write_survives_two_bad_disks(is_wiped: bool, delay_ms: Option<u64>) {
+    let mut cluster = Cluster::with_group(1, 3);
+    let voters = cluster.list_voters();
+    let backups = [0, 1].map(|rank| cluster.peers[voters[rank]].storage.copy_synced());
+    let new_peer = cluster.add_peer();
+    if let Some(delay_ms) = delay_ms {
+        assert!(cluster.run_until(seconds(10), |cluster| cluster.snapshot_page_count > 0));
+        cluster.run_for(milliseconds(delay_ms));
+    }
+    cluster.power_off(voters[2]);
+    cluster.run_for(seconds(10));
+    let is_acknowledged = cluster.write(voters[0], "a").is_ok();
+
+    cluster.power_off(new_peer);
+    for (peer, backup) in voters.iter().zip(backups) {
+        cluster.replace_disk(*peer, if is_wiped { MemoryStorage::default() } else { backup });
+    }
+    cluster.start(voters[2]);
+    cluster.run_for(seconds(30));
+    let result = cluster.read(voters[2], "a");
+    assert!(!is_acknowledged || result != Ok(false), "lost with delay_ms {delay_ms:?}");
+    cluster.start(new_peer);
+    cluster.wait_until_settled(4);
+    assert_eq!(cluster.read(voters[2], "a"), Ok(is_acknowledged), "delay_ms {delay_ms:?}");
+}
+
+#[test]
+fn two_wiped_voters_lose_no_write_after_the_third_missed_a_membership_change() {
+    check_write_survives_two_bad_disks(true, None);
+}
+
+#[test]
+fn two_restored_voters_lose_no_write_after_the_third_missed_a_membership_change() {
+    check_write_survives_two_bad_disks(false, None);
+}
+
+#[test]
+fn two_bad_disks_lose_no_write_after_the_third_voter_failed_at_each_step_of_a_change() {
+    (0..16).for_each(|step| check_write_survives_two_bad_disks(step % 2 == 0, Some(step / 2)));
+}
+
+#[test]
+fn voter_that_missed_the_joint_configuration_and_restarted_completes_the_change() {
+    let mut cluster = Cluster::with_group(2, 3);
+    let voters = cluster.list_voters();
+    let (third, mut configuration_count) = (voters[2], 0);
+    // The first configuration adds the learner, and the second is the joint one.
+    cluster.filter = Box::new(move |_, to, body| {
+        if let MessageBody::Raft(message) = body
+            && to == third
+        {
+            configuration_count += message.entries.iter().filter(|it| it.is_configuration).count();
+        }
+        to != third || configuration_count < 2
+    });
+    cluster.add_peer();
+    cluster.run_for(seconds(10));
+    assert_eq!(cluster.get_report(voters[0]).unwrap().configuration.outgoing_voters.len(), 3);
+    assert!(matches!(cluster.write(voters[0], "a"), Err(IndexError::Refused(_))));
+    cluster.heal();
+    cluster.start(third);
+    assert!(cluster.wait_until_settled(4) < seconds(5));
+    cluster.write(third, "b").unwrap();
+}
+
+#[test]
+fn unreachable_voter_is_replaced_only_by_a_forced_recovery() {
+    let mut cluster = Cluster::with_group(3, 3);
+    let voters = cluster.list_voters();
+    cluster.write(voters[0], "a").unwrap();
+    cluster.power_off(voters[2]);
+    cluster.run_for(seconds(10));
+    let force = GroupRequest::ForceRecovery(cluster.get_key());
+    assert_eq!(cluster.call_group(voters[0], force.clone()), GroupResponse::NotRequired);
+
+    let new_peer = cluster.add_peer();
+    cluster.run_for(seconds(10));
+    assert_eq!(cluster.read(voters[1], "a"), Ok(true));
+    let result = cluster.write(voters[0], "b");
+    assert!(matches!(&result, Err(IndexError::Refused(cause)) if cause.contains("--force")));
+    let redirect = GroupResponse::Redirect(cluster.peers[voters[0]].contact);
+    assert_eq!(cluster.call_group(voters[1], force.clone()), redirect);
+    let GroupResponse::Recovered { missing, .. } = cluster.call_group(voters[0], force) else {
+        panic!("the recovery was not forced");
+    };
+    assert_eq!(missing, [cluster.peers[voters[2]].contact]);
+    cluster.wait_until_settled(3);
+    cluster.write(new_peer, "c").unwrap();
+    assert_eq!(Vec::from_iter(cluster.list_names(new_peer)), ["a", "c"]);
+}
+
+#[test]
+fn backup_of_the_only_survivor_of_a_forced_recovery_does_not_restart_the_group() {
+    let mut cluster = Cluster::with_group(4, 3);
+    (1..3).for_each(|peer| cluster.power_off(peer));
+    cluster.run_for(seconds(10));
+    let response = cluster.call_group(0, GroupRequest::ForceRecovery(cluster.get_key()));
+    assert!(matches!(response, GroupResponse::Recovered { .. }));
+    let backup = cluster.peers[0].storage.copy_synced();
+    let new_peers = [cluster.add_peer(), cluster.add_peer()];
+    cluster.wait_until_settled(3);
+    cluster.write(0, "a").unwrap();
+
+    cluster.isolate(&new_peers);
+    cluster.replace_disk(0, backup);
+    cluster.run_for(seconds(30));
+    assert!(cluster.read(0, "a").is_err());
+    cluster.heal();
+    cluster.wait_until_settled(3);
+    assert_eq!(cluster.read(0, "a"), Ok(true));
+}
