@@ -36,6 +36,22 @@ def test_h5py_in_every_mode(directory):
     assert len(directory.list_version_sizes("scan.h5")) == 3
 
 
+def test_edits_of_a_large_file_reuse_its_blob(directory, s3, prefix):
+    frames = generate_array(100, 256, 256)
+    with h5py.File(directory / "scan.h5", "w") as file:
+        file.create_dataset("frames", data=frames, chunks=(1, 256, 256))
+    [first_blob_id] = directory.cluster.get_entry(f"{directory.remote_path}/scan.h5")["blobs"]
+    for index in range(3):
+        with h5py.File(directory / "scan.h5", "r+") as file:
+            file["frames"][index::9, 5] = frames[index::9, 5] = index
+    assert first_blob_id in directory.cluster.get_entry(f"{directory.remote_path}/scan.h5")["blobs"]
+    content = directory.read_remote("scan.h5")
+    assert s3.get_object(Bucket="data", Key=f"{prefix}/scan.h5")["Body"].read() == content
+    for source in directory / "scan.h5", io.BytesIO(content):
+        with h5py.File(source, "r") as file:
+            assert np.array_equal(file["frames"], frames)
+
+
 def test_numpy_maps_a_file_of_another_client(directory):
     array, buffer = generate_array(3000, 1000), io.BytesIO()
     np.save(buffer, array)

@@ -57,6 +57,13 @@ pub fn list_index_requests() -> Vec<IndexRequest> {
             content: build_content(1),
             attributes: attributes(),
         },
+        Mutation::Splice {
+            destination: file().into(),
+            base: VersionId(5),
+            content: Content::default(),
+            slices: vec![BlobSlice { blob_index: 0, offset: 1, length: 2 }],
+            attributes: attributes(),
+        },
         Mutation::Copy {
             source: file(),
             source_version: None,

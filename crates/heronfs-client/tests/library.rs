@@ -95,3 +95,29 @@ async fn dropped_content_is_abandoned_and_founding_is_not_repeated() {
     }
     assert_eq!(client.create_volume(&volume).await.unwrap_err().kind(), ErrorKind::Conflict);
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn splice_reuses_a_base_only_if_its_copies_are_confirmed() {
+    let cluster = EmbeddedCluster::start().await;
+    let (client, path) = (cluster.create_client(), parse_path("/data/file"));
+    let mut content: Vec<u8> = (0..900_000).map(|_| rand::random()).collect();
+    let mut base = client.put(&path, &content[..], WriteOptions::default()).await.unwrap();
+    let unchanged_ranges = [0..70_000, 70_004..900_000];
+    let splice = client.prepare_splice(&base, &unchanged_ranges, 900_002).await.unwrap();
+    assert_eq!(splice.upload_ranges, [70_000..70_004, 900_000..900_002]);
+    let mut upload = client.start_upload(&path.volume, 0);
+    upload.write(b"abcdef").await.unwrap();
+    let mut stored = upload.finish().await.unwrap();
+    stored.set_splice(splice);
+    let entry = client.commit(&path, stored, WriteOptions::default()).await.unwrap();
+    assert_eq!((entry.blobs[0], entry.blobs[1].length, entry.blake3), (base.blobs[0], 6, None));
+    content[70_000..70_004].copy_from_slice(b"abcd");
+    content.extend(b"ef");
+    for source in ["holders", "cache"] {
+        assert!(read_file(&client, &path).await == content, "from the {source}");
+    }
+
+    base.blobs[0].blob_id.sequence += 1000;
+    let client = client.with_timeout(Duration::from_millis(500));
+    assert!(client.prepare_splice(&base, &unchanged_ranges, 900_000).await.is_none());
+}

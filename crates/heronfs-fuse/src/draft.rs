@@ -3,14 +3,13 @@
 //! Every write goes to the spool. While the writes are sequential from offset 0 they are also
 //! uploaded at once, so the commit has only the tail left to send. A write into the uploaded part
 //! discards that upload, and the commit then sends the whole file. A sequential file that outgrows
-//! the spool continues without it.
+//! the spool continues without it. The commit of an edit reuses the unchanged bytes of the base.
 
 use std::sync::{Arc, Mutex};
 
 use fuser::Errno;
 use heronfs_client::{
-    Attributes, Client, Condition, Entry, File, Name, StoredContent, Upload, VersionId,
-    WriteOptions,
+    Attributes, Client, Condition, Entry, File, Name, Splice, StoredContent, Upload, WriteOptions,
 };
 use heronfs_proto::MAX_CHUNKS_PER_BLOB;
 use heronfs_proto::index::UnixTime;
@@ -40,7 +39,7 @@ pub(crate) struct Draft {
 
 /// The committed version that supplies the bytes that were not written.
 struct Base {
-    version: VersionId,
+    entry: Entry,
     /// The length of the prefix that no truncation has removed.
     length: u64,
     file: Option<File>,
@@ -119,9 +118,9 @@ fn describe_origin(origin: Origin<'_>) -> (DraftStatus, Option<Base>, Condition)
             None,
             condition,
         ),
-        Origin::Version(&Entry { version, size: length, mode, modified, .. }) => (
+        Origin::Version(entry @ &Entry { version, size: length, mode, modified, .. }) => (
             DraftStatus { length, mode, modified, is_dirty: false },
-            Some(Base { version, length, file: None }),
+            Some(Base { entry: entry.clone(), length, file: None }),
             Condition::Version(version),
         ),
     }
@@ -173,17 +172,30 @@ impl DraftGuard<'_> {
     pub(crate) async fn store_content(&mut self) -> Result<(StoredContent, WriteOptions)> {
         let DraftStatus { length, mode, modified, .. } = self.get_status();
         let content = &mut *self.content;
-        let start_upload = || content.client.start_upload(&content.volume, length);
+        let splice = content.prepare_splice(length).await;
+        let remainder = content.uploaded_length..length;
+        let ranges = match &splice {
+            Some(splice) => &splice.upload_ranges[..],
+            None => std::slice::from_ref(&remainder),
+        };
+        let expected_bytes = ranges.iter().map(|range| range.end - range.start).sum();
+        let start_upload = || content.client.start_upload(&content.volume, expected_bytes);
         let mut upload = content.upload.take().unwrap_or_else(start_upload);
-        for offset in (content.uploaded_length..length).step_by(COMMIT_PIECE_BYTES) {
-            let piece_length = (length - offset).min(COMMIT_PIECE_BYTES as u64) as usize;
-            let piece = content.read_at(offset, piece_length).await?;
-            upload.write(&piece).await.map_err(translate_error)?;
+        for range in ranges {
+            for offset in range.clone().step_by(COMMIT_PIECE_BYTES) {
+                let piece_length = (range.end - offset).min(COMMIT_PIECE_BYTES as u64) as usize;
+                let piece = content.read_at(offset, piece_length).await?;
+                upload.write(&piece).await.map_err(translate_error)?;
+            }
         }
         let attributes = Attributes { mode: Some(mode), modified: Some(modified), metadata: None };
         let options =
             WriteOptions { condition: content.condition, create_parents: false, attributes };
-        Ok((upload.finish().await.map_err(translate_error)?, options))
+        let mut stored = upload.finish().await.map_err(translate_error)?;
+        if let Some(splice) = splice {
+            stored.set_splice(splice);
+        }
+        Ok((stored, options))
     }
 
     /// Continues from `entry`, the version that this draft has just become.
@@ -222,11 +234,17 @@ impl Content {
         let Some(base) = &mut self.base else { return Ok(None) };
         let file = match base.file.take() {
             Some(file) => file,
-            None => open_version(&self.client, &self.volume, base.version).await?,
+            None => open_version(&self.client, &self.volume, base.entry.version).await?,
         };
         let file = base.file.insert(file);
         file.check_current().await.map_err(translate_error)?;
         Ok(Some((file, base.length)))
+    }
+
+    async fn prepare_splice(&self, length: u64) -> Option<Splice> {
+        let base = self.base.as_ref()?;
+        let unchanged_ranges = self.spool.list_gaps(0..base.length);
+        self.client.prepare_splice(&base.entry, &unchanged_ranges, length).await
     }
 
     fn get_base_length(&self) -> u64 {

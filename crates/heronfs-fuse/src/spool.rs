@@ -75,7 +75,12 @@ impl Spool {
                 )?;
             }
         }
-        Ok(self.ranges.gaps(&range).collect())
+        Ok(self.list_gaps(range))
+    }
+
+    /// Returns the parts of `range` that are not stored.
+    pub(crate) fn list_gaps(&self, range: Range<u64>) -> Vec<Range<u64>> {
+        self.ranges.gaps(&range).collect()
     }
 
     /// Discards every byte at or after `length`.

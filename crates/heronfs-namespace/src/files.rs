@@ -18,7 +18,7 @@ use crate::validation::validate_attributes;
 /// Builds an empty entry with the default attributes.
 pub(crate) fn build_entry(version: VersionId, kind: EntryKind, now: UnixTime) -> Entry {
     let (mode, size) = match &kind {
-        EntryKind::File => (0o644, 0),
+        EntryKind::File | EntryKind::SplicedFile { .. } => (0o644, 0),
         EntryKind::Directory => (0o755, 0),
         EntryKind::Symlink { target } => (0o777, target.len() as u64),
     };

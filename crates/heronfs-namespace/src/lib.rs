@@ -19,6 +19,7 @@ mod requests;
 mod retention;
 mod root;
 mod snapshot;
+mod splice;
 mod state;
 mod tree;
 mod validation;

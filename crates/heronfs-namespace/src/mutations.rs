@@ -43,6 +43,10 @@ impl WritableState<'_> {
             Mutation::Commit { destination, content, attributes } => {
                 self.commit_file(owner, destination, content, attributes).map(Outcome::Entry)
             }
+            Mutation::Splice { destination, base, content, slices, attributes } => {
+                let entry = self.splice_file(owner, *base, content, slices)?;
+                self.install_version(destination, entry, attributes).map(Outcome::Entry)
+            }
             Mutation::CreateDirectory { destination, attributes } => {
                 self.create_directory(destination, attributes).map(Outcome::Entry)
             }

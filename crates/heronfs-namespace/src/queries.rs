@@ -1,10 +1,11 @@
 //! Dispatch of queries, and the opening of a version.
 
+use std::collections::BTreeMap;
 use std::ops::Range;
 
 use heronfs_proto::index::{
-    EntryKind, IndexError, MAX_HASH_COUNT, MAX_PAGE_LENGTH, Opened, Query, Reply, VersionId,
-    VersionStatus,
+    EntryKind, IndexError, Layout, MAX_HASH_COUNT, MAX_PAGE_LENGTH, Opened, Query, Reply,
+    VersionId, VersionStatus,
 };
 use heronfs_proto::path::VolumePath;
 use heronfs_proto::{Capability, Identity};
@@ -87,23 +88,26 @@ impl<T: Table> State<T> {
     ) -> Result<Opened> {
         let node = self.resolve_version(path, version)?;
         match node.entry.kind {
-            EntryKind::File => {}
+            EntryKind::File | EntryKind::SplicedFile { .. } => {}
             EntryKind::Directory => return Err(self.refuse(IndexError::IsADirectory, path)),
             EntryKind::Symlink { .. } => return Err(self.refuse(IndexError::IsASymlink, path)),
         }
         let chunk_size = self.get_volume()?.chunk_size;
+        let mut chunk_ranges = BTreeMap::<usize, Range<u32>>::new();
+        for (_, slice) in Layout::from_entry(&node.entry).iter_slices(range.clone()) {
+            let start = (slice.offset / chunk_size.bytes()) as u32;
+            let end = chunk_size.count_chunks(slice.offset + slice.length);
+            let chunks = chunk_ranges.entry(slice.blob_index).or_insert(start..end);
+            *chunks = chunks.start.min(start)..chunks.end.max(end);
+        }
         let mut chunk_hashes = Vec::new();
         let mut remaining_count = MAX_HASH_COUNT as u32;
-        let mut blob_offset = 0;
-        for blob in &node.entry.blobs {
-            let start = range.start.saturating_sub(blob_offset);
-            let end = range.end.saturating_sub(blob_offset).min(blob.length);
-            blob_offset += blob.length;
-            if start < end && remaining_count > 0 {
-                let first_index = (start / chunk_size.bytes()) as u32;
-                let end_index = chunk_size.count_chunks(end).min(first_index + remaining_count);
-                chunk_hashes.push(self.read_chunk_hashes(blob.blob_id, first_index..end_index)?);
-                remaining_count -= end_index - first_index;
+        for (blob_index, Range { start, end }) in chunk_ranges {
+            let count = (end - start).min(remaining_count);
+            if count > 0 {
+                let blob_id = node.entry.blobs[blob_index].blob_id;
+                chunk_hashes.push(self.read_chunk_hashes(blob_id, start..start + count)?);
+                remaining_count -= count;
             }
         }
         let status = get_version_status(&node);

@@ -6,6 +6,7 @@ mod error;
 mod limits;
 mod mutation;
 mod query;
+mod slice;
 
 pub use entry::*;
 pub use error::*;
@@ -13,6 +14,7 @@ pub use limits::*;
 pub use mutation::*;
 pub use query::*;
 use serde::{Deserialize, Serialize};
+pub use slice::*;
 
 use crate::{Access, BlobId, Capability, CapabilityTerms, Hash};
 

@@ -4,7 +4,7 @@ use std::ops::Range;
 
 use futures::{StreamExt, stream};
 use heronfs_client::{Client, File, OpenOptions};
-use heronfs_proto::index::Entry;
+use heronfs_proto::index::{Entry, Layout};
 use hyper::HeaderMap;
 use hyper::header::{ACCEPT_RANGES, HeaderValue};
 use s3s::dto::{
@@ -50,7 +50,7 @@ impl Selection {
                 .as_ref()
                 .map(|range| format!("bytes {}-{}/{}", range.start, range.end - 1, entry.size)),
             range: range.unwrap_or(0..entry.size),
-            part_count: part_number.map(|_| entry.blobs.len().max(1) as i32),
+            part_count: part_number.map(|_| list_parts(entry).len().max(1) as i32),
         })
     }
 
@@ -59,15 +59,15 @@ impl Selection {
     }
 }
 
+fn list_parts(entry: &Entry) -> Vec<Range<u64>> {
+    let layout = Layout::from_entry(entry);
+    layout.iter_slices(0..entry.size).map(|(offset, slice)| offset..offset + slice.length).collect()
+}
+
 fn find_part_range(entry: &Entry, part_number: i32) -> S3Result<Range<u64>> {
-    let mut offset = 0;
-    for (blob, number) in entry.blobs.iter().zip(1..) {
-        if number == part_number {
-            return Ok(offset..offset + blob.length);
-        }
-        offset += blob.length;
-    }
-    Err(s3_error!(InvalidRange, "the object has no part {part_number}"))
+    let part = list_parts(entry).into_iter().zip(1..).find(|&(_, number)| number == part_number);
+    part.map(|(range, _)| range)
+        .ok_or_else(|| s3_error!(InvalidRange, "the object has no part {part_number}"))
 }
 
 fn build_response_headers(entry: &Entry) -> HeaderMap {

@@ -81,7 +81,7 @@ pub fn format_time(time: UnixTime) -> String {
 /// Returns the name of the type of `entry`.
 pub fn get_type_name(entry: &Entry) -> &'static str {
     match entry.kind {
-        EntryKind::File => "file",
+        EntryKind::File | EntryKind::SplicedFile { .. } => "file",
         EntryKind::Directory => "directory",
         EntryKind::Symlink { .. } => "symlink",
     }
@@ -99,7 +99,7 @@ pub fn describe_entry(path: &RemotePath, entry: &Entry) -> Value {
         "created": format_time(entry.created),
     });
     match &entry.kind {
-        EntryKind::File => {
+        EntryKind::File | EntryKind::SplicedFile { .. } => {
             record["blobs"] = entry.blobs.iter().map(|blob| blob.blob_id.to_string()).collect();
             record["blake3"] = entry.blake3.map(|hash| hash.to_string()).into();
         }

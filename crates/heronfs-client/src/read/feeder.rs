@@ -17,6 +17,8 @@ const BLOCK_LENGTH: u64 = BLOCK_BYTES as u64;
 /// A stream has at most this many unfinished extents, which bounds the lookups and connections
 /// for a file of many small blobs or segments.
 const MAX_PUSHED_EXTENTS: usize = 16;
+/// The limit for a spliced file of few blobs, whose extents are short and share their holders.
+const MAX_PUSHED_SLICES: usize = 64;
 /// A repeated lookup merges the answers of this many peers.
 const RETRY_ANSWER_COUNT: usize = 3;
 
@@ -68,8 +70,10 @@ impl Feeder {
 
     /// Lets the exchange fetch `read_ahead_count` blocks beyond those consumed.
     pub async fn feed_extents(&mut self, read_ahead_count: u64) -> Result<()> {
+        let has_few_blobs = self.version.entry.blobs.len() <= MAX_PUSHED_EXTENTS;
+        let max_extent_count = if has_few_blobs { MAX_PUSHED_SLICES } else { MAX_PUSHED_EXTENTS };
         while !self.unpushed.is_empty()
-            && self.pushed.len() < MAX_PUSHED_EXTENTS
+            && self.pushed.len() < max_extent_count
             && self.pushed_block_count < self.consumed_block_count + read_ahead_count
         {
             self.push_next_extent().await?;
@@ -94,18 +98,16 @@ impl Feeder {
     }
 
     async fn push_next_extent(&mut self) -> Result<()> {
-        let PinnedVersion { client, entry, blob_offsets, .. } = &*self.version;
+        let PinnedVersion { client, entry, layout, .. } = &*self.version;
         let chunk_size = client.parameters().chunk_size;
         let segment_bytes = chunk_size.bytes() * u64::from(CHUNKS_PER_SEGMENT);
-        let blob_index = blob_offsets.partition_point(|&offset| offset <= self.unpushed.start) - 1;
-        let (BlobExtent { blob_id, length: blob_length }, blob_offset) =
-            (entry.blobs[blob_index], blob_offsets[blob_index]);
+        let (_, slice) =
+            layout.iter_slices(self.unpushed.clone()).next().expect("the range is in the file");
+        let BlobExtent { blob_id, length: blob_length } = entry.blobs[slice.blob_index];
 
-        let start = self.unpushed.start - blob_offset;
+        let start = slice.offset;
         let segment_index = start / segment_bytes;
-        let end = (self.unpushed.end - blob_offset)
-            .min(blob_length)
-            .min((segment_index + 1) * segment_bytes);
+        let end = (start + slice.length).min((segment_index + 1) * segment_bytes);
         let chunks = (start / chunk_size.bytes()) as u32..chunk_size.count_chunks(end);
         let blocks = (start / BLOCK_LENGTH) as u32..end.div_ceil(BLOCK_LENGTH) as u32;
         let chunk_hashes = self.version.get_chunk_hashes(blob_id, chunks).await?;

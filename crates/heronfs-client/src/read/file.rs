@@ -6,7 +6,7 @@ use std::sync::{Arc, Mutex, MutexGuard};
 
 use bytes::{Buf, Bytes};
 use heronfs_proto::index::{
-    ChunkHashes, Entry, MAX_HASH_COUNT, Opened, Query, Reply, VersionStatus,
+    ChunkHashes, Entry, Layout, MAX_HASH_COUNT, Opened, Query, Reply, VersionStatus,
 };
 use heronfs_proto::path::RemotePath;
 use heronfs_proto::{BLOCK_BYTES, BlobId, BootTime, Capability, Hash};
@@ -30,8 +30,7 @@ pub(super) struct PinnedVersion {
     pub client: Client,
     pub path: RemotePath,
     pub entry: Entry,
-    /// The offset in the file of each blob.
-    pub blob_offsets: Vec<u64>,
+    pub layout: Layout,
     state: Mutex<VersionState>,
     /// Held during a renewal, so that concurrent reads send one.
     renewal: Arc<tokio::sync::Mutex<()>>,
@@ -65,11 +64,9 @@ impl File {
                 .collect(),
             fetched_page_count: 0,
         };
-        let blob_offsets = (entry.blobs.iter())
-            .scan(0, |offset, blob| Some(std::mem::replace(offset, *offset + blob.length)))
-            .collect();
+        let layout = Layout::from_entry(&entry);
         let (state, renewal) = (Mutex::new(state), Arc::default());
-        let version = PinnedVersion { client, path, entry, blob_offsets, state, renewal };
+        let version = PinnedVersion { client, path, entry, layout, state, renewal };
         Self { version: Arc::new(version), read_ahead: Arc::default() }
     }
 
@@ -198,21 +195,19 @@ impl PinnedVersion {
         Ok(())
     }
 
-    /// Returns the bytes of `range` if it is within one blob and the cache has all its blocks.
+    /// Returns the bytes of `range` if the cache has all its blocks.
     fn get_cached_pieces(&self, range: Range<u64>) -> Option<Vec<Bytes>> {
         const BLOCK_LENGTH: u64 = BLOCK_BYTES as u64;
-        let blob_index =
-            self.blob_offsets.partition_point(|&offset| offset <= range.start).checked_sub(1)?;
-        let (blob, blob_offset) = (self.entry.blobs[blob_index], self.blob_offsets[blob_index]);
-        let (start, end) =
-            (range.start - blob_offset, range.end.min(self.entry.size) - blob_offset);
-        if start >= end || end > blob.length {
-            return None;
+        let mut pieces = Vec::new();
+        for (_, slice) in self.layout.iter_slices(range) {
+            let (start, end) = (slice.offset, slice.offset + slice.length);
+            let indexes = (start / BLOCK_LENGTH) as u32..end.div_ceil(BLOCK_LENGTH) as u32;
+            let blob_id = self.entry.blobs[slice.blob_index].blob_id;
+            let mut blocks = self.client.exchange().get_cached_blocks(blob_id, indexes)?;
+            blocks.last_mut()?.truncate(((end - 1) % BLOCK_LENGTH + 1) as usize);
+            blocks.first_mut()?.advance((start % BLOCK_LENGTH) as usize);
+            pieces.append(&mut blocks);
         }
-        let blocks = (start / BLOCK_LENGTH) as u32..end.div_ceil(BLOCK_LENGTH) as u32;
-        let mut pieces = self.client.exchange().get_cached_blocks(blob.blob_id, blocks)?;
-        pieces.last_mut()?.truncate(((end - 1) % BLOCK_LENGTH + 1) as usize);
-        pieces.first_mut()?.advance((start % BLOCK_LENGTH) as usize);
         Some(pieces)
     }
 

@@ -30,7 +30,7 @@ pub struct SegmentCopies {
 
 /// Asks holders directly until [`MIN_COPIES`] distinct peers have confirmed each chunk.
 #[derive(Debug)]
-pub(super) struct CopyCheck {
+pub(crate) struct CopyCheck {
     router: Router,
     calls: CallSet<Result<()>>,
     segments: BTreeMap<SegmentId, SegmentCopies>,
@@ -44,7 +44,7 @@ pub(super) struct CopyCheck {
 }
 
 impl CopyCheck {
-    pub(super) fn new(
+    pub(crate) fn new(
         now: BootTime,
         router: &Router,
         segments: BTreeMap<SegmentId, SegmentCopies>,

@@ -10,5 +10,6 @@ mod copy_check;
 mod mutate_call;
 
 pub use blob_upload::{Allocation, BlobUpload, ChunkTransfer, StoredBlob};
+pub(crate) use copy_check::CopyCheck;
 pub use copy_check::SegmentCopies;
 pub use mutate_call::{MutateCall, MutationResults};

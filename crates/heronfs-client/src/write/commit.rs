@@ -11,6 +11,7 @@ use heronfs_proto::index::{
 use heronfs_proto::path::{Name, RemotePath};
 use tokio::io::AsyncRead;
 
+use super::Splice;
 use super::allocation::PendingBlob;
 use crate::error::expect_reply;
 use crate::sequence::StoredBlob;
@@ -24,15 +25,21 @@ pub struct StoredContent {
     blake3: Hash,
     /// An empty file has no blob.
     blob: Option<(StoredBlob, PendingBlob)>,
+    splice: Option<Splice>,
 }
 
 impl StoredContent {
     pub(super) fn new(blob: StoredBlob, blake3: Hash, pending_blob: PendingBlob) -> Self {
-        Self { etag: None, blake3, blob: Some((blob, pending_blob)) }
+        Self { etag: None, blake3, blob: Some((blob, pending_blob)), splice: None }
     }
 
     pub(super) fn new_empty() -> Self {
-        Self { etag: None, blake3: hash_content(&[]), blob: None }
+        Self { etag: None, blake3: hash_content(&[]), blob: None, splice: None }
+    }
+
+    /// Makes the commit combine this content with the bytes that `splice` reuses.
+    pub fn set_splice(&mut self, splice: Splice) {
+        self.splice = Some(splice);
     }
 
     /// Returns the length in bytes.
@@ -52,11 +59,17 @@ impl StoredContent {
 
     /// Returns the mutation that commits this content as a version of `path`.
     pub(super) fn build_commit(&self, path: &RemotePath, options: WriteOptions) -> Mutation {
-        let destination = options.build_destination(path);
-        Mutation::Commit {
-            destination,
-            content: self.build_content(),
-            attributes: options.attributes,
+        let (destination, attributes) = (options.build_destination(path), options.attributes);
+        let content = self.build_content();
+        match &self.splice {
+            None => Mutation::Commit { destination, content, attributes },
+            Some(Splice { base, slices, .. }) => Mutation::Splice {
+                destination,
+                base: *base,
+                content: Content { blake3: None, ..content },
+                slices: slices.clone(),
+                attributes,
+            },
         }
     }
 }
@@ -146,6 +159,13 @@ impl Client {
         let mut copies = BTreeMap::new();
         for (blob, _) in contents.iter_mut().filter_map(|content| content.blob.as_mut()) {
             copies.append(&mut blob.copies);
+        }
+        for splice in contents.iter_mut().filter_map(|content| content.splice.as_mut()) {
+            for (segment_id, mut reused) in std::mem::take(&mut splice.copies) {
+                let segment = copies.entry(segment_id).or_default();
+                segment.chunks |= reused.chunks;
+                segment.holders.append(&mut reused.holders);
+            }
         }
         let results = match self.run_mutations(volume.into(), mutations, copies).await {
             Ok(results) => results,

@@ -4,6 +4,8 @@ mod allocation;
 mod batch;
 mod chunk;
 mod commit;
+mod splice;
+mod splice_plan;
 mod upload;
 mod upload_task;
 
@@ -13,6 +15,7 @@ pub use batch::{PutItem, PutSource};
 pub use commit::StoredContent;
 use heronfs_net::Network;
 use heronfs_transfer::{UPLOAD_WINDOW_BYTES, Uploader};
+pub use splice::Splice;
 use tokio::sync::Semaphore;
 pub use upload::Upload;
 

@@ -20,7 +20,7 @@ const PREFERRED_IO_BYTES: u32 = 128 << 10;
 
 pub(super) fn get_file_type(entry: &Entry) -> FileType {
     match entry.kind {
-        EntryKind::File => FileType::RegularFile,
+        EntryKind::File | EntryKind::SplicedFile { .. } => FileType::RegularFile,
         EntryKind::Directory => FileType::Directory,
         EntryKind::Symlink { .. } => FileType::Symlink,
     }

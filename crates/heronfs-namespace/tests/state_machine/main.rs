@@ -5,5 +5,6 @@ mod blobs;
 mod fixture;
 mod model;
 mod requests;
+mod splice;
 mod storage;
 mod tree;

@@ -8,6 +8,7 @@ use std::time::{Duration, SystemTime, UNIX_EPOCH};
 
 use serde::{Deserialize, Serialize};
 
+use super::BlobSlice;
 use crate::{BlobId, Hash};
 
 /// Wall-clock time in nanoseconds since 1970. No safety property depends on it.
@@ -68,7 +69,7 @@ impl FromStr for VersionId {
 /// The type of an [`Entry`].
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum EntryKind {
-    /// A regular file.
+    /// A regular file that is the concatenation of its blobs.
     File,
     /// A directory.
     Directory,
@@ -76,6 +77,11 @@ pub enum EntryKind {
     Symlink {
         /// The link's text.
         target: String,
+    },
+    /// A regular file that reuses parts of the blobs of an earlier version.
+    SplicedFile {
+        /// Their concatenation is the file.
+        slices: Vec<BlobSlice>,
     },
 }
 
@@ -103,9 +109,9 @@ pub struct Entry {
     pub modified: UnixTime,
     /// The time at which the version was committed.
     pub created: UnixTime,
-    /// The blobs whose concatenation is the file. An empty file has none.
+    /// The blobs that the file uses, each once; see [`super::Layout`]. An empty file has none.
     pub blobs: Vec<BlobExtent>,
-    /// The BLAKE3 hash of the file. A multipart upload has none.
+    /// The BLAKE3 hash of the file. A multipart upload or a spliced file has none.
     pub blake3: Option<Hash>,
     /// The ETag, without quotes, if the writer set one.
     pub etag: Option<String>,
@@ -123,7 +129,7 @@ impl Entry {
 
     /// Returns whether this is a regular file.
     pub fn is_file(&self) -> bool {
-        self.kind == EntryKind::File
+        matches!(self.kind, EntryKind::File | EntryKind::SplicedFile { .. })
     }
 }
 

@@ -14,6 +14,8 @@ pub const MAX_PAGE_LENGTH: usize = 1000;
 pub const MAX_PAGE_BYTES: usize = 256 << 10;
 /// The largest number of blobs in one version, and the largest part number.
 pub const MAX_BLOBS_PER_VERSION: usize = 10_000;
+/// The largest number of slices in a spliced file.
+pub const MAX_SLICES_PER_VERSION: usize = 8192;
 /// The largest total length of the keys and values of an entry's metadata.
 pub const MAX_METADATA_BYTES: usize = 8 << 10;
 /// The longest ETag.

@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 
-use super::{Attributes, ChunkHashes, Entry, VersionId, VolumeRecord};
+use super::{Attributes, BlobSlice, ChunkHashes, Entry, VersionId, VolumeRecord};
 use crate::path::{Name, VolumePath};
 use crate::{Access, Contact, Hash, VolumeId};
 
@@ -142,6 +142,16 @@ pub enum Mutation {
     MarkVolumeFounded { name: Name },
     /// Root group: revokes every credential named `name`, for good. Administrators only.
     Revoke { name: String },
+
+    /// Like `Commit`, for a version that consists of `slices`. They number the blobs of the current
+    /// or retained version `base`, and then those of `content`.
+    Splice {
+        destination: Destination,
+        base: VersionId,
+        content: Content,
+        slices: Vec<BlobSlice>,
+        attributes: Attributes,
+    },
 }
 
 /// The successful result of a [`Mutation`].

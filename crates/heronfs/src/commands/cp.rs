@@ -76,10 +76,10 @@ async fn copy_entry(
     match &entry.kind {
         EntryKind::Directory => client.create_directory(to, options).await,
         EntryKind::Symlink { target } => client.create_symlink(to, target.clone(), options).await,
-        EntryKind::File if from.volume == to.volume => {
+        EntryKind::File | EntryKind::SplicedFile { .. } if from.volume == to.volume => {
             client.copy(from, version, to, options).await
         }
-        EntryKind::File => {
+        EntryKind::File | EntryKind::SplicedFile { .. } => {
             let mut stream =
                 client.read(from, OpenOptions { version, ..OpenOptions::default() }).await?;
             let mut upload = client.start_upload(&to.volume, entry.size);

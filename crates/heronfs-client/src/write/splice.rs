@@ -1,0 +1,75 @@
+//! The preparation of a version that reuses the unchanged bytes of its base.
+
+use std::collections::BTreeMap;
+use std::ops::Range;
+use std::time::Duration;
+
+use futures::{StreamExt, stream};
+use heronfs_proto::control::{Answer, Subject};
+use heronfs_proto::index::{BlobSlice, Entry, Layout, VersionId};
+use heronfs_proto::{BootTime, ChunkId, SegmentId};
+
+use super::splice_plan::SplicePlan;
+use crate::sequence::{CopyCheck, SegmentCopies};
+use crate::{Client, Result};
+
+/// Chunks whose copies are not confirmed within this time are uploaded again.
+const CONFIRMATION_TIMEOUT: Duration = Duration::from_secs(3);
+const MAX_CONCURRENT_LOOKUPS: usize = 32;
+
+/// An edit of a file. Upload [`Self::upload_ranges`] in order, and pass the splice to
+/// [`super::StoredContent::set_splice`] before the commit.
+pub struct Splice {
+    /// The ranges of the new file that are not reused.
+    pub upload_ranges: Vec<Range<u64>>,
+    pub(super) base: VersionId,
+    pub(super) slices: Vec<BlobSlice>,
+    /// The commit confirms the reused chunks as it does the uploaded ones.
+    pub(super) copies: BTreeMap<SegmentId, SegmentCopies>,
+}
+
+impl Client {
+    /// Prepares a file of `length` bytes that equals `base` in the sorted `unchanged_ranges`.
+    ///
+    /// Returns `None` if the whole file must be uploaded: nothing is worth reusing, or a reused
+    /// chunk is on fewer than 3 live peers.
+    pub async fn prepare_splice(
+        &self,
+        base: &Entry,
+        unchanged_ranges: &[Range<u64>],
+        length: u64,
+    ) -> Option<Splice> {
+        let SplicePlan { slices, upload_ranges } =
+            SplicePlan::new((&base.blobs, &Layout::from_entry(base)), unchanged_ranges, length)?;
+        let chunk_size = self.parameters().chunk_size;
+        let mut copies = BTreeMap::<SegmentId, SegmentCopies>::new();
+        for slice in &slices {
+            let Some(blob) = base.blobs.get(slice.blob_index) else { continue };
+            let first_index = (slice.offset / chunk_size.bytes()) as u32;
+            for index in first_index..chunk_size.count_chunks(slice.offset + slice.length) {
+                let chunk_id = ChunkId { blob_id: blob.blob_id, index };
+                copies.entry(chunk_id.segment_id()).or_default().chunks |= chunk_id.bit();
+            }
+        }
+        let client = self.with_timeout(self.timeout().min(CONFIRMATION_TIMEOUT));
+        let result = client.confirm_holders(&mut copies).await;
+        result.inspect_err(|error| tracing::info!(%error, "the base is not reused")).ok()?;
+        Some(Splice { upload_ranges, base: base.version, slices, copies })
+    }
+
+    /// Finds the holders of `copies`, and checks that enough of them are live.
+    async fn confirm_holders(&self, copies: &mut BTreeMap<SegmentId, SegmentCopies>) -> Result<()> {
+        let lookups = stream::iter(Vec::from_iter(copies.keys().copied()))
+            .map(async |segment_id| (segment_id, self.look_up(Subject::Holders(segment_id)).await));
+        let mut lookups = lookups.buffer_unordered(MAX_CONCURRENT_LOOKUPS);
+        while let Some((segment_id, answer)) = lookups.next().await {
+            if let Answer::Holders(holders) = answer? {
+                let contacts = holders.iter().map(|holder| holder.contact);
+                copies.entry(segment_id).or_default().holders.extend(contacts);
+            }
+        }
+        let now = BootTime::now();
+        let check = CopyCheck::new(now, self.router(), copies.clone(), now + self.timeout());
+        self.create_call_driver().run_procedure(check).await
+    }
+}
