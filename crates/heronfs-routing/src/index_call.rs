@@ -73,7 +73,7 @@ pub struct IndexCall {
     /// The calls to voters, without those that are known not to have been sent.
     delivery_count: usize,
     last_error: Option<String>,
-    /// The leader's latest reason for a refusal, which says more than the failure of another voter.
+    /// The latest reason that a voter gave, which says more than a failed connection to another.
     last_refusal: Option<String>,
     hedge_delay: Duration,
     hedge_at: BootTime,
@@ -350,7 +350,9 @@ impl Procedure for IndexCall {
         };
         let cause = match result {
             Ok(Response::Index(response)) => match response.result {
-                Err(error @ IndexError::Unavailable(_)) => error.to_string(),
+                Err(error @ IndexError::Unavailable(_)) => {
+                    self.last_refusal.insert(error.to_string()).clone()
+                }
                 Err(error @ (IndexError::NotVoter | IndexError::Refused(_))) => {
                     self.delivery_count -= 1;
                     if error != IndexError::NotVoter {
