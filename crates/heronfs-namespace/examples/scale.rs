@@ -11,7 +11,7 @@ use heronfs_proto::{ChunkSize, Hash, Identity, PeerId, RingKey, Role, VolumeId};
 use redb::{Database, Durability, ReadableDatabase};
 
 const BATCH_LENGTH: u32 = 250;
-const CACHE_BYTES: usize = 4 << 20;
+const CACHE_BYTES: usize = 1 << 20;
 
 type Result<T> = std::result::Result<T, Box<dyn Error>>;
 
@@ -102,7 +102,7 @@ fn main() -> Result<()> {
     transaction.commit()?;
 
     let mut previous_count = 0;
-    for file_count in [10_000, 100_000, 1_000_000] {
+    for file_count in [1000, 100_000, 1_000_000] {
         let start = Instant::now();
         for _ in 0..(file_count - previous_count) / BATCH_LENGTH {
             volume.add_files()?;
@@ -113,7 +113,8 @@ fn main() -> Result<()> {
             Ok(Query::Open { path: build_file_path(index * 97)?, version: None, range: 0..1 })
         })?;
         let page_time = volume.time_queries(|index| {
-            let (name_prefix, start_after) = (String::new(), format!("{:02x}", index * 2));
+            let (name_prefix, start_after) =
+                (String::new(), format!("{:02x}", if file_count > 1000 { index * 2 } else { 0 }));
             Ok(Query::List {
                 directory: "run".parse()?,
                 name_prefix,

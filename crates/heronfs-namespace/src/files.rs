@@ -10,9 +10,9 @@ use heronfs_proto::index::{
 use heronfs_proto::path::{MAX_PATH_BYTES, VolumePath};
 
 use crate::error::{Result, check_argument, check_limit};
-use crate::keys;
 use crate::records::Node;
 use crate::state::WritableState;
+use crate::tree::Location;
 use crate::validation::validate_attributes;
 
 /// Builds an empty entry with the default attributes.
@@ -129,9 +129,9 @@ impl WritableState<'_> {
         attributes: &Attributes,
     ) -> Result<Entry> {
         match self.prepare_destination(destination)? {
-            (_, Some(mut node)) if node.entry.is_directory() => {
+            (location, Some(mut node)) if node.entry.is_directory() => {
                 node.entry.is_implicit = false;
-                self.update_node(node, attributes)
+                self.update_node(&location, node, attributes)
             }
             (location, Some(_)) => Err(self.refuse(IndexError::AlreadyExists, &location.path)),
             (location, None) => {
@@ -149,14 +149,19 @@ impl WritableState<'_> {
         condition: Condition,
         attributes: &Attributes,
     ) -> Result<Entry> {
-        let (_, node) = self.resolve_path(path)?;
+        let (location, node) = self.resolve_path(path)?;
         self.check_condition(path, Some(&node), condition)?;
-        self.update_node(node, attributes)
+        self.update_node(&location, node, attributes)
     }
 
-    fn update_node(&mut self, node: Node, attributes: &Attributes) -> Result<Entry> {
+    fn update_node(
+        &mut self,
+        location: &Location,
+        node: Node,
+        attributes: &Attributes,
+    ) -> Result<Entry> {
         let node = Node { entry: apply_attributes(node.entry, attributes)?, ..node };
-        self.put(keys::node(node.entry.version), &node)?;
+        self.replace_node(location, &node)?;
         Ok(node.entry)
     }
 

@@ -6,6 +6,7 @@ use heronfs_proto::index::{IndexError, MultipartId, Reply, VersionId, VolumeReco
 use heronfs_proto::path::VolumePath;
 use heronfs_proto::{Access, BlobId, Hash, PeerId};
 
+use crate::children::Child;
 use crate::records::{
     BlobRecord, Header, IndexTime, MultipartRecord, Node, OutcomeAge, PartRecord,
 };
@@ -52,12 +53,12 @@ pub(crate) fn header() -> Key<Header> {
     from_tag(0)
 }
 
-pub(crate) fn children(directory: VersionId) -> Key<VersionId> {
+pub(crate) fn children(directory: VersionId) -> Key<Child> {
     from_tag(1).with_number(directory.0)
 }
 
 /// A directory's name ends in `/`, so that a depth-first scan visits paths in S3's key order.
-pub(crate) fn child(directory: VersionId, name: &str, is_directory: bool) -> Key<VersionId> {
+pub(crate) fn child(directory: VersionId, name: &str, is_directory: bool) -> Key<Child> {
     children(directory).with_text(name).with_text(if is_directory { "/" } else { "" })
 }
 
@@ -158,4 +159,9 @@ pub(crate) fn reservation(blob_id: BlobId) -> Key<u64> {
 
 pub(crate) fn reservation_total() -> Key<u64> {
     from_tag(17)
+}
+
+/// The parent directory and the name of a version that is a [`Child::Inline`].
+pub(crate) fn version_name(version: VersionId) -> Key<(VersionId, String)> {
+    from_tag(18).with_number(version.0)
 }

@@ -5,6 +5,7 @@
 
 mod access;
 mod blobs;
+mod children;
 mod error;
 mod files;
 mod keys;

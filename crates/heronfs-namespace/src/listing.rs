@@ -8,6 +8,7 @@ use heronfs_proto::index::{
 use heronfs_proto::path::VolumePath;
 use serde::Serialize;
 
+use crate::children::get_child_key;
 use crate::error::{Result, StorageError};
 use crate::keys::{self, Key};
 use crate::state::{State, Table};
@@ -66,13 +67,6 @@ pub(crate) fn collect_page<V, Item: Serialize, Cursor>(
     Ok(page.finish())
 }
 
-/// Returns the name in a key from [`keys::child`], with the `/` of a directory.
-pub(crate) fn get_child_key(key: &Key<VersionId>) -> Result<&str, StorageError> {
-    let name =
-        key.bytes.get(1 + size_of::<VersionId>()..).and_then(|name| str::from_utf8(name).ok());
-    name.ok_or(StorageError::Inconsistent("a name is not UTF-8"))
-}
-
 struct Walk<'a, T> {
     state: &'a State<T>,
     top: &'a VolumePath,
@@ -94,7 +88,7 @@ impl<T: Table> Walk<'_, T> {
         if self.is_recursive
             && let Some((name, rest)) = start_after.split_once('/')
             && name.starts_with(name_prefix)
-            && let Some(child) = state.get(&keys::child(directory, name, true))?
+            && let Some(child) = state.find_subdirectory(directory, name)?
         {
             self.visit(child, &format!("{directory_key}{name}/"), "", rest)?;
         }
@@ -102,11 +96,12 @@ impl<T: Table> Walk<'_, T> {
         let mut children =
             state.scan(keys::children(directory).with_text(name_prefix), &start_after.bytes)?;
         while !self.page.is_truncated
-            && let Some((key, version)) = children.next().transpose()?
+            && let Some((key, child)) = children.next().transpose()?
         {
             let key = [directory_key, get_child_key(&key)?].concat();
             let path = self.top.join(key.trim_end_matches('/'))?;
-            let entry = state.get_required(&keys::node(version))?.entry;
+            let entry = state.load_child(child)?.entry;
+            let version = entry.version;
             self.page.push(key.clone(), ListedEntry { path, entry });
             if self.is_recursive && key.ends_with('/') {
                 self.visit(version, &key, "", "")?;

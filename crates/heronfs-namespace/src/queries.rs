@@ -37,7 +37,7 @@ impl<T: Table> State<T> {
                 Reply::ChunkHashes(self.read_chunk_hashes(*blob_id, chunk_range.clone())?)
             }
             Query::Renew(version) => {
-                let node = self.get(&keys::node(*version))?;
+                let node = self.find_version(*version)?;
                 Reply::Renewed {
                     status: node.as_ref().map_or(VersionStatus::Dead, get_version_status),
                     blob_ids: node

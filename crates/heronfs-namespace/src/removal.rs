@@ -3,9 +3,9 @@
 use heronfs_proto::index::{Condition, Entry, IndexError, Outcome, RemoveMode};
 use heronfs_proto::path::VolumePath;
 
+use crate::children::get_child_key;
 use crate::error::{Result, check_argument};
 use crate::keys;
-use crate::listing::get_child_key;
 use crate::records::Node;
 use crate::state::WritableState;
 use crate::tree::Location;
@@ -44,7 +44,7 @@ impl WritableState<'_> {
                 if entry.is_directory() && !self.is_empty_directory(entry)? =>
             {
                 node.entry.is_implicit = true;
-                self.put(keys::node(node.entry.version), &node)?;
+                self.replace_node(&location, &node)?;
                 return Ok(Outcome::Removed { entry_count: 0, is_complete: true });
             }
             RemoveMode::Object { is_directory } => {
@@ -83,7 +83,7 @@ impl WritableState<'_> {
             }
             let child_location =
                 location.join(version, get_child_key(&key)?.trim_end_matches('/'))?;
-            let child = self.get_required(&keys::node(child))?;
+            let child = self.load_child(child)?;
             if !self.remove_subtree(&child_location, child, entry_count)? {
                 return Ok(false);
             }

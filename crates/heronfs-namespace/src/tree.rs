@@ -3,6 +3,7 @@
 use heronfs_proto::index::{Condition, Destination, Entry, EntryKind, IndexError, VersionId};
 use heronfs_proto::path::{VolumePath, validate_path_size};
 
+use crate::children::Child;
 use crate::error::{Failure, Result};
 use crate::keys;
 use crate::records::{Node, SubtreeBound};
@@ -57,7 +58,7 @@ impl<T: Table> State<T> {
             if names.peek().is_none() {
                 return Ok(Location { path: path.clone(), ancestors });
             }
-            match self.get(&keys::child(directory, name, true))? {
+            match self.find_subdirectory(directory, name)? {
                 Some(child) => directory = child,
                 None => {
                     let names: Vec<_> = path.names().take(ancestors.len()).collect();
@@ -69,14 +70,14 @@ impl<T: Table> State<T> {
     }
 
     pub fn find_node(&self, location: &Location) -> Result<Option<Node>> {
-        let version = match location.split_name() {
-            Err(_) => Some(VersionId::ROOT_DIRECTORY),
+        let child = match location.split_name() {
+            Err(_) => Some(Child::Reference(VersionId::ROOT_DIRECTORY)),
             Ok((directory, name)) => match self.get(&keys::child(directory, name, false))? {
                 None => self.get(&keys::child(directory, name, true))?,
-                version => version,
+                child => child,
             },
         };
-        Ok(version.map(|version| self.get_required(&keys::node(version))).transpose()?)
+        Ok(child.map(|child| self.load_child(child)).transpose()?)
     }
 
     /// Returns the entry at `path`, or `None` if it or a parent is missing or a parent is a file.
@@ -95,7 +96,7 @@ impl<T: Table> State<T> {
     /// Returns the current entry at `path`, or the current or retained `version` of `path`.
     pub fn resolve_version(&self, path: &VolumePath, version: Option<VersionId>) -> Result<Node> {
         let Some(version) = version else { return Ok(self.resolve_path(path)?.1) };
-        if let Some(node) = self.get(&keys::node(version))? {
+        if let Some(node) = self.find_version(version)? {
             let is_at_path = match &node.retirement {
                 _ if path.is_root() => true,
                 Some(retirement) => retirement.path == *path,
@@ -167,7 +168,6 @@ impl WritableState<'_> {
         usage.file_bytes =
             usage.file_bytes.saturating_add(if entry.is_file() { entry.size } else { 0 });
         let node = Node::from(entry);
-        self.put(keys::node(node.entry.version), &node)?;
         self.link_node(location, &node)?;
         Ok(node.entry)
     }
@@ -186,7 +186,7 @@ impl WritableState<'_> {
         self.retire_version(&location.path, node)
     }
 
-    /// Adds the name of `node` to its parent, and raises the subtree bounds of its ancestors.
+    /// Stores `node` at `location`, and raises the subtree bounds of its ancestors.
     pub fn link_node(&mut self, location: &Location, node: &Node) -> Result<()> {
         let (parent, name) = location.split_name()?;
         let mut bound = node.subtree;
@@ -194,7 +194,7 @@ impl WritableState<'_> {
             location.path.as_str().len() + bound.byte_count,
             location.ancestors.len() + bound.depth,
         )?;
-        self.put(keys::child(parent, name, node.entry.is_directory()), &node.entry.version)?;
+        self.put_child(parent, name, node)?;
         for (&version, name) in location.ancestors.iter().rev().zip(location.path.names().rev()) {
             let mut ancestor = self.get_required(&keys::node(version))?;
             bound = SubtreeBound {
@@ -213,7 +213,16 @@ impl WritableState<'_> {
     /// Removes the name of `node` from its parent.
     pub fn unlink_node(&mut self, location: &Location, node: &Node) -> Result<()> {
         let (parent, name) = location.split_name()?;
-        Ok(self.delete(keys::child(parent, name, node.entry.is_directory()))?)
+        self.delete_child(parent, name, &node.entry)
+    }
+
+    /// Replaces the record of the entry at `location` with `node`, which has the same version.
+    pub fn replace_node(&mut self, location: &Location, node: &Node) -> Result<()> {
+        if node.entry.is_directory() {
+            return Ok(self.put(keys::node(node.entry.version), node)?);
+        }
+        let (parent, name) = location.split_name()?;
+        self.put_child(parent, name, node)
     }
 
     /// Sets the modification time of the parent of `location`, whose names have changed.

@@ -7,8 +7,8 @@ use serde::de::DeserializeOwned;
 
 /// The wire protocol version, negotiated in the TLS handshake.
 pub const PROTOCOL_VERSION: u8 = 1;
-/// The version of every disk format.
-pub const DISK_FORMAT_VERSION: u8 = 1;
+/// The version of every record that this release writes. It reads all earlier versions too.
+pub const DISK_FORMAT_VERSION: u8 = 2;
 
 const CHECKSUM_BYTES: usize = 8;
 
@@ -66,7 +66,7 @@ pub fn decode_record<T: DeserializeOwned>(record: &[u8]) -> Result<T, DecodeErro
         Some((body @ [version, value @ ..], checksum))
             if blake3::hash(body).as_bytes().starts_with(checksum) =>
         {
-            if *version != DISK_FORMAT_VERSION {
+            if *version > DISK_FORMAT_VERSION {
                 return Err(DecodeError::UnsupportedFormat(*version));
             }
             decode(value)

@@ -6,7 +6,7 @@
 use std::fs;
 use std::path::{Path, PathBuf};
 
-use heronfs_proto::codec::{DecodeError, decode_record};
+use heronfs_proto::codec::{DecodeError, decode_record, encode_record};
 use heronfs_proto::{ChunkId, ChunkSize};
 
 use crate::StoreError;
@@ -55,12 +55,13 @@ pub(crate) fn scan_chunk_directory(path: &Path) -> Result<Listing, StoreError> {
     Ok(listing)
 }
 
-/// Returns whether the format file is intact. Fails if it names another format version.
+/// Returns whether the format file is intact and current. Fails if it names a later version.
 pub(crate) fn check_format(data_directory: &Path) -> Result<bool, StoreError> {
-    match decode_record::<()>(&read_optional_file(&data_directory.join(FORMAT_FILE))?) {
+    let record = read_optional_file(&data_directory.join(FORMAT_FILE))?;
+    match decode_record::<()>(&record) {
         Err(cause @ DecodeError::UnsupportedFormat(_)) => {
             Err(StoreError::UnsupportedFormat { path: data_directory.to_owned(), cause })
         }
-        result => Ok(result.is_ok()),
+        _ => Ok(record == encode_record(&())),
     }
 }

@@ -71,7 +71,8 @@ fn newer_format_is_refused_and_left_unchanged() {
     let format_path = peer.data_directory().join("format");
     fs::write(&format_path, &record).unwrap();
     let error = peer.start().unwrap_err().to_string();
-    assert!(error.contains("disk format is 2") && error.contains("upgrade heronfs"), "{error}");
+    let expected_cause = format!("disk format is {}", record[0]);
+    assert!(error.contains(&expected_cause) && error.contains("upgrade heronfs"), "{error}");
     assert!(chunk_path.exists() && fs::read(format_path).unwrap() == record);
 }
 
@@ -88,7 +89,7 @@ fn build_fixture_content() -> Vec<u8> {
 
 /// The cluster gets new credentials and new addresses, so the archive never expires.
 #[test]
-fn format_1_directories_are_read() {
+fn format_1_directories_are_read_and_migrated() {
     let directory = tempfile::tempdir().unwrap();
     let mut extraction = Command::new("tar");
     extraction.args(["-xzf", FORMAT_1_ARCHIVE]).current_dir(&directory);
@@ -105,25 +106,19 @@ fn format_1_directories_are_read() {
     );
     assert_eq!(run(&["volume", "list", "--json"], &[]).expect_json_lines().len(), 1);
     run(&["put", "-", "/data/new"], b"new").expect_success();
+
+    let stat = |path| run(&["stat", "--json", path], &[]).expect_json();
+    let version = stat("/data/directory/file")["version"].to_string();
+    run(&["mv", "/data/directory", "/data/moved"], &[]).expect_success();
+    run(&["mv", "/data/moved/file", "/data/moved/renamed"], &[]).expect_success();
+    assert_eq!(run(&["ls", "/data/moved"], &[]).expect_success(), b"renamed\n");
+    let read_version = || run(&["cat", "/data/moved/renamed", "--version", &version], &[]);
+    assert!(read_version().expect_success() == build_fixture_content());
+    run(&["rm", "-r", "/data/moved"], &[]).expect_success();
+    assert!(read_version().expect_success() == build_fixture_content());
     for peer in cluster.peers() {
+        assert_eq!(fs::read(peer.data_directory().join("format")).unwrap()[0], DISK_FORMAT_VERSION);
         let log = fs::read_to_string(peer.log_path()).unwrap();
         assert!(!log.contains("ignoring the state file"), "{log}");
     }
-}
-
-#[test]
-#[ignore = "overwrites the archive; run it only to create the fixture of an unreleased format"]
-fn write_format_1_archive() {
-    let directory = tempfile::tempdir().unwrap();
-    let cluster = start_fixture_cluster(directory.path());
-    cluster.bootstrap().unwrap();
-    for content in [b"replaced".to_vec(), build_fixture_content()] {
-        let mut command = cluster.build_client_command();
-        run_command(command.args(["put", "-", "/data/directory/file"]), &content).expect_success();
-    }
-    cluster.peers().iter().for_each(|peer| peer.terminate());
-    cluster.peers().iter().for_each(|peer| assert!(peer.wait_for_exit().unwrap().success()));
-    let mut archiving = Command::new("tar");
-    archiving.args(["-czf", FORMAT_1_ARCHIVE, "--exclude=log", "--exclude=pid", "peers"]);
-    run_command(archiving.current_dir(&directory), &[]).expect_success();
 }
