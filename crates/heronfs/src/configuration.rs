@@ -42,7 +42,7 @@ pub struct Settings {
     /// Building or other failure domain of this machine
     #[arg(long, global = true, env = "HERONFS_ZONE", value_name = "NAME")]
     pub zone: Option<String>,
-    /// Directory of a mount's spool files
+    /// Directory of a mount's spool files; nothing is cached on disk [default: $TMPDIR, /var/tmp]
     #[arg(long, global = true, env = "HERONFS_CACHE_DIR", value_name = "DIR")]
     #[serde(alias = "cache_dir")]
     pub cache_dir: Option<PathBuf>,
