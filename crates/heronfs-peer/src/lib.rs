@@ -10,6 +10,6 @@ mod peer_core;
 pub mod storm_control;
 pub mod uptime;
 
-pub use config::PeerConfig;
+pub use config::{MAX_ZONE_BYTES, PeerConfig};
 pub use driver::{PeerError, run};
 pub use peer_core::{CoreConfig, HostState, PeerCore, PeerInput, PeerOutput, RequestToken};

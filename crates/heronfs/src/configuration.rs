@@ -1,17 +1,18 @@
 //! The common options. An argument overrides an environment variable, which overrides the file.
 
+use std::env;
 use std::net::SocketAddr;
 use std::path::{Path, PathBuf};
-use std::{env, fs};
 
 use clap::Args;
 use clap::builder::BoolishValueParser;
 use serde::Deserialize;
-use toml::de::DeTable;
 
 use crate::commands::PeerSettings;
 use crate::exit::UsageError;
-use crate::units::{HostPort, TimeSpan};
+use crate::logging::LogFilter;
+use crate::toml_file::{load_toml_file, resolve_path};
+use crate::units::{HostPort, TimeSpan, Zone};
 
 const SYSTEM_CONFIGURATION_PATH: &str = "/etc/heronfs/config.toml";
 
@@ -41,7 +42,7 @@ pub struct Settings {
     pub seeds: Vec<HostPort>,
     /// Building or other failure domain of this machine
     #[arg(long, global = true, env = "HERONFS_ZONE", value_name = "NAME")]
-    pub zone: Option<String>,
+    pub zone: Option<Zone>,
     /// Directory of a mount's spool files; nothing is cached on disk [default: $TMPDIR, /var/tmp]
     #[arg(long, global = true, env = "HERONFS_CACHE_DIR", value_name = "DIR")]
     #[serde(alias = "cache_dir")]
@@ -61,7 +62,7 @@ pub struct Settings {
     pub no_share: Option<bool>,
     /// Log level or filter, such as `debug` or `heronfs_ring=trace`
     #[arg(long, global = true, env = "HERONFS_LOG", value_name = "FILTER")]
-    pub log: Option<String>,
+    pub log: Option<LogFilter>,
     /// The `[peer]` table.
     #[arg(skip)]
     pub peer: PeerSettings,
@@ -101,42 +102,11 @@ fn find_default_file() -> Option<PathBuf> {
     user_path.into_iter().chain([SYSTEM_CONFIGURATION_PATH.into()]).find(|path| path.exists())
 }
 
-/// Reads the file at `path`. Its relative paths start at its own directory.
 fn load_file(path: &Path) -> Result<Settings, UsageError> {
-    let text = fs::read_to_string(path).map_err(|error| {
-        UsageError(format!("cannot read the configuration file {}: {error}", path.display()))
-    })?;
-    let mut settings: Settings = toml::from_str(&text).map_err(|error| {
-        UsageError(format!("{}{}", path.display(), describe_error(&text, &error)))
-    })?;
+    let mut settings: Settings = load_toml_file(path)?;
     let paths = [&mut settings.credential, &mut settings.cache_dir, &mut settings.peer.data_dir];
     for value in paths.into_iter().flatten() {
-        *value = match (value.strip_prefix("~"), env::home_dir()) {
-            (Ok(rest), Some(home_directory)) => home_directory.join(rest),
-            _ => path.parent().unwrap_or(path).join(&value),
-        };
+        *value = resolve_path(path, value);
     }
     Ok(settings)
-}
-
-/// Formats `error` with its line number and its key, or else the text of its line.
-fn describe_error(text: &str, error: &toml::de::Error) -> String {
-    let Some(before) = error.span().and_then(|span| text.get(..span.start)) else {
-        return format!(": {}", error.message());
-    };
-    let line_index = before.matches('\n').count();
-    let key = DeTable::parse(text).ok().and_then(|table| find_key(table.get_ref(), before.len()));
-    let subject = key.unwrap_or_else(|| text.lines().nth(line_index).unwrap_or("").trim().into());
-    format!(", line {}: `{subject:.80}`: {}", line_index + 1, error.message())
-}
-
-/// Returns the dotted name of the innermost key whose text or value includes `offset`.
-fn find_key(table: &DeTable<'_>, offset: usize) -> Option<String> {
-    table.iter().find_map(|(key, value)| {
-        match value.get_ref().as_table().and_then(|table| find_key(table, offset)) {
-            Some(inner_key) => Some(format!("{key}.{inner_key}")),
-            None => (key.span().contains(&offset) || value.span().contains(&offset))
-                .then(|| key.to_string()),
-        }
-    })
 }

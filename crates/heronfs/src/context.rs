@@ -100,7 +100,7 @@ impl Context {
         let settings = &self.settings;
         let is_sharing = settings.no_share != Some(true);
         let config = ClientConfig {
-            zone: settings.zone.clone().unwrap_or_default(),
+            zone: settings.zone.clone().unwrap_or_default().0,
             cache_directory: settings.cache_dir.clone(),
             sharing: if is_sharing {
                 Sharing::Enabled(settings.share_listen)

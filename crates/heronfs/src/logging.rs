@@ -1,28 +1,51 @@
 //! Logs on standard error.
 
 use std::io::{self, IsTerminal};
+use std::str::FromStr;
 
-use tracing_subscriber::filter::Targets;
+use serde::Deserialize;
+use tracing_subscriber::filter::{LevelFilter, Targets};
 use tracing_subscriber::layer::SubscriberExt;
 use tracing_subscriber::util::SubscriberInitExt;
 
 use crate::context::Context;
-use crate::exit::UsageError;
 
 /// `s3s` logs every refused request, a missing key included, as an error. `fuser` warns of every
 /// optional operation that the mount declines.
 const DAEMON_FILTER: &str = "info,s3s=off,fuser=error";
 
+/// A list of levels and of `TARGET=LEVEL` items.
+#[derive(Clone, Debug, Deserialize)]
+#[serde(try_from = "String")]
+pub struct LogFilter(Targets);
+
+impl FromStr for LogFilter {
+    type Err = String;
+
+    fn from_str(text: &str) -> Result<Self, String> {
+        // `Targets` takes any other word for a target, so a misspelled level would disable the log.
+        for item in text.split(',').filter(|item| !item.contains('=')) {
+            item.parse::<LevelFilter>().map_err(|error| format!("{item:?}: {error}"))?;
+        }
+        text.parse().map(Self).map_err(|error| error.to_string())
+    }
+}
+
+impl TryFrom<String> for LogFilter {
+    type Error = String;
+
+    fn try_from(text: String) -> Result<Self, String> {
+        text.parse()
+    }
+}
+
 /// Logs at the level of `--log`. Without it a daemon logs at `info`, and other commands log nothing
 /// and pay nothing for it.
-pub fn install_logger(context: &Context, is_daemon: bool) -> anyhow::Result<()> {
-    let Some(filter) = context.settings.log.as_deref().or(is_daemon.then_some(DAEMON_FILTER))
-    else {
-        return Ok(());
+pub fn install_logger(context: &Context, is_daemon: bool) {
+    let default_filter = || is_daemon.then(|| DAEMON_FILTER.parse().expect("the filter is valid"));
+    let Some(LogFilter(targets)) = context.settings.log.clone().or_else(default_filter) else {
+        return;
     };
-    let targets: Targets = filter
-        .parse()
-        .map_err(|error| UsageError(format!("invalid value {filter:?} for --log: {error}")))?;
     let registry = tracing_subscriber::registry().with(targets);
     // A full disk or a closed pipe under the log must not stop the daemon.
     let layer = tracing_subscriber::fmt::layer().with_writer(io::stderr).log_internal_errors(false);
@@ -31,5 +54,4 @@ pub fn install_logger(context: &Context, is_daemon: bool) -> anyhow::Result<()> 
     } else {
         registry.with(layer.with_ansi(io::stderr().is_terminal())).init();
     }
-    Ok(())
 }

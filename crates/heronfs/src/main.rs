@@ -11,6 +11,7 @@ mod remote_target;
 mod seeds;
 mod signals;
 mod systemd;
+mod toml_file;
 mod transfer;
 mod units;
 
@@ -36,7 +37,7 @@ fn main() {
     let CommandLine { command, global_arguments } =
         CommandLine::try_parse().unwrap_or_else(|error| exit::exit_with_usage_error(&error));
     let result = Context::load(global_arguments).and_then(|context| {
-        logging::install_logger(&context, command.is_daemon())?;
+        logging::install_logger(&context, command.is_daemon());
         command.run(&context)
     });
     exit::exit_with_result(result)

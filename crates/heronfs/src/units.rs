@@ -1,10 +1,11 @@
-//! Sizes, durations and addresses as users write them, in arguments and in the configuration file.
+//! Sizes, durations, addresses and zones as users write them, in arguments and in the configuration file.
 
 use std::fmt;
 use std::str::FromStr;
 use std::time::Duration;
 
 use bytesize::ByteSize;
+use heronfs_peer::MAX_ZONE_BYTES;
 use heronfs_proto::ChunkSize;
 use serde::Deserialize;
 
@@ -111,6 +112,30 @@ impl FromStr for HostPort {
 }
 
 impl TryFrom<String> for HostPort {
+    type Error = String;
+
+    fn try_from(text: String) -> Result<Self, String> {
+        text.parse()
+    }
+}
+
+/// The name of a failure domain.
+#[derive(Clone, Debug, Default, Deserialize)]
+#[serde(try_from = "String")]
+pub struct Zone(pub String);
+
+impl FromStr for Zone {
+    type Err = String;
+
+    fn from_str(text: &str) -> Result<Self, String> {
+        match text.len() {
+            ..=MAX_ZONE_BYTES => Ok(Self(text.to_owned())),
+            length => Err(format!("the zone has {length} bytes, the limit is {MAX_ZONE_BYTES}")),
+        }
+    }
+}
+
+impl TryFrom<String> for Zone {
     type Error = String;
 
     fn try_from(text: String) -> Result<Self, String> {

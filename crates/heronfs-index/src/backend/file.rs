@@ -2,7 +2,7 @@
 
 use std::fs::{self, File, OpenOptions};
 use std::io;
-use std::os::unix::fs::FileExt;
+use std::os::unix::fs::{FileExt, OpenOptionsExt};
 use std::path::PathBuf;
 use std::sync::atomic::{AtomicU64, Ordering};
 
@@ -36,6 +36,7 @@ impl IndexStorage for FileStorage {
 
     fn open(&self, builder: &Builder) -> Result<Database, DatabaseError> {
         let mut options = OpenOptions::new();
+        options.mode(0o600);
         let file = options.read(true).write(true).create(true).truncate(false).open(&self.path)?;
         if let Some(directory) = self.path.parent().filter(|path| !path.as_os_str().is_empty()) {
             File::open(directory)?.sync_all()?;

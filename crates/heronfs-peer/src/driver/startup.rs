@@ -16,13 +16,11 @@ use heronfs_store::{Store, StoreOptions, create_private_directory};
 use super::PeerError;
 use super::host::{find_advertised_address, get_host_id, get_unix_seconds};
 use super::state_file::StateWriter;
-use crate::{CoreConfig, HostState, PeerConfig, PeerCore};
+use crate::{CoreConfig, HostState, MAX_ZONE_BYTES, PeerConfig, PeerCore};
 
 const INDEX_FILE: &str = "index.redb";
 /// The default reserve is a twentieth of the file system, and at most this.
 const MAX_DEFAULT_RESERVE_BYTES: u64 = 10 << 30;
-/// The zone is part of every ring message.
-const MAX_ZONE_BYTES: usize = 64;
 
 /// What a peer holds before it listens.
 pub(super) struct Resources {

@@ -5,7 +5,7 @@ use std::path::PathBuf;
 
 use clap::Args;
 use heronfs_peer::PeerConfig;
-use serde::Deserialize;
+use serde::{Deserialize, Deserializer, de};
 
 use crate::context::Context;
 use crate::exit::UsageError;
@@ -34,6 +34,8 @@ pub struct PeerSettings {
     /// Most chunk bytes per second in each direction [default: no limit]
     #[arg(long, env = "HERONFS_BANDWIDTH_LIMIT", value_name = "SIZE")]
     #[serde(alias = "bandwidth_limit")]
+    #[arg(value_parser = parse_bandwidth_limit)]
+    #[serde(deserialize_with = "deserialize_bandwidth_limit")]
     bandwidth_limit: Option<Size>,
     /// Address of the Prometheus endpoint, /metrics
     #[arg(long, env = "HERONFS_METRICS_LISTEN", value_name = "IP:PORT")]
@@ -51,6 +53,22 @@ pub struct PeerSettings {
     #[arg(long, env = "HERONFS_SCRUB_PERIOD", value_name = "DURATION")]
     #[serde(alias = "scrub_period")]
     scrub_period: Option<TimeSpan>,
+}
+
+/// Other programs take 0 to mean no limit, and here it would stop all transfers.
+fn validate_bandwidth_limit(limit: Size) -> Result<Size, String> {
+    let cause = "a limit of 0 is invalid; omit the setting for no limit";
+    if limit.0 > 0 { Ok(limit) } else { Err(cause.to_owned()) }
+}
+
+fn parse_bandwidth_limit(text: &str) -> Result<Size, String> {
+    validate_bandwidth_limit(text.parse()?)
+}
+
+fn deserialize_bandwidth_limit<'de, D: Deserializer<'de>>(
+    deserializer: D,
+) -> Result<Option<Size>, D::Error> {
+    validate_bandwidth_limit(Size::deserialize(deserializer)?).map(Some).map_err(de::Error::custom)
 }
 
 pub fn run(arguments: PeerSettings, context: &Context) -> anyhow::Result<()> {
@@ -76,7 +94,7 @@ fn build_config(arguments: PeerSettings, context: &Context) -> Result<PeerConfig
     Ok(PeerConfig {
         advertised_address: arguments.advertise.or(file.advertise).map(|address| address.0),
         seeds: context.list_seeds(),
-        zone: context.settings.zone.clone().unwrap_or_default(),
+        zone: context.settings.zone.clone().unwrap_or_default().0,
         capacity_bytes: select_size(arguments.capacity, file.capacity),
         reserve_bytes: select_size(arguments.reserve, file.reserve),
         bandwidth_limit: select_size(arguments.bandwidth_limit, file.bandwidth_limit),

@@ -1,21 +1,22 @@
 //! `heronfs s3`
 
 use std::collections::BTreeSet;
+use std::env;
 use std::net::SocketAddr;
 use std::path::{Path, PathBuf};
-use std::{env, fs};
 
 use anyhow::Context as _;
 use clap::Args;
 use heronfs_net::Credential;
 use heronfs_s3::{Account, Server, load_tls_config};
-use serde::Deserialize;
+use serde::{Deserialize, Deserializer, de};
 use serde_json::json;
 use tokio::net::TcpListener;
 
 use crate::context::Context;
 use crate::exit::UsageError;
 use crate::signals::StopSignals;
+use crate::toml_file::{load_toml_file, resolve_path};
 
 const ACCESS_KEY_VARIABLE: &str = "HERONFS_S3_ACCESS_KEY";
 const SECRET_KEY_VARIABLE: &str = "HERONFS_S3_SECRET_KEY";
@@ -47,34 +48,28 @@ struct KeyFile {
 #[derive(Deserialize)]
 #[serde(deny_unknown_fields, rename_all = "kebab-case")]
 struct KeyPair {
+    #[serde(deserialize_with = "deserialize_key")]
     access_key: String,
+    #[serde(deserialize_with = "deserialize_key")]
     secret_key: String,
     credential: PathBuf,
 }
 
-/// Reads the file at `path`. Its relative paths start at its own directory.
+/// No error quotes the value, which is probably the secret without its quotation marks.
+fn deserialize_key<'de, D: Deserializer<'de>>(deserializer: D) -> Result<String, D::Error> {
+    let key = String::deserialize(deserializer).ok().filter(|key| !key.is_empty());
+    key.ok_or_else(|| de::Error::custom("expected a string that is not empty"))
+}
+
 fn load_key_file(path: &Path) -> Result<Vec<KeyPair>, UsageError> {
-    let text = fs::read_to_string(path).map_err(|error| {
-        UsageError(format!("cannot read the key file {}: {error}", path.display()))
-    })?;
-    // The line itself is not quoted, because it may contain a secret.
-    let KeyFile { key: mut pairs } = toml::from_str(&text).map_err(|error| {
-        let before = error.span().and_then(|span| text.get(..span.start)).unwrap_or_default();
-        let line_number = before.matches('\n').count() + 1;
-        UsageError(format!("{}, line {line_number}: {}", path.display(), error.message()))
-    })?;
+    let KeyFile { key: mut pairs } = load_toml_file(path)?;
     let mut access_keys = BTreeSet::new();
-    for pair in &mut pairs {
-        if pair.access_key.is_empty()
-            || pair.secret_key.is_empty()
-            || !access_keys.insert(pair.access_key.clone())
-        {
-            let (path, access_key) = (path.display(), &pair.access_key);
-            return Err(UsageError(format!(
-                "{path}: access-key {access_key:?} is empty, repeated or has an empty secret-key"
-            )));
+    for KeyPair { access_key, credential, .. } in &mut pairs {
+        if !access_keys.insert(access_key.clone()) {
+            let path = path.display();
+            return Err(UsageError(format!("{path}: access-key {access_key:?} is repeated")));
         }
-        pair.credential = path.parent().unwrap_or(path).join(&pair.credential);
+        *credential = resolve_path(path, credential);
     }
     Ok(pairs)
 }

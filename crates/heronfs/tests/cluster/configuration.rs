@@ -33,11 +33,29 @@ fn unknown_keys_and_bad_values_are_reported_with_their_name_and_line() {
         ),
         ("[peer]\nlisten = 7400", "line 2: `peer.listen`"),
         ("seeds = [\n'a:1',\n'b',\n]", "`seeds`: \"b\" is not an address"),
-        ("\nzone = north", "line 2: `zone = north`"),
+        ("\nzone = north", "line 2: `zone`: "),
+        (&format!("zone = '{}'", "z".repeat(65)), "line 1: `zone`: the zone has 65 bytes"),
+        ("log = 'verbose'", "line 1: `log`: \"verbose\""),
+        ("[peer]\nbandwidth-limit = 0", "line 2: `peer.bandwidth-limit`: a limit of 0"),
     ];
     for (text, cause) in cases {
         fs::write(&path, text).unwrap();
         let mut command = build_bare_command(&["ls", "/data"]);
         run_command(command.env("HERONFS_CONFIG", &path), &[]).expect_failure(2, cause);
+    }
+}
+
+#[test]
+fn error_in_an_s3_key_file_names_the_key_and_the_line_but_not_the_secret() {
+    let directory = tempfile::tempdir().unwrap();
+    let path = directory.path().join("keys.toml");
+    for secret_key in ["73519", "73519x", "'73519", "''"] {
+        let text = format!("\u{feff}[[key]]\r\naccess-key = 'a'\r\nsecret-key = {secret_key}\r\n");
+        fs::write(&path, text).unwrap();
+        let mut command = build_bare_command(&["s3", "--listen=127.0.0.1:0", "--keys=keys.toml"]);
+        let finished = run_command(command.current_dir(&directory), &[]);
+        assert!(!finished.get_stderr().contains("73519"), "{}", finished.get_stderr());
+        assert!(finished.get_stderr().contains("line 3"), "{}", finished.get_stderr());
+        finished.expect_failure(2, "secret-key`: ");
     }
 }

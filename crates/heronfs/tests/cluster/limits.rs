@@ -47,6 +47,7 @@ fn documented_limits_equal_the_constants() {
         index::MAX_GRANT_REMOVALS,
         read::MAX_QUEUED_BLOCKS,
         read::MAX_OPEN_BLOBS,
+        heronfs_peer::MAX_ZONE_BYTES,
         heronfs_net::MAX_CREDENTIAL_NAME_BYTES,
         heronfs_net::MAX_PENDING_HANDSHAKES,
         heronfs_net::MAX_CLIENT_CONNECTIONS,
