@@ -11,7 +11,7 @@ use heronfs_proto::control::Target;
 use heronfs_proto::hash_tree::{evaluate_proof, hash_block};
 use heronfs_proto::read::{BlockHeader, MAX_QUEUED_BLOCKS, ReaderMessage, SourceMessage};
 use heronfs_proto::{BLOCK_BYTES, BootTime, ChunkSize};
-use tokio::io::{AsyncReadExt, AsyncWriteExt};
+use tokio::io::AsyncWriteExt;
 use tokio::sync::mpsc::UnboundedReceiver;
 
 use crate::block::{Block, BlockId};
@@ -149,7 +149,7 @@ impl SourceConnection {
         }
         let data = if length as usize == BLOCK_BYTES {
             let mut buffer = BlockBuffer::allocate().map_err(FrameError::Io)?;
-            reader.read_exact(buffer.as_mut()).await.map_err(FrameError::from)?;
+            reader.read_payload_into(buffer.as_mut()).await?;
             buffer.freeze()
         } else {
             reader.read_payload(length as usize).await?

@@ -13,14 +13,12 @@ use parking_lot::Mutex;
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 use socket2::SockRef;
-use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt, ReadBuf};
+use tokio::io::{AsyncRead, AsyncWrite, AsyncWriteExt, ReadBuf};
 use tokio::net::TcpStream;
 use tokio::sync::OwnedSemaphorePermit;
-use tokio_rustls::TlsStream;
 
-use crate::read_buffer::BufferedSocket;
 use crate::revocation::{RevocationCheck, RevocationList};
-use crate::tls::describe_rejection;
+use crate::tls::{Handshake, TlsStream, describe_rejection};
 use crate::trust::parse_identity;
 
 /// The longest encoded frame of a `Read` or `Transfer` connection. Payloads follow their frame
@@ -28,7 +26,6 @@ use crate::trust::parse_identity;
 pub const MAX_FRAME_BYTES: usize = 1 << 20;
 
 const LENGTH_PREFIX_BYTES: usize = 4;
-const SEND_BUFFER_BYTES: usize = 272 << 10;
 
 /// The protocol of a connection, chosen by ALPN together with the protocol version.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -92,10 +89,32 @@ impl From<FrameError> for io::Error {
 }
 
 struct SharedStream {
-    stream: TlsStream<BufferedSocket>,
+    stream: TlsStream,
     revocation_check: RevocationCheck,
     /// Counts the connection against the listener's limit until both halves are dropped.
     permit: Option<OwnedSemaphorePermit>,
+}
+
+impl SharedStream {
+    fn poll_decrypt(
+        &mut self,
+        context: &mut Context<'_>,
+        output: &mut ReadBuf<'_>,
+        is_exact: bool,
+    ) -> Poll<io::Result<()>> {
+        self.revocation_check.verify_remote()?;
+        self.stream.poll_read(context, output, is_exact)
+    }
+}
+
+impl AsyncRead for SharedStream {
+    fn poll_read(
+        mut self: Pin<&mut Self>,
+        context: &mut Context<'_>,
+        output: &mut ReadBuf<'_>,
+    ) -> Poll<io::Result<()>> {
+        self.poll_decrypt(context, output, false)
+    }
 }
 
 /// A mutually authenticated TLS connection. Its I/O fails once the remote credential is revoked.
@@ -122,25 +141,15 @@ pub struct ConnectionWriter {
 impl Connection {
     /// Wraps a stream whose handshake has verified the remote certificate.
     pub(crate) fn new(
-        mut stream: TlsStream<BufferedSocket>,
+        Handshake { stream, protocol, remote_chain }: Handshake,
         remote_address: SocketAddr,
         revocations: Arc<RevocationList>,
     ) -> io::Result<Self> {
-        match &mut stream {
-            TlsStream::Client(client) => {
-                client.get_mut().1.set_buffer_limit(Some(SEND_BUFFER_BYTES))
-            }
-            TlsStream::Server(server) => {
-                server.get_mut().1.set_buffer_limit(Some(SEND_BUFFER_BYTES))
-            }
-        }
-        let session = stream.get_ref().1;
         let kind = ConnectionKind::ALL
             .into_iter()
-            .find(|kind| session.alpn_protocol() == Some(&kind.to_alpn()))
+            .find(|kind| protocol == Some(kind.to_alpn()))
             .ok_or_else(|| io::Error::other(rustls::Error::NoApplicationProtocol))?;
-        let (leaf, intermediates) = (session.peer_certificates())
-            .and_then(<[_]>::split_first)
+        let (leaf, intermediates) = (remote_chain.split_first())
             .ok_or_else(|| io::Error::other(rustls::Error::NoCertificatesPresented))?;
         let remote_identity = parse_identity(leaf, intermediates)
             .map_err(|error| io::Error::other(rustls::Error::from(error)))?;
@@ -179,7 +188,7 @@ impl Connection {
     /// the listener's calls this first.
     pub fn reregister(&mut self) -> io::Result<()> {
         let mut shared = self.writer.shared.lock();
-        let socket = &mut shared.stream.get_mut().0.socket;
+        let socket = &mut shared.stream.socket;
         *socket = TcpStream::from_std(SockRef::from(&*socket).try_clone()?.into())?;
         Ok(())
     }
@@ -228,8 +237,7 @@ impl ConnectionReader {
             let mut output = (&mut self.partial_frame).limit(missing_bytes);
             let read_bytes = std::future::poll_fn(|context| {
                 let mut shared = self.shared.lock();
-                shared.revocation_check.verify_remote()?;
-                tokio_util::io::poll_read_buf(Pin::new(&mut shared.stream), context, &mut output)
+                tokio_util::io::poll_read_buf(Pin::new(&mut *shared), context, &mut output)
             });
             match read_bytes.await? {
                 0 if self.partial_frame.is_empty() => return Err(FrameError::Closed),
@@ -240,16 +248,28 @@ impl ConnectionReader {
         Ok(())
     }
 
-    /// Reads `length` payload bytes into a new buffer, without zeroing it first. The caller must
-    /// bound `length`. This is not cancel safe.
+    /// Reads `length` payload bytes into a new buffer. The caller must bound `length`. This is not
+    /// cancel safe.
     pub async fn read_payload(&mut self, length: usize) -> Result<bytes::Bytes, FrameError> {
-        let mut payload = Vec::with_capacity(length).limit(length);
-        while payload.has_remaining_mut() {
-            if self.read_buf(&mut payload).await? == 0 {
+        let mut payload = vec![0; length];
+        self.read_payload_into(&mut payload).await?;
+        Ok(payload.into())
+    }
+
+    /// Fills `payload`. Unlike `read_exact`, it wakes once for all the packets that it waits for.
+    /// This is not cancel safe.
+    pub async fn read_payload_into(&mut self, payload: &mut [u8]) -> Result<(), FrameError> {
+        let mut output = ReadBuf::new(payload);
+        while let missing_bytes @ 1.. = output.remaining() {
+            std::future::poll_fn(|context| {
+                self.shared.lock().poll_decrypt(context, &mut output, true)
+            })
+            .await?;
+            if output.remaining() == missing_bytes {
                 return Err(FrameError::Io(io::ErrorKind::UnexpectedEof.into()));
             }
         }
-        Ok(payload.into_inner().into())
+        Ok(())
     }
 }
 
@@ -287,7 +307,7 @@ impl ConnectionWriter {
 
     /// Calls `function` with the TCP socket, to get or set options.
     pub fn with_socket<R>(&self, function: impl FnOnce(SockRef<'_>) -> R) -> R {
-        function(SockRef::from(&self.shared.lock().stream.get_ref().0.socket))
+        function(SockRef::from(&self.shared.lock().stream.socket))
     }
 }
 
@@ -297,9 +317,7 @@ impl AsyncRead for ConnectionReader {
         context: &mut Context<'_>,
         output: &mut ReadBuf<'_>,
     ) -> Poll<io::Result<()>> {
-        let mut shared = self.shared.lock();
-        shared.revocation_check.verify_remote()?;
-        Pin::new(&mut shared.stream).poll_read(context, output)
+        self.shared.lock().poll_decrypt(context, output, false)
     }
 }
 
@@ -319,7 +337,7 @@ impl AsyncWrite for ConnectionWriter {
     ) -> Poll<io::Result<usize>> {
         let mut shared = self.shared.lock();
         shared.revocation_check.verify_remote()?;
-        Pin::new(&mut shared.stream).poll_write_vectored(context, slices)
+        shared.stream.poll_write(context, slices)
     }
 
     fn is_write_vectored(&self) -> bool {
@@ -327,11 +345,11 @@ impl AsyncWrite for ConnectionWriter {
     }
 
     fn poll_flush(self: Pin<&mut Self>, context: &mut Context<'_>) -> Poll<io::Result<()>> {
-        Pin::new(&mut self.shared.lock().stream).poll_flush(context)
+        self.shared.lock().stream.poll_flush(context)
     }
 
     fn poll_shutdown(self: Pin<&mut Self>, context: &mut Context<'_>) -> Poll<io::Result<()>> {
-        Pin::new(&mut self.shared.lock().stream).poll_shutdown(context)
+        self.shared.lock().stream.poll_shutdown(context)
     }
 }
 

@@ -14,7 +14,6 @@ mod key_exchange;
 mod listener;
 mod network;
 mod pool;
-mod read_buffer;
 mod revocation;
 mod revocation_exchange;
 mod revocation_follower;

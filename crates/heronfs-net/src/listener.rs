@@ -8,14 +8,13 @@ use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
 
 use heronfs_proto::Role;
-use tokio::io::AsyncWriteExt;
 use tokio::net::{TcpListener, TcpSocket, TcpStream};
 use tokio::sync::{Semaphore, mpsc};
-use tokio::time::{sleep, timeout};
+use tokio::time::sleep;
 use tokio_util::task::AbortOnDropHandle;
 
 use crate::connection::Connection;
-use crate::network::{HANDSHAKE_TIMEOUT, Network, prepare_socket};
+use crate::network::Network;
 
 /// Beyond this many unfinished handshakes the oldest is closed, so that hosts which connect and
 /// send nothing cannot exclude others.
@@ -29,9 +28,6 @@ const LISTEN_BACKLOG: u32 = 4096;
 const ACCEPTED_QUEUE_LENGTH: usize = 64;
 /// The pause after `accept` fails, which usually means that no file descriptor is free.
 const ACCEPT_RETRY_DELAY: Duration = Duration::from_millis(50);
-/// After a failed handshake the socket is drained for this long. Closing it with unread data
-/// would send a reset, and the client could lose the alert that names the cause.
-const LINGER_TIMEOUT: Duration = Duration::from_secs(1);
 
 /// A listening socket whose handshakes run concurrently. Dropping it closes the socket.
 pub struct Listener {
@@ -112,18 +108,7 @@ impl Acceptor {
 
     async fn authenticate_socket(&self, socket: TcpStream, address: SocketAddr) -> io::Result<()> {
         let address = SocketAddr::new(address.ip().to_canonical(), address.port());
-        let handshake = self.network.acceptor().accept(prepare_socket(socket)?).into_fallible();
-        let stream = match timeout(HANDSHAKE_TIMEOUT, handshake).await? {
-            Ok(stream) => stream,
-            Err((error, mut socket)) => {
-                socket.shutdown().await?;
-                let mut sink = tokio::io::sink();
-                let _ = timeout(LINGER_TIMEOUT, tokio::io::copy(&mut socket, &mut sink)).await;
-                return Err(error);
-            }
-        };
-        let revocations = self.network.trust_store().revocations.clone();
-        let mut connection = Connection::new(stream.into(), address, revocations)?;
+        let mut connection = self.network.accept_socket(socket, address).await?;
         let role = connection.remote_identity().role;
         let permits = if role == Role::User { &self.client_permits } else { &self.peer_permits };
         let Ok(permit) = permits.clone().try_acquire_owned() else {

@@ -7,17 +7,15 @@ use std::time::Duration;
 
 use heronfs_proto::control::{CallError, Target};
 use heronfs_proto::{ClusterParameters, Identity, PeerId, Revocations, Role};
-use rustls::pki_types::ServerName;
+use rustls::{ClientConfig, ServerConfig};
 use socket2::{SockRef, TcpKeepalive};
 use tokio::net::TcpStream;
 use tokio::time::timeout;
-use tokio_rustls::{TlsAcceptor, TlsConnector};
 
 use crate::connection::{Connection, ConnectionKind};
 use crate::credential::{Credential, CredentialError};
 use crate::listener::Listener;
-use crate::read_buffer::BufferedSocket;
-use crate::tls::{build_configs, describe_rejection};
+use crate::tls::{accept_tls, build_configs, connect_tls, describe_rejection};
 use crate::trust::TrustStore;
 
 /// The time allowed for the TCP handshake. It covers two retransmissions of the SYN.
@@ -80,8 +78,8 @@ pub struct Network(Arc<NetworkState>);
 struct NetworkState {
     credential: Credential,
     trust_store: Arc<TrustStore>,
-    connector: TlsConnector,
-    acceptor: TlsAcceptor,
+    client_config: Arc<ClientConfig>,
+    server_config: Arc<ServerConfig>,
 }
 
 impl Network {
@@ -97,8 +95,8 @@ impl Network {
         Ok(Self(Arc::new(NetworkState {
             credential,
             trust_store,
-            connector: Arc::new(client_config).into(),
-            acceptor: Arc::new(server_config).into(),
+            client_config: Arc::new(client_config),
+            server_config: Arc::new(server_config),
         })))
     }
 
@@ -171,10 +169,10 @@ impl Network {
         let connect = Box::pin(async {
             let socket =
                 prepare_socket(timeout(CONNECT_TIMEOUT, TcpStream::connect(address)).await??)?;
-            let connector = self.0.connector.with_alpn(vec![kind.to_alpn()]);
-            let handshake = connector.connect(ServerName::from(address.ip()), socket);
-            let stream = timeout(HANDSHAKE_TIMEOUT, handshake).await??;
-            Connection::new(stream.into(), address, self.0.trust_store.revocations.clone())
+            let config = self.0.client_config.clone();
+            let handshake = connect_tls(config, socket, address.ip(), kind.to_alpn());
+            let handshake = timeout(HANDSHAKE_TIMEOUT, handshake).await??;
+            Connection::new(handshake, address, self.0.trust_store.revocations.clone())
         });
         connect.await.map_err(|source| match describe_rejection(&source) {
             Some(cause) => ConnectError::Rejected { address, cause },
@@ -186,16 +184,23 @@ impl Network {
         &self.0.trust_store
     }
 
-    pub(crate) fn acceptor(&self) -> &TlsAcceptor {
-        &self.0.acceptor
+    /// Performs the handshake on `socket`, which was accepted from `address`.
+    pub(crate) async fn accept_socket(
+        &self,
+        socket: TcpStream,
+        address: SocketAddr,
+    ) -> io::Result<Connection> {
+        let handshake = accept_tls(self.0.server_config.clone(), prepare_socket(socket)?);
+        let handshake = timeout(HANDSHAKE_TIMEOUT, handshake).await??;
+        Connection::new(handshake, address, self.0.trust_store.revocations.clone())
     }
 }
 
-pub(crate) fn prepare_socket(socket: TcpStream) -> io::Result<BufferedSocket> {
+fn prepare_socket(socket: TcpStream) -> io::Result<TcpStream> {
     socket.set_nodelay(true)?;
     SockRef::from(&socket).set_tcp_keepalive(&KEEPALIVE)?;
     // An unprivileged process keeps the host's default unless `tcp_allowed_congestion_control`
     // lists this one.
     let _ = SockRef::from(&socket).set_tcp_congestion(CONGESTION_CONTROL);
-    Ok(BufferedSocket::new(socket))
+    Ok(socket)
 }

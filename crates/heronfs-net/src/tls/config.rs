@@ -55,6 +55,7 @@ pub(crate) fn build_configs(
         .with_client_cert_resolver(resolver.clone());
     client.resumption = Resumption::disabled();
     client.enable_sni = false;
+    client.enable_secret_extraction = true;
 
     let mut server = ServerConfig::builder_with_provider(provider)
         .with_protocol_versions(&[&rustls::version::TLS13])?
@@ -62,6 +63,7 @@ pub(crate) fn build_configs(
         .with_cert_resolver(resolver);
     server.session_storage = Arc::new(NoServerSessionStorage {});
     server.send_tls13_tickets = 0;
+    server.enable_secret_extraction = true;
     server.alpn_protocols = ConnectionKind::ALL.map(ConnectionKind::to_alpn).to_vec();
     Ok((client, server))
 }
@@ -160,38 +162,4 @@ impl ClientCertVerifier for TrustStore {
     }
 
     implement_signature_verification!();
-}
-
-#[cfg(test)]
-mod tests {
-    use heronfs_proto::ClusterParameters;
-    use tokio_rustls::{TlsAcceptor, TlsConnector};
-
-    use super::*;
-
-    async fn run_handshake(alpn: &[u8]) -> io::Result<Option<rustls::SupportedCipherSuite>> {
-        let admin = crate::create_cluster(ClusterParameters::default()).unwrap().admin;
-        let trust_store = Arc::new(TrustStore::new(&admin.parts().authority_certificate).unwrap());
-        let (mut client_config, server_config) = build_configs(&admin, &trust_store).unwrap();
-        client_config.alpn_protocols = vec![alpn.to_vec()];
-        let (client_socket, server_socket) = tokio::io::duplex(1 << 16);
-        let server_name = ServerName::try_from("localhost").unwrap();
-        let (client, _server) = tokio::join!(
-            TlsConnector::from(Arc::new(client_config)).connect(server_name, client_socket),
-            TlsAcceptor::from(Arc::new(server_config)).accept(server_socket),
-        );
-        Ok(client?.get_ref().1.negotiated_cipher_suite())
-    }
-
-    #[tokio::test]
-    async fn aes_128_is_negotiated() {
-        let suite = run_handshake(&ConnectionKind::Read.to_alpn()).await.unwrap();
-        assert_eq!(suite, Some(cipher_suite::TLS13_AES_128_GCM_SHA256));
-    }
-
-    #[tokio::test]
-    async fn other_protocol_version_is_refused_with_advice() {
-        let error = run_handshake(b"heronfs/200/read").await.unwrap_err();
-        assert!(describe_rejection(&error).unwrap().contains("protocol version"));
-    }
 }

@@ -1,0 +1,16 @@
+//! Mutual TLS 1.3. rustls performs the handshake and derives the keys. The record layer is this
+//! module's, because that of rustls copies each received byte three times and each sent byte once.
+
+mod config;
+mod handshake;
+mod receiver;
+mod record;
+mod sender;
+mod stream;
+#[cfg(test)]
+mod tests;
+
+pub(crate) use self::config::build_configs;
+pub use self::config::describe_rejection;
+pub(crate) use self::handshake::{Handshake, accept_tls, connect_tls};
+pub(crate) use self::stream::TlsStream;

@@ -1,0 +1,191 @@
+//! A TLS connection after its handshake: application data, key updates and alerts.
+
+use std::io::{self, IoSlice};
+use std::pin::Pin;
+use std::task::{Context, Poll, ready};
+
+use rustls::client::ClientConnectionData;
+use rustls::kernel::KernelConnection;
+use rustls::server::ServerConnectionData;
+use rustls::{AlertDescription, ContentType, Error, ExtractedSecrets};
+use tokio::io::{AsyncWrite, ReadBuf};
+use tokio::net::TcpStream;
+
+use super::receiver::{Receiver, Record};
+use super::record::{
+    CLOSE_NOTIFY, KEY_UPDATE, KEY_UPDATE_WITH_REQUEST, MAX_CONTENT_BYTES, RecordCipher,
+};
+use super::sender::Sender;
+
+/// One write encrypts about this much: four blocks with their frames.
+const MAX_WRITE_BYTES: usize = 272 << 10;
+/// A key protects at most this many records. The limit of AES-GCM is 2^24.5 (RFC 8446, 5.5).
+const MAX_RECORDS_PER_KEY: u64 = 1 << 23;
+
+/// The part of rustls that derives the next traffic keys.
+pub(super) enum KeySchedule {
+    Client(KernelConnection<ClientConnectionData>),
+    Server(KernelConnection<ServerConnectionData>),
+}
+
+impl KeySchedule {
+    fn derive_send_cipher(&mut self) -> Result<RecordCipher, Error> {
+        RecordCipher::new(match self {
+            Self::Client(connection) => connection.update_tx_secret(),
+            Self::Server(connection) => connection.update_tx_secret(),
+        }?)
+    }
+
+    fn derive_receive_cipher(&mut self) -> Result<RecordCipher, Error> {
+        RecordCipher::new(match self {
+            Self::Client(connection) => connection.update_rx_secret(),
+            Self::Server(connection) => connection.update_rx_secret(),
+        }?)
+    }
+}
+
+pub(crate) struct TlsStream {
+    pub socket: TcpStream,
+    key_schedule: KeySchedule,
+    sender: Sender,
+    receiver: Receiver,
+    /// The sender's key is replaced before the record with this sequence number.
+    pub(super) key_update_sequence: u64,
+    /// `Ok` after the remote `close_notify`. No record is decrypted once it is set.
+    receive_result: Option<Result<(), Error>>,
+    has_sent_close_notify: bool,
+}
+
+pub(super) fn convert_error(error: Error) -> io::Error {
+    io::Error::new(io::ErrorKind::InvalidData, error)
+}
+
+impl TlsStream {
+    /// `received` has the bytes that followed the last handshake record.
+    pub(super) fn new(
+        socket: TcpStream,
+        secrets: ExtractedSecrets,
+        key_schedule: KeySchedule,
+        received: Vec<u8>,
+    ) -> Result<Self, Error> {
+        Ok(Self {
+            socket,
+            key_schedule,
+            sender: Sender::new(RecordCipher::new(secrets.tx)?),
+            receiver: Receiver::new(RecordCipher::new(secrets.rx)?, received),
+            key_update_sequence: MAX_RECORDS_PER_KEY,
+            receive_result: None,
+            has_sent_close_notify: false,
+        })
+    }
+
+    /// Reads at least one byte, or none after an orderly close. If `is_exact`, the caller needs
+    /// all of `output`, and the task is not woken for each packet.
+    pub fn poll_read(
+        &mut self,
+        context: &mut Context<'_>,
+        output: &mut ReadBuf<'_>,
+        is_exact: bool,
+    ) -> Poll<io::Result<()>> {
+        let initial_bytes = output.filled().len();
+        loop {
+            self.receiver.copy_plaintext(output);
+            let has_progress = output.filled().len() > initial_bytes;
+            if output.remaining() == 0 || has_progress && self.receive_result.is_some() {
+                return Poll::Ready(Ok(()));
+            }
+            if let Some(result) = &self.receive_result {
+                return Poll::Ready(result.clone().map_err(convert_error));
+            }
+            let result = match self.receiver.decrypt_record(output) {
+                Ok(Record::Data) => Ok(()),
+                Ok(Record::Control(content_type, content)) => {
+                    self.handle_control_record(content_type, &content)
+                }
+                Ok(Record::Incomplete) if has_progress => return Poll::Ready(Ok(())),
+                Ok(Record::Incomplete) => {
+                    let expected_bytes = if is_exact { output.remaining() } else { 1 };
+                    let socket = &mut self.socket;
+                    if ready!(self.receiver.poll_receive(context, socket, expected_bytes))? == 0 {
+                        let cause = "the connection ended without a TLS close_notify";
+                        return Poll::Ready(Err(io::Error::new(
+                            io::ErrorKind::UnexpectedEof,
+                            cause,
+                        )));
+                    }
+                    Ok(())
+                }
+                Err(error) => Err(error),
+            };
+            if result.is_err() {
+                self.receive_result = Some(result);
+            }
+        }
+    }
+
+    /// A heronfs server sends no session tickets, so the only handshake message is `KeyUpdate`.
+    fn handle_control_record(
+        &mut self,
+        content_type: ContentType,
+        content: &[u8],
+    ) -> Result<(), Error> {
+        match (content_type, content) {
+            (ContentType::Handshake, KEY_UPDATE | KEY_UPDATE_WITH_REQUEST) => {
+                self.receiver.cipher = self.key_schedule.derive_receive_cipher()?;
+                if content == KEY_UPDATE_WITH_REQUEST {
+                    self.key_update_sequence = 0;
+                }
+            }
+            (ContentType::Alert, &[_, code]) => match code.into() {
+                AlertDescription::CloseNotify => self.receive_result = Some(Ok(())),
+                description => return Err(Error::AlertReceived(description)),
+            },
+            (got_type, _) => {
+                let expect_types = vec![ContentType::ApplicationData];
+                return Err(Error::InappropriateMessage { expect_types, got_type });
+            }
+        }
+        Ok(())
+    }
+
+    fn queue_data_record(&mut self, content: &[u8]) -> Result<(), Error> {
+        if self.sender.cipher.sequence() >= self.key_update_sequence {
+            let next_cipher = self.key_schedule.derive_send_cipher()?;
+            self.sender.queue_record(ContentType::Handshake, KEY_UPDATE)?;
+            (self.sender.cipher, self.key_update_sequence) = (next_cipher, MAX_RECORDS_PER_KEY);
+        }
+        self.sender.queue_record(ContentType::ApplicationData, content)
+    }
+
+    /// Encrypts a prefix of `slices` once the previous write is sent, and starts to send it. Each
+    /// slice begins a record, so it is encrypted without a copy.
+    pub fn poll_write(
+        &mut self,
+        context: &mut Context<'_>,
+        slices: &[IoSlice<'_>],
+    ) -> Poll<io::Result<usize>> {
+        ready!(self.poll_flush(context))?;
+        let mut written_bytes = 0;
+        for content in slices.iter().flat_map(|slice| slice.chunks(MAX_CONTENT_BYTES)) {
+            if self.sender.count_unsent_bytes() + content.len() > MAX_WRITE_BYTES {
+                break;
+            }
+            self.queue_data_record(content).map_err(convert_error)?;
+            written_bytes += content.len();
+        }
+        let _ = self.poll_flush(context)?;
+        Poll::Ready(Ok(written_bytes))
+    }
+
+    pub fn poll_flush(&mut self, context: &mut Context<'_>) -> Poll<io::Result<()>> {
+        self.sender.poll_flush(context, &mut self.socket)
+    }
+
+    pub fn poll_shutdown(&mut self, context: &mut Context<'_>) -> Poll<io::Result<()>> {
+        if !std::mem::replace(&mut self.has_sent_close_notify, true) {
+            self.sender.queue_record(ContentType::Alert, CLOSE_NOTIFY).map_err(convert_error)?;
+        }
+        ready!(self.poll_flush(context))?;
+        Pin::new(&mut self.socket).poll_shutdown(context)
+    }
+}
