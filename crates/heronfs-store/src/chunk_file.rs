@@ -39,12 +39,7 @@ impl Trailer {
 }
 
 /// Hashes the block at `leaf_index` of the chunk `chunk_id`.
-pub(crate) fn hash_leaf(
-    chunk_size: ChunkSize,
-    chunk_id: ChunkId,
-    leaf_index: usize,
-    block: &[u8],
-) -> Hash {
+fn hash_leaf(chunk_size: ChunkSize, chunk_id: ChunkId, leaf_index: usize, block: &[u8]) -> Hash {
     let first_block_index = u64::from(chunk_id.index) * u64::from(chunk_size.block_count());
     hash_block(first_block_index + leaf_index as u64, block)
 }

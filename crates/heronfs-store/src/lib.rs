@@ -23,4 +23,3 @@ pub use error::StoreError;
 pub use files::{create_private_directory, write_file_atomically};
 pub use inspect::{StoredChunk, inspect};
 pub use store::{Store, StoreOptions, Usage};
-pub use writer::ChunkWriter;

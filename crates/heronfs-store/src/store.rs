@@ -7,7 +7,7 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
 
 use heronfs_proto::codec::encode_record;
-use heronfs_proto::{ChunkBitmap, ChunkId, ChunkSize, Hash, SegmentId};
+use heronfs_proto::{ChunkBitmap, ChunkId, ChunkSize, SegmentId};
 use parking_lot::Mutex;
 
 use crate::chunk_file::Trailer;
@@ -20,7 +20,7 @@ use crate::layout::{
     format_chunk_name, scan_chunk_directory,
 };
 use crate::metadata_log::MetadataLog;
-use crate::{ChunkFile, ChunkWriter, StoreError};
+use crate::{ChunkFile, StoreError};
 
 /// Chunks leave this much of the file system free (a twentieth of a smaller one), so that the
 /// index can still commit deletes when chunks have filled the disk.
@@ -42,13 +42,13 @@ pub struct StoreOptions {
 pub struct Usage {
     /// The number of committed chunks.
     pub chunk_count: u64,
-    /// The disk space of committed chunks and of open writers.
+    /// The disk space of committed chunks and of those being written.
     pub used_bytes: u64,
     /// The configured capacity, or less if the file system has less free space.
     pub capacity_bytes: u64,
 }
 
-/// The chunks in one data directory, which stays locked until every clone and writer is dropped.
+/// The chunks in one data directory, which stays locked until every clone is dropped.
 #[derive(Clone, Debug)]
 pub struct Store(Arc<Shared>);
 
@@ -165,29 +165,6 @@ impl Store {
         self.open_chunk(chunk_id)?.verify()
     }
 
-    /// Starts to write a chunk. Its commit replaces any stored copy.
-    pub fn create_chunk(&self, chunk_id: ChunkId) -> Result<ChunkWriter, StoreError> {
-        let usage = self.get_usage();
-        if usage.used_bytes >= usage.capacity_bytes {
-            return Err(self.build_full_error());
-        }
-        let number = self.0.next_partial_number.fetch_add(1, Ordering::Relaxed);
-        let partial_path = self.0.chunk_directory.join(format!("{number}{PARTIAL_SUFFIX}"));
-        ChunkWriter::create(self.clone(), chunk_id, partial_path)
-    }
-
-    /// Writes and commits a chunk whose `data` is in memory.
-    pub fn write_chunk(
-        &self,
-        chunk_id: ChunkId,
-        data: &[u8],
-        expected_hash: Hash,
-    ) -> Result<(), StoreError> {
-        let mut writer = self.create_chunk(chunk_id)?;
-        writer.write(data)?;
-        writer.commit(expected_hash)
-    }
-
     /// Deletes a chunk, and returns whether it was stored. It leaves the inventory even if the
     /// unlink fails. A power failure can undo the deletion, which only adds a copy.
     pub fn delete_chunk(&self, chunk_id: ChunkId) -> Result<bool, StoreError> {
@@ -223,7 +200,16 @@ impl Store {
         self.0.chunk_directory.join(format_chunk_name(chunk_id, length))
     }
 
+    pub(crate) fn allocate_partial_path(&self) -> PathBuf {
+        let number = self.0.next_partial_number.fetch_add(1, Ordering::Relaxed);
+        self.0.chunk_directory.join(format!("{number}{PARTIAL_SUFFIX}"))
+    }
+
     pub(crate) fn reserve_space(&self, bytes: u64) -> Result<(), StoreError> {
+        let usage = self.get_usage();
+        if usage.used_bytes >= usage.capacity_bytes {
+            return Err(self.build_full_error());
+        }
         let limit = self.get_capacity_limit();
         let add_bytes = |used_bytes| Some(used_bytes + bytes).filter(|sum| *sum <= limit);
         let result =

@@ -1,143 +1,108 @@
 //! Writing one chunk durably.
 
 use std::fs::{self, File};
-use std::io::Write;
-use std::mem;
+use std::io::{self, IoSlice, Write};
 use std::path::PathBuf;
 
 use heronfs_proto::codec::encode_record;
-use heronfs_proto::hash_tree::merge_hashes;
+use heronfs_proto::hash_tree::{hash_blocks, merge_hashes};
 use heronfs_proto::{BLOCK_BYTES, ChunkId, Hash};
 
-use crate::chunk_file::{Trailer, hash_leaf};
+use crate::chunk_file::Trailer;
 use crate::error::IoContext;
 use crate::files::{open_private_file, remove_optional_file};
 use crate::store::get_footprint;
 use crate::{Store, StoreError};
 
-/// Hashes and writes a chunk as its bytes arrive. Dropping it discards the chunk.
-#[derive(Debug)]
-pub struct ChunkWriter {
-    store: Store,
-    chunk_id: ChunkId,
-    file: File,
-    partial_path: PathBuf,
-    is_renamed: bool,
-    length: u32,
+/// The file and the reserved space of a chunk that is not committed. Dropping it frees both.
+struct PartialChunk<'a> {
+    store: &'a Store,
+    path: PathBuf,
     reserved_bytes: u64,
-    /// The hash of each block in `file`. A failed write adds none, so the commit then fails.
-    block_hashes: Vec<Hash>,
-    /// The bytes after the last whole block, which are not in `file` yet.
-    tail: Vec<u8>,
+    is_renamed: bool,
 }
 
-impl ChunkWriter {
-    pub(crate) fn create(
-        store: Store,
+impl Store {
+    /// Checks `data` against `expected_hash`, and stores it like [`Self::write_verified_chunk`].
+    pub fn write_chunk(
+        &self,
         chunk_id: ChunkId,
-        partial_path: PathBuf,
-    ) -> Result<Self, StoreError> {
-        Ok(Self {
-            file: open_private_file(&partial_path, true)?,
-            store,
-            chunk_id,
-            partial_path,
-            is_renamed: false,
-            length: 0,
-            reserved_bytes: 0,
-            block_hashes: Vec::new(),
-            tail: Vec::new(),
-        })
-    }
-
-    /// Returns the chunk being written.
-    pub fn chunk_id(&self) -> ChunkId {
-        self.chunk_id
-    }
-
-    /// Returns the number of bytes written so far.
-    pub fn length(&self) -> u64 {
-        self.length.into()
-    }
-
-    /// Appends `data`, of any length. Whole blocks are written without a copy.
-    /// After an error the writer must be dropped.
-    pub fn write(&mut self, mut data: &[u8]) -> Result<(), StoreError> {
-        let length = self.length() + data.len() as u64;
-        if length > self.store.chunk_size().bytes() {
-            return Err(self.build_length_error(length));
-        }
-        self.length = length as u32;
-        let footprint = get_footprint(self.length);
-        self.store.reserve_space(footprint - self.reserved_bytes)?;
-        self.reserved_bytes = footprint;
-
-        if !self.tail.is_empty() {
-            let (head, rest) = data.split_at(data.len().min(BLOCK_BYTES - self.tail.len()));
-            self.tail.extend_from_slice(head);
-            data = rest;
-            if self.tail.len() == BLOCK_BYTES {
-                let block = mem::take(&mut self.tail);
-                self.write_blocks(&block)?;
-            }
-        }
-        let (blocks, tail) = data.split_at(data.len() - data.len() % BLOCK_BYTES);
-        self.write_blocks(blocks)?;
-        self.tail.extend_from_slice(tail);
-        Ok(())
-    }
-
-    /// Checks the data against `expected_hash`, fsyncs it, and fsyncs its directory entry.
-    /// Only then is the chunk in the inventory.
-    pub fn commit(mut self, expected_hash: Hash) -> Result<(), StoreError> {
-        let (chunk_id, length) = (self.chunk_id, self.length);
-        let mut tail = mem::take(&mut self.tail);
-        self.hash_blocks(&tail);
-        let block_hashes = mem::take(&mut self.block_hashes);
-        if length == 0 || block_hashes.len() != (length as usize).div_ceil(BLOCK_BYTES) {
-            return Err(self.build_length_error(length.into()));
-        }
-        let chunk_hash = merge_hashes(&block_hashes);
-        if chunk_hash != expected_hash {
-            let (expected_hash, actual_hash) = (expected_hash.into(), chunk_hash.into());
+        data: &[u8],
+        expected_hash: Hash,
+    ) -> Result<(), StoreError> {
+        let block_hashes = hash_blocks(self.chunk_size(), chunk_id.index, data);
+        self.validate_length(chunk_id, data.len(), &block_hashes)?;
+        let actual_hash = merge_hashes(&block_hashes);
+        if actual_hash != expected_hash {
+            let (expected_hash, actual_hash) = (expected_hash.into(), actual_hash.into());
             return Err(StoreError::HashMismatch { chunk_id, expected_hash, actual_hash });
         }
-        let chunk_size = self.store.chunk_size();
-        let trailer = Trailer { chunk_id, chunk_size, length, chunk_hash, block_hashes };
-        tail.extend(encode_record(&trailer));
-        self.file.write_all(&tail).with_context("write", &self.partial_path)?;
-        self.file.sync_data().with_context("fsync", &self.partial_path)?;
-        fs::rename(&self.partial_path, self.store.get_chunk_path(chunk_id, length))
-            .with_context("rename", &self.partial_path)?;
-        self.is_renamed = true;
-        self.store.publish_chunk(chunk_id, length)
+        self.write_verified_chunk(chunk_id, &[data], block_hashes)
     }
 
-    fn write_blocks(&mut self, blocks: &[u8]) -> Result<(), StoreError> {
-        self.file.write_all(blocks).with_context("write", &self.partial_path)?;
-        self.hash_blocks(blocks);
-        Ok(())
+    /// Writes the concatenation of `pieces`, which the caller has verified against `block_hashes`.
+    /// It replaces any stored copy, and is in the inventory only after the fsyncs of its data and
+    /// its directory entry.
+    pub fn write_verified_chunk(
+        &self,
+        chunk_id: ChunkId,
+        pieces: &[impl AsRef<[u8]>],
+        block_hashes: Vec<Hash>,
+    ) -> Result<(), StoreError> {
+        let mut slices = Vec::from_iter(pieces.iter().map(|piece| IoSlice::new(piece.as_ref())));
+        let byte_count = slices.iter().map(|slice| slice.len()).sum();
+        let length = self.validate_length(chunk_id, byte_count, &block_hashes)?;
+        let (chunk_size, chunk_hash) = (self.chunk_size(), merge_hashes(&block_hashes));
+        let trailer =
+            encode_record(&Trailer { chunk_id, chunk_size, length, chunk_hash, block_hashes });
+        slices.push(IoSlice::new(&trailer));
+
+        let reserved_bytes = get_footprint(length);
+        self.reserve_space(reserved_bytes)?;
+        let path = self.allocate_partial_path();
+        let mut partial = PartialChunk { store: self, path, reserved_bytes, is_renamed: false };
+        let mut file = open_private_file(&partial.path, true)?;
+        write_slices(&mut file, &mut slices).with_context("write", &partial.path)?;
+        file.sync_data().with_context("fsync", &partial.path)?;
+        fs::rename(&partial.path, self.get_chunk_path(chunk_id, length))
+            .with_context("rename", &partial.path)?;
+        partial.is_renamed = true;
+        self.publish_chunk(chunk_id, length)
     }
 
-    fn hash_blocks(&mut self, blocks: &[u8]) {
-        for block in blocks.chunks(BLOCK_BYTES) {
-            let leaf_index = self.block_hashes.len();
-            let hash = hash_leaf(self.store.chunk_size(), self.chunk_id, leaf_index, block);
-            self.block_hashes.push(hash);
-        }
-    }
-
-    fn build_length_error(&self, length: u64) -> StoreError {
-        let max_length = self.store.chunk_size().bytes();
-        StoreError::InvalidLength { chunk_id: self.chunk_id, length, max_length }
+    /// Returns `length` if a chunk can have it, and `block_hashes` has one hash for each block.
+    fn validate_length(
+        &self,
+        chunk_id: ChunkId,
+        length: usize,
+        block_hashes: &[Hash],
+    ) -> Result<u32, StoreError> {
+        let max_length = self.chunk_size().bytes();
+        let is_valid = (1..=max_length).contains(&(length as u64))
+            && block_hashes.len() == length.div_ceil(BLOCK_BYTES);
+        let error = StoreError::InvalidLength { chunk_id, length: length as u64, max_length };
+        if is_valid { Ok(length as u32) } else { Err(error) }
     }
 }
 
-impl Drop for ChunkWriter {
+/// One large write lets the file system allocate large folios and extents.
+fn write_slices(file: &mut File, mut slices: &mut [IoSlice<'_>]) -> io::Result<()> {
+    while !slices.is_empty() {
+        match file.write_vectored(slices) {
+            Ok(0) => return Err(io::ErrorKind::WriteZero.into()),
+            Ok(byte_count) => IoSlice::advance_slices(&mut slices, byte_count),
+            Err(error) if error.kind() == io::ErrorKind::Interrupted => {}
+            Err(error) => return Err(error),
+        }
+    }
+    Ok(())
+}
+
+impl Drop for PartialChunk<'_> {
     fn drop(&mut self) {
         self.store.release_space(self.reserved_bytes);
         if !self.is_renamed
-            && let Err(error) = remove_optional_file(&self.partial_path)
+            && let Err(error) = remove_optional_file(&self.path)
         {
             tracing::warn!(%error, "a partial chunk remains until the next start");
         }

@@ -8,6 +8,7 @@
 //! writer's window bounds the bytes in flight. A silent hop is therefore the fault of that hop
 //! alone, and its sender bypasses it.
 
+mod buffer_pool;
 mod chain;
 mod digest;
 mod forward;
@@ -17,6 +18,7 @@ mod monitor;
 mod server;
 mod uploader;
 
+pub use buffer_pool::{BufferPool, PooledBuffer};
 pub use chain::Chain;
 pub use digest::BlockVerifier;
 pub use server::{ChunkSink, UploadServer, read_block};

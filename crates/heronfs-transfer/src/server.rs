@@ -17,6 +17,7 @@ use tokio::io::AsyncWriteExt;
 use tokio::sync::{OwnedSemaphorePermit, Semaphore, mpsc, watch};
 use tokio_util::sync::{CancellationToken, DropGuard};
 
+use crate::buffer_pool::BufferPool;
 use crate::digest::BlockVerifier;
 use crate::forward::{ChunkFeed, add_bypass, forward_chunk};
 use crate::hop::{HEARTBEAT_INTERVAL, HopPool};
@@ -64,6 +65,7 @@ pub struct UploadServer<S> {
     sink: Arc<S>,
     pool: HopPool,
     buffer_budget: Arc<Semaphore>,
+    block_buffers: BufferPool,
 }
 
 /// An upload that has not ended.
@@ -174,7 +176,8 @@ impl<S: ChunkSink> UploadServer<S> {
     pub fn new(network: Network, sink: Arc<S>) -> Self {
         let (local_id, chunk_size) = (network.identity().key_id, network.parameters().chunk_size);
         let buffer_budget = Arc::new(Semaphore::new(BUFFER_BUDGET_BYTES));
-        Self { local_id, chunk_size, sink, pool: HopPool::new(network), buffer_budget }
+        let (pool, block_buffers) = (HopPool::new(network), BufferPool::default());
+        Self { local_id, chunk_size, sink, pool, buffer_budget, block_buffers }
     }
 
     /// Serves `connection`, whose first frame was `TransferMode::Upload`, until it fails or closes.
@@ -225,7 +228,14 @@ impl<S: ChunkSink> UploadServer<S> {
                 }
             }
             UploadFrame::Block(stream_id, length) => {
-                let block = read_block(reader, length).await?;
+                let block = if length as usize == BLOCK_BYTES {
+                    let mut buffer = self.block_buffers.take_buffer();
+                    buffer.bytes.resize(BLOCK_BYTES, 0);
+                    reader.read_payload_into(&mut buffer.bytes).await?;
+                    buffer.into()
+                } else {
+                    read_block(reader, length).await?
+                };
                 self.sink.wait_for_bandwidth(block.len()).await;
                 let is_contended = self.sink.measure_contention(block.len());
                 session.handle_block(stream_id, block);

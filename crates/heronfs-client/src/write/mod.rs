@@ -3,6 +3,7 @@
 mod allocation;
 mod batch;
 mod chunk;
+mod chunk_buffer;
 mod commit;
 mod splice;
 mod splice_plan;
@@ -14,7 +15,7 @@ use std::sync::Arc;
 pub use batch::{PutItem, PutSource};
 pub use commit::StoredContent;
 use heronfs_net::Network;
-use heronfs_transfer::{UPLOAD_WINDOW_BYTES, Uploader};
+use heronfs_transfer::{BufferPool, UPLOAD_WINDOW_BYTES, Uploader};
 pub use splice::Splice;
 use tokio::sync::Semaphore;
 pub use upload::Upload;
@@ -24,6 +25,7 @@ pub(crate) struct WriteState {
     uploader: Uploader,
     /// One permit for each byte of a chunk that is not stored yet. This bounds the memory.
     window: Arc<Semaphore>,
+    chunk_buffers: BufferPool,
     spare_blobs: allocation::SpareBlobs,
 }
 
@@ -32,6 +34,7 @@ impl WriteState {
         Self {
             uploader: Uploader::new(network),
             window: Arc::new(Semaphore::new(UPLOAD_WINDOW_BYTES)),
+            chunk_buffers: BufferPool::default(),
             spare_blobs: allocation::SpareBlobs::default(),
         }
     }

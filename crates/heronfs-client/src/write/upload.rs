@@ -16,6 +16,7 @@ use tokio_util::task::AbortOnDropHandle;
 
 use super::StoredContent;
 use super::chunk::HashedChunk;
+use super::chunk_buffer::ChunkBuffer;
 use super::upload_task::{PendingChunk, upload_blob};
 use crate::{Client, Error, Result};
 
@@ -23,6 +24,8 @@ use crate::{Client, Error, Result};
 const MIN_WINDOW_SHARE: usize = UPLOAD_WINDOW_BYTES / MAX_CONCURRENT_CHUNKS;
 /// Up to this size, hashing takes less time than a handover to another thread.
 const MAX_INLINE_HASH_BYTES: usize = 2 * BLOCK_BYTES;
+/// The default pipe buffer of 64 KiB costs the producer and the reader a wake-up for each block.
+const PIPE_BYTES: usize = 1 << 20;
 
 /// Content that is being stored. Nothing is visible before [`Client::commit`], and dropping the
 /// upload discards it.
@@ -33,7 +36,7 @@ pub struct Upload {
     volume: Name,
     expected_bytes: u64,
     /// The start of the next chunk.
-    buffer: Vec<u8>,
+    buffer: ChunkBuffer,
     chunk_count: u32,
     /// Started by the first chunk, so an empty file allocates no blob.
     task: Option<UploadTask>,
@@ -53,7 +56,7 @@ impl Client {
             client: self.clone(),
             volume: volume.clone(),
             expected_bytes,
-            buffer: Vec::new(),
+            buffer: ChunkBuffer::default(),
             chunk_count: 0,
             task: None,
             failure: validate_length(self.parameters().chunk_size, expected_bytes).err(),
@@ -76,7 +79,7 @@ impl Upload {
         while !data.is_empty() {
             let (head, rest) = data.split_at(data.len().min(self.count_missing_bytes()));
             self.reserve_buffer(head.len());
-            self.buffer.extend_from_slice(head);
+            self.buffer.get_bytes_mut().extend_from_slice(head);
             self.send_chunk_if_full().await?;
             data = rest;
         }
@@ -88,7 +91,8 @@ impl Upload {
         loop {
             let missing_bytes = self.count_missing_bytes();
             self.reserve_buffer(missing_bytes.min(BLOCK_BYTES));
-            let result = reader.read_buf(&mut (&mut self.buffer).limit(missing_bytes)).await;
+            let result =
+                reader.read_buf(&mut self.buffer.get_bytes_mut().limit(missing_bytes)).await;
             if result.map_err(|cause| Error::from_io("cannot read the input", cause))? == 0 {
                 return Ok(());
             }
@@ -105,20 +109,26 @@ impl Upload {
             Ok(position) if metadata.is_file() => metadata.len().saturating_sub(position),
             _ => u64::MAX,
         };
+        // This fails unless the input is a pipe, and the default size still works.
+        let _ = rustix::pipe::fcntl_setpipe_size(&file, PIPE_BYTES);
         let file = Arc::new(file);
         loop {
             let missing_bytes = self.count_missing_bytes();
             let expected_bytes = remaining_bytes.min(missing_bytes as u64) as usize;
             let permit = self.acquire_window(self.buffer.len() + expected_bytes).await?;
+            if expected_bytes == missing_bytes {
+                self.reserve_buffer(missing_bytes);
+            }
             let (file, mut buffer) = (file.clone(), std::mem::take(&mut self.buffer));
             let read_chunk = move || {
-                buffer.reserve_exact(expected_bytes);
-                (&*file).take(missing_bytes as u64).read_to_end(&mut buffer).map(|_| buffer)
+                let bytes = buffer.get_bytes_mut();
+                bytes.reserve_exact(expected_bytes);
+                (&*file).take(missing_bytes as u64).read_to_end(bytes).map(|_| buffer)
             };
             let buffer = join_task(spawn_blocking(read_chunk).await)?.map_err(wrap_error)?;
             let is_last = buffer.len() < self.get_chunk_bytes();
             remaining_bytes = remaining_bytes.saturating_sub(missing_bytes as u64);
-            if !buffer.is_empty() {
+            if buffer.len() > 0 {
                 self.send_chunk(buffer.into(), permit).await?;
             }
             if is_last {
@@ -130,7 +140,7 @@ impl Upload {
 
     /// Waits until every chunk is stored on at least 3 peers.
     pub async fn finish(mut self) -> Result<StoredContent> {
-        if !self.buffer.is_empty() {
+        if self.buffer.len() > 0 {
             self.send_buffer().await?;
         }
         self.join_upload_task().await
@@ -148,9 +158,10 @@ impl Upload {
     fn reserve_buffer(&mut self, byte_count: usize) {
         let is_small = self.chunk_count == 0 && self.buffer.len() + byte_count <= MIN_WINDOW_SHARE;
         if is_small {
-            self.buffer.reserve(byte_count);
+            self.buffer.get_bytes_mut().reserve(byte_count);
         } else {
-            self.buffer.reserve_exact(self.count_missing_bytes());
+            let chunk_bytes = self.get_chunk_bytes();
+            self.buffer.reserve_chunk(&self.client.write_state().chunk_buffers, chunk_bytes);
         }
     }
 

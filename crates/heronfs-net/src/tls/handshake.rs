@@ -96,11 +96,9 @@ async fn run_handshake(
 ) -> io::Result<Handshake> {
     let mut buffers = Buffers::default();
     loop {
-        let result = buffers.process_input(&mut endpoint);
-        if let Err(error) = result {
-            // The second call returns the alert.
-            buffers.admitted_bytes = 0;
-            let _ = buffers.process_input(&mut endpoint);
+        if let Err(error) = buffers.process_input(&mut endpoint) {
+            // rustls has queued an alert.
+            while endpoint.wants_write() && buffers.advance_endpoint(&mut endpoint).is_ok() {}
             if socket.write_all(&buffers.output).await.and(socket.shutdown().await).is_ok()
                 && !linger_timeout.is_zero()
             {
@@ -139,35 +137,39 @@ impl Buffers {
     /// Processes records until the handshake is complete or needs more input.
     fn process_input(&mut self, endpoint: &mut impl Endpoint) -> Result<(), Error> {
         loop {
-            let UnbufferedStatus { discard, state } =
-                endpoint.process_records(&mut self.input[..self.admitted_bytes]);
-            let is_blocked = match state? {
-                ConnectionState::EncodeTlsData(mut data) => {
-                    if let Err(EncodeError::InsufficientSize(error)) = data.encode(&mut []) {
-                        let start = self.output.len();
-                        self.output.resize(start + error.required_size, 0);
-                        data.encode(&mut self.output[start..]).map_err(|_| Error::EncryptError)?;
-                    }
-                    false
-                }
-                ConnectionState::TransmitTlsData(data) => {
-                    data.done();
-                    false
-                }
-                ConnectionState::BlockedHandshake | ConnectionState::WriteTraffic(_) => true,
-                _ => return Err(Error::HandshakeNotComplete),
-            };
-            self.input.drain(..discard);
-            self.admitted_bytes -= discard;
-            if is_blocked {
-                if !endpoint.is_handshaking() {
-                    return Ok(());
-                }
-                let unseen = &self.input[self.admitted_bytes..];
-                let Some(length) = get_record_length(unseen)? else { return Ok(()) };
-                self.admitted_bytes += length;
+            while self.advance_endpoint(endpoint)? {}
+            if !endpoint.is_handshaking() {
+                return Ok(());
             }
+            let unseen = &self.input[self.admitted_bytes..];
+            let Some(length) = get_record_length(unseen)? else { return Ok(()) };
+            self.admitted_bytes += length;
         }
+    }
+
+    /// Performs one step of `endpoint`. Returns false if it has used all admitted records.
+    fn advance_endpoint(&mut self, endpoint: &mut impl Endpoint) -> Result<bool, Error> {
+        let UnbufferedStatus { discard, state } =
+            endpoint.process_records(&mut self.input[..self.admitted_bytes]);
+        let result = state.and_then(|state| match state {
+            ConnectionState::EncodeTlsData(mut data) => {
+                if let Err(EncodeError::InsufficientSize(error)) = data.encode(&mut []) {
+                    let start = self.output.len();
+                    self.output.resize(start + error.required_size, 0);
+                    data.encode(&mut self.output[start..]).map_err(|_| Error::EncryptError)?;
+                }
+                Ok(true)
+            }
+            ConnectionState::TransmitTlsData(data) => {
+                data.done();
+                Ok(true)
+            }
+            ConnectionState::BlockedHandshake | ConnectionState::WriteTraffic(_) => Ok(false),
+            _ => Err(Error::HandshakeNotComplete),
+        });
+        self.input.drain(..discard);
+        self.admitted_bytes -= discard;
+        result
     }
 
     async fn receive_input(&mut self, socket: &mut TcpStream) -> io::Result<()> {

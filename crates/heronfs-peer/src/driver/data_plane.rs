@@ -64,17 +64,14 @@ impl DataPlane {
         digest: &ChunkDigest,
         blocks: Vec<Bytes>,
     ) -> Result<(), UploadFailure> {
-        let chunk_hash = merge_hashes(&digest.block_hashes);
+        let block_hashes = digest.block_hashes.clone();
+        let chunk_hash = merge_hashes(&block_hashes);
         let write = move |store: &Store| {
             // A write capability outlives the commit, and must not change committed content.
             if store.open_chunk(chunk_id).is_ok_and(|file| file.chunk_hash() != chunk_hash) {
                 return Err(UploadFailure::Invalid);
             }
-            let result = store.create_chunk(chunk_id).and_then(|mut writer| {
-                blocks.iter().try_for_each(|block| writer.write(block))?;
-                writer.commit(chunk_hash)
-            });
-            result.map_err(|error| {
+            store.write_verified_chunk(chunk_id, &blocks, block_hashes).map_err(|error| {
                 tracing::warn!(%chunk_id, %error, "cannot store a chunk");
                 match error {
                     StoreError::Full { .. } => UploadFailure::NoSpace,

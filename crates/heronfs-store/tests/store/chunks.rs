@@ -17,9 +17,9 @@ fn chunks_round_trip_at_block_boundaries_with_any_write_size() {
     for length in [1, BLOCK_BYTES - 1, BLOCK_BYTES, BLOCK_BYTES + 1, CHUNK_BYTES - 1, CHUNK_BYTES] {
         for write_bytes in [1000, BLOCK_BYTES, BLOCK_BYTES + 7, CHUNK_BYTES] {
             let (chunk_id, data) = (build_chunk_id(70), generate_data(length));
-            let mut writer = store.create_chunk(chunk_id).unwrap();
-            data.chunks(write_bytes).for_each(|piece| writer.write(piece).unwrap());
-            writer.commit(hash_chunk(70, &data)).unwrap();
+            let pieces = Vec::from_iter(data.chunks(write_bytes));
+            let block_hashes = hash_blocks(store.chunk_size(), 70, &data);
+            store.write_verified_chunk(chunk_id, &pieces, block_hashes).unwrap();
 
             let chunk = store.open_chunk(chunk_id).unwrap();
             let mut actual = vec![0; chunk.length() as usize];
@@ -55,7 +55,7 @@ fn reopened_store_has_the_committed_chunks_only() {
 }
 
 #[test]
-fn rejected_and_abandoned_chunks_leave_no_file() {
+fn rejected_chunks_leave_no_file() {
     let directory = tempdir().unwrap();
     let store = open_store(directory.path());
     let (chunk_id, hash) = (build_chunk_id(0), hash_chunk(0, b"a"));
@@ -63,10 +63,8 @@ fn rejected_and_abandoned_chunks_leave_no_file() {
     assert!(matches!(write_data(b"b"), Err(StoreError::HashMismatch { .. })));
     assert!(matches!(write_data(b""), Err(StoreError::InvalidLength { .. })));
     assert!(matches!(write_data(&[0; CHUNK_BYTES + 1]), Err(StoreError::InvalidLength { .. })));
-    let mut writer = store.create_chunk(chunk_id).unwrap();
-    writer.write(&generate_data(CHUNK_BYTES)).unwrap();
-    assert_eq!(inspect(directory.path()).unwrap(), []);
-    drop(writer);
+    let result = store.write_verified_chunk(chunk_id, &[generate_data(CHUNK_BYTES)], vec![hash]);
+    assert!(matches!(result, Err(StoreError::InvalidLength { .. })));
 
     assert!(matches!(store.open_chunk(chunk_id), Err(StoreError::NotFound(_))));
     assert_eq!(fs::read_dir(directory.path().join("chunks")).unwrap().count(), 0);
