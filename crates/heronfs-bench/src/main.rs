@@ -2,10 +2,10 @@
 
 mod audit;
 mod clients;
+mod counters;
 mod host;
 mod local_job;
 mod microbenchmarks;
-mod procfs;
 mod report;
 mod sample;
 mod tcp;

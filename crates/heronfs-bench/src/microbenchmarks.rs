@@ -8,13 +8,14 @@ use std::time::Instant;
 use anyhow::{Context, ensure};
 use bytesize::ByteSize;
 use clap::Args;
-use heronfs_client::{Client, ClientConfig, Credential, OpenOptions};
+use heronfs_client::{Client, ClientConfig, Credential, OpenOptions, WriteOptions};
 use heronfs_local::LocalCluster;
 use heronfs_workload::{CommandRunner, Content, DataFile, Percentiles, derive_number};
 use serde_json::json;
+use tokio::runtime::Runtime;
 
+use crate::counters::{read_process_counters, read_traffic_bytes};
 use crate::local_job::ClusterArguments;
-use crate::procfs::{read_process_counters, read_traffic_bytes};
 
 const RANGE_BYTES: u64 = 256 << 10;
 const SMALL_FILE_BYTES: u64 = 16 << 10;
@@ -29,6 +30,9 @@ pub struct Arguments {
     /// Number of reads of the whole file
     #[arg(long, value_name = "N", default_value_t = 5)]
     repeats: usize,
+    /// Number of writes of the whole file from a local file; each takes its size for every copy
+    #[arg(long, value_name = "N", default_value_t = 1)]
+    put_repeats: usize,
     /// Number of range reads of each kind
     #[arg(long, value_name = "N", default_value_t = 200)]
     range_reads: usize,
@@ -55,6 +59,7 @@ pub fn run(arguments: Arguments) -> anyhow::Result<()> {
         bench.measure_large_file()?;
         bench.measure_library_ranges()?;
         bench.measure_process_ranges()?;
+        bench.measure_library_writes()?;
         bench.measure_small_files()
     })
 }
@@ -143,6 +148,13 @@ impl Bench<'_> {
             ensure!(outcome.is_ok(), "cannot store the file: {outcome:?}");
             Ok(())
         })?;
+        let source = self.cluster.directory().join("large");
+        io::copy(&mut file.content.open(), &mut File::create(&source)?)?;
+        rustix::fs::syncfs(File::open(&source)?)?;
+        self.measure_transfer("put from a file", self.arguments.put_repeats, || {
+            run_checked(runner.build_command(&["put"]).arg(&source).arg(&file.path)).map(drop)
+        })?;
+        fs::remove_file(source)?;
         let mut first_bytes = Vec::new();
         self.measure_transfer("cat to a checking pipe", self.arguments.repeats, || {
             let read = runner.read_file(file)?;
@@ -179,12 +191,16 @@ impl Bench<'_> {
         Ok(self.print_figure(&format!("{name}: traffic"), "x range", ratios)?)
     }
 
-    fn measure_library_ranges(&self) -> anyhow::Result<()> {
+    fn connect_client(&self) -> anyhow::Result<(Runtime, Client)> {
         let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
         let _guard = runtime.enter();
         let credential = Credential::load(self.cluster.admin_credential_path())?;
         let client = Client::new(&credential, ClientConfig::new(self.cluster.seeds().to_vec()))?;
-        let path = self.file.path.parse()?;
+        Ok((runtime, client))
+    }
+
+    fn measure_library_ranges(&self) -> anyhow::Result<()> {
+        let ((runtime, client), path) = (self.connect_client()?, self.file.path.parse()?);
         self.measure_ranges("256 KiB library open and read", |offset| {
             runtime.block_on(async {
                 let options =
@@ -196,6 +212,32 @@ impl Bench<'_> {
                 Ok(bytes)
             })
         })
+    }
+
+    /// Prints the latency of small files that are written one at a time, and then read.
+    fn measure_library_writes(&self) -> anyhow::Result<()> {
+        let (runtime, client) = self.connect_client()?;
+        for is_write in [true, false] {
+            let mut milliseconds = Vec::new();
+            for index in 0..self.arguments.range_reads {
+                let name = format!("/data/single/{index}");
+                let (path, content) = (name.parse()?, Content::new(0, &name, SMALL_FILE_BYTES));
+                let (expected, start) = (content.to_vec(), Instant::now());
+                runtime.block_on(async {
+                    if is_write {
+                        client.put(&path, expected.as_slice(), WriteOptions::default()).await?;
+                    } else {
+                        let mut stream = client.read(&path, OpenOptions::default()).await?;
+                        ensure!(stream.next_batch().await? == [expected], "{name} has wrong bytes");
+                    }
+                    Ok(())
+                })?;
+                milliseconds.push(start.elapsed().as_secs_f64() * 1e3);
+            }
+            let operation = if is_write { "put" } else { "open and read" };
+            self.print_figure(&format!("16 KiB library {operation}: time"), "ms", milliseconds)?;
+        }
+        Ok(())
     }
 
     fn measure_process_ranges(&self) -> anyhow::Result<()> {

@@ -8,8 +8,8 @@ use clap::Args;
 use heronfs_workload::{CommandRunner, Event, Sample, build_inventory, get_unix_time, sleep_while};
 use serde_json::Value;
 
+use crate::counters::{self, find_live_peer};
 use crate::host::{ClientArguments, HostArguments};
-use crate::procfs::{self, find_live_peer};
 
 #[derive(Args)]
 pub struct SampleArguments {
@@ -43,8 +43,8 @@ impl HostCounters {
             |name: &str| interface.map_or(name != "lo", |interface| name == interface);
         Ok(Self {
             time: Instant::now(),
-            cpu_ticks: procfs::read_cpu_ticks()?,
-            traffic_bytes: procfs::read_traffic_bytes(is_selected)?,
+            cpu_ticks: counters::read_cpu_ticks()?,
+            traffic_bytes: counters::read_traffic_bytes(is_selected)?,
         })
     }
 
@@ -71,7 +71,7 @@ pub fn record_samples(arguments: SampleArguments) -> anyhow::Result<()> {
         sleep_while(*arguments.interval, &|| session.should_continue());
         let counters = HostCounters::read(arguments.interface.as_deref())?;
         let mut values = BTreeMap::from(counters.compute_rates(&earlier));
-        values.insert("memory_mib", procfs::read_used_memory_bytes()? >> 20);
+        values.insert("memory_mib", counters::read_used_memory_bytes()? >> 20);
         values.extend(measure_processes(&arguments.data_directories));
         values.extend(collect_statuses(&runner, &arguments.peers));
         let values = values.into_iter().map(|(name, value)| (name.to_owned(), value)).collect();
@@ -85,7 +85,7 @@ pub fn record_samples(arguments: SampleArguments) -> anyhow::Result<()> {
 
 fn measure_processes(data_directories: &[PathBuf]) -> Vec<(&'static str, u64)> {
     let process_ids = data_directories.iter().filter_map(|path| find_live_peer(path));
-    let processes = Vec::from_iter(process_ids.filter_map(procfs::read_process_counters));
+    let processes = Vec::from_iter(process_ids.filter_map(counters::read_process_counters));
     let values = [
         ("max_peer_rss_kib", processes.iter().map(|peer| peer.resident_bytes >> 10).max()),
         ("max_peer_threads", processes.iter().map(|peer| peer.thread_count).max()),
