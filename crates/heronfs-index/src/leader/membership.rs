@@ -231,10 +231,16 @@ impl Membership {
                 **id != context.member_id
                     && next.voters.contains_key(id)
                     && find_member_on(&current.learners, voter.peer_id).is_none()
-                    && (health < Health::Guest || (health == Health::Guest && is_full))
+                    && (voter.address == contact.address
+                        || health < Health::Guest
+                        || (health == Health::Guest && is_full))
             });
-            let worst_id =
-                replaceable_ids.map(|(id, _)| *id).min_by_key(|id| census.get_health(*id));
+            // A voter whose address the learner has is gone, even if its timeout has not passed.
+            let worst_id = replaceable_ids
+                .min_by_key(|(id, voter)| {
+                    (voter.address != contact.address, census.get_health(**id))
+                })
+                .map(|(id, _)| *id);
             match find_member_on(&current.voters, contact.peer_id).or(worst_id) {
                 Some(replaced_id) => drop(next.voters.remove(&replaced_id)),
                 None if !is_full => {}

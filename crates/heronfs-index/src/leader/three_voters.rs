@@ -15,13 +15,24 @@ pub(crate) fn get_three_voters(configuration: &Configuration) -> Option<&Members
     configuration.list_voter_sets().last().filter(|voters| voters.len() == MIN_VOTER_COUNT)
 }
 
+fn is_new_peer(voters: &Members, contact: Contact) -> bool {
+    voters.values().all(|voter| voter.peer_id != contact.peer_id)
+}
+
 /// Returns one of the three voters whose peer has no incarnation that satisfies `predicate`.
+///
+/// A peer whose data directory was wiped returns with a new ID, so a new peer at a voter's address
+/// stands for that voter, which is then one of the two bad disks.
 fn find_voter_without(node: &Node, predicate: impl Fn(MemberId) -> bool) -> Option<Contact> {
+    let voters = get_three_voters(&node.configuration)?;
     let has_match = |voter: &Contact| {
-        let mut members = node.configuration.list_members();
-        members.any(|(id, member)| member.peer_id == voter.peer_id && predicate(id))
+        let mut members = node.configuration.list_members().filter(|(id, _)| predicate(*id));
+        members.any(|(_, member)| {
+            member.peer_id == voter.peer_id
+                || (member.address == voter.address && is_new_peer(voters, member))
+        })
     };
-    get_three_voters(&node.configuration)?.values().copied().find(|voter| !has_match(voter))
+    voters.values().copied().find(|voter| !has_match(voter))
 }
 
 fn has_configuration(node: &Node, member_id: MemberId) -> bool {
@@ -49,7 +60,6 @@ pub(super) fn find_blocking_voter(
     followers: &Followers,
 ) -> Option<Contact> {
     let voters = get_three_voters(&node.configuration)?;
-    let is_new = |member: Contact| voters.values().all(|voter| voter.peer_id != member.peer_id);
-    node.configuration.list_members().find(|(_, member)| is_new(*member))?;
+    node.configuration.list_members().find(|(_, member)| is_new_peer(voters, *member))?;
     find_voter_without(node, |id| !followers.is_failed(now, id))
 }

@@ -74,6 +74,19 @@ fn voter_that_missed_the_joint_configuration_and_restarted_completes_the_change(
 }
 
 #[test]
+fn new_peer_at_the_address_of_a_wiped_voter_replaces_it() {
+    let mut cluster = Cluster::with_group(5, 3);
+    cluster.write(0, "a").unwrap();
+    cluster.power_off(2);
+    let new_peer = cluster.add_peer();
+    cluster.peers[new_peer].contact.address = cluster.peers[2].contact.address;
+    cluster.start(new_peer);
+    assert!(cluster.wait_until_settled(3) < seconds(10));
+    cluster.write(new_peer, "b").unwrap();
+    assert_eq!(Vec::from_iter(cluster.list_names(new_peer)), ["a", "b"]);
+}
+
+#[test]
 fn unreachable_voter_is_replaced_only_by_a_forced_recovery() {
     let mut cluster = Cluster::with_group(3, 3);
     let voters = cluster.list_voters();
