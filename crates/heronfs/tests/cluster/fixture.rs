@@ -12,6 +12,7 @@ use std::time::{Duration, Instant};
 use heronfs_local::{ClusterOptions, LocalCluster};
 use heronfs_proto::{ChunkId, ChunkSize};
 use heronfs_workload::Content;
+use procfs::process::Process;
 use rustix::process::{Pid, Signal, kill_process};
 use serde_json::Value;
 use tempfile::TempDir;
@@ -249,6 +250,11 @@ impl Finished {
     pub fn get_stderr(&self) -> String {
         String::from_utf8_lossy(&self.output.stderr).into_owned()
     }
+}
+
+/// Returns the entry of a running process in `/proc`.
+pub fn inspect_process(process_id: u32) -> Process {
+    Process::new(process_id.cast_signed()).unwrap()
 }
 
 /// Returns `length` bytes that depend on `label`.

@@ -7,23 +7,15 @@ use std::time::{Duration, Instant};
 
 use serde_json::Value;
 
-use crate::fixture::{CHUNK_BYTES, TestCluster, generate_content, wait_until};
+use crate::fixture::{CHUNK_BYTES, TestCluster, generate_content, inspect_process, wait_until};
 
 const MAX_IDLE_THREAD_COUNT: usize = 4;
 
 /// Returns the name and the niceness of each thread of the peer at `peer_index`.
-fn list_threads(cluster: &TestCluster, peer_index: usize) -> Vec<(String, i32)> {
+fn list_threads(cluster: &TestCluster, peer_index: usize) -> Vec<(String, i64)> {
     let process_id = cluster.peers()[peer_index].get_process_id().unwrap();
-    let parse_thread = |entry: fs::DirEntry| {
-        let statistics = fs::read_to_string(entry.path().join("stat")).ok()?;
-        let (name, fields) = statistics.split_once('(')?.1.split_once(") ")?;
-        Some((name.to_owned(), fields.split(' ').nth(16)?.parse().ok()?))
-    };
-    fs::read_dir(format!("/proc/{process_id}/task"))
-        .unwrap()
-        .flatten()
-        .filter_map(parse_thread)
-        .collect()
+    let threads = inspect_process(process_id).tasks().unwrap().flatten();
+    threads.flat_map(|thread| thread.stat()).map(|stat| (stat.comm, stat.nice)).collect()
 }
 
 #[test]

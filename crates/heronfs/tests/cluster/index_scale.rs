@@ -16,7 +16,7 @@ use tokio::runtime::Runtime;
 use tokio::task::JoinHandle;
 use tokio_util::sync::CancellationToken;
 
-use crate::fixture::{TestCluster, wait_until};
+use crate::fixture::{TestCluster, inspect_process, wait_until};
 use crate::index_voters::{get_index_path, wait_for_voters};
 
 const BATCH_LENGTH: u32 = 250;
@@ -111,10 +111,8 @@ impl Writer {
 
 fn read_resident_memory(cluster: &TestCluster, peer_index: usize) -> String {
     let process_id = cluster.peers()[peer_index].get_process_id().unwrap();
-    let status = fs::read_to_string(format!("/proc/{process_id}/status")).unwrap();
-    let lines =
-        status.lines().filter(|line| line.starts_with("VmRSS") || line.starts_with("VmHWM"));
-    lines.flat_map(str::split_whitespace).collect::<Vec<_>>().join(" ")
+    let status = inspect_process(process_id).status().unwrap();
+    format!("RSS {} KiB, peak {} KiB", status.vmrss.unwrap(), status.vmhwm.unwrap())
 }
 
 #[test]

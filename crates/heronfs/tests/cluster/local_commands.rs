@@ -5,6 +5,7 @@ use std::io::{BufRead, BufReader};
 use std::path::Path;
 use std::process::{Command, Stdio};
 
+use procfs::process::Process;
 use rustix::process::Signal;
 use tempfile::tempdir;
 
@@ -28,9 +29,8 @@ fn run_script(directory: &Path, script: &str) -> Finished {
 }
 
 fn wait_for_exit(pid_path: &Path) {
-    let command_line_path =
-        format!("/proc/{}/cmdline", fs::read_to_string(pid_path).unwrap().trim());
-    let has_exited = || fs::read(&command_line_path).unwrap_or_default().is_empty();
+    let process_id = fs::read_to_string(pid_path).unwrap().trim().parse().unwrap();
+    let has_exited = || !Process::new(process_id).is_ok_and(|process| process.is_alive());
     wait_until(|| has_exited().then_some(()).ok_or_else(|| format!("{pid_path:?} is running")));
 }
 

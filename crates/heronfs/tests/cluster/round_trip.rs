@@ -7,7 +7,7 @@ use std::process::{Child, Stdio};
 use heronfs_proto::{BLOCK_BYTES, CHUNKS_PER_SEGMENT, ChunkSize};
 use heronfs_workload::Content;
 
-use crate::fixture::{CHUNK_BYTES, TestCluster, generate_content};
+use crate::fixture::{CHUNK_BYTES, TestCluster, generate_content, inspect_process};
 
 const SEGMENT_BYTES: usize = CHUNK_BYTES * CHUNKS_PER_SEGMENT as usize;
 const MAX_CLIENT_MEMORY_KIB: u64 = 256 << 10;
@@ -93,9 +93,7 @@ fn check_large_round_trip(length: u64) {
 
 #[track_caller]
 fn assert_memory_is_bounded(child: &Child) {
-    let status = fs::read_to_string(format!("/proc/{}/status", child.id())).unwrap();
-    let peak = status.lines().find_map(|line| line.strip_prefix("VmHWM:")).unwrap();
-    let peak_kib: u64 = peak.trim_end_matches("kB").trim().parse().unwrap();
+    let peak_kib = inspect_process(child.id()).status().unwrap().vmhwm.unwrap();
     println!("peak memory: {peak_kib} KiB");
     assert!(peak_kib < MAX_CLIENT_MEMORY_KIB, "peak memory is {peak_kib} KiB");
 }
