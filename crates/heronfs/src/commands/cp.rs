@@ -11,7 +11,7 @@ use crate::context::Context;
 use crate::exit::UsageError;
 use crate::progress::TransferProgress;
 use crate::remote_target::RemoteTarget;
-use crate::transfer::{ItemOutcome, TransferSummary};
+use crate::transfer::{ItemOutcome, TransferSummary, follow_replacements};
 
 const MAX_CONCURRENT_COPIES: usize = 64;
 /// A copy between volumes buffers its read and its write.
@@ -39,7 +39,8 @@ pub async fn run(arguments: Arguments, context: &Context) -> anyhow::Result<()> 
     let progress = is_transfer.then(|| TransferProgress::start(&client, None));
     if !entry.is_directory() {
         let to = to.resolve(from.path.file_name())?;
-        let copy = copy_entry(&client, &from, &entry, &to).await?;
+        let copy = async |entry: &Entry| Ok(copy_entry(&client, &from, entry, &to).await?);
+        let (_, copy) = follow_replacements(&client, &from, entry, version.is_some(), copy).await?;
         drop(progress);
         return context.print_entry(&to, &copy);
     }
@@ -52,7 +53,10 @@ pub async fn run(arguments: Arguments, context: &Context) -> anyhow::Result<()> 
     copy_entry(&client, &from, &entry, &to).await?;
     let copy_descendant = async |ListedEntry { path, entry }| {
         let destination = to.join(path.strip_prefix(&from.path).unwrap_or_default())?;
-        copy_entry(&client, &from.with_path(path), &entry, &destination).await?;
+        let source = from.with_path(path);
+        let copy =
+            async |entry: &Entry| Ok(copy_entry(&client, &source, entry, &destination).await?);
+        let (entry, _) = follow_replacements(&client, &source, entry, false, copy).await?;
         anyhow::Ok(ItemOutcome::from_entry(&entry))
     };
     let results = client.list(&from, true).err_into().map_ok(copy_descendant);

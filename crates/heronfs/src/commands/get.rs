@@ -13,7 +13,9 @@ use crate::context::Context;
 use crate::exit::UsageError;
 use crate::progress::TransferProgress;
 use crate::signals::run_until_stopped;
-use crate::transfer::{LocalDirectory, copy_content, download_file, download_tree};
+use crate::transfer::{
+    LocalDirectory, copy_content, download_file, download_tree, follow_replacements,
+};
 
 #[derive(Args)]
 pub struct Arguments {
@@ -44,25 +46,33 @@ pub async fn run(arguments: Arguments, context: &Context) -> anyhow::Result<()> 
     let local =
         if is_directory { local.join(remote.path.file_name().unwrap_or_default()) } else { local };
     let progress = TransferProgress::start(&client, Some(entry.size));
-    run_until_stopped(get_file(&client, &remote, &entry, &local)).await?;
+    let entry =
+        run_until_stopped(get_file(&client, &remote, entry, version.is_some(), &local)).await?;
     drop(progress);
     context.print_entry(&remote, &entry)
 }
 
+/// Returns the entry of the version that was written to `local`.
 async fn get_file(
     client: &Client,
     remote: &RemotePath,
-    entry: &Entry,
+    entry: Entry,
+    is_pinned: bool,
     local: &Path,
-) -> anyhow::Result<()> {
+) -> anyhow::Result<Entry> {
     let describe_failure = || format!("cannot write {}", local.display());
     // A rename would replace a device or a FIFO such as /dev/null, not write to it.
     if local.metadata().is_ok_and(|metadata| !metadata.is_file()) {
         let file = File::options().write(true).open(local).with_context(describe_failure)?;
-        return copy_content(client, remote, entry, file, local).await.map(drop);
+        let copy = async |entry: &Entry| {
+            copy_content(client, remote, entry, file.try_clone()?, local).await
+        };
+        return Ok(follow_replacements(client, remote, entry, is_pinned, copy).await?.0);
     }
     let parent = local.parent().filter(|parent| !parent.as_os_str().is_empty());
     let directory =
         LocalDirectory::open(parent.unwrap_or(Path::new("."))).with_context(describe_failure)?;
-    download_file(client, remote, entry, directory, local).await
+    let download =
+        async |entry: &Entry| download_file(client, remote, entry, directory.clone(), local).await;
+    Ok(follow_replacements(client, remote, entry, is_pinned, download).await?.0)
 }

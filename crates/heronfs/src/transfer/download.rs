@@ -5,7 +5,6 @@ use std::fs::{self, File, Permissions};
 use std::io::{self, IoSlice, Write};
 use std::os::unix::fs::{MetadataExt, PermissionsExt};
 use std::path::Path;
-use std::sync::Arc;
 
 use anyhow::Context as _;
 use bytes::Bytes;
@@ -17,8 +16,8 @@ use tokio::sync::Semaphore;
 use tokio::task::spawn_blocking;
 
 use super::{
-    ItemOutcome, LocalDirectory, PERMISSION_BITS, TransferSummary, has_identical_content,
-    read_attributes,
+    ItemOutcome, LocalDirectory, PERMISSION_BITS, TransferSummary, follow_replacements,
+    has_identical_content, read_attributes,
 };
 use crate::progress::TransferProgress;
 
@@ -110,7 +109,7 @@ pub async fn download_tree(
         client,
         remote,
         local,
-        root: Arc::new(root.with_context(|| format!("cannot create {}", local.display()))?),
+        root: root.with_context(|| format!("cannot create {}", local.display()))?,
         window: Semaphore::new(WINDOW_BYTES as usize),
         progress: TransferProgress::start(client, Some(0)),
         directories: RefCell::new(Vec::from_iter(new_root)),
@@ -131,7 +130,7 @@ struct TreeDownload<'a> {
     client: &'a Client,
     remote: &'a RemotePath,
     local: &'a Path,
-    root: Arc<LocalDirectory>,
+    root: LocalDirectory,
     window: Semaphore,
     progress: TransferProgress,
     directories: RefCell<Vec<(String, Entry)>>,
@@ -172,7 +171,11 @@ impl TreeDownload<'_> {
         };
         self.progress.add_total_bytes(entry.size);
         let _permit = self.window.acquire_many(entry.size.min(WINDOW_BYTES / 2) as u32).await?;
-        download_file(self.client, &self.remote.with_path(path), &entry, directory, &local).await?;
+        let (client, remote) = (self.client, self.remote.with_path(path));
+        let download = async |entry: &Entry| {
+            download_file(client, &remote, entry, directory.clone(), &local).await
+        };
+        let (entry, ()) = follow_replacements(client, &remote, entry, false, download).await?;
         Ok(ItemOutcome::from_entry(&entry))
     }
 

@@ -8,6 +8,7 @@ use std::fs::File;
 use std::io;
 use std::os::fd::AsRawFd;
 use std::path::Path;
+use std::sync::Arc;
 
 use rustix::fs::{
     AtFlags, CWD, Mode, OFlags, linkat, mkdirat, openat, readlinkat, renameat, symlinkat, unlinkat,
@@ -17,17 +18,18 @@ use rustix::io::Errno;
 const DIRECTORY_FLAGS: OFlags = OFlags::DIRECTORY.union(OFlags::CLOEXEC);
 
 /// An open local directory.
-pub struct LocalDirectory(File);
+#[derive(Clone)]
+pub struct LocalDirectory(Arc<File>);
 
 impl LocalDirectory {
     /// Opens `path`, which the user gave and which may therefore be a link.
     pub fn open(path: &Path) -> io::Result<Self> {
-        Ok(Self(openat(CWD, path, DIRECTORY_FLAGS, Mode::empty())?.into()))
+        Ok(Self(Arc::new(openat(CWD, path, DIRECTORY_FLAGS, Mode::empty())?.into())))
     }
 
     /// Opens the descendant at `relative_path`, creating missing directories.
     pub fn open_descendant(&self, relative_path: &str) -> io::Result<Self> {
-        let mut directory = self.0.try_clone()?;
+        let mut directory = self.0.clone();
         for name in relative_path.split_terminator('/') {
             let open_child =
                 || openat(&directory, name, DIRECTORY_FLAGS | OFlags::NOFOLLOW, Mode::empty());
@@ -38,7 +40,7 @@ impl LocalDirectory {
                 },
                 result => result,
             };
-            directory = child?.into();
+            directory = Arc::new(child?.into());
         }
         Ok(Self(directory))
     }

@@ -2,6 +2,7 @@
 
 mod download;
 mod local_directory;
+mod replacement;
 mod summary;
 mod upload;
 
@@ -13,6 +14,7 @@ pub use download::{copy_content, download_file, download_tree, write_blocks};
 use heronfs_proto::Hash;
 use heronfs_proto::index::{Attributes, Entry};
 pub use local_directory::LocalDirectory;
+pub use replacement::follow_replacements;
 pub use summary::{ItemOutcome, TransferSummary};
 pub use upload::upload_tree;
 

@@ -1,6 +1,11 @@
 //! Retained versions: `versions`, `restore`, `undelete` and `volume retention`.
 
-use crate::fixture::TestCluster;
+use std::fs;
+use std::process::Stdio;
+
+use rustix::fs::{CWD, Mode, mkfifoat};
+
+use crate::fixture::{KillOnDrop, TestCluster, inspect_process, wait_until};
 
 #[test]
 fn replaced_version_can_be_read_and_restored() {
@@ -53,4 +58,31 @@ fn removed_file_is_reclaimed_when_its_retention_ends() {
     cluster.wait_for_copies(1, 3..=3);
     cluster.run(&["undelete", "/data/removed"]).expect_failure(3, "/data/removed");
     cluster.assert_content("/data/kept", b"kept");
+}
+
+#[test]
+fn get_follows_a_replacement_in_a_volume_without_retention() {
+    let cluster = TestCluster::start(3);
+    cluster.run(&["volume", "retention", "data", "0s"]).expect_success();
+    for (is_pinned, expected_exit_code, expected_content) in [(false, 0, "new"), (true, 3, "")] {
+        let version = cluster.put("/data/file", b"old")["version"].to_string();
+        let fifo = cluster.get_local_path(&version);
+        mkfifoat(CWD, &fifo, Mode::RWXU).unwrap();
+        let mut command = cluster.build_command(&["get", "/data/file", &version]);
+        command.args(["--version", &version].iter().filter(|_| is_pinned)).stderr(Stdio::null());
+        let mut get = KillOnDrop(command.spawn().unwrap());
+        // It opens the FIFO after its lookup of the version, and blocks there.
+        let process = inspect_process(get.0.id());
+        wait_until(|| {
+            let function = process.wchan().unwrap();
+            ["wait_for_partner", "fifo_open"].contains(&&*function).then_some(()).ok_or(function)
+        });
+        cluster.put("/data/file", b"new");
+        wait_until(|| {
+            let exit_code = cluster.run(&["stat", "/data/file", "--version", &version]).exit_code();
+            (exit_code == Some(3)).then_some(()).ok_or(format!("exit code {exit_code:?}"))
+        });
+        assert_eq!(fs::read_to_string(fifo).unwrap(), expected_content);
+        assert_eq!(get.0.wait().unwrap().code(), Some(expected_exit_code));
+    }
 }
