@@ -88,6 +88,7 @@ impl Harness {
             local: build_contact(index),
             chunk_size: ChunkSize::MIN,
             seed: self.start_count,
+            scrub_period: Duration::from_secs(10),
         };
         (IndexService::new(config, Box::new(storage.clone())), storage)
     }

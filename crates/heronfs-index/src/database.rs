@@ -10,6 +10,7 @@ use redb::{
 };
 
 use crate::IndexStorage;
+use crate::backend::ChecksummedBackend;
 
 /// The limit of redb's page cache. Other pages come from the kernel's cache.
 const CACHE_BYTES: usize = 1 << 20;
@@ -38,7 +39,7 @@ pub(crate) fn is_corruption(error: &StorageError) -> bool {
 /// A database that is opened, or created, on first use.
 pub(crate) struct Database {
     pub(crate) storage: Box<dyn IndexStorage>,
-    handle: OnceCell<redb::Database>,
+    handle: OnceCell<(redb::Database, ChecksummedBackend)>,
     /// Whether a group's state was deleted since the last compaction.
     pub(crate) is_compaction_due: bool,
 }
@@ -49,13 +50,19 @@ impl Database {
     }
 
     fn get_handle(&self) -> StorageResult<&redb::Database> {
-        if let Some(handle) = self.handle.get() {
+        if let Some((handle, _)) = self.handle.get() {
             return Ok(handle);
         }
         let mut builder = Builder::new();
         builder.set_cache_size(CACHE_BYTES).set_check_integrity_on_open(true);
-        let handle = self.storage.open(&builder).map_err(convert_error)?;
-        Ok(self.handle.get_or_init(|| handle))
+        let backend = ChecksummedBackend::new(self.storage.open().map_err(convert_error)?);
+        let handle = builder.create_with_backend(backend.clone()).map_err(convert_error)?;
+        Ok(&self.handle.get_or_init(|| (handle, backend)).0)
+    }
+
+    /// Returns the file of the database if that is open.
+    pub(crate) fn get_backend(&self) -> Option<&ChecksummedBackend> {
+        self.handle.get().map(|(_, backend)| backend)
     }
 
     /// Closes the database. The next use opens it again and checks its integrity.
@@ -66,7 +73,7 @@ impl Database {
     /// Returns free pages to the file system. No transaction may be open.
     pub(crate) fn compact(&mut self) -> StorageResult {
         self.is_compaction_due = false;
-        let Some(handle) = self.handle.get_mut() else { return Ok(()) };
+        let Some((handle, _)) = self.handle.get_mut() else { return Ok(()) };
         handle.compact(CompactionMode::Balanced).map(drop).map_err(convert_error)
     }
 

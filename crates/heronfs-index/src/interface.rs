@@ -1,7 +1,9 @@
 //! The values that cross the boundary of an [`crate::IndexService`].
 
 use std::sync::Arc;
+use std::time::Duration;
 
+use heronfs_proto::admin::IndexCondition;
 use heronfs_proto::consensus::{Availability, ConsensusMessage, GroupRequest};
 use heronfs_proto::control::Response;
 use heronfs_proto::index::IndexRequest;
@@ -18,6 +20,8 @@ pub struct IndexConfig {
     /// The seed of all random choices. Member IDs derive from it, so safety requires a different
     /// value at each start of a process.
     pub seed: u64,
+    /// The interval between background scrubs of the database. More than a day counts as a day.
+    pub scrub_period: Duration,
 }
 
 /// Chosen by the caller to match an [`IndexOutput::Reply`] with its request.
@@ -43,6 +47,8 @@ pub enum IndexInput {
     SetAvailability(Availability),
     /// The advertised address of this peer has changed.
     SetAddress(std::net::SocketAddr),
+    /// Verifies every page of the database now, and asks for [`IndexOutput::ScrubFinished`].
+    StartScrub,
 }
 
 /// An output of the service.
@@ -59,6 +65,8 @@ pub enum IndexOutput {
     Hosting { group: RingKey, status: Option<HostedGroup> },
     /// After [`Availability::Leaving`]: every role that another peer can take is handed over.
     HandoverComplete,
+    /// The result of [`IndexInput::StartScrub`].
+    ScrubFinished(IndexCondition),
 }
 
 /// A group in which this peer is a voter.

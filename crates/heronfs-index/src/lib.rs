@@ -15,11 +15,12 @@ mod node;
 mod raft_codec;
 mod recovery;
 mod requests;
+mod scrub;
 mod service;
 mod snapshot;
 mod store;
 
-pub use backend::{FileStorage, IndexStorage, MemoryStorage};
+pub use backend::{FileStorage, IndexFile, IndexStorage, MemoryStorage};
 pub use interface::*;
 pub use recovery::quorum::{QuorumReply, TOLERATED_DISK_COUNT, has_recovery_quorum};
 pub use service::IndexService;

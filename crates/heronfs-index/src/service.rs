@@ -5,6 +5,7 @@ use std::ops::Range;
 use std::time::Duration;
 
 use heronfs_namespace::StorageError;
+use heronfs_proto::admin::IndexCondition;
 use heronfs_proto::consensus::{
     Availability, ConsensusMessage, GenesisRecord, GroupRequest, GroupResponse, MessageBody,
 };
@@ -15,6 +16,7 @@ use heronfs_proto::{BootTime, Contact, Identity, PeerId, RingKey, Role, VolumeId
 use crate::context::{Context, Host, Sender};
 use crate::database::{StorageResult, is_corruption};
 use crate::group::Group;
+use crate::scrub::Scrub;
 use crate::store::Store;
 use crate::{IndexConfig, IndexInput, IndexOutput, IndexStorage, ReplyToken};
 
@@ -40,6 +42,7 @@ pub struct IndexService {
     /// The time of the latest storage error, and the delay that followed it.
     last_error: Option<(BootTime, Duration)>,
     is_handing_over: bool,
+    scrub: Scrub,
 }
 
 impl IndexService {
@@ -54,6 +57,7 @@ impl IndexService {
             load_deadline: Some(BootTime::ZERO),
             last_error: None,
             is_handing_over: false,
+            scrub: Scrub::default(),
         }
     }
 
@@ -96,6 +100,7 @@ impl IndexService {
                 self.host.config.local.address = address;
                 self.load_deadline.get_or_insert(now);
             }
+            IndexInput::StartScrub => self.scrub.request_pass(now),
             IndexInput::SetAvailability(availability) => {
                 self.host.availability = availability;
                 self.is_handing_over = availability == Availability::Leaving;
@@ -114,6 +119,12 @@ impl IndexService {
         self.set_time(now, wall_time);
         let due = self.deadlines.iter().take_while(|(deadline, _)| *deadline <= now);
         self.dirty_keys.extend(due.map(|(_, key)| *key));
+        if let Err(error) = self.scrub.advance(&mut self.host) {
+            // The page may be free. The integrity check of the next open decides on a discard.
+            tracing::error!(%error, "the scrub found a damaged page; the index will be checked");
+            self.scrub.finish_pass(&mut self.host, IndexCondition::Corrupt);
+            self.close_storage("the index storage of the voter is damaged");
+        }
     }
 
     /// Returns the next output. Call until `None`, and act on each output before the next call,
@@ -148,7 +159,8 @@ impl IndexService {
 
     /// Returns the next deadline for [`Self::handle_timeout`]. It can be in the past.
     pub fn poll_timeout(&self) -> Option<BootTime> {
-        self.load_deadline.or(self.deadlines.first().map(|(deadline, _)| *deadline))
+        let deadline = self.load_deadline.or(self.deadlines.first().map(|(time, _)| *time));
+        deadline.into_iter().chain(self.scrub.deadline).min()
     }
 
     fn set_time(&mut self, now: BootTime, wall_time: UnixTime) {
@@ -286,8 +298,9 @@ impl IndexService {
         self.host.database.close();
     }
 
-    fn handle_storage_error(&mut self, error: &StorageError) {
-        self.end_incarnations(&format!("the index storage of the voter failed: {error}"));
+    /// Ends every incarnation, and returns the delay after which the database is opened again.
+    fn close_storage(&mut self, reason: &str) -> Duration {
+        self.end_incarnations(reason);
         let now = self.host.now;
         let delay = match self.last_error {
             Some((time, delay)) if now - time < REOPEN_DELAY_RESET => {
@@ -296,6 +309,14 @@ impl IndexService {
             _ => REOPEN_DELAY.start,
         };
         (self.last_error, self.load_deadline) = (Some((now, delay)), Some(now + delay));
+        delay
+    }
+
+    fn handle_storage_error(&mut self, error: &StorageError) {
+        let delay = self.close_storage(&format!("the index storage of the voter failed: {error}"));
+        let condition =
+            if is_corruption(error) { IndexCondition::Corrupt } else { IndexCondition::Failed };
+        self.scrub.finish_pass(&mut self.host, condition);
         if !is_corruption(error) {
             tracing::error!(%error, ?delay, "the index storage failed; it will be opened again");
         } else if let Err(discard_error) = self.host.database.storage.discard() {

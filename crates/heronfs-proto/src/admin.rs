@@ -113,10 +113,26 @@ pub struct ScrubProgress {
     pub checked_chunk_count: u64,
     /// The chunks that were corrupt and are now withdrawn.
     pub corrupt_chunk_count: u64,
-    /// Every chunk is done. This is false for a peer that restarted during the scrub.
+    /// The result for the index database, once it is done.
+    pub index_condition: Option<IndexCondition>,
+    /// Every chunk and the index are done. This is false for a peer that restarted during the scrub.
     pub is_finished: bool,
     /// A scrub is running.
     pub is_running: bool,
+}
+
+/// What a scrub found in the index database of a peer.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "lowercase")]
+pub enum IndexCondition {
+    /// The peer has none.
+    Absent,
+    /// Every page is as it was written.
+    Intact,
+    /// A page is damaged. If it was in use, the peer rebuilds the database from other voters.
+    Corrupt,
+    /// It could not be opened or written, as on a full disk, so it was not checked.
+    Failed,
 }
 
 /// What a retiring peer still holds. It can be wiped when both counts are zero.

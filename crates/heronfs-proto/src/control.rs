@@ -77,7 +77,8 @@ pub enum Request {
     ConfirmCopies(Vec<SegmentId>),
     /// Any role may ask. The reply is [`Response::Status`].
     GetStatus,
-    /// Starts to re-hash every chunk. For administrators. The reply is [`Response::Scrub`].
+    /// Starts to verify the chunks and the index. For administrators. The reply is
+    /// [`Response::Scrub`].
     StartScrub,
     /// For administrators. The reply is [`Response::Scrub`].
     GetScrubProgress,

@@ -23,6 +23,8 @@ pub struct SimulationConfig {
     pub leave_timeout: Duration,
     /// The timeout of each step of a client operation.
     pub client_timeout: Duration,
+    /// The interval between background scrubs of each index database.
+    pub index_scrub_period: Duration,
     /// Adjusts the settings of replica control at each start of a peer.
     pub configure_replica: fn(&mut ReplicaConfig),
     /// Adds the encoded size of each message to [`crate::Counters::message_bytes`].
@@ -40,6 +42,7 @@ impl SimulationConfig {
             disk_latency: Duration::from_micros(200)..Duration::from_millis(5),
             leave_timeout: Duration::from_secs(20),
             client_timeout: Duration::from_secs(30),
+            index_scrub_period: Duration::from_secs(86_400),
             configure_replica: |_| {},
             counts_message_bytes: false,
         }

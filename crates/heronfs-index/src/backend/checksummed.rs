@@ -6,30 +6,53 @@
 //! time that it was written or first read. That takes 8 bytes of memory for each 4 KiB.
 
 use std::io;
+use std::sync::Arc;
 
 use parking_lot::{Mutex, MutexGuard};
 use redb::{BackendError, StorageBackend};
 
+use super::IndexFile;
+
 const PAGE_BYTES: usize = 4096;
 
-/// Fails the read of a page that differs from what it was, with `InvalidData`.
-#[derive(Debug)]
-pub(super) struct ChecksummedBackend<B> {
-    backend: B,
-    /// By page number. The header is smaller than a page, and has checksums of its own.
-    checksums: Mutex<Vec<Option<u32>>>,
+/// Fails the read of a page that differs from what it was, with `InvalidData`. Clones refer to the
+/// same file.
+#[derive(Clone, Debug)]
+pub(crate) struct ChecksummedBackend {
+    file: Arc<dyn IndexFile>,
+    checksums: Arc<Mutex<Checksums>>,
 }
 
-impl<B> ChecksummedBackend<B> {
-    pub(super) fn new(backend: B) -> Self {
-        Self { backend, checksums: Mutex::default() }
+#[derive(Debug, Default)]
+struct Checksums {
+    /// By page number.
+    pages: Vec<Option<u32>>,
+    /// The length and the checksum of the header, which is smaller than a page.
+    header: Option<(usize, u32)>,
+}
+
+impl ChecksummedBackend {
+    pub(crate) fn new(file: Box<dyn IndexFile>) -> Self {
+        Self { file: file.into(), checksums: Arc::default() }
+    }
+
+    /// Reads up to `byte_count` bytes at `offset` from the disk, and verifies them. Both values are
+    /// whole pages. Returns the offset of the remainder of the file, if there is one.
+    pub(crate) fn verify_bytes(&self, offset: u64, byte_count: u64) -> io::Result<Option<u64>> {
+        let length = self.len()?;
+        let end_offset = length.clamp(offset, offset + byte_count);
+        if end_offset > offset {
+            self.file.evict_cached_bytes(offset..end_offset);
+            self.read(offset, &mut vec![0; (end_offset - offset) as usize])?;
+        }
+        Ok((end_offset < length).then_some(end_offset))
     }
 
     /// Returns the checksums, extended to cover the bytes before `end_offset`.
-    fn lock_checksums(&self, end_offset: usize) -> MutexGuard<'_, Vec<Option<u32>>> {
+    fn lock_checksums(&self, end_offset: usize) -> MutexGuard<'_, Checksums> {
         let mut checksums = self.checksums.lock();
-        let page_count = end_offset.div_ceil(PAGE_BYTES).max(checksums.len());
-        checksums.resize(page_count, None);
+        let page_count = end_offset.div_ceil(PAGE_BYTES).max(checksums.pages.len());
+        checksums.pages.resize(page_count, None);
         checksums
     }
 }
@@ -41,39 +64,52 @@ fn hash_pages(offset: usize, data: &[u8]) -> impl Iterator<Item = (usize, u32)> 
     (first_page_number..).zip(pages.chunks_exact(PAGE_BYTES).map(crc32fast::hash))
 }
 
-impl<B: StorageBackend> StorageBackend for ChecksummedBackend<B> {
+fn describe_change(page_number: usize) -> BackendError {
+    let message = format!("page {page_number} has changed on the disk");
+    io::Error::new(io::ErrorKind::InvalidData, message).into()
+}
+
+impl StorageBackend for ChecksummedBackend {
     fn len(&self) -> Result<u64, BackendError> {
-        self.backend.len()
+        self.file.len()
     }
 
     fn read(&self, offset: u64, out: &mut [u8]) -> Result<(), BackendError> {
-        self.backend.read(offset, out)?;
+        self.file.read(offset, out)?;
         let mut checksums = self.lock_checksums(offset as usize + out.len());
+        if let Some((length, checksum)) = checksums.header.filter(|_| offset == 0)
+            && out.get(..length).is_some_and(|header| crc32fast::hash(header) != checksum)
+        {
+            return Err(describe_change(0));
+        }
         for (page_number, checksum) in hash_pages(offset as usize, out) {
-            if *checksums[page_number].get_or_insert(checksum) != checksum {
-                let message = format!("page {page_number} has changed on the disk");
-                return Err(io::Error::new(io::ErrorKind::InvalidData, message).into());
+            if *checksums.pages[page_number].get_or_insert(checksum) != checksum {
+                return Err(describe_change(page_number));
             }
         }
         Ok(())
     }
 
     fn set_len(&self, length: u64) -> Result<(), BackendError> {
-        self.lock_checksums(0).truncate(length as usize / PAGE_BYTES);
-        self.backend.set_len(length)
+        self.lock_checksums(0).pages.truncate(length as usize / PAGE_BYTES);
+        self.file.set_len(length)
     }
 
     fn sync_data(&self) -> Result<(), BackendError> {
-        self.backend.sync_data()
+        self.file.sync_data()
     }
 
     fn write(&self, offset: u64, data: &[u8]) -> Result<(), BackendError> {
-        let end_offset = offset as usize + data.len();
+        let (offset, end_offset) = (offset as usize, offset as usize + data.len());
         let mut checksums = self.lock_checksums(end_offset);
-        checksums[offset as usize / PAGE_BYTES..end_offset.div_ceil(PAGE_BYTES)].fill(None);
-        self.backend.write(offset, data)?;
-        for (page_number, checksum) in hash_pages(offset as usize, data) {
-            checksums[page_number] = Some(checksum);
+        checksums.pages[offset / PAGE_BYTES..end_offset.div_ceil(PAGE_BYTES)].fill(None);
+        checksums.header.take_if(|_| offset < PAGE_BYTES);
+        self.file.write(offset as u64, data)?;
+        if offset == 0 && data.len() < PAGE_BYTES {
+            checksums.header = Some((data.len(), crc32fast::hash(data)));
+        }
+        for (page_number, checksum) in hash_pages(offset, data) {
+            checksums.pages[page_number] = Some(checksum);
         }
         Ok(())
     }
@@ -90,7 +126,12 @@ mod tests {
     const ROW_COUNT: u64 = 2000;
 
     fn open_without_cache(storage: &MemoryStorage) -> Database {
-        storage.open(Builder::new().set_cache_size(0).set_check_integrity_on_open(true)).unwrap()
+        let backend = super::ChecksummedBackend::new(storage.open().unwrap());
+        Builder::new()
+            .set_cache_size(0)
+            .set_check_integrity_on_open(true)
+            .create_with_backend(backend)
+            .unwrap()
     }
 
     fn count_correct_rows(database: &Database) -> Result<u64, redb::Error> {

@@ -2,15 +2,16 @@
 
 use std::fs::{self, File, OpenOptions};
 use std::io;
+use std::num::NonZeroU64;
+use std::ops::Range;
 use std::os::unix::fs::{FileExt, OpenOptionsExt};
 use std::path::PathBuf;
 use std::sync::atomic::{AtomicU64, Ordering};
 
-use redb::{BackendError, Builder, Database, DatabaseError, StorageBackend};
-use rustix::fs::{FallocateFlags, fallocate};
+use redb::{BackendError, StorageBackend};
+use rustix::fs::{Advice, FallocateFlags, fadvise, fallocate};
 
-use super::IndexStorage;
-use super::checksummed::ChecksummedBackend;
+use super::{IndexFile, IndexStorage};
 
 /// The space that stays allocated past the last written byte, so that the index continues to accept
 /// writes, deletes among them, when other data has filled the disk.
@@ -34,17 +35,14 @@ impl IndexStorage for FileStorage {
         self.path.exists()
     }
 
-    fn open(&self, builder: &Builder) -> Result<Database, DatabaseError> {
+    fn open(&self) -> io::Result<Box<dyn IndexFile>> {
         let mut options = OpenOptions::new();
         options.mode(0o600);
         let file = options.read(true).write(true).create(true).truncate(false).open(&self.path)?;
         if let Some(directory) = self.path.parent().filter(|path| !path.as_os_str().is_empty()) {
             File::open(directory)?.sync_all()?;
         }
-        builder.create_with_backend(ChecksummedBackend::new(PreallocatedFile {
-            file,
-            reserved_end: AtomicU64::new(0),
-        }))
+        Ok(Box::new(PreallocatedFile { file, reserved_end: AtomicU64::new(0) }))
     }
 
     /// Keeps the latest corrupt file beside the database, for diagnosis.
@@ -58,6 +56,14 @@ struct PreallocatedFile {
     file: File,
     /// The end of the range that `fallocate` was last asked for.
     reserved_end: AtomicU64,
+}
+
+impl IndexFile for PreallocatedFile {
+    fn evict_cached_bytes(&self, byte_range: Range<u64>) {
+        let length = NonZeroU64::new(byte_range.end - byte_range.start);
+        // The advice is optional: a file system that rejects it still returns the right bytes.
+        let _ = fadvise(&self.file, byte_range.start, length, Advice::DontNeed);
+    }
 }
 
 impl StorageBackend for PreallocatedFile {

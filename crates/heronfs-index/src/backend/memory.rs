@@ -6,10 +6,9 @@ use std::ops::Range;
 use std::sync::Arc;
 
 use parking_lot::{Mutex, MutexGuard};
-use redb::{BackendError, Builder, Database, DatabaseError, StorageBackend};
+use redb::{BackendError, StorageBackend};
 
-use super::IndexStorage;
-use super::checksummed::ChecksummedBackend;
+use super::{IndexFile, IndexStorage};
 
 const PAGE_BYTES: usize = 4096;
 
@@ -96,12 +95,9 @@ impl IndexStorage for MemoryStorage {
         self.lock().current.length > 0
     }
 
-    fn open(&self, builder: &Builder) -> Result<Database, DatabaseError> {
+    fn open(&self) -> io::Result<Box<dyn IndexFile>> {
         let power_loss_count = self.lock().power_loss_count;
-        builder.create_with_backend(ChecksummedBackend::new(Handle {
-            storage: self.clone(),
-            power_loss_count,
-        }))
+        Ok(Box::new(Handle { storage: self.clone(), power_loss_count }))
     }
 
     fn discard(&self) -> io::Result<()> {
@@ -142,6 +138,8 @@ fn split_into_pages(
             .then(|| (position / PAGE_BYTES as u64, start..start + count, done - count..done))
     })
 }
+
+impl IndexFile for Handle {}
 
 impl StorageBackend for Handle {
     fn len(&self) -> Result<u64, BackendError> {

@@ -8,6 +8,7 @@ use std::time::Duration;
 use heronfs_index::{
     HostedGroup, IndexConfig, IndexInput, IndexOutput, IndexService, MemoryStorage, ReplyToken,
 };
+use heronfs_proto::admin::IndexCondition;
 use heronfs_proto::consensus::MessageBody;
 use heronfs_proto::control::Response;
 use heronfs_proto::index::UnixTime;
@@ -17,6 +18,7 @@ use rand::{RngExt, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 
 pub const VOLUME_NAME: &str = "data";
+pub const SCRUB_PERIOD: Duration = Duration::from_secs(600);
 /// The ring reports a silent peer as down after this long.
 const DETECTION_DELAY: Duration = Duration::from_secs(3);
 const SWARM_SIDE_COUNT: usize = 10;
@@ -38,6 +40,7 @@ pub struct Peer {
     pub storage: MemoryStorage,
     pub hosting: Option<HostedGroup>,
     pub is_handover_complete: bool,
+    pub index_condition: Option<IndexCondition>,
     service: Option<IndexService>,
     stopped_at: BootTime,
     paused_until: BootTime,
@@ -106,6 +109,7 @@ impl Cluster {
             storage: MemoryStorage::default(),
             hosting: None,
             is_handover_complete: false,
+            index_condition: None,
             service: None,
             stopped_at: BootTime::ZERO,
             paused_until: BootTime::ZERO,
@@ -132,7 +136,8 @@ impl Cluster {
         self.power_off(peer);
         let (seed, peer) = (self.random.random(), &mut self.peers[peer]);
         let chunk_size = ChunkSize::try_from(64 << 10).unwrap();
-        let config = IndexConfig { local: peer.contact, chunk_size, seed };
+        let config =
+            IndexConfig { local: peer.contact, chunk_size, seed, scrub_period: SCRUB_PERIOD };
         peer.service = Some(IndexService::new(config, Box::new(peer.storage.clone())));
     }
 
@@ -251,6 +256,9 @@ impl Cluster {
             }
             IndexOutput::Hosting { status, .. } => self.peers[source].hosting = status,
             IndexOutput::HandoverComplete => self.peers[source].is_handover_complete = true,
+            IndexOutput::ScrubFinished(condition) => {
+                self.peers[source].index_condition = Some(condition)
+            }
         }
     }
 

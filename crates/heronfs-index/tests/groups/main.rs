@@ -7,6 +7,7 @@ mod membership;
 mod operations;
 mod random_faults;
 mod recovery;
+mod scrub;
 mod storage;
 mod three_voters;
 mod writes;

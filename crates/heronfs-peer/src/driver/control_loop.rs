@@ -1,7 +1,6 @@
 //! The control thread: it feeds the [`PeerCore`] and performs its outputs, and never blocks.
 
 use std::collections::HashMap;
-use std::path::PathBuf;
 use std::sync::Arc;
 use std::time::{Duration, SystemTime};
 
@@ -20,7 +19,7 @@ use tokio_util::task::AbortOnDropHandle;
 
 use super::PeerError;
 use super::data_plane::{CoreCommand, DataPlane};
-use super::index_thread::IndexThread;
+use super::index_thread::{IndexSettings, IndexThread};
 use super::pull::Pull;
 use super::scrub::run_requested_scrub;
 use super::state_file::StateWriter;
@@ -43,7 +42,7 @@ pub(super) struct ControlLoop {
     plane: Arc<DataPlane>,
     state: Arc<StateWriter>,
     bulk_runtime: Handle,
-    index_path: PathBuf,
+    index_settings: IndexSettings,
     index_thread: Option<IndexThread>,
     /// The pool bounds the calls of each connection, and the index answers each within seconds.
     callers: HashMap<RequestToken, Caller>,
@@ -61,7 +60,7 @@ impl ControlLoop {
         plane: Arc<DataPlane>,
         state: Arc<StateWriter>,
         bulk_runtime: Handle,
-        index_path: PathBuf,
+        index_settings: IndexSettings,
     ) -> Self {
         Self {
             core,
@@ -70,7 +69,7 @@ impl ControlLoop {
             plane,
             state,
             bulk_runtime,
-            index_path,
+            index_settings,
             index_thread: None,
             callers: HashMap::new(),
             request_count: 0,
@@ -248,8 +247,9 @@ impl ControlLoop {
                     local: self.core.view().local().contact,
                     chunk_size: self.plane.network.parameters().chunk_size,
                     seed: rand::random(),
+                    scrub_period: self.index_settings.scrub_period,
                 };
-                let storage = FileStorage::new(self.index_path.clone());
+                let storage = FileStorage::new(self.index_settings.path.clone());
                 let thread = IndexThread::spawn(config, storage, self.plane.core.clone());
                 self.index_thread.insert(thread.map_err(PeerError::Runtime)?)
             }

@@ -1,6 +1,7 @@
 //! Runs the `IndexService` on a thread of its own, so that its fsyncs delay nothing else.
 
 use std::io;
+use std::path::PathBuf;
 use std::sync::atomic::{AtomicUsize, Ordering};
 use std::sync::{Arc, mpsc};
 use std::thread::JoinHandle;
@@ -19,6 +20,12 @@ const MAX_QUEUED_REQUESTS: usize = 2048;
 const MAX_QUEUED_MESSAGES: usize = 8192;
 /// The number of inputs that share one fsync at most.
 const MAX_BATCH_LENGTH: usize = 1024;
+
+/// What the service is configured with, apart from what the core knows.
+pub(super) struct IndexSettings {
+    pub path: PathBuf,
+    pub scrub_period: Duration,
+}
 
 pub(super) struct IndexThread {
     inputs: mpsc::Sender<IndexInput>,

@@ -156,6 +156,10 @@ async fn run_peer(
     bulk.spawn(state.clone().run(disk));
     bulk.spawn(memory::run_memory_release());
     bulk.spawn(scrub::run_background_scrub(plane.clone(), state.clone(), config.scrub_period));
+    let index_settings = index_thread::IndexSettings {
+        path: resources.index_path,
+        scrub_period: config.scrub_period,
+    };
     let config = Arc::new(config);
     let monitor = HostMonitor { config, plane: plane.clone(), state: state.clone(), bound_address };
     bulk.spawn(monitor.run(host_state, seeds));
@@ -163,7 +167,7 @@ async fn run_peer(
     tracing::info!(peer_id = %contact.peer_id, address = %contact.address, "peer started");
     on_ready(contact);
     let control_loop =
-        ControlLoop::new(core, pool, revocations, plane, state, bulk, resources.index_path);
+        ControlLoop::new(core, pool, revocations, plane, state, bulk, index_settings);
     let index_thread = control_loop.run(events, commands).await?;
     tokio::time::sleep(EXIT_FLUSH_DELAY).await;
     Ok(index_thread)

@@ -5,6 +5,7 @@ use std::collections::btree_map::Entry;
 use std::sync::Arc;
 
 use heronfs_index::{IndexInput, IndexOutput};
+use heronfs_proto::admin::IndexCondition;
 use heronfs_proto::consensus::Availability;
 use heronfs_proto::control::PeerMessage;
 use heronfs_proto::ring::PeerInfo;
@@ -19,6 +20,8 @@ pub(super) struct IndexState {
     /// Most peers are never voters, and then have no service, thread or database.
     pub is_started: bool,
     pub is_handover_complete: bool,
+    /// The result of the latest requested scrub, once it has one.
+    pub condition: Option<IndexCondition>,
     /// The `FindPeers` requests for groups whose swarm this peer is not in, one for each group.
     searches: BTreeMap<RingKey, PeerSearch>,
 }
@@ -73,6 +76,7 @@ impl PeerCore {
             IndexOutput::FindPeers(group) => self.find_group_peers(now, group),
             IndexOutput::Hosting { group, status } => self.update_hosted_group(now, group, status),
             IndexOutput::HandoverComplete => self.index.is_handover_complete = true,
+            IndexOutput::ScrubFinished(condition) => self.index.condition = Some(condition),
         }
     }
 

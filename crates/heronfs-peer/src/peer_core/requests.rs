@@ -1,7 +1,7 @@
 //! The answers to calls, and the role that each one requires.
 
 use heronfs_index::IndexInput;
-use heronfs_proto::admin::{RetireProgress, ScrubProgress};
+use heronfs_proto::admin::{IndexCondition, RetireProgress, ScrubProgress};
 use heronfs_proto::consensus::GroupRequest;
 use heronfs_proto::control::{
     Answer, Location, MAX_CONFIRMED_SEGMENTS, Request, Response, Subject,
@@ -61,7 +61,7 @@ impl PeerCore {
             Request::ConfirmCopies(segment_ids) => self.confirm_copies(&segment_ids),
             Request::GetStatus => Response::Status(Box::new(self.get_status(now))),
             Request::StartScrub => Response::Scrub(self.start_scrub()),
-            Request::GetScrubProgress => Response::Scrub(self.scrub),
+            Request::GetScrubProgress => Response::Scrub(self.get_scrub_progress()),
             Request::SetRetiring(is_retiring) => {
                 self.set_retiring(now, is_retiring);
                 Response::Retire(RetireProgress {
@@ -107,12 +107,22 @@ impl PeerCore {
     }
 
     fn start_scrub(&mut self) -> ScrubProgress {
-        if !self.scrub.is_running {
+        if !self.get_scrub_progress().is_running {
             let total_chunk_count = self.count_chunks();
             self.scrub =
                 ScrubProgress { total_chunk_count, is_running: true, ..Default::default() };
             self.outputs.push_back(PeerOutput::StartScrub);
+            self.index.condition = (!self.index.is_started).then_some(IndexCondition::Absent);
+            self.notify_index(IndexInput::StartScrub);
         }
-        self.scrub
+        self.get_scrub_progress()
+    }
+
+    /// Combines the driver's scrub of the chunks with that of the index.
+    fn get_scrub_progress(&self) -> ScrubProgress {
+        let (chunks, index_condition) = (self.scrub, self.index.condition);
+        let is_finished = chunks.is_finished && index_condition.is_some();
+        let is_running = (chunks.is_running || chunks.is_finished) && !is_finished;
+        ScrubProgress { index_condition, is_finished, is_running, ..chunks }
     }
 }

@@ -116,8 +116,12 @@ impl Simulation {
         }
         let service = thread.service.get_or_insert_with(|| {
             let chunk_size = self.config.parameters.chunk_size;
-            let config =
-                IndexConfig { local: host.contact, chunk_size, seed: self.random.random() };
+            let config = IndexConfig {
+                local: host.contact,
+                chunk_size,
+                seed: self.random.random(),
+                scrub_period: self.config.index_scrub_period,
+            };
             Box::new(IndexService::new(config, Box::new(host.disk.content.index.clone())))
         });
         for input in thread.inputs.drain(..) {

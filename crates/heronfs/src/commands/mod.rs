@@ -97,7 +97,7 @@ pub enum Command {
     Status(status::Arguments),
     /// Count the live copies of every chunk
     Fsck(fsck::Arguments),
-    /// Re-hash one peer's chunks now
+    /// Verify one peer's chunks and index now
     Scrub(scrub::Arguments),
     /// Move a peer's chunks and index roles away, so that it can be wiped
     Retire(retire::Arguments),

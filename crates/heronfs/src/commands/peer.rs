@@ -49,7 +49,7 @@ pub struct PeerSettings {
     #[arg(long, env = "HERONFS_ABSENCE_TIMEOUT", value_name = "DURATION")]
     #[serde(alias = "absence_timeout")]
     absence_timeout: Option<TimeSpan>,
-    /// Re-hash each chunk once in this period [default: 14d]
+    /// Verify each chunk once in this period, and the index at least daily [default: 14d]
     #[arg(long, env = "HERONFS_SCRUB_PERIOD", value_name = "DURATION")]
     #[serde(alias = "scrub_period")]
     scrub_period: Option<TimeSpan>,

@@ -1,7 +1,7 @@
 //! `heronfs scrub`
 
 use clap::Args;
-use heronfs_proto::admin::ScrubProgress;
+use heronfs_proto::admin::{IndexCondition, ScrubProgress};
 use serde_json::json;
 
 use crate::context::Context;
@@ -20,11 +20,22 @@ pub async fn run(arguments: Arguments, context: &Context) -> anyhow::Result<()> 
     let bar = CountProgress::start("chunks checked");
     let update_bar =
         |scrub: ScrubProgress| bar.update(scrub.checked_chunk_count, scrub.total_chunk_count);
-    let ScrubProgress { checked_chunk_count, corrupt_chunk_count, .. } =
+    let ScrubProgress { checked_chunk_count, corrupt_chunk_count, index_condition, .. } =
         client.scrub_peer(address, update_bar).await?;
     drop(bar);
-    Ok(context.print_record(
-        &json!({"checked_chunk_count": checked_chunk_count, "corrupt_chunk_count": corrupt_chunk_count}),
-        format_args!("{checked_chunk_count} chunks checked, {corrupt_chunk_count} corrupt and withdrawn"),
-    )?)
+    let record = json!({
+        "checked_chunk_count": checked_chunk_count,
+        "corrupt_chunk_count": corrupt_chunk_count,
+        "index": index_condition,
+    });
+    let index_result = match index_condition {
+        None | Some(IndexCondition::Absent) => "the peer stores no index",
+        Some(IndexCondition::Intact) => "the index is intact",
+        Some(IndexCondition::Corrupt) => "the index is corrupt and is being restored",
+        Some(IndexCondition::Failed) => "the index storage has failed, see the peer's log",
+    };
+    let text = format_args!(
+        "{checked_chunk_count} chunks checked, {corrupt_chunk_count} corrupt and withdrawn; {index_result}"
+    );
+    Ok(context.print_record(&record, text)?)
 }

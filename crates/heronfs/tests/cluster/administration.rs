@@ -25,7 +25,10 @@ fn scrub_withdraws_a_corrupt_chunk_and_repair_replaces_it() {
 
     let result =
         cluster.run(&["scrub", "--json", "--peer", &peer.address().to_string()]).expect_json();
-    assert_eq!(result, json!({"checked_chunk_count": 4, "corrupt_chunk_count": 1}));
+    assert_eq!(
+        result,
+        json!({"checked_chunk_count": 4, "corrupt_chunk_count": 1, "index": "intact"})
+    );
     cluster.wait_for_copies(4, 3..=3);
     verify().expect_success();
 }

@@ -1,6 +1,7 @@
 //! Index voters that fail, or that return with an old, empty or corrupt disk.
 
-use std::fs;
+use std::fs::{self, File};
+use std::os::unix::fs::FileExt;
 use std::path::PathBuf;
 
 use crate::fixture::{TestCluster, wait_until};
@@ -119,6 +120,18 @@ fn forced_recovery_restores_a_volume_and_the_root_after_the_loss_of_a_majority()
 }
 
 #[test]
+fn peer_with_a_wiped_data_directory_rejoins_a_cluster_of_three() {
+    let cluster = TestCluster::start(3);
+    cluster.put("/data/file", b"content");
+    cluster.kill_peers(&[2]);
+    fs::remove_dir_all(cluster.peers()[2].data_directory()).unwrap();
+    cluster.restart_peers(&[2]).unwrap();
+    cluster.put("/data/later", b"later");
+    cluster.run(&["volume", "create", "second"]).expect_success();
+    cluster.wait_for_copies(2, 3..=3);
+}
+
+#[test]
 fn forced_recovery_replaces_a_lost_peer_in_a_cluster_of_three() {
     let mut cluster = TestCluster::start(3);
     cluster.put("/data/file", b"content");
@@ -133,4 +146,33 @@ fn forced_recovery_replaces_a_lost_peer_in_a_cluster_of_three() {
     assert_eq!(outcome["missing"][0], cluster.peers()[2].address().to_string());
     cluster.put("/data/later", b"later");
     assert_eq!(cluster.list_paths("/data"), ["/data/file", "/data/later"]);
+}
+
+#[test]
+fn requested_and_background_scrubs_rebuild_a_corrupt_index() {
+    for (scrub_period, is_requested) in [("14d", true), ("1s", false)] {
+        let cluster = TestCluster::start_with(3, |options| {
+            options.peer_arguments.push(format!("--scrub-period={scrub_period}"))
+        });
+        cluster.put("/data/needle", b"content");
+        let follower = wait_for_voters(&cluster, 3)[2];
+        // An entry is applied without a write to the file, until the next one is appended.
+        cluster.put("/data/later", b"later");
+        wait_for_voters(&cluster, 3);
+        let path = get_index_path(&cluster, follower);
+        let (bytes, file) = (fs::read(&path).unwrap(), File::options().write(true).open(&path));
+        for offset in (0..bytes.len()).filter(|offset| bytes[*offset..].starts_with(b"needle")) {
+            file.as_ref().unwrap().write_all_at(b"N", offset as u64).unwrap();
+        }
+        let address = cluster.peers()[follower].address().to_string();
+        let scrub = || cluster.run(&["scrub", "--json", "--peer", &address]).expect_json();
+        if is_requested {
+            assert_eq!(scrub()["index"], "corrupt");
+        }
+        let is_discarded = || path.with_extension("corrupt").exists();
+        wait_until(|| is_discarded().then_some(()).ok_or("the index was kept".to_owned()));
+        wait_for_voters(&cluster, 3);
+        assert_eq!(scrub()["index"], "intact");
+        cluster.assert_content("/data/needle", b"content");
+    }
 }
