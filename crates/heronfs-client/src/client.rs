@@ -6,8 +6,9 @@ use std::time::Duration;
 
 use heronfs_exchange::Exchange;
 use heronfs_net::{ControlPool, Credential, Network};
+use heronfs_proto::codec::encode;
 use heronfs_proto::control::{Answer, CallError, Request, Response, Subject, Target};
-use heronfs_proto::index::{IndexRequest, Mutation, Outcome, Query, Reply};
+use heronfs_proto::index::{IndexRequest, Mutation, Outcome, Query, Reply, check_request_size};
 use heronfs_proto::{BootTime, ClusterParameters, SegmentId};
 use heronfs_routing::{Group, IndexCall, Lookup, Router, RoutingError};
 use tokio::runtime::Handle;
@@ -150,6 +151,8 @@ impl Client {
         mutations: Vec<Mutation>,
         copies: BTreeMap<SegmentId, SegmentCopies>,
     ) -> Result<Vec<Result<Outcome>>> {
+        // A peer closes the connection on a far larger request, which would be retried in vain.
+        check_request_size(mutations.len(), encode(&mutations).len())?;
         let (now, mutation_count, nonce) = (BootTime::now(), mutations.len(), rand::random());
         let call =
             MutateCall::new(now, self.router(), group, mutations, copies, nonce, self.timeout);

@@ -88,8 +88,8 @@ enum ServeError {
     Io(#[from] io::Error),
     #[error("{0}")]
     Denied(String),
-    #[error("the reader exceeds the limit of {0}")]
-    LimitExceeded(&'static str),
+    #[error("the reader exceeds the limit of {0} {1}")]
+    LimitExceeded(usize, &'static str),
     #[error("no progress for {IDLE_TIMEOUT:?}")]
     Idle,
 }
@@ -141,6 +141,8 @@ pub(crate) async fn serve_connection(
     tracing::debug!(%remote_address, %error, "read connection ended");
     if let ServeError::Denied(cause) = error {
         let _ = timeout(IDLE_TIMEOUT, writer.write_frame(&SourceMessage::Denied(cause))).await;
+    } else if let ServeError::LimitExceeded(..) = error {
+        writer.refuse(&error.to_string());
     }
 }
 
@@ -224,7 +226,7 @@ impl<Provider: BlockProvider> Session<'_, Provider> {
             ReaderMessage::Open { blob_id, capability } => {
                 self.capabilities.insert(blob_id, capability);
                 if self.capabilities.len() > MAX_OPEN_BLOBS {
-                    return Err(ServeError::LimitExceeded("open blobs"));
+                    return Err(ServeError::LimitExceeded(MAX_OPEN_BLOBS, "open blobs"));
                 }
                 self.authorize_blob(blob_id)?;
             }
@@ -238,7 +240,7 @@ impl<Provider: BlockProvider> Session<'_, Provider> {
                 self.authorize_blob(blob_id)?;
                 if let Some(SharingReader { address, zone }) = &mut reader {
                     if zone.len() > MAX_ZONE_BYTES {
-                        return Err(ServeError::LimitExceeded("zone name length"));
+                        return Err(ServeError::LimitExceeded(MAX_ZONE_BYTES, "bytes in a zone"));
                     }
                     if address.ip().is_unspecified() {
                         address.set_ip(self.remote_ip);
@@ -263,7 +265,7 @@ impl<Provider: BlockProvider> Session<'_, Provider> {
             ReaderMessage::Get { blob_id, blocks } => {
                 self.authorize_blob(blob_id)?;
                 if self.queue.len() + blocks.len() > MAX_QUEUED_BLOCKS {
-                    return Err(ServeError::LimitExceeded("queued blocks"));
+                    return Err(ServeError::LimitExceeded(MAX_QUEUED_BLOCKS, "queued blocks"));
                 }
                 let mut block_ids = blocks.map(|index| BlockId { blob_id, index });
                 if self.provider.admit_request(blob_id) {

@@ -15,7 +15,7 @@ use crate::exchange::SharedExchange;
 use crate::scheduler::Scheduler;
 use crate::server::{Bitmap, BlockProvider, Uplink, serve_connection};
 
-/// A reader serves at most this many others, and closes further connections.
+/// A reader serves at most this many others, and refuses further connections.
 const MAX_SERVED_READERS: usize = 48;
 
 /// Listens on `address`. Returns the bound address and the task that serves it.
@@ -33,7 +33,9 @@ pub(crate) fn start_sharing(
         loop {
             let connection = listener.accept().await;
             while sessions.try_join_next().is_some() {}
-            if connection.kind() == ConnectionKind::Read && sessions.len() < MAX_SERVED_READERS {
+            if sessions.len() >= MAX_SERVED_READERS {
+                connection.refuse(&format!("the limit of {MAX_SERVED_READERS} readers is reached"));
+            } else if connection.kind() == ConnectionKind::Read {
                 let (network, provider) = (network.clone(), CacheProvider(weak_exchange.clone()));
                 let uplink = uplink.clone();
                 let session =

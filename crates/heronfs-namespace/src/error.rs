@@ -2,6 +2,7 @@
 
 use heronfs_proto::codec::DecodeError;
 use heronfs_proto::index::IndexError;
+pub(crate) use heronfs_proto::index::check_limit;
 use heronfs_proto::path::PathError;
 
 /// The local database failed or is corrupt. Abort the transaction: this copy of the state must not
@@ -55,14 +56,6 @@ pub(crate) fn split_failure<T>(result: Result<T>) -> Result<Result<T, IndexError
         Err(Failure::Refused(error)) => Ok(Err(error)),
         Err(Failure::Storage(error)) => Err(error),
     }
-}
-
-/// Returns [`IndexError::LimitExceeded`] if `actual` is above `limit`.
-pub(crate) fn check_limit(subject: &str, actual: u64, limit: u64) -> Result<(), IndexError> {
-    if actual > limit {
-        return Err(IndexError::LimitExceeded { subject: subject.to_owned(), actual, limit });
-    }
-    Ok(())
 }
 
 /// Returns [`IndexError::InvalidRequest`] with `message` unless `is_valid`.

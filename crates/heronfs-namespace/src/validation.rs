@@ -2,8 +2,8 @@
 
 use heronfs_proto::codec::encode;
 use heronfs_proto::index::{
-    Attributes, IndexError, IndexRequest, MAX_BATCH_LENGTH, MAX_CREDENTIAL_NAME_BYTES,
-    MAX_ETAG_BYTES, MAX_METADATA_BYTES, MAX_REQUEST_BYTES, UploadRequest,
+    Attributes, IndexError, IndexRequest, MAX_CREDENTIAL_NAME_BYTES, MAX_ETAG_BYTES,
+    MAX_METADATA_BYTES, UploadRequest, check_request_size,
 };
 
 use crate::error::{check_argument, check_limit};
@@ -19,8 +19,7 @@ pub fn validate_request(request: &IndexRequest) -> Result<(), IndexError> {
         ) => blob_ids.len(),
         _ => 1,
     };
-    check_limit("the batch length", batch_length as u64, MAX_BATCH_LENGTH as u64)?;
-    check_limit("the request size", encode(request).len() as u64, MAX_REQUEST_BYTES as u64)
+    check_request_size(batch_length, encode(request).len())
 }
 
 pub(crate) fn validate_attributes(attributes: &Attributes) -> Result<(), IndexError> {

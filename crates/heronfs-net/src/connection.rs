@@ -193,6 +193,11 @@ impl Connection {
         Ok(())
     }
 
+    /// See [`ConnectionWriter::refuse`].
+    pub fn refuse(self, cause: &str) {
+        self.writer.refuse(cause);
+    }
+
     /// Splits the connection into halves that different tasks can own.
     pub fn into_split(self) -> (ConnectionReader, ConnectionWriter) {
         (self.reader, self.writer)
@@ -225,7 +230,9 @@ impl ConnectionReader {
         self.fill_partial_frame(LENGTH_PREFIX_BYTES).await?;
         let length = self.partial_frame.as_slice().get_u32() as usize;
         if length > MAX_FRAME_BYTES {
-            return Err(FrameError::TooLarge(length));
+            let error = FrameError::TooLarge(length);
+            self.shared.lock().stream.send_refusal(&error.to_string());
+            return Err(error);
         }
         self.fill_partial_frame(LENGTH_PREFIX_BYTES + length).await?;
         let frame = std::mem::take(&mut self.partial_frame);
@@ -289,6 +296,11 @@ impl ConnectionWriter {
         Self::encode_frame(value, &mut frame)?;
         self.write_all_buf(&mut Buf::chain(frame.as_slice(), payload)).await?;
         Ok(self.flush().await?)
+    }
+
+    /// Ends the connection because of a limit. The other end's next read fails with `cause`.
+    pub fn refuse(self, cause: &str) {
+        self.shared.lock().stream.send_refusal(cause);
     }
 
     /// Appends one frame to `buffer`, for a caller that sends several frames in one write.

@@ -37,7 +37,7 @@ pub use listener::{
 pub use network::{CONNECT_TIMEOUT, ConnectError, HANDSHAKE_TIMEOUT, Network};
 pub use pool::{
     ControlEvent, ControlPool, MAX_CALLS_PER_CONNECTION, MAX_CONTROL_MESSAGE_BYTES,
-    MAX_USER_MESSAGE_BYTES, Responder,
+    MAX_REASSEMBLY_BYTES, MAX_USER_MESSAGE_BYTES, Responder,
 };
 pub use revocation_exchange::RevocationExchange;
 pub use revocation_follower::RevocationFollower;

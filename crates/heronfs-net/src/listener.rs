@@ -19,7 +19,7 @@ use crate::network::Network;
 /// Beyond this many unfinished handshakes the oldest is closed, so that hosts which connect and
 /// send nothing cannot exclude others.
 pub const MAX_PENDING_HANDSHAKES: usize = 512;
-/// The limit on accepted connections of users. Further ones are closed after the handshake.
+/// The limit on accepted connections of users. Further ones are refused after the handshake.
 pub const MAX_CLIENT_CONNECTIONS: usize = 4096;
 /// The separate limit for peers and administrators, which users therefore cannot exclude.
 pub const MAX_PEER_CONNECTIONS: usize = 8192;
@@ -110,11 +110,16 @@ impl Acceptor {
         let address = SocketAddr::new(address.ip().to_canonical(), address.port());
         let mut connection = self.network.accept_socket(socket, address).await?;
         let role = connection.remote_identity().role;
-        let permits = if role == Role::User { &self.client_permits } else { &self.peer_permits };
+        let (permits, limit, subject) = match role {
+            Role::User => (&self.client_permits, MAX_CLIENT_CONNECTIONS, "users"),
+            _ => (&self.peer_permits, MAX_PEER_CONNECTIONS, "peers and administrators"),
+        };
         let Ok(permit) = permits.clone().try_acquire_owned() else {
+            let cause = format!("the limit of {limit} connections of {subject} is reached");
             if !self.has_reported_limit.swap(true, Ordering::Relaxed) {
-                tracing::warn!(?role, %address, "the connection limit is reached; closing new ones");
+                tracing::warn!(%address, "{cause}; refusing new ones");
             }
+            connection.refuse(&cause);
             return Err(io::ErrorKind::QuotaExceeded.into());
         };
         connection.attach_permit(permit);

@@ -21,14 +21,12 @@ use self::driver::LinkDriver;
 use self::link::Link;
 pub use self::link::{MAX_CALLS_PER_CONNECTION, Responder};
 use self::wire::Frame;
-pub use self::wire::{MAX_CONTROL_MESSAGE_BYTES, MAX_USER_MESSAGE_BYTES};
+pub use self::wire::{MAX_CONTROL_MESSAGE_BYTES, MAX_REASSEMBLY_BYTES, MAX_USER_MESSAGE_BYTES};
 use crate::connection::Connection;
 use crate::network::Network;
 
 /// While this many events are unread, the pool stops reading its sockets.
 const EVENT_QUEUE_LENGTH: usize = 256;
-/// The limit on incomplete inbound messages, once for all users and once for all other roles.
-const MAX_REASSEMBLY_BYTES: usize = 128 << 20;
 /// Two peers that dial each other within this period keep the connection of the smaller ID. Later,
 /// a new connection means that the other end has lost the old one.
 const SIMULTANEOUS_DIAL_PERIOD: Duration = Duration::from_secs(1);

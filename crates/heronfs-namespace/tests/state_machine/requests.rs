@@ -109,3 +109,32 @@ fn oversized_requests_are_refused() {
         assert!(matches!(group.apply_request(request), Err(IndexError::LimitExceeded { .. })));
     }
 }
+
+/// Applies `build_mutation(0..=limit)`, and checks that only the last is refused, with the limit.
+fn assert_count_limit(limit: usize, build_mutation: impl Fn(usize) -> Mutation) {
+    let mut group = Group::create_volume();
+    let mutations = Vec::from_iter((0..=limit).map(build_mutation));
+    let outcomes =
+        mutations.chunks(MAX_BATCH_LENGTH).flat_map(|batch| group.apply_batch(batch.to_vec()));
+    let refusals = Vec::from_iter(outcomes.filter_map(Result::err).map(|error| error.to_string()));
+    let expected_cause = format!("is {}, the limit is {limit}", limit + 1);
+    assert!(matches!(&refusals[..], [cause] if cause.ends_with(&expected_cause)), "{refusals:?}");
+}
+
+#[test]
+fn grants_multipart_uploads_and_metadata_are_refused_beyond_their_limits() {
+    let access = heronfs_proto::Access::Read;
+    assert_count_limit(MAX_GRANTS, |index| Mutation::Grant { user: index.to_string(), access });
+    assert_count_limit(MAX_MULTIPART_UPLOADS as usize, |_| Mutation::CreateMultipart {
+        path: parse_path("file"),
+        attributes: Attributes::default(),
+    });
+    let mut group = Group::create_volume();
+    let is_accepted = |byte_count| {
+        let metadata = Some([("k".repeat(byte_count), String::new())].into());
+        let attributes = Attributes { metadata, ..Attributes::default() };
+        let destination = parse_path("directory").into();
+        group.apply_mutation(Mutation::CreateDirectory { destination, attributes }).is_ok()
+    };
+    assert_eq!([MAX_METADATA_BYTES, MAX_METADATA_BYTES + 1].map(is_accepted), [true, false]);
+}

@@ -89,6 +89,9 @@ impl LinkDriver {
         };
         tracing::debug!(%remote_address, %error, "a control connection failed");
         self.link.fail_calls(&classify_failure(remote_address, &error));
+        if error.kind() == io::ErrorKind::QuotaExceeded {
+            writer.refuse(&error.to_string());
+        }
         let is_reset = matches!(
             error.kind(),
             io::ErrorKind::ConnectionReset

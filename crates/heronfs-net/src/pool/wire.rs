@@ -21,6 +21,9 @@ pub const MAX_CONTROL_MESSAGE_BYTES: usize = 16 << 20;
 /// times the size of its encoding.
 pub const MAX_USER_MESSAGE_BYTES: usize = 1 << 20;
 
+/// The limit on incomplete inbound messages, once for all users and once for all other roles.
+pub const MAX_REASSEMBLY_BYTES: usize = 128 << 20;
+
 /// The limit on unsent bytes in one stream. An empty stream accepts any one message.
 const MAX_QUEUED_BYTES: usize = 16 << 20;
 /// The memory that a queued message uses in addition to its encoding.
@@ -174,6 +177,7 @@ impl<R: AsyncRead + Unpin> FrameReader<R> {
     /// Returns the next complete frame, or `None` after an orderly close. Not cancel safe.
     pub async fn read_frame(&mut self) -> io::Result<Option<Frame>> {
         let invalid = |cause: String| io::Error::new(io::ErrorKind::InvalidData, cause);
+        let exceeded = |cause: String| io::Error::new(io::ErrorKind::QuotaExceeded, cause);
         loop {
             let mut header = [0; FRAGMENT_HEADER_BYTES];
             match self.reader.read(&mut header).await? {
@@ -189,12 +193,17 @@ impl<R: AsyncRead + Unpin> FrameReader<R> {
             .ok_or_else(|| invalid(format!("invalid fragment header {header:02x?}")))?;
             let start = partial.bytes.len();
             if start + length > self.max_message_bytes {
-                return Err(invalid(format!("a message exceeds {} bytes", self.max_message_bytes)));
+                return Err(exceeded(format!(
+                    "a message exceeds the limit of {} bytes",
+                    self.max_message_bytes
+                )));
             }
             if !is_last {
                 let permit = self.memory_budget.clone().try_acquire_many_owned(length as u32);
                 partial.permits.push(permit.map_err(|_| {
-                    invalid("the memory limit for incomplete messages is reached".to_owned())
+                    exceeded(format!(
+                        "incomplete messages exceed the limit of {MAX_REASSEMBLY_BYTES} bytes"
+                    ))
                 })?);
             }
             partial.bytes.resize(start + length, 0);

@@ -2,7 +2,7 @@
 
 use std::io::{self, IoSlice};
 use std::pin::Pin;
-use std::task::{Context, Poll, ready};
+use std::task::{Context, Poll, Waker, ready};
 
 use rustls::client::ClientConnectionData;
 use rustls::kernel::KernelConnection;
@@ -21,6 +21,9 @@ use super::sender::Sender;
 const MAX_WRITE_BYTES: usize = 272 << 10;
 /// A key protects at most this many records. The limit of AES-GCM is 2^24.5 (RFC 8446, 5.5).
 const MAX_RECORDS_PER_KEY: u64 = 1 << 23;
+
+/// A fatal `access_denied` alert. heronfs appends the cause to it, as text.
+const REFUSAL_ALERT: &[u8] = &[2, 49];
 
 /// The part of rustls that derives the next traffic keys.
 pub(super) enum KeySchedule {
@@ -57,7 +60,10 @@ pub(crate) struct TlsStream {
 }
 
 pub(super) fn convert_error(error: Error) -> io::Error {
-    io::Error::new(io::ErrorKind::InvalidData, error)
+    match error {
+        Error::General(cause) => io::Error::new(io::ErrorKind::ConnectionAborted, cause),
+        error => io::Error::new(io::ErrorKind::InvalidData, error),
+    }
 }
 
 impl TlsStream {
@@ -140,6 +146,10 @@ impl TlsStream {
                 AlertDescription::CloseNotify => self.receive_result = Some(Ok(())),
                 description => return Err(Error::AlertReceived(description)),
             },
+            (ContentType::Alert, _) if let Some(cause) = content.strip_prefix(REFUSAL_ALERT) => {
+                let cause = String::from_utf8_lossy(cause);
+                return Err(Error::General(format!("refused: {}", cause.escape_debug())));
+            }
             (got_type, _) => {
                 let expect_types = vec![ContentType::ApplicationData];
                 return Err(Error::InappropriateMessage { expect_types, got_type });
@@ -179,6 +189,15 @@ impl TlsStream {
 
     pub fn poll_flush(&mut self, context: &mut Context<'_>) -> Poll<io::Result<()>> {
         self.sender.poll_flush(context, &mut self.socket)
+    }
+
+    /// Makes the other end's reads fail with `cause`, which fits in one record. An alert is not
+    /// part of the byte stream, so it can interrupt a frame. It is lost if the socket is full.
+    pub fn send_refusal(&mut self, cause: &str) {
+        let content = [REFUSAL_ALERT, cause.as_bytes()].concat();
+        if self.sender.queue_record(ContentType::Alert, &content).is_ok() {
+            let _ = self.poll_flush(&mut Context::from_waker(Waker::noop()));
+        }
     }
 
     pub fn poll_shutdown(&mut self, context: &mut Context<'_>) -> Poll<io::Result<()>> {

@@ -1,8 +1,10 @@
 use std::time::Duration;
 
 use heronfs_net::{
-    ConnectError, ConnectionKind, FrameError, MAX_FRAME_BYTES, MAX_PENDING_HANDSHAKES, Network,
+    ConnectError, ConnectionKind, ControlPool, FrameError, MAX_FRAME_BYTES, MAX_PENDING_HANDSHAKES,
+    Network,
 };
+use heronfs_proto::control::Request;
 use heronfs_proto::control::Target;
 use heronfs_proto::{PeerId, Revocations, Role};
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
@@ -65,6 +67,8 @@ async fn oversized_frame_is_refused_at_both_ends() {
     client.write_u32(u32::MAX).await.unwrap();
     client.flush().await.unwrap();
     assert!(matches!(server.read_frame::<u8>().await, Err(FrameError::TooLarge(_))));
+    let error = await_with_timeout(client.read_frame::<u8>()).await.unwrap_err();
+    assert!(error.to_string().contains("the limit is 1048576"), "{error}");
 }
 
 #[tokio::test]
@@ -155,7 +159,13 @@ async fn users_at_their_connection_limit_do_not_exclude_peers() {
         accepted.push(connect_pair(&user, &mut listener).await.1);
     }
     let mut surplus = user.connect_to_reader(listener.local_address()).await.unwrap();
-    assert!(await_with_timeout(surplus.read_frame::<u8>()).await.is_err());
+    let read_error = await_with_timeout(surplus.read_frame::<u8>()).await.unwrap_err();
+    let (pool, _) = ControlPool::new(user.clone());
+    let call = pool.call(listener.local_address(), Request::GetStatus);
+    for message in [read_error.to_string(), await_with_timeout(call).await.unwrap_err().to_string()]
+    {
+        assert!(message.contains("the limit of 4096 connections of users"), "{message}");
+    }
     connect_pair(&peer, &mut listener).await;
     accepted.pop();
     connect_pair(&user, &mut listener).await;

@@ -216,9 +216,30 @@ async fn only_a_peer_may_send_a_message_above_the_user_limit() {
         ]));
     let (user_pool, _) = ControlPool::new(cluster.create_user("analyst"));
     let result = await_with_timeout(user_pool.call(peer.contact, request.clone())).await;
-    assert!(matches!(result, Err(CallError::Lost(_))), "{result:?}");
+    let is_refused =
+        matches!(&result, Err(CallError::Lost(cause)) if cause.contains("limit of 1048576"));
+    assert!(is_refused, "{result:?}");
 
     let (other, contact) = (TestPeer::start(cluster.create_peer()), peer.contact);
     let reply = async { peer.receive_request().await.reply(Response::Copies(Vec::new())) };
     assert!(tokio::join!(other.pool.call(contact, request), reply).0.is_ok());
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn incomplete_messages_beyond_the_memory_limit_are_refused() {
+    let cluster = Cluster::new();
+    let (peer, user) = (TestPeer::start(cluster.create_peer()), cluster.create_user("analyst"));
+    // A full fragment of stream 4 that is not the last of its message.
+    let fragment = [&[4, 0x3f, 0xfd][..], &[0; 0x3ffd]].concat();
+    let message = fragment.repeat(heronfs_net::MAX_USER_MESSAGE_BYTES / fragment.len());
+    let mut replies = tokio::task::JoinSet::new();
+    for _ in 0..=heronfs_net::MAX_REASSEMBLY_BYTES / message.len() {
+        let mut connection =
+            user.connect(peer.contact.into(), ConnectionKind::Control).await.unwrap();
+        // After the refusal a write can fail, and the read names the cause.
+        let _ = connection.write_all(&message).await.and(connection.flush().await);
+        replies.spawn(async move { connection.read_u8().await });
+    }
+    let error = await_with_timeout(replies.join_next()).await.unwrap().unwrap().unwrap_err();
+    assert!(error.to_string().contains("incomplete messages exceed the limit"), "{error}");
 }

@@ -2,6 +2,8 @@
 
 use std::time::Duration;
 
+use super::IndexError;
+
 /// The largest encoded request that enters the log.
 pub const MAX_REQUEST_BYTES: usize = 768 << 10;
 /// The largest number of mutations or uploads in one request.
@@ -47,3 +49,17 @@ pub const DEFAULT_RETENTION: Duration = Duration::from_secs(7 * 86_400);
 pub const MIN_FORCED_RETENTION: Duration = Duration::from_secs(3600);
 /// A client uses a sequence number in new request IDs for at most this long.
 pub const MAX_SEQUENCE_AGE: Duration = Duration::from_secs(30);
+
+/// Fails with [`IndexError::LimitExceeded`] if `actual` is above `limit`.
+pub fn check_limit(subject: &str, actual: u64, limit: u64) -> Result<(), IndexError> {
+    if actual > limit {
+        return Err(IndexError::LimitExceeded { subject: subject.into(), actual, limit });
+    }
+    Ok(())
+}
+
+/// Checks the number of items and the encoded size of one request.
+pub fn check_request_size(batch_length: usize, byte_count: usize) -> Result<(), IndexError> {
+    check_limit("the batch length", batch_length as u64, MAX_BATCH_LENGTH as u64)?;
+    check_limit("the request size", byte_count as u64, MAX_REQUEST_BYTES as u64)
+}

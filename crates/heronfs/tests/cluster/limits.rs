@@ -5,8 +5,10 @@ use std::fs::File;
 
 use futures::{StreamExt, TryStreamExt};
 use heronfs_client::{Client, ClientConfig, Credential, Name};
-use heronfs_proto::index::{self, IndexRequest, UploadRequest};
-use heronfs_proto::{MAX_CHUNKS_PER_BLOB, path, read};
+use heronfs_net::{ConnectionKind, Network};
+use heronfs_proto::index::{self, IndexRequest, Mutation, UploadRequest};
+use heronfs_proto::read::{ReaderMessage, SourceMessage};
+use heronfs_proto::{BlobId, Capability, MAX_CHUNKS_PER_BLOB, path, read};
 
 use crate::fixture::{CHUNK_BYTES, TestCluster};
 
@@ -55,6 +57,7 @@ fn documented_limits_equal_the_constants() {
         heronfs_net::MAX_FRAME_BYTES,
         heronfs_net::MAX_CONTROL_MESSAGE_BYTES,
         heronfs_net::MAX_USER_MESSAGE_BYTES,
+        heronfs_net::MAX_REASSEMBLY_BYTES,
         heronfs_net::MAX_CALLS_PER_CONNECTION,
     ];
     let rows = include_str!("../../../../docs/limits.md").lines().filter_map(|line| {
@@ -111,5 +114,43 @@ fn upload_beyond_the_pending_limit_is_refused_while_reads_continue() {
     });
     let cause = index::MAX_PENDING_UPLOADS.to_string();
     cluster.run_with_input(&["put", "-", "/data/new"], b"content").expect_failure(USAGE, &cause);
+    cluster.assert_content("/data/file", b"content");
+}
+
+#[test]
+fn oversized_batches_and_block_requests_are_refused_with_their_limit() {
+    let cluster = TestCluster::start(3);
+    let blob_id: BlobId =
+        cluster.put("/data/file", b"content")["blobs"][0].as_str().unwrap().parse().unwrap();
+    let open_blob = |sequence| ReaderMessage::Open {
+        blob_id: BlobId { sequence, ..blob_id },
+        capability: Capability::default(),
+    };
+    let blocks = 0..read::MAX_QUEUED_BLOCKS as u32 + 1;
+    let cases = [
+        (
+            vec![open_blob(blob_id.sequence), ReaderMessage::Get { blob_id, blocks }],
+            "1024 queued blocks",
+        ),
+        ((0..=read::MAX_OPEN_BLOBS as u64).map(open_blob).collect(), "4096 open blobs"),
+    ];
+    tokio::runtime::Runtime::new().unwrap().block_on(async {
+        let credential = Credential::load(cluster.admin_credential_path()).unwrap();
+        let network = Network::new(&credential).unwrap();
+        for (messages, expected_cause) in cases {
+            let mut connection =
+                network.connect(cluster.seeds()[0].into(), ConnectionKind::Read).await.unwrap();
+            for message in messages {
+                connection.write_frame(&message).await.unwrap();
+            }
+            let error = connection.read_frame::<SourceMessage>().await.unwrap_err();
+            assert!(error.to_string().contains(expected_cause), "{error}");
+        }
+
+        let client = Client::new(&credential, ClientConfig::new(cluster.seeds().to_vec())).unwrap();
+        let volume: Name = "data".parse().unwrap();
+        let result = client.mutate_batch(&volume, vec![Mutation::ConfirmRecovery; 100_000]).await;
+        assert!(result.unwrap_err().to_string().contains("is 100000, the limit is 256"));
+    });
     cluster.assert_content("/data/file", b"content");
 }
