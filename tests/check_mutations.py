@@ -68,6 +68,20 @@ MUTATIONS = [
         ("heronfs-sim", "heronfs-index"),
     ),
     Mutation(
+        "three-voter-change",
+        "heronfs-index/src/leader/followers.rs",
+        r"&& !is_change_incomplete\(node\)",
+        "&& (true || is_change_incomplete(node))",
+        ("heronfs-sim", "heronfs-index"),
+    ),
+    Mutation(
+        "copy-check",
+        "heronfs-client/src/sequence/copy_check.rs",
+        r"copy_count < MIN_COPIES\.into\(\)",
+        "copy_count < 1",
+        ("heronfs-sim", "heronfs-client"),
+    ),
+    Mutation(
         "lease",
         "heronfs-client/src/read/lease.rs",
         r"now - self\.requested_at < LEASE_DURATION",
@@ -79,7 +93,7 @@ MUTATIONS = [
         "heronfs-exchange/src/scheduler/stream.rs",
         r"chunk_hash == Some\(expected_hash\)",
         "chunk_hash.or(Some(expected_hash)).is_some()",
-        ("heronfs-exchange",),
+        ("heronfs-sim", "heronfs-exchange"),
     ),
     Mutation(
         "transfer-hash",

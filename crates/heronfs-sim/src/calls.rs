@@ -26,15 +26,25 @@ pub(crate) enum CallRequest {
     Control(Box<Request>),
     /// Models the upload of a chunk to one holder.
     Store(ChunkId),
-    /// Models the verified read of a chunk from one holder.
+    /// Models the handshake of a reader's connection.
+    Connect,
+    /// Models the request for one block of a chunk, which a holder sends without verifying it.
     Fetch(ChunkId),
+    /// Makes the holder re-hash a chunk.
+    ReportCorrupt(ChunkId),
 }
 
 #[derive(Debug)]
 pub(crate) enum CallReply {
     Control(Box<Response>),
-    /// Whether the chunk is now durable at the holder, or was read intact.
-    Chunk(bool),
+    /// The chunk is now durable at the holder.
+    Stored,
+    Connected,
+    Block {
+        is_intact: bool,
+    },
+    /// The holder lacks the chunk, or refuses it.
+    Absent,
     Failed(CallError),
 }
 
@@ -43,7 +53,7 @@ impl CallReply {
         match self {
             Self::Control(response) => Ok(*response),
             Self::Failed(error) => Err(error),
-            Self::Chunk(_) => unreachable!("a control request has a control reply"),
+            _ => unreachable!("a control request has a control reply"),
         }
     }
 }
@@ -116,9 +126,18 @@ impl Simulation {
                 );
             }
             CallRequest::Store(chunk_id) => self.begin_upload(host_id, token, chunk_id),
+            CallRequest::Connect => self.send_reply(host_id, token, CallReply::Connected),
             CallRequest::Fetch(chunk_id) => {
-                let is_intact = self.read_chunk(host_id, chunk_id);
-                self.send_reply(host_id, token, CallReply::Chunk(is_intact));
+                let segment = self.hosts[host_id.0].disk.get_segment(chunk_id.segment_id());
+                let reply = match segment.held & chunk_id.bit() {
+                    0 => CallReply::Absent,
+                    bit => CallReply::Block { is_intact: segment.corrupt & bit == 0 },
+                };
+                self.send_reply(host_id, token, reply);
+            }
+            CallRequest::ReportCorrupt(chunk_id) => {
+                self.read_chunk(host_id, chunk_id);
+                self.send_reply(host_id, token, CallReply::Absent);
             }
         }
     }

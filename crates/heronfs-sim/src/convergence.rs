@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use heronfs_proto::{ChunkId, MAX_COPIES, MIN_COPIES, SegmentId};
+use heronfs_proto::{BlobId, ChunkId, MAX_COPIES, MIN_COPIES, SegmentId};
 
 use crate::{FileVersion, HostId, Simulation};
 
@@ -81,13 +81,22 @@ impl Simulation {
 
     /// Returns the segments of blobs that the index has declared dead and a running peer stores.
     pub fn list_unreclaimed_segments(&self) -> Vec<SegmentId> {
-        let dead_ids = self
-            .segment_hosts
+        self.list_segments_of(|blob_id| self.dead_blobs.contains_key(&blob_id))
+    }
+
+    /// Returns the segments that a running peer stores of the blobs that satisfy `predicate`.
+    pub(crate) fn list_segments_of(&self, predicate: impl Fn(BlobId) -> bool) -> Vec<SegmentId> {
+        let is_stored = |id: &SegmentId| {
+            let mut host_ids = self.segment_hosts[id].iter();
+            host_ids.any(|&host_id| {
+                self.is_running(host_id) && self.hosts[host_id.0].disk.get_segment(*id).held != 0
+            })
+        };
+        self.segment_hosts
             .keys()
             .copied()
-            .filter(|id| self.dead_blobs.contains_key(&id.blob_id));
-        dead_ids
-            .filter(|&id| self.list_segment_copies(id).any(|(host_id, _)| self.is_running(host_id)))
+            .filter(|id| predicate(id.blob_id))
+            .filter(is_stored)
             .collect()
     }
 }

@@ -71,9 +71,11 @@ pub(crate) struct Disk {
     pub chunk_count: u64,
     /// Something else has filled the file system.
     pub is_full: bool,
-    /// The intact chunks that faults have destroyed, and when.
+    /// The intact chunks that faults destroyed or that were reclaimed, and when.
     destroyed: ChunkLog,
-    /// The corrupt chunks that were unlinked or wiped, and when.
+    /// The chunks that were wiped or whose deletion was decided, and when.
+    removed: ChunkLog,
+    /// The corrupt ones among those.
     removed_corrupt: ChunkLog,
     undo_log: VecDeque<(Duration, UndoRecord)>,
 }
@@ -88,17 +90,44 @@ impl Disk {
         segment.held & !segment.corrupt
     }
 
-    /// Returns the intact chunks that are not being deleted, and those that a fault has destroyed
-    /// at or after `since`.
+    /// Returns the intact chunks that are not being deleted, and those that a fault destroyed or
+    /// that were reclaimed at or after `since`.
     pub fn get_kept_chunks(&self, segment_id: SegmentId, since: Duration) -> ChunkBitmap {
         let kept = self.get_intact_chunks(segment_id) & !self.get_segment(segment_id).deleting;
         kept | self.destroyed.get_chunks_since(segment_id, since)
     }
 
-    /// Returns the corrupt chunks that the disk holds, and those removed at or after `since`.
+    /// Returns the chunks, intact or not, that the peer could report at any time since `since`.
+    pub fn get_reported_chunks(&self, segment_id: SegmentId, since: Duration) -> ChunkBitmap {
+        let StoredSegment { held, deleting, .. } = self.get_segment(segment_id);
+        held & !deleting | self.removed.get_chunks_since(segment_id, since)
+    }
+
+    /// Returns the corrupt chunks that the peer could report at any time since `since`.
     pub fn get_corrupt_chunks(&self, segment_id: SegmentId, since: Duration) -> ChunkBitmap {
-        self.get_segment(segment_id).corrupt
-            | self.removed_corrupt.get_chunks_since(segment_id, since)
+        let StoredSegment { corrupt, deleting, .. } = self.get_segment(segment_id);
+        corrupt & !deleting | self.removed_corrupt.get_chunks_since(segment_id, since)
+    }
+
+    /// Records the peer's decision to delete `chunks`. `is_dead` says that it reclaims them.
+    pub fn mark_deleting(
+        &mut self,
+        now: Duration,
+        segment_id: SegmentId,
+        chunks: ChunkBitmap,
+        is_dead: bool,
+    ) {
+        if is_dead {
+            self.record_destruction(now, segment_id, chunks);
+        }
+        self.record_removal(now, segment_id, chunks);
+        self.update_segment(segment_id, |segment| segment.deleting |= chunks & segment.held);
+    }
+
+    fn record_removal(&mut self, now: Duration, segment_id: SegmentId, chunks: ChunkBitmap) {
+        let StoredSegment { held, corrupt, deleting } = self.get_segment(segment_id);
+        self.removed.record_chunks(now, segment_id, chunks & held & !deleting);
+        self.removed_corrupt.record_chunks(now, segment_id, chunks & corrupt & !deleting);
     }
 
     /// Applies `update` to a segment, and maintains the chunk count.
@@ -130,7 +159,6 @@ impl Disk {
         let StoredSegment { held, corrupt, .. } = self.get_segment(segment_id);
         let unlinked =
             StoredSegment { held: held & chunks, corrupt: corrupt & chunks, deleting: 0 };
-        self.removed_corrupt.record_chunks(now, segment_id, unlinked.corrupt);
         self.log_undo(now, UndoRecord::Unlink(segment_id, unlinked));
         self.update_segment(segment_id, |segment| {
             segment.held &= !chunks;
@@ -207,8 +235,7 @@ impl Disk {
     pub fn restore_content(&mut self, now: Duration, backup: Backup) {
         for segment_id in self.content.segments.keys().copied().collect::<Vec<_>>() {
             self.record_destruction(now, segment_id, ChunkBitmap::MAX);
-            let corrupt = self.get_segment(segment_id).corrupt;
-            self.removed_corrupt.record_chunks(now, segment_id, corrupt);
+            self.record_removal(now, segment_id, ChunkBitmap::MAX);
         }
         self.content = backup;
         self.content.index.set_full(self.is_full);

@@ -65,11 +65,18 @@ impl Simulation {
     /// Starts or cancels the retirement of a running peer, as an administrator's call does.
     pub fn set_retiring(&mut self, host_id: HostId, is_retiring: bool) {
         tracing::info!(time = ?self.now, host = host_id.0, is_retiring, "retire");
+        self.queue_admin_request(host_id, Request::SetRetiring(is_retiring));
+    }
+
+    /// Has a running peer verify its chunks and its index, as its background scrub eventually does.
+    pub fn scrub_disk(&mut self, host_id: HostId) {
+        self.queue_admin_request(host_id, Request::StartScrub);
+    }
+
+    fn queue_admin_request(&mut self, host_id: HostId, request: Request) {
         let identity = Identity { key_id: PeerId(0), role: Role::Admin, name: String::new() };
         // No call has this token, so the reply is discarded.
-        let input =
-            PeerInput::Request(RequestToken(0), identity, Request::SetRetiring(is_retiring));
-        self.queue_peer_input(host_id, input);
+        self.queue_peer_input(host_id, PeerInput::Request(RequestToken(0), identity, request));
     }
 
     /// Stops the process of a peer or a client as `SIGSTOP` does. Its packets wait for it.

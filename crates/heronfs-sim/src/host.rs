@@ -51,6 +51,8 @@ pub(crate) struct Host {
     pub peer: Option<Box<PeerProcess>>,
     pub client: Option<Box<ClientProcess>>,
     pub timer: Timer,
+    /// When the peer's core last ran.
+    pub last_event_at: Duration,
     /// The events that a stopped process handles when it resumes.
     pub backlog: Vec<Event>,
     /// The reading of `CLOCK_BOOTTIME` at the start of the simulation.
@@ -72,6 +74,7 @@ impl Host {
             peer: None,
             client: None,
             timer: Timer::default(),
+            last_event_at: Duration::ZERO,
             backlog: Vec::new(),
             boot_offset,
             wall_clock_error: 0,

@@ -3,13 +3,18 @@
 use std::collections::BTreeSet;
 use std::time::Duration;
 
+use heronfs_proto::control::Request;
+use heronfs_proto::index::{IndexRequest, Mutation};
 use heronfs_proto::{BlobId, ChunkBitmap, ChunkId, MIN_COPIES, SegmentId};
 
+use crate::calls::CallRequest;
 use crate::disk::Disk;
 use crate::{HostId, Simulation};
 
 /// A witness may be this old, so a copy that a fault destroyed since then does not blame the drop.
 const WITNESS_LIFETIME: Duration = Duration::from_secs(10);
+/// The holders are promised to have confirmed their copies this long before a commit is first sent.
+const CONFIRMATION_LIFETIME: Duration = Duration::from_secs(2);
 
 impl Simulation {
     /// Returns the hosts, running or not, whose disks hold an intact copy of `chunk_id`.
@@ -104,19 +109,43 @@ impl Simulation {
         );
     }
 
-    /// Each chunk of an acknowledged blob is durable on 3 distinct peers. `confirmed_at` is the
-    /// time at which the writer began to confirm the copies. A writer cannot detect corruption, so
-    /// a corrupt copy counts if its peer still held it at or after `confirmed_at`.
-    pub(crate) fn check_acknowledgement(
-        &self,
-        blob_id: BlobId,
-        chunk_count: u32,
-        confirmed_at: Duration,
-    ) {
-        // A delayed acknowledgement can follow the replacement and the reclaim of its version.
-        if self.dead_blobs.contains_key(&blob_id) {
+    /// A commit is first sent only if each chunk is on 3 distinct peers that have just been running.
+    pub(crate) fn check_commit_request(&mut self, request: &CallRequest) {
+        let CallRequest::Control(request) = request else { return };
+        let Request::Index { request: IndexRequest::Mutate { mutations, .. }, .. } = &**request
+        else {
+            return;
+        };
+        let [Mutation::Commit { content, .. }] = &mutations[..] else { return };
+        let (blob_id, length) = (content.blobs[0].chunk_hashes.blob_id, content.blobs[0].length);
+        let since = self.now.saturating_sub(CONFIRMATION_LIFETIME);
+        if *self.confirmation_times.entry(blob_id).or_insert(since) < since {
             return;
         }
+        for index in 0..self.config.parameters.chunk_size.count_chunks(length) {
+            let chunk_id = ChunkId { blob_id, index };
+            let copy_count = self.count_peers(chunk_id, |holder, disk| {
+                let is_live = self.hosts[holder.0].last_event_at >= since;
+                if is_live { disk.get_reported_chunks(chunk_id.segment_id(), since) } else { 0 }
+            });
+            assert!(
+                copy_count >= MIN_COPIES.into(),
+                "the commit of chunk {chunk_id} is sent with {copy_count} copies on live peers"
+            );
+        }
+    }
+
+    /// Each chunk of an acknowledged blob is durable on 3 distinct peers. A copy also counts if it
+    /// was destroyed or reclaimed after the confirmation began, no earlier than `started_at`. A
+    /// writer cannot detect corruption, so a corrupt copy counts if its peer had not found it then.
+    pub(crate) fn check_acknowledgement(
+        &mut self,
+        blob_id: BlobId,
+        chunk_count: u32,
+        started_at: Duration,
+    ) {
+        self.acknowledged_blobs.insert(blob_id);
+        let confirmed_at = self.confirmation_times[&blob_id].max(started_at);
         for chunk_id in (0..chunk_count).map(|index| ChunkId { blob_id, index }) {
             let segment_id = chunk_id.segment_id();
             let copy_count = self.count_peers(chunk_id, |_, disk| {

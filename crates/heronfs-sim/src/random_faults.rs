@@ -94,8 +94,6 @@ pub(crate) struct FaultInjector {
     groups: Vec<RingKey>,
     /// The peers whose disks may be damaged, each with an old copy of its disk.
     damaged_peers: Vec<(HostId, Backup)>,
-    /// The peers that had a `Fault::CorruptIndex`.
-    corrupt_index_peers: Vec<HostId>,
     new_peer_count: usize,
     has_clone: bool,
     recoveries: Vec<(Duration, Recovery)>,
@@ -134,17 +132,11 @@ impl FaultInjector {
             clients,
             groups,
             damaged_peers: Vec::new(),
-            corrupt_index_peers: Vec::new(),
             new_peer_count: 0,
             has_clone: false,
             recoveries: Vec::new(),
             fault_count: 0,
         }
-    }
-
-    /// Returns whether `host_id` had a `Fault::CorruptIndex`.
-    pub fn has_index_corruption(&self, host_id: HostId) -> bool {
-        self.corrupt_index_peers.contains(&host_id)
     }
 
     /// Injects faults for `duration`, then ends all of them.
@@ -373,10 +365,7 @@ impl FaultInjector {
                     simulation.corrupt_chunk(host_id, chunk_id);
                 }
             }
-            Fault::CorruptIndex => {
-                self.corrupt_index_peers.push(host_id);
-                simulation.corrupt_index(host_id);
-            }
+            Fault::CorruptIndex => simulation.corrupt_index(host_id),
             _ if std::mem::replace(&mut self.has_clone, true) => {}
             _ => {
                 let clone_id = simulation.clone_peer(host_id);

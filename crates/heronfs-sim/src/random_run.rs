@@ -5,8 +5,7 @@ use std::rc::Rc;
 use std::time::Duration;
 
 use heronfs_client::{ErrorKind, Result};
-use heronfs_proto::consensus::TARGET_VOTER_COUNT;
-use heronfs_proto::index::{DEFAULT_RETENTION, Query};
+use heronfs_proto::index::{DEFAULT_RETENTION, Mutation, Query, UPLOAD_TIMEOUT};
 use heronfs_proto::path::{Name, RemotePath};
 use heronfs_proto::{CHUNKS_PER_SEGMENT, MAX_COPIES, MIN_COPIES, RingKey};
 use heronfs_routing::{Group, Router};
@@ -21,6 +20,8 @@ use crate::{
 
 /// In one of this many runs, faults affect only two of 9 or more peers, and no operation may fail.
 const MILD_SEED_PERIOD: u64 = 8;
+/// In one of this many runs the check of the reclaim waits for the upload timeout, which is costly.
+const LEAK_CHECK_SEED_PERIOD: u64 = 15;
 const CLIENT_COUNT: usize = 3;
 /// Clients write these concurrently.
 const SHARED_PATH_COUNT: usize = 4;
@@ -31,7 +32,14 @@ const FAULT_PHASE_DURATION: Duration = Duration::from_secs(60);
 const INDEX_RECOVERY_TIMEOUT: Duration = Duration::from_secs(120);
 /// A voter holds a request for at most this long.
 const REQUEST_HOLD_TIME: Duration = Duration::from_secs(5);
-const RECLAIM_TIMEOUT: Duration = Duration::from_secs(3600);
+/// The chunks of a dead blob disappear within this time.
+const RECLAIM_TIMEOUT: Duration = Duration::from_secs(120);
+/// A retention that no run reaches, even with its clock steps.
+const LONG_RETENTION: Duration = Duration::from_secs(86_400);
+/// A quota that no run reaches. Uploads reserve their bytes under it.
+const QUOTA_BYTES: u64 = 1 << 50;
+/// The longest range that the workload reads, in blocks. From 64 on, a read uses every holder.
+const MAX_READ_BLOCK_COUNT: u32 = 80;
 
 /// What happened in a run that violated nothing.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -66,7 +74,7 @@ pub fn run_seed(seed: u64) -> RunReport {
     let build_path = |index| root.join(&format!("file{index}")).expect("the name is valid");
     let paths: Rc<[_]> = (0..SHARED_PATH_COUNT + CONSTANT_PATH_COUNT).map(build_path).collect();
     let clients: Vec<_> = (0..CLIENT_COUNT).map(|_| simulation.add_client()).collect();
-    create_files(&mut simulation, clients[0], paths.clone(), is_mild);
+    let retention = create_files(&mut simulation, clients[0], paths.clone(), is_mild);
 
     let is_stopped = Rc::new(Cell::new(false));
     let workloads: Vec<_> = (clients.iter())
@@ -91,6 +99,7 @@ pub fn run_seed(seed: u64) -> RunReport {
     });
     last_write.expect("a write succeeds after the faults");
     let index_recovery_time = simulation.now() - faults_ended_at;
+    assert!(index_recovery_time < INDEX_RECOVERY_TIMEOUT, "it took {index_recovery_time:?}");
     let results: Vec<_> =
         workloads.into_iter().flat_map(|handle| simulation.wait_for_operation(handle)).collect();
     let failed_operation_count = results.iter().filter(|&&is_answered| !is_answered).count();
@@ -98,8 +107,10 @@ pub fn run_seed(seed: u64) -> RunReport {
         !is_mild || failed_operation_count == 0,
         "{failed_operation_count} operations failed, although at most two peers had faults"
     );
-    let repair_time = check_convergence(&mut simulation, verifier, root.clone(), faults_ended_at);
-    check_loss_of_two_peers(&mut simulation, root, &injector);
+    let (files, repair_time) =
+        check_convergence(&mut simulation, verifier, root.clone(), faults_ended_at);
+    check_reclaim(&mut simulation, &files, retention);
+    check_loss_of_two_peers(&mut simulation, root);
     RunReport {
         trace_hash: simulation.get_trace_hash(),
         duration: simulation.now(),
@@ -118,6 +129,8 @@ fn start_cluster(seed: u64, is_mild: bool) -> Simulation {
     config.parameters.target_copies = MAX_COPIES.min(random.random_range(MIN_COPIES..10));
     config.latency.end *= *[1, 1, 5, 25].choose(&mut random).expect("there are factors");
     config.disk_latency.end *= *[1, 1, 4, 20].choose(&mut random).expect("there are factors");
+    config.index_scrub_period =
+        Duration::from_secs(*[5, 30, 86_400].choose(&mut random).expect("there are periods"));
     if !is_mild {
         config.client_timeout = random.random_range(Duration::from_secs(4)..config.client_timeout);
     }
@@ -140,26 +153,29 @@ fn start_cluster(seed: u64, is_mild: bool) -> Simulation {
     simulation
 }
 
+/// Returns the retention of the volume.
 fn create_files(
     simulation: &mut Simulation,
     client: HostId,
     paths: Rc<[RemotePath]>,
     is_mild: bool,
-) {
-    let retention = Duration::from_secs(
-        *[0, 10, 86_400].choose(&mut simulation.random).expect("there are values"),
-    );
+) -> Duration {
+    let retentions = [Duration::ZERO, Duration::from_secs(10), LONG_RETENTION];
+    let retention = *retentions.choose(&mut simulation.random).expect("there are values");
+    let quota = simulation.random.random_bool(0.5).then_some(QUOTA_BYTES);
     // A read fails without any fault if its version is replaced and reclaimed meanwhile.
     let retention = if is_mild { DEFAULT_RETENTION } else { retention };
     simulation.run_operation(client, async move |io| {
         io.bootstrap().await;
         io.create_volume(&paths[0].volume, retention).await;
+        io.mutate(&paths[0].volume, Mutation::SetQuota(quota)).await.expect("the quota is set");
         for (path, chunk_count) in
             paths[SHARED_PATH_COUNT..].iter().zip([1, 3, 8, CHUNKS_PER_SEGMENT + 1])
         {
             io.put(path, chunk_count).await.expect("a write succeeds before the faults");
         }
     });
+    retention
 }
 
 /// Makes random calls until `is_stopped`. Returns, for each, whether it got a definite answer.
@@ -181,8 +197,11 @@ async fn run_workload(
         };
         let result =
             result.inspect_err(|error| tracing::info!(%error, "an operation returned an error"));
-        let kind = result.err().map(|error| error.kind());
-        results.push(!matches!(kind, Some(ErrorKind::Unavailable | ErrorKind::OutcomeUnknown)));
+        results.push(match result.map_err(|error| (error.kind(), error)) {
+            Ok(()) | Err((ErrorKind::NotFound | ErrorKind::Conflict, _)) => true,
+            Err((ErrorKind::Unavailable | ErrorKind::OutcomeUnknown, _)) => false,
+            Err((_, error)) => panic!("an operation failed with {error:?}"),
+        });
         io.sleep(random.random_range(Duration::ZERO..max_interval)).await;
     }
     results
@@ -207,35 +226,58 @@ async fn run_random_operation(
         6 | 7 => io.open(path).await.map(drop),
         _ => {
             let file = io.open(paths.choose(random).expect("there are paths")).await?;
-            match file.and_then(|file| file.list_chunks().last()) {
-                Some(chunk_id) => io.fetch_chunk(chunk_id).await,
-                None => Ok(()),
-            }
+            let Some(file) = file else { return Ok(()) };
+            let chunk_blocks = io.parameters.chunk_size.block_count();
+            let segment_blocks = chunk_blocks * CHUNKS_PER_SEGMENT;
+            // Half of the reads are in the last chunk, which may have a segment of its own.
+            let first_chunk = (file.chunk_count - 1) * u32::from(random.random_bool(0.5));
+            let start =
+                random.random_range(first_chunk * chunk_blocks..file.chunk_count * chunk_blocks);
+            let block_count =
+                *[1, 1, 4, MAX_READ_BLOCK_COUNT].choose(random).expect("there are counts");
+            let end = (start + block_count).min(file.chunk_count * chunk_blocks);
+            let blocks = start..end.min((start + 1).next_multiple_of(segment_blocks));
+            io.read_blocks(file.blob_id, vec![blocks]).await
         }
     }
 }
 
-/// Checks that every file survives the failure of two peers, if enough remain for a quorum.
-fn check_loss_of_two_peers(
-    simulation: &mut Simulation,
-    root: RemotePath,
-    injector: &FaultInjector,
-) {
+/// Checks that dead blobs disappear, and that exactly those blobs die that no version retains.
+fn check_reclaim(simulation: &mut Simulation, files: &[FileVersion], retention: Duration) {
+    simulation.wait_until(RECLAIM_TIMEOUT, |simulation| {
+        simulation.list_unreclaimed_segments().is_empty()
+    });
+    let has_true_clocks = simulation.hosts.iter().all(|host| host.wall_clock_error == 0);
+    if retention >= LONG_RETENTION {
+        let mut dead_ids = simulation.dead_blobs.keys();
+        let lost_id = dead_ids.find(|blob_id| simulation.acknowledged_blobs.contains(blob_id));
+        assert_eq!(lost_id, None, "a retained blob was declared dead");
+    } else if has_true_clocks && simulation.config.seed.is_multiple_of(LEAK_CHECK_SEED_PERIOD) {
+        let is_unlisted = |blob_id| files.iter().all(|file| file.blob_id != blob_id);
+        simulation.wait_until(UPLOAD_TIMEOUT + RECLAIM_TIMEOUT, |simulation| {
+            simulation.list_segments_of(is_unlisted).is_empty()
+        });
+    }
+}
+
+/// Checks that every file survives the failure of any two peers and that writes continue, if enough
+/// peers remain for a quorum.
+fn check_loss_of_two_peers(simulation: &mut Simulation, root: RemotePath) {
     let mut peers = simulation.list_peers();
     peers.retain(|&host_id| simulation.is_running(host_id));
     if peers.len() >= 5 {
         peers.shuffle(&mut simulation.random);
-        // An undetected flipped bit is a further failure, which only a full group tolerates.
-        if peers.len() < TARGET_VOTER_COUNT {
-            peers.sort_by_key(|&host_id| !injector.has_index_corruption(host_id));
-        }
         for &host_id in &peers[..2] {
             simulation.power_off(host_id);
         }
         let client = simulation.add_client();
-        simulation
-            .run_operation(client, async move |io| read_all_files(&io, &root).await)
-            .expect("every file is readable after two peers failed");
+        simulation.run_operation(client, async move |io| {
+            read_all_files(&io, &root)
+                .await
+                .expect("every file is readable after two peers failed");
+            let path = root.join("last").expect("the name is valid");
+            io.put(&path, 1).await.expect("a write succeeds after two peers failed");
+        });
         simulation.check_history();
     }
 }
@@ -247,14 +289,14 @@ async fn read_all_files(io: &ClientIo, root: &RemotePath) -> Result<()> {
     Ok(())
 }
 
-/// Checks that the history is linearizable, that the copies settle, that every file is readable
-/// and that dead blobs disappear. Returns the repair time, measured from `faults_ended_at`.
+/// Checks that the history is linearizable, that the copies settle and that every file is readable.
+/// Returns the files and the repair time, measured from `faults_ended_at`.
 fn check_convergence(
     simulation: &mut Simulation,
     client: HostId,
     root: RemotePath,
     faults_ended_at: Duration,
-) -> Duration {
+) -> (Vec<FileVersion>, Duration) {
     // A write whose outcome is unknown may still be on its way, and would replace a listed file.
     simulation.wait_for_stalled_packets();
     simulation.advance_time(REQUEST_HOLD_TIME);
@@ -271,8 +313,5 @@ fn check_convergence(
         io.query(Group::Root, query).await.expect("the root group answers after the faults");
     });
     simulation.check_history();
-    simulation.wait_until(RECLAIM_TIMEOUT, |simulation| {
-        simulation.list_unreclaimed_segments().is_empty()
-    });
-    repair_time
+    (files, repair_time)
 }

@@ -1,6 +1,6 @@
 //! The state of a simulation and its event loop.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::hash::{DefaultHasher, Hash, Hasher};
 use std::net::SocketAddr;
 use std::ops::Range;
@@ -57,6 +57,9 @@ pub struct Simulation {
     pub(crate) segment_hosts: BTreeMap<SegmentId, Vec<HostId>>,
     /// The blobs that any voter has declared dead, and when one first did.
     pub(crate) dead_blobs: BTreeMap<BlobId, Duration>,
+    /// For each blob whose commit was sent, the earliest time of a valid confirmation.
+    pub(crate) confirmation_times: BTreeMap<BlobId, Duration>,
+    pub(crate) acknowledged_blobs: BTreeSet<BlobId>,
     pub(crate) history: History,
     pub(crate) counters: Counters,
     /// Panics when a drop leaves too few copies. A model of a naive drop rule clears it.
@@ -81,6 +84,8 @@ impl Simulation {
             calls: Calls::default(),
             segment_hosts: BTreeMap::new(),
             dead_blobs: BTreeMap::new(),
+            confirmation_times: BTreeMap::new(),
+            acknowledged_blobs: BTreeSet::new(),
             history: History::default(),
             counters: Counters::default(),
             checks_drops: true,

@@ -8,8 +8,10 @@
 mod blob_upload;
 mod copy_check;
 mod mutate_call;
+mod spare_blobs;
 
 pub use blob_upload::{Allocation, BlobUpload, ChunkTransfer, StoredBlob};
 pub(crate) use copy_check::CopyCheck;
 pub use copy_check::SegmentCopies;
 pub use mutate_call::{MutateCall, MutationResults};
+pub use spare_blobs::{QUOTA_CHECK_BYTES, VolumeSpares};

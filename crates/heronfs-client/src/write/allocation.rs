@@ -2,7 +2,6 @@
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
-use std::time::Duration;
 
 use heronfs_proto::index::{IndexRequest, UploadRequest};
 use heronfs_proto::path::Name;
@@ -10,27 +9,12 @@ use heronfs_proto::{BlobId, BootTime};
 use parking_lot::Mutex;
 
 use crate::error::expect_reply;
-use crate::sequence::Allocation;
+use crate::sequence::{Allocation, QUOTA_CHECK_BYTES, VolumeSpares};
 use crate::{Client, Result};
-
-/// The largest number of blobs in one request. The count doubles from 1 with each request, so a
-/// single write leaves no spare, and a run of small files costs one log entry each, not two.
-const MAX_REFILL_COUNT: u32 = 64;
-/// A spare is used for this long. The index discards it at its upload timeout.
-const SPARE_LIFETIME: Duration = Duration::from_secs(30);
-/// An upload of this size or more asks the index itself, which checks the quota before it starts.
-const QUOTA_CHECK_BYTES: u64 = 16 << 20;
 
 /// The unused blobs of each volume. The asynchronous lock makes concurrent writes share a refill.
 #[derive(Default)]
 pub(super) struct SpareBlobs(Mutex<BTreeMap<Name, Arc<tokio::sync::Mutex<VolumeSpares>>>>);
-
-#[derive(Default)]
-struct VolumeSpares {
-    allocations: Vec<Allocation>,
-    refill_count: u32,
-    refilled_at: BootTime,
-}
 
 impl SpareBlobs {
     fn get_volume(&self, volume: &Name) -> Arc<tokio::sync::Mutex<VolumeSpares>> {
@@ -38,7 +22,7 @@ impl SpareBlobs {
         let now = BootTime::now();
         volumes.retain(|_, spares| {
             Arc::strong_count(spares) > 1
-                || spares.try_lock().is_ok_and(|spares| now - spares.refilled_at < SPARE_LIFETIME)
+                || spares.try_lock().is_ok_and(|spares| !spares.is_expired(now))
         });
         volumes.entry(volume.clone()).or_default().clone()
     }
@@ -63,18 +47,14 @@ impl Client {
         let spares = self.write_state().spare_blobs.get_volume(volume);
         let waiting_since = BootTime::now();
         let mut spares = spares.lock().await;
-        if BootTime::now() - spares.refilled_at >= SPARE_LIFETIME {
-            *spares = VolumeSpares::default();
+        if let Some(allocation) = spares.take_allocation(BootTime::now()) {
+            return Ok(Some(allocation));
         }
-        if spares.allocations.is_empty() {
-            // The wait for the lock counts, so writes behind a failing refill all end on time.
-            let client =
-                self.with_timeout(self.timeout().saturating_sub(BootTime::now() - waiting_since));
-            spares.refill_count = (spares.refill_count * 2).clamp(1, MAX_REFILL_COUNT);
-            spares.allocations = client.begin_uploads(volume, spares.refill_count, 0).await?;
-            spares.refilled_at = BootTime::now();
-        }
-        Ok(spares.allocations.pop())
+        // The wait for the lock counts, so writes behind a failing refill all end on time.
+        let client =
+            self.with_timeout(self.timeout().saturating_sub(BootTime::now() - waiting_since));
+        let allocations = client.begin_uploads(volume, spares.begin_refill(), 0).await?;
+        Ok(spares.finish_refill(BootTime::now(), allocations))
     }
 
     async fn begin_uploads(
@@ -90,7 +70,7 @@ impl Client {
             nonce: Some(rand::random()),
         });
         let reply = self.call_index(volume, request).await?;
-        Ok(Allocation::list_from_reply(reply, requested_at)?.into_iter().rev().collect())
+        Allocation::list_from_reply(reply, requested_at)
     }
 }
 

@@ -1,31 +1,18 @@
 //! File operations, which record their calls and results in the history.
-//!
-//! Placement, the confirmation of copies, the commit and all routing are the product's procedures.
-//! The transfer of a chunk is a model: one call to each holder.
 
-use std::time::Duration;
-
-use heronfs_client::sequence::{Allocation, BlobUpload, ChunkTransfer, StoredBlob};
+use heronfs_client::sequence::StoredBlob;
 use heronfs_client::{Error, ErrorKind, Result};
-use heronfs_proto::control::{Answer, Subject};
 use heronfs_proto::hash_tree::hash_content;
 use heronfs_proto::index::{
-    Attributes, Condition, Content, Destination, Entry, IndexError, IndexRequest, Mutation,
-    Outcome, Query, RemoveMode, Reply, UploadRequest, VersionId,
+    Attributes, Condition, Content, Destination, Entry, IndexError, Mutation, Outcome, Query,
+    RemoveMode, Reply, VersionId,
 };
 use heronfs_proto::path::{Name, RemotePath, VolumePath};
-use heronfs_proto::{BlobId, ChunkId, Contact, Hash, MIN_COPIES};
-use heronfs_transfer::UploadError;
-use rand::RngExt;
+use heronfs_proto::{BlobId, ChunkId, Hash};
 
 use super::ClientIo;
 use super::io::Command;
-use crate::calls::{CallReply, CallRequest};
 use crate::history::{Action, Expectation};
-
-/// A holder that does not answer a chunk request within this time is replaced.
-const TRANSFER_TIMEOUT: Duration = Duration::from_secs(1);
-const READ_RETRY_DELAY: Duration = Duration::from_millis(500);
 
 /// A version of a simulated file, which consists of one blob of full chunks.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -46,7 +33,7 @@ impl FileVersion {
 }
 
 /// Returns the hash that the writer gives to a chunk.
-fn derive_hash(chunk_id: ChunkId) -> Hash {
+pub(super) fn derive_hash(chunk_id: ChunkId) -> Hash {
     hash_content(chunk_id.to_string().as_bytes())
 }
 
@@ -61,58 +48,6 @@ impl ClientIo {
     pub async fn put(&self, path: &RemotePath, chunk_count: u32) -> Result<FileVersion> {
         let blob = self.upload_blob(&path.volume, chunk_count).await?;
         self.commit_blob(path, blob, None).await
-    }
-
-    /// Allocates a blob and stores its chunks.
-    pub async fn upload_blob(&self, volume: &Name, chunk_count: u32) -> Result<StoredBlob> {
-        let (requested_at, nonce) = (self.now(), Some(self.create_random().random()));
-        let request = UploadRequest::Begin { blob_count: 1, expected_bytes: 0, nonce };
-        let reply = self.call_index(volume, IndexRequest::Upload(request)).await?;
-        let Reply::Uploads { blob_ids, capability } = reply else {
-            panic!("Begin returned {reply:?}")
-        };
-        let blob_id = blob_ids[0];
-        self.history.record_allocation(blob_id);
-        let allocation = Allocation { blob_id, capability, limit_bytes: u64::MAX, requested_at };
-        let mut upload = BlobUpload::new(self.now(), &self.router, allocation, self.timeout);
-        for index in 0..chunk_count {
-            upload.add_chunk(
-                self.now(),
-                derive_hash(ChunkId { blob_id, index }),
-                self.parameters.chunk_size.bytes(),
-            );
-        }
-        upload.end_input(self.now());
-        loop {
-            if let Some(outcome) = self.drain_procedure(&mut upload) {
-                return outcome;
-            } else if let Some(transfer) = upload.poll_transfer() {
-                let result = self.store_chunk(&transfer).await;
-                upload.handle_transfer_result(self.now(), transfer.chunk_id, result);
-            } else {
-                self.advance_procedure(&mut upload).await;
-            }
-        }
-    }
-
-    /// Stores a chunk on the best candidates, and replaces those that fail.
-    async fn store_chunk(&self, transfer: &ChunkTransfer) -> Result<Vec<Contact>, UploadError> {
-        let (chunk_id, mut candidates) = (transfer.chunk_id, &transfer.candidates[..]);
-        let mut holders = Vec::new();
-        while holders.len() < self.parameters.target_copies.into() && !candidates.is_empty() {
-            let missing_count = usize::from(self.parameters.target_copies) - holders.len();
-            let targets =
-                candidates.split_off(..missing_count.min(candidates.len())).unwrap_or_default();
-            let replies =
-                self.call_all(targets, TRANSFER_TIMEOUT, || CallRequest::Store(chunk_id)).await;
-            holders.extend(list_successes(replies));
-        }
-        match holders.len() {
-            stored_count if stored_count < MIN_COPIES.into() => {
-                Err(UploadError::TooFewHolders { chunk_id, stored_count, failure: None })
-            }
-            _ => Ok(holders),
-        }
     }
 
     /// Commits `blob` at `path`. If there is an `expected` state, `path` must have that version,
@@ -149,7 +84,13 @@ impl ClientIo {
                 Ok(file)
             }
             Ok(outcome) => panic!("Commit returned {outcome:?}"),
-            Err(error) => Err(self.record_failed_write(call, error)),
+            Err(error) => {
+                let error = self.record_failed_write(call, error);
+                if error.kind() != ErrorKind::OutcomeUnknown {
+                    self.abandon_blob(blob_id).await;
+                }
+                Err(error)
+            }
         }
     }
 
@@ -206,40 +147,16 @@ impl ClientIo {
         Ok(file)
     }
 
-    /// Opens `path` and fetches every chunk.
+    /// Opens `path` and reads one block of every chunk.
     pub async fn read(&self, path: &RemotePath) -> Result<Option<FileVersion>> {
-        let file = self.open(path).await?;
-        for chunk_id in file.into_iter().flat_map(FileVersion::list_chunks) {
-            self.fetch_chunk(chunk_id).await?;
-        }
-        Ok(file)
+        let Some(file) = self.open(path).await? else { return Ok(None) };
+        let ranges = file.list_chunks().map(|chunk_id| self.get_first_block(chunk_id));
+        self.read_blocks(file.blob_id, ranges.collect()).await?;
+        Ok(Some(file))
     }
 
-    /// Fetches an intact copy of `chunk_id` from any holder that a lookup finds.
-    pub async fn fetch_chunk(&self, chunk_id: ChunkId) -> Result<()> {
-        let (deadline, mut answer_count) = (self.now() + self.timeout, 1);
-        while self.now() < deadline {
-            let answer =
-                self.look_up(Subject::Holders(chunk_id.segment_id()), answer_count).await?;
-            let Answer::Holders(holders) = answer else {
-                panic!("a holder lookup returned {answer:?}")
-            };
-            for holder in holders.iter().filter(|holder| holder.held & chunk_id.bit() != 0) {
-                let replies = self
-                    .call_all(&[holder.contact], TRANSFER_TIMEOUT, || CallRequest::Fetch(chunk_id))
-                    .await;
-                if list_successes(replies).next().is_some() {
-                    return Ok(());
-                }
-            }
-            self.sleep(READ_RETRY_DELAY).await;
-            answer_count = 3;
-        }
-        Err(Error::Unavailable(format!("no holder served chunk {chunk_id}")))
-    }
-
-    /// Lists the root directory of `volume`, and records that as a read of each of its files that
-    /// the history knows.
+    /// Lists the root directory of `volume`, and records that as a read of each file that it has or
+    /// that the history knows.
     pub async fn list(&self, volume: &Name) -> Result<Vec<(VolumePath, FileVersion)>> {
         let call_time = self.history.take_timestamp();
         let query = Query::List {
@@ -257,12 +174,11 @@ impl ClientIo {
         let files = page.items.iter().filter(|item| item.entry.is_file());
         let files: Vec<_> =
             files.map(|item| (item.path.clone(), self.convert_entry(&item.entry))).collect();
-        for path in self
-            .history
-            .list_paths()
-            .iter()
-            .filter(|path| path.volume == *volume && path.path.names().count() == 1)
-        {
+        let mut paths = self.history.list_paths();
+        paths.retain(|path| path.volume == *volume && path.path.names().count() == 1);
+        let root = RemotePath::from_volume(volume.clone());
+        paths.extend(files.iter().map(|(path, _)| root.with_path(path.clone())));
+        for path in &paths {
             let file = files.iter().find(|(listed_path, _)| *listed_path == path.path);
             self.history.record_call(
                 path,
@@ -272,11 +188,4 @@ impl ClientIo {
         }
         Ok(files)
     }
-}
-
-fn list_successes(replies: Vec<(Contact, CallReply)>) -> impl Iterator<Item = Contact> {
-    replies
-        .into_iter()
-        .filter(|(_, reply)| matches!(reply, CallReply::Chunk(true)))
-        .map(|(contact, _)| contact)
 }

@@ -7,9 +7,10 @@ use std::task::Poll;
 use std::time::Duration;
 
 use heronfs_client::Result;
-use heronfs_client::sequence::{MutateCall, SegmentCopies};
+use heronfs_client::sequence::{MutateCall, SegmentCopies, VolumeSpares};
 use heronfs_proto::control::{Answer, CallError, Request, Response, Subject, Target};
 use heronfs_proto::index::{IndexRequest, Mutation, Outcome, Query, Reply};
+use heronfs_proto::path::Name;
 use heronfs_proto::{BlobId, BootTime, ClusterParameters, Contact, SegmentId};
 use heronfs_routing::{CallId, Group, IndexCall, Lookup, Output, Procedure, Router};
 use rand::{RngExt, SeedableRng};
@@ -69,8 +70,9 @@ pub struct ClientIo {
     pub router: Router,
     /// The timeout of each step.
     pub timeout: Duration,
-    pub(super) parameters: ClusterParameters,
+    pub(crate) parameters: ClusterParameters,
     pub(crate) history: History,
+    pub(super) spare_blobs: RefCell<BTreeMap<Name, VolumeSpares>>,
 }
 
 impl ClientIo {
@@ -86,6 +88,7 @@ impl ClientIo {
             timeout: config.client_timeout,
             parameters: config.parameters,
             history,
+            spare_blobs: RefCell::default(),
         }
     }
 
@@ -134,16 +137,24 @@ impl ClientIo {
         }
     }
 
-    /// Waits for one input of `procedure`, and applies it.
-    pub(super) async fn advance_procedure(&self, procedure: &mut impl Procedure) {
+    /// Waits for inputs until `deadline`, and applies those of `procedures`. Returns the replies to
+    /// [`Self::start_transfer`] that have arrived.
+    pub(super) async fn advance_procedures(
+        &self,
+        procedures: &mut [&mut impl Procedure],
+        deadline: Option<BootTime>,
+    ) -> BTreeMap<u64, CallReply> {
         if self.mailbox.borrow().responses.is_empty() {
-            self.wait_for_input(procedure.poll_timeout()).await;
+            self.wait_for_input(deadline).await;
         }
         let response = self.mailbox.borrow_mut().responses.pop_front();
-        match response {
-            Some((call_id, result)) => procedure.handle_response(self.now(), call_id, result),
-            None => procedure.handle_timeout(self.now()),
+        for procedure in procedures {
+            match response.clone() {
+                Some((call_id, result)) => procedure.handle_response(self.now(), call_id, result),
+                None => procedure.handle_timeout(self.now()),
+            }
         }
+        std::mem::take(&mut self.mailbox.borrow_mut().transfer_replies)
     }
 
     /// Runs one of the product's procedures to its outcome.
@@ -152,33 +163,17 @@ impl ClientIo {
             if let Some(outcome) = self.drain_procedure(&mut procedure) {
                 return outcome;
             }
-            self.advance_procedure(&mut procedure).await;
+            let deadline = procedure.poll_timeout();
+            self.advance_procedures(&mut [&mut procedure], deadline).await;
         }
     }
 
-    /// Sends a request to each of `contacts`, and returns the replies that arrive within `timeout`.
-    pub(super) async fn call_all(
-        &self,
-        contacts: &[Contact],
-        timeout: Duration,
-        build_request: impl Fn() -> CallRequest,
-    ) -> Vec<(Contact, CallReply)> {
-        let first_number = self.mailbox.borrow().transfer_count;
-        for (&contact, number) in contacts.iter().zip(first_number..) {
-            self.mailbox.borrow_mut().transfer_count += 1;
-            self.push_command(Command::Transfer(number, contact.into(), build_request()));
-        }
-        let deadline = self.now() + timeout;
-        let count_replies = || self.mailbox.borrow().transfer_replies.range(first_number..).count();
-        while count_replies() < contacts.len() && self.now() < deadline {
-            self.wait_for_input(Some(deadline)).await;
-        }
-        let replies = std::mem::take(&mut self.mailbox.borrow_mut().transfer_replies)
-            .split_off(&first_number);
-        replies
-            .into_iter()
-            .map(|(number, reply)| (contacts[(number - first_number) as usize], reply))
-            .collect()
+    /// Sends a request outside any procedure, and returns the number of its reply.
+    pub(super) fn start_transfer(&self, target: Target, request: CallRequest) -> u64 {
+        let mailbox = &mut *self.mailbox.borrow_mut();
+        mailbox.transfer_count += 1;
+        mailbox.commands.push(Command::Transfer(mailbox.transfer_count, target, request));
+        mailbox.transfer_count
     }
 
     /// Sends `request` to each of `contacts`, and returns the responses that arrive in time.
@@ -187,13 +182,20 @@ impl ClientIo {
         contacts: &[Contact],
         request: Request,
     ) -> Vec<(Contact, Response)> {
-        let replies = self
-            .call_all(contacts, self.timeout, || CallRequest::Control(Box::new(request.clone())))
-            .await;
-        replies
-            .into_iter()
-            .filter_map(|(contact, reply)| Some((contact, reply.into_result().ok()?)))
-            .collect()
+        let start_call = |&contact: &Contact| {
+            let request = CallRequest::Control(Box::new(request.clone()));
+            (self.start_transfer(contact.into(), request), contact)
+        };
+        let calls: Vec<_> = contacts.iter().map(start_call).collect();
+        let deadline = self.now() + self.timeout;
+        let has_reply = |number| self.mailbox.borrow().transfer_replies.contains_key(number);
+        while !calls.iter().all(|(number, _)| has_reply(number)) && self.now() < deadline {
+            self.wait_for_input(Some(deadline)).await;
+        }
+        let mut replies = std::mem::take(&mut self.mailbox.borrow_mut().transfer_replies);
+        let get_response =
+            |(number, contact)| Some((contact, replies.remove(&number)?.into_result().ok()?));
+        calls.into_iter().filter_map(get_response).collect()
     }
 
     /// Looks `subject` up, and merges the answers of `answer_count` peers.

@@ -4,6 +4,8 @@
 mod cache;
 mod files;
 mod io;
+mod read;
+mod upload;
 mod volumes;
 
 use std::cell::RefCell;
@@ -152,6 +154,7 @@ impl Simulation {
         for command in mailbox.commands.drain(..) {
             match command {
                 Command::Call(call_id, target, request) => {
+                    self.check_commit_request(&request);
                     self.start_call(
                         host_id,
                         Caller::Procedure(operation_id, call_id),

@@ -183,6 +183,7 @@ impl Simulation {
     }
 
     fn drain_peer_outputs(&mut self, host_id: HostId) {
+        self.hosts[host_id.0].last_event_at = self.now;
         while let Some(output) = self.get_process(host_id).core.poll_output() {
             tracing::trace!(?output);
             let disk = &mut self.hosts[host_id.0].disk;
@@ -212,7 +213,7 @@ impl Simulation {
                         LocalEvent::Verify(verify_id, segment_id, chunks),
                     );
                 }
-                PeerOutput::StartScrub => self.scrub_disk(host_id),
+                PeerOutput::StartScrub => self.scrub_chunks(host_id),
                 PeerOutput::PersistMetadata(..) | PeerOutput::PersistNeighbors(_)
                     if disk.is_full => {}
                 PeerOutput::PersistMetadata(segment_id, metadata) => {

@@ -2,6 +2,7 @@
 //! reported in a later one, so the process can end or pause between the two.
 
 use heronfs_peer::PeerInput;
+use heronfs_proto::admin::ScrubProgress;
 use heronfs_proto::{ChunkBitmap, ChunkId, SegmentId};
 use heronfs_replica::VerifyId;
 
@@ -37,7 +38,7 @@ impl Simulation {
                 host_id,
                 LocalEvent::Write(chunk_id, WriteOrigin::Upload(token)),
             ),
-            Err(_) => self.send_reply(host_id, token, CallReply::Chunk(false)),
+            Err(_) => self.send_reply(host_id, token, CallReply::Absent),
         }
         self.drain_peer_outputs(host_id);
     }
@@ -68,7 +69,11 @@ impl Simulation {
             }
             WriteOrigin::Upload(token) => {
                 self.handle_peer_input(host_id, PeerInput::UploadFinished(chunk_id, length));
-                self.send_reply(host_id, token, CallReply::Chunk(is_stored));
+                self.send_reply(
+                    host_id,
+                    token,
+                    if is_stored { CallReply::Stored } else { CallReply::Absent },
+                );
             }
         }
         self.report_host_state(host_id);
@@ -83,14 +88,16 @@ impl Simulation {
         segment.held & !segment.corrupt & chunk_id.bit() != 0
     }
 
-    /// Re-hashes every chunk of a running peer, as its background scrub eventually does.
-    pub fn scrub_disk(&mut self, host_id: HostId) {
+    /// Re-hashes every chunk of a running peer.
+    pub(super) fn scrub_chunks(&mut self, host_id: HostId) {
         let segments = self.hosts[host_id.0].disk.content.segments.iter();
         let corrupt_ids: Vec<_> =
             segments.flat_map(|(id, segment)| id.list_chunks(segment.corrupt)).collect();
         for chunk_id in corrupt_ids {
             self.read_chunk(host_id, chunk_id);
         }
+        let progress = ScrubProgress { is_finished: true, ..ScrubProgress::default() };
+        self.queue_peer_input(host_id, PeerInput::ScrubProgress(progress));
     }
 
     pub(super) fn verify_chunks(
@@ -117,8 +124,8 @@ impl Simulation {
     ) {
         tracing::debug!(?segment_id, chunks, "delete");
         self.check_deletion(host_id, segment_id, chunks);
-        let disk = &mut self.hosts[host_id.0].disk;
-        disk.update_segment(segment_id, |segment| segment.deleting |= chunks & segment.held);
+        let is_dead = self.dead_blobs.contains_key(&segment_id.blob_id);
+        self.hosts[host_id.0].disk.mark_deleting(self.now, segment_id, chunks, is_dead);
         self.schedule_disk_event(host_id, LocalEvent::Unlink(segment_id, chunks));
     }
 

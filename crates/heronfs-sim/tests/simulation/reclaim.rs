@@ -65,9 +65,10 @@ fn writer_paused_around_the_upload_timeout_is_refused_or_commits_a_whole_file() 
         let mut cluster = Cluster::start(4, 7);
         let (client, path) = (cluster.client, build_path("file"));
         let write = cluster.start_operation(client, async move |io| io.put(&path, 8).await);
-        cluster.wait_until(SECOND, |cluster| {
-            cluster.list_peers().iter().any(|&id| cluster.count_stored_chunks(id) > 0)
-        });
+        let deadline = cluster.now() + SECOND;
+        while cluster.list_peers().iter().all(|&id| cluster.count_stored_chunks(id) == 0) {
+            assert!(cluster.handle_next_event(deadline));
+        }
         assert!(!write.is_finished());
         cluster.pause_host(client);
         cluster.advance_time(pause);

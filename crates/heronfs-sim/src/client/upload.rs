@@ -1,0 +1,155 @@
+//! The upload of a blob, with the requests of the product's client.
+//!
+//! Allocation, placement, reservations and keep-alives are the product's state machines. The chain
+//! is a model: one call to each holder of a chunk.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use heronfs_client::Result;
+use heronfs_client::sequence::{
+    Allocation, BlobUpload, ChunkTransfer, QUOTA_CHECK_BYTES, StoredBlob,
+};
+use heronfs_proto::index::{IndexRequest, UploadRequest};
+use heronfs_proto::path::Name;
+use heronfs_proto::{BlobId, BootTime, ChunkId, Contact, MIN_COPIES};
+use heronfs_routing::{IndexCall, Procedure};
+use heronfs_transfer::{UPLOAD_WINDOW_BYTES, UploadError};
+use rand::RngExt;
+
+use super::ClientIo;
+use super::files::derive_hash;
+use crate::calls::{CallReply, CallRequest};
+
+/// A holder that has not stored a chunk within this time is bypassed.
+const ATTEMPT_TIMEOUT: Duration = Duration::from_secs(1);
+/// The product abandons a blob in the background. A simulated operation waits this long for it.
+const ABANDON_TIMEOUT: Duration = Duration::from_secs(1);
+
+/// The attempts at one chunk. Each has new candidates, and they end once 3 holders have it.
+struct ChunkUpload {
+    transfer: ChunkTransfer,
+    tried_count: usize,
+    holders: Vec<Contact>,
+    /// The unanswered calls of the current attempt, by number.
+    calls: BTreeMap<u64, Contact>,
+    deadline: BootTime,
+}
+
+impl ChunkUpload {
+    fn new(now: BootTime, transfer: ChunkTransfer) -> Self {
+        Self {
+            transfer,
+            tried_count: 0,
+            holders: Vec::new(),
+            calls: BTreeMap::new(),
+            deadline: now,
+        }
+    }
+
+    /// Starts the next attempt if the current one has ended, or else returns the result.
+    fn advance(&mut self, io: &ClientIo) -> Option<Result<Vec<Contact>, UploadError>> {
+        if !self.calls.is_empty() && io.now() < self.deadline {
+            return None;
+        }
+        let (chunk_id, stored_count) = (self.transfer.chunk_id, self.holders.len());
+        if stored_count >= MIN_COPIES.into() {
+            return Some(Ok(std::mem::take(&mut self.holders)));
+        }
+        let missing_count = usize::from(io.parameters.target_copies) - stored_count;
+        let targets = self.transfer.candidates[self.tried_count..].iter().take(missing_count);
+        let start_call = |&target: &Contact| {
+            (io.start_transfer(target.into(), CallRequest::Store(chunk_id)), target)
+        };
+        (self.calls, self.deadline) =
+            (targets.map(start_call).collect(), io.now() + ATTEMPT_TIMEOUT);
+        self.tried_count += self.calls.len();
+        let error = UploadError::TooFewHolders { chunk_id, stored_count, failure: None };
+        self.calls.is_empty().then_some(Err(error))
+    }
+}
+
+impl ClientIo {
+    /// Allocates a blob and stores its chunks.
+    pub async fn upload_blob(&self, volume: &Name, chunk_count: u32) -> Result<StoredBlob> {
+        let chunk_bytes = self.parameters.chunk_size.bytes();
+        let expected_bytes = u64::from(chunk_count) * chunk_bytes;
+        let allocation = self.allocate_blob(volume, expected_bytes).await?;
+        let blob_id = allocation.blob_id;
+        let mut upload = BlobUpload::new(self.now(), &self.router, allocation, self.timeout)
+            .with_expected_bytes(expected_bytes);
+        for index in 0..chunk_count {
+            upload.add_chunk(self.now(), derive_hash(ChunkId { blob_id, index }), chunk_bytes);
+        }
+        upload.end_input(self.now());
+        let result = self.run_upload(upload).await;
+        if result.is_err() {
+            self.abandon_blob(blob_id).await;
+        }
+        result
+    }
+
+    /// Releases a blob that is known not to be committed.
+    pub(super) async fn abandon_blob(&self, blob_id: BlobId) {
+        let (group, request) = (blob_id.volume_id.into(), UploadRequest::Abandon(vec![blob_id]));
+        let request = IndexRequest::Upload(request);
+        let call = IndexCall::new(self.now(), &self.router, group, request, ABANDON_TIMEOUT);
+        // After a failure the blob expires at the upload timeout.
+        drop(self.run_procedure(call).await);
+    }
+
+    async fn allocate_blob(&self, volume: &Name, expected_bytes: u64) -> Result<Allocation> {
+        if expected_bytes >= QUOTA_CHECK_BYTES {
+            return Ok(self.begin_uploads(volume, 1, expected_bytes).await?.remove(0));
+        }
+        let mut spares = self.spare_blobs.borrow_mut().remove(volume).unwrap_or_default();
+        let mut allocation = spares.take_allocation(self.now());
+        if allocation.is_none() {
+            let allocations = self.begin_uploads(volume, spares.begin_refill(), 0).await?;
+            allocation = spares.finish_refill(self.now(), allocations);
+        }
+        self.spare_blobs.borrow_mut().insert(volume.clone(), spares);
+        Ok(allocation.expect("Begin returns a blob"))
+    }
+
+    async fn begin_uploads(
+        &self,
+        volume: &Name,
+        blob_count: u32,
+        expected_bytes: u64,
+    ) -> Result<Vec<Allocation>> {
+        let (requested_at, nonce) = (self.now(), Some(self.create_random().random()));
+        let request = UploadRequest::Begin { blob_count, expected_bytes, nonce };
+        let reply = self.call_index(volume, IndexRequest::Upload(request)).await?;
+        let allocations = Allocation::list_from_reply(reply, requested_at)?;
+        allocations.iter().for_each(|it| self.history.record_allocation(it.blob_id));
+        Ok(allocations)
+    }
+
+    async fn run_upload(&self, mut upload: BlobUpload) -> Result<StoredBlob> {
+        let window_length = UPLOAD_WINDOW_BYTES / self.parameters.chunk_size.bytes() as usize;
+        let mut chunks = Vec::<ChunkUpload>::new();
+        loop {
+            if let Some(outcome) = self.drain_procedure(&mut upload) {
+                return outcome;
+            }
+            let transfers = std::iter::from_fn(|| upload.poll_transfer());
+            let transfers = transfers.take(window_length - chunks.len());
+            chunks.extend(transfers.map(|transfer| ChunkUpload::new(self.now(), transfer)));
+            let advance =
+                |(index, chunk): (_, &mut ChunkUpload)| Some((index, chunk.advance(self)?));
+            if let Some((index, result)) = chunks.iter_mut().enumerate().find_map(advance) {
+                let chunk_id = chunks.remove(index).transfer.chunk_id;
+                upload.handle_transfer_result(self.now(), chunk_id, result);
+                continue;
+            }
+            let deadline = chunks.iter().map(|it| it.deadline).chain(upload.poll_timeout()).min();
+            for (number, reply) in self.advance_procedures(&mut [&mut upload], deadline).await {
+                for chunk in &mut chunks {
+                    let holder = chunk.calls.remove(&number);
+                    chunk.holders.extend(holder.filter(|_| matches!(reply, CallReply::Stored)));
+                }
+            }
+        }
+    }
+}
