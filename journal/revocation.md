@@ -26,3 +26,25 @@ time to ask each included. The spread through 4,000 peers was not measured.
 Revocation is by name and permanent. Revoking "certificates issued before now" would allow a name to be
 reused, but would compare the clocks of two administrators' machines. Because it is permanent, revoking the
 fleet credential in use would destroy the cluster, so the command first crawls the ring and refuses.
+
+## Removal of a grant
+
+A capability was valid for 7 days, so a client that kept one could read its blobs long after its grant was removed.
+
+| option | verdict |
+|---|---|
+| Capabilities of under 60 s | Needs synchronized clocks. |
+| A holder asks the index before it serves | A round trip before the first byte, and no read without the index. |
+| A holder asks in the background | Each holder leaks some blocks for each check, and must fail open or stall. |
+| One sequence number for each volume | Bounded by the number of volumes, but one removal interrupts every other user's read. |
+| User, volume and sequence number in the revocation list | Chosen. One map lookup for each request. |
+
+Measured by `cargo test -p heronfs --test cluster capabilities -- --nocapture`: a holder refused an open connection
+0.02 s after the start of the command, and a sharing reader after 10.0 s.
+
+Reading the code showed a second path. The index stores the reply to `Begin`, and a repeat, `Abort` or `Resolve` with its
+nonce got that reply with a newly signed write capability, without a grant check. The check now follows the stored reply.
+
+The administrator's command sends the removal, not the index's leader: a new stored outcome would differ between a voter
+that applied the entry before an upgrade and one that applied it after. The cost is that an interrupted command must be
+repeated.

@@ -58,3 +58,10 @@ One queue per connection would put a probe behind a 1 MiB snapshot piece: 42 ms 
 behind the largest manifest (computed). A second connection per pair doubles the sockets. Messages are
 instead cut into 16 KiB fragments on five streams, with `TCP_NOTSENT_LOWAT` so that the backlog stays where
 a probe can overtake it. `TCP_USER_TIMEOUT` of 4 s replaces application pings for black-holed connections.
+
+## Refusals
+
+A connection over a limit was closed without a message. A frame cannot carry the cause: each kind of connection has its
+own messages, and the writer may be in the middle of one. An error from the certificate verifier gives an alert, but only
+during the handshake and without text. The cause is now appended to an `access_denied` alert, which both ends handle in
+the record layer. Nothing is kept for a refused connection.

@@ -4,14 +4,19 @@ import json
 import os
 import shutil
 import signal
-from contextlib import contextmanager
 from http.client import HTTPConnection
 from urllib.parse import urlsplit
 
 import pytest
-from selenium import webdriver
 
-from local_cluster import read_ready_record, start_cluster, wait_until
+from dashboard_helpers import (
+    count_elements,
+    get_text,
+    start_browser,
+    start_dashboard,
+    wait_for_text,
+)
+from local_cluster import start_cluster
 
 MARKUP_NAME = '<img src=x onerror="document.title=1">&amp;'
 MARKUP_ZONE = "<b>lab</b><script>document.title=2</script>"
@@ -23,42 +28,8 @@ def browser():
     driver_path = shutil.which("chromedriver")
     if driver_path is None:
         pytest.skip("chromedriver is not installed")
-    options = webdriver.ChromeOptions()
-    for argument in (
-        "--headless=new",
-        "--no-first-run",
-        "--disable-background-networking",
-        "--disable-component-update",
-        "--disable-quic",
-        "--disable-sync",
-        "--host-resolver-rules=MAP * ~NOTFOUND, EXCLUDE 127.0.0.1",
-        "--window-size=1320,1100",
-    ):
-        options.add_argument(argument)
-    if os.geteuid() == 0:
-        options.add_argument("--no-sandbox")  # Chromium does not start as root with its sandbox.
-    options.set_capability("goog:loggingPrefs", {"browser": "ALL"})
-    with webdriver.Chrome(options, webdriver.ChromeService(driver_path)) as browser:
+    with start_browser(driver_path) as browser:
         yield browser
-
-
-@contextmanager
-def start_dashboard(cluster):
-    with cluster.start("dashboard", "--json", "--listen", "127.0.0.1:0") as process:
-        yield read_ready_record(process)["url"]
-
-
-def get_text(browser, selector):
-    # One script call, because the page replaces its elements every second.
-    return browser.execute_script("return document.querySelector(arguments[0]).innerText", selector)
-
-
-def count_elements(browser, selector):
-    return browser.execute_script("return document.querySelectorAll(arguments[0]).length", selector)
-
-
-def wait_for_text(browser, selector, expected):
-    wait_until(lambda: expected in get_text(browser, selector), f"{expected!r} in {selector}")
 
 
 def fetch_state(url, headers):

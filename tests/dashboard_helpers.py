@@ -1,0 +1,46 @@
+"""Chromium and `heronfs dashboard`. Requires Debian's chromium and chromium-driver."""
+
+import os
+from contextlib import contextmanager
+
+from selenium import webdriver
+
+from local_cluster import read_ready_record, wait_until
+
+
+def start_browser(driver_path: str) -> webdriver.Chrome:
+    options = webdriver.ChromeOptions()
+    for argument in (
+        "--headless=new",
+        "--no-first-run",
+        "--disable-background-networking",
+        "--disable-component-update",
+        "--disable-quic",
+        "--disable-sync",
+        "--host-resolver-rules=MAP * ~NOTFOUND, EXCLUDE 127.0.0.1",
+        "--window-size=1320,1100",
+    ):
+        options.add_argument(argument)
+    if os.geteuid() == 0:
+        options.add_argument("--no-sandbox")  # Chromium does not start as root with its sandbox.
+    options.set_capability("goog:loggingPrefs", {"browser": "ALL"})
+    return webdriver.Chrome(options, webdriver.ChromeService(driver_path))
+
+
+@contextmanager
+def start_dashboard(cluster):
+    with cluster.start("dashboard", "--json", "--listen", "127.0.0.1:0") as process:
+        yield read_ready_record(process)["url"]
+
+
+def get_text(browser, selector):
+    # One script call, because the page replaces its elements every second.
+    return browser.execute_script("return document.querySelector(arguments[0]).innerText", selector)
+
+
+def count_elements(browser, selector):
+    return browser.execute_script("return document.querySelectorAll(arguments[0]).length", selector)
+
+
+def wait_for_text(browser, selector, expected):
+    wait_until(lambda: expected in get_text(browser, selector), f"{expected!r} in {selector}")
