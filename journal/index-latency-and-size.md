@@ -46,7 +46,7 @@ A night takes about 2 of 9 voters in 600 s, so replacement keeps up. These times
 | Read a page's entries in storage order | Best of 50: 7.3-8.1 ms before, 7.7-8.2 ms after. The branch pages were not the cost. Reverted. |
 | Page cache of 1, 2, 4, 8, 16 MiB | Best of 50: 12.4, 8.1, 9.9, 5.8, 4.8 ms, against 2.6-3.7 ms for 1,000 files, in one noisy run. Above 4 MiB the repeated page itself is cached. |
 
-**The first page misses its target of twice the time.** Each name refers to an entry that is stored by version number,
+**The first page missed its target of twice the time**, until the change in namespace.md. Each name refers to an entry that is stored by version number,
 so 1,000 names in this order read 1,000 different pages. Names in the order of their creation would share pages; that
 case was not measured. Storing the entry beside its name would fix it, and changes the disk format. The cache is 1 MiB,
 because an idle voter used 7 MiB more than other peers with a 4 MiB cache and 2 MiB of log.
