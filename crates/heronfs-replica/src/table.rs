@@ -4,10 +4,12 @@ use std::collections::BTreeSet;
 use std::ops::{Index, IndexMut, RangeInclusive};
 
 use fixedbitset::FixedBitSet;
-use heronfs_proto::{BootTime, RingKey, SegmentId};
+use hashbrown::HashTable;
+use heronfs_proto::{BlobId, BootTime, RingKey, SegmentId};
 use slab::Slab;
 
 use crate::backoff::Deadline;
+use crate::plan::rank::mix_hash;
 use crate::segment::Segment;
 
 /// The index of a segment in the table. It is reused after the segment is removed.
@@ -16,6 +18,8 @@ pub(crate) type SegmentIndex = usize;
 #[derive(Debug, Default)]
 pub(crate) struct SegmentTable {
     segments: Slab<Segment>,
+    /// Gossip names segments by ID, and deriving a ring key from one takes a BLAKE3 hash.
+    by_id: HashTable<u32>,
     by_key: BTreeSet<(RingKey, SegmentIndex)>,
     deadlines: BTreeSet<(BootTime, SegmentIndex)>,
     /// The segments that need an evaluation, as a stack and as a set.
@@ -23,21 +27,25 @@ pub(crate) struct SegmentTable {
     dirty_set: FixedBitSet,
 }
 
+fn hash_segment_id(segment_id: SegmentId) -> u64 {
+    let BlobId { volume_id, epoch, sequence } = segment_id.blob_id;
+    let words = [epoch, sequence, segment_id.index.into()];
+    words.into_iter().fold(volume_id.0 as u64, |hash, word| mix_hash(hash ^ word))
+}
+
 impl SegmentTable {
     pub fn find(&self, segment_id: SegmentId) -> Option<SegmentIndex> {
-        self.find_with_key(segment_id, segment_id.ring_key())
-    }
-
-    fn find_with_key(&self, segment_id: SegmentId, key: RingKey) -> Option<SegmentIndex> {
-        let entries = self.by_key.range((key, 0)..).take_while(|entry| entry.0 == key);
-        entries.map(|entry| entry.1).find(|&index| self[index].id == segment_id)
+        let is_match = |&index: &u32| self[index as usize].id == segment_id;
+        self.by_id.find(hash_segment_id(segment_id), is_match).map(|&index| index as usize)
     }
 
     /// Returns the segment, which is created if necessary, and queues its evaluation.
     pub fn find_or_insert(&mut self, segment_id: SegmentId) -> SegmentIndex {
-        let key = segment_id.ring_key();
-        let index = self.find_with_key(segment_id, key).unwrap_or_else(|| {
+        let index = self.find(segment_id).unwrap_or_else(|| {
+            let key = segment_id.ring_key();
             let index = self.segments.insert(Segment::new(segment_id, key));
+            let hash_entry = |&index: &u32| hash_segment_id(self.segments[index as usize].id);
+            self.by_id.insert_unique(hash_segment_id(segment_id), index as u32, hash_entry);
             self.by_key.insert((key, index));
             index
         });
@@ -48,6 +56,8 @@ impl SegmentTable {
     pub fn remove(&mut self, index: SegmentIndex) {
         self.set_deadline(index, Deadline::default());
         let segment = self.segments.remove(index);
+        let entry = self.by_id.find_entry(hash_segment_id(segment.id), |&it| it as usize == index);
+        entry.expect("every segment is in by_id").remove();
         self.by_key.remove(&(segment.key, index));
     }
 
