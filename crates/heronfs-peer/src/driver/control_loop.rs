@@ -96,9 +96,9 @@ impl ControlLoop {
             }
             let now = BootTime::now();
             let deadline = self.core.poll_timeout().unwrap_or(now + MAX_SLEEP).min(now + MAX_SLEEP);
-            // An early timer is harmless, so it is moved only if it has fired or would be late.
-            if timer.is_elapsed() || deadline < timer_deadline {
-                timer.as_mut().reset(tokio::time::Instant::now() + (deadline - now));
+            // After `reset` to a later time, the thread would still wake at the earlier one.
+            if timer.is_elapsed() || deadline != timer_deadline {
+                timer.set(tokio::time::sleep(deadline - now));
                 timer_deadline = deadline;
             }
             tokio::select! {
