@@ -8,6 +8,10 @@ use std::process::ExitCode;
 
 use clap::Parser;
 
+/// A simulation of 4,000 peers is bound by cache and TLB misses, and mimalloc uses huge pages.
+#[global_allocator]
+static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
+
 /// Runs heronfs at campus scale. Exits with 1 if a run breaks a promise or misses a target.
 #[derive(Debug, Parser)]
 enum Command {

@@ -14,13 +14,11 @@ use tokio::time::timeout;
 use super::data_plane::DataPlane;
 use super::disk::Priority;
 use super::limiter::PullTicket;
-use crate::storm_control::Direction;
+use crate::storm_control::{Direction, THROTTLE_NOTICE_INTERVAL};
 
 /// A connection is closed after this long without a request or without progress. A receiver at
 /// its floor can leave a chunk open while its older pulls finish.
 const RECEIVER_TIMEOUT: Duration = Duration::from_secs(120);
-/// The interval of [`PullReply::Throttled`] while a block waits for the rate limit.
-const THROTTLE_NOTICE_INTERVAL: Duration = Duration::from_millis(500);
 
 struct OpenChunk {
     chunk_id: ChunkId,

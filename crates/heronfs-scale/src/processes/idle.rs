@@ -1,10 +1,10 @@
 //! The memory, CPU time and traffic of idle peers, and the duration of a restart.
 
-use std::fs;
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result};
 use heronfs_ring::MAX_NEIGHBOR_COUNT;
+use procfs::process::{Process, Status};
 
 use super::cluster::Cluster;
 use super::{Options, wait_until};
@@ -17,21 +17,16 @@ const MAX_CPU_PERCENT: f64 = 0.3;
 const MAX_BYTES_PER_SECOND: f64 = 10_000.0;
 const MAX_RESTART_SECONDS: f64 = 2.0;
 
-/// Returns the first number after `label` in the file at `path`.
-fn read_number(path: &str, label: &str) -> Result<f64> {
-    let text = fs::read_to_string(path).with_context(|| format!("cannot read {path}"))?;
-    let number =
-        text.split_once(label).and_then(|(_, rest)| rest.split_whitespace().next()?.parse().ok());
-    number.with_context(|| format!("{path} has no number after {label:?}"))
+/// Returns the CPU time of the current threads of `process`. Unlike `stat`, it counts nanoseconds.
+fn measure_cpu_seconds(process: &Process) -> Result<f64> {
+    let statistics =
+        process.tasks()?.filter_map(|task| task.and_then(|task| task.schedstat()).ok());
+    Ok(statistics.map(|statistic| statistic.sum_exec_runtime as f64 / 1e9).sum())
 }
 
-/// Returns the CPU time of the current threads of a process.
-fn measure_cpu_seconds(process_id: u32) -> Result<f64> {
-    let threads = fs::read_dir(format!("/proc/{process_id}/task"))?.flatten();
-    let nanoseconds = threads.filter_map(|thread| {
-        read_number(&format!("{}/schedstat", thread.path().display()), "").ok()
-    });
-    Ok(nanoseconds.sum::<f64>() / 1e9)
+fn measure_loopback_bytes() -> Result<f64> {
+    let devices = procfs::net::dev_status()?;
+    Ok(devices.get("lo").context("the host has no interface named lo")?.sent_bytes as f64)
 }
 
 /// Reports the median, and the maximum, which must not exceed `limit`.
@@ -44,18 +39,18 @@ fn report_distribution(report: &mut Report, name: &str, mut values: Vec<f64>, li
 pub fn measure_idle_peers(cluster: &Cluster, options: &Options, report: &mut Report) -> Result<()> {
     std::thread::sleep(COOL_DOWN);
     let peers = cluster.list_live_peers();
-    let process_ids: Vec<_> = peers.iter().filter_map(|peer| peer.get_process_id()).collect();
-    let measure_cpu = || {
-        process_ids
-            .iter()
-            .map(|&process_id| measure_cpu_seconds(process_id))
-            .collect::<Result<Vec<_>>>()
+    // Each `Process` holds a descriptor, so only one is open at a time.
+    let list_processes = || {
+        let process_ids = peers.iter().filter_map(|peer| peer.get_process_id());
+        process_ids.map(|process_id| Process::new(process_id as i32))
     };
-    let measure_traffic = || read_number("/proc/net/dev", " lo:");
-    let (start_time, start_cpu, start_bytes) = (Instant::now(), measure_cpu()?, measure_traffic()?);
+    let measure_cpu =
+        || list_processes().map(|it| measure_cpu_seconds(&it?)).collect::<Result<Vec<_>>>();
+    let (start_time, start_cpu, start_bytes) =
+        (Instant::now(), measure_cpu()?, measure_loopback_bytes()?);
     std::thread::sleep(Duration::from_secs(options.idle_seconds));
     let (seconds, end_cpu, end_bytes) =
-        (start_time.elapsed().as_secs_f64(), measure_cpu()?, measure_traffic()?);
+        (start_time.elapsed().as_secs_f64(), measure_cpu()?, measure_loopback_bytes()?);
     let cpu_percents =
         end_cpu.iter().zip(start_cpu).map(|(end, start)| 100.0 * (end - start) / seconds);
     report_distribution(report, "cpu_percent", cpu_percents.collect(), MAX_CPU_PERCENT);
@@ -65,16 +60,14 @@ pub fn measure_idle_peers(cluster: &Cluster, options: &Options, report: &mut Rep
         (end_bytes - start_bytes) / seconds / peers.len() as f64,
         MAX_BYTES_PER_SECOND,
     );
-    for (name, label, unit, limit) in [
-        ("rss_mib", "VmRSS:", 1024.0, MAX_RSS_MIB),
-        ("private_mib", "RssAnon:", 1024.0, MAX_RSS_MIB),
-        ("threads", "Threads:", 1.0, f64::INFINITY),
-    ] {
-        let values = process_ids.iter().map(|process_id| {
-            Ok(read_number(&format!("/proc/{process_id}/status"), label)? / unit)
-        });
-        report_distribution(report, name, values.collect::<Result<_>>()?, limit);
-    }
+    let usages = list_processes().map(|it| it?.status()).collect::<Result<Vec<_>, _>>()?;
+    let list_mib = |get_kib: fn(&Status) -> Option<u64>| {
+        usages.iter().map(|usage| get_kib(usage).unwrap_or(0) as f64 / 1024.0).collect()
+    };
+    report_distribution(report, "rss_mib", list_mib(|usage| usage.vmrss), MAX_RSS_MIB);
+    report_distribution(report, "private_mib", list_mib(|usage| usage.rssanon), MAX_RSS_MIB);
+    let thread_counts = usages.iter().map(|usage| usage.threads as f64);
+    report_distribution(report, "threads", thread_counts.collect(), f64::INFINITY);
     let statuses = cluster.get_statuses(&peers)?;
     report_distribution(
         report,

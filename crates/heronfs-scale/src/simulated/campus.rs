@@ -6,20 +6,22 @@ use std::time::Duration;
 
 use heronfs_proto::{ChunkSize, Incarnation, MIN_COPIES, VolumeId};
 use heronfs_replica::{Policy, ReplicaConfig};
-use heronfs_ring::PeerInfo;
+use heronfs_ring::{NEAR_NEIGHBORS_PER_SIDE, PeerInfo};
 use heronfs_sim::{HostId, PeerSettings, Simulation, SimulationConfig};
 
 use super::census::Census;
 use super::dataset::Dataset;
-use super::links::{Links, SharedLinks};
+use super::links::{LINK_TICK, Links, Outcome, SharedLinks};
 use super::options::{CampusOptions, PolicyName};
 use super::probes::{VOLUME_NAMES, create_volumes};
 use super::readers::Reader;
-use crate::report::Sample;
+use crate::report::{Histogram, Sample};
 
 const STEP: Duration = Duration::from_secs(1);
 const SAMPLE_INTERVAL_SECONDS: u64 = 5;
 const MIN_CAPACITY_BYTES: f64 = 100e9;
+/// The peers start in ring order within this time, so that few snapshots are in memory at once.
+const START_DURATION: Duration = Duration::from_secs(3);
 /// The cluster runs for this long before a scenario starts.
 const WARM_UP: Duration = Duration::from_secs(20);
 
@@ -35,10 +37,12 @@ pub struct Campus {
     pub last_out_of_range_time: Duration,
     /// The last step by which a chunk was pulled or dropped.
     pub last_change_time: Duration,
+    /// Element `i` is the sum of the seconds that each chunk has had `i` copies.
+    pub chunk_seconds: Histogram,
     change_count: u64,
     readers: Vec<Reader>,
     busy_links: Vec<bool>,
-    next_step_time: Duration,
+    next_tick_time: Duration,
 }
 
 impl Campus {
@@ -72,18 +76,20 @@ impl Campus {
             let info = PeerInfo::new(simulation.get_contact(host_id), Incarnation(0));
             PeerInfo { zone, capacity_bytes, stability, host_id: index as u64, ..info }
         };
-        let peers = (0..peer_count).map(add_peer).collect();
+        let mut peers: Vec<_> = (0..peer_count).map(add_peer).collect();
+        peers.sort_by_key(PeerInfo::peer_id);
+        store_neighbors(&mut simulation, &peers);
+        let ring_order: Vec<_> = peers.iter().map(|peer| HostId(peer.host_id as usize)).collect();
         dataset.place_copies(&mut simulation, peers, options.copies);
 
         let links =
             SharedLinks(Rc::new(RefCell::new(Links::new(STEP, peer_count, options.buildings))));
         simulation.set_link_model(Box::new(links.clone()));
         simulation.advance_time(STEP);
-        (0..peer_count).for_each(|index| simulation.start_peer(HostId(index)));
         let repair_threshold = MIN_COPIES + u8::from(options.policy == PolicyName::PullBelowFour);
         let mut campus = Self {
             census: Census::new(&dataset, peer_count, repair_threshold),
-            next_step_time: simulation.now() + STEP,
+            next_tick_time: simulation.now() + LINK_TICK,
             simulation,
             dataset,
             links,
@@ -91,15 +97,21 @@ impl Campus {
             last_shortage_time: Duration::ZERO,
             last_out_of_range_time: Duration::ZERO,
             last_change_time: Duration::ZERO,
+            chunk_seconds: Histogram::default(),
             change_count: 0,
             readers: vec![Reader::default(); options.readers],
             busy_links: vec![false; peer_count],
         };
+        for (index, host_id) in (0..).zip(ring_order) {
+            campus.advance_to(STEP + START_DURATION * index / options.peers);
+            campus.simulation.start_peer(host_id);
+        }
         campus.advance_to(WARM_UP / 2);
         let founding = create_volumes(&mut campus.simulation);
         campus.advance_to(WARM_UP);
         assert!(founding.is_finished(), "the volumes are not founded after {:?}", WARM_UP / 2);
         campus.timeline.clear();
+        campus.chunk_seconds = Histogram::default();
         campus
     }
 
@@ -108,11 +120,14 @@ impl Campus {
     }
 
     pub fn advance_to(&mut self, time: Duration) {
-        while self.next_step_time <= time {
-            self.simulation.advance_time(self.next_step_time - self.simulation.now());
-            self.next_step_time += STEP;
-            self.update_reader_load();
-            self.record_step();
+        while self.next_tick_time <= time {
+            self.simulation.advance_time(self.next_tick_time - self.simulation.now());
+            self.next_tick_time += LINK_TICK;
+            self.advance_transfers();
+            if self.simulation.now().as_nanos().is_multiple_of(STEP.as_nanos()) {
+                self.update_reader_load();
+                self.record_step();
+            }
         }
         self.simulation.advance_time(time.saturating_sub(self.simulation.now()));
     }
@@ -131,6 +146,17 @@ impl Campus {
     pub fn count_changes(&self) -> u64 {
         let counters = self.simulation.counters();
         counters.pulled_chunk_count + counters.dropped_chunk_count
+    }
+
+    fn advance_transfers(&mut self) {
+        let is_running = |host_id| self.simulation.is_running(host_id);
+        let outcomes = self.links.0.borrow_mut().move_bytes(self.simulation.now(), is_running);
+        for (transfer, outcome) in outcomes {
+            match outcome {
+                Outcome::Ended => self.simulation.complete_transfer(transfer),
+                Outcome::Throttled => self.simulation.throttle_transfer(transfer),
+            }
+        }
     }
 
     fn update_reader_load(&mut self) {
@@ -155,6 +181,9 @@ impl Campus {
         if self.census.count_below_minimum() > 0 {
             self.last_shortage_time = now;
         }
+        for (total, chunk_count) in self.chunk_seconds.iter_mut().zip(self.census.histogram) {
+            *total += chunk_count * STEP.as_secs();
+        }
         if self.census.count_out_of_range() > 0 {
             self.last_out_of_range_time = now;
         }
@@ -169,6 +198,18 @@ impl Campus {
                 histogram: self.census.histogram,
             });
         }
+    }
+}
+
+/// Gives each of `peers`, which are in ring order, the neighbors that it had when the data was
+/// written. A restart is much cheaper to simulate than a first join.
+fn store_neighbors(simulation: &mut Simulation, peers: &[PeerInfo]) {
+    let radius = NEAR_NEIGHBORS_PER_SIDE.min(peers.len() / 2);
+    for (index, peer) in peers.iter().enumerate() {
+        let indexes =
+            (1..=radius).flat_map(|offset| [index + offset, index + peers.len() - offset]);
+        let contacts = indexes.map(|index| peers[index % peers.len()].contact).collect();
+        simulation.set_recent_neighbors(HostId(peer.host_id as usize), contacts);
     }
 }
 

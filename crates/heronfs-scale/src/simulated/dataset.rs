@@ -49,15 +49,14 @@ impl Dataset {
         self.segments.iter().map(|(_, chunks)| u64::from(chunks.count_ones())).sum()
     }
 
-    /// Stores each segment where a writer would, by the product's rank. The `host_id` of each of
-    /// `peers` is its [`HostId`].
+    /// Stores each segment where a writer would, by the product's rank. `peers` are in ring order,
+    /// and the `host_id` of each is its [`HostId`].
     pub fn place_copies(
         &self,
         simulation: &mut Simulation,
         mut peers: Vec<PeerInfo>,
         copy_count: u8,
     ) {
-        peers.sort_by_key(PeerInfo::peer_id);
         for &(segment_id, chunks) in &self.segments {
             let key = segment_id.ring_key();
             let successor_index =
@@ -68,8 +67,9 @@ impl Dataset {
                 let index = (successor_index + offset).rem_euclid(peers.len() as isize) as usize;
                 (&peers[index], (-placement_radius..placement_radius).contains(&offset))
             });
-            let holders: Vec<_> =
-                rank_for_placement(key, members).take(copy_count.into()).collect();
+            let holders: Vec<_> = rank_for_placement(key, ChunkSize::DEFAULT, members)
+                .take(copy_count.into())
+                .collect();
             assert_eq!(
                 holders.len(),
                 usize::from(copy_count),

@@ -1,14 +1,16 @@
-//! The time that a pull takes: the product's storm control at both hosts, and the building uplinks.
+//! The progress of pulls: the product's storm control at both hosts, and the building uplinks.
 //!
-//! Each class of each link is a queue. A transfer's duration must be known when it starts, so it is
-//! computed at the rate of an idle link, and the time that the queue then loses to readers and to
-//! higher classes delays the following transfers.
+//! Each tick distributes the bytes that the rate limits allow, as a peer's limiter does: by class,
+//! then the oldest transfer first. A reader that starts therefore also slows the running transfers.
 
 use std::cell::RefCell;
+use std::collections::BTreeMap;
 use std::rc::Rc;
 use std::time::Duration;
 
-use heronfs_peer::storm_control::{Direction, LinkCounters, StormControl};
+use heronfs_peer::storm_control::{
+    Direction, LinkCounters, StormControl, THROTTLE_NOTICE_INTERVAL,
+};
 use heronfs_proto::BootTime;
 use heronfs_proto::transfer::TrafficClass;
 use heronfs_sim::{HostId, LinkModel, Transfer};
@@ -16,74 +18,104 @@ use heronfs_sim::{HostId, LinkModel, Transfer};
 /// The payload rate of a 1 Gbit/s link, in bytes per second.
 pub const LINK_RATE: f64 = 117e6;
 const UPLINK_RATE: f64 = 10.0 * LINK_RATE;
-/// Pulls are TCP flows among the readers' flows, so they get this share of a saturated uplink.
-const MIN_UPLINK_SHARE: f64 = 0.1;
+/// A link carries under 3 chunks in this time, so a peer's 8 pulls can keep it full.
+pub const LINK_TICK: Duration = Duration::from_millis(100);
 
-const CLASSES: [TrafficClass; 3] =
-    [TrafficClass::LastCopy, TrafficClass::Repair, TrafficClass::Background];
-
-/// Bytes per second, indexed by [`Direction`].
-pub type Rates = [f64; 2];
-
-#[derive(Clone, Copy, Default)]
-struct Queue {
-    transfer_count: u32,
-    busy_until: Duration,
+/// Why a transfer stops.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Outcome {
+    /// It is complete, or its source is down.
+    Ended,
+    /// Its source has granted nothing for [`THROTTLE_NOTICE_INTERVAL`].
+    Throttled,
 }
 
-impl Queue {
-    /// Returns the time at which `byte_count` bytes that are added at `now` have passed.
-    fn enqueue(&mut self, now: Duration, byte_count: u64, rate: f64) -> Duration {
-        let start = now.max(self.busy_until);
-        self.transfer_count += 1;
-        self.busy_until = start + Duration::from_secs_f64(byte_count as f64 / rate);
-        self.busy_until
-    }
-
-    /// Accounts for `elapsed` time in which the queue had only `share` of its rate.
-    fn add_delay(&mut self, elapsed: Duration, share: f64) {
-        self.busy_until += elapsed.mul_f64((1.0 - share).max(0.0));
-    }
+/// The bytes that one direction of a link may still carry in the tick that ends at `time`.
+#[derive(Clone, Copy, Default)]
+struct Budget {
+    time: Duration,
+    total_bytes: f64,
+    class_bytes: [Option<f64>; 3],
 }
 
 #[derive(Clone, Default)]
 struct HostLink {
     control: StormControl,
+    /// The readers' bytes, which storm control obtains by subtracting its own.
     counters: LinkCounters,
-    /// Indexed by direction, then by class.
-    queues: [[Queue; 3]; 2],
+    budgets: [Budget; 2],
 }
 
 impl HostLink {
-    fn delay_queues(&mut self, now: BootTime, elapsed: Duration, idle_rates: [f64; 3]) {
-        for direction in [Direction::Send, Direction::Receive] {
-            let queues = self.queues[direction as usize].iter_mut().zip(CLASSES);
-            for (queue, class) in queues.filter(|(queue, _)| queue.transfer_count > 0) {
-                // A request without bytes tells storm control that the class has a backlog.
-                let _ = self.control.request_bytes(now, direction, class, 0);
-                let rate = self.control.get_rate_limit(now, direction, class);
-                queue.add_delay(elapsed, rate / idle_rates[class as usize]);
-            }
+    fn get_budget(&mut self, now: Duration, direction: Direction, class: TrafficClass) -> f64 {
+        let (budget, seconds) = (&mut self.budgets[direction as usize], LINK_TICK.as_secs_f64());
+        if budget.time != now {
+            *budget = Budget { time: now, total_bytes: LINK_RATE * seconds, ..Budget::default() };
         }
+        let get_limit = || self.control.get_rate_limit(BootTime::ZERO + now, direction, class);
+        let class_bytes = &mut budget.class_bytes[class as usize];
+        class_bytes.get_or_insert_with(|| get_limit() * seconds).min(budget.total_bytes)
+    }
+
+    /// Spends `bytes`. Also with none, `class` has a backlog and preempts the lower classes.
+    fn request_bytes(
+        &mut self,
+        now: Duration,
+        direction: Direction,
+        class: TrafficClass,
+        bytes: f64,
+    ) {
+        let _ = self.control.request_bytes(BootTime::ZERO + now, direction, class, 0);
+        let budget = &mut self.budgets[direction as usize];
+        budget.total_bytes -= bytes;
+        budget.class_bytes[class as usize].iter_mut().for_each(|remaining| *remaining -= bytes);
     }
 }
 
-#[derive(Clone, Default)]
+/// One direction of a building's uplink. It knows no classes: TCP flows share it equally.
+#[derive(Clone, Copy, Default)]
 struct Uplink {
-    reader_rates: Rates,
-    queues: [Queue; 2],
+    reader_rate: f64,
+    reader_flow_count: u32,
+    /// The pulls that moved bytes in the previous tick, and in this one.
+    pull_flow_counts: [u32; 2],
 }
 
+impl Uplink {
+    fn get_pull_rate(&self) -> f64 {
+        let pull_count = self.pull_flow_counts[0].max(self.pull_flow_counts[1] + 1);
+        let fair_rate = UPLINK_RATE / f64::from(pull_count + self.reader_flow_count);
+        fair_rate.max((UPLINK_RATE - self.reader_rate) / f64::from(pull_count))
+    }
+}
+
+struct Progress {
+    remaining_bytes: f64,
+    /// The last time at which the transfer did not wait for its source.
+    granted_at: Duration,
+}
+
+#[derive(Default)]
 pub struct Links {
     hosts: Vec<HostLink>,
-    uplinks: Vec<Uplink>,
-    /// The rate of each class on an idle link.
-    idle_rates: [f64; 3],
+    /// Indexed by building, then by [`Direction`].
+    uplinks: Vec<[Uplink; 2]>,
+    transfers: BTreeMap<Transfer, Progress>,
     last_sample_time: Duration,
-    /// The bytes of all transfers that started, also those that were cancelled or failed.
-    pub started_bytes: u64,
+    /// The bytes of all transfers, also of those that were cancelled or failed.
+    pub moved_bytes: f64,
     /// Those between two buildings.
-    pub uplink_bytes: u64,
+    pub uplink_bytes: f64,
+}
+
+/// Returns the building and the direction of each uplink between `source` and `destination`.
+fn list_uplinks(
+    building_count: usize,
+    source: HostId,
+    destination: HostId,
+) -> impl Iterator<Item = (usize, usize)> + Clone {
+    let buildings = [source, destination].map(|host_id| host_id.0 % building_count.max(1));
+    buildings.into_iter().zip(0..).filter(move |_| buildings[0] != buildings[1])
 }
 
 impl Links {
@@ -92,40 +124,26 @@ impl Links {
         let mut link = HostLink { counters: [LINK_RATE as u64; 2], ..HostLink::default() };
         link.control.handle_sample(BootTime::ZERO + (now - Duration::from_secs(1)), [0; 2]);
         link.control.handle_sample(BootTime::ZERO + now, link.counters);
-        let (mut idle_control, idle_time) =
-            (link.control.clone(), BootTime::ZERO + now + Duration::from_secs(20));
-        idle_control.handle_sample(idle_time, link.counters);
-        let idle_rates =
-            CLASSES.map(|class| idle_control.get_rate_limit(idle_time, Direction::Send, class));
-        let (hosts, uplinks) = (vec![link; peer_count], vec![Uplink::default(); building_count]);
         Self {
-            hosts,
-            uplinks,
-            idle_rates,
+            hosts: vec![link; peer_count],
+            uplinks: vec![Default::default(); building_count],
             last_sample_time: now,
-            started_bytes: 0,
-            uplink_bytes: 0,
+            ..Self::default()
         }
-    }
-
-    /// Returns the uplinks that traffic from `source` to `destination` crosses, if any.
-    fn find_uplinks(&self, source: HostId, destination: HostId) -> Option<[usize; 2]> {
-        let find_building = |host_id: HostId| host_id.0.checked_rem(self.uplinks.len());
-        let buildings = [find_building(source)?, find_building(destination)?];
-        (buildings[0] != buildings[1]).then_some(buildings)
     }
 
     /// Sets the readers' traffic since the last call: the source, destination and rate of each flow.
     pub fn set_reader_flows(&mut self, now: Duration, flows: &[(HostId, HostId, f64)]) {
-        let mut host_rates = vec![Rates::default(); self.hosts.len()];
-        self.uplinks.iter_mut().for_each(|uplink| uplink.reader_rates = Rates::default());
+        let mut host_rates = vec![[0.0f64; 2]; self.hosts.len()];
+        for uplink in self.uplinks.as_flattened_mut() {
+            (uplink.reader_rate, uplink.reader_flow_count) = (0.0, 0);
+        }
         for &(source, destination, rate) in flows {
             host_rates[source.0][Direction::Send as usize] += rate;
             host_rates[destination.0][Direction::Receive as usize] += rate;
-            for (direction, building) in
-                self.find_uplinks(source, destination).into_iter().flatten().enumerate()
-            {
-                self.uplinks[building].reader_rates[direction] += rate;
+            for (building, direction) in list_uplinks(self.uplinks.len(), source, destination) {
+                self.uplinks[building][direction].reader_rate += rate;
+                self.uplinks[building][direction].reader_flow_count += 1;
             }
         }
         let elapsed = now - std::mem::replace(&mut self.last_sample_time, now);
@@ -134,18 +152,60 @@ impl Links {
                 *counter += (rate.min(LINK_RATE) * elapsed.as_secs_f64()) as u64;
             }
             link.control.handle_sample(BootTime::ZERO + now, link.counters);
-            link.delay_queues(BootTime::ZERO + now, elapsed, self.idle_rates);
         }
-        for uplink in &mut self.uplinks {
-            for (queue, reader_rate) in uplink.queues.iter_mut().zip(uplink.reader_rates) {
-                if queue.transfer_count > 0 {
-                    queue.add_delay(
-                        elapsed,
-                        (1.0 - reader_rate / UPLINK_RATE).max(MIN_UPLINK_SHARE),
-                    );
-                }
+    }
+
+    /// Moves the bytes of the tick that ends at `now`, and returns the transfers that stop.
+    pub fn move_bytes(
+        &mut self,
+        now: Duration,
+        is_running: impl Fn(HostId) -> bool,
+    ) -> Vec<(Transfer, Outcome)> {
+        for uplink in self.uplinks.as_flattened_mut() {
+            uplink.pull_flow_counts = [uplink.pull_flow_counts[1], 0];
+        }
+        let mut outcomes = Vec::new();
+        for (&transfer, progress) in &mut self.transfers {
+            let Transfer { class, start_time, source, destination, .. } = transfer;
+            if !is_running(source) {
+                outcomes.push((transfer, Outcome::Ended));
+                continue;
+            }
+            let send_bytes = self.hosts[source.0].get_budget(now, Direction::Send, class);
+            let receive_bytes =
+                self.hosts[destination.0].get_budget(now, Direction::Receive, class);
+            let uplinks = list_uplinks(self.uplinks.len(), source, destination);
+            let rates = uplinks
+                .clone()
+                .map(|(building, direction)| self.uplinks[building][direction].get_pull_rate());
+            let seconds = (now - start_time).min(LINK_TICK).as_secs_f64();
+            let path_bytes = rates.fold(LINK_RATE, f64::min) * seconds;
+            let bytes = progress.remaining_bytes.min(path_bytes).min(send_bytes).min(receive_bytes);
+            // An end sees a request only if the other end does not hold the transfer back.
+            if receive_bytes > 0.0 {
+                self.hosts[source.0].request_bytes(now, Direction::Send, class, bytes);
+            }
+            if send_bytes > 0.0 {
+                self.hosts[destination.0].request_bytes(now, Direction::Receive, class, bytes);
+            }
+            if send_bytes > 0.0 || receive_bytes <= 0.0 {
+                progress.granted_at = now;
+            }
+            for (building, direction) in uplinks.filter(|_| bytes > 0.0) {
+                self.uplinks[building][direction].pull_flow_counts[1] += 1;
+                self.uplink_bytes += if direction == 0 { bytes } else { 0.0 };
+            }
+            self.moved_bytes += bytes;
+            progress.remaining_bytes -= bytes;
+            if progress.remaining_bytes <= 0.0 {
+                outcomes.push((transfer, Outcome::Ended));
+            } else if transfer.may_switch_source
+                && now - progress.granted_at >= THROTTLE_NOTICE_INTERVAL
+            {
+                outcomes.push((transfer, Outcome::Throttled));
             }
         }
+        outcomes
     }
 
     pub fn is_link_busy(&self, host_id: HostId) -> bool {
@@ -157,40 +217,58 @@ impl Links {
 #[derive(Clone)]
 pub struct SharedLinks(pub Rc<RefCell<Links>>);
 
-fn list_ends(transfer: Transfer) -> [(Direction, HostId); 2] {
-    [(Direction::Send, transfer.source), (Direction::Receive, transfer.destination)]
-}
-
 impl LinkModel for SharedLinks {
-    fn begin_transfer(&mut self, now: Duration, transfer: Transfer) -> Duration {
-        let links = &mut *self.0.borrow_mut();
-        let Transfer { source, destination, byte_count, class } = transfer;
-        let mut end_time = now;
-        for (direction, host_id) in list_ends(transfer) {
-            let queue = &mut links.hosts[host_id.0].queues[direction as usize][class as usize];
-            end_time =
-                end_time.max(queue.enqueue(now, byte_count, links.idle_rates[class as usize]));
-        }
-        links.started_bytes += byte_count;
-        if let Some(buildings) = links.find_uplinks(source, destination) {
-            links.uplink_bytes += byte_count;
-            for (direction, building) in buildings.into_iter().enumerate() {
-                let queue = &mut links.uplinks[building].queues[direction];
-                end_time = end_time.max(queue.enqueue(now, byte_count, UPLINK_RATE));
-            }
-        }
-        end_time - now
+    fn begin_transfer(&mut self, transfer: Transfer) -> Option<Duration> {
+        let progress = Progress {
+            remaining_bytes: transfer.byte_count as f64,
+            granted_at: transfer.start_time,
+        };
+        self.0.borrow_mut().transfers.insert(transfer, progress);
+        None
     }
 
-    fn end_transfer(&mut self, _now: Duration, transfer: Transfer) {
-        let links = &mut *self.0.borrow_mut();
-        for (direction, host_id) in list_ends(transfer) {
-            links.hosts[host_id.0].queues[direction as usize][transfer.class as usize]
-                .transfer_count -= 1;
+    fn end_transfer(&mut self, transfer: Transfer) {
+        self.0.borrow_mut().transfers.remove(&transfer);
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use heronfs_proto::{BlobId, ChunkId, VolumeId};
+
+    use super::*;
+
+    /// Returns the share of the link that the running transfers get in the next second.
+    fn measure_share(links: &mut Links, flows: &[(HostId, HostId, f64)]) -> f64 {
+        let (start_time, start_bytes) = (links.last_sample_time, links.moved_bytes);
+        links.set_reader_flows(start_time + Duration::from_secs(1), flows);
+        for tick in 1..=10 {
+            links.move_bytes(links.last_sample_time + LINK_TICK * tick, |_| true);
         }
-        let buildings = links.find_uplinks(transfer.source, transfer.destination);
-        for (direction, building) in buildings.into_iter().flatten().enumerate() {
-            links.uplinks[building].queues[direction].transfer_count -= 1;
+        (links.moved_bytes - start_bytes) / LINK_RATE
+    }
+
+    #[test]
+    fn reader_at_either_end_slows_a_running_repair_to_the_floor() {
+        let [source, destination, other] = [0, 1, 2].map(HostId);
+        for flow in [(source, other, LINK_RATE), (other, destination, LINK_RATE)] {
+            let start_time = Duration::from_secs(1);
+            let mut shared = SharedLinks(Rc::new(Links::new(start_time, 3, 0).into()));
+            let blob_id = BlobId { volume_id: VolumeId(0), epoch: 0, sequence: 0 };
+            shared.begin_transfer(Transfer {
+                class: TrafficClass::Repair,
+                start_time,
+                source,
+                destination,
+                chunk_id: ChunkId { blob_id, index: 0 },
+                byte_count: u64::MAX,
+                may_switch_source: false,
+            });
+            let links = &mut *shared.0.borrow_mut();
+            let idle_shares: Vec<_> = (0..10).map(|_| measure_share(links, &[])).collect();
+            assert!((0.84..0.86).contains(&idle_shares[9]), "idle shares are {idle_shares:?}");
+            let busy_share = measure_share(links, &[flow]);
+            assert!((0.039..0.041).contains(&busy_share), "busy share is {busy_share}");
         }
     }
 }

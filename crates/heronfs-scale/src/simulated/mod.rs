@@ -53,8 +53,6 @@ mod tests {
     }
 
     #[test]
-    #[ignore = "pulls_per_missing_copy is 2.564, expected at most 1.050; \
-                repair_tb is 0.009, expected at most 0.004"]
     fn counts_settle_after_a_night_in_buildings_with_uneven_disks() {
         let report = run_command(
             "--buildings 8 --uneven-disks night --share 0.25 --window-seconds 120 --quiet-seconds 30",

@@ -65,17 +65,17 @@ fn select_departures(
 }
 
 /// Applies `action` to each host at a random time within `window`, and returns the last time.
+/// The times come from `random`, so that they do not depend on the product's code.
 fn spread_actions(
     campus: &mut Campus,
     host_ids: &[HostId],
     window: Duration,
+    random: &mut ChaCha8Rng,
     action: impl Fn(&mut Campus, HostId),
 ) -> Duration {
     let start_time = campus.simulation.now();
-    let mut schedule: Vec<_> = host_ids
-        .iter()
-        .map(|&id| (campus.simulation.draw_duration(Duration::ZERO..window), id))
-        .collect();
+    let mut schedule: Vec<_> =
+        host_ids.iter().map(|&id| (random.random_range(Duration::ZERO..window), id)).collect();
     schedule.sort();
     for (offset, host_id) in schedule {
         campus.advance_to(start_time + offset);
@@ -97,14 +97,16 @@ pub fn run_night(options: &CampusOptions, night: &NightOptions, seed: u64) -> Re
     let mut report = Report::default();
     let probes = Probes::start(&mut campus);
     let last_departure_time =
-        spread_actions(&mut campus, &host_ids, window, |campus, host_id| match night.departures {
+        spread_actions(&mut campus, &host_ids, window, &mut random, |campus, host_id| match night
+            .departures
+        {
             Departures::Notice => campus.simulation.terminate_peer(host_id),
             _ => campus.power_off(host_id),
         });
     campus.advance_to(last_departure_time + SETTLE_TIMEOUT);
     report_night(&campus, night, last_departure_time, &mut report);
     if !night.no_morning {
-        run_morning(&mut campus, &host_ids, window, &mut report);
+        run_morning(&mut campus, &host_ids, window, &mut random, &mut report);
     }
     probes.finish(&mut campus, &mut report);
     if !night.no_morning && night.quiet_seconds > 0 {
@@ -138,13 +140,12 @@ fn report_night(
     let dataset_tb = (campus.dataset.count_chunks() * ChunkSize::DEFAULT.bytes()) as f64 / 1e12;
     let scale = (night.share / 0.2).powi(4).max(1.0);
     let links = campus.links.0.borrow();
-    // Transfers that were cancelled or failed count in full.
     report.check_figure(
         "repair_tb",
-        links.started_bytes as f64 / 1e12,
+        links.moved_bytes / 1e12,
         dataset_tb * MAX_REPAIR_SHARE * scale,
     );
-    report.add_figure("uplink_tb", links.uplink_bytes as f64 / 1e12);
+    report.add_figure("uplink_tb", links.uplink_bytes / 1e12);
     let get_rate = |pair: &[crate::report::Sample]| {
         (pair[1].pulled_bytes - pair[0].pulled_bytes) / (pair[1].seconds - pair[0].seconds)
     };
@@ -158,6 +159,9 @@ fn report_night(
             / campus.census.missing_copy_count.max(1) as f64;
         report.check_figure("pulls_per_missing_copy", ratio, MAX_PULLS_PER_MISSING_COPY);
     }
+    // The expected number of unreadable files is proportional to the time at one copy.
+    report.add_figure("chunk_hours_at_one_copy", campus.chunk_seconds[1] as f64 / 3600.0);
+    report.add_figure("chunk_hours_at_two_copies", campus.chunk_seconds[2] as f64 / 3600.0);
     let repair_time = campus.last_shortage_time.saturating_sub(last_departure_time);
     report.add_figure("seconds_to_three_copies", repair_time.as_secs_f64().ceil());
     report.check_figure(
@@ -167,9 +171,15 @@ fn report_night(
     );
 }
 
-fn run_morning(campus: &mut Campus, host_ids: &[HostId], window: Duration, report: &mut Report) {
+fn run_morning(
+    campus: &mut Campus,
+    host_ids: &[HostId],
+    window: Duration,
+    random: &mut ChaCha8Rng,
+    report: &mut Report,
+) {
     let night_bytes = campus.count_pulled_bytes();
-    let last_return_time = spread_actions(campus, host_ids, window, |campus, host_id| {
+    let last_return_time = spread_actions(campus, host_ids, window, random, |campus, host_id| {
         campus.simulation.start_peer(host_id)
     });
     campus.advance_to(last_return_time + SETTLE_TIMEOUT);

@@ -8,7 +8,7 @@ use std::collections::BTreeMap;
 
 use heronfs_index::IndexStorage;
 use heronfs_peer::{CoreConfig, HostState, PeerCore, PeerInput, PeerOutput};
-use heronfs_proto::{ChunkId, Incarnation};
+use heronfs_proto::{ChunkId, Contact, Incarnation};
 use heronfs_replica::ReplicaConfig;
 use heronfs_ring::{MAX_NEIGHBOR_COUNT, PeerInfo, RingConfig};
 use rand::RngExt;
@@ -94,6 +94,11 @@ impl Simulation {
         }));
         host.state = host::HostState::Running;
         self.drain_peer_outputs(host_id);
+    }
+
+    /// Stores the neighbors that the peer on `host_id` contacts first at its next start.
+    pub fn set_recent_neighbors(&mut self, host_id: HostId, contacts: Vec<Contact>) {
+        self.hosts[host_id.0].disk.content.recent_neighbors = contacts;
     }
 
     /// Returns whether the host has a peer process, which may be paused.
