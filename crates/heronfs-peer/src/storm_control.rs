@@ -10,6 +10,8 @@ use heronfs_proto::{BLOCK_BYTES, BootTime};
 
 /// The interval of counter samples while a pull is active. It bounds the reaction time.
 pub const SAMPLE_INTERVAL: Duration = Duration::from_millis(40);
+/// A source tells the receiver at this interval that a block waits for the rate limit.
+pub const THROTTLE_NOTICE_INTERVAL: Duration = Duration::from_millis(500);
 /// Counters that are unchanged for this long mean an idle link, not a slow driver.
 const MAX_COUNTER_DELAY: Duration = Duration::from_secs(3);
 /// The capacity estimate is never lower: 20 Mbit/s.
@@ -44,8 +46,8 @@ const BACKLOG_GAP: Duration = Duration::from_secs(3);
 /// Returns the shares of the link that `class` gets at least and at most.
 fn get_share_range(class: TrafficClass) -> (f64, f64) {
     match class {
-        TrafficClass::LastCopy => (0.5, 0.8),
-        TrafficClass::Repair => (0.04, 0.6),
+        TrafficClass::LastCopy => (0.5, 0.9),
+        TrafficClass::Repair => (0.04, 0.85),
         TrafficClass::Background => (0.01, 0.4),
     }
 }
@@ -278,7 +280,7 @@ mod tests {
         let mut link = Link::default();
         link.run(2, false, &[Repair]);
         assert_share(link.control.capacity() / LINK_RATE, 0.95, 1.05);
-        assert_share(link.run(10, false, &[Repair])[0], 0.55, 0.62);
+        assert_share(link.run(10, false, &[Repair])[0], 0.8, 0.87);
         assert!(!link.control.is_link_busy());
     }
 
@@ -318,6 +320,6 @@ mod tests {
         link.run(5, false, &[]);
         let shares = link.run(10, false, &[Background, Repair]);
         assert_share(shares[0], 0.005, 0.03);
-        assert_share(shares[1], 0.55, 0.62);
+        assert_share(shares[1], 0.65, 0.87);
     }
 }

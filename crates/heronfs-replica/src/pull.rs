@@ -13,8 +13,9 @@ use crate::plan::pull::PullPlan;
 use crate::table::SegmentIndex;
 use crate::{MAX_ACTIVE_PULL_COUNT, ReplicaControl, ReplicaOutput};
 
-/// Background pulls are slow, so they leave the other slots free for repair.
-const MAX_BACKGROUND_PULL_COUNT: usize = MAX_ACTIVE_PULL_COUNT / 2;
+/// A pull starts only while fewer than this many are outstanding, indexed by its class. A class can
+/// be slow, so it leaves slots free for the higher ones.
+const PULL_COUNT_LIMITS: [usize; 3] = [MAX_ACTIVE_PULL_COUNT, 8, 4];
 /// A claim waits this long for a competing one, because a short pull ends before it can be cancelled.
 /// The pull of a last copy does not wait.
 const CLAIM_DELAY: Duration = Duration::from_millis(100);
@@ -134,9 +135,7 @@ impl ReplicaControl {
     pub(crate) fn start_pulls(&mut self, now: BootTime, view: &View) {
         while let Some(&((_, class), claim_time, index)) = self.pulls.queue.first() {
             let is_background = class == TrafficClass::Background;
-            let limit =
-                if is_background { MAX_BACKGROUND_PULL_COUNT } else { MAX_ACTIVE_PULL_COUNT };
-            if self.pulls.active.len() >= limit {
+            if self.pulls.active.len() >= PULL_COUNT_LIMITS[class as usize] {
                 return;
             }
             let segment_id = self.table[index].id;

@@ -47,7 +47,7 @@ impl ReplicaControl {
             let peer_id = peer.peer_id();
             (&**peer, swarm.is_placement_member(peer_id) && !view.is_suspected(peer_id))
         });
-        Some(rank_for_placement(key, members).collect())
+        Some(rank_for_placement(key, self.config.parameters.chunk_size, members).collect())
     }
 
     /// Returns whether a leaving peer may exit: every chunk that it holds has enough other copies,

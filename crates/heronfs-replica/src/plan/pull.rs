@@ -11,6 +11,9 @@ use crate::counts::CopyCounts;
 
 /// Each time this passes without a claim, the best remaining candidate is presumed unwilling.
 const RANK_DELAY: Duration = Duration::from_millis(1500);
+/// The same for a peer whose link is busy. It needs longer for a segment than a backlogged peer needs
+/// to make room, unless a chunk has only one copy.
+const BUSY_RANK_DELAY: Duration = Duration::from_secs(6);
 /// A filling segment is in flux, so a shortage must last this long before anyone pulls.
 const FILL_DELAY: Duration = Duration::from_secs(1);
 /// The same during an upload, whose last holders can lag behind the first.
@@ -18,7 +21,7 @@ const UPLOAD_DELAY: Duration = Duration::from_secs(5);
 
 /// A peer with this many chunks to repair leaves further segments to the next candidates, so that
 /// the work goes to those that get it done. Last copies are exempt.
-const MAX_REPAIR_BACKLOG: u32 = 512;
+const MAX_REPAIR_BACKLOG: u32 = 128;
 /// The same for a peer whose link is busy, where repair is slow.
 const MAX_BUSY_REPAIR_BACKLOG: u32 = 64;
 /// A claim that waits in the queue is reconsidered at this interval.
@@ -103,7 +106,7 @@ impl Planner<'_> {
         is_filling: bool,
         schedule: &mut Schedule,
     ) -> PullPlan {
-        let Context { now, census, segment, .. } = self.context;
+        let Context { now, census, segment, view, .. } = self.context;
         let previous = segment.activity().pull.plan;
         // Claims of many segments can add up to more than the room that each one saw.
         let retainable =
@@ -127,10 +130,12 @@ impl Planner<'_> {
             since
         };
         if deficit != 0 && !schedule.deadline.wait_until(*now, start_time) {
-            let round = (*now - start_time).div_duration_f64(RANK_DELAY) as u32;
+            let is_slow = view.local().link_busy && deficit & census.counts.select_below(2) == 0;
+            let rank_delay = if is_slow { BUSY_RANK_DELAY } else { RANK_DELAY };
+            let round = (*now - start_time).div_duration_f64(rank_delay) as u32;
             claimed |= self.select_own_share(deficit, round, class) & !declined;
             if deficit & !claimed != 0 {
-                schedule.deadline.schedule(start_time + RANK_DELAY * (round + 1));
+                schedule.deadline.schedule(start_time + rank_delay * (round + 1));
             } else if unclaimed & !claimed != 0 {
                 schedule.deadline.schedule(*now);
             }

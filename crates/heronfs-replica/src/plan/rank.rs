@@ -1,7 +1,7 @@
 //! The order in which peers receive and keep the copies of a segment.
 
 use heronfs_proto::ring::PeerInfo;
-use heronfs_proto::{Contact, PeerId, RingKey};
+use heronfs_proto::{CHUNKS_PER_SEGMENT, ChunkSize, Contact, PeerId, RingKey};
 
 /// A peer whose `stability` is at least this is stable: it was on for most of the recent nights. A
 /// higher value concentrates copies on the few peers that were lucky (`journal/replica-policies.md`).
@@ -12,6 +12,10 @@ const STABLE_COPY_COUNT: usize = 3;
 const PULL_LIMIT_PERCENT: u64 = 85;
 /// A peer offers its copies above this share of its capacity.
 const OFFER_LIMIT_PERCENT: u64 = 90;
+
+/// A receiver's weight is its capacity times this power of the free share of that capacity. A higher
+/// power evens out the use of the disks, and a lower one spreads the copies of a peer more widely.
+const FREE_SHARE_EXPONENT: i32 = 8;
 
 /// The finalizer of SplitMix64.
 pub(crate) fn mix_hash(value: u64) -> u64 {
@@ -31,8 +35,13 @@ pub(crate) fn get_free_bytes(peer: &PeerInfo) -> u64 {
     (peer.capacity_bytes / 100 * PULL_LIMIT_PERCENT).saturating_sub(peer.used_bytes)
 }
 
+/// Returns whether `peer` offers its copies after it has stored `added_bytes` more.
+fn exceeds_offer_limit(peer: &PeerInfo, added_bytes: u64) -> bool {
+    peer.used_bytes.saturating_add(added_bytes) > peer.capacity_bytes / 100 * OFFER_LIMIT_PERCENT
+}
+
 /// Combines disadvantages, the most significant first, into a tier. Lower is better.
-pub(crate) fn compute_tier(criteria: [bool; 4]) -> u8 {
+pub(crate) fn compute_tier(criteria: impl IntoIterator<Item = bool>) -> u8 {
     criteria.into_iter().fold(0, |tier, is_worse| tier << 1 | u8::from(is_worse))
 }
 
@@ -57,7 +66,7 @@ impl From<&PeerInfo> for PeerClass {
             Self::HasRoom
         } else if peer.used_bytes >= peer.capacity_bytes {
             Self::Full
-        } else if peer.used_bytes > peer.capacity_bytes / 100 * OFFER_LIMIT_PERCENT {
+        } else if exceeds_offer_limit(peer, 0) {
             Self::AboveOfferLimit
         } else {
             Self::AbovePullLimit
@@ -87,7 +96,7 @@ impl<'a> Ranking<'a> {
         Self { key, candidates: Vec::new(), stable_count: 0 }
     }
 
-    /// Adds a peer that may receive `segment_bytes`. Its chance is proportional to its free space.
+    /// Adds a peer that may receive `segment_bytes`. Its chance grows with its free space.
     /// `is_preferred` is false for a peer at the edge of the swarm or one that has missed a probe.
     pub fn add_receiver(
         &mut self,
@@ -97,12 +106,18 @@ impl<'a> Ranking<'a> {
         is_holder: bool,
     ) {
         let free_bytes = get_free_bytes(peer);
-        let criteria = [free_bytes == 0, !is_holder, free_bytes < segment_bytes, !is_preferred];
-        let tier = compute_tier(criteria);
+        // A copy that takes a peer above the offer limit causes a move.
+        let causes_move = exceeds_offer_limit(peer, if is_holder { 0 } else { segment_bytes });
+        let has_no_room = free_bytes < segment_bytes;
+        let tier =
+            compute_tier([causes_move, free_bytes == 0, !is_holder, has_no_room, !is_preferred]);
+        let capacity_bytes = peer.capacity_bytes.max(1) as f64;
+        let free_share = (1.0 - peer.used_bytes as f64 / capacity_bytes).max(f64::EPSILON);
+        let weight = capacity_bytes * free_share.powi(FREE_SHARE_EXPONENT);
         let hash = compute_rendezvous_hash(self.key, peer.peer_id());
         let uniform = (hash >> 11) as f64 / (1u64 << 53) as f64;
         // The bits of non-negative floats have the same order as their values.
-        let score = ((-uniform).ln_1p().abs() / free_bytes.max(1) as f64).to_bits();
+        let score = ((-uniform).ln_1p().abs() / weight).to_bits();
         self.push(peer, tier, peer.link_busy, score);
     }
 
@@ -147,7 +162,9 @@ impl<'a> Iterator for Ranking<'a> {
             let Candidate { peer, tier, host_copy_count, zone_copy_count, is_link_busy, score } =
                 candidate;
             let is_unstable = needs_stable && peer.stability < STABLE_UPTIME_PERCENT;
-            (tier, host_copy_count, zone_copy_count, is_link_busy, is_unstable, score)
+            // A second copy in a zone costs less than a transfer at the floor of storm control.
+            let zone_and_link = (zone_copy_count.saturating_sub(1), is_link_busy, zone_copy_count);
+            (tier, host_copy_count, zone_and_link, is_unstable, score)
         })?;
         let peer = self.candidates.swap_remove(position).peer;
         self.count_copy(peer);
@@ -159,12 +176,14 @@ impl<'a> Iterator for Ranking<'a> {
 /// flag that is true if it is an unsuspected placement member.
 pub fn rank_for_placement<'a>(
     key: RingKey,
+    chunk_size: ChunkSize,
     members: impl IntoIterator<Item = (&'a PeerInfo, bool)>,
 ) -> impl Iterator<Item = Contact> {
     let mut ranking = Ranking::new(key);
+    let segment_bytes = u64::from(CHUNKS_PER_SEGMENT) * chunk_size.bytes();
     for (peer, is_preferred) in members {
         if PeerClass::from(peer) < PeerClass::Full {
-            ranking.add_receiver(peer, 0, is_preferred, false);
+            ranking.add_receiver(peer, segment_bytes, is_preferred, false);
         }
     }
     ranking.map(|peer| peer.contact)
