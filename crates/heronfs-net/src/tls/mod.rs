@@ -1,5 +1,6 @@
 //! Mutual TLS 1.3. rustls performs the handshake and derives the keys. The record layer is this
-//! module's, because that of rustls copies each received byte three times and each sent byte once.
+//! module's, because that of rustls copies each received byte three times, allocates for each
+//! record, and cannot say how many bytes a read waits for.
 
 mod config;
 mod handshake;

@@ -4,6 +4,7 @@ use std::io::{self, IoSlice};
 use std::pin::Pin;
 use std::task::{Context, Poll, Waker, ready};
 
+use bytes::Buf;
 use rustls::client::ClientConnectionData;
 use rustls::kernel::KernelConnection;
 use rustls::server::ServerConnectionData;
@@ -12,12 +13,10 @@ use tokio::io::{AsyncWrite, ReadBuf};
 use tokio::net::TcpStream;
 
 use super::receiver::{Receiver, Record};
-use super::record::{
-    CLOSE_NOTIFY, KEY_UPDATE, KEY_UPDATE_WITH_REQUEST, MAX_CONTENT_BYTES, RecordCipher,
-};
-use super::sender::Sender;
+use super::record::{CLOSE_NOTIFY, KEY_UPDATE, KEY_UPDATE_WITH_REQUEST, RecordCipher};
+use super::sender::{Sender, SliceCursor};
 
-/// One write encrypts about this much: four blocks with their frames.
+/// One write encrypts at most this much: four blocks with their frames.
 const MAX_WRITE_BYTES: usize = 272 << 10;
 /// A key protects at most this many records. The limit of AES-GCM is 2^24.5 (RFC 8446, 5.5).
 const MAX_RECORDS_PER_KEY: u64 = 1 << 23;
@@ -103,7 +102,7 @@ impl TlsStream {
             if let Some(result) = &self.receive_result {
                 return Poll::Ready(result.clone().map_err(convert_error));
             }
-            let result = match self.receiver.decrypt_record(output) {
+            let result = match self.receiver.decrypt_record() {
                 Ok(Record::Data) => Ok(()),
                 Ok(Record::Control(content_type, content)) => {
                     self.handle_control_record(content_type, &content)
@@ -158,7 +157,7 @@ impl TlsStream {
         Ok(())
     }
 
-    fn queue_data_record(&mut self, content: &[u8]) -> Result<(), Error> {
+    fn queue_data_record(&mut self, content: impl Buf) -> Result<(), Error> {
         if self.sender.cipher.sequence() >= self.key_update_sequence {
             let next_cipher = self.key_schedule.derive_send_cipher()?;
             self.sender.queue_record(ContentType::Handshake, KEY_UPDATE)?;
@@ -167,21 +166,17 @@ impl TlsStream {
         self.sender.queue_record(ContentType::ApplicationData, content)
     }
 
-    /// Encrypts a prefix of `slices` once the previous write is sent, and starts to send it. Each
-    /// slice begins a record, so it is encrypted without a copy.
+    /// Encrypts a prefix of `slices` once the previous write is sent, and starts to send it.
     pub fn poll_write(
         &mut self,
         context: &mut Context<'_>,
         slices: &[IoSlice<'_>],
     ) -> Poll<io::Result<usize>> {
         ready!(self.poll_flush(context))?;
-        let mut written_bytes = 0;
-        for content in slices.iter().flat_map(|slice| slice.chunks(MAX_CONTENT_BYTES)) {
-            if self.sender.count_unsent_bytes() + content.len() > MAX_WRITE_BYTES {
-                break;
-            }
-            self.queue_data_record(content).map_err(convert_error)?;
-            written_bytes += content.len();
+        let mut content = SliceCursor::new(slices).take(MAX_WRITE_BYTES);
+        let written_bytes = content.remaining();
+        while content.has_remaining() {
+            self.queue_data_record(&mut content).map_err(convert_error)?;
         }
         let _ = self.poll_flush(context)?;
         Poll::Ready(Ok(written_bytes))
@@ -195,7 +190,7 @@ impl TlsStream {
     /// part of the byte stream, so it can interrupt a frame. It is lost if the socket is full.
     pub fn send_refusal(&mut self, cause: &str) {
         let content = [REFUSAL_ALERT, cause.as_bytes()].concat();
-        if self.sender.queue_record(ContentType::Alert, &content).is_ok() {
+        if self.sender.queue_record(ContentType::Alert, content.as_slice()).is_ok() {
             let _ = self.poll_flush(&mut Context::from_waker(Waker::noop()));
         }
     }
