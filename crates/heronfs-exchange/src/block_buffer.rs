@@ -5,19 +5,19 @@
 //! therefore live in slabs of huge pages, and return to a free list.
 
 use std::io;
-use std::sync::{Mutex, MutexGuard};
+use std::sync::atomic::{AtomicBool, Ordering};
 
 use bytes::Bytes;
 use heronfs_proto::BLOCK_BYTES;
 use memmap2::{Advice, MmapMut};
+use parking_lot::Mutex;
 
 const SLAB_BYTES: usize = 4 << 20;
+/// Less than a huge page, because zeroing one takes longer than a short read.
+const FIRST_SLAB_BYTES: usize = 1 << 20;
 
+static HAS_SLAB: AtomicBool = AtomicBool::new(false);
 static FREE_SLOTS: Mutex<Vec<&'static mut [u8]>> = Mutex::new(Vec::new());
-
-fn lock_free_slots() -> MutexGuard<'static, Vec<&'static mut [u8]>> {
-    FREE_SLOTS.lock().expect("no holder of the lock panics")
-}
 
 /// [`BLOCK_BYTES`] of a slab, with arbitrary content. Slabs are never unmapped; the cache and the
 /// read-ahead bound their number.
@@ -25,9 +25,10 @@ pub(crate) struct BlockBuffer(&'static mut [u8]);
 
 impl BlockBuffer {
     pub fn allocate() -> io::Result<Self> {
-        let mut slots = lock_free_slots();
+        let mut slots = FREE_SLOTS.lock();
         if slots.is_empty() {
-            let slab = MmapMut::map_anon(SLAB_BYTES)?;
+            let is_first = !HAS_SLAB.swap(true, Ordering::Relaxed);
+            let slab = MmapMut::map_anon(if is_first { FIRST_SLAB_BYTES } else { SLAB_BYTES })?;
             // Small pages work too, if the kernel has no huge ones.
             let _ = slab.advise(Advice::HugePage);
             slots.extend(Box::leak(Box::new(slab)).chunks_exact_mut(BLOCK_BYTES).rev());
@@ -54,6 +55,6 @@ impl AsMut<[u8]> for BlockBuffer {
 
 impl Drop for BlockBuffer {
     fn drop(&mut self) {
-        lock_free_slots().push(std::mem::take(&mut self.0));
+        FREE_SLOTS.lock().push(std::mem::take(&mut self.0));
     }
 }

@@ -36,7 +36,7 @@ pub fn write_man_pages(arguments: ManPageArguments) -> anyhow::Result<()> {
 mod tests {
     use std::collections::BTreeSet;
 
-    use clap::Command;
+    use clap::{Arg, Command};
 
     use super::*;
 
@@ -64,20 +64,22 @@ mod tests {
 
     #[test]
     fn reference_lists_exactly_the_commands_and_their_options() {
-        let root = CommandLine::command();
+        let mut root = CommandLine::command().disable_help_subcommand(true).disable_help_flag(true);
+        root.build();
         let mut synopses = Vec::from_iter(list_row_heads("| command | effect |"));
         // The header of the table of peer keys has a code span too.
         let peer_keys = list_row_heads("| key in `[peer]`").skip(1);
         let peer_synopsis = peer_keys.fold("peer".to_owned(), |text, key| text + " --" + key);
         synopses.push(&peer_synopsis);
 
+        let is_own_option = |it: &&Arg| !it.is_positional() && !it.is_global_set();
         for (name, command) in list_leaf_commands(&root, "") {
             let is_synopsis = |text: &mut &str| format!("{text} ").starts_with(&format!("{name} "));
             let rows = Vec::from_iter(synopses.extract_if(.., is_synopsis));
             assert!(!rows.is_empty(), "docs/cli.md has no row for `{name}`");
             let words = rows.iter().flat_map(|row| row.split([' ', '[', ']']));
             let mut documented = BTreeSet::from_iter(words.filter(|word| word.starts_with('-')));
-            for option in command.get_arguments().filter(|argument| !argument.is_positional()) {
+            for option in command.get_arguments().filter(is_own_option) {
                 let long = option.get_long().map(|long| format!("--{long}"));
                 let forms =
                     long.into_iter().chain(option.get_short().map(|short| format!("-{short}")));

@@ -44,6 +44,8 @@ const MAX_WORKER_THREADS: usize = 6;
 const MAX_BLOCKING_THREADS: usize = 64;
 
 #[derive(Subcommand)]
+// Only the arguments of the selected subcommand are built, which shortens every start.
+#[command(defer = true)]
 pub enum Command {
     /// Run the main job on a temporary cluster on this machine, and report
     Demo(demo::Arguments),
