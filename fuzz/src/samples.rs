@@ -122,5 +122,6 @@ pub fn list_requests() -> Vec<Request> {
     let others = [Request::ConfirmCopies(vec![segment_id]), Request::GetStatus];
     let index_requests =
         list_index_requests().into_iter().map(|request| Request::Index { group, request });
-    subjects.map(Request::Locate).into_iter().chain(others).chain(index_requests).collect()
+    let lookups = [subjects.map(Request::Locate), subjects.map(Request::Resolve)];
+    lookups.into_iter().flatten().chain(others).chain(index_requests).collect()
 }

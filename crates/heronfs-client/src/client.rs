@@ -52,7 +52,7 @@ impl Client {
         let timeout = config.timeout;
         let (pool, _) = ControlPool::new(network.clone());
         let shared = SharedState {
-            router: Router::new(config.seeds.clone()),
+            router: Router::with_rotation(config.seeds.clone(), rand::random::<u32>() as usize),
             progress: Progress::default(),
             exchange: crate::read::create_exchange(pool.clone(), &config),
             pool,

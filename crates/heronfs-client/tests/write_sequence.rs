@@ -42,6 +42,7 @@ fn reply_from_index(result: Result<Reply, IndexError>) -> CallResult {
 /// Peers 0 to 2 are voters. Peers 10 to 15 are the placement, and 20 and 21 hold repaired copies.
 fn answer_call(target: Target, request: &Request) -> CallResult {
     let answer = match request {
+        Request::Resolve(subject) => return answer_call(target, &Request::Locate(*subject)),
         Request::Locate(Subject::Voters(_)) => Answer::Peers(list_contacts(0..3)),
         Request::Locate(Subject::Holders(_)) => {
             let build_holder = |contact| Holder { contact, zone: String::new(), held: 0b11 };

@@ -57,7 +57,7 @@ fn answer_request(request: &Request, status: &PeerStatus) -> Response {
     let responder = status.summary.contact;
     match request {
         Request::GetStatus => Response::Status(Box::new(status.clone())),
-        Request::Locate(_) => {
+        Request::Locate(_) | Request::Resolve(_) => {
             let answer = Some(Answer::Peers(vec![responder]));
             Response::Location(Location { responder, nearest: Vec::new(), answer })
         }

@@ -95,12 +95,15 @@ pub enum Request {
     /// Revokes credentials or grants. For administrators and peers. The reply is an empty
     /// [`Response::Revocations`].
     AddRevocations(Revocations),
+    /// Like [`Self::Locate`], but a peer without an answer of its own first forwards the request
+    /// towards the key, and includes what it learns.
+    Resolve(Subject),
 }
 
 /// The reply to a [`Request`].
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Response {
-    /// The reply to [`Request::Locate`].
+    /// The reply to [`Request::Locate`] and [`Request::Resolve`].
     Location(Location),
     /// The reply to [`Request::Index`].
     Index(IndexResponse),
@@ -167,7 +170,8 @@ pub struct Location {
     pub responder: Contact,
     /// The live peers nearest to the key that the responder knows, nearest first.
     pub nearest: Vec<Contact>,
-    /// Present if the responder is in the key's swarm, or is itself a holder or a voter.
+    /// Present if the responder is in the key's swarm, or is itself a holder or a voter, or
+    /// has relayed a [`Request::Resolve`].
     pub answer: Option<Answer>,
 }
 
@@ -178,6 +182,16 @@ pub enum Answer {
     Peers(Vec<Contact>),
     /// The live holders of a segment, those that are leaving included.
     Holders(Vec<Holder>),
+}
+
+impl Answer {
+    /// Returns whether it names no peer.
+    pub fn is_empty(&self) -> bool {
+        match self {
+            Self::Peers(peers) => peers.is_empty(),
+            Self::Holders(holders) => holders.is_empty(),
+        }
+    }
 }
 
 /// A peer that stores chunks of a segment.

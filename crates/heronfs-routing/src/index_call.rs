@@ -203,8 +203,11 @@ impl IndexCall {
 
     fn handle_lookup_outcome(&mut self, now: BootTime, outcome: Result<Answer, RoutingError>) {
         match outcome {
-            Ok(Answer::Peers(voters)) if !voters.is_empty() => {
+            Ok(Answer::Peers(mut voters)) if !voters.is_empty() => {
                 self.router.set_voters(now, self.key, voters.clone());
+                if self.delivery_count == 0 && self.last_error.is_none() {
+                    self.router.order_for_first_contact(&mut voters);
+                }
                 self.queue_voters(voters);
             }
             Ok(_) => {

@@ -2,11 +2,13 @@
 //!
 //! A [`Lookup`] finds the peers responsible for a ring key. An [`IndexCall`] finds the voters of an
 //! index group and delivers one request to any of them. Both implement [`Procedure`], so one
-//! driver runs either, and both learn from and write to a shared [`Router`].
+//! driver runs either, and both learn from and write to a shared [`Router`]. A peer forwards a
+//! client's lookup with a [`Relay`].
 
 mod index_call;
 mod lookup;
 mod procedure;
+mod relay;
 mod router;
 #[cfg(feature = "testing")]
 pub mod testing;
@@ -14,4 +16,5 @@ pub mod testing;
 pub use index_call::{Group, IndexCall};
 pub use lookup::Lookup;
 pub use procedure::{CallId, CallSet, Output, PendingCall, Procedure, RoutingError};
+pub use relay::Relay;
 pub use router::Router;

@@ -1,4 +1,7 @@
-//! The iterative, hedged search for the peers that are responsible for a key.
+//! The hedged search for the peers that are responsible for a key.
+//!
+//! A client first lets two peers relay the lookup. If they are slow or find nothing, it searches
+//! iteratively, as a peer does from the start.
 
 use std::collections::BTreeMap;
 use std::net::SocketAddr;
@@ -13,7 +16,11 @@ use crate::{CallId, CallSet, Output, Procedure, Router, RoutingError};
 /// The number of nearest candidates that are asked at once. With a fifth of the peers silent, all
 /// three are silent in under 1% of the steps.
 const PARALLEL_CALL_COUNT: usize = 3;
-/// The number of seeds that are asked at the start and at each hedge.
+/// The number of peers that a client asks to relay the lookup.
+const RELAY_COUNT: usize = 2;
+/// A relayed lookup has several hops, so its first hedge comes this many times later.
+const RELAY_DELAY_FACTOR: u32 = 2;
+/// The number of seeds that are asked at the start of a round and at each hedge.
 const SEED_BATCH_SIZE: usize = 8;
 /// A round ends once this many of the nearest candidates have replied: the size of a swarm.
 const MAX_REPLIES_PER_ROUND: usize = 20;
@@ -52,6 +59,8 @@ pub struct Lookup {
     required_answer_count: usize,
     /// The answers so far by responder, empty ones included.
     answers: Vec<(PeerId, Answer)>,
+    /// Only the first relays have been asked, and no round has started.
+    is_relaying: bool,
     has_reply: bool,
     rejection: Option<String>,
     last_error: Option<String>,
@@ -85,6 +94,7 @@ impl Lookup {
             unasked_seeds: Vec::new(),
             required_answer_count: answer_count,
             answers: Vec::new(),
+            is_relaying: false,
             has_reply: false,
             rejection: None,
             last_error: None,
@@ -93,7 +103,11 @@ impl Lookup {
             straggler_deadline: None,
             deadline: now + timeout,
         };
-        lookup.start_round(now);
+        if lookup.may_relay() {
+            lookup.ask_relays(now);
+        } else {
+            lookup.start_round(now);
+        }
         lookup
     }
 
@@ -112,8 +126,31 @@ impl Lookup {
         }
     }
 
+    /// The answers of several relays could all come from one peer, so a merge is never relayed. A
+    /// router without seeds is that of a peer.
+    fn may_relay(&self) -> bool {
+        self.required_answer_count == 1 && !self.router.list_seeds().is_empty()
+    }
+
+    /// Asks peers that are already connected, and otherwise seeds.
+    fn ask_relays(&mut self, now: BootTime) {
+        let connected = self.router.list_responsive(now, self.key, RELAY_COUNT);
+        let mut targets = Vec::from_iter(connected.into_iter().map(Target::from));
+        if targets.is_empty() {
+            targets
+                .extend(self.router.list_seeds().into_iter().map(Target::from).take(RELAY_COUNT));
+        }
+        for target in targets {
+            self.calls.start_call(now, target, Request::Resolve(self.subject));
+        }
+        self.is_relaying = true;
+        self.hedge_at = now + (self.hedge_delay * RELAY_DELAY_FACTOR).min(MAX_HEDGE_DELAY);
+    }
+
     fn start_round(&mut self, now: BootTime) {
-        self.candidates.retain(|_, progress| *progress == Progress::Stalled);
+        if !std::mem::take(&mut self.is_relaying) {
+            self.candidates.retain(|_, progress| *progress == Progress::Stalled);
+        }
         self.unasked_seeds = self.router.list_seeds();
         self.unasked_seeds.reverse();
         let cached = self.router.list_nearest(self.key, MAX_REPLIES_PER_ROUND / 2);
@@ -151,7 +188,8 @@ impl Lookup {
         let remaining_count = self.unasked_seeds.len().saturating_sub(SEED_BATCH_SIZE);
         for address in self.unasked_seeds.split_off(remaining_count).into_iter().rev() {
             if self.calls.iter_pending().all(|call| call.target.address != address) {
-                self.calls.start_call(now, address.into(), Request::Locate(self.subject));
+                let request = if self.may_relay() { Request::Resolve } else { Request::Locate };
+                self.calls.start_call(now, address.into(), request(self.subject));
             }
         }
     }
@@ -207,7 +245,7 @@ impl Lookup {
 
     /// Finishes if the answers suffice, and otherwise issues the calls that are due.
     fn advance(&mut self, now: BootTime) {
-        let useful_count = self.answers.iter().filter(|(_, answer)| !is_empty(answer)).count();
+        let useful_count = self.answers.iter().filter(|(_, answer)| !answer.is_empty()).count();
         let is_complete = useful_count >= self.required_answer_count
             || self.answers.len() >= EMPTY_ANSWER_QUORUM.max(self.required_answer_count);
         if !is_complete && !self.ask_candidates(now) && self.answers.is_empty() {
@@ -247,7 +285,9 @@ impl Lookup {
         for target in stalled.map(|call| call.target).collect::<Vec<_>>() {
             self.set_progress(target, Progress::Stalled);
         }
-        if self.ask_candidates(now) || !self.unasked_seeds.is_empty() {
+        if self.is_relaying {
+            self.start_round(now);
+        } else if self.ask_candidates(now) || !self.unasked_seeds.is_empty() {
             self.ask_seeds(now);
         } else if self.answers.is_empty() {
             self.start_round(now);
@@ -282,6 +322,9 @@ impl Procedure for Lookup {
             }
             Err(error) => self.handle_failure(now, call.target, &error),
         }
+        if self.is_relaying && self.answers.iter().all(|(_, answer)| answer.is_empty()) {
+            self.start_round(now);
+        }
         self.advance(now);
     }
 
@@ -302,13 +345,6 @@ impl Procedure for Lookup {
 
     fn poll_output(&mut self) -> Option<Output<Self::Outcome>> {
         self.calls.poll_output()
-    }
-}
-
-fn is_empty(answer: &Answer) -> bool {
-    match answer {
-        Answer::Peers(peers) => peers.is_empty(),
-        Answer::Holders(holders) => holders.is_empty(),
     }
 }
 

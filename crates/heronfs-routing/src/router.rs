@@ -18,7 +18,7 @@ const MAX_GROUP_COUNT: usize = 256;
 /// A reply or a failure determines a contact's [`Health`] for this long.
 const HEALTH_LIFETIME: Duration = Duration::from_secs(20);
 /// A few LAN round trips, including a TCP and a TLS handshake.
-const MIN_HEDGE_DELAY: Duration = Duration::from_millis(10);
+pub(crate) const MIN_HEDGE_DELAY: Duration = Duration::from_millis(10);
 /// The bound on the delay before another peer is asked.
 pub(crate) const MAX_HEDGE_DELAY: Duration = Duration::from_millis(500);
 /// A call is hedged after this multiple of the smoothed latency of its class.
@@ -64,6 +64,8 @@ struct State {
     sequences: BTreeMap<RingKey, (BootTime, u64)>,
     latencies: [Option<Duration>; 3],
     call_count: u64,
+    /// Selects among equal peers.
+    rotation: usize,
 }
 
 /// The seeds, and what earlier procedures have learned. Clones share one cache.
@@ -76,6 +78,24 @@ impl Router {
     /// Creates a router that knows only `seeds`.
     pub fn new(seeds: Vec<SocketAddr>) -> Self {
         Self(Arc::new(Mutex::new(State { seeds, ..State::default() })))
+    }
+
+    /// Like [`Self::new`]. Clients with different values of `rotation` start at different seeds and
+    /// voters, so that a crowd does not queue its handshakes at the same ones. The first seed, often
+    /// the peer on the client's host, stays first.
+    pub fn with_rotation(mut seeds: Vec<SocketAddr>, rotation: usize) -> Self {
+        rotate_after_first(&mut seeds, rotation);
+        Self(Arc::new(Mutex::new(State { seeds, rotation, ..State::default() })))
+    }
+
+    /// Orders `voters`, the leader first, for a client that has no connection to them. Any voter
+    /// serves it, and every call of the group waits while the leader is busy with handshakes.
+    pub(crate) fn order_for_first_contact(&self, voters: &mut [Contact]) {
+        let rotation = self.lock_state().rotation;
+        if rotation != 0 && !voters.is_empty() {
+            rotate_after_first(voters, rotation);
+            voters.rotate_left(1);
+        }
     }
 
     fn lock_state(&self) -> MutexGuard<'_, State> {
@@ -156,6 +176,22 @@ impl Router {
         nearest.map(|(&peer_id, cached)| Contact { peer_id, address: cached.address }).collect()
     }
 
+    /// Returns up to `count` contacts that probably have an open connection, nearest to `key` first.
+    pub(crate) fn list_responsive(
+        &self,
+        now: BootTime,
+        key: RingKey,
+        count: usize,
+    ) -> Vec<Contact> {
+        let mut contacts: Vec<_> = (self.lock_state().contacts.iter())
+            .filter(|(_, cached)| cached.get_health(now) == Health::Responsive)
+            .map(|(&peer_id, cached)| Contact { peer_id, address: cached.address })
+            .collect();
+        contacts.sort_by_key(|contact| contact.peer_id.ring_key().distance_to(key));
+        contacts.truncate(count);
+        contacts
+    }
+
     pub(crate) fn record_latency(&self, class: LatencyClass, sample: Duration) {
         // The cap keeps one election or outage from disabling hedging for many calls.
         let sample = sample.min(MAX_HEDGE_DELAY);
@@ -192,6 +228,12 @@ impl State {
                 self.contacts.remove(&peer_id);
             }
         }
+    }
+}
+
+fn rotate_after_first<T>(items: &mut [T], rotation: usize) {
+    if let [_, rest @ ..] = items {
+        rest.rotate_left(rotation % rest.len().max(1));
     }
 }
 

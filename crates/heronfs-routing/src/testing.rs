@@ -9,8 +9,11 @@ use heronfs_proto::{BootTime, Contact, PeerId, RingKey};
 
 use crate::{CallId, Output, Procedure};
 
-/// The delay of every result.
+/// The default delay of a result.
 pub const ROUND_TRIP: Duration = Duration::from_millis(1);
+
+/// The delay and the result of a call.
+pub type DelayedResult = (Duration, Result<Response, CallError>);
 
 /// Returns the contact of the test peer `index`. The IDs are spread over the ring.
 pub fn build_contact(index: u16) -> Contact {
@@ -51,13 +54,25 @@ impl ScriptedDriver {
         procedure: &mut P,
         mut answer: impl FnMut(BootTime, Target, &Request) -> Option<Result<Response, CallError>>,
     ) -> Option<P::Outcome> {
+        self.run_step_with_delays(procedure, |now, target, request| {
+            Some((ROUND_TRIP, answer(now, target, request)?))
+        })
+    }
+
+    /// Like [`Self::run_step`], but `answer` also gives the delay of each result.
+    pub fn run_step_with_delays<P: Procedure>(
+        &mut self,
+        procedure: &mut P,
+        mut answer: impl FnMut(BootTime, Target, &Request) -> Option<DelayedResult>,
+    ) -> Option<P::Outcome> {
         while let Some(output) = procedure.poll_output() {
             match output {
                 Output::Call { call_id, target, request } => {
                     assert!(self.pending.insert(call_id), "{call_id:?} is in use");
                     let result = answer(self.now, target, &request);
-                    self.results
-                        .extend(result.map(|result| ((self.now + ROUND_TRIP, call_id), result)));
+                    self.results.extend(
+                        result.map(|(delay, result)| ((self.now + delay, call_id), result)),
+                    );
                     self.calls.push((target, request));
                 }
                 Output::Cancel(call_id) => {

@@ -1,14 +1,14 @@
 //! Lookups and index calls on a model of a ring, in virtual time.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use heronfs_proto::control::{Answer, CallError, Location, Request, Response, Subject, Target};
 use heronfs_proto::index::{IndexError, IndexRequest, IndexResponse, Query, Reply, UploadRequest};
 use heronfs_proto::path::Name;
 use heronfs_proto::{BootTime, Contact, RingKey};
-use heronfs_routing::testing::{ROUND_TRIP, ScriptedDriver, build_contact};
-use heronfs_routing::{Group, IndexCall, Lookup, Router, RoutingError};
+use heronfs_routing::testing::{DelayedResult, ROUND_TRIP, ScriptedDriver, build_contact};
+use heronfs_routing::{Group, IndexCall, Lookup, Procedure, Relay, Router, RoutingError};
 
 const TIMEOUT: Duration = Duration::from_secs(30);
 
@@ -63,6 +63,7 @@ impl RingModel {
             .collect()
     }
 
+    /// Answers like a peer that has no room for a relay.
     fn answer_call(
         &self,
         target: Target,
@@ -71,7 +72,7 @@ impl RingModel {
         let responder = build_contact(target.address.port());
         let response = match request {
             _ if self.silent.contains(&responder) => return None,
-            Request::Locate(subject) => {
+            Request::Locate(subject) | Request::Resolve(subject) => {
                 Response::Location(self.locate_subject(responder, *subject))
             }
             Request::Index { group, .. } if !self.list_voters(*group).contains(&responder) => {
@@ -86,6 +87,32 @@ impl RingModel {
             _ => Response::Index(IndexResponse { sequence: 1, result: Ok(Reply::Done) }),
         };
         Some(Ok(response))
+    }
+
+    /// Answers like a peer that relays. `relays` has the results of those for the same subject.
+    fn answer_with_relay(
+        &self,
+        relays: &mut BTreeMap<Contact, (Location, Duration)>,
+        target: Target,
+        request: &Request,
+    ) -> Option<DelayedResult> {
+        let (subject, location) = match (request, self.answer_call(target, request)?) {
+            (Request::Resolve(subject), Ok(Response::Location(it))) if it.answer.is_none() => {
+                (*subject, it)
+            }
+            (_, result) => return Some((ROUND_TRIP, result)),
+        };
+        let responder = location.responder;
+        if !relays.contains_key(&responder) {
+            let relay = Relay::new(BootTime::ZERO, &Router::new(Vec::new()), subject, location);
+            let outcome =
+                run_with_delays(&mut ScriptedDriver::default(), relay, |target, request| {
+                    self.answer_with_relay(relays, target, request)
+                });
+            relays.insert(responder, outcome);
+        }
+        let (location, duration) = relays[&responder].clone();
+        Some((ROUND_TRIP + duration, Ok(Response::Location(location))))
     }
 
     fn locate_subject(&self, responder: Contact, subject: Subject) -> Location {
@@ -116,6 +143,21 @@ impl RingModel {
     }
 }
 
+/// Returns the outcome of `procedure` and its duration.
+fn run_with_delays<P: Procedure>(
+    driver: &mut ScriptedDriver,
+    mut procedure: P,
+    mut answer: impl FnMut(Target, &Request) -> Option<DelayedResult>,
+) -> (P::Outcome, Duration) {
+    let started_at = driver.now;
+    loop {
+        let answer = |_, target, request: &Request| answer(target, request);
+        if let Some(outcome) = driver.run_step_with_delays(&mut procedure, answer) {
+            return (outcome, driver.now - started_at);
+        }
+    }
+}
+
 fn build_query() -> IndexRequest {
     IndexRequest::from_query(Query::GetSequence)
 }
@@ -132,10 +174,12 @@ fn cold_lookups_among_4000_peers_of_which_a_fifth_are_silent_take_few_round_trip
     for key_index in 0..1000u32 {
         let (key, started_at) = (RingKey::from_parts(&[&key_index.to_be_bytes()]), driver.now);
         let lookup = Lookup::new(started_at, &ring.create_router(), Subject::Swarm(key), TIMEOUT);
-        let answer =
-            driver.run_procedure(lookup, |_, target, request| ring.answer_call(target, request));
+        let mut relays = BTreeMap::new();
+        let (answer, duration) = run_with_delays(&mut driver, lookup, |target, request| {
+            ring.answer_with_relay(&mut relays, target, request)
+        });
         assert_eq!(answer, Ok(Answer::Peers(ring.list_swarm(key))));
-        durations.push(driver.now - started_at);
+        durations.push(duration);
     }
     durations.sort();
     println!(
@@ -147,6 +191,26 @@ fn cold_lookups_among_4000_peers_of_which_a_fifth_are_silent_take_few_round_trip
     );
     assert!(durations[499] <= 6 * ROUND_TRIP && durations[999] <= 60 * ROUND_TRIP);
     assert!(driver.calls.len() < 30 * durations.len());
+}
+
+#[test]
+fn relayed_lookups_contact_only_two_seeds_and_survive_peers_that_do_not_relay() {
+    let (ring, mut driver) = (RingModel::new(4000), ScriptedDriver::default());
+    let router = ring.create_router();
+    for key in (0..100_u32).map(|index| RingKey::from_parts(&[&index.to_be_bytes()])) {
+        let lookup = Lookup::new(driver.now, &router, Subject::Swarm(key), TIMEOUT);
+        let mut relays = BTreeMap::new();
+        let (answer, _) = run_with_delays(&mut driver, lookup, |target, request| {
+            ring.answer_with_relay(&mut relays, target, request)
+        });
+        assert_eq!(answer, Ok(Answer::Peers(ring.list_swarm(key))));
+    }
+    assert!(driver.calls.iter().all(|(target, _)| target.address.port() < 2));
+
+    let lookup = Lookup::new(driver.now, &router, Subject::Swarm(RingKey(7)), TIMEOUT);
+    let answer =
+        driver.run_procedure(lookup, |_, target, request| ring.answer_call(target, request));
+    assert_eq!(answer, Ok(Answer::Peers(ring.list_swarm(RingKey(7)))));
 }
 
 #[test]

@@ -1,18 +1,22 @@
-//! The lookups and index calls that a peer makes for itself.
+//! The lookups and index calls that a peer makes for itself, and the lookups that it relays.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use heronfs_proto::control::{Answer, CallError, Response, Subject};
+use heronfs_proto::control::{Answer, CallError, Location, Response, Subject};
 use heronfs_proto::index::{BlobStatus, Consistency, IndexRequest, IndexResponse, Query, Reply};
 use heronfs_proto::{BlobId, BootTime, Contact, RingKey};
 use heronfs_ring::View;
-use heronfs_routing::{CallId, Group, IndexCall, Lookup, Output, Procedure, Router, RoutingError};
+use heronfs_routing::{
+    CallId, Group, IndexCall, Lookup, Output, Procedure, Relay, Router, RoutingError,
+};
 
-use super::PeerOutput;
+use super::{PeerOutput, RequestToken};
 
 /// A lookup or an index call fails after this long.
 const PROCEDURE_TIMEOUT: Duration = Duration::from_secs(3);
+/// Beyond this many subjects, a lookup is answered without a relay.
+const MAX_RELAY_COUNT: usize = 512;
 
 /// The outcome of a procedure.
 #[derive(Debug)]
@@ -40,6 +44,7 @@ pub(super) enum LookupUser {
 enum Task {
     Lookup(LookupUser, RingKey, Box<Lookup>),
     Blobs(Vec<BlobId>, Box<IndexCall>),
+    Relay(Subject, Box<Relay>),
 }
 
 /// The running procedures. Each user bounds its own number of them.
@@ -48,6 +53,8 @@ pub(super) struct Procedures {
     router: Router,
     tasks: BTreeMap<u64, Task>,
     task_ids: BTreeMap<CallId, u64>,
+    /// The requests that wait for each running relay.
+    relay_callers: BTreeMap<Subject, Vec<RequestToken>>,
     next_task_id: u64,
     /// The tasks that may have outputs.
     ready_ids: Vec<u64>,
@@ -59,6 +66,7 @@ impl Procedures {
             router: Router::new(Vec::new()),
             tasks: BTreeMap::new(),
             task_ids: BTreeMap::new(),
+            relay_callers: BTreeMap::new(),
             next_task_id: 0,
             ready_ids: Vec::new(),
         }
@@ -91,6 +99,27 @@ impl Procedures {
         self.insert_task(Task::Blobs(blob_ids, call.into()));
     }
 
+    pub(super) fn has_room_for_relay(&self) -> bool {
+        self.relay_callers.len() < MAX_RELAY_COUNT
+    }
+
+    /// Forwards the lookup of the request `token`, which `location` does not answer. Concurrent
+    /// requests for one subject share a relay.
+    pub(super) fn relay_lookup(
+        &mut self,
+        now: BootTime,
+        token: RequestToken,
+        subject: Subject,
+        location: Location,
+    ) {
+        let tokens = self.relay_callers.entry(subject).or_default();
+        tokens.push(token);
+        if tokens.len() == 1 {
+            let relay = Relay::new(now, &self.router, subject, location);
+            self.insert_task(Task::Relay(subject, relay.into()));
+        }
+    }
+
     fn add_contacts(&self, now: BootTime, view: &View, key: RingKey) {
         let local = view.local().contact;
         self.router.add_contacts(now, view.list_nearest(key).into_iter().chain([local]));
@@ -112,6 +141,7 @@ impl Procedures {
         match self.tasks.get_mut(&task_id) {
             Some(Task::Lookup(.., lookup)) => lookup.handle_response(now, call_id, result),
             Some(Task::Blobs(_, call)) => call.handle_response(now, call_id, result),
+            Some(Task::Relay(_, relay)) => relay.handle_response(now, call_id, result),
             None => return,
         }
         self.ready_ids.push(task_id);
@@ -123,6 +153,7 @@ impl Procedures {
                 match task {
                     Task::Lookup(.., lookup) => lookup.handle_timeout(now),
                     Task::Blobs(_, call) => call.handle_timeout(now),
+                    Task::Relay(_, relay) => relay.handle_timeout(now),
                 }
                 self.ready_ids.push(*task_id);
             }
@@ -153,6 +184,16 @@ impl Procedures {
                     drain_outputs(&mut **call, task_id, task_ids, outputs)
                         .map(|result| complete_blob_check(std::mem::take(blob_ids), result))
                 }
+                Some(Task::Relay(subject, relay)) => {
+                    if let Some(location) = drain_outputs(&mut **relay, task_id, task_ids, outputs)
+                    {
+                        let tokens = self.relay_callers.remove(subject).into_iter().flatten();
+                        let reply = Response::Location(location);
+                        outputs.extend(tokens.map(|token| PeerOutput::Reply(token, reply.clone())));
+                        self.tasks.remove(&task_id);
+                    }
+                    None
+                }
                 None => None,
             };
             if completion.is_some() {
@@ -169,6 +210,7 @@ impl Task {
         match self {
             Self::Lookup(.., lookup) => lookup.poll_timeout(),
             Self::Blobs(_, call) => call.poll_timeout(),
+            Self::Relay(_, relay) => relay.poll_timeout(),
         }
     }
 }

@@ -15,6 +15,7 @@ use super::{PeerCore, PeerOutput, Phase, RequestToken};
 fn requires_admin(request: &Request) -> bool {
     match request {
         Request::Locate(_)
+        | Request::Resolve(_)
         | Request::Index { .. }
         | Request::ConfirmCopies(_)
         | Request::GetStatus
@@ -44,6 +45,13 @@ impl PeerCore {
                 ))
             }
             Request::Locate(subject) => Response::Location(self.locate_subject(now, subject)),
+            Request::Resolve(subject) => {
+                let location = self.locate_subject(now, subject);
+                if location.answer.is_none() && self.procedures.has_room_for_relay() {
+                    return self.procedures.relay_lookup(now, token, subject, location);
+                }
+                Response::Location(location)
+            }
             Request::Index { .. } if !self.index.is_started => {
                 Response::Index(IndexError::NotVoter.into())
             }

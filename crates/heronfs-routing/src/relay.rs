@@ -1,0 +1,103 @@
+//! One peer's step of a recursive lookup.
+//!
+//! A client pays three round trips and a handshake for each peer that it contacts. A peer already
+//! has connections to its neighbors, so it forwards a lookup in one round trip.
+
+use std::time::Duration;
+
+use heronfs_proto::control::{CallError, Location, Request, Response, Subject};
+use heronfs_proto::{BootTime, Contact};
+
+use crate::router::MIN_HEDGE_DELAY;
+use crate::{CallId, CallSet, Output, Procedure, Router};
+
+/// The neighbors that are asked at the start, and again at each hedge.
+const PARALLEL_CALL_COUNT: usize = 2;
+/// After this long the caller gets the nearest peers so far, and continues by itself.
+const RELAY_TIMEOUT: Duration = Duration::from_millis(100);
+
+/// Forwards a [`Request::Resolve`] to neighbors that are nearer to the key, which bounds the hops.
+///
+/// The outcome is the local [`Location`] with the nearest peers of every reply, and with the first
+/// answer that is not empty. An empty one is not relayed, because a lookup counts who gives one.
+#[derive(Debug)]
+pub struct Relay {
+    subject: Subject,
+    location: Location,
+    /// The nearest last.
+    unasked: Vec<Contact>,
+    calls: CallSet<Location>,
+    hedge_at: BootTime,
+    deadline: BootTime,
+}
+
+impl Relay {
+    /// `location` is what the local peer knows of `subject`, and has no answer.
+    pub fn new(now: BootTime, router: &Router, subject: Subject, location: Location) -> Self {
+        let get_distance = |contact: &Contact| get_distance(subject, contact);
+        let is_nearer =
+            |contact: &Contact| get_distance(contact) < get_distance(&location.responder);
+        let unasked = location.nearest.iter().copied().filter(is_nearer).rev().collect();
+        let (calls, deadline) = (CallSet::new(router), now + RELAY_TIMEOUT);
+        let mut relay = Self { subject, location, unasked, calls, hedge_at: now, deadline };
+        relay.handle_timeout(now);
+        relay
+    }
+
+    fn finish_if_settled(&mut self, now: BootTime) {
+        if self.location.answer.is_some()
+            || self.calls.iter_pending().next().is_none()
+            || self.deadline <= now
+        {
+            self.calls.finish(self.location.clone());
+        }
+    }
+}
+
+fn get_distance(subject: Subject, contact: &Contact) -> u64 {
+    contact.peer_id.ring_key().distance_to(subject.ring_key())
+}
+
+impl Procedure for Relay {
+    type Outcome = Location;
+
+    fn handle_response(
+        &mut self,
+        now: BootTime,
+        call_id: CallId,
+        result: Result<Response, CallError>,
+    ) {
+        if self.calls.complete_call(call_id).is_none() {
+            return;
+        }
+        if let Ok(Response::Location(reply)) = result {
+            let Location { nearest, answer, .. } = &mut self.location;
+            let nearest_count = nearest.len();
+            nearest.extend(reply.nearest);
+            nearest.sort_by_cached_key(|contact| (get_distance(self.subject, contact), *contact));
+            nearest.dedup();
+            nearest.truncate(nearest_count);
+            *answer = reply.answer.filter(|answer| !answer.is_empty());
+        }
+        self.finish_if_settled(now);
+    }
+
+    fn handle_timeout(&mut self, now: BootTime) {
+        if !self.calls.is_finished() && self.hedge_at <= now && now < self.deadline {
+            let remaining_count = self.unasked.len().saturating_sub(PARALLEL_CALL_COUNT);
+            for contact in self.unasked.drain(remaining_count..).rev() {
+                self.calls.start_call(now, contact.into(), Request::Resolve(self.subject));
+            }
+            self.hedge_at = if remaining_count > 0 { now + MIN_HEDGE_DELAY } else { self.deadline };
+        }
+        self.finish_if_settled(now);
+    }
+
+    fn poll_timeout(&self) -> Option<BootTime> {
+        (!self.calls.is_finished()).then_some(self.hedge_at.min(self.deadline))
+    }
+
+    fn poll_output(&mut self) -> Option<Output<Location>> {
+        self.calls.poll_output()
+    }
+}
