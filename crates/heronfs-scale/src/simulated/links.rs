@@ -18,6 +18,8 @@ use heronfs_sim::{HostId, LinkModel, Transfer};
 /// The payload rate of a 1 Gbit/s link, in bytes per second.
 pub const LINK_RATE: f64 = 117e6;
 const UPLINK_RATE: f64 = 10.0 * LINK_RATE;
+/// Without any traffic, storm control would wait for the interface's counters to be updated.
+const GOSSIP_RATE: f64 = 2000.0;
 /// A link carries under 3 chunks in this time, so a peer's 8 pulls can keep it full.
 pub const LINK_TICK: Duration = Duration::from_millis(100);
 
@@ -134,7 +136,7 @@ impl Links {
 
     /// Sets the readers' traffic since the last call: the source, destination and rate of each flow.
     pub fn set_reader_flows(&mut self, now: Duration, flows: &[(HostId, HostId, f64)]) {
-        let mut host_rates = vec![[0.0f64; 2]; self.hosts.len()];
+        let mut host_rates = vec![[GOSSIP_RATE; 2]; self.hosts.len()];
         for uplink in self.uplinks.as_flattened_mut() {
             (uplink.reader_rate, uplink.reader_flow_count) = (0.0, 0);
         }
