@@ -5,6 +5,7 @@ use heronfs_proto::transfer::{
     Bypass, ChunkHeader, CopyState, HolderEvent, MAX_CHAIN_LENGTH, UploadFailure,
 };
 use heronfs_proto::{Contact, PeerId};
+use parking_lot::Mutex;
 use tokio::sync::watch;
 
 use crate::chain::MAX_REPLACEMENTS;
@@ -70,6 +71,21 @@ pub(crate) async fn forward_chunk(
         }
         header.downstream.retain(|contact| !finished_ids.contains(&contact.peer_id));
     }
+}
+
+/// Like [`forward_chunk`], but sends the chunk to each holder in `header.downstream` itself.
+pub(crate) async fn send_directly(
+    pool: &HopPool,
+    header: ChunkHeader,
+    feed: ChunkFeed,
+    on_event: impl FnMut(HolderEvent),
+) {
+    let on_event = Mutex::new(on_event);
+    let sends = header.downstream.iter().map(|&holder| {
+        let header = ChunkHeader { downstream: vec![holder], ..header.clone() };
+        forward_chunk(pool, header, feed.clone(), |event| on_event.lock()(event))
+    });
+    futures::future::join_all(sends).await;
 }
 
 impl From<HopFailed> for UploadFailure {

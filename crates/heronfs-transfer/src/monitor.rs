@@ -7,7 +7,7 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use heronfs_proto::transfer::{Bypass, CopyState, HolderEvent, UploadFailure};
-use heronfs_proto::{BootTime, Contact, MIN_COPIES, PeerId};
+use heronfs_proto::{BLOCK_BYTES, BootTime, Contact, MIN_COPIES, PeerId};
 
 use crate::chain::{Chain, Penalties};
 use crate::uploader::{MIN_CHUNKS_IN_TRANSMIT_WINDOW, TRANSMIT_WINDOW_BYTES};
@@ -32,6 +32,14 @@ pub(crate) struct ChunkStart {
     pub length: u32,
     /// The bytes in the transmit window, this chunk included.
     pub queued_bytes: usize,
+}
+
+impl ChunkStart {
+    /// Returns whether the writer sends the chunk to each holder itself. A single block gains no
+    /// time from a chain, whose hops and handshakes are sequential. It only spares a busy uplink.
+    pub(crate) fn is_direct(self) -> bool {
+        self.queued_bytes <= BLOCK_BYTES
+    }
 }
 
 /// One chunk on one chain.
@@ -118,6 +126,7 @@ impl Attempt {
             match state {
                 None => return Some((sender_id, contact.peer_id)),
                 Some(CopyState::Failed(_)) => {}
+                Some(_) if self.chunk.is_direct() => {}
                 Some(_) => sender_id = Some(contact.peer_id),
             }
         }
@@ -398,6 +407,14 @@ mod tests {
             HolderEvent { peer_id: PeerId(2), state: CopyState::Failed(UploadFailure::Slow) };
         writer.monitor.handle_event(get_time(4), &mut attempt, event);
         assert_eq!(writer.list_bypassed(6, &attempt), [1]);
+    }
+
+    #[test]
+    fn direct_chunk_has_no_sender_to_blame() {
+        let mut writer = Writer::new(6);
+        let mut attempt = writer.send_chunk(0, &[Stored, Stored]);
+        attempt.chunk = ChunkStart { index: 0, length: 100, queued_bytes: 100 };
+        assert_eq!(attempt.find_open_hop(), Some((None, PeerId(2))));
     }
 
     #[test]

@@ -13,7 +13,7 @@ use parking_lot::Mutex;
 use tokio::sync::{Semaphore, watch};
 
 use crate::chain::{Chain, MAX_REPLACEMENTS};
-use crate::forward::{ChunkFeed, add_bypass, forward_chunk};
+use crate::forward::{ChunkFeed, add_bypass, forward_chunk, send_directly};
 use crate::hop::{HEARTBEAT_INTERVAL, HopPool};
 use crate::local_addresses::LocalAddresses;
 use crate::monitor::{ChainMonitor, ChunkStart};
@@ -188,9 +188,16 @@ impl UploaderState {
             }
         };
         let feed = ChunkFeed { blocks, bypasses };
+        let send_chunk = async {
+            if chunk.is_direct() {
+                send_directly(&self.pool, header, feed, handle_event).await;
+            } else {
+                forward_chunk(&self.pool, header, feed, handle_event).await;
+            }
+        };
         tokio::select! {
             biased;
-            () = forward_chunk(&self.pool, header, feed, handle_event) => {}
+            () = send_chunk => {}
             () = bypass_slow_holders => {}
         }
         outcome.stored = attempt.lock().list_stored().collect();

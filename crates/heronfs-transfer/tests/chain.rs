@@ -183,13 +183,21 @@ impl Fixture {
 }
 
 #[tokio::test]
-async fn writer_sends_each_byte_once_and_the_best_six_candidates_store_it() {
+async fn best_six_candidates_store_a_chunk_that_is_sent_once_unless_it_is_a_lone_block() {
     let fixture = Fixture::start(8, &[]);
-    let lengths = [1, BLOCK_BYTES - 1, BLOCK_BYTES, BLOCK_BYTES + 1, CHUNK_BYTES];
-    for (length, index) in lengths.into_iter().zip(0..) {
+    let cases =
+        [(1, 6), (BLOCK_BYTES - 1, 6), (BLOCK_BYTES, 6), (BLOCK_BYTES + 1, 1), (CHUNK_BYTES, 1)];
+    let mut expected_bytes = 0;
+    for ((length, send_count), index) in cases.into_iter().zip(0..) {
         assert_eq!(fixture.upload_chunk(index, length).await.unwrap(), [0, 1, 2, 3, 4, 5]);
+        expected_bytes += length * send_count;
+        assert_eq!(fixture.sum_counter(|sink| &sink.bytes_from_writer), expected_bytes);
     }
-    assert_eq!(fixture.sum_counter(|sink| &sink.bytes_from_writer), lengths.iter().sum::<usize>());
+    // Only the first of several blocks finds the uplink idle.
+    let uploads = (10..20).map(|index| fixture.upload_chunk(index, BLOCK_BYTES));
+    futures::future::try_join_all(uploads).await.unwrap();
+    expected_bytes += (6 + 9) * BLOCK_BYTES;
+    assert_eq!(fixture.sum_counter(|sink| &sink.bytes_from_writer), expected_bytes);
 }
 
 #[tokio::test]
