@@ -1,7 +1,10 @@
 //! Capabilities: a peer's signed statement that one key may access certain blobs.
 
+use std::collections::HashMap;
+use std::sync::Arc;
 use std::time::Duration;
 
+use bytes::Bytes;
 use heronfs_proto::{Access, BlobId, Capability, CapabilityTerms, ChunkId, Identity, PeerId, Role};
 use rustls::pki_types::UnixTime;
 use serde::{Deserialize, Serialize};
@@ -14,6 +17,24 @@ use crate::signature::SignatureError;
 pub const CAPABILITY_LIFETIME: Duration = Duration::from_secs(7 * 24 * 3600);
 
 const SIGNATURE_CONTEXT: &str = "capability";
+const MAX_CACHED_CAPABILITIES: usize = 256;
+
+/// The issuers and claims of the capabilities that were verified in one second, which is the
+/// resolution of a certificate's expiry. Each request for blocks presents a capability.
+#[derive(Debug, Default)]
+pub(crate) struct CapabilityCache {
+    unix_seconds: u64,
+    entries: HashMap<Bytes, Arc<(Identity, Claims)>>,
+}
+
+impl CapabilityCache {
+    fn get_entries(&mut self, unix_seconds: u64) -> &mut HashMap<Bytes, Arc<(Identity, Claims)>> {
+        if self.unix_seconds != unix_seconds {
+            *self = Self { unix_seconds, ..Self::default() };
+        }
+        &mut self.entries
+    }
+}
 
 /// A capability does not permit an access.
 #[derive(Debug, thiserror::Error)]
@@ -39,7 +60,7 @@ pub enum CapabilityError {
     BeyondReservation { end_offset: u64, limit_bytes: u64 },
 }
 
-#[derive(Serialize, Deserialize)]
+#[derive(Debug, Serialize, Deserialize)]
 struct Claims {
     key_id: PeerId,
     access: Access,
@@ -50,7 +71,7 @@ struct Claims {
 }
 
 /// Blobs with consecutive sequence numbers, as the parts of a multipart upload usually have.
-#[derive(Serialize, Deserialize)]
+#[derive(Debug, Serialize, Deserialize)]
 struct BlobRange {
     first: BlobId,
     last_sequence: u64,
@@ -115,6 +136,25 @@ impl Network {
         self.verify_claims(capability, remote, chunk_id.blob_id, Access::Write, end_offset)
     }
 
+    /// Verifies the signature and the issuer's certificates, once in each second.
+    fn decode_capability(
+        &self,
+        capability: &Capability,
+    ) -> Result<Arc<(Identity, Claims)>, SignatureError> {
+        let (now, cache) = (UnixTime::now().as_secs(), &self.trust_store().capability_cache);
+        let cached = cache.lock().get_entries(now).get(&capability.0).cloned();
+        if let Some(decoded) = cached.filter(|decoded| !self.is_revoked(&decoded.0.name)) {
+            return Ok(decoded);
+        }
+        let decoded = Arc::new(self.verify(SIGNATURE_CONTEXT, &capability.0)?);
+        let mut cache = cache.lock();
+        let entries = cache.get_entries(now);
+        if entries.len() < MAX_CACHED_CAPABILITIES {
+            entries.insert(capability.0.clone(), Arc::clone(&decoded));
+        }
+        Ok(decoded)
+    }
+
     fn verify_claims(
         &self,
         capability: &Capability,
@@ -132,7 +172,7 @@ impl Network {
         if capability.0.is_empty() {
             return Err(CapabilityError::Missing);
         }
-        let (issuer, claims): (_, Claims) = self.verify(SIGNATURE_CONTEXT, &capability.0)?;
+        let (issuer, claims) = &*self.decode_capability(capability)?;
         let revocations = &self.trust_store().revocations;
         if issuer.role != Role::Peer {
             Err(CapabilityError::WrongIssuer(issuer.role))

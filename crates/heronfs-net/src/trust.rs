@@ -13,6 +13,7 @@ use rustls::pki_types::{
 use webpki::aws_lc_rs::ED25519;
 use webpki::{EndEntityCert, KeyUsage};
 
+use crate::capability::CapabilityCache;
 use crate::certificate::{CertificateFields, parse_role};
 use crate::revocation::RevocationList;
 
@@ -25,6 +26,7 @@ pub(crate) struct TrustStore {
     anchors: [TrustAnchor<'static>; 1],
     pub revocations: Arc<RevocationList>,
     pub signature_cache: CachingEd25519,
+    pub capability_cache: Mutex<CapabilityCache>,
 }
 
 impl TrustStore {
@@ -35,6 +37,7 @@ impl TrustStore {
             anchors: [anchor.to_owned()],
             revocations: Arc::default(),
             signature_cache: CachingEd25519::default(),
+            capability_cache: Mutex::default(),
         })
     }
 
