@@ -86,6 +86,19 @@ The writer does not know zones, so a replacement can reduce a segment's spread, 
 Several peers on one interface see each other's uploads as contention, which costs at most
 4 replacements for each segment. Two uploads to the same holder are not contention.
 
+## Concurrent uploads
+
+On 1,000 hosts, uploads that oversubscribed the total ingress 1.2 times had a slowdown of 2.7. That is what chains on
+random holders give: a chain runs at the share of its most loaded link. With max-min fair rates and 6 uniformly random
+holders for each chain (computed, 6,000 hosts), the mean rate is lower than the link's by these factors:
+
+| chains for each host | 0.1 | 0.6 | 1.2 |
+|---|---|---|---|
+| slowdown | 1.30 | 2.32 | 3.10 |
+
+At low load, placement avoids the collisions through `link_busy`. Once every link is busy it has no choice. Treating a
+second upload as contention would move each segment up to 4 times among equally loaded peers, and was not built.
+
 ## Left out
 
 A head that is only 2 to 3 times slower is found when the head changes, not before. A file of one chunk
