@@ -33,6 +33,14 @@ impl<T: Table> State<T> {
             Query::Open { path, version, range } => {
                 Reply::Opened(self.open_version(path, *version, range)?)
             }
+            Query::StatOrOpen(path) => {
+                let entry = self.resolve_version(path, None)?.entry;
+                if entry.is_file() && entry.size <= self.get_volume()?.chunk_size.bytes() {
+                    Reply::Opened(self.open_version(path, None, &(0..entry.size))?)
+                } else {
+                    Reply::Entry(entry)
+                }
+            }
             Query::GetChunkHashes { blob_id, chunk_range } => {
                 Reply::ChunkHashes(self.read_chunk_hashes(*blob_id, chunk_range.clone())?)
             }

@@ -199,6 +199,11 @@ impl Router {
         *latency = Some(latency.map_or(sample, |smoothed| (smoothed * 7 + sample) / 8));
     }
 
+    /// Returns the time after which a read of an index is late, judging by the recent ones.
+    pub fn get_index_read_hedge_delay(&self) -> Duration {
+        self.get_hedge_delay(LatencyClass::IndexRead)
+    }
+
     pub(crate) fn get_hedge_delay(&self, class: LatencyClass) -> Duration {
         let latencies = self.lock_state().latencies;
         let latency = latencies[class as usize].unwrap_or(match class {

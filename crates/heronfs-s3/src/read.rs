@@ -88,7 +88,9 @@ pub(crate) async fn open_object(
         }
         Some(dto::Range::Suffix { .. }) | None => 0..u64::MAX,
     };
-    client.open(&key.path, OpenOptions { version: None, range }).await.map_err(|error| {
+    let options = OpenOptions { version: None, range };
+    let opening = client.open(&key.path, options.clone());
+    client.prefetch_during(&key.path, options, opening).await.map_err(|error| {
         if is_missing_object(&error) { key.build_missing_error() } else { convert_error(error) }
     })
 }

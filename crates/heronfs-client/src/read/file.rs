@@ -2,7 +2,7 @@
 
 use std::collections::BTreeMap;
 use std::ops::Range;
-use std::sync::{Arc, Mutex, MutexGuard};
+use std::sync::Arc;
 
 use bytes::{Buf, Bytes};
 use heronfs_proto::index::{
@@ -10,6 +10,7 @@ use heronfs_proto::index::{
 };
 use heronfs_proto::path::RemotePath;
 use heronfs_proto::{BLOCK_BYTES, BlobId, BootTime, Capability, Hash};
+use parking_lot::Mutex;
 
 use super::read_ahead::ReadAhead;
 use super::{Lease, ReadStream};
@@ -23,7 +24,7 @@ const MAX_FETCHED_HASH_PAGES: usize = 64;
 #[derive(Clone)]
 pub struct File {
     version: Arc<PinnedVersion>,
-    read_ahead: Arc<tokio::sync::Mutex<ReadAhead>>,
+    read_ahead: Arc<Mutex<ReadAhead>>,
 }
 
 pub(super) struct PinnedVersion {
@@ -70,6 +71,11 @@ impl File {
         Self { version: Arc::new(version), read_ahead: Arc::default() }
     }
 
+    /// Returns the path at which the file was opened.
+    pub fn path(&self) -> &RemotePath {
+        &self.version.path
+    }
+
     /// Returns the version's attributes.
     pub fn entry(&self) -> &Entry {
         &self.version.entry
@@ -82,7 +88,7 @@ impl File {
     }
 
     /// Reads `length` bytes at `offset`, or fewer at the end of the file, and reads ahead if the
-    /// calls are sequential. It fails with [`Error::Stale`] unless the version is current.
+    /// calls are sequential or strided. It fails with [`Error::Stale`] unless the version is current.
     pub async fn read_at(&self, offset: u64, length: usize) -> Result<Bytes> {
         let mut pieces = self.read_pieces_at(offset, length).await?;
         Ok(if pieces.len() == 1 { pieces.remove(0) } else { pieces.concat().into() })
@@ -91,18 +97,17 @@ impl File {
     /// Like [`Self::read_at`], but returns the bytes in pieces of at most 64 KiB, without a copy.
     pub async fn read_pieces_at(&self, offset: u64, length: usize) -> Result<Vec<Bytes>> {
         self.check_current().await?;
-        let range = offset..offset.saturating_add(length as u64);
+        let range = offset..offset.saturating_add(length as u64).min(self.entry().size);
+        if range.is_empty() {
+            return Ok(Vec::new());
+        }
         let read_all = async {
-            let cached = self.version.get_cached_pieces(range.clone());
-            let mut stream = cached.is_none().then(|| self.read_range(range.clone()));
-            if let Some(stream) = &mut stream {
-                stream.start_fetching().await?;
+            let pieces = self.read_ahead.lock().record_read(&self.version, range.clone());
+            if let Some(pieces) = pieces.or_else(|| self.version.get_cached_pieces(range.clone())) {
+                return Ok(pieces);
             }
-            self.read_ahead.lock().await.record_read(&self.version, range).await?;
-            let mut pieces = cached.unwrap_or_default();
-            while let Some(stream) = &mut stream
-                && let Some(piece) = stream.next().await?
-            {
+            let (mut stream, mut pieces) = (self.read_range(range), Vec::new());
+            while let Some(piece) = stream.next().await? {
                 pieces.push(piece);
             }
             Ok(pieces)
@@ -130,18 +135,14 @@ impl File {
 }
 
 impl PinnedVersion {
-    fn lock_state(&self) -> MutexGuard<'_, VersionState> {
-        self.state.lock().expect("no holder of the lock panics")
-    }
-
     pub fn get_capability(&self) -> Capability {
-        self.lock_state().capability.clone()
+        self.state.lock().capability.clone()
     }
 
     /// Returns the status according to a lease that is live at the time of the return.
     pub async fn get_status(self: &Arc<Self>) -> Result<VersionStatus> {
         loop {
-            let (lease, now) = (self.lock_state().lease, BootTime::now());
+            let (lease, now) = (self.state.lock().lease, BootTime::now());
             if let Some(status) = lease.get_status(now) {
                 if lease.is_renewal_due(now) {
                     self.start_renewal();
@@ -150,7 +151,7 @@ impl PinnedVersion {
             }
             let renew_once = async {
                 let _guard = self.renewal.lock().await;
-                if self.lock_state().lease == lease { self.renew_lease().await } else { Ok(()) }
+                if self.state.lock().lease == lease { self.renew_lease().await } else { Ok(()) }
             };
             let timeout = self.client.timeout();
             tokio::time::timeout(timeout, renew_once).await.map_err(|_| {
@@ -165,11 +166,11 @@ impl PinnedVersion {
     /// Fails if the latest renewal was denied. Otherwise starts one that is due or `is_urgent`,
     /// without waiting for it.
     pub fn check_access(self: &Arc<Self>, is_urgent: bool) -> Result<()> {
-        let lease = self.lock_state().lease;
+        let lease = self.state.lock().lease;
         if is_urgent || lease.is_renewal_due(BootTime::now()) {
             self.start_renewal();
         }
-        self.lock_state().denial.clone().map_or(Ok(()), Err)
+        self.state.lock().denial.clone().map_or(Ok(()), Err)
     }
 
     fn start_renewal(self: &Arc<Self>) {
@@ -183,20 +184,20 @@ impl PinnedVersion {
         let requested_at = BootTime::now();
         let result = self.client.query(&self.path.volume, Query::Renew(self.entry.version)).await;
         let is_denial = |error: &&Error| error.kind() == crate::ErrorKind::PermissionDenied;
-        self.lock_state().denial = result.as_ref().err().filter(is_denial).cloned();
+        self.state.lock().denial = result.as_ref().err().filter(is_denial).cloned();
         let reply = result?;
         let (status, blob_ids, capability) = expect_reply!(
             reply,
             Reply::Renewed { status, blob_ids, capability } => (status, blob_ids, capability)
         )?;
         self.client.exchange().update_capability(&blob_ids, &capability);
-        let mut state = self.lock_state();
+        let mut state = self.state.lock();
         (state.lease, state.capability) = (Lease::new(requested_at, status), capability);
         Ok(())
     }
 
     /// Returns the bytes of `range` if the cache has all its blocks.
-    fn get_cached_pieces(&self, range: Range<u64>) -> Option<Vec<Bytes>> {
+    pub fn get_cached_pieces(&self, range: Range<u64>) -> Option<Vec<Bytes>> {
         const BLOCK_LENGTH: u64 = BLOCK_BYTES as u64;
         let mut pieces = Vec::new();
         for (_, slice) in self.layout.iter_slices(range) {
@@ -218,7 +219,7 @@ impl PinnedVersion {
             hashes.get(start..start + chunks.len()).map(<[Hash]>::to_vec)
         };
         let known =
-            (self.lock_state().hash_pages.range((blob_id, 0)..=(blob_id, chunks.start)).rev())
+            (self.state.lock().hash_pages.range((blob_id, 0)..=(blob_id, chunks.start)).rev())
                 .find_map(|(&(_, first_index), hashes)| select_hashes(first_index, hashes));
         if let Some(hashes) = known {
             return Ok(hashes);
@@ -238,7 +239,7 @@ impl PinnedVersion {
         let selected = select_hashes(first_chunk_index, &hashes).ok_or_else(|| {
             Error::UnexpectedReply(format!("no hashes for chunks {chunks:?} of blob {blob_id}"))
         })?;
-        let mut state = self.lock_state();
+        let mut state = self.state.lock();
         state.fetched_page_count += 1;
         if state.fetched_page_count.is_multiple_of(MAX_FETCHED_HASH_PAGES) {
             state.hash_pages.clear();

@@ -1,5 +1,6 @@
 //! Opens a version of a file and reads it through the block exchange, under a lease.
 
+mod access_pattern;
 mod feeder;
 mod file;
 mod lease;
@@ -14,11 +15,12 @@ use std::time::Duration;
 use heronfs_exchange::{Exchange, ExchangeConfig};
 use heronfs_net::ControlPool;
 use heronfs_proto::BootTime;
-use heronfs_proto::index::{Consistency, IndexRequest, Query, Reply, VersionId};
+use heronfs_proto::index::{Consistency, Entry, IndexRequest, Query, Reply, VersionId};
 use heronfs_proto::path::RemotePath;
 
 pub use self::file::File;
 pub use self::lease::{LEASE_DURATION, Lease};
+use self::read_ahead::Prefetch;
 pub use self::stream::ReadStream;
 use crate::error::expect_reply;
 use crate::{Client, ClientConfig, Result, Sharing};
@@ -26,6 +28,11 @@ use crate::{Client, ClientConfig, Result, Sharing};
 /// A client that knows the voters asks for a tentative answer only if the linearizable one takes
 /// longer than this.
 const TENTATIVE_OPEN_DELAY: Duration = Duration::from_millis(10);
+
+/// An answer of the index that is late by this much is probably waiting for an election.
+const ELECTION_PREFETCH_DELAY: Duration = Duration::from_millis(30);
+/// The prefetch continues for this long after the answer, until the read has taken over.
+const ELECTION_PREFETCH_LINGER: Duration = Duration::from_millis(100);
 
 /// Selects what [`Client::open`] and [`Client::read`] read.
 #[derive(Clone, Debug)]
@@ -47,6 +54,19 @@ impl Client {
     /// Pins a version of the file `path` with one linearizable read of the index.
     pub async fn open(&self, path: &RemotePath, options: OpenOptions) -> Result<File> {
         self.open_with_consistency(path, &options, Consistency::Linearizable).await
+    }
+
+    /// Returns the current entry at `path`. A file of at most one chunk is opened too, by the same
+    /// linearizable read.
+    pub async fn stat_or_open(&self, path: &RemotePath) -> Result<(Entry, Option<File>)> {
+        let requested_at = BootTime::now();
+        match self.query(&path.volume, Query::StatOrOpen(path.path.clone())).await? {
+            Reply::Opened(opened) => {
+                let file = File::new(self.clone(), path.clone(), opened, requested_at);
+                Ok((file.entry().clone(), Some(file)))
+            }
+            reply => expect_reply!(reply, Reply::Entry(entry) => (entry, None)),
+        }
     }
 
     /// Opens `path` and reads `options.range` of it.
@@ -71,6 +91,39 @@ impl Client {
         };
         let confirmed_stream = tentative_stream.and_then(|stream| stream.confirm_version(&file));
         Ok(confirmed_stream.unwrap_or_else(|| file.read_range(options.range)))
+    }
+
+    /// Awaits `index_call`, which precedes a read of `path`. If that is slow, the bytes of `options`
+    /// meanwhile enter the cache, on the answer of any voter. Like [`Self::read`], this overlaps an
+    /// index election. Those bytes are served only to a read that has a lease on their version.
+    pub async fn prefetch_during<T>(
+        &self,
+        path: &RemotePath,
+        options: OpenOptions,
+        index_call: impl Future<Output = T>,
+    ) -> T {
+        let mut index_call = pin!(index_call);
+        let open_tentatively = async {
+            tokio::time::sleep(
+                ELECTION_PREFETCH_DELAY + self.router().get_index_read_hedge_delay(),
+            )
+            .await;
+            self.open_with_consistency(path, &options, Consistency::Tentative).await
+        };
+        let file = tokio::select! {
+            biased;
+            result = &mut index_call => return result,
+            Ok(file) = open_tentatively => file,
+        };
+        let end = options.range.end.min(file.entry().size);
+        let prefetch =
+            Prefetch::start(file.pinned_version(), options.range.start.min(end)..end, end);
+        let result = index_call.await;
+        tokio::spawn(async move {
+            tokio::time::sleep(ELECTION_PREFETCH_LINGER).await;
+            drop(prefetch);
+        });
+        result
     }
 
     async fn open_with_consistency(

@@ -1,79 +1,140 @@
-//! Detects sequential runs among reads at arbitrary offsets, and fetches ahead of them.
+//! Fetches the predicted reads of a file into the cache.
+//!
+//! Tasks do that work, and hand the next bytes of a run to its reader. A sequential read then never
+//! waits for the lock of the scheduler, which every arriving block takes.
 
 use std::collections::VecDeque;
 use std::ops::Range;
 use std::sync::Arc;
+use std::time::Duration;
 
+use bytes::Bytes;
 use heronfs_exchange::MAX_READ_AHEAD_BLOCKS;
 use heronfs_proto::BLOCK_BYTES;
+use parking_lot::Mutex;
+use tokio::sync::watch;
+use tokio::time::timeout;
+use tokio_util::task::AbortOnDropHandle;
 
+use super::access_pattern::{AccessPattern, MAX_PREDICTED_RECORDS, MAX_RUNS, Prediction};
 use super::feeder::Feeder;
 use super::file::PinnedVersion;
-use crate::Result;
 
-/// The number of interleaved sequential runs that a file follows.
-const MAX_RUNS: usize = 4;
-/// The read-ahead is this many times the bytes that the run has read.
-const GROWTH_FACTOR: u64 = 4;
-/// The read-ahead is extended each time one in this many of its bytes has been read. Extending it
-/// at each small read would fetch with as many small requests.
-const REFILL_DIVISOR: u64 = 8;
-/// A read continues a run if it is within this many of its own lengths of the run's end, because
-/// the kernel issues the parts of a large read concurrently.
-const MAX_GAP_FACTOR: u64 = 4;
+/// A reader is handed this much of the read-ahead at most.
+const MAX_HANDOVER_BYTES: u64 = 2 << 20;
+/// Those bytes do not count towards the cache's limit, so an idle reader keeps them only briefly.
+const HANDOVER_LIFETIME: Duration = Duration::from_millis(100);
 
-struct Run {
-    end: u64,
-    read_bytes: u64,
-    /// The read-ahead is next extended when the run reaches this offset.
-    refill_offset: u64,
-    /// Fills the cache, from the run's second read on.
-    feeder: Option<Feeder>,
+/// Consecutive bytes of the file.
+#[derive(Default)]
+struct Handover {
+    offset: u64,
+    pieces: Vec<Bytes>,
 }
 
-/// The most recently used run is last.
+impl Handover {
+    fn get_pieces(&self, range: &Range<u64>) -> Option<Vec<Bytes>> {
+        let mut skipped_bytes = range.start.checked_sub(self.offset)? as usize;
+        let mut missing_bytes = (range.end - range.start) as usize;
+        let mut pieces = Vec::new();
+        for piece in &self.pieces {
+            let start = skipped_bytes.min(piece.len());
+            let length = missing_bytes.min(piece.len() - start);
+            pieces.extend((length > 0).then(|| piece.slice(start..start + length)));
+            (skipped_bytes, missing_bytes) = (skipped_bytes - start, missing_bytes - length);
+        }
+        (missing_bytes == 0).then_some(pieces)
+    }
+}
+
+/// The fetch of one range into the cache. Dropping it stops the fetch.
+pub(super) struct Prefetch {
+    /// The part of the range that is expected to be read next.
+    window: watch::Sender<Range<u64>>,
+    handover: Arc<Mutex<Handover>>,
+    _task: AbortOnDropHandle<()>,
+}
+
+impl Prefetch {
+    /// Fetches `window`, which may later move up to `end`.
+    pub fn start(version: &Arc<PinnedVersion>, window: Range<u64>, end: u64) -> Self {
+        let (window, receiver) = watch::channel(window);
+        let handover = Arc::<Mutex<_>>::default();
+        let task = tokio::spawn(follow_window(version.clone(), receiver, end, handover.clone()));
+        Self { window, handover, _task: AbortOnDropHandle::new(task) }
+    }
+}
+
+async fn follow_window(
+    version: Arc<PinnedVersion>,
+    mut windows: watch::Receiver<Range<u64>>,
+    end: u64,
+    handover: Arc<Mutex<Handover>>,
+) {
+    let first_offset = windows.borrow().start;
+    let mut feeder = Feeder::new(version.clone(), first_offset..end, true);
+    loop {
+        let Range { start, end } = windows.borrow_and_update().clone();
+        if let Some(pieces) = version.get_cached_pieces(start..end.min(start + MAX_HANDOVER_BYTES))
+        {
+            *handover.lock() = Handover { offset: start, pieces };
+        }
+        while feeder.position() + BLOCK_BYTES as u64 <= start && feeder.consume_block().is_some() {}
+        let block_count = end.div_ceil(BLOCK_BYTES as u64) - start / BLOCK_BYTES as u64;
+        if let Err(error) = feeder.feed_extents(block_count.min(MAX_READ_AHEAD_BLOCKS)).await {
+            tracing::debug!(%error, "the read-ahead failed");
+        }
+        let mut change = timeout(HANDOVER_LIFETIME, windows.changed()).await;
+        if change.is_err() {
+            *handover.lock() = Handover::default();
+            change = Ok(windows.changed().await);
+        }
+        let Ok(Ok(())) = change else { return };
+    }
+}
+
 #[derive(Default)]
 pub(super) struct ReadAhead {
-    runs: VecDeque<Run>,
+    pattern: AccessPattern,
+    /// With the start of each run. The most recently used is first.
+    runs: VecDeque<(u64, Prefetch)>,
+    /// The newest is first.
+    records: VecDeque<Prefetch>,
 }
 
 impl ReadAhead {
-    pub async fn record_read(
+    /// Records a read of `range`, which is in the file and not empty. Returns its bytes if they
+    /// have been handed over.
+    pub fn record_read(
         &mut self,
         version: &Arc<PinnedVersion>,
         range: Range<u64>,
-    ) -> Result<()> {
-        let length = range.end - range.start;
-        let max_gap = length.saturating_mul(MAX_GAP_FACTOR);
-        let index = self.runs.iter().position(|run| run.end.abs_diff(range.start) <= max_gap);
-        let Some(mut run) = index.and_then(|index| self.runs.remove(index)) else {
-            if self.runs.len() == MAX_RUNS {
-                self.runs.pop_front();
+    ) -> Option<Vec<Bytes>> {
+        let pieces = self.runs.iter().find_map(|(_, run)| run.handover.lock().get_pieces(&range));
+        let size = version.entry.size;
+        match self.pattern.record_read(range) {
+            Some(Prediction::Run { run_start, range }) if range.start < size => {
+                let index = self.runs.iter().position(|(start, prefetch)| {
+                    *start == run_start && prefetch.window.borrow().start <= range.start
+                });
+                let prefetch = match index.and_then(|index| self.runs.remove(index)) {
+                    Some((_, prefetch)) => {
+                        prefetch.window.send_replace(range);
+                        prefetch
+                    }
+                    None => Prefetch::start(version, range, size),
+                };
+                self.runs.push_front((run_start, prefetch));
+                self.runs.truncate(MAX_RUNS);
             }
-            self.runs.push_back(Run {
-                end: range.end,
-                read_bytes: length,
-                refill_offset: 0,
-                feeder: None,
-            });
-            return Ok(());
-        };
-        run.end = run.end.max(range.end);
-        run.read_bytes = run.read_bytes.saturating_add(length);
-        if run.end >= run.refill_offset {
-            let block_count =
-                run.read_bytes.saturating_mul(GROWTH_FACTOR).div_ceil(BLOCK_BYTES as u64);
-            let block_count = (block_count + 1).min(MAX_READ_AHEAD_BLOCKS);
-            run.refill_offset = run.end + block_count * BLOCK_BYTES as u64 / REFILL_DIVISOR;
-            let feeder = run
-                .feeder
-                .get_or_insert_with(|| Feeder::new(version.clone(), run.end..u64::MAX, true));
-            while feeder.position() + BLOCK_BYTES as u64 <= run.end
-                && feeder.consume_block().is_some()
-            {}
-            feeder.feed_extents(block_count).await?;
+            Some(Prediction::Records(ranges)) => {
+                for range in ranges.into_iter().filter(|range| range.start < size) {
+                    self.records.push_front(Prefetch::start(version, range.clone(), range.end));
+                }
+                self.records.truncate(MAX_PREDICTED_RECORDS);
+            }
+            _ => {}
         }
-        self.runs.push_back(run);
-        Ok(())
+        pieces
     }
 }

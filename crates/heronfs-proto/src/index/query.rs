@@ -63,6 +63,9 @@ pub enum Query {
     ListVolumes { start_after: Option<Name>, limit: u32 },
     /// Root group: `Revocations`.
     ListRevocations,
+
+    /// `Opened` for a file of at most one chunk, and `Entry` for anything else.
+    StatOrOpen(VolumePath),
 }
 
 /// Part of a sorted list.
