@@ -4,6 +4,7 @@ import json
 import os
 import select
 import shlex
+import signal
 import subprocess
 import time
 from collections.abc import Callable, Iterator
@@ -23,6 +24,17 @@ def wait_until(condition: Callable[[], object], description: str, timeout_s: flo
     while not condition():
         assert time.monotonic() < deadline, f"timeout after {timeout_s} s: {description}"
         time.sleep(0.05)
+
+
+@contextmanager
+def pause_processes(process_ids: list[int]) -> Iterator[None]:
+    for process_id in process_ids:
+        os.kill(process_id, signal.SIGSTOP)
+    try:
+        yield
+    finally:
+        for process_id in process_ids:
+            os.kill(process_id, signal.SIGCONT)
 
 
 def read_ready_record(process: subprocess.Popen) -> dict:
@@ -50,6 +62,9 @@ class Cluster:
         )
         assert result.returncode == 0 or not check, f"{argv}: {result.stderr.decode()}"
         return result
+
+    def list_peer_process_ids(self) -> list[int]:
+        return [int(path.read_text()) for path in self.directory.glob("peers/*/pid")]
 
     def get_entry(self, path: str) -> dict:
         return json.loads(self.run("stat", "--json", path).stdout)

@@ -7,24 +7,11 @@ import signal
 import subprocess
 import sys
 import time
-from collections.abc import Iterator
-from contextlib import contextmanager
 
 import pytest
 
-from local_cluster import start_cluster, wait_until
+from local_cluster import pause_processes, start_cluster, wait_until
 from mount_helpers import LEASE_BOUND_S, MIB, create_directory, expect_errno, is_stale
-
-
-@contextmanager
-def pause_processes(process_ids: list[int]) -> Iterator[None]:
-    for process_id in process_ids:
-        os.kill(process_id, signal.SIGSTOP)
-    try:
-        yield
-    finally:
-        for process_id in process_ids:
-            os.kill(process_id, signal.SIGCONT)
 
 
 def test_handles_become_stale_after_a_replace_or_a_delete_but_not_a_rename(directory):
@@ -88,8 +75,7 @@ def test_cut_off_mount_fails_within_the_timeout_and_recovers(prefix, tmp_path):
         writer = os.open(directory / "new", os.O_WRONLY | os.O_CREAT)
         os.write(writer, b"never acknowledged")
 
-        peer_ids = [int(path.read_text()) for path in cluster.directory.glob("peers/*/pid")]
-        with pause_processes(peer_ids):
+        with pause_processes(cluster.list_peer_process_ids()):
             time.sleep(LEASE_BOUND_S + 2)
             operations = [
                 lambda: os.pread(reader, 7, 0),

@@ -29,6 +29,7 @@ const CLOSE_TIMEOUT: Duration = Duration::from_millis(250);
 pub struct Client {
     shared: Arc<SharedState>,
     timeout: Duration,
+    always_checks_quorum: bool,
 }
 
 struct SharedState {
@@ -61,12 +62,19 @@ impl Client {
             cleanup_tasks: TaskTracker::new(),
             config,
         };
-        Ok(Self { shared: Arc::new(shared), timeout })
+        Ok(Self { shared: Arc::new(shared), timeout, always_checks_quorum: false })
     }
 
     /// Returns a clone whose operations fail after `timeout` without progress.
     pub fn with_timeout(&self, timeout: Duration) -> Self {
-        Self { shared: self.shared.clone(), timeout }
+        Self { timeout, ..self.clone() }
+    }
+
+    /// Returns a clone that checks the index's quorum before every mutation without content, also
+    /// if the index has just answered. That costs one round trip. In return, a mutation that starts
+    /// after an outage has begun fails with [`Error::Unavailable`], not [`Error::OutcomeUnknown`].
+    pub fn with_quorum_check(&self) -> Self {
+        Self { always_checks_quorum: true, ..self.clone() }
     }
 
     /// Returns the timeout of this handle's operations.
@@ -141,7 +149,11 @@ impl Client {
         group: impl Into<Group>,
         mutations: Vec<Mutation>,
     ) -> Result<Vec<Result<Outcome>>> {
-        self.run_mutations(group.into(), mutations, BTreeMap::new()).await
+        let group = group.into();
+        if self.always_checks_quorum {
+            self.query(group.clone(), Query::GetSequence).await?;
+        }
+        self.run_mutations(group, mutations, BTreeMap::new()).await
     }
 
     /// Returns exactly one result for each of `mutations`.

@@ -1,20 +1,22 @@
 //! The MD5 that becomes the ETag, and the checksums that a client declares.
 
 use bytes::Bytes;
-use futures::FutureExt;
-use futures::future::{BoxFuture, ready};
 use hex_simd::AsciiCase;
 use hyper::HeaderMap;
 use s3s::checksum::ChecksumHasher;
 use s3s::crypto::{Checksum as _, Md5};
 use s3s::dto::Checksum;
 use s3s::{S3Error, S3Result, s3_error};
+use tokio::sync::mpsc;
 use tokio::task::spawn_blocking;
+use tokio_util::task::AbortOnDropHandle;
 
 use crate::guard::get_header;
 
 /// MD5 is the slowest stage of an upload, so it runs beside the transfer, in batches of this size.
 const BATCH_BYTES: usize = 512 << 10;
+/// The transfer is ahead by up to this many batches, so that its pauses do not idle the hasher.
+const MAX_QUEUED_BATCHES: usize = 8;
 const HEADER_PREFIX: &str = "x-amz-checksum-";
 
 /// The hashes of some content.
@@ -102,19 +104,30 @@ pub(crate) fn compute_multipart_etag(parts: &[(u32, String)]) -> S3Result<String
     Ok(format!("{}-{}", hex_simd::encode_to_string(md5.finalize(), AsciiCase::Lower), parts.len()))
 }
 
-type Hashers = Box<(Md5, ChecksumHasher)>;
-
-fn hash_batch(mut hashers: Hashers, batch: Vec<Bytes>) -> Hashers {
-    for data in batch {
-        hashers.0.update(&data);
-        hashers.1.update(&data);
+/// Hashes the batches on the blocking pool, and keeps its thread while more are queued.
+async fn hash_batches(
+    checksum_hasher: ChecksumHasher,
+    mut batches: mpsc::Receiver<Vec<Bytes>>,
+) -> S3Result<Digests> {
+    let mut hashers = Box::new((Md5::new(), checksum_hasher));
+    while let Some(first_batch) = batches.recv().await {
+        let task = spawn_blocking(move || {
+            let queued = std::iter::from_fn(|| batches.try_recv().ok()).take(MAX_QUEUED_BATCHES);
+            for data in first_batch.into_iter().chain(queued.flatten()) {
+                hashers.0.update(&data);
+                hashers.1.update(&data);
+            }
+            (hashers, batches)
+        });
+        (hashers, batches) = task.await.map_err(S3Error::internal_error)?;
     }
-    hashers
+    Ok(Digests { md5: hashers.0.finalize(), checksum: hashers.1.finalize() })
 }
 
-/// Hashes a stream on the blocking pool, one batch behind its caller.
+/// Hashes a stream beside its caller.
 pub(crate) struct ContentHasher {
-    hashers: BoxFuture<'static, S3Result<Hashers>>,
+    batches: mpsc::Sender<Vec<Bytes>>,
+    task: AbortOnDropHandle<S3Result<Digests>>,
     batch: Vec<Bytes>,
     batch_bytes: usize,
 }
@@ -138,25 +151,25 @@ impl ContentHasher {
                 }
             }
         }
-        let hashers = ready(Ok(Box::new((Md5::new(), hasher)))).boxed();
-        Ok(Self { hashers, batch: Vec::new(), batch_bytes: 0 })
+        let (batches, receiver) = mpsc::channel(MAX_QUEUED_BATCHES);
+        let task = AbortOnDropHandle::new(tokio::spawn(hash_batches(hasher, receiver)));
+        Ok(Self { batches, task, batch: Vec::new(), batch_bytes: 0 })
     }
 
     pub async fn update(&mut self, data: Bytes) -> S3Result<()> {
         self.batch_bytes += data.len();
         self.batch.push(data);
-        if self.batch_bytes >= BATCH_BYTES {
-            let hashers = (&mut self.hashers).await?;
-            let batch = std::mem::take(&mut self.batch);
-            self.batch_bytes = 0;
-            let task = spawn_blocking(|| hash_batch(hashers, batch));
-            self.hashers = task.map(|result| result.map_err(S3Error::internal_error)).boxed();
-        }
-        Ok(())
+        if self.batch_bytes >= BATCH_BYTES { self.send_batch().await } else { Ok(()) }
     }
 
-    pub async fn finish(self) -> S3Result<Digests> {
-        let (md5, hasher) = *hash_batch(self.hashers.await?, self.batch);
-        Ok(Digests { md5: md5.finalize(), checksum: hasher.finalize() })
+    async fn send_batch(&mut self) -> S3Result<()> {
+        self.batch_bytes = 0;
+        self.batches.send(std::mem::take(&mut self.batch)).await.map_err(S3Error::internal_error)
+    }
+
+    pub async fn finish(mut self) -> S3Result<Digests> {
+        self.send_batch().await?;
+        drop(self.batches);
+        self.task.await.map_err(S3Error::internal_error)?
     }
 }

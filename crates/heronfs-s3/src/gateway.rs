@@ -20,7 +20,11 @@ pub(crate) struct Gateway {
 
 impl Gateway {
     pub fn new(accounts: Vec<Account>) -> Self {
-        let accounts = accounts.into_iter().map(|account| (account.access_key.clone(), account));
+        // S3 distinguishes a refused write (503) from one whose outcome is unknown (500).
+        let accounts = accounts.into_iter().map(|account| {
+            let client = account.client.with_quorum_check();
+            (account.access_key.clone(), Account { client, ..account })
+        });
         Self { accounts: Arc::new(accounts.collect()) }
     }
 
