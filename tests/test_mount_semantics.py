@@ -175,6 +175,47 @@ def test_listing_spans_pages_and_shows_remote_changes_at_once(directory, tmp_pat
     assert not (directory / "many/0000").exists()
 
 
+@pytest.mark.parametrize("mode", ["rb", "r+b"])
+@pytest.mark.parametrize("is_listed", [False, True])
+def test_open_after_a_stat_sees_a_remote_replacement(
+    directory, second_mount, prefix, mode, is_listed
+):
+    (directory / "file").write_bytes(b"old")
+    with os.scandir(directory.path) as listing:
+        if is_listed:
+            next(listing)
+        assert (directory / "file").stat().st_size == 3
+        (second_mount / "data" / prefix / "file").write_bytes(b"newer")
+        with open(directory / "file", mode) as file:
+            assert file.read() == b"newer"
+
+
+def test_listing_in_progress_does_not_hide_a_local_change(directory):
+    for name in "chmod", "renamed", "unlinked", "written":
+        (directory / name).write_bytes(b"old")
+    with os.scandir(directory.path) as listing:
+        next(listing)
+        (directory / "unlinked").unlink()
+        assert not (directory / "unlinked").exists()
+        (directory / "written").write_bytes(b"newer")
+        assert (directory / "written").stat().st_size == 5
+        (directory / "chmod").chmod(0o600)
+        assert (directory / "chmod").stat().st_mode & 0o777 == 0o600
+        (directory / "renamed").rename(directory / "new-name")
+        assert not (directory / "renamed").exists()
+
+
+@pytest.mark.parametrize("stride", [100_000, 1_000_001, -700_000])
+def test_strided_reads_return_their_bytes(directory, stride):
+    content = os.urandom(20 * MIB)
+    directory.write_remote("file", content)
+    with open(directory / "file", "rb") as file:
+        for offset in range(len(content))[::stride]:
+            for start in offset, offset + 50_000:
+                is_equal = os.pread(file.fileno(), 50_000, start) == content[start : start + 50_000]
+                assert is_equal, f"the bytes at {start} differ"
+
+
 def test_concurrent_writers_of_separate_files(directory):
     def write_and_read(index: int) -> bool:
         content = os.urandom(index * 3000)

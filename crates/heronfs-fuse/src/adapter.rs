@@ -5,7 +5,7 @@ use std::io::{self, IoSlice};
 use std::path::Path;
 use std::sync::Arc;
 use std::task::{Context, Waker};
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use bytes::Bytes;
 use fuser::{
@@ -19,14 +19,18 @@ use heronfs_proto::path::MAX_NAME_BYTES;
 use rustix::fs::OFlags;
 use tokio::runtime::Handle;
 
+use crate::busy_poll::BusyPoller;
 use crate::errno::Result;
 use crate::operations::{Caller, FileSystem};
 
-/// The kernel caches no attributes and no names of files: a paused daemon or a suspended host could
-/// not invalidate them in time.
+/// The kernel caches no names of files and no attributes of directories: a paused daemon or a
+/// suspended host could not invalidate them in time.
 const KERNEL_CACHE_TIMEOUT: Duration = Duration::ZERO;
 /// An outdated directory name is harmless, because whatever is done with it asks the index by path.
 const DIRECTORY_NAME_TIMEOUT: Duration = Duration::from_secs(1);
+/// A `stat` by path renews a file's attributes with its lookup, so keeping them only saves the
+/// second request, which the daemon would answer with the same values.
+const FILE_ATTRIBUTE_TIMEOUT: Duration = Duration::from_millis(50);
 const MAX_WRITE_BYTES: u32 = 1 << 20;
 /// The bound on concurrent read-ahead and writeback requests of memory mappings.
 const MAX_BACKGROUND_REQUESTS: u16 = 64;
@@ -36,12 +40,13 @@ const STATFS_FREE_ENTRY_COUNT: u64 = 1 << 32;
 
 pub(crate) struct Adapter {
     file_system: Arc<FileSystem>,
+    poller: Arc<BusyPoller>,
     runtime: Handle,
 }
 
 impl Adapter {
-    pub(crate) fn new(file_system: Arc<FileSystem>) -> Self {
-        Self { file_system, runtime: Handle::current() }
+    pub(crate) fn new(file_system: Arc<FileSystem>, poller: Arc<BusyPoller>) -> Self {
+        Self { file_system, poller, runtime: Handle::current() }
     }
 
     /// Runs `operation` on this thread until it first waits, and from then on as a task. A request
@@ -50,10 +55,13 @@ impl Adapter {
     where
         Operation: Future<Output = ()> + Send + 'static,
     {
+        let received_at = Instant::now();
         let _runtime_guard = self.runtime.enter();
         let mut operation = Box::pin(operation(self.file_system.clone()));
         if operation.as_mut().poll(&mut Context::from_waker(Waker::noop())).is_pending() {
             self.runtime.spawn(operation);
+        } else {
+            self.poller.poll_next_request(received_at);
         }
     }
 }
@@ -122,9 +130,20 @@ impl Filesystem for Adapter {
         Ok(())
     }
 
-    fn lookup(&self, _: &Request, parent: INodeNo, name: &OsStr, reply: ReplyEntry) {
-        let name = name.to_owned();
-        self.dispatch(|fs| async move { send_entry(reply, fs.look_up(parent.0, &name).await) });
+    fn lookup(&self, request: &Request, parent: INodeNo, name: &OsStr, reply: ReplyEntry) {
+        let (name, thread_id) = (name.to_owned(), request.pid());
+        self.dispatch(|fs| async move {
+            match fs.look_up(parent.0, &name, thread_id).await {
+                Ok(attributes) if fs.has_stable_attributes(attributes.ino.0) => reply
+                    .entry_with_ttls(
+                        &FILE_ATTRIBUTE_TIMEOUT,
+                        &KERNEL_CACHE_TIMEOUT,
+                        &attributes,
+                        Generation(0),
+                    ),
+                result => send_entry(reply, result),
+            }
+        });
     }
 
     fn forget(&self, _: &Request, inode: INodeNo, lookup_count: u64) {

@@ -5,7 +5,7 @@
 //! discards that upload, and the commit then sends the whole file. A sequential file that outgrows
 //! the spool continues without it. The commit of an edit reuses the unchanged bytes of the base.
 
-use std::sync::{Arc, Mutex};
+use std::sync::Arc;
 
 use fuser::Errno;
 use heronfs_client::{
@@ -13,9 +13,9 @@ use heronfs_client::{
 };
 use heronfs_proto::MAX_CHUNKS_PER_BLOB;
 use heronfs_proto::index::UnixTime;
+use parking_lot::Mutex;
 
 use crate::errno::{Result, translate_error};
-use crate::lock;
 use crate::pinned::open_version;
 use crate::spool::{Spool, SpoolDirectory};
 
@@ -97,7 +97,7 @@ impl Draft {
     }
 
     pub(crate) fn get_status(&self) -> DraftStatus {
-        *lock(&self.status)
+        *self.status.lock()
     }
 
     /// Returns whether the draft has failed. One that is in use has not.
@@ -128,7 +128,7 @@ fn describe_origin(origin: Origin<'_>) -> (DraftStatus, Option<Base>, Condition)
 
 impl DraftGuard<'_> {
     pub(crate) fn get_status(&self) -> DraftStatus {
-        *lock(self.status)
+        *self.status.lock()
     }
 
     /// Returns up to `length` bytes at `offset`.
@@ -162,7 +162,7 @@ impl DraftGuard<'_> {
     }
 
     pub(crate) fn set_attributes(&mut self, attributes: &Attributes) {
-        let mut status = lock(self.status);
+        let mut status = self.status.lock();
         status.mode = attributes.mode.unwrap_or(status.mode);
         status.modified = attributes.modified.unwrap_or(status.modified);
     }
@@ -201,14 +201,14 @@ impl DraftGuard<'_> {
     /// Continues from `entry`, the version that this draft has just become.
     pub(crate) fn rebase(&mut self, entry: &Entry) {
         let content = &mut *self.content;
-        (*lock(self.status), content.base, content.condition) =
+        (*self.status.lock(), content.base, content.condition) =
             describe_origin(Origin::Version(entry));
         content.discard_writes();
     }
 
     /// Discards the writes. Every later operation fails with `errno`.
     pub(crate) fn fail(&mut self, errno: Errno) {
-        lock(self.status).is_dirty = false;
+        self.status.lock().is_dirty = false;
         self.content.failure = Some(errno);
         self.content.discard_writes();
     }
@@ -223,7 +223,7 @@ impl DraftGuard<'_> {
     }
 
     fn record_change(&mut self, length: u64) {
-        let mut status = lock(self.status);
+        let mut status = self.status.lock();
         *status = DraftStatus { length, modified: UnixTime::now(), is_dirty: true, ..*status };
     }
 }

@@ -24,6 +24,8 @@ pub(crate) struct Inode {
     pub entry: Option<Entry>,
     /// `entry` was current at this time or later.
     pub validated_at: BootTime,
+    /// A listing has answered a lookup of the inode, so its version may be older than an open.
+    pub is_listed: bool,
     /// The draft that later opens share, while a handle keeps it alive.
     pub draft: Weak<Draft>,
     /// The number of handles that are open for writing.
@@ -140,6 +142,7 @@ impl InodeTable {
             path: path.clone(),
             entry,
             validated_at,
+            is_listed: false,
             draft: Weak::new(),
             writer_count: 0,
             modification_count: 0,

@@ -2,9 +2,10 @@
 //!
 //! Volumes are the top-level directories. A file opened for reading is pinned to one version. A
 //! file opened for writing has a draft, which `close` and `fsync` commit as one new version. The
-//! kernel caches only the names of directories and the pages of an `mmap`.
+//! kernel caches only the names of directories, the attributes of files and mapped pages.
 
 mod adapter;
+mod busy_poll;
 mod descriptors;
 mod draft;
 mod errno;
@@ -12,18 +13,21 @@ mod inodes;
 mod listed_entries;
 mod operations;
 mod pinned;
+mod preopened_files;
 mod spool;
 
 use std::io;
+use std::os::fd::AsFd;
 use std::path::{Path, PathBuf};
 use std::process::Command;
-use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
+use std::sync::Arc;
 
 use fuser::{Config, MountOption, Session, SessionACL};
 use heronfs_client::Client;
 use tokio::sync::oneshot;
 
 use crate::adapter::Adapter;
+use crate::busy_poll::BusyPoller;
 use crate::operations::FileSystem;
 use crate::spool::SpoolDirectory;
 
@@ -62,9 +66,15 @@ pub async fn serve_mount(
         SpoolDirectory::open(&options.spool_directory, options.spool_limit_bytes)?;
     detach_dead_mount(mount_point)?;
     let file_system = Arc::new(FileSystem::new(client, spool_directory));
-    let adapter = Adapter::new(file_system.clone());
+    let poller = Arc::new(BusyPoller::default());
+    let adapter = Adapter::new(file_system.clone(), poller.clone());
     let mut session = Session::new(adapter, mount_point, &build_session_config(&options))?;
     file_system.set_notifier(session.notifier());
+    // On a single core, polling would only delay the program that sends the next request.
+    if std::thread::available_parallelism().is_ok_and(|core_count| core_count.get() > 1) {
+        let device = session.as_fd().try_clone_to_owned()?;
+        poller.device.get_or_init(|| device);
+    }
     let mut unmounter = session.unmount_callable();
     // Not a blocking task: the session of a detached mount lasts until its last file is closed,
     // and the runtime would wait for that.
@@ -101,8 +111,4 @@ fn build_session_config(options: &MountOptions) -> Config {
     config.acl = if options.allow_other { SessionACL::All } else { SessionACL::Owner };
     config.n_threads = Some(SESSION_THREAD_COUNT);
     config
-}
-
-fn lock<T>(mutex: &Mutex<T>) -> MutexGuard<'_, T> {
-    mutex.lock().unwrap_or_else(PoisonError::into_inner)
 }

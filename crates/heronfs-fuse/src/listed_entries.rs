@@ -1,7 +1,8 @@
 //! The entries of listings in progress, which answer the `stat` that follows each `readdir`.
 //!
-//! An entry is used at most once, while its directory is open and for at most a second. Listings
-//! themselves never come from here, and an open for reading checks its version with the index.
+//! An entry is used while its directory is open, for at most a second, and until its file is opened
+//! or changed. Listings themselves never come from here, and an open checks its version with the
+//! index.
 
 use std::collections::HashMap;
 use std::time::Duration;
@@ -21,8 +22,8 @@ const MAX_DIRECTORY_COUNT: usize = 64;
 pub(crate) struct ListedEntries {
     /// By the inode number of the directory.
     directories: HashMap<u64, HashMap<VolumePath, (BootTime, Entry)>>,
-    /// Pages that were requested before this time are not used.
-    expired_at: BootTime,
+    /// Pages that were requested before this time are not kept.
+    changed_at: BootTime,
 }
 
 impl ListedEntries {
@@ -32,9 +33,9 @@ impl ListedEntries {
         requested_at: BootTime,
         page: &[ListedEntry],
     ) {
-        if self.directories.len() == MAX_DIRECTORY_COUNT
-            && !self.directories.contains_key(&directory)
-        {
+        let has_room = self.directories.len() < MAX_DIRECTORY_COUNT
+            || self.directories.contains_key(&directory);
+        if !has_room || requested_at <= self.changed_at {
             return;
         }
         let entries = self.directories.entry(directory).or_default();
@@ -46,25 +47,37 @@ impl ListedEntries {
         }
     }
 
-    /// Removes and returns the entry at `path`, with the time at which its page was requested.
-    pub(crate) fn take_entry(
-        &mut self,
+    /// Returns the entry at `path`, with the time at which its page was requested.
+    pub(crate) fn get_entry(
+        &self,
         now: BootTime,
         directory: u64,
         path: &VolumePath,
     ) -> Option<(BootTime, Entry)> {
-        let listed = self.directories.get_mut(&directory)?.remove(path);
-        listed.filter(|&(listed_at, _)| {
-            listed_at > self.expired_at && now - listed_at < ENTRY_LIFETIME
-        })
+        let listed = self.directories.get(&directory)?.get(path);
+        listed.filter(|(listed_at, _)| now - *listed_at < ENTRY_LIFETIME).cloned()
     }
 
     pub(crate) fn remove_directory(&mut self, directory: u64) {
         self.directories.remove(&directory);
     }
 
-    /// Follows a removal or a rename through this mount, which the pages may not show.
-    pub(crate) fn expire_all(&mut self, now: BootTime) {
-        self.expired_at = now;
+    /// Follows the removal of `path` through this mount, which pages in flight may not show.
+    pub(crate) fn remove_path(&mut self, now: BootTime, path: &VolumePath) {
+        self.changed_at = now;
+        self.remove_entry(path);
+    }
+
+    /// Makes the next lookup of `path` ask the index.
+    pub(crate) fn remove_entry(&mut self, path: &VolumePath) {
+        for entries in self.directories.values_mut() {
+            entries.remove(path);
+        }
+    }
+
+    /// Follows a rename through this mount, which can change any number of paths.
+    pub(crate) fn remove_all(&mut self, now: BootTime) {
+        self.changed_at = now;
+        self.directories.clear();
     }
 }

@@ -22,7 +22,8 @@ pub(crate) async fn open_version(
 ) -> Result<File> {
     let options = OpenOptions { version: Some(version), ..OpenOptions::default() };
     let root = RemotePath::from_volume(volume.clone());
-    let file = client.open(&root, options).await.map_err(translate_error)?;
+    let opening = client.open(&root, options.clone());
+    let file = client.prefetch_during(&root, options, opening).await.map_err(translate_error)?;
     file.check_current().await.map_err(translate_error)?;
     Ok(file)
 }

@@ -10,7 +10,6 @@ use heronfs_proto::{Access, BootTime, Role};
 use super::FileSystem;
 use crate::errno::{Result, translate_error};
 use crate::inodes::ROOT_INODE;
-use crate::lock;
 
 /// How long the usage of a volume, and the access to it, are reused.
 const VOLUME_INFO_LIFETIME: Duration = Duration::from_secs(2);
@@ -35,6 +34,7 @@ impl FileSystem {
         if inode_number == ROOT_INODE {
             return Err(Errno::EPERM);
         }
+        self.listed_entries.lock().remove_entry(&self.get_path(inode_number)?.path);
         if let Some(length) = changes.size {
             self.truncate_file(inode_number, handle_id, length).await?;
         }
@@ -105,13 +105,13 @@ impl FileSystem {
 
     async fn get_volume_info(&self, volume: &Name) -> Result<VolumeInfo> {
         let requested_at = BootTime::now();
-        if let Some((fetched_at, info)) = lock(&self.volumes).get(volume)
+        if let Some((fetched_at, info)) = self.volumes.lock().get(volume)
             && requested_at - *fetched_at < VOLUME_INFO_LIFETIME
         {
             return Ok(info.clone());
         }
         let info = self.client.get_volume_info(volume).await.map_err(translate_error)?;
-        lock(&self.volumes).insert(volume.clone(), (requested_at, info.clone()));
+        self.volumes.lock().insert(volume.clone(), (requested_at, info.clone()));
         Ok(info)
     }
 }

@@ -13,7 +13,6 @@ use super::FileSystem;
 use super::lookup::get_file_type;
 use crate::errno::{Result, translate_error};
 use crate::inodes::ROOT_INODE;
-use crate::lock;
 
 /// One listing in progress. The offset of an item is its index plus one.
 #[derive(Default)]
@@ -42,7 +41,7 @@ impl FileSystem {
     }
 
     pub(crate) fn release_directory(&self, inode_number: u64, handle_id: u64) -> Result<()> {
-        lock(&self.listed_entries).remove_directory(inode_number);
+        self.listed_entries.lock().remove_directory(inode_number);
         self.directories.remove_handle(handle_id).map(drop)
     }
 
@@ -61,7 +60,7 @@ impl FileSystem {
             Some(remaining) => remaining,
             None => {
                 *directory = OpenDirectory::default();
-                lock(&self.listed_entries).remove_directory(inode_number);
+                self.listed_entries.lock().remove_directory(inode_number);
                 self.start_listing(inode_number)?
             }
         };
@@ -143,7 +142,7 @@ impl FileSystem {
                 let Some(start_after) = cursor else { return Ok::<_, Error>(None) };
                 let requested_at = BootTime::now();
                 let page = client.list_page(&directory, false, start_after).await?;
-                lock(&listed_entries).insert_page(inode_number, requested_at, &page.items);
+                listed_entries.lock().insert_page(inode_number, requested_at, &page.items);
                 let items = page.items.into_iter().map(move |listed| {
                     Ok(Item {
                         name: listed.path.file_name().unwrap_or_default().to_owned(),

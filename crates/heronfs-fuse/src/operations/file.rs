@@ -6,7 +6,8 @@ use std::sync::atomic::{AtomicU32, Ordering};
 
 use bytes::Bytes;
 use fuser::{Errno, FileAttr};
-use heronfs_client::Condition;
+use heronfs_client::{Condition, File, Name};
+use heronfs_proto::BootTime;
 use rustix::fs::OFlags;
 
 use super::FileSystem;
@@ -81,11 +82,18 @@ impl FileSystem {
         flags: OFlags,
         thread_id: u32,
     ) -> Result<u64> {
+        let preopened_file = self.preopened_files.lock().take_file(thread_id, BootTime::now());
+        let path = self.get_path(inode_number)?;
+        // If the entry is outdated, the kernel repeats the lookup after `ESTALE`.
+        self.listed_entries.lock().remove_entry(&path.path);
         let content = if is_writable(flags) {
-            self.require_write_access(&self.get_path(inode_number)?.volume).await?;
+            self.require_write_access(&path.volume).await?;
+            if !flags.contains(OFlags::TRUNC) {
+                self.confirm_listed_version(inode_number, &path.volume).await?;
+            }
             FileContent::Draft(self.open_draft(inode_number, flags.contains(OFlags::TRUNC))?)
         } else {
-            self.open_for_reading(inode_number).await?
+            self.open_for_reading(inode_number, preopened_file).await?
         };
         let mut inodes = self.lock_inodes();
         Ok(self.register_file(
@@ -97,7 +105,11 @@ impl FileSystem {
         ))
     }
 
-    async fn open_for_reading(&self, inode_number: u64) -> Result<FileContent> {
+    async fn open_for_reading(
+        &self,
+        inode_number: u64,
+        mut preopened_file: Option<File>,
+    ) -> Result<FileContent> {
         let (volume, version, modification_count) = {
             let mut inodes = self.lock_inodes();
             let inode = inodes.get_inode(inode_number)?;
@@ -105,10 +117,29 @@ impl FileSystem {
                 return Ok(FileContent::Draft(draft));
             }
             let version = inode.get_version().ok_or(Errno::ESTALE)?;
+            preopened_file.take_if(|file| {
+                inode.is_removed || (file.path(), file.entry().version) != (&inode.path, version)
+            });
             (inode.path.volume.clone(), version, inode.modification_count)
         };
-        let file = open_version(&self.client, &volume, version).await?;
+        let file = match preopened_file {
+            Some(file) => file,
+            None => open_version(&self.client, &volume, version).await?,
+        };
         Ok(FileContent::Pinned(Arc::new(PinnedFile::new(file, modification_count))))
+    }
+
+    /// Fails with `ESTALE` if the inode's version came from a listing and is no longer current.
+    async fn confirm_listed_version(&self, inode_number: u64, volume: &Name) -> Result<()> {
+        let version = {
+            let mut inodes = self.lock_inodes();
+            let inode = inodes.get_inode(inode_number)?;
+            inode.get_version().filter(|_| inode.is_listed && inode.get_dirty_draft().is_none())
+        };
+        if let Some(version) = version {
+            open_version(&self.client, volume, version).await?;
+        }
+        Ok(())
     }
 
     /// Writers share one draft, except that `O_TRUNC` starts a separate one. Two programs that

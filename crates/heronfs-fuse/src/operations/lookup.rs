@@ -4,19 +4,21 @@ use std::ffi::OsStr;
 use std::time::Duration;
 
 use fuser::{Errno, FileAttr, FileType, INodeNo};
-use heronfs_client::{Entry, EntryKind, Error, ErrorKind, RemotePath};
+use heronfs_client::{Entry, EntryKind, Error, ErrorKind, File, OpenOptions, RemotePath};
 use heronfs_proto::BootTime;
 
 use super::FileSystem;
 use crate::errno::{Result, translate_error};
 use crate::inodes::{Inode, ROOT_INODE};
-use crate::lock;
 
 /// The kernel repeats a failed lookup at once. Within this time the repeat gets the same error,
 /// so that a system call waits for one timeout and not two.
 const FAILURE_LIFETIME: Duration = Duration::from_millis(200);
 /// `st_blksize`. Programs size their buffers by it, and each system call is a round trip.
 const PREFERRED_IO_BYTES: u32 = 128 << 10;
+/// A file of this size or more is probably streamed, so its `st_blksize` is doubled. A larger
+/// buffer would slow the programs that fill it after every seek.
+const LARGE_FILE_BYTES: u64 = 64 << 20;
 
 pub(super) fn get_file_type(entry: &Entry) -> FileType {
     match entry.kind {
@@ -28,15 +30,30 @@ pub(super) fn get_file_type(entry: &Entry) -> FileType {
 
 impl FileSystem {
     /// Asks the index, so that an open sees every acknowledged write.
-    pub(crate) async fn look_up(&self, parent: u64, name: &OsStr) -> Result<FileAttr> {
+    pub(crate) async fn look_up(
+        &self,
+        parent: u64,
+        name: &OsStr,
+        thread_id: u32,
+    ) -> Result<FileAttr> {
         let path = self.build_child_path(parent, name)?;
         let now = BootTime::now();
-        let listed = lock(&self.listed_entries).take_entry(now, parent, &path.path);
+        self.preopened_files.lock().take_file(thread_id, now);
+        let listed = self.listed_entries.lock().get_entry(now, parent, &path.path);
+        let is_listed = listed.is_some();
         let (requested_at, result) = match listed {
             Some((listed_at, entry)) => (listed_at, Ok(entry)),
             None => match self.reuse_dirty_inode(&path) {
                 Some(attributes) => return attributes,
-                None => (now, self.fetch_entry(&path).await),
+                None => {
+                    let result = self.fetch_entry(&path).await.map(|(entry, file)| {
+                        if let Some(file) = file {
+                            self.preopened_files.lock().insert_file(thread_id, now, file);
+                        }
+                        entry
+                    });
+                    (now, result)
+                }
             },
         };
         let mut inodes = self.lock_inodes();
@@ -55,7 +72,9 @@ impl FileSystem {
             }
             (_, Err(errno)) => return Err(errno),
         };
-        self.build_attributes(number, inodes.count_lookup(number)?)
+        let inode = inodes.count_lookup(number)?;
+        inode.is_listed |= is_listed;
+        self.build_attributes(number, inode)
     }
 
     /// Answers from the table if the inode at `path` has uncommitted changes.
@@ -66,19 +85,28 @@ impl FileSystem {
         Some(inodes.count_lookup(number).and_then(|inode| self.build_attributes(number, inode)))
     }
 
-    async fn fetch_entry(&self, path: &RemotePath) -> Result<Entry> {
+    async fn fetch_entry(&self, path: &RemotePath) -> Result<(Entry, Option<File>)> {
         {
-            let (mut failures, now) = (lock(&self.failed_lookups), BootTime::now());
+            let (mut failures, now) = (self.failed_lookups.lock(), BootTime::now());
             failures.retain(|(_, failed_at)| now - *failed_at < FAILURE_LIFETIME);
             if failures.iter().any(|(failed_path, _)| failed_path == path) {
                 return Err(Errno::EIO);
             }
         }
-        let result = self.client.stat(path).await;
+        let query = self.client.stat_or_open(path);
+        let result = self.client.prefetch_during(path, OpenOptions::default(), query).await;
         if result.as_ref().map_err(Error::kind).err() == Some(ErrorKind::Unavailable) {
-            lock(&self.failed_lookups).push((path.clone(), BootTime::now()));
+            self.failed_lookups.lock().push((path.clone(), BootTime::now()));
         }
         result.map_err(translate_error)
+    }
+
+    /// Returns whether the inode's attributes can change only through a request of the kernel.
+    pub(crate) fn has_stable_attributes(&self, inode_number: u64) -> bool {
+        let is_stable = |inode: &mut Inode| {
+            !inode.is_directory() && inode.draft.strong_count() == 0 && inode.writer_count == 0
+        };
+        self.lock_inodes().get_inode(inode_number).is_ok_and(is_stable)
     }
 
     pub(crate) fn forget_inode(&self, inode_number: u64, lookup_count: u64) {
@@ -105,7 +133,7 @@ impl FileSystem {
         let inode = inodes.get_inode(inode_number)?;
         match result {
             _ if inode.validated_at > requested_at => {}
-            Ok(entry) if inode.get_version() == Some(entry.version) => {
+            Ok((entry, _)) if inode.get_version() == Some(entry.version) => {
                 (inode.entry, inode.validated_at) = (Some(entry), requested_at);
             }
             // The kernel resolves the path again after this error.
@@ -160,6 +188,11 @@ impl FileSystem {
             kind,
             perm: (mode & 0o7777) as u16,
             nlink: u32::from(!inode.is_removed),
+            blksize: if size < LARGE_FILE_BYTES {
+                PREFERRED_IO_BYTES
+            } else {
+                2 * PREFERRED_IO_BYTES
+            },
             ..self.build_root_attributes()
         })
     }

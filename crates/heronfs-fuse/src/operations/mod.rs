@@ -9,7 +9,7 @@ mod namespace;
 use std::collections::HashMap;
 use std::ffi::OsStr;
 use std::sync::atomic::{AtomicU64, Ordering};
-use std::sync::{Arc, Mutex, MutexGuard, OnceLock};
+use std::sync::{Arc, OnceLock};
 use std::time::SystemTime;
 
 pub(crate) use file::Caller;
@@ -17,12 +17,13 @@ use fuser::{Errno, Notifier};
 use heronfs_client::{Client, Name, RemotePath};
 use heronfs_proto::BootTime;
 use heronfs_proto::index::VolumeInfo;
+use parking_lot::{Mutex, MutexGuard};
 use tokio_util::task::TaskTracker;
 
 use crate::errno::{Result, translate_error};
 use crate::inodes::{InodeTable, ROOT_INODE};
 use crate::listed_entries::ListedEntries;
-use crate::lock;
+use crate::preopened_files::PreopenedFiles;
 use crate::spool::SpoolDirectory;
 
 /// The state of one mount.
@@ -36,6 +37,7 @@ pub(crate) struct FileSystem {
     files: HandleTable<file::OpenFile>,
     directories: HandleTable<tokio::sync::Mutex<directory::OpenDirectory>>,
     listed_entries: Arc<Mutex<ListedEntries>>,
+    preopened_files: Mutex<PreopenedFiles>,
     /// Only volumes that exist have an entry.
     volumes: Mutex<HashMap<Name, (BootTime, VolumeInfo)>>,
     /// The paths whose lookups have just timed out, and the times at which they did.
@@ -57,6 +59,7 @@ impl FileSystem {
             files: HandleTable::default(),
             directories: HandleTable::default(),
             listed_entries: Arc::default(),
+            preopened_files: Mutex::default(),
             volumes: Mutex::default(),
             failed_lookups: Mutex::default(),
             directory_rename_lock: Default::default(),
@@ -78,7 +81,7 @@ impl FileSystem {
     }
 
     fn lock_inodes(&self) -> MutexGuard<'_, InodeTable> {
-        lock(&self.inodes)
+        self.inodes.lock()
     }
 
     fn get_path(&self, inode_number: u64) -> Result<RemotePath> {
@@ -116,19 +119,19 @@ impl<T> Default for HandleTable<T> {
 impl<T> HandleTable<T> {
     fn insert_handle(&self, handle: T) -> u64 {
         let handle_id = self.next_id.fetch_add(1, Ordering::Relaxed);
-        lock(&self.handles).insert(handle_id, Arc::new(handle));
+        self.handles.lock().insert(handle_id, Arc::new(handle));
         handle_id
     }
 
     fn get_handle(&self, handle_id: u64) -> Result<Arc<T>> {
-        lock(&self.handles).get(&handle_id).cloned().ok_or(Errno::EBADF)
+        self.handles.lock().get(&handle_id).cloned().ok_or(Errno::EBADF)
     }
 
     fn remove_handle(&self, handle_id: u64) -> Result<Arc<T>> {
-        lock(&self.handles).remove(&handle_id).ok_or(Errno::EBADF)
+        self.handles.lock().remove(&handle_id).ok_or(Errno::EBADF)
     }
 
     fn list_handles(&self) -> Vec<Arc<T>> {
-        lock(&self.handles).values().cloned().collect()
+        self.handles.lock().values().cloned().collect()
     }
 }

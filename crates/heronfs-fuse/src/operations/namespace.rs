@@ -11,7 +11,6 @@ use tokio::sync::OwnedMutexGuard;
 
 use super::FileSystem;
 use crate::errno::{Result, translate_error};
-use crate::lock;
 
 fn build_options(condition: Condition, mode: Option<u32>) -> WriteOptions {
     let attributes = Attributes { mode, ..Attributes::default() };
@@ -67,7 +66,7 @@ impl FileSystem {
         if !self.is_uncommitted_file(&path) {
             self.client.remove(&path, mode, Condition::Always).await.map_err(translate_error)?;
         }
-        lock(&self.listed_entries).expire_all(BootTime::now());
+        self.listed_entries.lock().remove_path(BootTime::now(), &path.path);
         self.lock_inodes().remove_path(&path);
         Ok(())
     }
@@ -106,7 +105,7 @@ impl FileSystem {
         let result = self.client.rename(&source, &destination, build_options(condition, None));
         let entry = result.await.map_err(translate_error)?;
 
-        lock(&self.listed_entries).expire_all(BootTime::now());
+        self.listed_entries.lock().remove_all(BootTime::now());
         let mut inodes = self.lock_inodes();
         if inodes.find_inode(&destination).is_some_and(|(number, _)| number != inode_number) {
             inodes.remove_path(&destination);
