@@ -97,6 +97,24 @@ def test_cut_off_mount_fails_within_the_timeout_and_recovers(prefix, tmp_path):
         os.close(reader)
 
 
+def test_open_file_survives_an_outage_that_ends_before_its_close(prefix, tmp_path):
+    content = os.urandom(18 * MIB)
+    with (
+        start_cluster(tmp_path / "cluster", peer_count=3) as cluster,
+        cluster.start_mount(tmp_path / "mount", "--timeout", "3s"),
+    ):
+        directory = create_directory(cluster, tmp_path / "mount", prefix)
+        with open(directory / "idle", "wb") as idle, open(directory / "busy", "wb") as busy:
+            with pause_processes(cluster.list_peer_process_ids()):
+                idle.write(content)
+                busy.write(content)
+                time.sleep(4)
+                busy.write(content)
+            directory.write_remote("probe", b"the cluster accepts writes again")
+        assert hash(directory.read_remote("idle")) == hash(content)
+        assert hash(directory.read_remote("busy")) == hash(2 * content)
+
+
 @pytest.mark.parametrize("stop_signal", [signal.SIGTERM, signal.SIGINT])
 def test_signal_unmounts_and_discards_open_files(cluster, prefix, tmp_path, stop_signal):
     mount_point = tmp_path / "mount"

@@ -4,6 +4,7 @@ import errno
 import fcntl
 import mmap
 import os
+import random
 import sqlite3
 import subprocess
 import sys
@@ -272,6 +273,25 @@ def test_user_with_read_access_cannot_open_for_writing(cluster, prefix, tmp_path
         assert (directory / "file").read_bytes() == b"content"
         with expect_errno(errno.EACCES):
             os.open(directory / "file", os.O_WRONLY)
+
+
+@pytest.mark.parametrize("spool_limit", ["2MiB", "1GiB"])
+def test_streamed_file_is_patched_without_a_second_upload(cluster, prefix, tmp_path, spool_limit):
+    directory = create_directory(cluster, tmp_path / "mount", prefix)
+    with cluster.start_mount(tmp_path / "mount", "--spool-limit", spool_limit):
+        for path in tmp_path / "expected", directory / "file":
+            generator = random.Random(1)
+            with open(path, "w+b", buffering=0) as file:
+                for offset in range(2048, 20 * MIB, MIB):
+                    os.pwrite(file.fileno(), generator.randbytes(MIB - 100), offset)
+                    os.pwrite(file.fileno(), b"patch", offset // 2)
+                    assert os.pread(file.fileno(), 5, offset // 2) == b"patch"
+                file.truncate(19 * MIB)
+                os.pwrite(file.fileno(), b"end", 21 * MIB)
+                file.write(b"header")
+    is_equal = directory.read_remote("file") == (tmp_path / "expected").read_bytes()
+    assert is_equal
+    assert cluster.get_entry(f"{directory.remote_path}/file")["blake3"] is None, "one plain upload"
 
 
 def test_only_sequential_writes_may_exceed_the_spool_limit(cluster, prefix, tmp_path):

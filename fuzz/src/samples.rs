@@ -59,7 +59,7 @@ pub fn list_index_requests() -> Vec<IndexRequest> {
         },
         Mutation::Splice {
             destination: file().into(),
-            base: VersionId(5),
+            base: Some(VersionId(5)),
             content: Content::default(),
             slices: vec![BlobSlice { blob_index: 0, offset: 1, length: 2 }],
             attributes: attributes(),

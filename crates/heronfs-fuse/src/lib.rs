@@ -8,6 +8,7 @@ mod adapter;
 mod busy_poll;
 mod descriptors;
 mod draft;
+mod draft_content;
 mod errno;
 mod inodes;
 mod listed_entries;

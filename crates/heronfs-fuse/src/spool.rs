@@ -9,6 +9,7 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
 
 use rangemap::RangeSet;
+use rustix::fs::{FallocateFlags, fallocate};
 
 /// Each separate range is charged this much beyond its length, for its partly used disk block.
 /// The size limit therefore also bounds the number of ranges in memory.
@@ -86,15 +87,30 @@ impl Spool {
     /// Discards every byte at or after `length`.
     pub(crate) fn truncate(&mut self, length: u64) -> io::Result<()> {
         self.ranges.remove(length..u64::MAX);
-        self.stored_bytes = self.ranges.iter().map(|range| range.end - range.start).sum();
-        self.update_charge()?;
-        let end = self.ranges.last().map_or(0, |range| range.end);
-        self.file.as_ref().map_or(Ok(()), |file| file.set_len(end))
+        self.file.as_ref().map_or(Ok(()), |file| file.set_len(self.get_end()))?;
+        self.recount_bytes()
     }
 
-    /// Returns whether the stored bytes are exactly those before `end`.
-    pub(crate) fn is_contiguous_to(&self, end: u64) -> bool {
-        self.ranges.iter().eq([&(0..end)])
+    /// Discards the bytes in `ranges`.
+    pub(crate) fn remove_ranges(&mut self, ranges: &[Range<u64>]) -> io::Result<()> {
+        ranges.iter().for_each(|range| self.ranges.remove(range.clone()));
+        self.file.take_if(|_| self.ranges.is_empty());
+        if let Some(file) = &self.file {
+            for range in ranges {
+                let flags = FallocateFlags::PUNCH_HOLE | FallocateFlags::KEEP_SIZE;
+                fallocate(file, flags, range.start, range.end - range.start)?;
+            }
+        }
+        self.recount_bytes()
+    }
+
+    fn get_end(&self) -> u64 {
+        self.ranges.last().map_or(0, |range| range.end)
+    }
+
+    fn recount_bytes(&mut self) -> io::Result<()> {
+        self.stored_bytes = self.ranges.iter().map(|range| range.end - range.start).sum();
+        self.update_charge()
     }
 
     /// Discards everything.
@@ -151,6 +167,10 @@ mod tests {
                 if length < 5 {
                     spool.truncate(offset as u64).unwrap();
                     model[offset..].fill(None);
+                } else if length < 10 {
+                    let range = offset as u64..(offset + length) as u64;
+                    spool.remove_ranges(&[range]).unwrap();
+                    model[offset..offset + length].fill(None);
                 } else {
                     spool.write_at(offset as u64, &vec![value; length]).unwrap();
                     model[offset..offset + length].fill(Some(value));

@@ -17,12 +17,15 @@ impl WritableState<'_> {
     pub fn splice_file(
         &mut self,
         owner: PeerId,
-        base: VersionId,
+        base: Option<VersionId>,
         content: &Content,
         slices: &[BlobSlice],
     ) -> Result<Entry> {
         check_limit("the number of slices", slices.len() as u64, MAX_SLICES_PER_VERSION as u64)?;
-        let mut blobs = self.resolve_version(&VolumePath::ROOT, Some(base))?.entry.blobs;
+        let mut blobs = match base {
+            Some(_) => self.resolve_version(&VolumePath::ROOT, base)?.entry.blobs,
+            None => Vec::new(),
+        };
         let base_blob_count = blobs.len();
         blobs.extend(self.commit_blobs(owner, content)?);
         let is_within_blob = |slice: &BlobSlice| {

@@ -1,4 +1,4 @@
-//! The preparation of a version that reuses the unchanged bytes of its base.
+//! The preparation of a version that reuses unchanged bytes: of its base, or of its own upload.
 
 use std::collections::BTreeMap;
 use std::ops::Range;
@@ -22,10 +22,30 @@ const MAX_CONCURRENT_LOOKUPS: usize = 32;
 pub struct Splice {
     /// The ranges of the new file that are not reused.
     pub upload_ranges: Vec<Range<u64>>,
-    pub(super) base: VersionId,
+    pub(super) base: Option<VersionId>,
     pub(super) slices: Vec<BlobSlice>,
     /// The commit confirms the reused chunks as it does the uploaded ones.
     pub(super) copies: BTreeMap<SegmentId, SegmentCopies>,
+}
+
+impl Splice {
+    /// Prepares a file of `length` bytes whose upload has received `uploaded_bytes`, of which the
+    /// sorted `unchanged_ranges` are still right. The same upload continues with the other bytes.
+    /// Returns `None` if a new upload is better.
+    pub fn from_upload(
+        uploaded_bytes: u64,
+        unchanged_ranges: &[Range<u64>],
+        length: u64,
+    ) -> Option<Self> {
+        let prefix = BlobSlice { blob_index: 0, offset: 0, length: uploaded_bytes };
+        let layout = Layout::from_slices(vec![prefix]);
+        let SplicePlan { mut slices, upload_ranges } =
+            SplicePlan::new((&[uploaded_bytes], &layout), unchanged_ranges, length)?;
+        for slice in slices.iter_mut().filter(|slice| slice.blob_index > 0) {
+            (slice.blob_index, slice.offset) = (0, uploaded_bytes + slice.offset);
+        }
+        Some(Self { upload_ranges, base: None, slices, copies: BTreeMap::new() })
+    }
 }
 
 impl Client {
@@ -39,8 +59,9 @@ impl Client {
         unchanged_ranges: &[Range<u64>],
         length: u64,
     ) -> Option<Splice> {
+        let blob_lengths = Vec::from_iter(base.blobs.iter().map(|blob| blob.length));
         let SplicePlan { slices, upload_ranges } =
-            SplicePlan::new((&base.blobs, &Layout::from_entry(base)), unchanged_ranges, length)?;
+            SplicePlan::new((&blob_lengths, &Layout::from_entry(base)), unchanged_ranges, length)?;
         let chunk_size = self.parameters().chunk_size;
         let mut copies = BTreeMap::<SegmentId, SegmentCopies>::new();
         for slice in &slices {
@@ -54,7 +75,7 @@ impl Client {
         let client = self.with_timeout(self.timeout().min(CONFIRMATION_TIMEOUT));
         let result = client.confirm_holders(&mut copies).await;
         result.inspect_err(|error| tracing::info!(%error, "the base is not reused")).ok()?;
-        Some(Splice { upload_ranges, base: base.version, slices, copies })
+        Some(Splice { upload_ranges, base: Some(base.version), slices, copies })
     }
 
     /// Finds the holders of `copies`, and checks that enough of them are live.

@@ -7,7 +7,7 @@ use std::collections::BTreeMap;
 use std::ops::Range;
 
 use heronfs_proto::BLOCK_BYTES;
-use heronfs_proto::index::{BlobExtent, BlobSlice, Layout, MAX_SLICES_PER_VERSION};
+use heronfs_proto::index::{BlobSlice, Layout, MAX_SLICES_PER_VERSION};
 
 /// A blob is reused only for this many bytes or more. Fewer cost less to upload than to locate.
 const MIN_REUSED_BYTES: u64 = 256 << 10;
@@ -28,7 +28,7 @@ impl SplicePlan {
     /// Plans a file of `length` bytes that equals its base in the sorted `unchanged_ranges`.
     /// Returns `None` if nothing is worth reusing.
     pub fn new(
-        (blobs, layout): (&[BlobExtent], &Layout),
+        (blob_lengths, layout): (&[u64], &Layout),
         unchanged_ranges: &[Range<u64>],
         length: u64,
     ) -> Option<Self> {
@@ -37,12 +37,12 @@ impl SplicePlan {
         let max_slice_count =
             (length / MIN_MEAN_SLICE_BYTES).clamp(1, MAX_SLICES_PER_VERSION as u64) as usize;
         let mut min_slice_bytes = 1;
-        while Self::fill_gaps(&reused, blobs.len(), length).slices.len() > max_slice_count {
+        while Self::fill_gaps(&reused, blob_lengths.len(), length).slices.len() > max_slice_count {
             min_slice_bytes *= 2;
             reused.retain(|(_, slice)| slice.length >= min_slice_bytes);
         }
-        discard_small_blobs(&mut reused, blobs, length);
-        (!reused.is_empty()).then(|| Self::fill_gaps(&reused, blobs.len(), length))
+        discard_small_blobs(&mut reused, blob_lengths, length);
+        (!reused.is_empty()).then(|| Self::fill_gaps(&reused, blob_lengths.len(), length))
     }
 
     /// Takes every byte that is not in `reused` from the blob at `new_blob_index`.
@@ -69,12 +69,12 @@ impl SplicePlan {
 
 /// Removes the slices of each blob that is mostly unused or small. A merge takes the blobs below
 /// twice the size of the new one, so sizes grow geometrically and a byte is rarely uploaded again.
-fn discard_small_blobs(reused: &mut Vec<(u64, BlobSlice)>, blobs: &[BlobExtent], length: u64) {
+fn discard_small_blobs(reused: &mut Vec<(u64, BlobSlice)>, blob_lengths: &[u64], length: u64) {
     let mut used_bytes = BTreeMap::<usize, u64>::new();
     for (_, slice) in &*reused {
         *used_bytes.entry(slice.blob_index).or_default() += slice.length;
     }
-    used_bytes.retain(|&index, bytes| *bytes >= MIN_REUSED_BYTES.max(blobs[index].length / 2));
+    used_bytes.retain(|&index, bytes| *bytes >= MIN_REUSED_BYTES.max(blob_lengths[index] / 2));
     if used_bytes.len() >= MERGE_BLOB_COUNT {
         let mut upload_bytes = length - used_bytes.values().sum::<u64>();
         let mut by_size = Vec::from_iter(used_bytes.clone());
@@ -91,7 +91,6 @@ fn discard_small_blobs(reused: &mut Vec<(u64, BlobSlice)>, blobs: &[BlobExtent],
 
 #[cfg(test)]
 mod tests {
-    use heronfs_proto::{BlobId, VolumeId};
     use rand::{RngExt, SeedableRng};
     use rand_chacha::ChaCha8Rng;
 
@@ -102,7 +101,7 @@ mod tests {
     /// A file whose blobs are never renumbered.
     #[derive(Default)]
     struct EditedFile {
-        blobs: Vec<BlobExtent>,
+        blob_lengths: Vec<u64>,
         slices: Vec<BlobSlice>,
     }
 
@@ -110,14 +109,14 @@ mod tests {
         /// Commits an edit, checks the plan, and returns the number of uploaded bytes.
         fn commit_edit(&mut self, unchanged_ranges: &[Range<u64>], length: u64) -> u64 {
             let layout = Layout::from_slices(self.slices.clone());
-            let plan = SplicePlan::new((&self.blobs, &layout), unchanged_ranges, length)
-                .unwrap_or_else(|| SplicePlan::fill_gaps(&[], self.blobs.len(), length));
+            let plan = SplicePlan::new((&self.blob_lengths, &layout), unchanged_ranges, length)
+                .unwrap_or_else(|| SplicePlan::fill_gaps(&[], self.blob_lengths.len(), length));
             let (mut ranges, mut uploaded_bytes) = (plan.upload_ranges.iter(), 0);
             let mut used_bytes = BTreeMap::<usize, u64>::new();
             for (offset, slice) in Layout::from_slices(plan.slices.clone()).iter_slices(0..u64::MAX)
             {
                 let range = offset..offset + slice.length;
-                if slice.blob_index == self.blobs.len() {
+                if slice.blob_index == self.blob_lengths.len() {
                     assert_eq!((ranges.next(), slice.offset), (Some(&range), uploaded_bytes));
                     uploaded_bytes += slice.length;
                 } else {
@@ -128,14 +127,13 @@ mod tests {
                 }
                 *used_bytes.entry(slice.blob_index).or_default() += slice.length;
             }
-            let blob_id = BlobId { volume_id: VolumeId::new("data", 1), epoch: 0, sequence: 0 };
-            self.blobs.push(BlobExtent { blob_id, length: uploaded_bytes });
+            self.blob_lengths.push(uploaded_bytes);
             self.slices = plan.slices;
             assert_eq!((ranges.next(), used_bytes.values().sum()), (None, length));
             assert!(self.slices.len() <= MAX_SLICES_PER_VERSION);
             assert!(used_bytes.len() <= 3 * MERGE_BLOB_COUNT, "{} blobs", used_bytes.len());
             assert!(
-                used_bytes.iter().all(|(&index, &bytes)| bytes >= self.blobs[index].length / 2)
+                used_bytes.iter().all(|(&index, &bytes)| bytes >= self.blob_lengths[index] / 2)
             );
             uploaded_bytes
         }

@@ -138,6 +138,11 @@ impl Upload {
         self.finish().await
     }
 
+    /// Returns whether the upload has failed, which can also happen between calls.
+    pub fn has_failed(&self) -> bool {
+        self.failure.is_some() || self.task.as_ref().is_some_and(|task| task.handle.is_finished())
+    }
+
     /// Waits until every chunk is stored on at least 3 peers.
     pub async fn finish(mut self) -> Result<StoredContent> {
         if self.buffer.len() > 0 {

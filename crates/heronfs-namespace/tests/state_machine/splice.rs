@@ -10,7 +10,7 @@ fn build_splice(base: &Entry, content: Content, slices: &[(usize, u64, u64)]) ->
     let build_slice = |&(blob_index, offset, length)| BlobSlice { blob_index, offset, length };
     Mutation::Splice {
         destination: parse_path("file").into(),
-        base: base.version,
+        base: Some(base.version),
         content,
         slices: slices.iter().map(build_slice).collect(),
         attributes: Attributes::default(),

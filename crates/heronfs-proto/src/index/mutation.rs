@@ -144,10 +144,10 @@ pub enum Mutation {
     Revoke { name: String },
 
     /// Like `Commit`, for a version that consists of `slices`. They number the blobs of the current
-    /// or retained version `base`, and then those of `content`.
+    /// or retained version `base`, if any, and then those of `content`.
     Splice {
         destination: Destination,
-        base: VersionId,
+        base: Option<VersionId>,
         content: Content,
         slices: Vec<BlobSlice>,
         attributes: Attributes,
