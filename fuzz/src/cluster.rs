@@ -10,6 +10,7 @@ use heronfs_net::{Credential, create_cluster};
 use heronfs_peer::PeerConfig;
 use heronfs_proto::index::Entry;
 use heronfs_proto::{ChunkSize, ClusterParameters, Contact};
+use procfs::process::Process;
 use tempfile::TempDir;
 use tokio::runtime::Runtime;
 
@@ -23,11 +24,13 @@ pub const LOOPBACK: SocketAddr =
 /// The code under test connects to the addresses in generated messages, so it must not be able to
 /// reach another host.
 pub fn require_isolated_network() {
-    let table = fs::read_to_string("/proc/self/net/dev").unwrap();
-    let routes = fs::read_to_string("/proc/self/net/route").unwrap();
+    let process = Process::myself().unwrap();
+    let has_loopback = process.dev_status().unwrap().contains_key("lo");
+    let has_no_route = process.route().unwrap().is_empty();
+    // The initial user namespace maps every ID.
     let is_mapped_user = !fs::read_to_string("/proc/self/uid_map").unwrap().contains("4294967295");
     assert!(
-        table.contains("lo:") && routes.lines().count() <= 1 && is_mapped_user,
+        has_loopback && has_no_route && is_mapped_user,
         "this target must run in a network namespace of its own; use fuzz/run"
     );
 }

@@ -97,6 +97,7 @@ pub fn list_index_requests() -> Vec<IndexRequest> {
     let uploads = [
         UploadRequest::Begin { blob_count: 4, expected_bytes: 1, nonce: None },
         UploadRequest::KeepAlive(vec![build_blob_id(2)]),
+        UploadRequest::Reserve { blob_id: build_blob_id(2), length: 100 },
     ];
     let mutations = mutations.into_iter().zip(0..).map(|(mutation, nonce)| IndexRequest::Mutate {
         request_id: RequestId { sequence: 1, nonce },

@@ -44,3 +44,34 @@ impl Sub for BootTime {
         Duration::from_nanos(self.0.saturating_sub(earlier.0))
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use std::env;
+    use std::process::Command;
+
+    use super::*;
+
+    /// A suspend of ten years, as a time namespace emulates it.
+    const SUSPEND_SECONDS: u64 = 10 * 365 * 86_400;
+    const CHILD_VARIABLE: &str = "HERONFS_TEST_IS_AFTER_SUSPEND";
+
+    #[test]
+    fn clock_counts_suspend() {
+        if env::var_os(CHILD_VARIABLE).is_some() {
+            return assert!((BootTime::now() - BootTime::ZERO).as_secs() >= SUSPEND_SECONDS);
+        }
+        let build_command = || {
+            let mut command = Command::new("unshare");
+            command.args(["--map-root-user", "--time", "--fork", "--boottime"]);
+            command.arg(SUSPEND_SECONDS.to_string()).env(CHILD_VARIABLE, "1");
+            command
+        };
+        if !build_command().arg("true").output().is_ok_and(|output| output.status.success()) {
+            return eprintln!("skipped: this user cannot create a time namespace");
+        }
+        let arguments = [env::current_exe().unwrap(), "clock_counts_suspend".into()];
+        let output = build_command().args(arguments).output().unwrap();
+        assert!(output.status.success(), "{}", String::from_utf8_lossy(&output.stdout));
+    }
+}

@@ -93,6 +93,30 @@ fn voter_with_a_flipped_bit_is_restored_from_the_others() {
     assert!(cluster.snapshot_page_count > 0, "no flipped bit hit a page in use");
 }
 
+/// redb silently rolls back a damaged last commit after a crash.
+#[test]
+fn write_survives_damage_to_the_last_commit_of_two_of_three_voters() {
+    let mut rollback_count = 0;
+    for seed in 0..100 {
+        let mut cluster = Cluster::with_group(seed, 3);
+        cluster.write(0, "a").unwrap();
+        let position = cluster.get_report(0).unwrap().last_position;
+        (0..3).for_each(|peer| cluster.power_off(peer));
+        for peer in 0..2 {
+            let random = cluster.random.random();
+            cluster.peers[peer].storage.flip_bit(random);
+            cluster.start(peer);
+            let report = cluster.get_report(peer);
+            rollback_count += usize::from(report.is_some_and(|it| it.last_position < position));
+        }
+        cluster.run_for(seconds(2));
+        cluster.start(2);
+        cluster.wait_until_settled(3);
+        assert_eq!(cluster.read(0, "a"), Ok(true), "seed {seed}");
+    }
+    assert!(rollback_count > 0, "no flipped bit hit a last commit");
+}
+
 #[test]
 fn wiped_voter_catches_up_before_it_answers() {
     let mut cluster = Cluster::with_group(6, 3);

@@ -208,7 +208,7 @@ fn each_simpler_rule_loses_an_entry() {
 }
 
 #[test]
-#[ignore = "takes about 15 minutes in a release build"]
+#[ignore = "takes about 10 minutes in a release build"]
 fn recovery_is_safe_within_larger_bounds() {
     let models = [
         build_model(9, TOLERATED_DISK_COUNT),
@@ -218,6 +218,14 @@ fn recovery_is_safe_within_larger_bounds() {
         build_model_with_two_recoveries(7, TOLERATED_DISK_COUNT),
         RecoveryModel { max_election_count: 1, ..build_model_with_two_recoveries(5, 1) },
         RecoveryModel { max_generation: 3, ..build_model_with_two_recoveries(5, 1) },
+    ];
+    models.into_iter().for_each(RecoveryModel::assert_safe);
+}
+
+#[test]
+#[ignore = "takes several minutes in a release build"]
+fn recovery_of_three_voters_is_safe_within_larger_bounds() {
+    let models = [
         RecoveryModel {
             max_generation: 2,
             max_write_count: 0,

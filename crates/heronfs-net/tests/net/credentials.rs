@@ -1,3 +1,4 @@
+use std::collections::BTreeSet;
 use std::fs;
 use std::os::unix::fs::PermissionsExt;
 use std::time::{Duration, SystemTime};
@@ -61,6 +62,15 @@ fn peer_id_depends_on_identity_file_and_survives_fleet_rotation() {
     assert_ne!(first.key_id, derive_identity(&cluster.fleet, "b").key_id);
     let rotated = derive_identity(&cluster.admin.issue(Role::Peer, "fleet-2").unwrap(), "a");
     assert_eq!((rotated.key_id, rotated.name.as_str()), (first.key_id, "fleet-2"));
+}
+
+#[test]
+fn peers_of_one_credential_take_independent_ring_positions() {
+    let fleet = Cluster::new().fleet;
+    let derive_key = |_| fleet.derive_ephemeral_peer().unwrap().identity().key_id.ring_key();
+    // 256 uniform keys miss one of 8 arcs with a probability of 1e-14.
+    let arcs: BTreeSet<_> = (0..256).map(derive_key).map(|key| key.0 >> 61).collect();
+    assert_eq!(arcs.len(), 8);
 }
 
 #[test]

@@ -1,8 +1,9 @@
 //! Index voters that fail, or that return with an old, empty or corrupt disk.
 
 use std::fs::{self, File};
+use std::io::Read;
 use std::os::unix::fs::FileExt;
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 
 use crate::fixture::{TestCluster, wait_until};
 
@@ -148,6 +149,15 @@ fn forced_recovery_replaces_a_lost_peer_in_a_cluster_of_three() {
     assert_eq!(cluster.list_paths("/data"), ["/data/file", "/data/later"]);
 }
 
+/// Changes the first byte of each occurrence of `pattern` in a file, and returns their number.
+fn damage_occurrences(path: &Path, pattern: &[u8]) -> usize {
+    let Ok(mut file) = File::options().read(true).write(true).open(path) else { return 0 };
+    let mut bytes = Vec::new();
+    file.read_to_end(&mut bytes).unwrap();
+    let offsets = (0..bytes.len()).filter(|offset| bytes[*offset..].starts_with(pattern));
+    offsets.inspect(|offset| file.write_all_at(b"?", *offset as u64).unwrap()).count()
+}
+
 #[test]
 fn requested_and_background_scrubs_rebuild_a_corrupt_index() {
     for (scrub_period, is_requested) in [("14d", true), ("1s", false)] {
@@ -160,17 +170,18 @@ fn requested_and_background_scrubs_rebuild_a_corrupt_index() {
         cluster.put("/data/later", b"later");
         wait_for_voters(&cluster, 3);
         let path = get_index_path(&cluster, follower);
-        let (bytes, file) = (fs::read(&path).unwrap(), File::options().write(true).open(&path));
-        for offset in (0..bytes.len()).filter(|offset| bytes[*offset..].starts_with(b"needle")) {
-            file.as_ref().unwrap().write_all_at(b"N", offset as u64).unwrap();
-        }
         let address = cluster.peers()[follower].address().to_string();
         let scrub = || cluster.run(&["scrub", "--json", "--peer", &address]).expect_json();
-        if is_requested {
-            assert_eq!(scrub()["index"], "corrupt");
-        }
-        let is_discarded = || path.with_extension("corrupt").exists();
-        wait_until(|| is_discarded().then_some(()).ok_or("the index was kept".to_owned()));
+        // A commit can move the row away from the damaged page, and then the database is kept.
+        wait_until(|| {
+            if path.with_extension("corrupt").exists() {
+                return Ok(());
+            }
+            if damage_occurrences(&path, b"needle") > 0 && is_requested {
+                assert_ne!(scrub()["index"], "intact");
+            }
+            Err("the index was kept".to_owned())
+        });
         wait_for_voters(&cluster, 3);
         assert_eq!(scrub()["index"], "intact");
         cluster.assert_content("/data/needle", b"content");

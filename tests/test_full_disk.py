@@ -1,0 +1,51 @@
+"""A cluster whose file system is filled by another program."""
+
+import errno
+import os
+import subprocess
+from collections.abc import Iterator
+from pathlib import Path
+
+import pytest
+
+from local_cluster import start_cluster, wait_until
+from mount_helpers import MIB, expect_errno
+
+pytestmark = pytest.mark.skipif(os.geteuid() != 0, reason="mounting a tmpfs needs root")
+
+
+@pytest.fixture
+def small_directory(tmp_path: Path) -> Iterator[Path]:
+    subprocess.run(["mount", "-t", "tmpfs", "-o", "size=256m", "tmpfs", tmp_path], check=True)
+    yield tmp_path
+    subprocess.run(["umount", "--lazy", tmp_path], check=True)
+
+
+def fill_file_system(path: Path) -> None:
+    with path.open("wb", buffering=0) as file, expect_errno(errno.ENOSPC):
+        while True:
+            file.write(bytes(MIB))
+
+
+def test_full_file_system_refuses_a_write_and_still_lists_reads_and_deletes(small_directory):
+    content = os.urandom(MIB)
+    with start_cluster(small_directory, peer_count=3) as cluster:
+        for name in ("kept", "removed"):
+            cluster.run("put", "-", f"/data/{name}", input=content)
+        filler = small_directory / "filler"
+        fill_file_system(filler)
+
+        def put_new_file() -> subprocess.CompletedProcess:
+            arguments = ("put", "--timeout", "3s", "-", "/data/new")
+            return cluster.run(*arguments, input=content, check=False)
+
+        refusal = put_new_file()
+        assert refusal.returncode == 4, refusal.stderr
+        assert b"space" in refusal.stderr or b"full" in refusal.stderr, refusal.stderr
+        cluster.run("rm", "/data/removed")
+        assert cluster.run("ls", "/data").stdout.split() == [b"kept"]
+        assert cluster.run("cat", "/data/kept").stdout == content
+
+        filler.unlink()
+        wait_until(lambda: put_new_file().returncode == 0, "a write after space was freed")
+        assert cluster.run("cat", "/data/new").stdout == content
