@@ -286,7 +286,9 @@ fn add_commit(
     successors.add("commit", state, |next| {
         let log = state.peers[leader].disk.log;
         let slot = usize::from(leadership.slot);
-        let copy_count = state.peers.iter().filter(|peer| peer.acknowledgements[slot] != 0).count();
+        // As in the product, the copy of a leader that is not a voter does not count.
+        let is_voter_with_copy = |peer: &&Peer| peer.acknowledgements[slot] & leadership.sets != 0;
+        let copy_count = state.peers.iter().filter(is_voter_with_copy).count();
         if min_copy_count.is_none_or(|min_count| copy_count < min_count) {
             // In a group of three, the entry is committed but is not acknowledged.
         } else if state.contains(log, state.committed) {
