@@ -34,6 +34,13 @@ pub struct Arguments {
     version: Option<VersionId>,
 }
 
+impl Arguments {
+    /// Returns whether the whole output fits in the pipe.
+    pub fn is_short(&self) -> bool {
+        self.length.is_some_and(|Size(length)| length <= PIPE_BYTES as u64)
+    }
+}
+
 pub async fn run(arguments: Arguments, context: &Context) -> anyhow::Result<()> {
     let Arguments { remote, offset: Size(offset), length, version } = arguments;
     let range = offset..length.map_or(u64::MAX, |length| offset.saturating_add(length.0));

@@ -36,6 +36,7 @@ use std::{mem, thread};
 
 use clap::Subcommand;
 pub use peer::PeerSettings;
+use tokio::runtime::Builder;
 
 use crate::context::Context;
 
@@ -120,11 +121,20 @@ impl Command {
         matches!(self, Self::Peer(_) | Self::Mount(_) | Self::S3(_))
     }
 
+    /// Returns whether the command makes a few calls and has little output. Worker threads would
+    /// then cost more to start and to wake than they save.
+    fn is_short(&self) -> bool {
+        match self {
+            Self::Cat(arguments) => arguments.is_short(),
+            _ => matches!(self, Self::Stat(_) | Self::Mkdir(_) | Self::Mv(_)),
+        }
+    }
+
     /// Runs the command to its end.
     pub fn run(self, context: &Context) -> anyhow::Result<()> {
         match self {
             Self::Peer(arguments) => peer::run(arguments, context),
-            command => block_on(async {
+            command => block_on(command.is_short(), async {
                 let result = command.run_async(context).await;
                 context.close().await;
                 result
@@ -168,16 +178,20 @@ impl Command {
     }
 }
 
-/// Runs `command` on this thread, and its tasks on worker threads. The command may therefore
-/// block on standard output without stalling any connection.
-fn block_on(command: impl Future<Output = anyhow::Result<()>>) -> anyhow::Result<()> {
+/// Runs `command` on this thread, and unless `is_short` its tasks on worker threads. The command
+/// may then block on standard output without stalling any connection.
+fn block_on(
+    is_short: bool,
+    command: impl Future<Output = anyhow::Result<()>>,
+) -> anyhow::Result<()> {
     heronfs_net::prepare_descriptor_table();
-    let core_count = thread::available_parallelism().map_or(1, usize::from);
-    let runtime = tokio::runtime::Builder::new_multi_thread()
-        .worker_threads(core_count.min(MAX_WORKER_THREADS))
-        .max_blocking_threads(MAX_BLOCKING_THREADS)
-        .enable_all()
-        .build()?;
+    let mut builder = Builder::new_current_thread();
+    if !is_short {
+        let core_count = thread::available_parallelism().map_or(1, usize::from);
+        builder = Builder::new_multi_thread();
+        builder.worker_threads(core_count.min(MAX_WORKER_THREADS));
+    }
+    let runtime = builder.max_blocking_threads(MAX_BLOCKING_THREADS).enable_all().build()?;
     let result = runtime.block_on(command);
     // The process exits next, so stopping the tasks and joining the threads would only add delay.
     mem::forget(runtime);
