@@ -69,7 +69,7 @@ MUTATIONS = [
     ),
     Mutation(
         "three-voter-change",
-        "heronfs-index/src/leader/followers.rs",
+        "heronfs-index/src/leader/membership.rs",
         r"&& !is_change_incomplete\(node\)",
         "&& (true || is_change_incomplete(node))",
         ("heronfs-sim", "heronfs-index"),

@@ -9,7 +9,7 @@ use std::time::Duration;
 use heronfs_proto::consensus::{Availability, MIN_VOTER_COUNT, MemberId};
 use heronfs_proto::{BootTime, PeerId};
 
-use super::three_voters::is_change_incomplete;
+use super::three_voters::covers_sets_of_three;
 use crate::context::{Context, Sender};
 use crate::node::Node;
 use crate::raft_codec::set_round;
@@ -207,9 +207,9 @@ pub(super) fn is_write_quorum(node: &Node, predicate: impl Fn(MemberId) -> bool)
 }
 
 /// Returns whether the voters that satisfy `predicate` are on [`MIN_VOTER_COUNT`] distinct peers,
-/// and every later recovery will count in a configuration that has them.
+/// also within each set of a joint configuration.
 pub(super) fn has_enough_peers(node: &Node, predicate: impl Fn(MemberId) -> bool) -> bool {
     let voters = node.configuration.list_voters().filter(|(member_id, _)| predicate(*member_id));
     voters.map(|(_, contact)| contact.peer_id).collect::<BTreeSet<_>>().len() >= MIN_VOTER_COUNT
-        && !is_change_incomplete(node)
+        && covers_sets_of_three(node, predicate)
 }

@@ -27,8 +27,10 @@ enum Defect {
     NoConfirmation,
     /// Restarted peers do not raise the quorum.
     NoMargin,
-    /// A majority of three voters suffices to replace the third.
+    /// The leader leaves a joint configuration that only two of three outgoing peers have.
     ChangeByMajority,
+    /// In a joint configuration, any three voters suffice to acknowledge a write.
+    CopiesInEitherSet,
 }
 
 #[derive(Clone, Copy, Debug, Default)]
@@ -205,6 +207,8 @@ fn each_simpler_rule_loses_an_entry() {
     build_model_with_replacement(3, 1).assert_unsafe_with(Defect::AppliedConfiguration);
     build_model_with_replacement(3, TOLERATED_DISK_COUNT)
         .assert_unsafe_with(Defect::ChangeByMajority);
+    build_model_with_replacement(3, TOLERATED_DISK_COUNT)
+        .assert_unsafe_with(Defect::CopiesInEitherSet);
 }
 
 #[test]

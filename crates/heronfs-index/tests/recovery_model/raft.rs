@@ -57,9 +57,7 @@ impl RecoveryModel {
             add_replication(state, index, follower, successors);
         }
         if leadership.is_pending {
-            let is_acknowledgeable = !self.is_change_incomplete(state, index);
-            let min_copy_count = is_acknowledgeable.then_some(self.bad_disk_count + 1);
-            return add_commit(state, index, leadership, min_copy_count, successors);
+            return self.add_commit(state, index, leadership, successors);
         }
         if state.write_count < self.max_write_count {
             successors.add("write", state, |next| {
@@ -83,6 +81,44 @@ impl RecoveryModel {
             && sets != outgoing_set
             && outgoing.clone().count() == MIN_VOTER_COUNT
             && outgoing.filter(has_stored).count() <= self.bad_disk_count
+    }
+
+    fn add_commit(
+        &self,
+        state: &State,
+        leader: usize,
+        leadership: Leadership,
+        successors: &mut Successors,
+    ) {
+        let (slot, log) = (usize::from(leadership.slot), state.peers[leader].disk.log);
+        if !state.has_majority(leadership.sets, |_, peer| peer.acknowledgements[slot]) {
+            return;
+        }
+        // As in the product, the copy of a leader that is not a voter does not count.
+        let has_enough_copies = |sets: SetMask| {
+            let members = state.peers.iter().filter(|peer| peer.member_of & sets != 0);
+            members.filter(|peer| peer.acknowledgements[slot] & leadership.sets != 0).count()
+                > self.bad_disk_count
+        };
+        let sets = leadership.sets & state.get_last_sets(log);
+        let is_acknowledged = match self.defect {
+            Some(Defect::CopiesInEitherSet) => has_enough_copies(sets),
+            _ => list_sets(sets).all(has_enough_copies),
+        };
+        successors.add("commit", state, |next| {
+            if !is_acknowledged {
+                // In a group of three, the entry is committed but is not acknowledged.
+            } else if state.contains(log, state.committed) {
+                next.committed = log.unwrap();
+            } else {
+                next.has_lost_entry |= !state.contains(Some(state.committed), log.unwrap());
+            }
+            next.peers[leader].leadership = Some(Leadership {
+                sets: state.get_last_sets(log),
+                is_pending: false,
+                ..leadership
+            });
+        });
     }
 
     fn add_elections(
@@ -268,35 +304,4 @@ fn add_replication(state: &State, leader: usize, follower: usize, successors: &m
             }
         });
     }
-}
-
-/// Without a `min_copy_count`, the leader acknowledges nothing.
-fn add_commit(
-    state: &State,
-    leader: usize,
-    leadership: Leadership,
-    min_copy_count: Option<usize>,
-    successors: &mut Successors,
-) {
-    if !state.has_majority(leadership.sets, |_, peer| {
-        peer.acknowledgements[usize::from(leadership.slot)]
-    }) {
-        return;
-    }
-    successors.add("commit", state, |next| {
-        let log = state.peers[leader].disk.log;
-        let slot = usize::from(leadership.slot);
-        // As in the product, the copy of a leader that is not a voter does not count.
-        let is_voter_with_copy = |peer: &&Peer| peer.acknowledgements[slot] & leadership.sets != 0;
-        let copy_count = state.peers.iter().filter(is_voter_with_copy).count();
-        if min_copy_count.is_none_or(|min_count| copy_count < min_count) {
-            // In a group of three, the entry is committed but is not acknowledged.
-        } else if state.contains(log, state.committed) {
-            next.committed = log.unwrap();
-        } else {
-            next.has_lost_entry |= !state.contains(Some(state.committed), log.unwrap());
-        }
-        next.peers[leader].leadership =
-            Some(Leadership { sets: state.get_last_sets(log), is_pending: false, ..leadership });
-    });
 }
