@@ -9,7 +9,7 @@ use heronfs_proto::BlobId;
 
 use crate::block::{Block, BlockId};
 use crate::block_set::BlockSet;
-use crate::server::Bitmap;
+use crate::subscription::Bitmap;
 
 /// Leaves room for buffers and code below the client's limit of 256 MiB.
 const CAPACITY_BYTES: usize = 144 << 20;

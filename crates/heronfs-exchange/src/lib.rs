@@ -16,6 +16,7 @@ mod scheduler;
 mod server;
 mod sharing;
 mod source_connection;
+mod subscription;
 mod tracker;
 
 pub use exchange::{BlockStream, Exchange, ExchangeConfig, Locator, StreamEvent};

@@ -12,8 +12,8 @@ use bytes::Bytes;
 use futures::FutureExt;
 use heronfs_net::{Connection, ConnectionReader, ConnectionWriter, FrameError, Network};
 use heronfs_proto::read::{
-    ADVERTISED_WORD_COUNT, MAX_OPEN_BLOBS, MAX_QUEUED_BLOCKS, MAX_ZONE_BYTES, MissingCause,
-    ReaderMessage, SharingReader, SourceMessage,
+    MAX_OPEN_BLOBS, MAX_QUEUED_BLOCKS, MAX_ZONE_BYTES, MissingCause, ReaderMessage, SharingReader,
+    SourceMessage,
 };
 use heronfs_proto::{Access, BLOCK_BYTES, BlobId, BootTime, Capability, Identity};
 use tokio::io::AsyncWriteExt;
@@ -21,12 +21,10 @@ use tokio::sync::Semaphore;
 use tokio::time::{Instant, sleep_until, timeout};
 
 use crate::block::{Block, BlockId};
+use crate::subscription::{ADVERTISE_INTERVAL, Bitmap, Subscription};
 
 /// A connection closes after this long without a message, or with a write that cannot finish.
 const IDLE_TIMEOUT: Duration = Duration::from_secs(60);
-/// The longest interval between `Have` messages. One that travels alone costs both ends a wake-up
-/// and a packet, so they are also sent with every block.
-pub(crate) const ADVERTISE_INTERVAL: Duration = Duration::from_millis(64);
 /// One write carries one block more for each of this many queued blocks. A long queue means a
 /// fast link, where fewer system calls matter more than a late cancellation.
 const QUEUED_BLOCKS_PER_BATCHED_BLOCK: usize = 4;
@@ -50,9 +48,6 @@ impl Default for Uplink {
         Self { send_turns: Semaphore::new(CONCURRENT_SEND_COUNT), backlog: AtomicUsize::new(0) }
     }
 }
-
-/// The words of a subscription.
-pub(crate) type Bitmap = [u64; ADVERTISED_WORD_COUNT as usize];
 
 /// Where the blocks of one connection come from.
 pub(crate) trait BlockProvider: Send {
@@ -92,13 +87,6 @@ enum ServeError {
     LimitExceeded(usize, &'static str),
     #[error("no progress for {IDLE_TIMEOUT:?}")]
     Idle,
-}
-
-/// What the reader has been told about a window of a blob's bitmap.
-#[derive(Default)]
-struct Subscription {
-    first_word_index: u32,
-    advertised: Bitmap,
 }
 
 struct Session<'a, Provider: BlockProvider> {
@@ -253,14 +241,7 @@ impl<Provider: BlockProvider> Session<'_, Provider> {
             }
             ReaderMessage::Subscribe { blob_id, position } => {
                 self.authorize_blob(blob_id)?;
-                let subscription = self.subscriptions.entry(blob_id).or_default();
-                let first = position / u64::BITS;
-                let Subscription { first_word_index, advertised } = std::mem::take(subscription);
-                subscription.first_word_index = first;
-                for (word, word_index) in subscription.advertised.iter_mut().zip(first..) {
-                    let old_index = word_index.wrapping_sub(first_word_index) as usize;
-                    *word = advertised.get(old_index).copied().unwrap_or(0);
-                }
+                self.subscriptions.entry(blob_id).or_default().move_window(position);
             }
             ReaderMessage::Get { blob_id, blocks } => {
                 self.authorize_blob(blob_id)?;
@@ -301,13 +282,9 @@ impl<Provider: BlockProvider> Session<'_, Provider> {
 
     fn advertise_blocks(&mut self) -> Result<(), FrameError> {
         let mut messages = Vec::new();
-        for (&blob_id, Subscription { first_word_index, advertised }) in &mut self.subscriptions {
-            let current = self.provider.read_bitmap(blob_id, *first_word_index);
-            let pairs = std::mem::replace(advertised, current).into_iter().zip(current);
-            let words: Vec<_> = (*first_word_index..)
-                .zip(pairs)
-                .filter_map(|(index, (old, new))| (old != new).then_some((index, new)))
-                .collect();
+        for (&blob_id, subscription) in &mut self.subscriptions {
+            let words =
+                subscription.take_changes(|first| self.provider.read_bitmap(blob_id, first));
             if !words.is_empty() {
                 messages.push(SourceMessage::Have { blob_id, words });
             }

@@ -13,7 +13,8 @@ use tokio_util::task::AbortOnDropHandle;
 use crate::block::{Block, BlockId};
 use crate::exchange::SharedExchange;
 use crate::scheduler::Scheduler;
-use crate::server::{Bitmap, BlockProvider, Uplink, serve_connection};
+use crate::server::{BlockProvider, Uplink, serve_connection};
+use crate::subscription::Bitmap;
 
 /// A reader serves at most this many others, and refuses further connections.
 const MAX_SERVED_READERS: usize = 48;

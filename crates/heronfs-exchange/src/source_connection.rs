@@ -14,7 +14,7 @@ use heronfs_proto::{BLOCK_BYTES, BootTime, ChunkSize};
 use tokio::io::AsyncWriteExt;
 use tokio::sync::mpsc::UnboundedReceiver;
 
-use crate::block::{Block, BlockId};
+use crate::block::{Block, BlockId, to_wrapping_micros};
 use crate::block_buffer::BlockBuffer;
 use crate::exchange::SharedExchange;
 use crate::scheduler::{ReceivedBlock, Scheduler, SourceId};
@@ -144,6 +144,7 @@ impl SourceConnection {
             sent_at_micros,
             backlog,
         } = header;
+        let one_way_micros = to_wrapping_micros(BootTime::now()).wrapping_sub(sent_at_micros);
         if !(1..=BLOCK_BYTES).contains(&(length as usize)) {
             return Err(SourceError::InvalidLength(length));
         }
@@ -162,7 +163,7 @@ impl SourceConnection {
             block_id,
             block: Block { data, leaf_count, proof },
             chunk_hash,
-            sent_at_micros,
+            one_way_micros,
             backlog,
         })
     }

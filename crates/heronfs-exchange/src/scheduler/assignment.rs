@@ -16,7 +16,9 @@ use crate::block_set::iter_indexes;
 
 /// The cost factor of a scarce source for a block that a reader in this zone has too.
 const SHARED_BLOCK_PENALTY: f64 = 2.0;
-const OTHER_ZONE_PENALTY: f64 = 8.0;
+/// A source in another zone costs this many target delays more. A factor instead would multiply
+/// its congestion too, and keep a reader at a saturated source of its own zone.
+const OTHER_ZONE_TARGET_COUNT: f64 = 10.0;
 /// A source on this host is preferred until it stalls, which leaves the others to other readers.
 const LOCAL_SOURCE_FACTOR: f64 = 0.02;
 /// The cost factor for each earlier extent that still has blocks to request.
@@ -27,8 +29,6 @@ const MAX_COMPETING_EXTENTS: usize = 4;
 /// that the readers fetch different blocks and then exchange them.
 const SPREAD_BLOCKS_PER_RIVAL: usize = 24;
 const MAX_SPREAD_BLOCKS: usize = 384;
-/// One request covers this fraction of the window, which batches the requests of a fast link.
-const REQUESTS_PER_WINDOW: usize = 24;
 
 #[derive(Debug)]
 struct Assignment {
@@ -43,9 +43,8 @@ struct Assignment {
 impl Scheduler {
     /// Issues requests while the window has room, for the streams in turn.
     pub(super) fn assign_requests(&mut self, now: BootTime) {
-        let run_length = (self.window.block_count() / REQUESTS_PER_WINDOW).max(1);
-        let has_room =
-            |this: &Self| this.window_request_count + run_length <= this.window.block_count();
+        let run_length = self.window.get_run_length();
+        let has_room = |this: &Self| this.window.has_room(this.window_request_count);
         if !has_room(self) {
             return;
         }
@@ -136,16 +135,14 @@ impl Scheduler {
 
     /// Returns the sources of `blob` that can take a request, the cheapest first.
     pub(super) fn rank_sources(&self, now: BootTime, blob: &Blob) -> Vec<(SourceId, f64)> {
+        let zone_seconds = OTHER_ZONE_TARGET_COUNT * self.window.get_target_seconds();
         let mut ranking: Vec<_> = (blob.links.keys())
             .map(|&source_id| (source_id, &self.sources[&source_id]))
             .filter(|(_, source)| source.count_free_slots(now) > 0)
             .map(|(source_id, source)| {
-                let penalty = match source {
-                    Source { is_local: true, .. } => LOCAL_SOURCE_FACTOR,
-                    Source { is_other_zone: true, .. } => OTHER_ZONE_PENALTY,
-                    _ => 1.0,
-                };
-                (source_id, source.estimate_cost(now) * penalty)
+                let cost = source
+                    .estimate_cost(now, if source.is_other_zone { zone_seconds } else { 0.0 });
+                (source_id, if source.is_local { cost * LOCAL_SOURCE_FACTOR } else { cost })
             })
             .collect();
         ranking.sort_by(|left, right| left.1.total_cmp(&right.1));

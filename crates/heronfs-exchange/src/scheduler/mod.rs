@@ -4,6 +4,7 @@ mod assignment;
 mod blob;
 mod hedging;
 mod links;
+mod rate_floor;
 mod replies;
 mod source;
 mod stream;

@@ -21,19 +21,26 @@ pub struct ReceivedBlock {
     pub block: Block,
     /// The hash that the block and its proof give for the chunk; `None` if the proof is malformed.
     pub chunk_hash: Option<Hash>,
-    pub sent_at_micros: u32,
+    /// The reader's clock at the header's arrival minus the source's at its departure, modulo 2^32.
+    pub one_way_micros: u32,
     pub backlog: u32,
 }
 
 impl Scheduler {
     pub fn handle_block(&mut self, now: BootTime, source_id: SourceId, received: ReceivedBlock) {
-        let ReceivedBlock { block_id, block, chunk_hash, sent_at_micros, backlog } = received;
+        let ReceivedBlock { block_id, block, chunk_hash, one_way_micros, backlog } = received;
+        let is_window_full = !self.window.has_room(self.window_request_count);
         let Some(request) = self.complete_request(source_id, block_id) else { return };
         let source = self.sources.get_mut(&source_id).expect("the source had the request");
         let latency = now - request.sent_at;
-        let queue_delay = source.record_block(now, latency, sent_at_micros);
-        source.record_backlog(self.window.get_block_time() * backlog.min(MAX_QUEUED_BLOCKS as u32));
+        let queue_delay = source.record_block(now, latency, one_way_micros);
+        let backlog = self.window.get_block_time() * backlog.min(MAX_QUEUED_BLOCKS as u32);
+        source.record_backlog(backlog, queue_delay);
         self.window.record_block(now, latency, queue_delay, source.round_trip);
+        match source.is_local {
+            true => self.window.floor.skip_interval(),
+            false => self.window.floor.record_block(now, is_window_full),
+        }
 
         let mut fetches = self.streams.values().flat_map(|stream| &stream.fetches);
         if let Some(fetch) = fetches.find(|fetch| fetch.contains_block(block_id)) {

@@ -7,7 +7,7 @@ use heronfs_proto::BootTime;
 use heronfs_proto::control::Target;
 use heronfs_proto::read::MAX_QUEUED_BLOCKS;
 
-use crate::block::{BlockId, to_wrapping_micros};
+use crate::block::BlockId;
 
 /// A source may have this many requests, and one more for each block that it has delivered.
 const INITIAL_REQUEST_LIMIT: usize = 3;
@@ -17,6 +17,9 @@ const IDLE_HALF_LIFE_SECONDS: f64 = 0.5;
 /// TCP shares an uplink equally, so a reader that has no other source cannot push the others away
 /// with latency alone. Its queue at the source is therefore added to their cost, this many times.
 const BACKLOG_FACTOR: f64 = 24.0;
+/// Where the queue of an uplink is outside its host, the source reports none, and it shows only as
+/// delay. This much of the delay counts as the queue of other readers.
+const QUEUE_DELAY_WEIGHT: f64 = 0.3;
 /// Added to every latency, so that differences far below a block's transfer time do not count.
 const BASE_COST_SECONDS: f64 = 0.002;
 /// The minimum one-way delay rises by 1 µs for each of these, to follow the drift between clocks.
@@ -116,7 +119,7 @@ impl Source {
 
     /// Returns the price of one more request: latency times queue length. A busy uplink raises it
     /// for every reader, so those that have another source move there.
-    pub fn estimate_cost(&self, now: BootTime) -> f64 {
+    pub fn estimate_cost(&self, now: BootTime, extra_seconds: f64) -> f64 {
         let surcharge = self.backlog_seconds * BACKLOG_FACTOR;
         let latency_seconds = match self.requests.front() {
             Some(oldest) => {
@@ -127,7 +130,7 @@ impl Source {
                 (self.latency_seconds + surcharge) * (-half_lives).exp2()
             }
         };
-        (latency_seconds + BASE_COST_SECONDS) * (self.requests.len() + 1) as f64
+        (latency_seconds + BASE_COST_SECONDS + extra_seconds) * (self.requests.len() + 1) as f64
     }
 
     /// Returns for how long the source has owed a reply without delivering a block.
@@ -141,23 +144,25 @@ impl Source {
         self.requests.remove(index)
     }
 
-    pub fn record_backlog(&mut self, backlog: Duration) {
+    /// Records the time of the requests that other readers have at the source, and a block's delay.
+    pub fn record_backlog(&mut self, reported: Duration, queue_delay: Duration) {
+        let backlog = reported + queue_delay.mul_f64(QUEUE_DELAY_WEIGHT);
         self.backlog_seconds += (backlog.as_secs_f64() - self.backlog_seconds) * LATENCY_WEIGHT;
     }
 
-    /// Records a block that took `latency`, and returns how long it was queued on its way.
+    /// Records a block that took `latency`, and returns how long its header was queued on its way.
     pub fn record_block(
         &mut self,
         now: BootTime,
         latency: Duration,
-        sent_at_micros: u32,
+        one_way_micros: u32,
     ) -> Duration {
         self.latency_seconds += (latency.as_secs_f64() - self.latency_seconds) * LATENCY_WEIGHT;
         self.round_trip = self.round_trip.min(latency);
         self.delivered_count += 1;
         let drift_micros = ((now - self.active_at).as_micros() / MICROS_PER_DRIFT_MICRO) as u32;
         self.active_at = now;
-        let one_way_micros = to_wrapping_micros(now).wrapping_sub(sent_at_micros);
+
         let min_micros =
             self.min_one_way_micros.unwrap_or(one_way_micros).wrapping_add(drift_micros);
         let excess_micros = (one_way_micros.wrapping_sub(min_micros) as i32).max(0) as u32;

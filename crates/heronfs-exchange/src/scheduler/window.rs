@@ -1,12 +1,14 @@
 //! The number of blocks that a reader keeps requested from all its sources together.
 //!
 //! Too few leave the link idle. Too many overflow its queue, and the losses stall single
-//! connections for a retransmission timeout. The window therefore follows the queueing delay
-//! that all sources have in common, which is that of the reader's own link.
+//! connections for a retransmission timeout. The window therefore follows the queueing delay of
+//! the blocks, above a [`RateFloor`].
 
 use std::time::Duration;
 
 use heronfs_proto::BootTime;
+
+use super::rate_floor::RateFloor;
 
 const MIN_BLOCKS: f64 = 8.0;
 const MAX_BLOCKS: f64 = 384.0;
@@ -15,14 +17,13 @@ const MAX_BLOCKS: f64 = 384.0;
 /// through a swarm. Its lower bound is above the scheduling delays of a busy host.
 const TARGET_QUEUE_BLOCKS: f64 = 4.0;
 const TARGET_QUEUE_SECONDS: (f64, f64) = (0.004, 0.010);
-/// In equilibrium, a fraction `DECREASE / (INCREASE + DECREASE)` of the blocks is below the target.
-const INCREASE_BLOCKS: f64 = 0.5;
-const DECREASE_BLOCKS: f64 = 0.1;
+const STEP_BLOCKS: f64 = 0.2;
 /// The window covers at least this many targets at the measured rate, so that other traffic that
 /// fills the queue cannot starve the reader.
 const MIN_TARGET_COUNT: f64 = 2.0;
 /// The window covers at most this many targets, for links whose queue is shorter than the target.
 const MAX_TARGET_COUNT: f64 = 8.0;
+const REQUESTS_PER_WINDOW: usize = 24;
 const RATE_INTERVAL: Duration = Duration::from_millis(20);
 const RATE_WEIGHT: f64 = 0.25;
 const LATENCY_WEIGHT: f64 = 0.1;
@@ -30,6 +31,7 @@ const INITIAL_LATENCY: Duration = Duration::from_millis(10);
 
 #[derive(Debug)]
 pub(super) struct Window {
+    pub floor: RateFloor,
     block_count: f64,
     blocks_per_second: f64,
     interval_start: BootTime,
@@ -40,6 +42,7 @@ pub(super) struct Window {
 impl Window {
     pub fn new() -> Self {
         Self {
+            floor: RateFloor::default(),
             block_count: MIN_BLOCKS,
             blocks_per_second: 0.0,
             interval_start: BootTime::ZERO,
@@ -49,7 +52,17 @@ impl Window {
     }
 
     pub fn block_count(&self) -> usize {
-        self.block_count as usize
+        self.block_count.max(self.floor.block_count()) as usize
+    }
+
+    /// Returns the number of blocks in one request, which batches the requests of a fast link.
+    pub fn get_run_length(&self) -> usize {
+        (self.block_count as usize / REQUESTS_PER_WINDOW).max(1)
+    }
+
+    /// Returns whether one more request fits beside `request_count` pending blocks.
+    pub fn has_room(&self, request_count: usize) -> bool {
+        request_count + self.get_run_length() <= self.block_count()
     }
 
     /// Returns the usual time from a request to its block.
@@ -59,7 +72,7 @@ impl Window {
 
     /// Returns the usual interval between two blocks.
     pub fn get_block_time(&self) -> Duration {
-        self.latency.div_f64(self.block_count)
+        self.latency / self.block_count() as u32
     }
 
     /// Returns the queueing delay at which the window settles.
@@ -71,6 +84,7 @@ impl Window {
     /// Excludes the time without requests before `now` from the rate.
     pub fn resume(&mut self, now: BootTime) {
         (self.interval_start, self.interval_block_count) = (now, 0);
+        self.floor.skip_interval();
     }
 
     /// Records a block that arrived `latency` after its request, of which `queue_delay` was spent
@@ -92,15 +106,11 @@ impl Window {
             let rate = f64::from(self.interval_block_count) / elapsed.as_secs_f64();
             let weight = if self.blocks_per_second == 0.0 { 1.0 } else { RATE_WEIGHT };
             self.blocks_per_second += (rate - self.blocks_per_second) * weight;
-            self.resume(now);
+            (self.interval_start, self.interval_block_count) = (now, 0);
         }
 
         let target_seconds = self.get_target_seconds();
-        self.block_count += if queue_delay.as_secs_f64() < target_seconds {
-            INCREASE_BLOCKS
-        } else {
-            -DECREASE_BLOCKS
-        };
+        self.block_count += STEP_BLOCKS.copysign(target_seconds - queue_delay.as_secs_f64());
         let count_blocks = |seconds| self.blocks_per_second * (seconds + round_trip.as_secs_f64());
         if self.blocks_per_second > 0.0 {
             let (min, max) = (

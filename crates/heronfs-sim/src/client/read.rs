@@ -136,12 +136,11 @@ impl Reader<'_> {
                 };
                 let mut chunk_hash = derive_hash(block_id.get_chunk_id(chunk_size));
                 chunk_hash.0[0] ^= u8::from(!is_intact);
-                let sent_at_micros = (now - BootTime::ZERO).as_micros() as u32;
                 let received = ReceivedBlock {
                     block_id,
                     block,
                     chunk_hash: Some(chunk_hash),
-                    sent_at_micros,
+                    one_way_micros: 0,
                     backlog: 0,
                 };
                 self.scheduler.handle_block(now, source_id, received);

@@ -1,5 +1,5 @@
 //! Tests of the scheduler in virtual time.
 
-mod link_model;
+mod model;
 mod scripted_holders;
 mod swarm;

@@ -2,94 +2,177 @@
 
 use std::time::Duration;
 
+use rand::RngExt;
 use rand::seq::{IndexedRandom, IteratorRandom};
-use rand::{RngExt, SeedableRng};
-use rand_chacha::ChaCha8Rng;
 
-use super::link_model::{Model, ModelFile};
+use super::model::{Model, ModelFile, Profile, SEGMENT_BLOCKS};
 
-const FLASH_BLOCKS: u32 = 4096;
-
-/// Starts `reader_count` reads of one file at once. Returns the model and the worst slowdown.
-fn run_flash_crowd(reader_count: usize, zone_count: usize, block_count: u32) -> (Model, f64) {
-    let file = ModelFile { block_count, holder_hosts: (reader_count..reader_count + 6).collect() };
-    let mut model = Model::new(reader_count + 6, zone_count, vec![file]);
-    for host in 0..reader_count {
-        model.start_read(host, 0, Duration::from_micros(200) * host as u32);
-    }
-    let slowdowns = Vec::from_iter((0..reader_count).map(|_| model.finish_next_read().1));
-    println!("flash median {:.3}", slowdowns[reader_count / 2]);
-    let worst_slowdown = slowdowns.into_iter().fold(0.0, f64::max);
-    (model, worst_slowdown)
+/// Readers of one file, each on its own host.
+#[derive(Clone, Copy)]
+struct Crowd {
+    reader_count: usize,
+    zone_count: usize,
+    block_count: u32,
+    /// The reads start at random within this many times the duration of one.
+    start_spread: f64,
 }
 
-/// Runs 28 closed-loop Zipf readers on 100 hosts, of which a fifth are off. Returns the slowdowns.
-fn run_zipf_readers(seed: u64, read_count: usize) -> Vec<f64> {
-    let mut rng = ChaCha8Rng::seed_from_u64(seed);
-    let off_hosts = (28..100).sample(&mut rng, 20);
-    let files = (0..24).map(|_| {
-        // The copies of a segment are among 16 adjacent peers, and repair keeps at least 3.
-        let first = rng.random_range(0..100);
-        let nearby = (first..first + 16).map(|index| index * 37 % 100);
-        let live_count = (0..6).filter(|_| rng.random_bool(0.8)).count().max(3);
-        let holder_hosts =
-            nearby.filter(|host| !off_hosts.contains(host)).sample(&mut rng, live_count);
-        ModelFile { block_count: rng.random_range(900..1800), holder_hosts }
-    });
-    let mut model = Model::new(100, 1, files.collect());
-    let mut start_read = |model: &mut Model, host: usize, delay: Duration| {
-        let remote = (0..24).filter(|&index| !model.files[index].holder_hosts.contains(&host));
-        let remote: Vec<usize> = remote.collect();
-        let file_index =
-            *remote.choose_weighted(&mut rng, |&rank| 1.0 / (rank + 1) as f64).unwrap();
-        model.start_read(host, file_index, delay);
-    };
-    for host in 0..28 {
-        start_read(&mut model, host, Duration::from_millis(150) * host as u32);
+impl Crowd {
+    const FLASH: Self =
+        Self { reader_count: 40, zone_count: 1, block_count: 1024, start_spread: 0.01 };
+    const STAGGERED: Self =
+        Self { reader_count: 50, zone_count: 7, block_count: 8192, start_spread: 1.0 };
+
+    fn run_reads(self, profile: Profile, seed: u64) -> (Model, Vec<f64>) {
+        let segment_count = self.block_count.div_ceil(SEGMENT_BLOCKS) as usize;
+        let hosts = Vec::from_iter(self.reader_count..self.reader_count + 6 * segment_count);
+        let mut model = Model::new(profile, self.reader_count + hosts.len(), self.zone_count, seed);
+        let holder_hosts = hosts.chunks(6).map(Vec::from).collect();
+        model.files.push(ModelFile { block_count: self.block_count, holder_hosts });
+        let spread = (profile.block_time * self.block_count).mul_f64(self.start_spread);
+        for host in 0..self.reader_count {
+            let delay = spread.mul_f64(model.rng.random());
+            model.start_read(host, 0, delay);
+        }
+        let slowdowns = (0..self.reader_count).map(|_| model.finish_next_read().slowdown).collect();
+        (model, slowdowns)
     }
-    let finish_and_restart = |_| {
-        let (host, slowdown) = model.finish_next_read();
-        start_read(&mut model, host, Duration::from_millis(20));
-        slowdown
-    };
-    (0..read_count).map(finish_and_restart).collect()
+}
+
+/// Closed-loop readers with Zipf popularity, while a fifth of the hosts power off.
+#[derive(Clone, Copy)]
+struct Night {
+    host_count: usize,
+    reader_count: usize,
+    zone_count: usize,
+    file_count: usize,
+    min_block_count: u32,
+    reads_per_reader: u32,
+}
+
+impl Night {
+    fn run_reads(self, profile: Profile, seed: u64) -> (Model, Vec<f64>) {
+        let mut model = Model::new(profile, self.host_count, self.zone_count, seed);
+        let off_hosts =
+            (self.reader_count..self.host_count).sample(&mut model.rng, self.host_count / 5);
+        let read_time = profile.block_time * self.min_block_count;
+        for &host in &off_hosts {
+            let delay = (read_time * self.reads_per_reader / 2).mul_f64(model.rng.random());
+            model.power_off(host, delay);
+        }
+        for _ in 0..self.file_count {
+            let block_count =
+                model.rng.random_range(self.min_block_count..2 * self.min_block_count);
+            // Repair keeps at least 3 copies.
+            let holder_hosts =
+                std::iter::repeat_with(|| (0..self.host_count).sample(&mut model.rng, 6))
+                    .filter(|hosts| {
+                        hosts.iter().filter(|host| off_hosts.contains(host)).count() <= 3
+                    })
+                    .take(block_count.div_ceil(SEGMENT_BLOCKS) as usize)
+                    .collect();
+            model.files.push(ModelFile { block_count, holder_hosts });
+        }
+        let ranks = Vec::from_iter(0..self.file_count);
+        let start_read = |model: &mut Model, host: usize, max_delay: Duration| {
+            let rank = ranks.choose_weighted(&mut model.rng, |&rank| 1.0 / (rank + 1) as f64);
+            let delay = max_delay.mul_f64(model.rng.random());
+            model.start_read(host, *rank.unwrap(), delay);
+        };
+        (0..self.reader_count).for_each(|host| start_read(&mut model, host, read_time));
+        let finish_and_restart = |_| {
+            let read = model.finish_next_read();
+            start_read(&mut model, read.host, Duration::from_millis(40));
+            read.slowdown
+        };
+        let read_count = self.reader_count as u32 * self.reads_per_reader;
+        let slowdowns = (0..read_count).map(finish_and_restart).collect();
+        (model, slowdowns)
+    }
+}
+
+fn find_worst(slowdowns: Vec<f64>) -> f64 {
+    slowdowns.into_iter().fold(0.0, f64::max)
 }
 
 #[test]
 fn flash_crowd_is_served_mostly_by_its_readers() {
-    let (model, worst_slowdown) = run_flash_crowd(40, 1, 1024);
+    let (model, slowdowns) = Crowd::FLASH.run_reads(Profile::SHORT_QUEUES, 0);
     assert!(model.holder_block_count < 8 * 1024, "holders sent {}", model.holder_block_count);
+    let worst_slowdown = find_worst(slowdowns);
     assert!(worst_slowdown < 1.5, "holders alone give 6.7; the swarm gave {worst_slowdown}");
 }
 
 #[test]
 fn flash_crowd_mostly_stays_within_its_zones() {
-    let (model, _) = run_flash_crowd(40, 4, 1024);
+    let (model, _) = Crowd { zone_count: 4, ..Crowd::FLASH }.run_reads(Profile::SHORT_QUEUES, 0);
     let copy_count = model.cross_zone_block_count as f64 / 1024.0;
     assert!(copy_count < 15.0, "{copy_count} copies crossed zones; random sources give 30");
 }
 
 #[test]
-#[ignore = "a benchmark: cargo test --release -p heronfs-exchange -- --ignored --nocapture"]
-fn report_flash_slowdowns() {
-    for (reader_count, zone_count) in [(40, 1), (300, 1), (40, 4)] {
-        let (model, worst_slowdown) = run_flash_crowd(reader_count, zone_count, FLASH_BLOCKS);
-        let copy_count =
-            model.cross_zone_block_count as f64 / f64::from(FLASH_BLOCKS) / zone_count as f64;
-        println!(
-            "flash, {reader_count} readers in {zone_count} zones: max {worst_slowdown:.3}, {copy_count:.2} copies enter a zone"
-        );
-    }
+fn foremost_readers_of_a_staggered_crowd_keep_their_rate() {
+    let crowd = Crowd { reader_count: 30, block_count: 2048, ..Crowd::STAGGERED };
+    let worst_slowdown = find_worst(crowd.run_reads(Profile::DEEP_QUEUES, 0).1);
+    assert!(worst_slowdown < 1.15, "the slowest reader had {worst_slowdown}");
 }
 
+/// Prints a row for each scenario whose name matches one of the words in `$SCENARIOS`, or for all.
 #[test]
 #[ignore = "a benchmark: cargo test --release -p heronfs-exchange -- --ignored --nocapture"]
-fn report_zipf_slowdowns() {
-    let runs =
-        Vec::from_iter((0..16).map(|seed| std::thread::spawn(move || run_zipf_readers(seed, 120))));
-    let mut slowdowns = Vec::from_iter(runs.into_iter().flat_map(|run| run.join().unwrap()));
-    slowdowns.sort_by(f64::total_cmp);
-    let percentiles =
-        [500, 900, 990, 999].map(|permille| slowdowns[slowdowns.len() * permille / 1000]);
-    println!("zipf, {} reads: p50, p90, p99, p99.9 {percentiles:.3?}", slowdowns.len());
+fn report_slowdowns() {
+    let words = std::env::var("SCENARIOS").unwrap_or_default();
+    let report = |name: String, seed_count: u64, run: &dyn Fn(u64) -> (Model, Vec<f64>)| {
+        if !words.split(' ').any(|word| name.contains(word)) {
+            return;
+        }
+        let (mut slowdowns, mut crossing_count) = (Vec::new(), 0);
+        for (model, run_slowdowns) in (0..seed_count).map(run) {
+            slowdowns.extend(run_slowdowns);
+            crossing_count += model.cross_zone_block_count;
+        }
+        slowdowns.sort_by(f64::total_cmp);
+        let [p50, p99] = [50, 99].map(|percent| slowdowns[slowdowns.len() * percent / 100]);
+        let crossing_count = crossing_count / slowdowns.len() as u64;
+        println!(
+            "{name}: p50 {p50:.3}, p99 {p99:.3}, {crossing_count} blocks of a read cross zones"
+        );
+    };
+    let flash = Crowd { block_count: 4096, ..Crowd::FLASH };
+    let dusk = Night {
+        host_count: 100,
+        reader_count: 28,
+        zone_count: 1,
+        file_count: 16,
+        min_block_count: 700,
+        reads_per_reader: 8,
+    };
+    let campus = Night {
+        host_count: 300,
+        reader_count: 90,
+        zone_count: 7,
+        file_count: 2,
+        min_block_count: 12_000,
+        reads_per_reader: 2,
+    };
+    for (links, profile) in [
+        ("short", Profile::SHORT_QUEUES),
+        ("deep", Profile::DEEP_QUEUES),
+        ("gigabit", Profile::GIGABIT),
+    ] {
+        for (name, crowd, seed_count) in [
+            ("flash-40", flash, 2),
+            ("flash-300", Crowd { reader_count: 300, zone_count: 7, ..flash }, 1),
+            ("small-40", Crowd::FLASH, 2),
+            ("small-300", Crowd { reader_count: 300, ..Crowd::FLASH }, 1),
+            ("staggered", Crowd::STAGGERED, 2),
+        ] {
+            report(format!("{links}/{name}"), seed_count, &|seed| crowd.run_reads(profile, seed));
+        }
+        let narrow = Profile { zone_link_count: 2, ..profile };
+        let zones = Crowd { zone_count: 4, ..flash };
+        report(format!("{links}/zones"), 2, &|seed| zones.run_reads(narrow, seed));
+        report(format!("{links}/dusk"), 4, &|seed| dusk.run_reads(profile, seed));
+        report(format!("{links}/campus"), 1, &|seed| campus.run_reads(profile, seed));
+    }
 }

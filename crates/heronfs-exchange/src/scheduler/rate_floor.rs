@@ -1,0 +1,104 @@
+//! A lower bound of the window, which rises while blocks arrive more slowly than the link has
+//! shown that it can carry them.
+//!
+//! Queueing delay cannot tell a full downlink from sources whose uplinks are all busy. A reader in
+//! the second situation, typically the foremost of a crowd, needs a larger share of those uplinks,
+//! and gets it with more requests. Readers whose links are full keep small windows and yield.
+
+use heronfs_proto::BootTime;
+
+/// The rate is an average over this many blocks, and counts as a peak from the second number on.
+const RATE_SAMPLE_COUNT: f64 = 128.0;
+const MIN_PEAK_SAMPLE_COUNT: f64 = 48.0;
+/// The floor rises by the blocks that this fraction of the peak rate would have delivered, and
+/// falls by those that arrive. The rest allows for the noise in the peak.
+const PEAK_FRACTION: f64 = 0.98;
+/// At the highest floor, the peak approaches the rate within about this many blocks, because the
+/// link has become slower or is shared. A lower floor slows that in proportion.
+const PEAK_DECAY_BLOCKS: f64 = 4000.0;
+const MIN_FLOOR_BLOCKS: f64 = 4.0;
+const MAX_FLOOR_BLOCKS: f64 = 96.0;
+/// Bounds the queue of a slow link with a large buffer, which lease renewals must pass too.
+const MAX_FLOOR_SECONDS: f64 = 0.5;
+
+#[derive(Debug, Default)]
+pub(super) struct RateFloor {
+    block_count: f64,
+    /// The average interval between blocks, and its minimum.
+    block_seconds: f64,
+    peak_block_seconds: Option<f64>,
+    sample_count: f64,
+    /// The arrival of the previous block, if the link has been in demand since then.
+    previous_block_at: Option<BootTime>,
+}
+
+impl RateFloor {
+    pub fn block_count(&self) -> f64 {
+        self.block_count
+    }
+
+    /// Ignores the time until the next block.
+    pub fn skip_interval(&mut self) {
+        self.previous_block_at = None;
+    }
+
+    /// Records a block that crossed the link. Unless `is_window_full`, more requests cannot help.
+    pub fn record_block(&mut self, now: BootTime, is_window_full: bool) {
+        let Some(previous_block_at) = self.previous_block_at.replace(now) else { return };
+        let seconds = (now - previous_block_at).as_secs_f64();
+        self.sample_count = (self.sample_count + 1.0).min(RATE_SAMPLE_COUNT);
+        self.block_seconds += (seconds - self.block_seconds) / self.sample_count;
+        if self.sample_count < MIN_PEAK_SAMPLE_COUNT || self.block_seconds == 0.0 {
+            return;
+        }
+
+        let max_count = MAX_FLOOR_BLOCKS.min(MAX_FLOOR_SECONDS / self.block_seconds);
+        let peak_seconds = self.peak_block_seconds.get_or_insert(self.block_seconds);
+        let decay = (self.block_count / max_count).min(1.0) / PEAK_DECAY_BLOCKS;
+        *peak_seconds += (self.block_seconds - *peak_seconds) * decay;
+        *peak_seconds = peak_seconds.min(self.block_seconds);
+
+        let deficit = seconds / *peak_seconds * PEAK_FRACTION - 1.0;
+        if is_window_full || deficit < 0.0 {
+            self.block_count = (self.block_count + deficit).max(MIN_FLOOR_BLOCKS).min(max_count);
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::time::Duration;
+
+    use super::*;
+
+    /// Returns the floor after each of `phases`: a number of blocks and their interval in µs.
+    fn run_phases(phases: &[(u32, u64)], is_window_full: bool) -> Vec<f64> {
+        let (mut floor, mut now) = (RateFloor::default(), BootTime::ZERO);
+        let run_phase = |&(block_count, micros): &(u32, u64)| {
+            for _ in 0..block_count {
+                now += Duration::from_micros(micros);
+                floor.record_block(now, is_window_full);
+            }
+            floor.block_count()
+        };
+        phases.iter().map(run_phase).collect()
+    }
+
+    #[test]
+    fn floor_rises_below_the_peak_rate_and_falls_at_it() {
+        let floors = run_phases(&[(500, 2700), (200, 3300), (3000, 2700)], true);
+        assert_eq!([floors[0], floors[2]], [MIN_FLOOR_BLOCKS; 2]);
+        assert!(floors[1] > 30.0, "{floors:?}");
+    }
+
+    #[test]
+    fn slow_consumer_does_not_raise_the_floor() {
+        assert_eq!(run_phases(&[(500, 2700), (500, 9000)], false), [MIN_FLOOR_BLOCKS; 2]);
+    }
+
+    #[test]
+    fn slower_link_gets_a_bounded_queue_and_then_a_new_peak() {
+        let floors = run_phases(&[(500, 500), (1000, 25_000), (30_000, 25_000)], true);
+        assert!(floors[1] < 21.0 && floors[2] == MIN_FLOOR_BLOCKS, "{floors:?}");
+    }
+}
