@@ -87,6 +87,15 @@ pub enum PeerError {
 /// the leave at once. Calls `on_ready` with the peer's ID and advertised address once it accepts
 /// connections. Must not be called inside an async runtime.
 pub fn run(config: PeerConfig, on_ready: impl FnOnce(Contact)) -> Result<(), PeerError> {
+    run_threads(config, Box::new(on_ready))
+}
+
+/// Is not generic, so that the driver is compiled in this crate, next to the rest of a peer's code.
+#[inline(never)]
+fn run_threads(
+    config: PeerConfig,
+    on_ready: Box<dyn FnOnce(Contact) + '_>,
+) -> Result<(), PeerError> {
     memory::configure_allocator();
     let resources = Resources::open(&config)?;
     let (store, state) = (resources.store.clone(), resources.state.clone());
