@@ -13,7 +13,7 @@ const FAILURE_PENALTY: Duration = Duration::from_secs(5);
 /// The same for a slow or silent holder, which takes about a second to detect again.
 const SLOW_PENALTY: Duration = Duration::from_secs(60);
 /// Each change of the head makes two TCP flows compete for one link, so changes are rare.
-const CHUNKS_PER_HEAD: u32 = 16;
+const HEAD_INTERVAL: Duration = Duration::from_secs(3);
 /// The holders of one segment that may be replaced because their links are contended.
 pub(crate) const MAX_REPLACEMENTS: usize = 4;
 
@@ -28,6 +28,20 @@ pub struct Chain {
 struct ChainState {
     candidates: Vec<Contact>,
     replacements: Vec<Bypass>,
+    /// The number of changes of the head, and the time of the next.
+    head_change_count: usize,
+    next_head_at: BootTime,
+}
+
+impl ChainState {
+    /// Returns by how many positions the chain of the chunk at `chunk_index` is rotated.
+    fn advance_head(&mut self, now: BootTime, chunk_index: u32) -> usize {
+        if !chunk_index.is_multiple_of(CHUNKS_PER_SEGMENT) && self.next_head_at <= now {
+            self.head_change_count += 1;
+            self.next_head_at = now + HEAD_INTERVAL;
+        }
+        self.head_change_count
+    }
 }
 
 impl Chain {
@@ -36,7 +50,12 @@ impl Chain {
         let mut seen_ids = BTreeSet::new();
         candidates.retain(|contact| seen_ids.insert(contact.peer_id));
         let target_copies = usize::from(target_copies).min(MAX_CHAIN_LENGTH);
-        let state = ChainState { candidates, replacements: Vec::new() };
+        let state = ChainState {
+            candidates,
+            replacements: Vec::new(),
+            head_change_count: 0,
+            next_head_at: BootTime::ZERO,
+        };
         Self { state: Arc::new(Mutex::new(state)), target_copies }
     }
 
@@ -104,7 +123,7 @@ impl Penalties {
         peer_id: PeerId,
         mut is_local: impl FnMut(&Contact) -> bool,
     ) {
-        let ChainState { candidates, replacements } = &mut *chain.state.lock();
+        let ChainState { candidates, replacements, .. } = &mut *chain.state.lock();
         let is_replaced = |id| replacements.iter().any(|bypass| bypass.peer_id == id);
         if replacements.len() >= MAX_REPLACEMENTS || is_replaced(peer_id) {
             return;
@@ -124,7 +143,7 @@ impl Penalties {
 
     /// Returns the chain for a chunk that `stored` already hold.
     ///
-    /// The head changes after the first chunk and then every [`CHUNKS_PER_HEAD`] chunks, so a slow
+    /// The head changes after the first chunk and then every [`HEAD_INTERVAL`], so a slow
     /// head also appears behind a faster holder, where it can be detected. Penalized holders are
     /// used only to reach the target, and come last. A holder on the writer's host comes just
     /// before them: if it forwarded, each byte would cross the writer's uplink twice.
@@ -147,8 +166,7 @@ impl Penalties {
         holders.truncate(missing_count);
         let local_holders: Vec<_> = holders.extract_if(.., |contact| is_local(contact)).collect();
         if !holders.is_empty() {
-            let head_index = (chunk_index % CHUNKS_PER_SEGMENT).div_ceil(CHUNKS_PER_HEAD) as usize
-                % holders.len();
+            let head_index = chain.state.lock().advance_head(now, chunk_index) % holders.len();
             holders.rotate_left(head_index);
         }
         penalized.sort_by_key(|contact| self.expiries[&contact.peer_id]);
@@ -178,6 +196,18 @@ pub(crate) mod tests {
         penalties.add_failure(BootTime::ZERO, PeerId(1), UploadFailure::Busy);
         assert_eq!(select_ids(&penalties, BootTime::ZERO, 6, 1), [2, 3, 4, 0]);
         assert_eq!(select_ids(&penalties, BootTime::ZERO + FAILURE_PENALTY, 6, 1), [1, 2, 3, 0]);
+    }
+
+    #[test]
+    fn head_changes_after_the_first_chunk_and_then_with_time() {
+        let chain = Chain::new((0..4).map(build_contact).collect(), 4);
+        let head_ids = [(0, 0), (1, 0), (40, 2), (41, 3), (42, 5)].map(|(chunk_index, seconds)| {
+            let now = BootTime::ZERO + Duration::from_secs(seconds);
+            Penalties::default().select_holders(now, &chain, chunk_index, &[], |_| false)[0]
+                .peer_id
+                .0
+        });
+        assert_eq!(head_ids, [0, 1, 1, 2, 2]);
     }
 
     #[test]
