@@ -89,8 +89,8 @@ impl ChunkFile {
     }
 
     /// Returns the open file, in which the data starts at offset 0.
-    pub fn file(&self) -> &File {
-        &self.file
+    pub fn into_file(self) -> File {
+        self.file
     }
 
     /// Fills `buffer` from `offset` of the data, without verifying it. The range must lie within

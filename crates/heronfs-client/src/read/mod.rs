@@ -28,6 +28,9 @@ use crate::{Client, ClientConfig, Result, Sharing};
 /// A client that knows the voters asks for a tentative answer only if the linearizable one takes
 /// longer than this.
 const TENTATIVE_OPEN_DELAY: Duration = Duration::from_millis(10);
+/// A range of at most this length asks for both at once. The leader's round trip to its quorum is
+/// a large part of such a read, and then overlaps the fetch.
+const SHORT_RANGE_BYTES: u64 = 1 << 20;
 
 /// An answer of the index that is late by this much is probably waiting for an election.
 const ELECTION_PREFETCH_DELAY: Duration = Duration::from_millis(30);
@@ -76,7 +79,9 @@ impl Client {
     pub async fn read(&self, path: &RemotePath, options: OpenOptions) -> Result<ReadStream> {
         let mut confirmation = pin!(self.open(path, options.clone()));
         let start_tentatively = async {
-            if !self.router().list_voters(path.group_key()).is_empty() {
+            let is_short =
+                options.range.end.saturating_sub(options.range.start) <= SHORT_RANGE_BYTES;
+            if !is_short && !self.router().list_voters(path.group_key()).is_empty() {
                 tokio::time::sleep(TENTATIVE_OPEN_DELAY).await;
             }
             let file = self.open_with_consistency(path, &options, Consistency::Tentative).await?;

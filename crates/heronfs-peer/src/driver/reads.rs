@@ -32,7 +32,7 @@ impl ChunkSource for StoredChunks {
         let chunk =
             store.open_chunk(chunk_id).inspect_err(|_| self.report_suspect_chunk(chunk_id)).ok()?;
         let (length, block_hashes) = (chunk.length(), chunk.block_hashes().to_vec());
-        Some(OpenChunk { file: chunk.file().try_clone().ok()?, length, block_hashes })
+        Some(OpenChunk { file: chunk.into_file(), length, block_hashes })
     }
 
     fn report_suspect_chunk(&self, chunk_id: ChunkId) {
