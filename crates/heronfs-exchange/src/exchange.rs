@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 use std::net::SocketAddr;
 use std::ops::Range;
-use std::sync::{Arc, Mutex, MutexGuard, Weak};
+use std::sync::{Arc, Weak};
 
 use bytes::Bytes;
 use futures::future::BoxFuture;
@@ -11,6 +11,7 @@ use heronfs_net::ControlPool;
 use heronfs_proto::control::Holder;
 use heronfs_proto::read::ReaderMessage;
 use heronfs_proto::{BlobId, BootTime, Capability, SegmentId};
+use parking_lot::Mutex;
 use tokio::runtime::Handle;
 use tokio::sync::{Notify, mpsc};
 use tokio_util::task::AbortOnDropHandle;
@@ -84,7 +85,7 @@ impl Exchange {
             Arc::new(SharedExchange { pool, runtime, state: Mutex::new(state), timer_wakeup });
         let timer =
             shared.spawn_task(run_timer(Arc::downgrade(&shared), shared.timer_wakeup.clone()));
-        shared.lock_state().tasks.push(timer);
+        shared.state.lock().tasks.push(timer);
         Self { shared }
     }
 
@@ -97,7 +98,7 @@ impl Exchange {
         locator: Locator,
     ) -> BlockStream {
         let (sender, events) = mpsc::unbounded_channel();
-        let mut state = self.shared.lock_state();
+        let mut state = self.shared.state.lock();
         if let Some(address) =
             state.share_address.take_if(|_| Scheduler::is_long_stream(block_count))
         {
@@ -111,6 +112,9 @@ impl Exchange {
                     tracing::warn!(%address, %error, "cannot listen, so blocks are not shared")
                 }
             }
+        }
+        if is_prefetch {
+            state.scheduler.expand_cache();
         }
         let stream_id = state.scheduler.open_stream(block_count);
         state.streams.insert(stream_id, ((!is_prefetch).then_some(sender), locator));
@@ -140,10 +144,6 @@ impl Exchange {
 }
 
 impl SharedExchange {
-    fn lock_state(&self) -> MutexGuard<'_, State> {
-        self.state.lock().expect("no holder of the lock panics")
-    }
-
     pub(crate) fn spawn_task(
         &self,
         task: impl Future<Output = ()> + Send + 'static,
@@ -152,7 +152,7 @@ impl SharedExchange {
     }
 
     pub(crate) fn inspect_scheduler<T>(&self, inspect: impl FnOnce(&Scheduler) -> T) -> T {
-        inspect(&self.lock_state().scheduler)
+        inspect(&self.state.lock().scheduler)
     }
 
     /// Gives the scheduler an input and carries out the actions that result.
@@ -160,7 +160,7 @@ impl SharedExchange {
         self: &Arc<Self>,
         update: impl FnOnce(&mut Scheduler, BootTime),
     ) {
-        let state = &mut *self.lock_state();
+        let state = &mut *self.state.lock();
         update(&mut state.scheduler, BootTime::now());
         while let Some(output) = state.scheduler.poll_output() {
             self.apply_output(state, output);
@@ -175,7 +175,7 @@ impl SharedExchange {
 
     /// Tells the streams that use the holder `source_id` that it refused them.
     pub(crate) fn report_denial(&self, source_id: SourceId, cause: &str) {
-        let state = self.lock_state();
+        let state = self.state.lock();
         for stream_id in state.scheduler.list_streams_of_holder(source_id) {
             state.send_event(stream_id, StreamEvent::Denied(cause.to_owned()));
         }
@@ -225,10 +225,10 @@ impl State {
 async fn run_timer(exchange: Weak<SharedExchange>, wakeup: Arc<Notify>) {
     while let Some(shared) = exchange.upgrade() {
         let is_due = |deadline: &mut BootTime| *deadline <= BootTime::now();
-        if shared.lock_state().timer_deadline.take_if(is_due).is_some() {
+        if shared.state.lock().timer_deadline.take_if(is_due).is_some() {
             shared.update_scheduler(Scheduler::handle_timeout);
         }
-        let deadline = shared.lock_state().timer_deadline;
+        let deadline = shared.state.lock().timer_deadline;
         drop(shared);
         let delay =
             deadline.map_or(std::time::Duration::MAX, |deadline| deadline - BootTime::now());
@@ -265,7 +265,7 @@ impl BlockStream {
 
 impl Drop for BlockStream {
     fn drop(&mut self) {
-        let mut state = self.shared.lock_state();
+        let mut state = self.shared.state.lock();
         state.scheduler.close_stream(self.stream_id);
         let _entry = state.streams.remove(&self.stream_id);
         // The locator may own the last reference to a client, so it is dropped without the lock.

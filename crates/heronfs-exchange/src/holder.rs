@@ -1,13 +1,14 @@
 //! The block server of a holder, which reads chunk files.
 
 use std::fs::File;
+use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
-use std::sync::{Arc, Mutex, MutexGuard};
 
 use heronfs_net::{Connection, Network};
 use heronfs_proto::hash_tree::ChunkTree;
 use heronfs_proto::read::SharingReader;
 use heronfs_proto::{BLOCK_BYTES, BlobId, BootTime, ChunkId, ChunkSize, Hash};
+use parking_lot::Mutex;
 use rustix::buffer::spare_capacity;
 
 use crate::block::{Block, BlockId};
@@ -77,10 +78,6 @@ impl<Source: ChunkSource> BlockServer<Source> {
     pub fn get_served_bytes(&self) -> u64 {
         self.served_bytes.load(Ordering::Relaxed)
     }
-
-    fn lock_tracker(&self) -> MutexGuard<'_, ReaderTracker> {
-        self.tracker.lock().expect("no holder of the lock panics")
-    }
 }
 
 struct CachedChunk {
@@ -141,16 +138,16 @@ impl<Source: ChunkSource> BlockProvider for HolderProvider<'_, Source> {
     }
 
     fn join_blob(&mut self, blob_id: BlobId, reader: Option<SharingReader>) -> Vec<SharingReader> {
-        self.server.lock_tracker().join_blob(blob_id, self.connection_id, reader)
+        self.server.tracker.lock().join_blob(blob_id, self.connection_id, reader)
     }
 
     fn admit_request(&mut self, blob_id: BlobId) -> bool {
-        self.server.lock_tracker().admit_request(BootTime::now(), blob_id, self.connection_id)
+        self.server.tracker.lock().admit_request(BootTime::now(), blob_id, self.connection_id)
     }
 
     fn close_blob(&mut self, blob_id: BlobId) {
         self.chunks.retain(|chunk| chunk.chunk_id.blob_id != blob_id);
-        self.server.lock_tracker().leave_blob(blob_id, self.connection_id);
+        self.server.tracker.lock().leave_blob(blob_id, self.connection_id);
     }
 
     fn wait_for_bandwidth(&self, byte_count: usize) -> impl Future<Output = ()> + Send {

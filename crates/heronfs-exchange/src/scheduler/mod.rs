@@ -40,6 +40,7 @@ const TOTAL_READ_AHEAD_BLOCKS: u64 = 1536;
 const MIN_READ_AHEAD_BLOCKS: u64 = 16;
 /// A stream of this many blocks (4 MiB) joins the reader swarm and uses every holder at once.
 const LONG_STREAM_BLOCKS: u64 = 64;
+const FIRST_ID: u64 = 1;
 const BUSY_TICK: Duration = Duration::from_millis(10);
 const IDLE_TICK: Duration = Duration::from_secs(1);
 
@@ -101,7 +102,7 @@ impl Scheduler {
             window: Window::new(),
             window_request_count: 0,
             last_served_stream_id: 0,
-            next_id: 0,
+            next_id: FIRST_ID,
             ticked_at: BootTime::ZERO,
             expired_at: BootTime::ZERO,
             outputs: VecDeque::new(),
@@ -110,6 +111,11 @@ impl Scheduler {
 
     pub(crate) fn cache(&self) -> &BlockCache {
         &self.cache
+    }
+
+    /// Keeps as many blocks as the cache can hold. A second stream or another reader does so too.
+    pub(crate) fn expand_cache(&mut self) {
+        self.cache.expand_capacity();
     }
 
     pub fn set_share_address(&mut self, address: std::net::SocketAddr) {
@@ -128,6 +134,9 @@ impl Scheduler {
     /// Creates a stream that will have about `block_count` blocks.
     pub fn open_stream(&mut self, block_count: u64) -> StreamId {
         let stream_id = self.allocate_id();
+        if stream_id != FIRST_ID {
+            self.cache.expand_capacity();
+        }
         self.streams.insert(stream_id, Stream::new(Self::is_long_stream(block_count)));
         stream_id
     }
@@ -225,7 +234,7 @@ impl Scheduler {
 
     fn allocate_id(&mut self) -> u64 {
         self.next_id += 1;
-        self.next_id
+        self.next_id - 1
     }
 
     fn refresh_stream(&mut self, now: BootTime, stream_id: StreamId) {

@@ -169,7 +169,7 @@ fn report_slowdowns() {
         ] {
             report(format!("{links}/{name}"), seed_count, &|seed| crowd.run_reads(profile, seed));
         }
-        let narrow = Profile { zone_link_count: 2, ..profile };
+        let narrow = Profile { zone_link_count: 1, ..profile };
         let zones = Crowd { zone_count: 4, ..flash };
         report(format!("{links}/zones"), 2, &|seed| zones.run_reads(narrow, seed));
         report(format!("{links}/dusk"), 4, &|seed| dusk.run_reads(profile, seed));
