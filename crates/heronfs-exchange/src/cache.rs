@@ -13,9 +13,9 @@ use crate::subscription::Bitmap;
 
 /// Leaves room for buffers and code below the client's limit of 256 MiB.
 const CAPACITY_BYTES: usize = 144 << 20;
-/// The capacity until a block can be of use again. A lone `cat` then reuses its buffers, which
-/// costs less than the page faults of fresh memory.
-const INITIAL_CAPACITY_BYTES: usize = 16 << 20;
+/// Blocks that nobody will read again give way to new ones at this size, because reusing their
+/// buffers costs less than the page faults of fresh memory.
+const REDUCED_CAPACITY_BYTES: usize = 16 << 20;
 /// The proof and the map entries of a block.
 const ENTRY_OVERHEAD_BYTES: usize = 512;
 
@@ -31,15 +31,10 @@ pub(crate) struct BlockCache {
     blobs: BTreeMap<BlobId, CachedBlob>,
     insertion_order: VecDeque<BlockId>,
     used_bytes: usize,
-    is_expanded: bool,
+    pub is_reduced: bool,
 }
 
 impl BlockCache {
-    /// Raises the capacity from the initial one to the full one.
-    pub fn expand_capacity(&mut self) {
-        self.is_expanded = true;
-    }
-
     pub fn get_block(&self, block_id: BlockId) -> Option<&Block> {
         self.blobs.get(&block_id.blob_id)?.blocks.get(&block_id.index)
     }
@@ -63,7 +58,7 @@ impl BlockCache {
         blob.indexes.insert(block_id.index);
         blob.blocks.insert(block_id.index, block);
         self.insertion_order.push_back(block_id);
-        let capacity = if self.is_expanded { CAPACITY_BYTES } else { INITIAL_CAPACITY_BYTES };
+        let capacity = if self.is_reduced { REDUCED_CAPACITY_BYTES } else { CAPACITY_BYTES };
         while self.used_bytes > capacity {
             self.evict_oldest_block();
         }

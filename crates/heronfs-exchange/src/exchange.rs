@@ -113,12 +113,16 @@ impl Exchange {
                 }
             }
         }
-        if is_prefetch {
-            state.scheduler.expand_cache();
-        }
+
         let stream_id = state.scheduler.open_stream(block_count);
         state.streams.insert(stream_id, ((!is_prefetch).then_some(sender), locator));
         BlockStream { shared: self.shared.clone(), stream_id, events }
+    }
+
+    /// Keeps only the latest 16 MiB of blocks until another reader appears, which is too few for a
+    /// prefetch.
+    pub fn reduce_cache(&self) {
+        self.shared.state.lock().scheduler.reduce_cache();
     }
 
     /// Replaces the capability of those of `blob_ids` that are being read.

@@ -54,6 +54,12 @@ impl Default for OpenOptions {
 }
 
 impl Client {
+    /// Declares that this client reads each byte once, through [`Client::read`]. It then caches
+    /// blocks only for other readers, which saves memory and processor time.
+    pub fn expect_single_pass(&self) {
+        self.exchange().reduce_cache();
+    }
+
     /// Pins a version of the file `path` with one linearizable read of the index.
     pub async fn open(&self, path: &RemotePath, options: OpenOptions) -> Result<File> {
         self.open_with_consistency(path, &options, Consistency::Linearizable).await

@@ -40,7 +40,6 @@ const TOTAL_READ_AHEAD_BLOCKS: u64 = 1536;
 const MIN_READ_AHEAD_BLOCKS: u64 = 16;
 /// A stream of this many blocks (4 MiB) joins the reader swarm and uses every holder at once.
 const LONG_STREAM_BLOCKS: u64 = 64;
-const FIRST_ID: u64 = 1;
 const BUSY_TICK: Duration = Duration::from_millis(10);
 const IDLE_TICK: Duration = Duration::from_secs(1);
 
@@ -102,7 +101,7 @@ impl Scheduler {
             window: Window::new(),
             window_request_count: 0,
             last_served_stream_id: 0,
-            next_id: FIRST_ID,
+            next_id: 0,
             ticked_at: BootTime::ZERO,
             expired_at: BootTime::ZERO,
             outputs: VecDeque::new(),
@@ -113,9 +112,9 @@ impl Scheduler {
         &self.cache
     }
 
-    /// Keeps as many blocks as the cache can hold. A second stream or another reader does so too.
-    pub(crate) fn expand_cache(&mut self) {
-        self.cache.expand_capacity();
+    /// Keeps few blocks until another reader appears.
+    pub(crate) fn reduce_cache(&mut self) {
+        self.cache.is_reduced = true;
     }
 
     pub fn set_share_address(&mut self, address: std::net::SocketAddr) {
@@ -134,9 +133,6 @@ impl Scheduler {
     /// Creates a stream that will have about `block_count` blocks.
     pub fn open_stream(&mut self, block_count: u64) -> StreamId {
         let stream_id = self.allocate_id();
-        if stream_id != FIRST_ID {
-            self.cache.expand_capacity();
-        }
         self.streams.insert(stream_id, Stream::new(Self::is_long_stream(block_count)));
         stream_id
     }
@@ -234,7 +230,7 @@ impl Scheduler {
 
     fn allocate_id(&mut self) -> u64 {
         self.next_id += 1;
-        self.next_id - 1
+        self.next_id
     }
 
     fn refresh_stream(&mut self, now: BootTime, stream_id: StreamId) {

@@ -45,6 +45,7 @@ pub async fn run(arguments: Arguments, context: &Context) -> anyhow::Result<()> 
     let Arguments { remote, offset: Size(offset), length, version } = arguments;
     let range = offset..length.map_or(u64::MAX, |length| offset.saturating_add(length.0));
     let client = context.connect().await?;
+    client.expect_single_pass();
     // `Stdout` would search every block for a line end.
     let mut output = File::from(io::stdout().as_fd().try_clone_to_owned()?);
     // This fails unless the output is a pipe, and the default size still works.

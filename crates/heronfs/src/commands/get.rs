@@ -35,6 +35,7 @@ pub async fn run(arguments: Arguments, context: &Context) -> anyhow::Result<()> 
     let Arguments { remote, local, recursive, version } = arguments;
     ensure!(local != Path::new("-"), UsageError("use cat to write to standard output".into()));
     let client = context.connect().await?;
+    client.expect_single_pass();
     let entry = client.stat_version(&remote, version).await?;
     if recursive && entry.is_directory() {
         return run_until_stopped(download_tree(&client, &remote, &entry, &local))

@@ -238,6 +238,17 @@ fn repeated_read_is_served_from_the_cache() {
 }
 
 #[test]
+fn reduced_cache_keeps_only_the_latest_blocks() {
+    let mut scenario = Scenario::new(&[Behavior::Healthy; 3]);
+    scenario.scheduler.reduce_cache();
+    scenario.run_steps(10_000);
+    assert!(scenario.output == scenario.content);
+    let is_cached =
+        |index| scenario.scheduler.cache().get_block(BlockId { blob_id: BLOB_ID, index }).is_some();
+    assert!(!is_cached(0) && is_cached(scenario.count_blocks() - 1));
+}
+
+#[test]
 fn idle_scheduler_forgets_its_sources_and_stops_its_timer() {
     let mut scenario = Scenario::new(&[Behavior::Healthy, Behavior::SilentAfter(50)]);
     scenario.run_steps(10_000);
