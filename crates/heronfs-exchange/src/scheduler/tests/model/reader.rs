@@ -32,6 +32,7 @@ impl Model {
             let (id, block_count) = (model.readers.len(), model.files[file_index].block_count);
             let zone = model.hosts[host].zone.to_string();
             let mut scheduler = Scheduler::new(ChunkSize::DEFAULT, zone, model.rng.random());
+            scheduler.reduce_cache();
             scheduler.set_share_address(get_address(id, false));
             let stream_id = scheduler.open_stream(block_count.into());
             model.readers.push(Some(Reader {
