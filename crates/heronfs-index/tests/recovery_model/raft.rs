@@ -94,13 +94,13 @@ impl RecoveryModel {
         if !state.has_majority(leadership.sets, |_, peer| peer.acknowledgements[slot]) {
             return;
         }
-        // As in the product, the copy of a leader that is not a voter does not count.
-        let has_enough_copies = |sets: SetMask| {
-            let members = state.peers.iter().filter(|peer| peer.member_of & sets != 0);
-            members.filter(|peer| peer.acknowledgements[slot] & leadership.sets != 0).count()
+        // The product replies after it has applied the last configuration, and counts its voters.
+        let sets = state.get_last_sets(log);
+        let has_enough_copies = |counted_sets: SetMask| {
+            let members = state.peers.iter().filter(|peer| peer.member_of & counted_sets != 0);
+            members.filter(|peer| peer.acknowledgements[slot] & sets != 0).count()
                 > self.bad_disk_count
         };
-        let sets = leadership.sets & state.get_last_sets(log);
         let is_acknowledged = match self.defect {
             Some(Defect::CopiesInEitherSet) => has_enough_copies(sets),
             _ => list_sets(sets).all(has_enough_copies),
@@ -113,11 +113,8 @@ impl RecoveryModel {
             } else {
                 next.has_lost_entry |= !state.contains(Some(state.committed), log.unwrap());
             }
-            next.peers[leader].leadership = Some(Leadership {
-                sets: state.get_last_sets(log),
-                is_pending: false,
-                ..leadership
-            });
+            next.peers[leader].leadership =
+                Some(Leadership { sets, is_pending: false, ..leadership });
         });
     }
 
@@ -280,8 +277,8 @@ fn add_replication(state: &State, leader: usize, follower: usize, successors: &m
     else {
         unreachable!("the peer is a leader");
     };
-    let is_member = peer.named & (leadership.sets | state.get_last_sets(log)) != 0
-        || peer.learner_in == Some(get_generation(term));
+    let named_sets = leadership.sets | state.get_last_sets(log);
+    let is_member = peer.named & named_sets != 0 || peer.learner_in == Some(get_generation(term));
     if !is_member || !accepts_term(&peer, term) {
         return;
     }
@@ -300,7 +297,7 @@ fn add_replication(state: &State, leader: usize, follower: usize, successors: &m
                 (peer.disk.log, peer.disk.is_removed) = (Some(last_id), false);
             }
             if Some(last_id) == log {
-                peer.acknowledgements[usize::from(leadership.slot)] |= peer.named & leadership.sets;
+                peer.acknowledgements[usize::from(leadership.slot)] |= peer.named & named_sets;
             }
         });
     }
