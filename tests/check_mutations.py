@@ -35,7 +35,7 @@ MUTATIONS = [
     Mutation(
         "chunk-fsync",
         "heronfs-store/src/writer.rs",
-        r'self\.file\.sync_data\(\)\.with_context\("fsync", &self\.partial_path\)\?;',
+        r'file\.sync_data\(\)\.with_context\("fsync", &partial\.path\)\?;',
         "",
         ("heronfs-store",),
     ),
