@@ -10,10 +10,14 @@ use crate::fixture::PROGRAM;
 #[test]
 fn history_under_random_faults_keeps_every_promise() {
     let directory = TempDir::with_prefix("heronfs-history-").unwrap();
+    // A mount needs `/dev/fuse` and the S3 client needs curl, so only `.ci/run` sets this.
+    let front_end_count = usize::from(std::env::var_os("HERONFS_TEST_FRONT_ENDS").is_some());
     let options = RunOptions {
         seed: 1,
         peer_count: 9,
         cli_client_count: 3,
+        mount_client_count: front_end_count,
+        s3_client_count: front_end_count,
         duration: Duration::from_secs(15),
         max_fault_duration: Duration::from_secs(4),
         stable_duration: Duration::from_secs(3),
