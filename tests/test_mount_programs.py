@@ -46,7 +46,8 @@ def test_edits_of_a_large_file_reuse_its_blob(directory, s3, prefix):
             file["frames"][index::9, 5] = frames[index::9, 5] = index
     assert first_blob_id in directory.cluster.get_entry(f"{directory.remote_path}/scan.h5")["blobs"]
     content = directory.read_remote("scan.h5")
-    assert s3.get_object(Bucket="data", Key=f"{prefix}/scan.h5")["Body"].read() == content
+    part = s3.get_object(Bucket="data", Key=f"{prefix}/scan.h5", PartNumber=1)
+    assert (part["PartsCount"], hash(part["Body"].read())) == (1, hash(content))
     for source in directory / "scan.h5", io.BytesIO(content):
         with h5py.File(source, "r") as file:
             assert np.array_equal(file["frames"], frames)

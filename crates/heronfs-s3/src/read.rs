@@ -4,7 +4,7 @@ use std::ops::Range;
 
 use futures::{StreamExt, stream};
 use heronfs_client::{Client, File, OpenOptions};
-use heronfs_proto::index::{Entry, Layout};
+use heronfs_proto::index::{Entry, EntryKind, Layout};
 use hyper::HeaderMap;
 use hyper::header::{ACCEPT_RANGES, HeaderValue};
 use s3s::dto::{
@@ -59,7 +59,11 @@ impl Selection {
     }
 }
 
+/// The slices of a spliced file are no parts: its ETag says that it has one.
 fn list_parts(entry: &Entry) -> Vec<Range<u64>> {
+    if matches!(entry.kind, EntryKind::SplicedFile { .. }) {
+        return Vec::from_iter(std::iter::once(0..entry.size));
+    }
     let layout = Layout::from_entry(entry);
     layout.iter_slices(0..entry.size).map(|(offset, slice)| offset..offset + slice.length).collect()
 }

@@ -17,6 +17,8 @@ const MAX_REFILL_BYTES: u64 = 512 << 10;
 const MAX_GAP_FACTOR: u64 = 4;
 /// A longer gap costs more to fetch than to skip.
 const MAX_GAP_BYTES: u64 = 256 << 10;
+/// A read of this size at the start of a file begins a run at once. Smaller ones may be of a header.
+const MIN_STREAMING_READ_BYTES: u64 = 512 << 10;
 /// Strides that differ by no more than this are equal: formats put metadata between their records.
 const STRIDE_TOLERANCE_BYTES: u64 = 8 << 10;
 /// The bounds on the records that are fetched ahead of a strided reader.
@@ -63,6 +65,10 @@ impl AccessPattern {
         let index = self.runs.iter().position(|run| run.range.end.abs_diff(range.start) <= max_gap);
         match index.and_then(|index| self.runs.remove(index)) {
             Some(run) => self.continue_run(run, range.end),
+            None if range.start == 0 && range.end >= MIN_STREAMING_READ_BYTES => {
+                self.runs.drain(..self.runs.len().saturating_sub(MAX_RUNS - 1));
+                self.continue_run(Run { range: 0..0, read_count: 0, refill_offset: 0 }, range.end)
+            }
             None => self.start_run(range),
         }
     }
@@ -143,6 +149,12 @@ mod tests {
         let offsets =
             (0..300).map(|index| [0, 1000, 3000][index % 3] * MIB + index as u64 / 3 * PAGE_BYTES);
         assert_eq!(replay_reads(offsets, PAGE_BYTES).0, 6);
+    }
+
+    #[test]
+    fn only_a_large_first_read_starts_the_read_ahead() {
+        assert_eq!(replay_reads([0], MIB / 4), (1, 0));
+        assert_eq!(replay_reads([0], MIB), (1, GROWTH_FACTOR * MIB));
     }
 
     #[test]
