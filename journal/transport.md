@@ -33,8 +33,9 @@ disk, 4,000 peers would have to share a ticket key for one to be reusable, they 
 
 **Signature cache.** Valid (key, message, signature) digests are remembered below webpki, so expiry and
 revocation are still checked each time. A capability costs 175 to 315 µs the first time and 12 to 47 µs
-afterwards, which makes a check on every block request affordable. The same cache skips the fleet
-certificate's signature in each handshake.
+afterwards. The same cache skips the fleet certificate's signature in each handshake. A slow link has one
+request for each block, so the decoded claims are also kept for the current second, which is the resolution
+of every expiry: 1.7 µs. The benchmarks had hidden that cost, because an administrator needs no capability.
 
 ## Bulk path
 
@@ -43,14 +44,33 @@ certificate's signature in each handshake.
 | 64 KiB | 0.52 to 0.59 | 0.42 to 0.50 |
 | 256 KiB (one run) | 0.44 | 0.33 |
 
-The guess was that rustls's copies (three on receive, one on send) dominate, and the plan was to take over
-the record layer after the handshake. `perf` showed `memmove` at 5.2% of all samples in the receiver and
-1.7% in the sender, against about 7% for AES-GCM at each end; most of the rest is kernel TCP and wakeups. That
-is roughly 0.05 core-s/GB at the receiver, too little to justify hand-written TLS code. The write size
-matters more. The kernel has no TLS module, so kTLS was not tried.
+These are the figures of rustls's record layer. The write size matters more than its copies. The kernel has no
+TLS module, so kTLS was not tried.
 
-The 256 KiB read buffer under rustls belongs to the thread, and a connection holds it only while it
-contains unread bytes. Idle connections therefore cost no buffer.
+### An own record layer
+
+rustls copies each received byte three times, allocates for each record, and hides how many bytes a read still
+needs. Its unbuffered interface decrypts into a vector too, so it would have saved one copy. rustls now does only
+the handshake and the key schedule, through the interface that it has for kTLS, and `src/tls/` protects the records
+with aws-lc. The wire format is unchanged TLS 1.3, so rustls itself is the test oracle. The gain is in
+[loopback-roofline.md](loopback-roofline.md).
+
+**What failed: no copy at all.** The first version encrypted from the caller's slices and decrypted into the caller's
+block. Both are usually outside the processor's cache, and the AES-GCM loop overlaps few cache misses. `perf` samples
+at 2 kHz for 1 GB, on a loaded Zen 5:
+
+| | rustls: AES-GCM + copies | out of place |
+|---|---|---|
+| `put`, the writer's encryption | 132 + 167 | 659 + 17 |
+| `cat`, the reader's decryption | 181 + 147 | 309 + 36 |
+
+The layer now copies once and works in place, which also lets a frame share a record with its payload.
+
+**Wake-ups.** A read of a payload sets `SO_RCVLOWAT` to the missing bytes, so a block wakes its reader twice (header and
+rest) and not once for each packet: 5 times with the testbed's 16 KiB packets, and up to 46 at an MTU of 1,500 without
+coalescing (computed; this change was not timed alone). The header is not delayed, because the next message may be short.
+
+The buffers belong to the thread. A connection that waits holds only its incomplete record.
 
 ## Control pool
 
