@@ -50,9 +50,9 @@ impl ReadStream {
         self.feeder.feed_extents(MAX_READ_AHEAD_BLOCKS).await
     }
 
-    /// Continues a tentative read under the lease of `file`, unless that is another version.
+    /// Continues a tentative read under the lease of `file`, unless that has other content.
     pub(super) fn confirm_version(mut self, file: &File) -> Option<Self> {
-        let is_same = self.entry().blobs == file.entry().blobs;
+        let is_same = has_same_content(self.entry(), file.entry());
         self.feeder.version = file.pinned_version().clone();
         is_same.then_some(self)
     }
@@ -105,5 +105,64 @@ impl ReadStream {
         Error::Unavailable(format!(
             "no holder served {path} at offset {offset} in {waited:?}{refusal}"
         ))
+    }
+}
+
+/// Versions with the same blobs can differ in the slices that they use, which are in `kind`.
+fn has_same_content(left: &Entry, right: &Entry) -> bool {
+    (&left.blobs, &left.kind, left.size) == (&right.blobs, &right.kind, right.size)
+}
+
+#[cfg(test)]
+mod tests {
+    use std::time::SystemTime;
+
+    use heronfs_proto::index::{BlobExtent, BlobSlice, EntryKind, Opened, VersionId};
+    use heronfs_proto::{BlobId, BootTime, VolumeId};
+
+    use super::*;
+    use crate::{Client, ClientConfig};
+
+    const BLOB: BlobExtent = BlobExtent {
+        blob_id: BlobId { volume_id: VolumeId(1), epoch: 0, sequence: 1 },
+        length: 100,
+    };
+
+    /// Opens a version that consists of the whole blob, or of 80 of its bytes from `offset`.
+    fn open_version(client: &Client, offset: Option<u64>) -> File {
+        let (kind, size) = offset.map_or((EntryKind::File, BLOB.length), |offset| {
+            let slice = BlobSlice { blob_index: 0, offset, length: 80 };
+            (EntryKind::SplicedFile { slices: vec![slice] }, slice.length)
+        });
+        let entry = Entry {
+            version: VersionId(offset.map_or(1, |offset| 2 + offset)),
+            kind,
+            size,
+            mode: 0o644,
+            modified: SystemTime::UNIX_EPOCH.into(),
+            created: SystemTime::UNIX_EPOCH.into(),
+            blobs: vec![BLOB],
+            blake3: None,
+            etag: None,
+            metadata: Default::default(),
+            is_implicit: false,
+        };
+        let (status, capability) = (VersionStatus::Current, Default::default());
+        let opened = Opened { entry, status, chunk_hashes: Vec::new(), capability };
+        File::new(client.clone(), "/data/file".parse().unwrap(), opened, BootTime::now())
+    }
+
+    #[tokio::test]
+    async fn tentative_read_is_discarded_if_the_confirmed_version_has_other_slices() {
+        let credential = heronfs_net::create_cluster(Default::default()).unwrap().admin;
+        let config = ClientConfig::new(vec![([127, 0, 0, 1], 0).into()]);
+        let client = Client::new(&credential, config).unwrap();
+        for tentative in [None, Some(0), Some(20)] {
+            for confirmed in [None, Some(0), Some(20)] {
+                let stream = open_version(&client, tentative).read_range(0..u64::MAX);
+                let is_kept = stream.confirm_version(&open_version(&client, confirmed)).is_some();
+                assert_eq!(is_kept, tentative == confirmed, "{tentative:?}, then {confirmed:?}");
+            }
+        }
     }
 }
