@@ -1,0 +1,135 @@
+//! The detection of slow holders, in virtual time.
+
+use CopyState::{Received, Stored};
+
+use super::*;
+use crate::chain::tests::build_contact;
+
+const CHUNK: ChunkStart =
+    ChunkStart { index: 0, length: 4 << 20, queued_bytes: TRANSMIT_WINDOW_BYTES };
+
+fn get_time(seconds: u64) -> BootTime {
+    BootTime::ZERO + Duration::from_secs(seconds)
+}
+
+struct Writer {
+    monitor: ChainMonitor,
+    chain: Chain,
+}
+
+impl Writer {
+    fn new(candidate_count: u128) -> Self {
+        let chain = Chain::new((0..candidate_count).map(build_contact).collect(), 4);
+        Self { monitor: ChainMonitor::default(), chain }
+    }
+
+    /// Starts a chunk at second `start`, whose first holders reach `states` 2 s later.
+    fn send_chunk(&mut self, start: u64, states: &[CopyState]) -> Attempt {
+        let mut attempt =
+            self.monitor.begin_attempt(get_time(start), &self.chain, CHUNK, vec![], |_| false);
+        for (final_state, id) in states.iter().zip(0..) {
+            for state in [Received, *final_state] {
+                let event = HolderEvent { peer_id: PeerId(id), state };
+                self.monitor.handle_event(get_time(start + 2), &mut attempt, event);
+            }
+        }
+        attempt
+    }
+
+    fn list_bypassed(&mut self, second: u64, attempt: &Attempt) -> Vec<u128> {
+        let peer_ids = self.monitor.check_attempt(get_time(second), &self.chain, attempt);
+        peer_ids.into_iter().map(|peer_id| peer_id.0).collect()
+    }
+}
+
+#[test]
+fn holder_that_completes_nothing_for_a_head_duration_is_bypassed() {
+    let mut writer = Writer::new(4);
+    let attempt = writer.send_chunk(0, &[Stored, Received]);
+    assert_eq!(writer.list_bypassed(3, &attempt), []);
+    assert_eq!(writer.list_bypassed(4, &attempt), [2]);
+}
+
+#[test]
+fn holder_with_a_backlog_is_bypassed_only_if_its_rate_is_low() {
+    for (chunks_per_head_duration, expected) in [(3, vec![]), (1, vec![2])] {
+        let mut writer = Writer::new(4);
+        let attempt = writer.send_chunk(0, &[Stored, Stored]);
+        for start in [2, 4, 6] {
+            assert_eq!(writer.list_bypassed(start, &attempt), []);
+            (0..chunks_per_head_duration)
+                .for_each(|_| drop(writer.send_chunk(start, &[Stored; 4])));
+        }
+        assert_eq!(writer.list_bypassed(8, &attempt), expected);
+    }
+}
+
+#[test]
+fn sender_is_bypassed_after_two_of_its_receivers_lag() {
+    let mut writer = Writer::new(6);
+    let mut attempt = writer.send_chunk(0, &[Stored, Stored]);
+    assert_eq!(writer.list_bypassed(4, &attempt), [2]);
+    let event = HolderEvent { peer_id: PeerId(2), state: CopyState::Failed(UploadFailure::Slow) };
+    writer.monitor.handle_event(get_time(4), &mut attempt, event);
+    assert_eq!(writer.list_bypassed(6, &attempt), [1]);
+}
+
+#[test]
+fn direct_chunk_has_no_sender_to_blame() {
+    let mut writer = Writer::new(6);
+    let mut attempt = writer.send_chunk(0, &[Stored, Stored]);
+    attempt.chunk = ChunkStart { index: 0, length: 100, queued_bytes: 100 };
+    assert_eq!(attempt.find_open_hop(), Some((None, PeerId(2))));
+}
+
+#[test]
+fn contended_holder_is_used_again_after_its_replacement_fails() {
+    let mut writer = Writer::new(5);
+    let mut attempt = writer.send_chunk(0, &[]);
+    writer.monitor.handle_contention(get_time(0), &writer.chain, PeerId(1), |_| false);
+    attempt.request_replacements(&writer.chain, |_| true);
+    assert!(attempt.has_replacements());
+
+    writer.monitor.penalties.add_failure(get_time(0), PeerId(4), UploadFailure::NoSpace);
+    let mut attempt = writer.send_chunk(1, &[]);
+    attempt.request_replacements(&writer.chain, |_| true);
+    assert!(attempt.list_holders().any(|holder| holder.peer_id == PeerId(1)));
+    assert!(!attempt.has_replacements());
+}
+
+#[test]
+fn head_is_slow_only_in_comparison_with_other_heads() {
+    let mut writer = Writer::new(4);
+    let first_attempt = writer.send_chunk(0, &[]);
+    assert_eq!(writer.list_bypassed(9, &first_attempt), []);
+    writer.send_chunk(10, &[Stored; 4]);
+    let attempt = writer.send_chunk(20, &[]);
+    assert_eq!(writer.list_bypassed(23, &attempt), []);
+    assert_eq!(writer.list_bypassed(24, &attempt), [0]);
+}
+
+#[test]
+fn head_has_no_timeout_while_blocks_arrive() {
+    let mut writer = Writer::new(4);
+    let attempt = writer.send_chunk(0, &[]);
+    writer.monitor.last_link_progress = get_time(100);
+    assert_eq!(writer.list_bypassed(101, &attempt), []);
+    assert_eq!(writer.list_bypassed(121, &attempt), [0]);
+}
+
+#[test]
+fn slow_disk_is_bypassed_only_once_three_copies_are_stored() {
+    let mut writer = Writer::new(6);
+    let attempt = writer.send_chunk(0, &[Stored, Received, Stored, Received]);
+    assert_eq!(writer.list_bypassed(9, &attempt), []);
+    let attempt = writer.send_chunk(0, &[Stored, Received, Stored, Stored]);
+    assert_eq!(writer.list_bypassed(9, &attempt), [1]);
+}
+
+#[test]
+fn slow_holder_that_is_needed_for_three_copies_gets_a_long_timeout() {
+    let mut writer = Writer::new(3);
+    let attempt = writer.send_chunk(0, &[Stored, Stored]);
+    assert_eq!(writer.list_bypassed(20, &attempt), []);
+    assert_eq!(writer.list_bypassed(23, &attempt), [2]);
+}
