@@ -7,7 +7,7 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use heronfs_proto::transfer::{Bypass, CopyState, HolderEvent, UploadFailure};
-use heronfs_proto::{BLOCK_BYTES, BootTime, Contact, MIN_COPIES, PeerId};
+use heronfs_proto::{BootTime, Contact, MIN_COPIES, PeerId};
 
 use crate::chain::{Chain, Penalties};
 use crate::uploader::{MIN_CHUNKS_IN_TRANSMIT_WINDOW, TRANSMIT_WINDOW_BYTES};
@@ -32,14 +32,8 @@ pub(crate) struct ChunkStart {
     pub length: u32,
     /// The bytes in the transmit window, this chunk included.
     pub queued_bytes: usize,
-}
-
-impl ChunkStart {
-    /// Returns whether the writer sends the chunk to each holder itself. A single block gains no
-    /// time from a chain, whose hops and handshakes are sequential. It only spares a busy uplink.
-    pub(crate) fn is_direct(self) -> bool {
-        self.queued_bytes <= BLOCK_BYTES
-    }
+    /// Whether the writer sends the chunk to each holder itself.
+    pub is_direct: bool,
 }
 
 /// One chunk on one chain.
@@ -126,7 +120,7 @@ impl Attempt {
             match state {
                 None => return Some((sender_id, contact.peer_id)),
                 Some(CopyState::Failed(_)) => {}
-                Some(_) if self.chunk.is_direct() => {}
+                Some(_) if self.chunk.is_direct => {}
                 Some(_) => sender_id = Some(contact.peer_id),
             }
         }

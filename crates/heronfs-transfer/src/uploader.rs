@@ -11,6 +11,7 @@ use heronfs_proto::transfer::{
 use heronfs_proto::{BLOCK_BYTES, BootTime, Capability, ChunkId, Contact, Hash, MIN_COPIES};
 use parking_lot::Mutex;
 use tokio::sync::{Semaphore, watch};
+use tokio_util::task::TaskTracker;
 
 use crate::chain::{Chain, MAX_REPLACEMENTS};
 use crate::forward::{ChunkFeed, add_bypass, forward_chunk, send_directly};
@@ -23,6 +24,10 @@ use crate::monitor::{ChainMonitor, ChunkStart};
 pub(crate) const TRANSMIT_WINDOW_BYTES: usize = 12 << 20;
 /// A chunk never takes the whole window, so the link stays busy between two chunks.
 pub(crate) const MIN_CHUNKS_IN_TRANSMIT_WINDOW: usize = 3;
+/// With at most this many chunks in progress, and one block's worth on its link, the writer sends
+/// to each holder itself. Its latency then matters more than its uplink, and the hops and
+/// handshakes of a chain are sequential.
+const MAX_DIRECT_ATTEMPTS: usize = 4;
 /// The delay before each attempt at one chunk.
 const ATTEMPT_DELAYS_MS: [u64; 5] = [0, 0, 100, 400, 1000];
 
@@ -67,6 +72,8 @@ pub struct Uploader(Arc<UploaderState>);
 struct UploaderState {
     pool: HopPool,
     transmit_window: Semaphore,
+    /// Counts the running attempts.
+    attempts: TaskTracker,
     monitor: Mutex<ChainMonitor>,
     local_addresses: Mutex<LocalAddresses>,
 }
@@ -86,6 +93,7 @@ impl Uploader {
         Self(Arc::new(UploaderState {
             pool: HopPool::new(network),
             transmit_window: Semaphore::new(TRANSMIT_WINDOW_BYTES),
+            attempts: TaskTracker::new(),
             monitor: Mutex::default(),
             local_addresses: Mutex::default(),
         }))
@@ -151,7 +159,10 @@ impl UploaderState {
             length.min((TRANSMIT_WINDOW_BYTES / MIN_CHUNKS_IN_TRANSMIT_WINDOW) as u32);
         let mut transmit_permit = self.transmit_window.acquire_many(permit_count).await.ok();
         let queued_bytes = TRANSMIT_WINDOW_BYTES - self.transmit_window.available_permits();
-        let chunk = ChunkStart { index: chunk_index, length, queued_bytes: queued_bytes.max(1) };
+        let _token = self.attempts.token();
+        let is_direct = queued_bytes <= BLOCK_BYTES && self.attempts.len() <= MAX_DIRECT_ATTEMPTS;
+        let chunk =
+            ChunkStart { index: chunk_index, length, queued_bytes: queued_bytes.max(1), is_direct };
         let stored = std::mem::take(&mut outcome.stored);
         let is_local =
             |holder: &Contact| self.local_addresses.lock().is_on_local_link(holder.address.ip());
@@ -189,7 +200,7 @@ impl UploaderState {
         };
         let feed = ChunkFeed { blocks, bypasses };
         let send_chunk = async {
-            if chunk.is_direct() {
+            if chunk.is_direct {
                 send_directly(&self.pool, header, feed, handle_event).await;
             } else {
                 forward_chunk(&self.pool, header, feed, handle_event).await;

@@ -6,7 +6,7 @@ use super::*;
 use crate::chain::tests::build_contact;
 
 const CHUNK: ChunkStart =
-    ChunkStart { index: 0, length: 4 << 20, queued_bytes: TRANSMIT_WINDOW_BYTES };
+    ChunkStart { index: 0, length: 4 << 20, queued_bytes: TRANSMIT_WINDOW_BYTES, is_direct: false };
 
 fn get_time(seconds: u64) -> BootTime {
     BootTime::ZERO + Duration::from_secs(seconds)
@@ -78,7 +78,7 @@ fn sender_is_bypassed_after_two_of_its_receivers_lag() {
 fn direct_chunk_has_no_sender_to_blame() {
     let mut writer = Writer::new(6);
     let mut attempt = writer.send_chunk(0, &[Stored, Stored]);
-    attempt.chunk = ChunkStart { index: 0, length: 100, queued_bytes: 100 };
+    attempt.chunk = ChunkStart { is_direct: true, ..CHUNK };
     assert_eq!(attempt.find_open_hop(), Some((None, PeerId(2))));
 }
 
