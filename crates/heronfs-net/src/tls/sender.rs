@@ -6,6 +6,7 @@ use std::pin::Pin;
 use std::task::{Context, Poll, ready};
 
 use bytes::{Buf, BufMut};
+use rustix::net::{SendFlags, send};
 use rustls::{ContentType, Error};
 use tokio::io::AsyncWrite;
 use tokio::net::TcpStream;
@@ -45,6 +46,13 @@ impl Sender {
         self.buffer.put(content);
         let result = self.cipher.seal_record(content_type, &mut self.buffer, start);
         result.inspect_err(|_| self.buffer.truncate(start))
+    }
+
+    /// Writes what `socket` accepts at once. Unlike [`Self::poll_flush`], this works before the
+    /// runtime has seen that a newly registered socket is writable.
+    pub fn send_unsent_bytes(&mut self, socket: &TcpStream) -> io::Result<()> {
+        self.sent_bytes += send(socket, &self.buffer[self.sent_bytes..], SendFlags::NOSIGNAL)?;
+        Ok(())
     }
 
     /// Writes every queued record to `socket`.

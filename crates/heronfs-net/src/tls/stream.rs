@@ -2,7 +2,7 @@
 
 use std::io::{self, IoSlice};
 use std::pin::Pin;
-use std::task::{Context, Poll, Waker, ready};
+use std::task::{Context, Poll, ready};
 
 use bytes::Buf;
 use rustls::client::ClientConnectionData;
@@ -191,7 +191,7 @@ impl TlsStream {
     pub fn send_refusal(&mut self, cause: &str) {
         let content = [REFUSAL_ALERT, cause.as_bytes()].concat();
         if self.sender.queue_record(ContentType::Alert, content.as_slice()).is_ok() {
-            let _ = self.poll_flush(&mut Context::from_waker(Waker::noop()));
+            let _ = self.sender.send_unsent_bytes(&self.socket);
         }
     }
 

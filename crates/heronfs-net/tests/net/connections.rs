@@ -186,3 +186,13 @@ async fn connection_moves_to_another_runtime() {
     });
     assert_eq!(thread.join().unwrap(), 7);
 }
+
+#[tokio::test]
+async fn refusal_is_sent_on_a_socket_that_the_runtime_has_not_polled() {
+    let peer = Cluster::new().create_peer();
+    let (mut client, mut server) = connect_pair(&peer, &mut peer.listen(ANY_PORT).unwrap()).await;
+    server.reregister().unwrap();
+    server.refuse("the cause");
+    let error = await_with_timeout(client.read_frame::<u8>()).await.unwrap_err();
+    assert_eq!(error.to_string(), "refused: the cause");
+}
