@@ -42,4 +42,4 @@ pub use pool::{
 pub use revocation_exchange::RevocationExchange;
 pub use revocation_follower::RevocationFollower;
 pub use signature::SignatureError;
-pub use tls::describe_rejection;
+pub use tls::{describe_rejection, release_spare_buffers};

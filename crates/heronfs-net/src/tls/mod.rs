@@ -7,6 +7,7 @@ mod handshake;
 mod receiver;
 mod record;
 mod sender;
+mod spare_buffer;
 mod stream;
 #[cfg(test)]
 mod tests;
@@ -14,4 +15,5 @@ mod tests;
 pub(crate) use self::config::build_configs;
 pub use self::config::describe_rejection;
 pub(crate) use self::handshake::{Handshake, accept_tls, connect_tls};
+pub use self::spare_buffer::release_spare_buffers;
 pub(crate) use self::stream::TlsStream;

@@ -1,6 +1,5 @@
 //! The receiving half of the record layer.
 
-use std::cell::Cell;
 use std::io;
 use std::ops::Range;
 use std::os::fd::AsRawFd;
@@ -14,6 +13,7 @@ use tokio::net::TcpStream;
 use super::record::{
     HEADER_BYTES, MAX_CONTENT_BYTES, OVERHEAD_BYTES, RecordCipher, get_record_length,
 };
+use super::spare_buffer::SPARE_RECEIVE_BUFFER;
 
 /// One system call receives up to four blocks with their frames.
 const BUFFER_BYTES: usize = 272 << 10;
@@ -21,12 +21,6 @@ const BUFFER_BYTES: usize = 272 << 10;
 const MIN_LOW_WATERMARK_BYTES: usize = 4 << 10;
 /// A higher `SO_RCVLOWAT` makes the kernel resize the default receive buffer and clamp the window.
 const MAX_LOW_WATERMARK_BYTES: usize = 60 << 10;
-
-thread_local! {
-    /// The buffer that a connection of this thread last released. A connection that waits for its
-    /// socket holds only an incomplete record.
-    static SPARE_BUFFER: Cell<Vec<u8>> = const { Cell::new(Vec::new()) };
-}
 
 /// What [`Receiver::decrypt_record`] found.
 pub(super) enum Record {
@@ -90,7 +84,7 @@ impl Receiver {
     ) -> Poll<io::Result<usize>> {
         if socket.poll_read_ready(context)?.is_ready() {
             if self.buffer.capacity() < BUFFER_BYTES {
-                let mut buffer = SPARE_BUFFER.take();
+                let mut buffer = SPARE_RECEIVE_BUFFER.take_buffer();
                 buffer.reserve_exact(BUFFER_BYTES);
                 self.replace_buffer(buffer);
             }
@@ -129,7 +123,7 @@ impl Receiver {
             let mut buffer = self.replace_buffer(Vec::new());
             if buffer.capacity() >= BUFFER_BYTES {
                 buffer.clear();
-                SPARE_BUFFER.set(buffer);
+                SPARE_RECEIVE_BUFFER.store_buffer(buffer);
             }
         }
     }

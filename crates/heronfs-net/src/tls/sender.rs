@@ -1,6 +1,5 @@
 //! The sending half of the record layer.
 
-use std::cell::Cell;
 use std::io::{self, IoSlice};
 use std::pin::Pin;
 use std::task::{Context, Poll, ready};
@@ -12,11 +11,7 @@ use tokio::io::AsyncWrite;
 use tokio::net::TcpStream;
 
 use super::record::{HEADER_BYTES, MAX_CONTENT_BYTES, OVERHEAD_BYTES, RecordCipher};
-
-thread_local! {
-    /// The buffer of the last completed write on this thread. An idle connection holds none.
-    static SPARE_BUFFER: Cell<Vec<u8>> = const { Cell::new(Vec::new()) };
-}
+use super::spare_buffer::SPARE_SEND_BUFFER;
 
 pub(super) struct Sender {
     pub cipher: RecordCipher,
@@ -38,7 +33,7 @@ impl Sender {
         content: impl Buf,
     ) -> Result<(), Error> {
         if self.buffer.is_empty() {
-            self.buffer = SPARE_BUFFER.take();
+            self.buffer = SPARE_SEND_BUFFER.take_buffer();
         }
         let (start, content) = (self.buffer.len(), content.take(MAX_CONTENT_BYTES));
         self.buffer.reserve(content.remaining() + OVERHEAD_BYTES);
@@ -70,7 +65,7 @@ impl Sender {
         if !self.buffer.is_empty() {
             self.sent_bytes = 0;
             self.buffer.clear();
-            SPARE_BUFFER.set(std::mem::take(&mut self.buffer));
+            SPARE_SEND_BUFFER.store_buffer(std::mem::take(&mut self.buffer));
         }
         Poll::Ready(Ok(()))
     }

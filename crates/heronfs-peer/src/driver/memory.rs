@@ -42,6 +42,7 @@ fn release_free_memory() {}
 pub(super) async fn run_memory_release() {
     loop {
         tokio::time::sleep(RELEASE_INTERVAL).await;
+        heronfs_net::release_spare_buffers();
         release_free_memory();
     }
 }
