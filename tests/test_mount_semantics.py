@@ -294,6 +294,28 @@ def test_streamed_file_is_patched_without_a_second_upload(cluster, prefix, tmp_p
     assert cluster.get_entry(f"{directory.remote_path}/file")["blake3"] is None, "one plain upload"
 
 
+def test_copy_shares_the_blob_and_is_independent_of_its_source(directory):
+    content = os.urandom(9 * MIB)
+    directory.write_remote("source", content)
+    for name in "copy", "edited":
+        with open(directory / "source", "rb") as source, open(directory / name, "wb") as file:
+            while os.copy_file_range(source.fileno(), file.fileno(), 2 * MIB + 1):
+                if name == "edited":
+                    os.pwrite(file.fileno(), b"header", 0)
+    with open(directory / "source", "rb") as source, open(directory / "shifted", "wb") as file:
+        assert os.copy_file_range(source.fileno(), file.fileno(), 100, offset_src=7) == 100
+    source, copy, edited = (
+        directory.cluster.get_entry(f"{directory.remote_path}/{name}")
+        for name in ("source", "copy", "edited")
+    )
+    assert (copy["blobs"], copy["blake3"]) == (source["blobs"], source["blake3"])
+    assert (edited["blobs"][0], edited["blake3"]) == (source["blobs"][0], None)
+    (directory / "source").unlink()
+    assert hash(directory.read_remote("copy")) == hash(content)
+    assert hash(directory.read_remote("edited")) == hash(b"header" + content[6:])
+    assert directory.read_remote("shifted") == content[7:107]
+
+
 def test_only_sequential_writes_may_exceed_the_spool_limit(cluster, prefix, tmp_path):
     directory = create_directory(cluster, tmp_path / "mount", prefix)
     content = os.urandom(20 * MIB)

@@ -1,18 +1,18 @@
 //! The translation of FUSE requests into operations, and of their results into replies.
 
 use std::ffi::OsStr;
-use std::io::{self, IoSlice};
+use std::io;
 use std::path::Path;
 use std::sync::Arc;
 use std::task::{Context, Waker};
-use std::time::{Duration, Instant};
+use std::time::Instant;
 
-use bytes::Bytes;
 use fuser::{
-    AccessFlags, Errno, FallocateFlags, FileAttr, FileHandle, FileType, Filesystem, FopenFlags,
-    Generation, INodeNo, InitFlags, KernelConfig, LockOwner, Mode, OpenAccMode, OpenFlags, Owner,
-    RenameFlags, ReplyAttr, ReplyCreate, ReplyData, ReplyDirectory, ReplyEmpty, ReplyEntry,
-    ReplyOpen, ReplyStatfs, ReplyWrite, Request, SecurityContext, SetAttr, WriteFlags,
+    AccessFlags, CopyFileRangeFlags, Errno, FallocateFlags, FileHandle, FileType, Filesystem,
+    FopenFlags, Generation, INodeNo, InitFlags, KernelConfig, LockOwner, Mode, OpenAccMode,
+    OpenFlags, Owner, RenameFlags, ReplyAttr, ReplyCopyFileRange, ReplyCreate, ReplyData,
+    ReplyDirectory, ReplyEmpty, ReplyEntry, ReplyOpen, ReplyStatfs, ReplyWrite, Request,
+    SecurityContext, SetAttr, WriteFlags,
 };
 use heronfs_client::RemoveMode;
 use heronfs_proto::path::MAX_NAME_BYTES;
@@ -20,17 +20,12 @@ use rustix::fs::OFlags;
 use tokio::runtime::Handle;
 
 use crate::busy_poll::BusyPoller;
-use crate::errno::Result;
 use crate::operations::{Caller, FileSystem};
+use crate::replies::{
+    FILE_ATTRIBUTE_TIMEOUT, KERNEL_CACHE_TIMEOUT, send_attributes, send_data, send_entry,
+    send_status,
+};
 
-/// The kernel caches no names of files and no attributes of directories: a paused daemon or a
-/// suspended host could not invalidate them in time.
-const KERNEL_CACHE_TIMEOUT: Duration = Duration::ZERO;
-/// An outdated directory name is harmless, because whatever is done with it asks the index by path.
-const DIRECTORY_NAME_TIMEOUT: Duration = Duration::from_secs(1);
-/// A `stat` by path renews a file's attributes with its lookup, so keeping them only saves the
-/// second request, which the daemon would answer with the same values.
-const FILE_ATTRIBUTE_TIMEOUT: Duration = Duration::from_millis(50);
 const MAX_WRITE_BYTES: u32 = 1 << 20;
 /// The bound on concurrent read-ahead and writeback requests of memory mappings.
 const MAX_BACKGROUND_REQUESTS: u16 = 64;
@@ -63,41 +58,6 @@ impl Adapter {
         } else {
             self.poller.poll_next_request(received_at);
         }
-    }
-}
-
-fn send_entry(reply: ReplyEntry, result: Result<FileAttr>) {
-    match result {
-        Ok(attributes) => {
-            let is_directory = attributes.kind == FileType::Directory;
-            let name_timeout =
-                if is_directory { DIRECTORY_NAME_TIMEOUT } else { KERNEL_CACHE_TIMEOUT };
-            reply.entry_with_ttls(&KERNEL_CACHE_TIMEOUT, &name_timeout, &attributes, Generation(0));
-        }
-        Err(errno) => reply.error(errno),
-    }
-}
-
-fn send_attributes(reply: ReplyAttr, result: Result<FileAttr>) {
-    match result {
-        Ok(attributes) => reply.attr(&KERNEL_CACHE_TIMEOUT, &attributes),
-        Err(errno) => reply.error(errno),
-    }
-}
-
-fn send_data(reply: ReplyData, result: Result<Vec<Bytes>>) {
-    match result {
-        Ok(pieces) => {
-            reply.data_vectored(&Vec::from_iter(pieces.iter().map(|piece| IoSlice::new(piece))))
-        }
-        Err(errno) => reply.error(errno),
-    }
-}
-
-fn send_status(reply: ReplyEmpty, result: Result<()>) {
-    match result {
-        Ok(()) => reply.ok(),
-        Err(errno) => reply.error(errno),
     }
 }
 
@@ -357,6 +317,30 @@ impl Filesystem for Adapter {
         }
         let end = offset.saturating_add(length);
         self.dispatch(|fs| async move { send_status(reply, fs.extend_file(handle.0, end).await) });
+    }
+
+    fn copy_file_range(
+        &self,
+        _: &Request,
+        _: INodeNo,
+        source: FileHandle,
+        offset: u64,
+        _: INodeNo,
+        destination: FileHandle,
+        destination_offset: u64,
+        length: u64,
+        _: CopyFileRangeFlags,
+        reply: ReplyCopyFileRange,
+    ) {
+        if offset != destination_offset {
+            return reply.error(Errno::EOPNOTSUPP);
+        }
+        self.dispatch(|fs| async move {
+            match fs.share_range(source.0, destination.0, offset, length).await {
+                Ok(byte_count) => reply.copied(byte_count),
+                Err(errno) => reply.error(errno),
+            }
+        });
     }
 
     fn flush(

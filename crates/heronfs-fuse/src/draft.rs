@@ -3,7 +3,9 @@
 use std::sync::Arc;
 
 use fuser::Errno;
-use heronfs_client::{Attributes, Client, Condition, Entry, Name, StoredContent, WriteOptions};
+use heronfs_client::{
+    Attributes, Client, Condition, Entry, File, Name, StoredContent, WriteOptions,
+};
 use heronfs_proto::MAX_CHUNKS_PER_BLOB;
 use heronfs_proto::index::UnixTime;
 use parking_lot::Mutex;
@@ -115,6 +117,18 @@ impl DraftGuard<'_> {
             self.record_change(self.get_status().length.max(end));
         }
         Ok(())
+    }
+
+    /// Appends up to `length` bytes from `offset` of `source` by reference, and returns their number.
+    /// Fails with `EOPNOTSUPP` unless the draft is `offset` bytes long and can share them.
+    pub(crate) fn append_from(&mut self, source: &File, offset: u64, length: u64) -> Result<u64> {
+        let end = offset.saturating_add(length).min(source.entry().size);
+        if offset != self.get_status().length || offset >= end {
+            return Err(Errno::EOPNOTSUPP);
+        }
+        self.state.content.extend_base(source, offset..end)?;
+        self.record_change(end);
+        Ok(end - offset)
     }
 
     pub(crate) fn set_length(&mut self, length: u64) -> Result<()> {

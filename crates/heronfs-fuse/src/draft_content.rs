@@ -81,6 +81,22 @@ impl DraftContent {
         self.spool.clear();
     }
 
+    /// Takes `range`, which starts at the end of the content, from `source`. That must be the base
+    /// of every byte before it, and is not worth sharing below one chunk.
+    pub(crate) fn extend_base(&mut self, source: &File, range: Range<u64>) -> Result<()> {
+        let entry = source.entry();
+        if source.path().volume != self.volume || entry.size < self.get_chunk_size().bytes() {
+            return Err(Errno::EOPNOTSUPP);
+        }
+        if range.start == 0 {
+            self.base = Some(Base { entry: entry.clone(), length: 0, file: None });
+        }
+        let is_continued =
+            |base: &&mut Base| (base.entry.version, base.length) == (entry.version, range.start);
+        self.base.as_mut().filter(is_continued).ok_or(Errno::EOPNOTSUPP)?.length = range.end;
+        Ok(())
+    }
+
     pub(crate) fn get_chunk_size(&self) -> ChunkSize {
         self.client.parameters().chunk_size
     }

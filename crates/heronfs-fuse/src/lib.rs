@@ -15,6 +15,7 @@ mod listed_entries;
 mod operations;
 mod pinned;
 mod preopened_files;
+mod replies;
 mod spool;
 
 use std::io;

@@ -41,6 +41,10 @@ impl PinnedFile {
         Self { file, modification_count, has_cached_pages: AtomicBool::new(false) }
     }
 
+    pub(crate) fn get_file(&self) -> &File {
+        &self.file
+    }
+
     /// Serves a `read` system call, which needs the version to be current.
     pub(crate) async fn read_current(&self, offset: u64, length: usize) -> Result<Vec<Bytes>> {
         self.file.read_pieces_at(offset, length).await.map_err(translate_error)

@@ -63,10 +63,10 @@ impl StoredContent {
         let content = self.build_content();
         match &self.splice {
             None => Mutation::Commit { destination, content, attributes },
-            Some(Splice { base, slices, .. }) => Mutation::Splice {
+            Some(Splice { base, slices, blake3, .. }) => Mutation::Splice {
                 destination,
                 base: *base,
-                content: Content { blake3: None, ..content },
+                content: Content { blake3: *blake3, ..content },
                 slices: slices.clone(),
                 attributes,
             },

@@ -7,7 +7,7 @@ use std::time::Duration;
 use futures::{StreamExt, stream};
 use heronfs_proto::control::{Answer, Subject};
 use heronfs_proto::index::{BlobSlice, Entry, Layout, VersionId};
-use heronfs_proto::{BootTime, ChunkId, SegmentId};
+use heronfs_proto::{BootTime, ChunkId, Hash, SegmentId};
 
 use super::splice_plan::SplicePlan;
 use crate::sequence::{CopyCheck, SegmentCopies};
@@ -24,6 +24,8 @@ pub struct Splice {
     pub upload_ranges: Vec<Range<u64>>,
     pub(super) base: Option<VersionId>,
     pub(super) slices: Vec<BlobSlice>,
+    /// The hash of the file, which is known only if it equals its base.
+    pub(super) blake3: Option<Hash>,
     /// The commit confirms the reused chunks as it does the uploaded ones.
     pub(super) copies: BTreeMap<SegmentId, SegmentCopies>,
 }
@@ -44,7 +46,7 @@ impl Splice {
         for slice in slices.iter_mut().filter(|slice| slice.blob_index > 0) {
             (slice.blob_index, slice.offset) = (0, uploaded_bytes + slice.offset);
         }
-        Some(Self { upload_ranges, base: None, slices, copies: BTreeMap::new() })
+        Some(Self { upload_ranges, base: None, slices, blake3: None, copies: BTreeMap::new() })
     }
 }
 
@@ -75,7 +77,8 @@ impl Client {
         let client = self.with_timeout(self.timeout().min(CONFIRMATION_TIMEOUT));
         let result = client.confirm_holders(&mut copies).await;
         result.inspect_err(|error| tracing::info!(%error, "the base is not reused")).ok()?;
-        Some(Splice { upload_ranges, base: Some(base.version), slices, copies })
+        let blake3 = base.blake3.filter(|_| upload_ranges.is_empty() && length == base.size);
+        Some(Splice { upload_ranges, base: Some(base.version), slices, blake3, copies })
     }
 
     /// Finds the holders of `copies`, and checks that enough of them are live.

@@ -234,6 +234,25 @@ impl FileSystem {
         draft.write_at(offset, data).await
     }
 
+    /// Serves `copy_file_range` without a transfer. After `EOPNOTSUPP` the kernel copies the bytes.
+    pub(crate) async fn share_range(
+        &self,
+        source_id: u64,
+        destination_id: u64,
+        offset: u64,
+        length: u64,
+    ) -> Result<u64> {
+        let (source, file) =
+            (self.files.get_handle(source_id)?, self.files.get_handle(destination_id)?);
+        let FileContent::Pinned(pinned) = &source.content else { return Err(Errno::EOPNOTSUPP) };
+        // The source must be current, as for a read.
+        self.read_file(source_id, offset, 0, Caller::Thread(source.opener_id)).await?;
+        let mut draft = file.get_writable_draft().ok_or(Errno::EBADF)?.lock_content().await?;
+        let byte_count = draft.append_from(pinned.get_file(), offset, length)?;
+        self.count_modification(file.inode_number)?;
+        Ok(byte_count)
+    }
+
     /// Without a handle, the new length is committed at once unless a writer has the file open.
     pub(super) async fn truncate_file(
         &self,

@@ -111,7 +111,7 @@ pub struct Entry {
     pub created: UnixTime,
     /// The blobs that the file uses, each once; see [`super::Layout`]. An empty file has none.
     pub blobs: Vec<BlobExtent>,
-    /// The BLAKE3 hash of the file. A multipart upload or a spliced file has none.
+    /// The BLAKE3 hash of the file. A multipart upload or an edited file has none.
     pub blake3: Option<Hash>,
     /// The ETag, without quotes, if the writer set one.
     pub etag: Option<String>,
