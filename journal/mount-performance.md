@@ -41,9 +41,43 @@ Runs of one variant differed by up to a factor of 1.8, so the single changes are
 clearly better. The guess that the two-block prefetch requests were the main cost was not confirmed. The goal of 1.5 GB/s was not
 reached under this load; the best single run was 1.1 GB/s.
 
+## On an idle machine
+
+Median µs of one system call on 8 loopback peers: `fstat` 36, a linearizable `stat` 980, the first `read` of a 4 KiB file 580,
+`unlink` 2,790, `close` of a new file 5,020. So small files cost round trips, and the mount can only save some.
+
+| change | effect, alone |
+|---|---|
+| The lookup of a small file opens it | `open` costs one index read, as `stat` does: 956 against 982 µs. Before, under load, 3,400 against 1,990. |
+| A listed entry answers more than one lookup | `ls -l` follows each `stat` with `getxattr`, which asked the index. `ls -lR` of 2,207 entries: 8.6 s (loaded) before, 0.42 s (idle) after. The benchmark's `scandir` never showed this. |
+| An unlink discards one listed entry, not all | `rm -r` of 2,207 entries: 1.9 ms each, against 2.8 ms for an `unlink` by name. |
+| The kernel keeps a file's attributes for 50 ms | Saves the request after each lookup. No gain could be measured: the benchmark's listing takes only 40 ms. |
+
+### 128 KiB reads
+
+`dd` of 2 GiB, six runs of each variant in two rounds, GB/s:
+
+| variant | 2 session threads | 1 thread |
+|---|---|---|
+| Blocking | 0.82 to 1.1 | 0.88 to 1.3 |
+| Polling for 250 µs between back-to-back requests | **1.2 to 1.4** | 1.0 to 1.5 |
+
+Polling costs 12% more CPU in the daemon. What remains of each request is the kernel's copy and page pinning, about 30 µs, and
+the wake-up of the caller. The guess that the scheduler's lock was the cause was wrong: with the read-ahead in a task, and a
+handover that needs no such lock, the blocking variant was no faster (0.86 to 1.6 before). The task stayed, because strides and
+the prefetch during an election use it. Files of 64 MiB or more now report an `st_blksize` of 256 KiB, which `cat`, `cp` and
+Python follow. 1 MiB gives about 3 GB/s, but Python would fetch 1 MiB after each seek: 42 ms at 200 Mbit/s.
+
+### Strides
+
+Read-ahead of 4 times a run's length fetched 8 MiB beyond each 2 MiB frame of a strided read. It now stops at the length of
+earlier runs, and fetches the next records of a constant stride. In a replay, 100 scattered frames waste at most 32 MiB, and a
+column of 200 rows misses 3 times (simulated). Loopback cannot show this gain, and it was not measured on a slow link. A wrong
+lead: `dataset[::4]` took 3.6 s for 128 MB, but HDF5 is as slow on a local file.
+
 ## Remaining gaps
 
-- **Deletes and creates** are one Raft commit each, on at least 3 peers. A delete also needs a linearizable lookup first.
-- **Random writes** upload the whole file at the commit, because a version cannot share part of a blob.
-- **Small reads** take a lookup, an open, a holder lookup and a fetch, in sequence. Opening during the lookup would remove one of
-  the two linearizable reads. Not tried.
+- **A delete** is a linearizable lookup, which the kernel sends first, and a Raft commit on at least 3 peers. MooseFS changes
+  the memory of one master. The kernel serializes the deletes, creates and renames of one directory, so they cannot be batched.
+- **`git` and `pip`** pay several such round trips for each file. Under load, a local clone with 2,657 loose objects and an
+  install of NumPy and h5py took a minute each. Caching names would weaken what an `open` sees, and was not built.

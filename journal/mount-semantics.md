@@ -16,7 +16,7 @@ commits. Five shell idioms are tested to make exactly one version. The first thr
 
 **Streaming and random writes.** A program that streams and then rewrites its header needs the earlier bytes, and an uncommitted
 blob has no version to open. So sequential writes go to the upload and to the spool, until the spool is full. The cost is one more
-copy into the page cache. Reading the pending blob back would remove it, for a download in every header rewrite.
+copy into the page cache. [mount-edits.md](mount-edits.md) describes how the header then follows the upload.
 
 **A killed writer commits what it wrote.** The daemon could detect the signal and discard. It does not: a replaced version is
 retained and can be restored, while the discarded log of a killed job cannot.

@@ -37,3 +37,21 @@ has not been shown.
 The largest gap is PUT's extra 2.4 user core-seconds per GB. It was not profiled; MD5 for the ETag is the only
 added pass over the data. MD5 runs on another thread beside the transfer, and parts hash in parallel. Omitting
 it was rejected, because `rclone check` then compares only sizes. An assembly MD5 has not been tried.
+
+### On an idle machine
+
+`tests/benchmark_s3.py`, 256 MiB, three runs: PUT 0.42 to 0.44 GB/s beside `put` at 0.54 to 0.61, and 0.66 to 0.70 on 8
+connections; GET 1.50 to 1.90. The hasher used to hand each 512 KiB to the blocking pool and wait, so it idled whenever the
+upload did. It now has a queue of 4 MiB. The upload path changed at the same time, so the gain of the queue alone is unknown;
+PUT went from 64% to 73% of `put`. `openssl speed` gave 0.61 GB/s for MD5 on a loaded core, so one request cannot gain much more.
+
+## An election during a GET
+
+On `dusk.toml`, the p99 slowdown was 1.23 through S3 and 1.07 for `cat`, with equal medians. The difference is 0.6 s, the
+length of an election, which `cat` overlaps with fetching and the endpoint did not. That cause was inferred, not traced. A late
+open now prefetches on any voter's answer. `night.toml` then gave 1.04; `dusk.toml` was not repeated.
+
+## 500 for a refused delete
+
+A client skips its quorum probe within 1 s of any reply, so a delete just after the loss of 2 of 3 peers reached a voter and
+had an unknown outcome. The endpoint now probes before every mutation without content, for one more round trip.
