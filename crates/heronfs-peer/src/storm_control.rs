@@ -320,6 +320,8 @@ mod tests {
         link.run(5, false, &[]);
         let shares = link.run(10, false, &[Background, Repair]);
         assert_share(shares[0], 0.005, 0.03);
-        assert_share(shares[1], 0.65, 0.87);
+        // One block is 6.5% of a sample at this link rate. With two classes, the error of the
+        // foreground estimate therefore exceeds `IDLE_SHARE` at times, and repair yields to it.
+        assert_share(shares[1], 0.66, 0.73);
     }
 }
