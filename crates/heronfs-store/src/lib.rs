@@ -13,6 +13,7 @@ mod chunk_file;
 mod error;
 mod files;
 mod inspect;
+mod inventory;
 mod layout;
 mod metadata_log;
 mod store;

@@ -15,6 +15,7 @@ use crate::error::IoContext;
 use crate::files::{
     create_private_directory, remove_optional_file, sync_directory, write_file_atomically,
 };
+use crate::inventory::Inventory;
 use crate::layout::{
     CHUNK_DIRECTORY, FORMAT_FILE, METADATA_LOG_FILE, PARTIAL_SUFFIX, check_format,
     format_chunk_name, scan_chunk_directory,
@@ -58,7 +59,7 @@ struct Shared {
     chunk_directory: PathBuf,
     locked_directory: File,
     /// The length of each durable chunk. It is never locked across a system call.
-    inventory: Mutex<BTreeMap<ChunkId, u32>>,
+    inventory: Mutex<Inventory>,
     /// Held while an inventory entry and its file change together.
     mutation_lock: Mutex<()>,
     used_bytes: AtomicU64,
@@ -99,12 +100,17 @@ impl Store {
         // A killed process may have created entries that it did not fsync.
         sync_directory(&chunk_directory)?;
         sync_directory(data_directory)?;
-        let inventory: BTreeMap<_, _> = listing.chunks.into_iter().collect();
+        let mut inventory = Inventory::new(options.chunk_size.bytes() as u32);
+        let mut used_bytes = 0;
+        for (chunk_id, length) in listing.chunks {
+            used_bytes += get_footprint(length);
+            used_bytes -= inventory.insert_chunk(chunk_id, length).map_or(0, get_footprint);
+        }
         Ok(Self(Arc::new(Shared {
             options,
             chunk_directory,
             locked_directory,
-            used_bytes: AtomicU64::new(inventory.values().copied().map(get_footprint).sum()),
+            used_bytes: AtomicU64::new(used_bytes),
             inventory: Mutex::new(inventory),
             mutation_lock: Mutex::new(()),
             reserve_bytes: AtomicU64::new(0),
@@ -120,16 +126,12 @@ impl Store {
 
     /// Returns the durable chunks of each segment, from memory.
     pub fn get_inventory(&self) -> BTreeMap<SegmentId, ChunkBitmap> {
-        let mut bitmaps = BTreeMap::new();
-        for chunk_id in self.0.inventory.lock().keys() {
-            *bitmaps.entry(chunk_id.segment_id()).or_default() |= chunk_id.bit();
-        }
-        bitmaps
+        self.0.inventory.lock().build_bitmaps()
     }
 
     /// Returns the length of `chunk_id` if it is durable, from memory.
     pub fn get_chunk_length(&self, chunk_id: ChunkId) -> Option<u32> {
-        self.0.inventory.lock().get(&chunk_id).copied()
+        self.0.inventory.lock().get_length(chunk_id)
     }
 
     /// Makes chunks leave at least `reserve_bytes` of the file system free for other users.
@@ -148,7 +150,7 @@ impl Store {
                 .saturating_sub(RESERVED_FREE_BYTES.min(total_bytes / 20).max(reserve_bytes))
         });
         Usage {
-            chunk_count: self.0.inventory.lock().len() as u64,
+            chunk_count: self.0.inventory.lock().count_chunks(),
             used_bytes,
             capacity_bytes: used_bytes.saturating_add(free_bytes).min(self.get_capacity_limit()),
         }
@@ -169,7 +171,7 @@ impl Store {
     /// unlink fails. A power failure can undo the deletion, which only adds a copy.
     pub fn delete_chunk(&self, chunk_id: ChunkId) -> Result<bool, StoreError> {
         let _guard = self.0.mutation_lock.lock();
-        let Some(length) = self.0.inventory.lock().remove(&chunk_id) else { return Ok(false) };
+        let Some(length) = self.0.inventory.lock().remove_chunk(chunk_id) else { return Ok(false) };
         self.release_space(get_footprint(length));
         remove_optional_file(&self.get_chunk_path(chunk_id, length))?;
         Ok(true)
@@ -230,7 +232,7 @@ impl Store {
             return Err(StoreError::NotFound(chunk_id));
         }
         self.0.used_bytes.fetch_add(get_footprint(length), Ordering::Relaxed);
-        let Some(old_length) = self.0.inventory.lock().insert(chunk_id, length) else {
+        let Some(old_length) = self.0.inventory.lock().insert_chunk(chunk_id, length) else {
             return Ok(());
         };
         self.release_space(get_footprint(old_length));
