@@ -33,6 +33,9 @@ Simulated on the ring model of the tests, for 300 new clients that each open a f
 | 4,000 | none | 40 ms | 207, 289 ms | 88, 90 ms | 32.2, 9.0 |
 | 4,000 | a fifth | 40 ms | 247, 411 ms | 89, 112 ms | 32.9, 9.1 |
 
+Measured with 400 real peers on one overloaded machine, where hedges fire early: a one-byte `cat` opened 18 to 29
+connections before and 8 to 17 after, those to holders included (10 files each).
+
 The model has no CPU queues, so the gain in a crowd is inferred from the handshake counts, and is not measured. The costs:
 a lookup of a long-lived client takes several hops where a cached contact might have taken one, and two silent seeds
 (4% of the starts with a fifth silent) delay a new client by 20 ms.

@@ -86,6 +86,24 @@ The writer does not know zones, so a replacement can reduce a segment's spread, 
 Several peers on one interface see each other's uploads as contention, which costs at most
 4 replacements for each segment. Two uploads to the same holder are not contention.
 
+## The head at 1 Gbit/s
+
+At 1 Gbit/s `put` had a slowdown of 1.25 to 1.34, which I blamed on machine load. A timeline of each chunk's arrivals
+showed link rate between the changes of the head, and the losses at them: a stall of 160 ms at one, and at another a hop
+that fell 0.6 s behind. A change every 16 chunks is one every 2.8 s at 200 Mbit/s, but one every 0.6 s at 1 Gbit/s. The
+head now changes every 3 s. Idle machine, 512 MiB, alternating runs: 1.21 and 1.08 before, 1.018 and 1.019 after.
+
+## Single blocks
+
+A chain forwards a block only when it is complete, so a chunk of one block crosses 6 hops in sequence, and on cold
+connections 6 handshakes too. A writer with an idle uplink now sends it to each holder itself, which takes the same link
+time. One 16 KiB `put` through the library on loopback went from 4.7-4.9 ms to 3.4 ms (idle; relayed lookups also lay
+between the two builds).
+
+The first rule looked only at the transmit window. That empties as soon as a first holder has each chunk, so a busy
+writer could pass for idle, and `put -r` of 3,000 files took 0.82 s instead of 0.51 (one run). The rule now also counts
+the chunks in progress.
+
 ## Concurrent uploads
 
 On 1,000 hosts, uploads that oversubscribed the total ingress 1.2 times had a slowdown of 2.7. That is what chains on
