@@ -64,7 +64,9 @@ at 2 kHz for 1 GB, on a loaded Zen 5:
 | `put`, the writer's encryption | 132 + 167 | 659 + 17 |
 | `cat`, the reader's decryption | 181 + 147 | 309 + 36 |
 
-The layer now copies once and works in place, which also lets a frame share a record with its payload.
+Encryption now copies once and works in place, which also lets a frame share a record with its payload. I then made
+decryption work in place too, and that was wrong: it was a tie above, and on an idle Zen 3, whose AES-GCM is slow enough
+to hide the misses, it cost 0.06 core-seconds per GB and 5% of the rate. A record that fits goes directly to the block.
 
 **Wake-ups.** A read of a payload sets `SO_RCVLOWAT` to the missing bytes, so a block wakes its reader twice (header and
 rest) and not once for each packet: 5 times with the testbed's 16 KiB packets, and up to 46 at an MTU of 1,500 without

@@ -11,7 +11,7 @@ use tokio::io::ReadBuf;
 use tokio::net::TcpStream;
 
 use super::record::{
-    HEADER_BYTES, MAX_CONTENT_BYTES, OVERHEAD_BYTES, RecordCipher, get_record_length,
+    HEADER_BYTES, MAX_CONTENT_BYTES, OVERHEAD_BYTES, RecordCipher, TAG_BYTES, get_record_length,
 };
 use super::spare_buffer::SPARE_RECEIVE_BUFFER;
 
@@ -26,7 +26,7 @@ const MAX_LOW_WATERMARK_BYTES: usize = 60 << 10;
 pub(super) enum Record {
     /// The buffer has no complete record.
     Incomplete,
-    /// Application data, which waits for [`Receiver::copy_plaintext`].
+    /// Application data, which is in the output or waits for [`Receiver::copy_plaintext`].
     Data,
     /// An alert or a handshake message.
     Control(ContentType, Vec<u8>),
@@ -35,7 +35,7 @@ pub(super) enum Record {
 pub(super) struct Receiver {
     pub cipher: RecordCipher,
     buffer: Vec<u8>,
-    /// The decrypted bytes in `buffer` that are not read yet.
+    /// The decrypted bytes in `buffer` that did not fit in the output.
     plaintext: Range<usize>,
     /// The offset in `buffer` of the first record that is not decrypted.
     record_offset: usize,
@@ -59,18 +59,27 @@ impl Receiver {
         }
     }
 
-    /// Decrypts the next record. The plaintext of the previous one must be consumed.
-    pub fn decrypt_record(&mut self) -> Result<Record, Error> {
-        let encrypted = &mut self.buffer[self.record_offset..];
+    /// Decrypts the next record, directly into `output` if that has enough initialized bytes.
+    /// The plaintext of the previous record must be consumed.
+    pub fn decrypt_record(&mut self, output: &mut ReadBuf<'_>) -> Result<Record, Error> {
+        let (start, encrypted) = (self.record_offset, &mut self.buffer[self.record_offset..]);
         let Some(length) = get_record_length(encrypted)? else { return Ok(Record::Incomplete) };
-        let (content_type, content_bytes) = self.cipher.open_record(&mut encrypted[..length])?;
-        let start = self.record_offset + HEADER_BYTES;
-        let content = start..start + content_bytes;
+        let record = &mut encrypted[..length];
         self.record_offset += length;
+        let filled_bytes = output.filled().len();
+        let unfilled = &mut output.initialized_mut()[filled_bytes..];
+        let is_direct = HEADER_BYTES + unfilled.len() + TAG_BYTES >= length;
+        let (content_type, content_bytes) =
+            self.cipher.open_record(record, is_direct.then_some(&mut *unfilled))?;
         if content_type != ContentType::ApplicationData {
-            return Ok(Record::Control(content_type, self.buffer[content].to_vec()));
+            let plaintext = if is_direct { unfilled } else { &mut record[HEADER_BYTES..] };
+            return Ok(Record::Control(content_type, plaintext[..content_bytes].to_vec()));
         }
-        self.plaintext = content;
+        if is_direct {
+            output.advance(content_bytes);
+        } else {
+            self.plaintext = start + HEADER_BYTES..start + HEADER_BYTES + content_bytes;
+        }
         Ok(Record::Data)
     }
 

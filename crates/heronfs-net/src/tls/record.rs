@@ -1,14 +1,14 @@
 //! The protection of TLS 1.3 records in one direction (RFC 8446, section 5.2).
 //!
-//! It works in place. AES-GCM from or to memory that is not cached is slower than a copy and AES-GCM
-//! on the copy (journal/transport.md).
+//! Encryption works in place, because AES-GCM from memory that is not cached is slower than a copy
+//! and AES-GCM on the copy (journal/transport.md).
 
 use aws_lc_rs::aead::{AES_128_GCM, AES_256_GCM, Aad, LessSafeKey, Nonce, UnboundKey};
 use rustls::crypto::cipher::{self, Iv, make_tls13_aad};
 use rustls::{ConnectionTrafficSecrets, ContentType, Error};
 
 pub(super) const HEADER_BYTES: usize = 5;
-const TAG_BYTES: usize = 16;
+pub(super) const TAG_BYTES: usize = 16;
 pub(super) const MAX_CONTENT_BYTES: usize = 16 << 10;
 /// The header, the content type and the tag.
 pub(super) const OVERHEAD_BYTES: usize = HEADER_BYTES + 1 + TAG_BYTES;
@@ -75,11 +75,26 @@ impl RecordCipher {
         Ok(())
     }
 
-    /// Decrypts `record` in place. Returns the type and the length of the content, which follows
-    /// the header.
-    pub fn open_record(&mut self, record: &mut [u8]) -> Result<(ContentType, usize), Error> {
-        let ((header, body), nonce) = (record.split_at_mut(HEADER_BYTES), self.take_nonce());
-        let plaintext = self.key.open_in_place(nonce, Aad::from(header), body);
+    /// Decrypts `record` to the start of `output`, or without one in place, after the header.
+    /// Returns the type and the length of the content.
+    ///
+    /// `output` must have at least the length of `record` without the header and the tag.
+    pub fn open_record(
+        &mut self,
+        record: &mut [u8],
+        output: Option<&mut [u8]>,
+    ) -> Result<(ContentType, usize), Error> {
+        let (header, body) = record.split_at_mut(HEADER_BYTES);
+        let (ciphertext, tag) =
+            body.split_last_chunk_mut::<TAG_BYTES>().ok_or(Error::DecryptError)?;
+        let (nonce, aad) = (self.take_nonce(), Aad::from(header));
+        let plaintext = match output {
+            Some(output) => {
+                let output = &mut output[..ciphertext.len()];
+                self.key.open_separate_gather(nonce, aad, ciphertext, tag, output).map(|()| output)
+            }
+            None => self.key.open_in_place_separate_tag(nonce, aad, tag, ciphertext),
+        };
         let plaintext = plaintext.map_err(|_| Error::DecryptError)?;
         // The content is followed by its type, and by any number of zeros.
         match plaintext.iter().rposition(|&byte| byte != 0) {

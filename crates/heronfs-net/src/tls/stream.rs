@@ -102,7 +102,7 @@ impl TlsStream {
             if let Some(result) = &self.receive_result {
                 return Poll::Ready(result.clone().map_err(convert_error));
             }
-            let result = match self.receiver.decrypt_record() {
+            let result = match self.receiver.decrypt_record(output) {
                 Ok(Record::Data) => Ok(()),
                 Ok(Record::Control(content_type, content)) => {
                     self.handle_control_record(content_type, &content)

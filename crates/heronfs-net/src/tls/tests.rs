@@ -106,7 +106,7 @@ async fn rustls_exchanges_data_across_key_updates_in_both_directions() {
 
 #[tokio::test]
 async fn altered_or_repeated_record_fails_this_and_every_later_read() {
-    // The read ends with the altered record, or would continue into the next one.
+    // A buffer of 4 bytes is decrypted in place, and one of 64 directly.
     for read_length in [4, 64] {
         for altered_index in [0, 2, 5, 9, 3 + OVERHEAD_BYTES] {
             let (mut client, mut server) = connect_rustls_client().await;
