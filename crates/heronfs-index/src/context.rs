@@ -9,7 +9,7 @@ use heronfs_proto::consensus::{
 };
 use heronfs_proto::control::Response;
 use heronfs_proto::index::UnixTime;
-use heronfs_proto::{BootTime, Contact, VolumeId};
+use heronfs_proto::{BootTime, Contact, PeerId, VolumeId};
 use rand::{RngExt, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 
@@ -101,6 +101,11 @@ impl<'a> Context<'a> {
 
     pub(crate) fn find_peers(&mut self) {
         self.host.outputs.push_back(IndexOutput::FindPeers(self.group_id.ring_key()));
+    }
+
+    /// Looks up the present address of `peer_id`, which is in the swarm of its own key.
+    pub(crate) fn find_address(&mut self, peer_id: PeerId) {
+        self.host.outputs.push_back(IndexOutput::FindPeers(peer_id.ring_key()));
     }
 
     pub(crate) fn wake_at(&mut self, deadline: BootTime) {

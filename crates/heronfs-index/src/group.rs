@@ -157,6 +157,20 @@ impl Group {
         }
     }
 
+    /// Contacts a voter that was found at a new address. If it has lost its state and is outside the
+    /// swarm, nothing else tells it of the group.
+    pub(crate) fn handle_address(&mut self, context: &mut Context, contact: Contact) {
+        let configuration = self.store().get_last_configuration();
+        if !configuration.is_some_and(|members| members.has_voter_on(contact.peer_id)) {
+            return;
+        }
+        if let Some(recovery) = &mut self.recovery {
+            recovery.add_hint(context.now, contact, true);
+        } else if self.is_leader() {
+            context.send(contact, MessageBody::Invite);
+        }
+    }
+
     /// Returns whether the hint may concern the group.
     pub(crate) fn handle_down_hint(&mut self, now: BootTime, peer_id: PeerId) -> bool {
         self.instance.as_mut().map(|instance| instance.handle_down_hint(now, peer_id)).is_some()

@@ -59,7 +59,8 @@ pub enum IndexOutput {
     Send { to: Contact, message: ConsensusMessage },
     /// The reply to a request: `Response::Index` or `Response::Group`.
     Reply { token: ReplyToken, response: Response },
-    /// Asks for [`IndexInput::Peers`]. The service asks again if no answer comes.
+    /// Asks for [`IndexInput::Peers`] of a group's key, or of a peer's own key to learn its address.
+    /// The service asks again if no answer comes.
     FindPeers(RingKey),
     /// This peer's role in `group` has changed. `None` means that it is no longer a voter.
     Hosting { group: RingKey, status: Option<HostedGroup> },

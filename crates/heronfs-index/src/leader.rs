@@ -42,6 +42,7 @@ pub(crate) struct Leader {
     pub(crate) membership: Membership,
     snapshots: BTreeMap<MemberId, SnapshotSender>,
     next_maintenance: BootTime,
+    next_address_lookup: BootTime,
     /// The index of the last maintenance entry.
     maintenance_index: u64,
     /// When a voter or an invited peer that cannot join this generation last reported.
@@ -57,6 +58,7 @@ impl Leader {
             membership: Membership::default(),
             snapshots: BTreeMap::new(),
             next_maintenance: now,
+            next_address_lookup: now,
             maintenance_index: 0,
             last_exclusion_report: None,
         }
@@ -180,6 +182,11 @@ impl Leader {
         }
         self.advance_snapshots(context, node)?;
         self.membership.advance(context, node, &mut self.followers);
+        if let Some(voter) = find_blocking_voter(context.now, node, &self.followers)
+            && context.poll_interval(&mut self.next_address_lookup, HEARTBEAT_INTERVAL)
+        {
+            context.find_address(voter.peer_id);
+        }
         self.proposals.advance(context, node, &mut self.followers)?;
         self.propose_maintenance(context, node)?;
         self.followers.send_heartbeats(context, node);

@@ -13,6 +13,7 @@ use heronfs_proto::consensus::{
 };
 use heronfs_proto::{BootTime, Contact, PeerId};
 use rand::RngExt;
+use rand::seq::IteratorRandom;
 
 use self::attempt::{ATTEMPT_TIMEOUT, Attempt, AttemptStatus};
 use self::quorum::{QuorumReply, TOLERATED_DISK_COUNT, has_recovery_quorum};
@@ -24,6 +25,8 @@ use crate::store::Store;
 const POLL_INTERVAL: Range<Duration> = Duration::from_millis(200)..Duration::from_secs(2);
 /// The interval between lookups of the peers' addresses, as a multiple of the poll interval.
 const LOOKUP_INTERVAL_FACTOR: u32 = 2;
+/// Each lookup also asks for the address of one voter that has not reported for this long.
+const ADDRESS_LOOKUP_DELAY: Duration = Duration::from_secs(5);
 /// A report counts for this long.
 const REPORT_TIMEOUT: Duration = Duration::from_secs(1);
 /// How long a proposer waits for the other voters once a quorum has reported.
@@ -203,6 +206,7 @@ impl Recovery {
         };
         if context.poll_interval(&mut self.next_lookup, interval * LOOKUP_INTERVAL_FACTOR) {
             context.find_peers();
+            self.find_silent_voter(context, configuration);
         }
         if context.poll_interval(&mut self.next_poll, interval) {
             for (_, contact) in configuration.list_voters() {
@@ -212,6 +216,18 @@ impl Recovery {
             for contact in self.hints.values().filter(|contact| contact.peer_id != local_id) {
                 context.send(*contact, MessageBody::Poll(own_state.clone()));
             }
+        }
+    }
+
+    fn find_silent_voter(&self, context: &mut Context, configuration: &Configuration) {
+        let now = context.now;
+        let is_silent = |peer_id: &PeerId| {
+            let last_heard = self.reports.get(peer_id).map_or(self.start, |report| report.time);
+            now - last_heard >= ADDRESS_LOOKUP_DELAY
+        };
+        let peer_ids = configuration.list_voters().map(|(_, contact)| contact.peer_id);
+        if let Some(peer_id) = peer_ids.filter(is_silent).choose(&mut context.host.random) {
+            context.find_address(peer_id);
         }
     }
 

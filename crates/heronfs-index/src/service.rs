@@ -81,6 +81,12 @@ impl IndexService {
                     self.host.reply_to_group_request(token, response);
                 }
             }
+            IndexInput::Peers { group: key, swarm, .. } if !self.groups.contains_key(&key) => {
+                let mut contacts = swarm.iter().map(|peer| peer.contact);
+                if let Some(contact) = contacts.find(|contact| contact.peer_id.ring_key() == key) {
+                    self.update_all_groups(|group, context| group.handle_address(context, contact));
+                }
+            }
             IndexInput::Peers { group, swarm, voters } => {
                 self.update_group(group, |group, context| {
                     group.handle_peers(context, swarm, voters);
@@ -104,12 +110,7 @@ impl IndexService {
             IndexInput::SetAvailability(availability) => {
                 self.host.availability = availability;
                 self.is_handing_over = availability == Availability::Leaving;
-                for key in self.groups.keys().copied().collect::<Vec<_>>() {
-                    self.update_group(key, |group, context| {
-                        group.handle_availability_change(context);
-                        Ok(())
-                    });
-                }
+                self.update_all_groups(Group::handle_availability_change);
             }
         }
     }
@@ -226,6 +227,15 @@ impl IndexService {
         self.dirty_keys.insert(key);
         let mut context = Context::new(&mut self.host, group.id, group.member_id);
         update(group, &mut context).inspect_err(|error| self.handle_storage_error(error)).ok()
+    }
+
+    fn update_all_groups(&mut self, update: impl Fn(&mut Group, &mut Context)) {
+        for key in self.groups.keys().copied().collect::<Vec<_>>() {
+            self.update_group(key, |group, context| {
+                update(group, context);
+                Ok(())
+            });
+        }
     }
 
     fn advance_group(&mut self, key: RingKey) {

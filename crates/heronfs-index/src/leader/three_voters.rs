@@ -43,10 +43,11 @@ fn find_voter_without(
     voters.values().copied().find(|voter| !has_match(voter))
 }
 
-/// Returns whether the members that satisfy `predicate` are on every peer of each set of three.
+/// Returns whether the voters that satisfy `predicate` are on every peer of each set of three.
 pub(super) fn covers_sets_of_three(node: &Node, predicate: impl Fn(MemberId) -> bool) -> bool {
     let mut sets = node.configuration.list_voter_sets().filter(is_three);
-    sets.all(|voters| find_voter_without(node, voters, &predicate).is_none())
+    let is_counted = |id| node.configuration.is_voter(id) && predicate(id);
+    sets.all(|voters| find_voter_without(node, voters, is_counted).is_none())
 }
 
 /// Returns whether one of three outgoing voters lacks the configuration or fails `predicate`.

@@ -191,13 +191,17 @@ impl Cluster {
 
     /// Returns the swarm of the group's key as `observer` sees it.
     pub fn list_swarm(&self, observer: usize) -> Vec<usize> {
+        self.list_swarm_of(self.get_key(), observer)
+    }
+
+    fn list_swarm_of(&self, key: RingKey, observer: usize) -> Vec<usize> {
         let is_visible = |peer: &usize| {
             (self.is_running(*peer) || self.now - self.peers[*peer].stopped_at < DETECTION_DELAY)
                 && !self.cut_links.contains(&(*peer, observer))
         };
         let mut swarm: Vec<_> = (0..self.peers.len()).filter(is_visible).collect();
         let get_ring_key = |peer: &usize| self.peers[*peer].contact.peer_id.ring_key();
-        swarm.sort_by_key(|peer| self.get_key().clockwise_distance_to(get_ring_key(peer)));
+        swarm.sort_by_key(|peer| key.clockwise_distance_to(get_ring_key(peer)));
         if swarm.len() > 2 * SWARM_SIDE_COUNT {
             swarm.drain(SWARM_SIDE_COUNT..swarm.len() - SWARM_SIDE_COUNT);
         }
@@ -238,7 +242,7 @@ impl Cluster {
                     })
                 };
                 let swarm = self
-                    .list_swarm(source)
+                    .list_swarm_of(group, source)
                     .into_iter()
                     .map(|peer| describe(&self.peers[peer]))
                     .collect();

@@ -296,3 +296,26 @@ fn recovery_counts_in_both_halves_of_a_configuration_that_is_not_applied() {
     cluster.start((0..12).find(|peer| !voters.contains(peer)).unwrap());
     assert_eq!(cluster.read(voters[0], "a"), Ok(false));
 }
+
+#[test]
+fn wiped_voter_is_found_at_a_new_address_outside_the_swarm() {
+    for is_power_cut in [false, true] {
+        let mut cluster = Cluster::with_group(10, 3);
+        cluster.write(0, "a").unwrap();
+        cluster.power_off(2);
+        cluster.run_for(seconds(5));
+        for _ in 0..100 {
+            cluster.add_peer();
+        }
+        cluster.run_for(seconds(5));
+        if is_power_cut {
+            cluster.restart_all(&[0, 1]);
+        }
+        cluster.peers[2].contact.address.set_port(2);
+        cluster.replace_disk(2, MemoryStorage::default());
+        assert!(!cluster.list_swarm(0).contains(&2));
+        cluster.run_for(seconds(15));
+        cluster.wait_until_settled(9);
+        assert_eq!(cluster.read(cluster.list_voters()[8], "a"), Ok(true));
+    }
+}
