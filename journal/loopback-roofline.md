@@ -19,8 +19,20 @@ AVX-512, aws-lc uses AES-NI code that costs nearly three times as much. Shares f
 | TCP, wake-ups, allocation, scheduler | 0.38 | 0.41 |
 | Total | 1.22 | 1.01 |
 
-The reader's copies are those of rustls's buffered interface: into its 4 KiB reads, into a vector for each record, and into the
-block. Its unbuffered interface would remove at least one. Not tried.
+That was with the record layer of rustls. The [own one](transport.md#an-own-record-layer) removes most copies in user space. A
+profile of it in its in-place form, as shares of each end's CPU time:
+
+| share | reader | holders |
+|---|---|---|
+| AES-128-GCM | 29% | 32% |
+| BLAKE3 | 27% | under 1% |
+| Copies in the kernel | 8% | 20% |
+| Copies in user space | 7% | 5% |
+| Wake-ups and context switches | 8% | 10% |
+| The rest: TCP, the page cache, the scheduler; no symbol has over 2.2% | 21% | 33% |
+
+The goal of 0.75 leaves the reader 0.07 above the roofline of this processor (a Zen 3), which is less than TCP alone costs. On
+loopback the holder also pays for the reader's receive path, 11% of its time, because that runs inside `send`.
 
 ## Each change alone
 
@@ -55,12 +67,66 @@ All but the first were measured before the allocator change, against 3.03 GB/s (
 | The allocator thresholds in the client only | 3.05 (3.02-3.28) |
 
 One reader has one connection to each holder, so neither the holder's worker count nor its limit on concurrent sends applies.
-`ring` has AES-GCM code for VAES without AVX-512, but rustls deprecates that provider and it is slower on Zen 5. Not tried.
+
+## The record layer and the workers
+
+The first row is from alternating builds, 3 runs each. The others are switches in one build, which affect only the reader: the
+range of 3 runs of 4 reads.
+
+| variant | GB/s | reader CPU | holder CPU | kept |
+|---|---|---|---|---|
+| Own record layer without copies, against 3.60-3.91, 1.25-1.33 and 1.00-1.07 with rustls's | 4.15-4.46 | 1.07-1.13 | 0.91-0.97 | in part |
+| In-place decryption and one copy: the reference for the rows below | 4.06-4.35 | 1.09-1.16 | 0.92-0.98 | |
+| Decryption directly into the block | 4.22-4.58 | 1.03-1.12 | 0.92-1.01 | yes |
+| A connection yields after every 4 blocks | 4.22-4.42 | 1.13-1.21 | 0.98-1.05 | no |
+| The same with 8 workers | 4.18-4.27 | 1.27-1.30 | 1.03-1.08 | no |
+| AES-GCM from `ring` | 4.28-4.75 | 0.96-1.04 | 0.93-0.98 | no |
+
+- **`ring`** has AES-GCM code for VAES without AVX-512, and aws-lc has none. It saves about 0.13 core-seconds per GB at the reader,
+  and one run with it at both ends gave the holders 0.83 to 0.86. That still misses the goal, and is not worth a second
+  cryptography library that is chosen by processor.
+- **Yielding** was meant to free a task from tokio's LIFO slot, where no other worker can take it.
+- **`vmsplice`** into the output pipe was not tried. A block's buffer is reused, and the writer cannot know when a consumer that
+  splices it onward has finished with it.
+
+## Slow links
+
+On the testbed at 200 Mbit/s (loaded Zen 5, 20 peers, 8 readers), the machine spent 11.5 core-seconds per GB. AES-GCM and BLAKE3
+were 5% of the readers' and holders' samples. A quarter of the readers' was the first touch of the block cache, whose pages the
+guest's host must also fault in. The rest was about 170 µs for each block at a holder and 250 µs at a reader: wake-ups, cold
+processor caches and the emulated links' softirqs. At these rates the cost is per request and not per byte.
+
+## `put`
+
+| build | GB/s | writer CPU | CPU of the 6 holders |
+|---|---|---|---|
+| Before | 0.51-0.55 | 1.9-2.2 | 18.6-19.2 |
+| Own record layer, one hash at each holder instead of two, one `writev`, pooled buffers (not timed separately) | 0.58-0.66 | 1.9-2.2 | 14.5-15.4 |
+| With the receiving task yielding to the other worker (not kept) | 0.64-0.71 | 2.0-2.2 | 15.7-17.2 |
+
+The 0.33 GB/s and over 40 core-seconds per GB of earlier figures belong to the first `put` on a new guest, whose host faults in
+each page of the tmpfs. The table excludes that run.
+
+A holder spends 2.5 core-seconds per GB: 25% in AES-GCM in both directions, 14% in BLAKE3, 21% in the write to tmpfs and 20% in
+TCP. About 2 of them are on its 2 bulk workers, which bounds a chain at about 1 GB/s on this processor. The remaining gap was not
+found; the LIFO slot was the guess, and yielding did not confirm it. The rate fills 5 Gbit/s.
 
 ## Front ends and small reads
 
 `dd` reads 2.8 to 2.9 GB/s through the mount with 1 MiB requests, and 1.0 with 128 KiB ones. The mount uses direct I/O, so each
 request is a synchronous round trip to the daemon. One S3 GET of 256 MiB reaches 1.3 to 1.7 GB/s.
 
-Of the 10.3 ms of a 256 KiB `cat`, `heronfs --version` alone takes 3.3. No function has over 8% of the profile; it consists of
+A 256 KiB `cat` took 10.3 ms, of which `heronfs --version` alone took 3.3. No function has over 8% of the profile; it consists of
 thread wake-ups, page faults and handshakes.
+
+| change | effect |
+|---|---|
+| clap builds only the selected subcommand | `--version` from 3.3 to 2.1 ms (two guests) |
+| The first 1 MiB of blocks uses small pages | Zeroing a huge page was 10% of the profile (loaded) |
+| [Relayed lookups](routing.md#relayed-lookups) | 2 seeds are dialed instead of 5 |
+| The three together | 10.2 to 9.6 ms (two guests) |
+| One thread for a range of at most 1 MiB | 9.6 to 9.0 ms; on a loaded machine, from 18 to 10 ms of CPU |
+| A short range sends its tentative open at once | Library: p50 from 1.5 to 1.1 ms (two guests) |
+
+A quarter of what remains is page faults, many of them for the 37,000 relocations of a position-independent executable. Linking at
+a fixed address would give up address randomization in the daemon too.
