@@ -17,12 +17,17 @@ from mount_helpers import LEASE_BOUND_S, MIB, create_directory, expect_errno, is
 def test_handles_become_stale_after_a_replace_or_a_delete_but_not_a_rename(directory):
     for name in "replaced", "deleted", "renamed":
         directory.write_remote(name, b"a" * MIB)
+    directory.write_remote("source", b"c" * 5 * MIB)
     with (
         open(directory / "replaced", "rb") as replaced,
         open(directory / "deleted", "r+b") as deleted,
         open(directory / "renamed", "rb") as renamed,
         mmap.mmap(replaced.fileno(), 0, prot=mmap.PROT_READ) as mapping,
+        open(directory / "source", "rb") as source,
+        open(directory / "copy", "wb") as copy,
     ):
+        assert os.copy_file_range(source.fileno(), copy.fileno(), MIB) == MIB
+        directory.run("rm", "source")
         assert replaced.read(1) == deleted.read(1) == renamed.read(1) == mapping[:1] == b"a"
         directory.write_remote("replaced", b"b" * MIB)
         directory.run("rm", "deleted")
@@ -33,6 +38,7 @@ def test_handles_become_stale_after_a_replace_or_a_delete_but_not_a_rename(direc
         assert is_stale(deleted.fileno())
         assert not is_stale(renamed.fileno())
         assert mapping[:] == b"a" * MIB, "a mapping is one read of its version"
+    assert directory.read_remote("copy") == b"c" * MIB, "a copy outlives its source"
 
 
 def test_handle_is_stale_at_once_after_a_change_on_the_same_mount(directory):

@@ -8,13 +8,14 @@
 use std::ops::Range;
 use std::sync::Arc;
 
+use bytes::BufMut;
 use fuser::Errno;
 use heronfs_client::{Client, Entry, ErrorKind, File, Name, Splice, StoredContent, Upload};
 use heronfs_proto::ChunkSize;
 use rangemap::RangeSet;
 
 use crate::errno::{Result, translate_error};
-use crate::pinned::open_version;
+use crate::pinned::{open_version, read_retained};
 use crate::spool::{Spool, SpoolDirectory};
 
 /// The size of the pieces in which a commit reads the draft.
@@ -28,6 +29,8 @@ struct Base {
     /// The length of the prefix that no truncation has removed.
     length: u64,
     file: Option<File>,
+    /// It is the source of a copy, which need only be retained, and not the file's own version.
+    is_copy_source: bool,
 }
 
 /// The upload of the start of a file that has no bytes from a base.
@@ -76,7 +79,12 @@ impl DraftContent {
 
     /// Discards the writes, and continues from `base`.
     pub(crate) fn reset(&mut self, base: Option<&Entry>) {
-        self.base = base.map(|entry| Base { entry: entry.clone(), length: entry.size, file: None });
+        self.base = base.map(|entry| Base {
+            entry: entry.clone(),
+            length: entry.size,
+            file: None,
+            is_copy_source: false,
+        });
         self.prefix = None;
         self.spool.clear();
     }
@@ -89,7 +97,12 @@ impl DraftContent {
             return Err(Errno::EOPNOTSUPP);
         }
         if range.start == 0 {
-            self.base = Some(Base { entry: entry.clone(), length: 0, file: None });
+            self.base = Some(Base {
+                entry: entry.clone(),
+                length: 0,
+                file: Some(source.clone()),
+                is_copy_source: true,
+            });
         }
         let is_continued =
             |base: &&mut Base| (base.entry.version, base.length) == (entry.version, range.start);
@@ -101,7 +114,7 @@ impl DraftContent {
         self.client.parameters().chunk_size
     }
 
-    /// Returns the base, if it is current, and the length of its remaining prefix.
+    /// Returns the base and the length of its remaining prefix. The file's own must be current.
     pub(crate) async fn open_base(&mut self) -> Result<Option<(&File, u64)>> {
         let Some(base) = &mut self.base else { return Ok(None) };
         let file = match base.file.take() {
@@ -109,7 +122,9 @@ impl DraftContent {
             None => open_version(&self.client, &self.volume, base.entry.version).await?,
         };
         let file = base.file.insert(file);
-        file.check_current().await.map_err(translate_error)?;
+        if !base.is_copy_source {
+            file.check_current().await.map_err(translate_error)?;
+        }
         Ok(Some((file, base.length)))
     }
 
@@ -136,8 +151,14 @@ impl DraftContent {
                 && let Some((file, base_length)) = self.open_base().await?
             {
                 let gap_length = (gap.end.min(base_length) - gap.start) as usize;
-                let data = file.read_at(gap.start, gap_length).await.map_err(translate_error)?;
-                buffer[(gap.start - offset) as usize..][..gap_length].copy_from_slice(&data);
+                let pieces = read_retained(file, gap.start, gap_length).await;
+                // The lease may have been renewed during the read.
+                self.open_base().await?;
+                let mut destination = &mut buffer[(gap.start - offset) as usize..][..gap_length];
+                pieces
+                    .map_err(translate_error)?
+                    .iter()
+                    .for_each(|piece| destination.put_slice(piece));
             }
         }
         Ok(buffer)

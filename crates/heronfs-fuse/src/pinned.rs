@@ -28,6 +28,24 @@ pub(crate) async fn open_version(
     Ok(file)
 }
 
+/// Reads `length` bytes at `offset` of `file`, whose version may be current or retained.
+pub(crate) async fn read_retained(
+    file: &File,
+    offset: u64,
+    length: usize,
+) -> Result<Vec<Bytes>, Error> {
+    match file.read_pieces_at(offset, length).await {
+        Err(Error::Stale { .. }) => {}
+        result => return result,
+    }
+    let mut stream = file.read_range(offset..offset + length as u64);
+    let mut pieces = Vec::new();
+    while let Some(piece) = stream.next().await? {
+        pieces.push(piece);
+    }
+    Ok(pieces)
+}
+
 pub(crate) struct PinnedFile {
     file: File,
     /// The [`crate::inodes::Inode::modification_count`] at the open.
@@ -58,7 +76,7 @@ impl PinnedFile {
         notifier: &Notifier,
         inode_number: u64,
     ) -> Result<Vec<Bytes>> {
-        let data = self.read_retained(offset, length).await.map_err(translate_error)?;
+        let data = read_retained(&self.file, offset, length).await.map_err(translate_error)?;
         if !self.has_cached_pages.swap(true, Ordering::AcqRel) {
             tokio::spawn(invalidate_at_lease_end(
                 Arc::downgrade(self),
@@ -69,22 +87,9 @@ impl PinnedFile {
         Ok(data)
     }
 
-    async fn read_retained(&self, offset: u64, length: usize) -> Result<Vec<Bytes>, Error> {
-        match self.file.read_pieces_at(offset, length).await {
-            Err(Error::Stale { .. }) => {}
-            result => return result,
-        }
-        let mut stream = self.file.read_range(offset..offset + length as u64);
-        let mut pieces = Vec::new();
-        while let Some(piece) = stream.next().await? {
-            pieces.push(piece);
-        }
-        Ok(pieces)
-    }
-
     async fn has_lease(&self) -> bool {
         match self.file.check_current().await {
-            Err(Error::Stale { .. }) => self.read_retained(0, 1).await.is_ok(),
+            Err(Error::Stale { .. }) => read_retained(&self.file, 0, 1).await.is_ok(),
             result => result.is_ok(),
         }
     }
