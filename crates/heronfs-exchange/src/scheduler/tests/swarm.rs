@@ -11,6 +11,8 @@ use super::model::{Model, ModelFile, Profile, SEGMENT_BLOCKS};
 #[derive(Clone, Copy)]
 struct Crowd {
     reader_count: usize,
+    /// The holders of each segment.
+    holder_count: usize,
     zone_count: usize,
     block_count: u32,
     /// The reads start at random within this many times the duration of one.
@@ -18,16 +20,28 @@ struct Crowd {
 }
 
 impl Crowd {
-    const FLASH: Self =
-        Self { reader_count: 40, zone_count: 1, block_count: 1024, start_spread: 0.01 };
-    const STAGGERED: Self =
-        Self { reader_count: 50, zone_count: 7, block_count: 8192, start_spread: 1.0 };
+    const FLASH: Self = Self {
+        reader_count: 40,
+        holder_count: 6,
+        zone_count: 1,
+        block_count: 1024,
+        start_spread: 0.01,
+    };
+    const STAGGERED: Self = Self {
+        reader_count: 50,
+        zone_count: 7,
+        block_count: 8192,
+        start_spread: 1.0,
+        ..Self::FLASH
+    };
 
     fn run_reads(self, profile: Profile, seed: u64) -> (Model, Vec<f64>) {
         let segment_count = self.block_count.div_ceil(SEGMENT_BLOCKS) as usize;
-        let hosts = Vec::from_iter(self.reader_count..self.reader_count + 6 * segment_count);
+        let hosts = Vec::from_iter(
+            self.reader_count..self.reader_count + self.holder_count * segment_count,
+        );
         let mut model = Model::new(profile, self.reader_count + hosts.len(), self.zone_count, seed);
-        let holder_hosts = hosts.chunks(6).map(Vec::from).collect();
+        let holder_hosts = hosts.chunks(self.holder_count).map(Vec::from).collect();
         model.files.push(ModelFile { block_count: self.block_count, holder_hosts });
         let spread = (profile.block_time * self.block_count).mul_f64(self.start_spread);
         for host in 0..self.reader_count {
@@ -159,6 +173,7 @@ fn report_slowdowns() {
         ("short", Profile::SHORT_QUEUES),
         ("deep", Profile::DEEP_QUEUES),
         ("gigabit", Profile::GIGABIT),
+        ("narrow", Profile::NARROW),
     ] {
         for (name, crowd, seed_count) in [
             ("flash-40", flash, 2),
@@ -166,12 +181,14 @@ fn report_slowdowns() {
             ("small-40", Crowd::FLASH, 2),
             ("small-300", Crowd { reader_count: 300, ..Crowd::FLASH }, 1),
             ("staggered", Crowd::STAGGERED, 2),
+            ("dense", Crowd { reader_count: 120, holder_count: 3, ..Crowd::STAGGERED }, 1),
+            ("sparse", Crowd { reader_count: 20, holder_count: 2, ..Crowd::STAGGERED }, 4),
         ] {
             report(format!("{links}/{name}"), seed_count, &|seed| crowd.run_reads(profile, seed));
         }
-        let narrow = Profile { zone_link_count: 1, ..profile };
+        let zone_profile = Profile { zone_link_count: 1, ..profile };
         let zones = Crowd { zone_count: 4, ..flash };
-        report(format!("{links}/zones"), 2, &|seed| zones.run_reads(narrow, seed));
+        report(format!("{links}/zones"), 2, &|seed| zones.run_reads(zone_profile, seed));
         report(format!("{links}/dusk"), 4, &|seed| dusk.run_reads(profile, seed));
         report(format!("{links}/campus"), 1, &|seed| campus.run_reads(profile, seed));
     }

@@ -53,6 +53,12 @@ impl Profile {
         max_stall: Duration::from_millis(16),
         ..Self::SHORT_QUEUES
     };
+    /// 20 Mbit/s, with queues that hold about one block.
+    pub const NARROW: Self = Self {
+        block_time: Duration::from_micros(27_440),
+        queue_limit: Duration::from_millis(30),
+        ..Self::SHORT_QUEUES
+    };
     /// 1 Gbit/s with 5 ms queues.
     pub const GIGABIT: Self = Self {
         block_time: Duration::from_micros(549),
