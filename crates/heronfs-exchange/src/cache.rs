@@ -31,10 +31,14 @@ pub(crate) struct BlockCache {
     blobs: BTreeMap<BlobId, CachedBlob>,
     insertion_order: VecDeque<BlockId>,
     used_bytes: usize,
-    pub is_reduced: bool,
+    is_reduced: bool,
 }
 
 impl BlockCache {
+    pub fn set_reduced(&mut self, is_reduced: bool) {
+        self.is_reduced = is_reduced;
+    }
+
     pub fn get_block(&self, block_id: BlockId) -> Option<&Block> {
         self.blobs.get(&block_id.blob_id)?.blocks.get(&block_id.index)
     }

@@ -132,6 +132,10 @@ impl<Source: ChunkSource> BlockProvider for HolderProvider<'_, Source> {
         })
     }
 
+    fn release_slot(&mut self, blob_id: BlobId) {
+        self.server.tracker.lock().release_slot(blob_id, self.connection_id);
+    }
+
     fn report_corrupt_block(&mut self, block_id: BlockId) {
         self.chunks.clear();
         self.server.source.report_suspect_chunk(block_id.get_chunk_id(self.chunk_size()));

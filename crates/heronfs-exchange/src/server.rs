@@ -3,7 +3,6 @@
 use std::collections::{BTreeMap, VecDeque};
 use std::io::{self, IoSlice};
 use std::net::IpAddr;
-use std::pin::pin;
 use std::sync::LazyLock;
 use std::sync::atomic::{AtomicUsize, Ordering};
 use std::time::Duration;
@@ -17,7 +16,6 @@ use heronfs_proto::read::{
 };
 use heronfs_proto::{Access, BLOCK_BYTES, BlobId, BootTime, Capability, Identity};
 use tokio::io::AsyncWriteExt;
-use tokio::sync::Semaphore;
 use tokio::time::{Instant, sleep_until, timeout};
 
 use crate::block::{Block, BlockId};
@@ -30,23 +28,11 @@ const IDLE_TIMEOUT: Duration = Duration::from_secs(60);
 const QUEUED_BLOCKS_PER_BATCHED_BLOCK: usize = 4;
 const MAX_BLOCKS_PER_WRITE: usize = 4;
 
-/// This many connections of a process send blocks at once, and the others wait in turn. Dozens of
-/// concurrent flows would overflow the uplink's queue and all finish their blocks late.
-const CONCURRENT_SEND_COUNT: usize = 4;
-/// A connection that needs longer for its blocks is limited by its reader, and gives up its turn.
-const MAX_TURN_DURATION: Duration = Duration::from_millis(15);
-
 /// What the connections of one server share.
+#[derive(Default)]
 pub(crate) struct Uplink {
-    send_turns: Semaphore,
     /// The blocks that are queued on all of them.
     backlog: AtomicUsize,
-}
-
-impl Default for Uplink {
-    fn default() -> Self {
-        Self { send_turns: Semaphore::new(CONCURRENT_SEND_COUNT), backlog: AtomicUsize::new(0) }
-    }
 }
 
 /// Where the blocks of one connection come from.
@@ -60,6 +46,8 @@ pub(crate) trait BlockProvider: Send {
     fn admit_request(&mut self, _blob_id: BlobId) -> bool {
         true
     }
+
+    fn release_slot(&mut self, _blob_id: BlobId) {}
 
     fn report_corrupt_block(&mut self, _block_id: BlockId) {}
 
@@ -165,9 +153,6 @@ impl<Provider: BlockProvider> Session<'_, Provider> {
                     },
                 }
             }
-            self.exchange_backlog();
-            let needs_turn = !self.queue.is_empty() && self.output.is_empty();
-            let turn = if needs_turn { self.uplink.send_turns.acquire().await.ok() } else { None };
             while self.output.len() < MAX_QUEUED_BLOCKS
                 && let Some(message) = reader.read_frame().now_or_never()
             {
@@ -179,19 +164,9 @@ impl<Provider: BlockProvider> Session<'_, Provider> {
                 advertise_at = get_next_advertise_time();
                 self.advertise_blocks()?;
             }
-            if needs_turn {
-                self.dequeue_blocks().await?;
-            }
+            self.dequeue_blocks().await?;
             self.exchange_backlog();
-            let mut flush = pin!(timeout(IDLE_TIMEOUT, self.flush_output(writer)));
-            let result = match timeout(MAX_TURN_DURATION, &mut flush).await {
-                Ok(result) => result,
-                Err(_) => {
-                    drop(turn);
-                    flush.await
-                }
-            };
-            result.or(Err(ServeError::Idle))??;
+            timeout(IDLE_TIMEOUT, self.flush_output(writer)).await.or(Err(ServeError::Idle))??;
         }
     }
 
@@ -258,6 +233,7 @@ impl<Provider: BlockProvider> Session<'_, Provider> {
             ReaderMessage::Cancel { blob_id, block_index: index } => {
                 self.cancel_requests(|block_id| block_id == BlockId { blob_id, index })?;
             }
+            ReaderMessage::Release(blob_id) => self.provider.release_slot(blob_id),
             ReaderMessage::ReportCorrupt { blob_id, block_index: index } => {
                 self.authorize_blob(blob_id)?;
                 self.provider.report_corrupt_block(BlockId { blob_id, index });

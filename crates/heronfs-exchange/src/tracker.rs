@@ -13,18 +13,16 @@ const GROUP_LENGTH: usize = 4;
 /// A holder serves this many readers of one blob at a time. If it queued the requests of a whole
 /// crowd, most blocks would already be in the swarm by their turn, and new ones would enter slowly.
 const SLOT_COUNT: usize = 12;
-/// A slot is free after this long without a request, or once it is as old as the second limit.
-const SLOT_IDLE_TIMEOUT: Duration = Duration::from_millis(100);
-const MAX_SLOT_AGE: Duration = Duration::from_secs(1);
-
-/// On a fast link, a slot is free sooner: after this many requests in the other slots.
+/// A slot that its reader does not release is free at this age, or after this many requests in the
+/// other slots.
+const MAX_SLOT_AGE: Duration = Duration::from_secs(2);
 const SLOT_IDLE_REQUESTS: u32 = 40;
 
 #[derive(Debug)]
 struct Slot {
     connection_id: u64,
     granted_at: BootTime,
-    used_at: BootTime,
+
     other_request_count: u32,
 }
 
@@ -79,26 +77,28 @@ impl ReaderTracker {
             return true;
         }
         slots.retain(|slot| {
-            now - slot.used_at < SLOT_IDLE_TIMEOUT
-                && slot.other_request_count < SLOT_IDLE_REQUESTS
-                && now - slot.granted_at < MAX_SLOT_AGE
+            slot.other_request_count < SLOT_IDLE_REQUESTS && now - slot.granted_at < MAX_SLOT_AGE
         });
         let has_free_slot = slots.len() < SLOT_COUNT;
         match slots.iter_mut().find(|slot| slot.connection_id == connection_id) {
-            Some(slot) => (slot.used_at, slot.other_request_count) = (now, 0),
-            None if has_free_slot => slots.push(Slot {
-                connection_id,
-                granted_at: now,
-                used_at: now,
-                other_request_count: 0,
-            }),
+            Some(slot) => slot.other_request_count = 0,
+            None if has_free_slot => {
+                slots.push(Slot { connection_id, granted_at: now, other_request_count: 0 })
+            }
             None => return false,
         }
         slots.iter_mut().for_each(|slot| slot.other_request_count += 1);
         true
     }
 
+    pub fn release_slot(&mut self, blob_id: BlobId, connection_id: u64) {
+        if let Some(Crowd { slots, .. }) = self.crowds.get_mut(&blob_id) {
+            slots.retain(|slot| slot.connection_id != connection_id);
+        }
+    }
+
     pub fn leave_blob(&mut self, blob_id: BlobId, connection_id: u64) {
+        self.release_slot(blob_id, connection_id);
         if let Some(Crowd { readers, .. }) = self.crowds.get_mut(&blob_id) {
             readers.retain(|(id, _)| *id != connection_id);
             if readers.is_empty() {
@@ -143,7 +143,10 @@ mod tests {
         let admitted_count = (0..50).filter(|&id| tracker.admit_request(now, BLOB_ID, id)).count();
         assert_eq!(admitted_count, SLOT_COUNT);
         assert!(tracker.admit_request(now, BLOB_ID, 99));
-        assert!(tracker.admit_request(now + SLOT_IDLE_TIMEOUT, BLOB_ID, 49));
+        tracker.release_slot(BLOB_ID, 0);
+        assert!(tracker.admit_request(now, BLOB_ID, 48));
+        assert!(!tracker.admit_request(now, BLOB_ID, 49));
+        assert!(tracker.admit_request(now + MAX_SLOT_AGE, BLOB_ID, 49));
     }
 
     #[test]

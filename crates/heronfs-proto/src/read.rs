@@ -76,6 +76,9 @@ pub enum ReaderMessage {
         /// The block.
         block_index: u32,
     },
+    /// Tells a holder that every request for the blob is complete, so another reader can have the
+    /// sender's slot. The holder cannot see when its blocks have left the network's queues.
+    Release(BlobId),
 }
 
 /// A message from a source to a reader.

@@ -103,7 +103,7 @@ impl Scheduler {
             if let Some(source_id) = self.find_or_dial_source(now, target, &zone) {
                 let blob = self.blobs.get_mut(&blob_id).expect("the blob was found above");
                 blob.links.insert(source_id, Link::new(now));
-                self.cache.is_reduced = false;
+                self.cache.set_reduced(false);
                 self.join_swarm(blob_id);
             }
         }

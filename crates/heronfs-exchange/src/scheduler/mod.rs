@@ -114,7 +114,7 @@ impl Scheduler {
 
     /// Keeps few blocks until another reader appears.
     pub(crate) fn reduce_cache(&mut self) {
-        self.cache.is_reduced = true;
+        self.cache.set_reduced(true);
     }
 
     pub fn set_share_address(&mut self, address: std::net::SocketAddr) {

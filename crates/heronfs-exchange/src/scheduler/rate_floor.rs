@@ -12,11 +12,16 @@ const RATE_SAMPLE_COUNT: f64 = 128.0;
 const MIN_PEAK_SAMPLE_COUNT: f64 = 48.0;
 /// The floor rises by the blocks that this fraction of the peak rate would have delivered, and
 /// falls by those that arrive. The rest allows for the noise in the peak.
-const PEAK_FRACTION: f64 = 0.98;
+const PEAK_FRACTION: f64 = 0.99;
+/// The fraction is lower by this much at the highest floor, and in proportion below it. Where the
+/// uplinks of a crowd do not suffice, that spreads the shortage over more of its readers.
+const MAX_CONCESSION: f64 = 0.1;
 /// At the highest floor, the peak approaches the rate within about this many blocks, because the
 /// link has become slower or is shared. A lower floor slows that in proportion.
 const PEAK_DECAY_BLOCKS: f64 = 4000.0;
 const MIN_FLOOR_BLOCKS: f64 = 4.0;
+/// A reader that starts in a crowd has never seen the rate of its link, and needs about this many.
+const CROWD_FLOOR_BLOCKS: f64 = 16.0;
 const MAX_FLOOR_BLOCKS: f64 = 96.0;
 /// Bounds the queue of a slow link with a large buffer, which lease renewals must pass too.
 const MAX_FLOOR_SECONDS: f64 = 0.5;
@@ -37,6 +42,15 @@ impl RateFloor {
         self.block_count
     }
 
+    /// Records that a holder refused a request because of a crowd.
+    pub fn record_refusal(&mut self) {
+        self.block_count = self.block_count.max(CROWD_FLOOR_BLOCKS.min(self.get_max_count()));
+    }
+
+    fn get_max_count(&self) -> f64 {
+        MAX_FLOOR_BLOCKS.min(MAX_FLOOR_SECONDS / self.block_seconds)
+    }
+
     /// Ignores the time until the next block.
     pub fn skip_interval(&mut self) {
         self.previous_block_at = None;
@@ -52,13 +66,13 @@ impl RateFloor {
             return;
         }
 
-        let max_count = MAX_FLOOR_BLOCKS.min(MAX_FLOOR_SECONDS / self.block_seconds);
+        let max_count = self.get_max_count();
         let peak_seconds = self.peak_block_seconds.get_or_insert(self.block_seconds);
-        let decay = (self.block_count / max_count).min(1.0) / PEAK_DECAY_BLOCKS;
-        *peak_seconds += (self.block_seconds - *peak_seconds) * decay;
+        let level = (self.block_count / max_count).min(1.0);
+        *peak_seconds += (self.block_seconds - *peak_seconds) * level / PEAK_DECAY_BLOCKS;
         *peak_seconds = peak_seconds.min(self.block_seconds);
 
-        let deficit = seconds / *peak_seconds * PEAK_FRACTION - 1.0;
+        let deficit = seconds / *peak_seconds * (PEAK_FRACTION - level * MAX_CONCESSION) - 1.0;
         if is_window_full || deficit < 0.0 {
             self.block_count = (self.block_count + deficit).max(MIN_FLOOR_BLOCKS).min(max_count);
         }

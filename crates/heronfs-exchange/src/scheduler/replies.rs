@@ -14,6 +14,9 @@ use crate::block::{Block, BlockId};
 /// delay in this range: 300 ms on average at 200 Mbit/s.
 const BUSY_DELAY_FACTORS: Range<f64> = 15.0..45.0;
 
+/// A holder refers at least this many readers to each member of a crowd.
+const MIN_CROWD_LINKS: usize = 4;
+
 /// A block that is hashed but not yet compared with the index.
 #[derive(Debug)]
 pub struct ReceivedBlock {
@@ -51,6 +54,7 @@ impl Scheduler {
             }
         }
         self.assign_requests(now);
+        self.release_slot(source_id, block_id.blob_id);
     }
 
     pub fn handle_missing_block(
@@ -63,6 +67,7 @@ impl Scheduler {
         match self.complete_request(source_id, block_id).map(|_| cause) {
             Some(MissingCause::Absent) => self.withdraw_block(source_id, block_id),
             Some(MissingCause::Busy) => {
+                self.window.floor.record_refusal();
                 let source = self.sources.get_mut(&source_id).expect("the source had the request");
                 source.busy_until = now
                     + Duration::from_secs_f64(
@@ -73,6 +78,9 @@ impl Scheduler {
             Some(MissingCause::Cancelled) | None => {}
         }
         self.assign_requests(now);
+        if cause != MissingCause::Busy {
+            self.release_slot(source_id, block_id.blob_id);
+        }
     }
 
     pub fn handle_bitmap(
@@ -92,6 +100,21 @@ impl Scheduler {
                 link.available.set_word(word_index, word);
             }
             self.assign_requests(now);
+        }
+    }
+
+    /// Tells a holder that it owes nothing more, if the blob has enough readers for slots to matter.
+    fn release_slot(&mut self, source_id: SourceId, blob_id: BlobId) {
+        let (Some(source), Some(blob)) = (self.sources.get(&source_id), self.blobs.get(&blob_id))
+        else {
+            return;
+        };
+        if source.is_holder()
+            && source.requests.is_empty()
+            && blob.links.keys().filter(|id| !self.sources[id].is_holder()).count()
+                >= MIN_CROWD_LINKS
+        {
+            self.send_message(source_id, blob_id, ReaderMessage::Release(blob_id));
         }
     }
 

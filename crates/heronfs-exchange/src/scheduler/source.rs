@@ -162,7 +162,6 @@ impl Source {
         self.delivered_count += 1;
         let drift_micros = ((now - self.active_at).as_micros() / MICROS_PER_DRIFT_MICRO) as u32;
         self.active_at = now;
-
         let min_micros =
             self.min_one_way_micros.unwrap_or(one_way_micros).wrapping_add(drift_micros);
         let excess_micros = (one_way_micros.wrapping_sub(min_micros) as i32).max(0) as u32;

@@ -171,6 +171,7 @@ impl Model {
                         .for_each(|id| self.send_missing(index, id, MissingCause::Busy));
                 }
             }
+            ReaderMessage::Release(blob_id) => tracker.release_slot(blob_id, index as u64),
             ReaderMessage::Cancel { block_index, .. } => {
                 self.cancel_requests(index, |block_id| block_id.index == block_index)
             }
