@@ -18,7 +18,7 @@ use crate::block_set::iter_indexes;
 const SHARED_BLOCK_PENALTY: f64 = 2.0;
 /// A source in another zone costs this many target delays more. A factor instead would multiply
 /// its congestion too, and keep a reader at a saturated source of its own zone.
-const OTHER_ZONE_TARGET_COUNT: f64 = 10.0;
+const OTHER_ZONE_TARGET_COUNT: f64 = 20.0;
 /// A source on this host is preferred until it stalls, which leaves the others to other readers.
 const LOCAL_SOURCE_FACTOR: f64 = 0.02;
 /// The cost factor for each earlier extent that still has blocks to request.
