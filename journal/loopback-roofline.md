@@ -124,7 +124,7 @@ thread wake-ups, page faults and handshakes.
 | clap builds only the selected subcommand | `--version` from 3.3 to 2.1 ms (two guests) |
 | The first 1 MiB of blocks uses small pages | Zeroing a huge page was 10% of the profile (loaded) |
 | [Relayed lookups](routing.md#relayed-lookups) | 2 seeds are dialed instead of 5 |
-| The three together | 10.2 to 9.6 ms (two guests) |
+| The three together | From 9.6-10.3 to 9.6 ms (two guests): within the noise on an idle machine |
 | One thread for a range of at most 1 MiB | 9.6 to 9.0 ms; on a loaded machine, from 18 to 10 ms of CPU |
 | A short range sends its tentative open at once | Library: p50 from 1.5 to 1.1 ms (two guests) |
 
