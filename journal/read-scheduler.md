@@ -1,8 +1,8 @@
 # The read scheduler and the reader swarm
 
 The figure is p99 slowdown on the testbed: 100 peers, 200 Mbit/s links with 20 ms queues. "Measured" rows ran on an
-otherwise idle 32-core guest unless noted. "Modelled" rows come from `scheduler/tests/link_model.rs`, which runs the real
-scheduler on FIFO links without loss.
+otherwise idle 32-core guest unless noted. "Modelled" rows run the real scheduler on modelled links, which in these
+steps were FIFO and lossless. [crowds.md](crowds.md) continues with the model in `scheduler/tests/model/`.
 
 ## Roofline
 
@@ -121,7 +121,7 @@ The wider spread was built and taken out again. More blocks then arrive out of o
 after the last one, which the model, with its infinitely fast consumer, cannot show. Real runs on a loaded machine did not
 settle it: 20 readers of 64 MiB had a median of 1.088 with it, and 1.045, 1.073 and 1.082 without.
 
-## Open: the window on links with deep queues
+## Step 6: the window on links with deep queues
 
 On 1,000 hosts, crowds ran at 1.3 to 1.35, and a window of 100 to 200 ms gave 1.16 (`many-hosts.md`). The one-way delay
 that steers the window includes the source's uplink queue. On the testbed, TCP small queues keep that short; behind a
@@ -138,11 +138,9 @@ Removing the model's limit of two packets for each connection reproduces part of
 | those, and another zone at twice the cost instead of 8 times (on the real hosts, zones made no difference) | 1.050 | 1.161 |
 
 A fixed floor of 60 ms was not adopted, because it seems to cost on short queues: `dusk` had a p50 of 1.092 and a p99 of
-1.33 with it, against 1.041 and 1.22 without (one run each, on a loaded machine). The next thing to try is to shrink the
-window only for the delay that all sources have in common, or to probe upward whenever the rate is below its peak.
+1.33 with it, against 1.041 and 1.22 without (one run each, on a loaded machine). [crowds.md](crowds.md) has the cause and the fix.
 
 ## Left alone
 
 - A cache on disk. Segments have different holders, so 144 MiB of history is enough to share a file of any size. It
   would help only a repeated read by a new process.
-- `SO_RCVLOWAT`, which would save about two of five wake-ups for each block.

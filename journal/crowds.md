@@ -1,0 +1,105 @@
+# Popular files: the foremost readers
+
+On 1,000 hosts the tail consisted of files with more than 30 concurrent readers ([many-hosts.md](many-hosts.md)). The
+suspect was the size of the request window in a flash crowd. That was a third of the answer.
+
+"Hosts" rows are measured, one run each, on 56 single-core VMs with 200 Mbit/s links: 50 readers in 7 zones read 512 MiB
+(21.5 s). "Testbed" rows are measured on an idle 32-core guest. "Model" rows are simulated with `scheduler/tests/model/`.
+
+## Finding the real case
+
+| testbed, fixed minimum window | `dusk` p50, p99 | `flash` p50, p99 |
+|---|---|---|
+| 20 ms, as built | 1.025, 1.058 | 1.028, 1.034 |
+| 60 ms | 1.026, 1.121 | 1.029, 1.040 |
+| 120 ms | 1.036, 1.176 | 1.034, 1.038 |
+
+A wide fixed window therefore costs short reads their tail.
+
+| hosts, 6 holders | p50 | worst |
+|---|---|---|
+| All start at once | 1.099 | 1.169 |
+| At once, window of 48 blocks | 1.071 | 1.096 |
+| **Starts spread over 20 s** | **1.243** | **1.628** |
+| Spread over 20 s, window of 48 blocks | 1.094 | 1.418 |
+
+The flash crowd, on which every earlier step had been tuned, is the easy case. With spread starts the slowdown fell with
+the order of arrival, from 1.6 for the first reader to 1.02 for the last. The foremost readers can use only the holders and
+each other, and the readers behind them use those uplinks too. They saw delay at every source, shrank their windows to 8
+blocks, and ran at half the link rate beside idle holders in other zones. No testbed workload had this shape. The new
+`stagger.toml` gave 1.308, so it was never a matter of deep queues alone.
+
+## The model
+
+It gained token buckets, drop-tail queues, a congestion window with retransmission, zone uplinks, segments, hosts that power
+off and processes that stall. It then gave 1.41 for the staggered crowd on short queues and 1.43 on deep ones.
+
+| model, p99, each row alone unless it says "and" | staggered, short queues | staggered, deep queues | dusk |
+|---|---|---|---|
+| Before | 1.41 | 1.43 | 1.11 |
+| Window of 48 blocks | 1.18 | 1.32 | 1.30 |
+| No zone penalty | 1.35 | 1.24 | (noise: 1.17) |
+| Delay taken at the header, not the last byte | 1.44 | 1.49 | 1.12 |
+| No limit on slots; 14 referrals | 1.52; 1.53 | 1.46; 1.48 | 1.15; 1.13 |
+| (A) Header delay, and an additive zone cost | 1.32 | 1.30 | 1.13 |
+| A, and the window shrinks 5 times more slowly | 1.31 | 1.42 | 1.14 |
+| (B) A, and delay counts toward a source's price | 1.25 | 1.23 | 1.16 |
+| B, and the true downlink queue (an oracle), cap 400 ms | 1.05 | 1.11 | 1.12 |
+| That, and equal steps up and down | 1.01 | 1.07 | 1.04 |
+| B, and the rate floor | 1.09 | 1.08 | 1.08 |
+| **B, the rate floor, and equal steps** | **1.02** | **1.04** | **1.06** |
+
+The oracle showed that no fixed size is right. Sources serve in proportion to pending requests, so a window is a bid: a reader
+whose link is full must bid little, and one that falls short must bid more. No filter over the delays gives that signal,
+because every sample is the sum of an uplink queue and the downlink queue. The reader's own peak rate does. The floor
+integrates the shortfall, so it needs no noisy comparison of two rates.
+
+Considered and not built: probes to an idle peer (a wake-up for every seven blocks, and a peer to choose), and a lower
+bound of the link rate from request times, as in BBR (it never exceeds what a reader in a crowd has already had).
+
+Testbed, before and after: `stagger` p99 1.308 and 1.040; `flash` 1.035 and 1.035; `dusk` 1.062 and 1.081 (one run each).
+
+## When the uplinks do not suffice
+
+With 3 holders on the hosts, the first readers still had 1.35. An uplink carries about 0.93 of what a reader needs, the last
+arrivals have nobody to serve, and the readers behind took the difference from the front.
+
+| hosts, 3 holders, spread over 20 s | p50 | worst |
+|---|---|---|
+| The rate floor | 1.079 | 1.352 |
+| Prefer the source that is least far ahead (model: 1.27 to 1.19; not kept) | 1.078 | 1.342 |
+| No limit on concurrent sends (so the limit was removed) | 1.071 | 1.336 |
+| Highest floor of 40 blocks, not 96 | 1.074 | 1.354 |
+| Aim at 93% of the peak, not 98% | 1.133 | 1.254 |
+| **Aim lower by up to 10% as the floor rises** | **1.107** | **1.199** |
+| By up to 25% | 1.136 | 1.253 |
+| By up to 10%, from 100% | 1.069 | 1.264 |
+
+The product starts from 99%. Without the concession, an overestimated peak is a cliff: at 100%, or with an average over 64
+blocks instead of 128, every reader went to the highest floor and the model gave 1.14 to 1.16.
+
+A reader that starts in a flash crowd never sees its link's rate. A floor of 16 blocks took the hosts from 1.122 (worst
+1.175) to 1.081 (1.118), but in the model a floor of 10 for everyone cost `dusk` 0.02. Only a holder's refusal raises it.
+
+The remaining shortage is real: 120 staggered readers on 3 holders have 1.2 in the model. Idle peers could relay a popular
+segment, which would add uplinks. That is not built.
+
+## Slow links
+
+At 20 Mbit/s, 300 readers had 1.85 in the model. A slot at a holder expired after 100 ms, less than one request takes there,
+so the holders queued 5 s of blocks, and the hedges of the last block cancelled each other for 10 s. A holder cannot see
+when its blocks have left the network, so the reader now says so with `Release`: 1.36, and no change at 200 Mbit/s.
+
+## Zones
+
+| model, cost of another zone in target delays | 10 | 20 | 30 |
+|---|---|---|---|
+| Copies that cross between 4 zones in a flash crowd of 40 (random sources: 30) | 15.0 | 9.6 | 5.5 |
+| Staggered p99, short and deep queues | 1.02, 1.04 | 1.03, 1.04 | 1.03, 1.06 |
+
+The product has 20. The factor of 8 before it let about 3 copies cross. Where a zone's uplink is the bottleneck, its delay
+raises the price by itself: with uplinks of one link's rate, the p99 is 1.03.
+
+## Not kept
+
+Bitmaps every 8 ms instead of 64 save 0.1 s of a 300-reader flash crowd in the model, whatever the size of the file.
