@@ -26,3 +26,28 @@ The binary has 15.7 MB of code, and the kernel maps 10.5 MB of it into an idle p
   to build. Not adopted.
 - `madvise(MADV_DONTNEED)` on the code would lower the RSS figure, but the pages stay in the page cache,
   so it frees nothing. Not built.
+
+### Below 20 MiB
+
+24 peers with 3,000 chunks each, a binary that was just written (whose large folios the kernel maps whole, about 2 MiB more than
+after a read from disk). Median and maximum RSS; the maximum is a voter. Each row adds to the row above it.
+
+| change | RSS, MiB |
+|---|---|
+| None | 22.2, 25.1 |
+| One malloc arena: `malloc_trim` does not shrink the others, and each kept up to the 2 MiB trim threshold | 20.9, 22.3 |
+| One codegen unit, and size optimization for start-up crates: 23.3 to 19.7 MB of code and constants | 19.1, 21.2 |
+| The driver is no longer instantiated in the `heronfs` crate | 19.2, 21.2 |
+| Size optimization for the `heronfs` crate: 17.6 MB, and about 1% more CPU time in `cat` (noisy) | 18.2, 20.2 |
+
+With 22,000 chunks, and with the spare TLS buffers released every 10 s (they held up to 1.8 MiB), it was still 19.4 and 21.8.
+A walk of the heap showed the store's inventory: 2.2 MiB of tree nodes, scattered among the freed upload buffers. With one bitmap
+for each segment, private memory fell from 7.6 to 4.5 MiB, and RSS to 15.4 and 17.4 (on another machine, where the binary's pages
+took 1 MiB less). Packed relocations would save 0.7 MiB more, but need glibc 2.36.
+
+## Idle CPU time
+
+A peer wakes about 13 times a second, and a wake-up costs about 100 microseconds in a virtual machine. The median is 0.13 to 0.17%
+of a core. The busiest peer, an index leader where I looked, wakes about 50 times a second for heartbeats, registrations and blob checks,
+and has 0.3 to 0.5%, which misses the goal of 0.3%. A probe's timer is now replaced instead of reset when the reply arrives, because
+tokio still wakes at the earlier time; its gain is within the noise.

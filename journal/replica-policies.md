@@ -4,6 +4,9 @@ Unless marked as measured, every figure is simulated with `heronfs-scale simulat
 peers, 24,000 files (60 TB), 300 readers, and 800 silent departures within 600 s. "Time to 3" runs from the last
 departure until every chunk with a live copy has 3; the run stops counting at 300 s.
 
+The first sections used two earlier link models. [The third link model](#the-third-link-model) and what follows it have the
+current figures, which are not comparable with the earlier ones unless a table has both products on one model.
+
 ## A wrong link model, and what it affects
 
 The simulator needs a transfer's duration when it starts. The first model used the rate limit of that instant. A read that
@@ -21,8 +24,8 @@ and settling barely depend on the model. The rerun also includes the backlog lim
 | First model, commit f1243fd | 20 | 0.88-1.41 TB | 104 s to over 300 s (2 seeds) | 6: five with 1 file, one with 5 |
 | Second model, commit 81073cf; all but seeds 14, 15, 17 and 18, which had no unreadable file before | 16 | 0.88-1.27 TB | 57-186 s | 2: one with 1 file, one with 5 |
 
-Seed 16 has 5 unreadable files in both models, so the target of at most 1 is missed on one night of those run. I did not
-trace it. No chunk was lost in any run with witnesses.
+Seed 16 has 5 unreadable files in both models, so the target of at most 1 is missed on one night of those run. It is
+traced below. No chunk was lost in any run with witnesses.
 
 ## Policies
 
@@ -39,7 +42,7 @@ Pulling below 4 moves six times as much, and that traffic fills the same links a
 of the disks for 3.6 times the traffic and more outages. The defaults stay.
 
 The naive rule in the table was half coordinated, because members cancelled their pulls. It still lost chunks: when 7 or more
-finished together, all deleted. `Policy::Naive` now finishes the pulls that it starts. With the second link model and seed 1, which the plot shows:
+finished together, all deleted. `Policy::Naive` now finishes the pulls that it starts. With the second link model and seed 1:
 
 | Policy | Night | Morning | Pulls for each missing copy | Files unreadable at some time | Chunks lost for good |
 |---|---|---|---|---|---|
@@ -70,23 +73,85 @@ finished together, all deleted. `Policy::Naive` now finishes the pulls that it s
 | 15% laptops, 1,000 peers, 3 hours | 1 | 156, 29 and 15 GB an hour. None of 106,292 reads failed and none of 21,349 writes was refused. |
 | 10,000 peers, 150 TB (first model, random sources) | 1 | 2.6 TB, no unreadable file, 284 chunks below 3 after 5 minutes. One write took 5.7 s. |
 
-## A weakened test, restored and failing
+## The third link model
 
-Commit 21054b1 replaced `counts_settle_after_a_night_in_buildings_with_uneven_disks` with a less strict test: no uneven disks, a
-share of 0.3 instead of 0.25, and four figures instead of every limit. An independent review found that. The original is back,
-unchanged, beside its replacement. **It fails**, and is marked `#[ignore]` with the figures (simulated, 60 peers, seed 1):
+A transfer no longer has a duration at its start. Every 100 ms the running transfers get the bytes that the product's
+`StormControl` allows at both ends, by class and then by age, and a source that grants nothing for 500 ms throttles the pull,
+which moves on as in the daemon. To check it, I gave it the scenario of `testbed/transfers repair-idle` and `repair-busy`
+(200 Mbit/s, one segment, four holders lose power, the 60% ceiling of that measurement):
 
-| Figure | Value | Limit |
+| third copy after | measured | simulated, 4 seeds |
 |---|---|---|
-| `pulls_per_missing_copy` | 2.564 | 1.050 |
-| `repair_tb` | 0.009 | 0.004 |
+| Idle links | 21 s | 20-21 s |
+| Every link busy | 146-152 s | 143-144 s |
 
-Both are excess repair traffic. No chunk was lost or out of range after 5 minutes, and no read failed. The cause has not been
-traced. `cargo test -p heronfs-scale -- --ignored` reproduces it.
+A unit test then found one more error: the modelled counters of an idle host never changed, so storm control skipped samples and
+noticed a reader up to 3 s late. Gossip is now added to them. The trials in the next two sections ran before that correction.
 
-## Open
+Two definitions changed with the model. `repair_tb` counts the bytes that moved, also those of cancelled pulls. It counted each
+started transfer in full, which would now count a chunk again at every throttled attempt that moves nothing. And the times of
+departures come from the scenario's generator. They came from the simulator's, so any change to the product drew another night.
 
-- Repair is limited by the sources of the hardest-hit neighborhoods. The ceiling of 60% of a link applies there even when
-  the link is idle; a higher one was not tried.
-- With uneven disks the large ones share many segments, so their departures are correlated losses. Rank could limit that.
-- The second link model needs 20 seeds of each scenario.
+## Seed 16: five files in 6 seconds
+
+Commit 81073cf reproduces the 5 unreadable files, and so does the third model with that night's departure times. The segments
+that the trace printed, three of the five, had the same last three holders, which lost power at 544.8, 547.0 and 551.0 s. The
+first was detected after the second had gone, so one link had about 3.4 s for segments that need 2.3 s each, among others. With
+all the changes below, the same night leaves 4 files unreadable. No rule that waits for a count below 3 can save them: with instant
+detection and full links, the two holders could have sent 3.6 segments. Pulling below 4 would act earlier, for 7 TB a night.
+
+What can be lowered is the chance of such a night. It is proportional to the time that chunks spend at two copies and at one,
+which the report now has and which varies much less than the number of unreadable files. 1,000 peers, 10 buildings, seeds 1 to 3,
+as minimum, median and maximum; each row adds to the row above it:
+
+| change | chunk-hours at 2 copies | at 1 copy | time to 3, s |
+|---|---|---|---|
+| None, except the tiers of rank described below | 319, 477, 777 | 1.2, 1.3, 31 | 47, 56, 61 |
+| 4 more pull slots for last copies | 309, 487, 765 | 1.1, 1.6, 32 | 41, 45, 46 |
+| Ceilings of 85% and 90% instead of 60% and 80% | 207, 352, 552 | 0.7, 1.1, 19 | 11, 17, 21 |
+| Weight with the third power of the free share | 228, 337, 540 | 0.5, 0.8, 17 | 11, 22, 22 |
+| Backlog limit of 128 chunks instead of 512 | 188, 295, 505 | 0.6, 0.6, 20 | 12, 13, 49 |
+| Busy peers wait 6 s for each rank (and the sixth power) | about the same | not comparable | 11, 14, 18 |
+
+The slots gain nothing measurable; they stay because 8 repairs at the 4% floor would otherwise delay a last copy for seconds. The
+lower backlog limit handed segments to busy peers, which need 54 s for one, hence the last row. A limit of 64 was no better. At
+full size, seed 16 went from 1,748 to 1,127 chunk-hours at two copies. At 200 Mbit/s the unit model reaches only 70% with two
+classes active, because one block is 6.5% of a sample and the foreground estimate crosses the idle threshold; at 1 Gbit/s it
+reaches 85%.
+
+## Uneven disks
+
+Commit 21054b1 had replaced `counts_settle_after_a_night_in_buildings_with_uneven_disks` with a weaker test. Restored, it failed
+with 2.56 pulls for each missing copy. Repair itself made 1.00. The rest were moves: placement had filled small disks to 95%
+while large ones had 12%, because it ignored the size of the segment, did not tell 86% from 95%, and weighted by free bytes, which
+favors an emptier disk too little. Now a peer that the segment would take above 90% comes last, and the weight is the capacity
+times a power of the free share. The unchanged test passes with 1.001.
+
+| power, with the new tier; 4,000 peers | equal disks: fullest (mean 25%) | 4:2:1, seed 1: fullest | 4:2:1, seed 11: fullest |
+|---|---|---|---|
+| 1 | 48% | 91% | 99% |
+| 3 | 45% | 90% | 96% |
+| 5 | 42% | 87% | 94% |
+| **8** | 40% | 85% | 92% |
+
+Seed 11 has a stretch of the ring with more data than room, so some moves remain: 1.093 pulls for each missing copy before, 1.032
+now. A busy link now outranks a zone's first copy, because a move to a reader's host runs at 1% of the link.
+
+## The cost of a run
+
+The profile is flat: cache misses over 4,000 peers, at 3 to 8 microseconds an event. I expected to gain a factor of 3 or more and
+got about 1.5: a night took 5.8 CPU-minutes without link-time optimization and takes 3 to 4 with it, on a loaded machine. Huge
+pages (mimalloc, in both figures), a hash table instead of a BLAKE3 hash and a tree search for each gossiped record, and a start from stored
+neighbors in ring order were not timed separately; the start went from about 88 to 48 s. Fewer background probes would save
+about 15% of the events (calculated), but would lengthen the life of a wrong view. Not built.
+
+## Results
+
+Commit f8f067a, one binary, 40 buildings; docs/performance.md has the table. None of the 20 nights had an unreadable file.
+
+- **Disks 4:2:1.** One of 4 seeds had 5 unreadable files, with 65 chunk-hours at one copy against at most 7 with equal disks.
+  Not traced. The large disks share more segments, so their departures are probably correlated losses.
+- **Writes above 2 s.** Six runs had one: 2.3 to 2.5 s, and 8.1 s at 10,000 peers. I traced the one of seed 12. It is the first
+  write of a new client, 16 s after all peers started and before any departure. The others are not traced.
+- **One building, seed 13,** exceeds the limit on pulls with 2 pulls and no missing copy of the dataset. They are probably the fill
+  of a file that was written during the outage, which the census does not count.
