@@ -30,6 +30,7 @@ pub(crate) fn check_request(method: &Method, uri: &Uri, headers: &HeaderMap) -> 
         return Err(s3_error!(NotImplemented, "browser form uploads are not supported"));
     }
     let signed_headers = find_signed_headers(uri, headers)?;
+    check_dates(uri, headers)?;
     let is_signed = |name: &str| signed_headers.split(';').any(|signed| signed == name);
     if !is_signed("host") {
         return Err(s3_error!(AccessDenied, "the host header is not signed"));
@@ -50,6 +51,28 @@ pub(crate) fn check_request(method: &Method, uri: &Uri, headers: &HeaderMap) -> 
         }
     }
     Ok(())
+}
+
+/// Refuses a date with a byte below `0`. `s3s` refuses it too, but subtracts first, which panics in
+/// a build with overflow checks.
+fn check_dates(uri: &Uri, headers: &HeaderMap) -> S3Result<()> {
+    let is_valid = |date: &str| date.bytes().all(|byte| byte.is_ascii_alphanumeric());
+    let has_valid_date = |credential: &str| credential.split('/').nth(1).is_none_or(is_valid);
+    let list_values =
+        |name| headers.get_all(name).iter().flat_map(|value| str::from_utf8(value.as_bytes()));
+    let mut query = form_urlencoded::parse(uri.query().unwrap_or_default().as_bytes());
+    let list_credentials =
+        |text| str::match_indices(text, "Credential=").map(move |(start, _)| &text[start..]);
+    let are_valid = list_values("x-amz-date").all(is_valid)
+        && list_values("authorization").flat_map(list_credentials).all(has_valid_date)
+        && query.all(|(name, value)| match &*name {
+            "X-Amz-Date" => is_valid(&value),
+            "X-Amz-Credential" => has_valid_date(&value),
+            _ => true,
+        });
+    are_valid
+        .then_some(())
+        .ok_or_else(|| s3_error!(InvalidRequest, "a date of the signature is malformed"))
 }
 
 /// Returns the header list of the Signature Version 4 that `s3s` will verify.
@@ -126,6 +149,20 @@ mod tests {
         assert_eq!(get_refusal(&format!("{PRESIGNED}60"), &[copy]), Some(AccessDenied));
         let decoy = ("authorization", "AWS4-HMAC-SHA256 SignedHeaders=host;x-amz-copy-source");
         assert_eq!(get_refusal(&format!("{PRESIGNED}60"), &[copy, decoy]), Some(AccessDenied));
+    }
+
+    #[test]
+    fn date_with_a_byte_below_the_digits_is_refused() {
+        for (date, expected) in [("20270101", None), ("202701'1", Some(InvalidRequest))] {
+            for parameter in [format!("Credential=k%2F{date}%2Fr"), format!("Date={date}T000000Z")]
+            {
+                assert_eq!(get_refusal(&format!("{PRESIGNED}60&X-Amz-{parameter}"), &[]), expected);
+            }
+            let signed = SIGNED.1.replace("=a,", &format!("=k/{date}/r,"));
+            assert_eq!(get_refusal("/b/k", &[(SIGNED.0, &signed)]), expected);
+            let signed = SIGNED.1.replace("acl", "date");
+            assert_eq!(get_refusal("/b/k", &[(SIGNED.0, &signed), ("x-amz-date", date)]), expected);
+        }
     }
 
     #[test]
