@@ -51,7 +51,7 @@ No violation, by exhaustive search:
 
 Elections, replacements and a second recovery were not checked together with 9 voters; the random test covers that.
 
-Five simpler rules each lose an entry: no seal, a seal that a restart forgets, counting in the applied configuration, no
+Five simpler rules of recovery each lose an entry: no seal, a seal that a restart forgets, counting in the applied configuration, no
 confirmation round, and no margin for restarted peers. "The previous configuration" as the third defect found nothing,
 because a joint configuration already covers both sets. The applied index can lag by two changes, and then it fails.
 
@@ -62,9 +62,63 @@ because a joint configuration already covers both sets. The applied index can la
 2. Peers a and b replace c, which is down, by d. Writes are acknowledged on a, b and d. Then a and b are wiped and c
    returns. The three are a quorum of c's configuration, and none knows of d.
 
-The second needs three peers to fail. The strict fixes are worse: never replacing a failed voter of three leaves the
-volume read-only, and not counting two empty disks makes two failures need an administrator. So it stays a documented
-limit, with a test that asserts it. Such a proposer waits 1.5 s, in which a lookup normally finds d's better log and stops it.
+The first stays a documented limit. The second was one at first, with a delay of 1.5 s in which a lookup normally found d.
+
+## The third voter
+
+The second execution loses acknowledged writes, so it had to go. Three scenario tests reproduced it first: with wiped disks,
+with restored ones, and with c failing at each step of the change.
+
+| option | result |
+|---|---|
+| A group of 3 counts at most one empty disk | Covers wipes only. With two restored backups, a, b and c are byte for byte what a power cut before the change leaves. |
+| The recovery polls the whole swarm | Finds d only if d is reachable. |
+| No automatic recovery with 3 voters | Every restart of a small cluster would need an administrator. |
+| A recovery also needs the learners, and all three store the learner first | Safe, but a learner that dies during a long snapshot blocks a recovery. Not built. |
+| All three outgoing peers store the joint configuration before a write is acknowledged (chosen) | The quorum rule is unchanged, and larger groups satisfy it by their majority. |
+
+The first row shows that safety, automatic recovery and the automatic replacement of an unreachable third voter cannot all
+hold. The replacement gave way: it needs `volume recover --force`, which loses nothing here, because every acknowledged write is on
+both survivors. One exception keeps the common case automatic. A wiped peer returns with a new ID, and a new peer at a voter's address
+stands for that voter. If the old peer was in fact only switched off and later returns at another address, it is a third bad disk.
+
+Three things surfaced while building it:
+
+- A voter that restarts between the proposal and its copy of the joint entry cannot rejoin, because Raft adds no learner in a joint
+  configuration. The leader starts a generation instead, as it does for a sealed voter.
+- A forced recovery could leave one voter, whose later backup then restarted the group by itself and hid newer writes. Fewer than 3
+  voters no longer recover without force.
+- A peer that was wiped and restarted within the failure timeout became a fourth voter beside its dead predecessor. The next power
+  cut would then have needed all four. It now replaces the voter at its address.
+
+**The first version of the rule was not enough.** It passed the scenarios and the model with one recovery. With two, the model lost a
+write that was acknowledged in the joint configuration on the three outgoing voters only. A backup had an abandoned entry that left the
+joint configuration, and recovered with the incoming voters, of which the intact one lacked the write. A write now needs three peers in
+each half.
+
+Two other losses in the larger searches were errors of the model, which acknowledged what the product does not: it counted the copy of
+a leader that is only a learner, and it counted a new leader's first entry in the previous configuration. It now counts the voters of
+the last configuration, as the product does. Without either half of the rule it loses an entry; these are the sixth and seventh simpler
+rules. With both, and two bad disks, there is no violation:
+
+| voters + spares | recoveries | writes | elections | replacements | states |
+|---|---|---|---|---|---|
+| 3 + 1 | 1 | 1 | 0 | 1 | 860,574 |
+| 3 + 1 | 1 | 1 | 1 | 1 | 33,128,721 |
+| 3 + 1 | 2 | 0 | 0 | 1 | 11,498,150 |
+| 3 + 2 | 1 | 0 | 0 | 2 | 8,204,969 |
+| 3 | 2 | 0 | 1 | 1 | 5,871,999 |
+
+The searches of larger groups were repeated with this model, and found no violation either.
+
+The model does not cover growth from 3 voters or the exception for an address; the scenario tests and the simulator do.
+
+## Scrubbing the database
+
+redb's own integrity check needs exclusive access and blocks every group for the whole file. The layer under redb already has a
+checksum of each page, so the scrub reads 256 KiB every 16 ms through it, and now covers the header too. It cannot tell a free page
+from a live one. Discarding the database for a free page would turn a harmless flip into an empty disk, so a mismatch only closes
+it, and the check at the next open decides.
 
 ## Tests of the implementation
 

@@ -33,6 +33,7 @@ allocator were about half of the profile, and the simulator's own code 4%.
 | 795 | redb panicked on a bit that flipped while the database was open. It checks pages only at open, and the value checksums do not cover keys or branch pages. A direct test then showed the worse case: the first flip hid 1 of 2,000 rows with no error. An absent blob row means that the blob is dead, so one bit on one follower could have had live data reclaimed. | A layer under redb remembers a CRC of each page, in memory, and fails a read that differs. The format is unchanged. |
 | 7282 | A drop attempt outlived its mark when every marked chunk was found corrupt. The segment's table slot was freed and the late witness reply crashed the peer. Had the slot been reused, or the chunks stored and marked again, those replies would have decided the later mark. | The attempt ends with its last marked chunk. |
 | 894 | A chunk stayed at 7 copies for good. The holder's own queued claim postponed its drop in the evaluation that withdrew the claim, and nothing triggered another. | The segment is evaluated again 100 ms later. |
+| 22609 | A group of 6 never recovered. One voter had lost its disk, changed its address and was outside the swarm after growth, so it registered nowhere and the peers with the best log polled its old address. | A recovery, or a leader of 3 that waits for a voter, looks a silent one up at its own ring position. |
 
 The simulator finds bugs like that of seed 795 rarely, because its databases fit in redb's cache. Seed numbers refer to the fault
 generator of that time.
@@ -47,8 +48,7 @@ I traced each to its cause before I changed the check.
 | 6200 | A listed file had no copies. | A write whose outcome was unknown was stalled between two voters, committed after the final listing, and replaced the file. | The final listing waits for stalled packets. |
 | 6798 | The index was unavailable after two of five peers failed. | A third voter had a flipped bit and found it only then. | Below 9 peers, those that had a flipped index bit are the first to fail. |
 
-The last shows a limit of the product: nothing scrubs the index database, so a damaged page stays unnoticed until it is read or the
-peer restarts.
+The last showed a limit of the product: nothing scrubbed the index database. The scrub now does, and that exception is gone.
 
 ## A review of the changed checks
 
@@ -63,18 +63,44 @@ An independent review found that three of those changes had made a check less st
 Copies are first counted after that wait, so the reported repair time is now an upper bound, and never below 5 s. The review also
 found a weakened scale test and a wrong bound on the link model's error: see [replica-policies.md](replica-policies.md).
 
+## A second review
+
+A model that had not written those three changes reviewed them. Each is correct and stricter than what it replaced. Two still accepted
+more than necessary, and so did seven other checks.
+
+| check | what it accepted | now |
+|---|---|---|
+| 3 copies at an acknowledgement | A corrupt copy until its unlink, although its peer had already found it. Any copy destroyed since the start of the commit call, which can be a whole timeout earlier. | The peer's decision ends the copy, and the window begins 2 s before the commit is first sent. |
+| the failure of two further peers | It still preferred peers with a corrupt index, and only read. | Any two peers fail after a scrub, and a write must succeed too. |
+| 3 *live* peers | Copies on hosts that were off. | Checked when the commit is first sent. |
+| an acknowledgement after the reclaim | It was skipped. | Reclaimed copies count like destroyed ones. |
+| reclaim | Only blobs that a voter had declared dead had to disappear, within an hour. A blob that never died passed. | 2 minutes. Every 15th seed with a short retention waits for the upload timeout and allows only listed blobs. |
+| retention | A retained version could be declared dead. | With a long retention no acknowledged blob may be. |
+| errors of the workload | Any error except `unavailable` and an unknown outcome counted as an answer. | Only "not found" and a conflict do. |
+| listings | A listed file that the history did not know was ignored, such as a refused write to a new name. | It is recorded as a read. |
+| a write within 2 minutes | Each of its steps had 2 minutes. | The total has. |
+
+The simulated client also became the real one wherever that is sans-IO: the read scheduler, the spare allocations, reservations under
+a quota, concurrent chunks, and the abandonment of a refused upload. The upload chain's forwarding is tokio code and stays a model.
+Chunks upload concurrently now, so the scenario of the paused writer finished between two of its 50 ms polls. It now pauses the writer in the
+event that stores the first chunk.
+
+A seed now costs about 1.1 core-seconds on a loaded machine. The profile is flat: the event heap has 9%, the allocator 9% and copies 7%.
+
 ## The checks can fail
 
 `tests/check_mutations.py` removes one mechanism at a time and runs the tests of the crates concerned.
 
 | removed | failing tests | for example |
 |---|---|---|
-| the witness step: delete as soon as gossip shows a surplus | 12, of which 4 in the simulator | `ten_copies_with_stale_gossip_and_holders_paused_in_mid_drop_never_fall_below_six` |
+| the witness step: delete as soon as gossip shows a surplus | 14, of which 5 in the simulator | `ten_copies_with_stale_gossip_and_holders_paused_in_mid_drop_never_fall_below_six` |
 | the fsync of a chunk | 2 | `commit_fsyncs_the_whole_file_and_then_its_final_directory_entry` |
-| the fsync of the index log | 15, of which 7 in the simulator | `power_cuts_of_every_peer_right_after_an_acknowledgement_lose_nothing` |
+| the fsync of the index log | 18, of which 6 in the simulator | `power_cuts_of_every_peer_right_after_an_acknowledgement_lose_nothing` |
 | the fsync of the seal | 1 | `seal_survives_a_power_cut` |
 | the check of the seal when a leader asks a peer to join | 1 | `sealed_peers_ignore_a_delayed_join_of_the_old_generation` |
-| the larger recovery quorum for restarted voters | 3, of which 1 in the simulator | `old_and_wiped_voters_give_no_stale_answer_while_the_current_voters_are_cut_off` |
+| the larger recovery quorum for restarted voters | 9, of which 1 in the simulator | `old_and_wiped_voters_give_no_stale_answer_while_the_current_voters_are_cut_off` |
+| the wait for all three voters before a change completes | 2 | `two_bad_disks_lose_no_write_after_the_third_voter_failed_at_each_step_of_a_change` |
+| the confirmation of 3 copies before a commit | 1 | `commit_is_sent_only_when_3_live_peers_confirm_every_chunk` |
 | the expiry of a lease | 4, all in the simulator | `client_paused_across_an_overwrite_revalidates_before_it_serves_its_cache` |
 | the reader's hash check | 2 | `no_byte_is_delivered_if_every_copy_is_corrupt` |
 | the hash check of uploads and pulls | 1 | `block_that_does_not_match_its_hash_is_stored_nowhere` |
