@@ -11,5 +11,10 @@ fifth of the peers silent (3 runs each, test build, loaded machine). These are m
 with real sockets and TLS, not against real peers:
 `cargo run -p heronfs-dashboard --example synthetic_ring -- 4000 20`.
 
+Against 4,000 real peer processes with 26,407 files, on one loaded machine, the time from the start of the
+command to all peers drawn was 2.68, 1.51 and 1.51 s, and a reload took 0.33 to 0.54 s:
+`python tests/benchmark_dashboard.py --peers 4000`. The first `fsck` was still running then, so the page
+said "Checking the files" in place of the files at risk. Its duration was not measured.
+
 Other users of a workstation can reach a loopback port. A token for the whole page was the alternative;
 only file names need one, so the bare address still shows the rest.
