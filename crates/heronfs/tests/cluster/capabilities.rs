@@ -21,6 +21,10 @@ use crate::access_control::{
 };
 use crate::fixture::{CHUNK_BYTES, TestCluster, generate_content, wait_until};
 
+/// Enough for a reader to share the file, and little enough for it to keep the first block while no
+/// other reader has joined.
+const SHARED_FILE_BYTES: usize = 8 << 20;
+
 fn load_credential(cluster: &TestCluster, name: &str) -> Credential {
     Credential::load(cluster.get_local_path(format!("{name}.pem"))).unwrap()
 }
@@ -140,7 +144,7 @@ impl BlockClient {
 #[test]
 fn holders_and_sharing_readers_require_a_capability_and_follow_revocations() {
     let cluster = TestCluster::start(3);
-    let entry = cluster.put(FILE, &generate_content("shared", 24 << 20));
+    let entry = cluster.put(FILE, &generate_content("shared", SHARED_FILE_BYTES));
     cluster.put("/data/other", b"other");
     create_user(&cluster, "analyst", "read");
     create_credential(&cluster, "user", "ungranted");
@@ -187,7 +191,7 @@ fn holders_and_sharing_readers_require_a_capability_and_follow_revocations() {
 #[test]
 fn holders_and_sharing_readers_refuse_the_capabilities_of_a_removed_grant() {
     let cluster = TestCluster::start(3);
-    let entry = cluster.put(FILE, &generate_content("shared", 24 << 20));
+    let entry = cluster.put(FILE, &generate_content("shared", SHARED_FILE_BYTES));
     create_user(&cluster, "analyst", "write");
     let sharing_reader = SharingReader::start(&cluster);
     let sources = [cluster.peers()[1].address(), sharing_reader.address];

@@ -38,6 +38,7 @@ fn documented_limits_equal_the_constants() {
         path::MAX_PATH_DEPTH,
         MAX_CHUNKS_PER_BLOB,
         index::MAX_BLOBS_PER_VERSION,
+        index::MAX_SLICES_PER_VERSION,
         index::MAX_METADATA_BYTES,
         index::MAX_PENDING_UPLOADS,
         index::MAX_MULTIPART_UPLOADS,
