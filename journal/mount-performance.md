@@ -68,12 +68,25 @@ handover that needs no such lock, the blocking variant was no faster (0.86 to 1.
 the prefetch during an election use it. Files of 64 MiB or more now report an `st_blksize` of 256 KiB, which `cat`, `cp` and
 Python follow. 1 MiB gives about 3 GB/s, but Python would fetch 1 MiB after each seek: 42 ms at 200 Mbit/s.
 
+With that size, `cat` of 2 GiB gave 1.57, 1.98 and 1.87 GB/s, beside 1.27, 1.44 and 1.36 for `dd` with 128 KiB.
+
 ### Strides
 
 Read-ahead of 4 times a run's length fetched 8 MiB beyond each 2 MiB frame of a strided read. It now stops at the length of
 earlier runs, and fetches the next records of a constant stride. In a replay, 100 scattered frames waste at most 32 MiB, and a
 column of 200 rows misses 3 times (simulated). Loopback cannot show this gain, and it was not measured on a slow link. A wrong
 lead: `dataset[::4]` took 3.6 s for 128 MB, but HDF5 is as slow on a local file.
+
+## The night
+
+`night.toml`, seed 1, idle, one run each; slowdown of the reads that overlap the shutdown.
+
+| code | mount: p50, p99 | S3: p50, p99 |
+|---|---|---|
+| Read-ahead from the second read | 1.034, 1.082 | 1.018, 1.043 |
+| Read-ahead from a first read of 512 KiB or more, and a changed request window | 1.019, 1.076 | 1.021, 1.051 |
+
+The two changes were not measured apart. Why the mount's tail is 2 to 4% above that of S3 is not known.
 
 ## Remaining gaps
 
