@@ -29,7 +29,7 @@ mounts, S3 endpoints and partitions unless noted.
 | The same code | 4 | 5 | 2.5 min | 8,642 | 1,587 | 16 | 0 |
 | The same code, `HERONFS_TIMEOUT=3s` | 2 | 12 | 3.5 min | 19,179 | 3,477 | 20 | 0 |
 | b72ae3e, with all fixes; no wipe or rollback was drawn | 5 | 20 | 5 min | 39,370 | 6,940 | 27 | 0 |
-| d06a570, a release build, at a load of 100 to 3,400 | 2 | 20 | 30 min | 143,361 | 27,129 | 149 | 0 |
+| 08f7728, a release build, at a load of 100 to 3,400 | 2 | 20 | 30 min | 143,361 | 27,129 | 149 | 0 |
 
 The first 30-minute run had 30 kills, 27 pauses, 24 partitions, 14 terminations, 14 corruptions, 13 rollbacks, 9 wipes and 10
 client pauses; 23 faults affected more than two peers. Of the operations with the default timeout, two reads failed, each

@@ -121,5 +121,9 @@ The code changed between runs, and a seed's execution changes with it.
 | after the fix for seed 7282 | 0 to 3,999 | 894 |
 | after the fix for seed 894 | 0 to 9,999, in three runs of one binary | none |
 | with the stricter checks after the review | 0 to 2,099 | none |
+| 544f5a2: the read scheduler, and the checks of the second review | 0 to 4,999 | none |
+| e73ee21 | from 20,000, stopped after about 4,500 (estimated from its CPU time) | 22609 |
+| 13c864b, after the fix for seed 22609 | 0 to 9,999, in one run | none |
 
-The 10,000 seeds take about 2.5 core-hours. They ran before the checks were made stricter again after their review.
+The last run took 2.5 core-hours with `CARGO_PROFILE_SIMULATION_LTO=thin`. It had 337,388 faults and 2.2 million operations. The first
+write after the faults took at most 25 s, and every chunk had 3 to 6 copies within 97 s.
