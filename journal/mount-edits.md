@@ -41,6 +41,8 @@ killed made 976 commits. Each was compared through a second mount; none differed
   lists. After a truncation, it could deliver the older version's bytes. A review found it; the random test had not.
 - A copy by `copy_file_range` treated its source as its own base, so its `close` failed if the source had been removed. The same
   review found it. A retained source now suffices.
+- Only the mount confirmed shared chunks. With 4 of 6 holders paused, `cp`, `restore`, CopyObject and CompleteMultipartUpload were
+  acknowledged on 2 live copies. They now use the same check, and were acknowledged on 3, after the repair.
 - S3 reported each slice as a part, while the ETag said that there was one.
 - Streaming more files exposed them to outages that they had survived in the spool. An upload that fails before the commit is
   now repeated from the spool.

@@ -191,6 +191,17 @@ def test_open_after_a_stat_sees_a_remote_replacement(
             assert file.read() == b"newer"
 
 
+def test_truncation_to_a_listed_size_applies_to_the_current_version(
+    directory, second_mount, prefix
+):
+    (directory / "file").touch()
+    with os.scandir(directory.path) as listing:
+        next(listing)
+        (second_mount / "data" / prefix / "file").write_bytes(b"content")
+        os.truncate(directory / "file", 0)
+    assert directory.read_remote("file") == b""
+
+
 def test_listing_in_progress_does_not_hide_a_local_change(directory):
     for name in "chmod", "renamed", "unlinked", "written":
         (directory / name).write_bytes(b"old")

@@ -153,7 +153,7 @@ impl Client {
     }
 
     /// Copies a file or a link within a volume without transferring its bytes. A retained
-    /// `source_version` restores that version.
+    /// `source_version` restores that version. Like any write, it needs 3 live copies of each chunk.
     pub async fn copy(
         &self,
         source: &RemotePath,
@@ -161,13 +161,16 @@ impl Client {
         destination: &RemotePath,
         options: WriteOptions,
     ) -> Result<Entry> {
+        let source_path = require_same_volume(source, destination)?;
+        let entry = self.stat_version(source, source_version).await?;
         let mutation = Mutation::Copy {
-            source: require_same_volume(source, destination)?,
-            source_version,
+            source: source_path,
+            source_version: Some(entry.version),
             destination: options.build_destination(destination),
             attributes: options.attributes,
         };
-        self.mutate_entry(destination, mutation).await
+        let outcome = self.mutate_with_blobs(&destination.volume, mutation, &entry.blobs).await?;
+        expect_reply!(outcome, Outcome::Entry(entry) => entry)
     }
 
     /// Removes `path` and returns the number of removed entries. A large tree is removed in several

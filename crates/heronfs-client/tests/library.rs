@@ -121,3 +121,21 @@ async fn splice_reuses_a_base_only_if_its_copies_are_confirmed() {
     let client = client.with_timeout(Duration::from_millis(500));
     assert!(client.prepare_splice(&base, &unchanged_ranges, 900_000).await.is_none());
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn mutation_that_shares_a_blob_without_holders_is_refused() {
+    let cluster = EmbeddedCluster::start().await;
+    let (client, path) = (cluster.create_client(), parse_path("/data/file"));
+    let mut entry = client.put(&path, &b"content"[..], WriteOptions::default()).await.unwrap();
+    entry.blobs[0].blob_id.sequence += 1000;
+    let mutation = heronfs_proto::index::Mutation::Copy {
+        source: path.path.clone(),
+        source_version: None,
+        destination: path.path.clone().into(),
+        attributes: Default::default(),
+    };
+    let short_timeout_client = client.with_timeout(Duration::from_millis(500));
+    let result = short_timeout_client.mutate_with_blobs(&path.volume, mutation, &entry.blobs).await;
+    assert_eq!(result.unwrap_err().kind(), ErrorKind::Unavailable);
+    assert_eq!(client.stat(&path).await.unwrap().version, entry.version);
+}

@@ -2,7 +2,7 @@
 
 use heronfs_proto::PeerId;
 use heronfs_proto::index::{
-    Attributes, Content, Destination, Entry, IndexError, MAX_BLOBS_PER_VERSION,
+    Attributes, BlobExtent, Content, Destination, Entry, IndexError, MAX_BLOBS_PER_VERSION,
     MAX_MULTIPART_UPLOADS, MULTIPART_TIMEOUT, MultipartId, MultipartUpload, Page, Part,
 };
 use heronfs_proto::path::VolumePath;
@@ -36,6 +36,16 @@ impl<T: Table> State<T> {
         let records =
             self.scan(keys::parts(upload_id), &keys::part(upload_id, start_after).bytes)?;
         collect_page(records, limit, |_, record| Ok((record.part.number, record.part)))
+    }
+
+    pub fn list_part_blobs(
+        &self,
+        path: &VolumePath,
+        upload_id: MultipartId,
+    ) -> Result<Vec<(u32, BlobExtent)>> {
+        self.get_multipart(path, upload_id)?;
+        let records = self.list_values(keys::parts(upload_id))?.into_iter();
+        Ok(records.filter_map(|record| Some((record.part.number, record.blob?))).collect())
     }
 
     pub fn list_multipart_uploads(

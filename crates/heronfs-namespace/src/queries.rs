@@ -77,6 +77,9 @@ impl<T: Table> State<T> {
             Query::ListParts { path, upload_id, start_after, limit } => {
                 Reply::Parts(self.list_parts(path, *upload_id, *start_after, *limit)?)
             }
+            Query::ListPartBlobs { path, upload_id } => {
+                Reply::PartBlobs(self.list_part_blobs(path, *upload_id)?)
+            }
             Query::ListMultipartUploads { start_after, limit } => {
                 Reply::MultipartUploads(self.list_multipart_uploads(*start_after, *limit)?)
             }

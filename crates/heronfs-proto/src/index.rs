@@ -215,4 +215,6 @@ pub enum Reply {
         /// A longer blob needs an [`UploadRequest::Reserve`].
         limit_bytes: u64,
     },
+    /// The blob of each part of a multipart upload that has one, by part number.
+    PartBlobs(Vec<(u32, BlobExtent)>),
 }

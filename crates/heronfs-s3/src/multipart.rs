@@ -175,9 +175,20 @@ pub(crate) async fn complete_upload(
     )
     .await?;
     let destination = Destination { condition, ..key.path.path.clone().into() };
-    let mutation =
-        Mutation::CompleteMultipart { destination, upload_id, parts, etag: etag.clone() };
-    if let Err(error) = client.mutate(&key.path.volume, mutation).await {
+    let completion = async {
+        let query = Query::ListPartBlobs { path: key.path.path.clone(), upload_id };
+        let mut blobs = match client.query(&key.path.volume, query).await? {
+            Reply::PartBlobs(blobs) => blobs,
+            other => return Err(Error::from_unexpected_reply(other)),
+        };
+        blobs.retain(|(number, _)| parts.binary_search_by_key(number, |part| part.0).is_ok());
+        let blobs = Vec::from_iter(blobs.into_iter().map(|(_, blob)| blob));
+        let mutation =
+            Mutation::CompleteMultipart { destination, upload_id, parts, etag: etag.clone() };
+        // The parts can be hours old, so their copies are confirmed again.
+        client.mutate_with_blobs(&key.path.volume, mutation, &blobs).await
+    };
+    if let Err(error) = completion.await {
         // A client that missed the response repeats the request, after the upload is gone.
         let is_repeat = matches!(error, Error::Index(IndexError::NoSuchMultipartUpload))
             && key.find_entry(client).await?.is_some_and(|entry| {

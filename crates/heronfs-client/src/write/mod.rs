@@ -5,6 +5,7 @@ mod batch;
 mod chunk;
 mod chunk_buffer;
 mod commit;
+mod shared_chunks;
 mod splice;
 mod splice_plan;
 mod upload;

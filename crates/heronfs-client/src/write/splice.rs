@@ -4,18 +4,15 @@ use std::collections::BTreeMap;
 use std::ops::Range;
 use std::time::Duration;
 
-use futures::{StreamExt, stream};
-use heronfs_proto::control::{Answer, Subject};
 use heronfs_proto::index::{BlobSlice, Entry, Layout, VersionId};
-use heronfs_proto::{BootTime, ChunkId, Hash, SegmentId};
+use heronfs_proto::{Hash, SegmentId};
 
 use super::splice_plan::SplicePlan;
-use crate::sequence::{CopyCheck, SegmentCopies};
-use crate::{Client, Result};
+use crate::Client;
+use crate::sequence::SegmentCopies;
 
 /// Chunks whose copies are not confirmed within this time are uploaded again.
 const CONFIRMATION_TIMEOUT: Duration = Duration::from_secs(3);
-const MAX_CONCURRENT_LOOKUPS: usize = 32;
 
 /// An edit of a file. Upload [`Self::upload_ranges`] in order, and pass the splice to
 /// [`super::StoredContent::set_splice`] before the commit.
@@ -64,36 +61,19 @@ impl Client {
         let blob_lengths = Vec::from_iter(base.blobs.iter().map(|blob| blob.length));
         let SplicePlan { slices, upload_ranges } =
             SplicePlan::new((&blob_lengths, &Layout::from_entry(base)), unchanged_ranges, length)?;
-        let chunk_size = self.parameters().chunk_size;
-        let mut copies = BTreeMap::<SegmentId, SegmentCopies>::new();
-        for slice in &slices {
-            let Some(blob) = base.blobs.get(slice.blob_index) else { continue };
-            let first_index = (slice.offset / chunk_size.bytes()) as u32;
-            for index in first_index..chunk_size.count_chunks(slice.offset + slice.length) {
-                let chunk_id = ChunkId { blob_id: blob.blob_id, index };
-                copies.entry(chunk_id.segment_id()).or_default().chunks |= chunk_id.bit();
-            }
-        }
+        let ranges = Vec::from_iter(slices.iter().filter_map(|slice| {
+            let blob = base.blobs.get(slice.blob_index)?;
+            Some((blob.blob_id, slice.offset..slice.offset + slice.length))
+        }));
         let client = self.with_timeout(self.timeout().min(CONFIRMATION_TIMEOUT));
-        let result = client.confirm_holders(&mut copies).await;
-        result.inspect_err(|error| tracing::info!(%error, "the base is not reused")).ok()?;
+        let confirmation = async {
+            let copies = client.locate_chunks(ranges).await?;
+            client.confirm_copies(copies.clone()).await.map(|()| copies)
+        };
+        let result = confirmation.await;
+        let copies =
+            result.inspect_err(|error| tracing::info!(%error, "the base is not reused")).ok()?;
         let blake3 = base.blake3.filter(|_| upload_ranges.is_empty() && length == base.size);
         Some(Splice { upload_ranges, base: Some(base.version), slices, blake3, copies })
-    }
-
-    /// Finds the holders of `copies`, and checks that enough of them are live.
-    async fn confirm_holders(&self, copies: &mut BTreeMap<SegmentId, SegmentCopies>) -> Result<()> {
-        let lookups = stream::iter(Vec::from_iter(copies.keys().copied()))
-            .map(async |segment_id| (segment_id, self.look_up(Subject::Holders(segment_id)).await));
-        let mut lookups = lookups.buffer_unordered(MAX_CONCURRENT_LOOKUPS);
-        while let Some((segment_id, answer)) = lookups.next().await {
-            if let Answer::Holders(holders) = answer? {
-                let contacts = holders.iter().map(|holder| holder.contact);
-                copies.entry(segment_id).or_default().holders.extend(contacts);
-            }
-        }
-        let now = BootTime::now();
-        let check = CopyCheck::new(now, self.router(), copies.clone(), now + self.timeout());
-        self.create_call_driver().run_procedure(check).await
     }
 }

@@ -263,7 +263,11 @@ impl FileSystem {
         let file = handle_id.map(|handle_id| self.files.get_handle(handle_id)).transpose()?;
         let draft = match file.as_ref().and_then(|file| file.get_writable_draft()) {
             Some(draft) => draft.clone(),
-            None => self.open_draft(inode_number, false)?,
+            None => {
+                let volume = self.get_path(inode_number)?.volume;
+                self.confirm_listed_version(inode_number, &volume).await?;
+                self.open_draft(inode_number, false)?
+            }
         };
         let was_dirty = {
             let mut guard = draft.lock_content().await?;

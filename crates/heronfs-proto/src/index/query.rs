@@ -66,6 +66,8 @@ pub enum Query {
 
     /// `Opened` for a file of at most one chunk, and `Entry` for anything else.
     StatOrOpen(VolumePath),
+    /// `PartBlobs`.
+    ListPartBlobs { path: VolumePath, upload_id: MultipartId },
 }
 
 /// Part of a sorted list.
