@@ -93,6 +93,13 @@ showed link rate between the changes of the head, and the losses at them: a stal
 that fell 0.6 s behind. A change every 16 chunks is one every 2.8 s at 200 Mbit/s, but one every 0.6 s at 1 Gbit/s. The
 head now changes every 3 s. Idle machine, 512 MiB, alternating runs: 1.21 and 1.08 before, 1.018 and 1.019 after.
 
+**Unresolved: 200 Mbit/s.** There the interval is nearly what it was, and so is the loss. The final code gave 1.09, 1.28 and
+1.21 beside four other clusters on an idle machine. On a loaded one it gave 1.25 and 1.19, against 1.10 and 1.34 for the code
+before these changes. In both of its timelines the chain runs at link rate with under 50 ms of lag until a change of the
+head, and the lag behind the head then grows in steps of 0.3 to 1 s, to over 2 s. Why one change costs that much was not
+found. The next trials would be to change the head only while it is slower than the first one was, and to let the old
+head's chunks finish before the new head's start.
+
 ## Single blocks
 
 A chain forwards a block only when it is complete, so a chunk of one block crosses 6 hops in sequence, and on cold
@@ -102,7 +109,8 @@ between the two builds).
 
 The first rule looked only at the transmit window. That empties as soon as a first holder has each chunk, so a busy
 writer could pass for idle, and `put -r` of 3,000 files took 0.82 s instead of 0.51 (one run). The rule now also counts
-the chunks in progress.
+the chunks in progress, which gives 0.66 to 0.74 s. The rest of that regression has no known cause; the index format and the
+peer's allocator changed in the same period.
 
 ## Concurrent uploads
 
