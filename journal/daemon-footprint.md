@@ -51,3 +51,7 @@ A peer wakes about 13 times a second, and a wake-up costs about 100 microseconds
 of a core. The busiest peer, an index leader where I looked, wakes about 50 times a second for heartbeats, registrations and blob checks,
 and has 0.3 to 0.5%, which misses the goal of 0.3%. A probe's timer is now replaced instead of reset when the reply arrives, because
 tokio still wakes at the earlier time; its gain is within the noise.
+
+Clusters of 100 and 300 peers, measured from 20 s after their upload on a loaded machine, had medians of 0.23 to 0.66% and sent 4.4
+to 9.0 KB/s, against 1.3 KB/s for 24 peers and 1.7 for 4,000, which were older when measured. The cause is not traced. The next
+step is `--idle-seconds 300`, which would tell activity after a start from a steady cost.

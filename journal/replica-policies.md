@@ -153,5 +153,7 @@ Commit f8f067a, one binary, 40 buildings; docs/performance.md has the table. Non
   Not traced. The large disks share more segments, so their departures are probably correlated losses.
 - **Writes above 2 s.** Six runs had one: 2.3 to 2.5 s, and 8.1 s at 10,000 peers. I traced the one of seed 12. It is the first
   write of a new client, 16 s after all peers started and before any departure. The others are not traced.
-- **One building, seed 13,** exceeds the limit on pulls with 2 pulls and no missing copy of the dataset. They are probably the fill
+- **One building, seeds 13 and 16,** exceed the limit on pulls with 2 pulls and no missing copy of the dataset. They are probably the fill
   of a file that was written during the outage, which the census does not count.
+- **Real processes.** The night of 4,000 processes was not repeated: on a saturated machine the upload alone took over 14 minutes.
+  A first `growth` run on that machine ended with a connection timeout of the harness's status call; the second, with less load, passed.
