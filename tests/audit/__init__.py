@@ -1,0 +1,1 @@
+"""A history checker for versions that share bytes. See docs/guarantees.md."""

@@ -1,0 +1,45 @@
+"""Records a history under faults and checks it, or checks a saved one. Recording needs root."""
+
+import argparse
+import os
+import sys
+from pathlib import Path
+
+from audit.check import load_history, print_report
+from audit.cluster import start_cluster
+from audit.record import record_history
+from audit.scenarios import run_scenarios
+
+ISOLATED_VARIABLE = "HERONFS_AUDIT_ISOLATED"
+
+
+def enter_private_namespaces() -> None:
+    if ISOLATED_VARIABLE not in os.environ:
+        os.environ[ISOLATED_VARIABLE] = "1"
+        shell = ["sh", "-c", 'ip link set lo up && exec "$@"', "sh", sys.executable]
+        os.execvp("unshare", ["unshare", "--net", "--mount", *shell, *sys.orig_argv[1:]])
+
+
+def main() -> int:
+    parser = argparse.ArgumentParser(description=__doc__)
+    parser.add_argument("command", choices=["run", "check", "scenarios"])
+    parser.add_argument("directory", type=Path, help="a new directory, which is kept")
+    parser.add_argument("--program", type=Path, default="../target/release/heronfs")
+    parser.add_argument("--seed", type=int, default=0)
+    parser.add_argument("--peers", type=int, default=12)
+    parser.add_argument("--chunk-size", default="256KiB")
+    parser.add_argument("--duration-s", type=float, default=300)
+    parser.add_argument("--filter", default="", help="a part of the names of the scenarios")
+    options = parser.parse_args()
+    program, directory = options.program.resolve(), options.directory.resolve()
+    if options.command != "check":
+        enter_private_namespaces()
+    if options.command == "scenarios":
+        return int(run_scenarios(program, directory, options.filter) > 0)
+    if options.command == "run":
+        with start_cluster(program, directory, options.peers, options.chunk_size) as cluster:
+            record_history(cluster, options.seed, options.duration_s)
+    return int(print_report(load_history(directory)) > 0)
+
+
+sys.exit(main())

@@ -1,0 +1,155 @@
+"""Peer processes on loopback that can be restarted, and their front ends."""
+
+import json
+import os
+import signal
+import subprocess
+import time
+from collections.abc import Callable, Iterable, Iterator
+from contextlib import contextmanager
+from dataclasses import dataclass, field
+from pathlib import Path
+from typing import Any
+
+Record = dict[str, Any]
+Process = subprocess.Popen[bytes]
+
+PEER_PORT = 7400
+S3_ADDRESS = "127.0.0.1:9000"
+S3_KEYS = {"HERONFS_S3_ACCESS_KEY": "audit", "HERONFS_S3_SECRET_KEY": "audit-secret"}
+# The nftables rules identify the process that dialed by its group ID.
+FIRST_GROUP_ID = 47_000
+COMMAND_TIMEOUT_S = 150
+
+
+def wait_until(condition: Callable[[], object], timeout_s: float) -> bool:
+    deadline = time.monotonic() + timeout_s
+    while not condition():
+        if time.monotonic() > deadline:
+            return False
+        time.sleep(0.2)
+    return True
+
+
+def get_peer_ip(index: int) -> str:
+    return f"127.74.0.{index + 1}"
+
+
+def get_peer_address(index: int) -> str:
+    return f"{get_peer_ip(index)}:{PEER_PORT}"
+
+
+@dataclass
+class Cluster:
+    """Its addresses are fixed, so it needs a private network namespace."""
+
+    program: Path
+    directory: Path
+    peer_count: int
+    peers: dict[int, Process] = field(default_factory=dict)
+    daemons: dict[str, Process] = field(default_factory=dict)
+
+    def build_environment(self, credential: str = "admin") -> dict[str, str]:
+        return S3_KEYS | {
+            "PATH": os.environ["PATH"],
+            "HOME": str(self.directory),
+            "HERONFS_CACHE_DIR": str(self.directory),
+            "HERONFS_CREDENTIAL": str(self.directory / f"{credential}.pem"),
+            "HERONFS_SEEDS": ",".join(map(get_peer_address, range(self.peer_count))),
+        }
+
+    def run_command(
+        self, *arguments: object, input: bytes = b"", credential: str = "admin"
+    ) -> subprocess.CompletedProcess[bytes]:
+        return subprocess.run(
+            [self.program, *map(str, arguments)],
+            env=self.build_environment(credential),
+            input=input,
+            capture_output=True,
+            timeout=COMMAND_TIMEOUT_S,
+        )
+
+    def run_checked(self, *arguments: object, input: bytes = b"") -> bytes:
+        result = self.run_command(*arguments, input=input)
+        assert result.returncode == 0, f"{arguments}: {result.stderr.decode()}"
+        return result.stdout
+
+    def query_records(self, *arguments: object) -> list[Record]:
+        lines = self.run_command(*arguments, "--json").stdout.splitlines()
+        return [json.loads(line) for line in lines]
+
+    def start_process(
+        self,
+        name: str,
+        *arguments: object,
+        credential: str = "admin",
+        group_id: int | None = None,
+        has_pipe: bool = False,
+    ) -> Process:
+        with (self.directory / f"{name}.log").open("ab") as log:
+            return subprocess.Popen(
+                [self.program, *map(str, arguments)],
+                env=self.build_environment(credential),
+                stdout=subprocess.PIPE if has_pipe else log,
+                stderr=log,
+                group=group_id,
+            )
+
+    def get_data_directory(self, index: int) -> Path:
+        return self.directory / f"peers/{index}/data"
+
+    def start_peer(self, index: int) -> None:
+        self.peers[index] = self.start_process(
+            f"peer-{index}",
+            *("peer", "--data-dir", self.get_data_directory(index)),
+            *("--listen", get_peer_address(index)),
+            credential="peer",
+            group_id=FIRST_GROUP_ID + index,
+        )
+
+    def stop_peer(self, index: int, signal_number: int = signal.SIGKILL) -> None:
+        self.peers[index].send_signal(signal_number)
+        self.peers[index].wait()
+
+    def start_mount(
+        self, name: str, credential: str = "admin", group_id: int | None = None
+    ) -> Path:
+        mount_point = self.directory / name
+        mount_point.mkdir()
+        self.daemons[name] = self.start_process(
+            name, "mount", "--allow-other", mount_point, credential=credential, group_id=group_id
+        )
+        assert wait_until(mount_point.is_mount, 60), f"{mount_point} is not mounted"
+        return mount_point
+
+    def start_s3(self, credential: str = "admin") -> None:
+        arguments = ("s3", "--listen", S3_ADDRESS)
+        self.daemons["s3"] = self.start_process("s3", *arguments, credential=credential)
+
+    def list_stored_chunks(self, indexes: Iterable[int]) -> list[str]:
+        """Return `<blob id>/<chunk index>` once for each intact copy."""
+        directories = map(self.get_data_directory, indexes)
+        outputs = (self.run_command("inspect", path, "--verify").stdout for path in directories)
+        return [line for output in outputs for line in output.decode().split()]
+
+
+@contextmanager
+def start_cluster(
+    program: Path, directory: Path, peer_count: int, chunk_size: str
+) -> Iterator[Cluster]:
+    """Start peers with the volume /data, or reopen the data directories in `directory`."""
+    cluster = Cluster(program, directory, peer_count)
+    is_new = not (directory / "peers").exists()
+    directory.mkdir(parents=True, exist_ok=True)
+    try:
+        cluster.run_checked("init", directory, "--chunk-size", chunk_size)
+        for index in range(peer_count):
+            cluster.start_peer(index)
+        if is_new:
+            cluster.run_checked("bootstrap", "--min-peers", peer_count, "--timeout", "120s")
+            cluster.run_checked("volume", "create", "data")
+        yield cluster
+    finally:
+        for process in [*cluster.daemons.values(), *cluster.peers.values()]:
+            process.kill()
+            process.wait()

@@ -1,0 +1,145 @@
+"""Injects one fault at a time, undoes it, and waits for the repair."""
+
+import random
+import shutil
+import signal
+import subprocess
+import time
+from contextlib import suppress
+
+from audit.cluster import (
+    FIRST_GROUP_ID,
+    Cluster,
+    Record,
+    get_peer_address,
+    get_peer_ip,
+    wait_until,
+)
+
+READER_MOUNT = "reader-mount"
+READER_MOUNT_GROUP_ID = FIRST_GROUP_ID - 1
+FAULT_KINDS = [
+    *("kill", "pause", "wipe", "rollback", "corrupt", "partition", "terminate"),
+    *("kill_many", "partition_many", "pause_mount", "cut_mount"),
+]
+# Longer than a lease.
+MOUNT_FAULT_DURATION_S = 12
+REPAIR_TIMEOUT_S = 180
+VOTER_COUNT = 9
+TABLE = "ip heronfs_audit"
+
+
+def cut_connections(cuts: list[tuple[list[int], list[int]]], duration_s: float) -> None:
+    """Drop the packets from each list of group IDs to its list of peer indexes."""
+    rules = [
+        f"add table {TABLE}",
+        f"add chain {TABLE} input {{ type filter hook input priority 0; }}",
+        f"add chain {TABLE} output {{ type filter hook output priority 0; }}",
+        f"add rule {TABLE} input meta mark 1 drop",
+    ]
+    for group_ids, indexes in cuts:
+        sources, destinations = ",".join(map(str, group_ids)), ",".join(map(get_peer_ip, indexes))
+        match = f"meta skgid {{ {sources} }} ip daddr {{ {destinations} }}"
+        rules.append(f"add rule {TABLE} output {match} meta mark set 1")
+    subprocess.run(["nft", "; ".join(rules)], check=True)
+    time.sleep(duration_s)
+    subprocess.run(["nft", f"delete table {TABLE}"], check=True)
+
+
+def is_repaired(cluster: Cluster) -> bool:
+    summary = cluster.query_records("fsck", "/data")[-1:]
+    if not summary or summary[0].get("at_risk_file_count") or summary[0]["unreadable_file_count"]:
+        return False
+    groups = [cluster.query_records("volume", "voters", volume) for volume in ("/", "data")]
+    # A replaced voter stays listed as missing for up to 45 s, so count the active ones.
+    active_counts = (sum(v["state"] in ("leader", "follower") for v in group) for group in groups)
+    return min(active_counts) >= min(VOTER_COUNT, cluster.peer_count)
+
+
+def select_targets(cluster: Cluster, generator: random.Random, count: int) -> list[int]:
+    """Half of the selections start with the index leader."""
+    indexes = generator.sample(range(cluster.peer_count), cluster.peer_count)
+    if generator.random() < 0.5:
+        voters = cluster.query_records("volume", "voters", "data")
+        leaders = [voter["address"] for voter in voters if voter["state"] == "leader"]
+        indexes.sort(key=lambda index: get_peer_address(index) not in leaders)
+    return indexes[:count]
+
+
+def corrupt_chunks(cluster: Cluster, index: int) -> None:
+    for path in list((cluster.get_data_directory(index) / "chunks").iterdir())[::2]:
+        # The peer can reclaim the chunk at any time.
+        with suppress(FileNotFoundError, IndexError), path.open("r+b") as file:
+            offset = random.randrange(max(1, int(path.suffix[1:])))
+            file.seek(offset)
+            byte = file.read(1)[0]
+            file.seek(offset)
+            file.write(bytes([byte ^ 1]))
+
+
+def run_fault(cluster: Cluster, kind: str, targets: list[int], duration_s: float) -> None:
+    all_indexes = list(range(cluster.peer_count))
+    if kind == "cut_mount":
+        cut_connections([([READER_MOUNT_GROUP_ID], all_indexes)], MOUNT_FAULT_DURATION_S)
+    elif kind.startswith("partition"):
+        others = [index for index in all_indexes if index not in targets]
+        sides = [(targets, others), (others, targets)]
+        cuts = [([FIRST_GROUP_ID + index for index in side], rest) for side, rest in sides]
+        cut_connections(cuts, duration_s)
+    elif kind.startswith("pause"):
+        processes = [cluster.peers[index] for index in targets] or [cluster.daemons[READER_MOUNT]]
+        for process in processes:
+            process.send_signal(signal.SIGSTOP)
+        time.sleep(duration_s if targets else MOUNT_FAULT_DURATION_S)
+        for process in processes:
+            process.send_signal(signal.SIGCONT)
+    elif kind == "corrupt":
+        for index in targets:
+            corrupt_chunks(cluster, index)
+        time.sleep(duration_s)
+        for index in targets:
+            cluster.run_command("scrub", "--peer", get_peer_address(index))
+    else:
+        restart_peers(cluster, kind, targets, duration_s)
+
+
+def restart_peers(cluster: Cluster, kind: str, targets: list[int], duration_s: float) -> None:
+    directories = {index: cluster.get_data_directory(index) for index in targets}
+    if kind == "rollback":
+        for index, directory in directories.items():
+            cluster.peers[index].send_signal(signal.SIGSTOP)
+            subprocess.run(["cp", "-a", directory, directory.with_name("backup")])
+            cluster.peers[index].send_signal(signal.SIGCONT)
+        time.sleep(duration_s)
+    for index in targets:
+        cluster.peers[index].send_signal(signal.SIGTERM if kind == "terminate" else signal.SIGKILL)
+    for index, directory in directories.items():
+        cluster.peers[index].wait()
+        if kind == "wipe":
+            directory.with_name("backup").mkdir()
+            shutil.copy2(directory / "identity", directory.with_name("backup"))
+        if kind in ("wipe", "rollback"):
+            shutil.rmtree(directory)
+            directory.with_name("backup").rename(directory)
+    time.sleep(0 if kind == "rollback" else duration_s)
+    for index in targets:
+        cluster.start_peer(index)
+
+
+def inject_fault(cluster: Cluster, generator: random.Random, kind: str) -> Record:
+    count = 0 if kind.endswith("_mount") else cluster.peer_count // 2 if "many" in kind else 2
+    targets = select_targets(cluster, generator, count)
+    start = time.monotonic()
+    run_fault(cluster, kind, targets, generator.uniform(1, 8))
+    end = time.monotonic()
+    has_recovered = wait_until(lambda: is_repaired(cluster), REPAIR_TIMEOUT_S)
+    processes = {**{str(index): peer for index, peer in cluster.peers.items()}, **cluster.daemons}
+    return {
+        "type": "fault",
+        "kind": kind,
+        "targets": targets,
+        "start": start,
+        "end": end,
+        "repair_s": time.monotonic() - end if has_recovered else None,
+        "exited": [name for name, process in processes.items() if process.poll() is not None],
+    }

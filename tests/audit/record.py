@@ -1,0 +1,114 @@
+"""One run: clients under faults, then the final reads and the copies on disk."""
+
+import multiprocessing
+import os
+import random
+import time
+from collections import Counter
+from collections.abc import Callable
+from functools import partial
+
+from audit import workloads
+from audit.check import ALLOWED_COPY_COUNTS, build_versions, load_history
+from audit.clients import append_record, record_read, record_request, send_command
+from audit.cluster import Cluster, Record, wait_until
+from audit.editor import WRITER_MOUNTS, Editor, run_steps
+from audit.faults import FAULT_KINDS, READER_MOUNT, READER_MOUNT_GROUP_ID, inject_fault
+
+LARGE_FILE_BYTES = 48 << 20
+EDITOR_COUNT = 3
+LARGE_READER_COUNT = 8
+CONVERGENCE_TIMEOUT_S = 900
+RECLAIM_WAIT_S = 20
+
+
+def create_large_file(cluster: Cluster, generator: random.Random) -> bytes:
+    """Return the content of a file whose first version is replaced by an edit."""
+    path, content = workloads.LARGE_PATH, generator.randbytes(LARGE_FILE_BYTES)
+    cluster.run_checked("put", "-", path, input=content)
+    patch, offset = generator.randbytes(5_000_001), 9_999_999
+    content = content[:offset] + patch + content[offset + len(patch) :]
+    editor, mount = Editor(cluster, generator, os.path.dirname(path)), WRITER_MOUNTS[0]
+    steps = [(("write", offset, patch), content)]
+    request = partial(run_steps, editor.get_mounted_path(mount, path), os.O_RDWR, "", steps)
+    assert editor.mutate("edit", mount, {path: content}, request)
+    return content
+
+
+def read_log(cluster: Cluster, path: str) -> Record:
+    data, length = send_command(cluster, "cat", path), workloads.APPEND_BYTES
+    records = [data[offset : offset + length] for offset in range(0, len(data), length)]
+    ids = [record[:32].decode(errors="replace").strip() for record in records]
+    pairs = zip(ids, records, strict=True)
+    return {"ids": [i if workloads.build_log_record(i) == data else "corrupt" for i, data in pairs]}
+
+
+def count_copies(cluster: Cluster) -> Record:
+    entries = cluster.query_records("ls", "-R", "/data")
+    live_blobs = {blob for entry in entries for blob in entry.get("blobs") or []}
+    copies = Counter(cluster.list_stored_chunks(cluster.peers))
+    stored_blobs = {chunk.split("/")[0] for chunk in copies}
+    counts = Counter(count for chunk, count in copies.items() if chunk.split("/")[0] in live_blobs)
+    return {
+        "type": "disks",
+        "start": time.monotonic(),
+        "copy_counts": dict(counts),
+        "live_blob_count": len(live_blobs),
+        "unreclaimed_blob_count": len(stored_blobs - live_blobs),
+        "missing_blobs": sorted(live_blobs - stored_blobs),
+    }
+
+
+def record_final_state(cluster: Cluster) -> None:
+    time.sleep(RECLAIM_WAIT_S)
+    wait_until(
+        lambda: set(count_copies(cluster)["copy_counts"]) <= set(ALLOWED_COPY_COUNTS),
+        CONVERGENCE_TIMEOUT_S,
+    )
+    history = load_history(cluster.directory)
+    for path in build_versions(history):
+        record_read(cluster, "cli", path)
+    for path in {record["path"] for record in history if record["type"] == "append"}:
+        record = {"type": "log", "kind": "log", "interface": "cli", "path": path}
+        record_request(cluster, record, partial(read_log, cluster, path))
+    append_record(cluster, count_copies(cluster))
+
+
+def record_history(cluster: Cluster, seed: int, duration_s: float) -> None:
+    generator = random.Random(seed)
+    cluster.run_checked("volume", "retention", "data", "0s")
+    cluster.start_s3()
+    for mount in WRITER_MOUNTS:
+        cluster.start_mount(mount)
+    cluster.start_mount(READER_MOUNT, group_id=READER_MOUNT_GROUP_ID)
+    large_content = create_large_file(cluster, generator)
+    clients: list[Callable[[Cluster, random.Random, float], None]] = [
+        *(partial(workloads.run_editor, index=index) for index in range(EDITOR_COUNT)),
+        *(partial(workloads.run_appender, mount=mount) for mount in WRITER_MOUNTS),
+        *[partial(workloads.run_large_reader, expected=large_content)] * LARGE_READER_COUNT,
+        *[workloads.run_reader] * 2,
+        workloads.run_attribute_reader,
+        workloads.run_descriptor_reader,
+    ]
+    deadline, context = time.monotonic() + duration_s, multiprocessing.get_context("fork")
+    processes = [
+        context.Process(
+            target=client, args=(cluster, random.Random(f"{seed}/{index}"), deadline), daemon=True
+        )
+        for index, client in enumerate(clients)
+    ]
+    for process in processes:
+        process.start()
+    kinds: list[str] = []
+    while time.monotonic() < deadline:
+        time.sleep(generator.uniform(0, 2))
+        kinds = kinds or generator.sample(FAULT_KINDS, len(FAULT_KINDS))
+        fault = inject_fault(cluster, generator, kinds.pop())
+        print(fault, flush=True)
+        append_record(cluster, fault)
+    for process in processes:
+        process.join()
+        assert process.exitcode == 0, f"a client process exited with {process.exitcode}"
+    record_final_state(cluster)
+    for path in cluster.directory.glob("*.log"):
+        assert b"panicked" not in path.read_bytes(), f"{path} reports a panic"
