@@ -31,8 +31,9 @@ pub(crate) fn is_corruption(error: &StorageError) -> bool {
         StorageError::Database(error) => {
             matches!(error, redb::Error::Corrupted(_) | redb::Error::UpgradeRequired(_))
         }
-        StorageError::Decode(DecodeError::UnsupportedFormat(_)) => false,
-        _ => true,
+        // Bytes with a valid checksum fail to decode on every voter alike, so none may discard them.
+        StorageError::Decode(error) => matches!(error, DecodeError::ChecksumMismatch),
+        StorageError::Inconsistent(_) => true,
     }
 }
 
@@ -92,5 +93,20 @@ impl Database {
         let value = update(&transaction)?;
         transaction.commit().map_err(convert_error)?;
         Ok(value)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use heronfs_proto::codec::{decode_record, encode_record};
+
+    use super::*;
+
+    #[test]
+    fn only_a_record_with_a_wrong_checksum_is_corruption() {
+        let mut record = encode_record(&1u8);
+        assert!(!is_corruption(&decode_record::<(u8, u8)>(&record).unwrap_err().into()));
+        record[1] ^= 1;
+        assert!(is_corruption(&decode_record::<u8>(&record).unwrap_err().into()));
     }
 }
