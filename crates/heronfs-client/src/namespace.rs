@@ -2,8 +2,8 @@
 
 use futures::stream::{self, Stream, TryStreamExt};
 use heronfs_proto::index::{
-    Attributes, Condition, Destination, Entry, ListedEntry, ListedVersion, MAX_PAGE_LENGTH,
-    Mutation, Outcome, Page, Query, RemoveMode, Reply, VersionId,
+    Attributes, Condition, Destination, Entry, IndexError, ListedEntry, ListedVersion,
+    MAX_PAGE_LENGTH, Mutation, Outcome, Page, Query, RemoveMode, Reply, VersionId,
 };
 use heronfs_proto::path::{RemotePath, VolumePath};
 
@@ -169,8 +169,12 @@ impl Client {
             destination: options.build_destination(destination),
             attributes: options.attributes,
         };
-        let outcome = self.mutate_with_blobs(&destination.volume, mutation, &entry.blobs).await?;
-        expect_reply!(outcome, Outcome::Entry(entry) => entry)
+        match self.mutate_with_blobs(&destination.volume, mutation, &entry.blobs).await {
+            Err(Error::Index(IndexError::NoSuchVersion { .. })) if source_version.is_none() => {
+                Err(Error::Unavailable(format!("{source} was replaced or removed during its copy")))
+            }
+            outcome => expect_reply!(outcome?, Outcome::Entry(entry) => entry),
+        }
     }
 
     /// Removes `path` and returns the number of removed entries. A large tree is removed in several

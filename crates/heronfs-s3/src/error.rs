@@ -14,6 +14,10 @@ pub(crate) fn convert_error(error: Error) -> S3Error {
         (Error::Index(IndexError::AlreadyExists(_) | IndexError::VersionMismatch { .. }), _) => {
             (S3ErrorCode::PreconditionFailed, None)
         }
+        // Requests name no version, so this one was replaced meanwhile, and the key may well exist.
+        (Error::Index(IndexError::NoSuchVersion { .. }), _) => {
+            (S3ErrorCode::ServiceUnavailable, None)
+        }
         (_, ErrorKind::NotFound) => (S3ErrorCode::NoSuchKey, None),
         (_, ErrorKind::Conflict) => create_code("KeyConflict", StatusCode::CONFLICT),
         (_, ErrorKind::QuotaExceeded) => create_code("QuotaExceeded", StatusCode::FORBIDDEN),
