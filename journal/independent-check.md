@@ -58,3 +58,67 @@ All are fixed. Reading found 1, 2 and 4, and 3 was a known suspicion. The checke
 - A long-lived client skips the probe within 1 s of any index reply, so with 2 of 3 peers an S3 delete can still get 500
   where 503 is right. That is truthful, only less precise.
 - `get` stats and then opens by version. From reading: with a retention of 0 s, a concurrent overwrite can make it exit 3.
+
+# The second check: versions that share bytes
+
+Another model that wrote none of the system repeated the check after the mount began to reuse chunks. The last product
+commit that it checked is d3d46ee. `heronfs-testkit` writes only whole files, so `tests/audit` was added beside it.
+
+| decision | reason |
+|---|---|
+| One writer for each directory | It knows every version's bytes, so an edit needs no search. Two mounts that append to one log cover conflicts. |
+| Retention 0, and one file of each directory survives | Its last read follows the reclaim of every version that it shared bytes with. |
+| Readers have their own mount | A writer's mount shows uncommitted bytes. |
+| Eight readers stream an edited file of 48 MiB; a third are paused and killed | Readers are each other's sources. |
+
+To show that the checker can fail, `test_audit_check.py` has 11 invalid histories. A real history also failed after each of these
+changes: one digest altered, 20 edits marked as refused, reads delayed by 1 s, `stat` by 0.2 s, descriptor reads by 8 s, and one
+append removed.
+
+## Runs (measured)
+
+Release builds on 6 cores of a shared machine, at a load of up to 1,000 during the first runs, with data in `/dev/shm`.
+
+| code | checker | seed | peers | chunk | faults for | operations | acknowledged | faults | violations |
+|---|---|---|---|---|---|---|---|---|---|
+| c6bb81a | audit | 1 | 12 | 256 KiB | 420 s | 22,693 | 4,099 | 21 | 0 |
+| c6bb81a | audit | 2 | 14 | 1 MiB | 300 s | 14,769 | 2,539 | 12 | 0 |
+| c6bb81a | audit | 3 | 6 | 64 KiB | 240 s | 12,096 | 2,464 | 24 | 0 |
+| c6bb81a | audit | 4 | 12 | 4 MiB | 150 s | 15,154 | 2,597 | 21 | 3,509, see below |
+| c6bb81a | testkit | 11 | 10 | 128 KiB | 360 s | 12,000 | 2,132 | 30 | 0 |
+| 2dba95e | audit | 5 | 12 | 256 KiB | 330 s | 26,170 | 5,484 | 43 | 8, see below |
+| 2dba95e | audit | 6 | 12 | 256 KiB | 230 s | 17,128 | 4,011 | 30 | 0 |
+| 2dba95e | testkit | 12 | 10 | 128 KiB | 300 s | 15,745 | 2,868 | 26 | 0 |
+| d3d46ee | audit | 7 | 12 | 256 KiB | 200 s | 14,760 | 3,251 | 28 | 0 |
+| d3d46ee | testkit | 13 | 10 | 128 KiB | 170 s | 9,405 | 1,712 | 17 | 0 |
+
+In runs 4 and 5, the paused processes (a mount, and two peers) died when the shell that had started the run in the background
+exited. Every violation is such an exit, or a call on the dead mount. The two runs did not record the signal, but the same
+sequence killed a paused mount with SIGHUP, and 1,927 pauses under a live shell killed none. Run the checker in the foreground.
+
+All 10 scenarios pass on d3d46ee. A removed grant was refused after 6.1 s. After each audit run every live chunk had 3 to 6 intact copies,
+and no dead blob remained.
+
+## Findings
+
+The random histories found none. Scenarios that were written from reading the code found 1, 2, 3 and 5.
+
+| | defect | before | after |
+|---|---|---|---|
+| 1 | **A lost truncation.** `truncate` by path succeeded without a commit if an open listing showed the requested size. | Lost | 0 of 20 lost (8c85dbf) |
+| 2 | **False acknowledgements.** `cp`, `restore`, CopyObject and CompleteMultipartUpload confirmed no holder. | 2 live copies | 3 (8c85dbf) |
+| 3 | The manual promised `ESTALE` at once after a change by the same mount. That holds only for read-only descriptors. | | The manual is corrected. The scenario now expects 10 s for a writable one. |
+| 4 | **An undecodable log entry made every voter erase its index.** It counted as corruption, although its checksum was valid. | 8 voters erased | Unavailable, and kept (2dba95e) |
+| 5 | With a retention of 0, CopyObject returned 404 for a source that was being overwritten. | 40 of 260 | 503 (d3d46ee) |
+
+Finding 4 came from killing a loaded cluster of an early format-1 build and upgrading it. That build probably predates 99b7789, which
+changed a log entry's encoding without a new format. The last format-1 builds upgraded correctly in 3 of 3 such runs. The
+fixture did not show the defect, so a test with unapplied entries of each kind is still missing.
+
+## Not covered, or left alone
+
+- `volume voters` lists a replaced voter as `missing` for about 45 s, beside 9 healthy ones.
+- Four `cat` commands failed, each during a partition of half the peers. In the three that were analyzed, the version was replaced
+  during the read. Three of the four waited for the whole timeout, long after the partition had healed.
+- One fault is active at a time, and a kill loses no unsynced write. No run had over 14 peers or a file over 48 MiB. Credential
+  revocation, forced recovery and directory renames were not exercised.

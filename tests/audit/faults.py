@@ -141,5 +141,9 @@ def inject_fault(cluster: Cluster, generator: random.Random, kind: str) -> Recor
         "start": start,
         "end": end,
         "repair_s": time.monotonic() - end if has_recovered else None,
-        "exited": [name for name, process in processes.items() if process.poll() is not None],
+        "exited": {
+            name: code
+            for name, process in processes.items()
+            if (code := process.poll()) is not None
+        },
     }
