@@ -92,3 +92,27 @@ readers started at once (0.3 s otherwise), and this network delays the first pac
   came at most 0.5 s before each of the 21 timed cuts. All 1,250 acknowledged files were intact after the last cut.
 - **The package.** Installation, a volume, a user, a mount, `retire` and a rolling restart of 9 peers: 246 reads, none
   failed. The hosts had no systemd, so the unit's command was started by hand as the service's user.
+
+## 120 hosts, after the rate floor
+
+One run at commit c6bb81a, which has the changes of [crowds.md](crowds.md). To reproduce the popular file on fewer hosts, 57 of
+the 120 read, with a Zipf exponent of 2.5, so three quarters of the reads were of one file with about 40 concurrent readers. On
+1,000 hosts that file had a sixth of the reads. `docs/performance.md` has the table.
+
+**The p99 in the shutdown was again 1.42.** The popular file had a p50 of 1.083 and a p99 of 1.49; on 1,000 hosts, 32
+concurrent readers had 1.046 and 1.31, and 64 had 1.129 and 1.60. So the large gain for a staggered start does not show in this
+closed loop, which starts a new read of the file only every 1.4 s.
+
+The tail now follows the host, not the position in the file:
+
+- Three readers' hosts also served the plain TCP transfers, which was a mistake in the set-up. Without them the p99 was 1.19
+  instead of 1.36 in the quiet phase, and 1.34 instead of 1.42 in the shutdown.
+- Of the 14 slowest reads, 12 ran on a host whose one core was at least 85% busy, tunnel included. Reads on hosts below 80% had
+  a p90 of 1.13 and a p99 of 1.30.
+
+A reader that falls short keeps serving others at the full rate of its uplink, which about doubles its CPU time. The next thing
+to try is to serve less while the rate floor is high.
+
+The hosts lacked `nft`, so the script's shutdown failed and left a quiet phase of 600 s. The 24 hosts were then destroyed from
+outside, within 162 s, and did not return. `start-peers` now checks for the tools. Four chunks lost all 6 original holders and
+survived through repair.
