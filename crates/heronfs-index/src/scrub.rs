@@ -39,8 +39,7 @@ impl Scrub {
         }
     }
 
-    /// Runs a step if one is due, and sets the next deadline. After an error, the caller finishes
-    /// the pass.
+    /// Runs a step if one is due. After an error, the caller finishes the pass.
     pub(crate) fn advance(&mut self, host: &mut Host) -> io::Result<()> {
         if self.deadline.is_some_and(|deadline| deadline <= host.now) {
             let backend = host.database.get_backend();
@@ -55,9 +54,13 @@ impl Scrub {
                 None => self.finish_pass(host, IndexCondition::Absent),
             }
         }
+        Ok(())
+    }
+
+    /// Sets the deadline of the next pass, if the database is open and none is set.
+    pub(crate) fn schedule_pass(&mut self, host: &Host) {
         if host.database.get_backend().is_some() {
             self.deadline.get_or_insert(host.now + host.config.scrub_period.min(MAX_PERIOD));
         }
-        Ok(())
     }
 }

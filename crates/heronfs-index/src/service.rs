@@ -131,6 +131,8 @@ impl IndexService {
     /// Returns the next output. Call until `None`, and act on each output before the next call,
     /// which may block in an fsync.
     pub fn poll_output(&mut self) -> Option<IndexOutput> {
+        // An idle follower has no other timeout, so this cannot wait for one.
+        self.scrub.schedule_pass(&self.host);
         loop {
             if let Some(output) = self.host.outputs.pop_front() {
                 return Some(output);
