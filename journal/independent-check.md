@@ -122,3 +122,8 @@ fixture did not show the defect, so a test with unapplied entries of each kind i
   during the read. Three of the four waited for the whole timeout, long after the partition had healed.
 - One fault is active at a time, and a kill loses no unsynced write. No run had over 14 peers or a file over 48 MiB. Credential
   revocation, forced recovery and directory renames were not exercised.
+
+## After the scrub's fix
+
+The same checker ran again on a test build of 2022b35, started by the author of that fix: 120 s with seed 77, 14,802 operations and
+17 faults, with no violation, and all 10 scenarios passed.

@@ -120,6 +120,10 @@ checksum of each page, so the scrub reads 256 KiB every 16 ms through it, and no
 from a live one. Discarding the database for a free page would turn a harmless flip into an empty disk, so a mismatch only closes
 it, and the check at the next open decides.
 
+Its test with real processes failed now and then, which was first blamed on a commit that moved the damaged row. It was a defect:
+the first pass was scheduled in `handle_timeout`, and an idle follower may never have a timeout. With 40 copies of the test at
+once, 6 hung before the fix and none after it.
+
 ## Tests of the implementation
 
 The random test runs 3 to 16 peers through 1,200 steps of power cuts, partitions, pauses, loss, full disks and two bad
