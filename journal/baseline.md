@@ -20,3 +20,6 @@ baseline's range.
 On that second machine, built without link-time optimization, `heronfs-bench loopback --peers 8 --size 2GiB` at the tag
 gave 1.83 GB/s to `/dev/null` (1.75 to 1.90), at 1.36 core-seconds per GB at the reader and 1.13 at the holders, and a
 first byte after 18 ms. The figures of `loopback-roofline.md` are from the first machine, so the two do not compare.
+
+Against 8c85dbf, alternately on seeds 1 to 3, the baseline's `night` p99 in the window was 1.153, 1.122 and 1.039 against 1.039,
+1.032 and 1.034, at 16.9 to 19.1 core-seconds per GB against 11.0 to 11.7.

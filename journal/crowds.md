@@ -103,3 +103,8 @@ raises the price by itself: with uplinks of one link's rate, the p99 is 1.03.
 ## Not kept
 
 Bitmaps every 8 ms instead of 64 save 0.1 s of a 300-reader flash crowd in the model, whatever the size of the file.
+
+## Open: 300 readers on slow links
+
+The first real run of `crowd.toml` (20 Mbit/s, on a guest that also ran tests) had a p50 of 1.29, as modelled, but a p99 of 2.32.
+The slow reads were not traced. It used 49 core-seconds per GB, four times the usual.
