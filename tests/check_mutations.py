@@ -82,6 +82,13 @@ MUTATIONS = [
         ("heronfs-sim", "heronfs-client"),
     ),
     Mutation(
+        "splice-reference",
+        "heronfs-namespace/src/splice.rs",
+        r"in used\.range\(\.\.base_blob_count\)",
+        "in used.range(..base_blob_count).skip(1)",
+        ("heronfs-sim", "heronfs-namespace"),
+    ),
+    Mutation(
         "lease",
         "heronfs-client/src/read/lease.rs",
         r"now - self\.requested_at < LEASE_DURATION",

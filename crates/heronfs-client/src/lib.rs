@@ -72,4 +72,5 @@ pub use heronfs_routing::Group;
 pub use namespace::WriteOptions;
 pub use progress::ProgressSnapshot;
 pub use read::{File, LEASE_DURATION, Lease, OpenOptions, ReadStream};
-pub use write::{PutItem, PutSource, Splice, StoredContent, Upload};
+pub use sequence::Splice;
+pub use write::{PutItem, PutSource, StoredContent, Upload};

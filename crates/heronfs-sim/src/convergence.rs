@@ -26,7 +26,8 @@ impl Simulation {
     pub fn count_live_copies(&self, file: FileVersion) -> Vec<usize> {
         let count_running =
             |holders: Vec<_>| holders.into_iter().filter(|&id| self.is_running(id)).count();
-        file.list_chunks().map(|chunk_id| count_running(self.list_holders(chunk_id))).collect()
+        let chunk_ids = self.history.get_content(file.blob_id).into_iter();
+        chunk_ids.map(|chunk_id| count_running(self.list_holders(chunk_id))).collect()
     }
 
     /// Advances until every chunk of `files` has 3 to 6 live copies and no peer pulls or drops.
@@ -58,7 +59,9 @@ impl Simulation {
             if let Some(&file) = outlier {
                 repair_time = self.now - started_at;
                 let holders = || {
-                    file.list_chunks()
+                    self.history
+                        .get_content(file.blob_id)
+                        .into_iter()
                         .map(|chunk_id| self.list_holders(chunk_id))
                         .collect::<Vec<_>>()
                 };

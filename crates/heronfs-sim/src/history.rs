@@ -1,6 +1,6 @@
 //! The calls that clients made and their results, and the check that they are linearizable.
 //!
-//! Each path is a register whose value is the blob of its current version. A refused write is
+//! Each path is a register whose value is the blob that its last write uploaded. A refused write is
 //! omitted, so a read of it fails the check. A write whose outcome is unknown may take effect at
 //! any later time. A stale read, a lost write and a deleted file that reappears all fail it too.
 
@@ -9,8 +9,8 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::rc::Rc;
 use std::time::Duration;
 
-use heronfs_proto::BlobId;
 use heronfs_proto::path::RemotePath;
+use heronfs_proto::{BlobId, ChunkId};
 use porcupine_rs::{Model, Operation};
 
 type Value = Option<BlobId>;
@@ -73,6 +73,8 @@ struct Records {
     /// `None` is a write that was refused.
     calls: Vec<Option<(RemotePath, Operation<Register>)>>,
     allocated_blob_ids: BTreeSet<BlobId>,
+    /// The chunks of the file that each write intended, by the blob that it uploaded.
+    contents: BTreeMap<BlobId, Vec<ChunkId>>,
     /// The simulation time in nanoseconds, increased where necessary to make each value unique.
     timestamp: i64,
 }
@@ -98,6 +100,15 @@ impl History {
             self.0.borrow_mut().allocated_blob_ids.insert(blob_id),
             "blob {blob_id} was allocated twice"
         );
+    }
+
+    pub fn record_content(&self, blob_id: BlobId, chunk_ids: Vec<ChunkId>) {
+        self.0.borrow_mut().contents.insert(blob_id, chunk_ids);
+    }
+
+    /// Returns the chunks, in order, of the file that the write of `blob_id` intended.
+    pub fn get_content(&self, blob_id: BlobId) -> Vec<ChunkId> {
+        self.0.borrow().contents[&blob_id].clone()
     }
 
     /// Records a call that began at `call_time` and, unless its outcome is unknown, returns now.

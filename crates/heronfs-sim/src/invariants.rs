@@ -100,13 +100,16 @@ impl Simulation {
         );
     }
 
-    /// No voter declared the blob dead before the start of a call that committed or opened it.
-    pub(crate) fn check_blob_is_live(&self, blob_id: BlobId, started_at: Duration) {
-        let declared_at = self.dead_blobs.get(&blob_id).filter(|&&time| time < started_at);
-        assert!(
-            declared_at.is_none(),
-            "blob {blob_id} is current, but was declared dead at {declared_at:?}"
-        );
+    /// No voter declared a blob of the version that the write of `blob_id` made dead before the start
+    /// of a call that committed or opened that version.
+    pub(crate) fn check_blobs_are_live(&self, blob_id: BlobId, started_at: Duration) {
+        for ChunkId { blob_id, .. } in self.history.get_content(blob_id) {
+            let declared_at = self.dead_blobs.get(&blob_id).filter(|&&time| time < started_at);
+            assert!(
+                declared_at.is_none(),
+                "blob {blob_id} is current, but was declared dead at {declared_at:?}"
+            );
+        }
     }
 
     /// A commit is first sent only if each chunk is on 3 distinct peers that have just been running.
@@ -116,14 +119,16 @@ impl Simulation {
         else {
             return;
         };
-        let [Mutation::Commit { content, .. }] = &mutations[..] else { return };
-        let (blob_id, length) = (content.blobs[0].chunk_hashes.blob_id, content.blobs[0].length);
+        let [Mutation::Commit { content, .. } | Mutation::Splice { content, .. }] = &mutations[..]
+        else {
+            return;
+        };
+        let blob_id = content.blobs[0].chunk_hashes.blob_id;
         let since = self.now.saturating_sub(CONFIRMATION_LIFETIME);
         if *self.confirmation_times.entry(blob_id).or_insert(since) < since {
             return;
         }
-        for index in 0..self.config.parameters.chunk_size.count_chunks(length) {
-            let chunk_id = ChunkId { blob_id, index };
+        for chunk_id in self.history.get_content(blob_id) {
             let copy_count = self.count_peers(chunk_id, |holder, disk| {
                 let is_live = self.hosts[holder.0].last_event_at >= since;
                 if is_live { disk.get_reported_chunks(chunk_id.segment_id(), since) } else { 0 }
@@ -135,18 +140,16 @@ impl Simulation {
         }
     }
 
-    /// Each chunk of an acknowledged blob is durable on 3 distinct peers. A copy also counts if it
+    /// Each chunk of an acknowledged file is durable on 3 distinct peers. A copy also counts if it
     /// was destroyed or reclaimed after the confirmation began, no earlier than `started_at`. A
     /// writer cannot detect corruption, so a corrupt copy counts if its peer had not found it then.
-    pub(crate) fn check_acknowledgement(
-        &mut self,
-        blob_id: BlobId,
-        chunk_count: u32,
-        started_at: Duration,
-    ) {
+    pub(crate) fn check_acknowledgement(&mut self, blob_id: BlobId, started_at: Duration) {
         self.acknowledged_blobs.insert(blob_id);
+        let content = self.history.get_content(blob_id);
+        let shared = content.iter().filter(|chunk_id| chunk_id.blob_id != blob_id);
+        self.counters.shared_chunk_count += shared.count() as u64;
         let confirmed_at = self.confirmation_times[&blob_id].max(started_at);
-        for chunk_id in (0..chunk_count).map(|index| ChunkId { blob_id, index }) {
+        for chunk_id in content {
             let segment_id = chunk_id.segment_id();
             let copy_count = self.count_peers(chunk_id, |_, disk| {
                 disk.get_kept_chunks(segment_id, confirmed_at)

@@ -86,9 +86,10 @@ fn print_summary(reports: &[(u64, RunReport)], violation_count: usize) {
         sum(|report| report.fault_count as u64),
     );
     println!(
-        "{} operations answered, {} failed; {} chunks pulled, {} dropped, {} reclaimed",
+        "{} operations answered, {} failed; {} chunks shared, {} pulled, {} dropped, {} reclaimed",
         sum(|report| report.answered_operation_count as u64),
         sum(|report| report.failed_operation_count as u64),
+        sum(|report| report.counters.shared_chunk_count),
         sum(|report| report.counters.pulled_chunk_count),
         sum(|report| report.counters.dropped_chunk_count),
         sum(|report| report.counters.reclaimed_chunk_count),

@@ -1,6 +1,7 @@
 //! One random run: a workload under faults, then the checks of safety and convergence.
 
 use std::cell::Cell;
+use std::collections::BTreeSet;
 use std::rc::Rc;
 use std::time::Duration;
 
@@ -214,7 +215,7 @@ async fn run_random_operation(
 ) -> Result<()> {
     let (path, chunk_count) =
         (&paths[random.random_range(0..SHARED_PATH_COUNT)], random.random_range(1..4));
-    match random.random_range(0..10) {
+    match random.random_range(0..13) {
         0..3 => io.put(path, chunk_count).await.map(drop),
         3 => {
             let expected = io.open(path).await?;
@@ -224,6 +225,13 @@ async fn run_random_operation(
         4 => io.remove(path).await,
         5 => io.list(&path.volume).await.map(drop),
         6 | 7 => io.open(path).await.map(drop),
+        8..11 => {
+            // An edit of a copy shares blobs between two paths.
+            let other_path = paths.choose(random).expect("there are paths");
+            let source = if random.random_bool(0.3) { other_path } else { path };
+            let start = random.random_range(0..8);
+            io.edit(source, path, start..start + chunk_count.min(2)).await.map(drop)
+        }
         _ => {
             let file = io.open(paths.choose(random).expect("there are paths")).await?;
             let Some(file) = file else { return Ok(()) };
@@ -253,7 +261,9 @@ fn check_reclaim(simulation: &mut Simulation, files: &[FileVersion], retention: 
         let lost_id = dead_ids.find(|blob_id| simulation.acknowledged_blobs.contains(blob_id));
         assert_eq!(lost_id, None, "a retained blob was declared dead");
     } else if has_true_clocks && simulation.config.seed.is_multiple_of(LEAK_CHECK_SEED_PERIOD) {
-        let is_unlisted = |blob_id| files.iter().all(|file| file.blob_id != blob_id);
+        let chunk_ids = files.iter().flat_map(|file| simulation.history.get_content(file.blob_id));
+        let listed_ids = BTreeSet::from_iter(chunk_ids.map(|chunk_id| chunk_id.blob_id));
+        let is_unlisted = |blob_id| !listed_ids.contains(&blob_id);
         simulation.wait_until(UPLOAD_TIMEOUT + RECLAIM_TIMEOUT, |simulation| {
             simulation.list_segments_of(is_unlisted).is_empty()
         });

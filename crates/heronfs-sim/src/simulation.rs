@@ -39,6 +39,8 @@ pub struct Counters {
     pub dropped_chunk_count: u64,
     /// The chunks of dead blobs that were deleted.
     pub reclaimed_chunk_count: u64,
+    /// The chunks that acknowledged edits reused.
+    pub shared_chunk_count: u64,
 }
 
 /// A cluster in virtual time.

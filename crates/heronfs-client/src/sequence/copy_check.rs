@@ -1,12 +1,15 @@
 //! The confirmation, just before a commit, that every chunk still has enough live holders.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::ops::Range;
 use std::time::Duration;
 
 use heronfs_proto::control::{
     Answer, CallError, MAX_CONFIRMED_SEGMENTS, Request, Response, Subject, Target,
 };
-use heronfs_proto::{BootTime, ChunkBitmap, ChunkId, Contact, MIN_COPIES, PeerId, SegmentId};
+use heronfs_proto::{
+    BlobId, BootTime, ChunkBitmap, ChunkId, ChunkSize, Contact, MIN_COPIES, PeerId, SegmentId,
+};
 use heronfs_routing::{CallId, CallSet, Lookup, Output, Procedure, Router};
 
 use crate::{Error, Result};
@@ -28,12 +31,31 @@ pub struct SegmentCopies {
     pub holders: BTreeSet<Contact>,
 }
 
+/// The chunks to confirm, by segment.
+pub type Copies = BTreeMap<SegmentId, SegmentCopies>;
+
+/// Returns the chunks in the byte `ranges` of blobs, without holders.
+pub fn list_chunks_in_ranges(
+    chunk_size: ChunkSize,
+    ranges: impl IntoIterator<Item = (BlobId, Range<u64>)>,
+) -> Copies {
+    let mut copies = Copies::new();
+    for (blob_id, range) in ranges {
+        let first_index = (range.start / chunk_size.bytes()) as u32;
+        for index in first_index..chunk_size.count_chunks(range.end) {
+            let chunk_id = ChunkId { blob_id, index };
+            copies.entry(chunk_id.segment_id()).or_default().chunks |= chunk_id.bit();
+        }
+    }
+    copies
+}
+
 /// Asks holders directly until [`MIN_COPIES`] distinct peers have confirmed each chunk.
 #[derive(Debug)]
-pub(crate) struct CopyCheck {
+pub struct CopyCheck {
     router: Router,
     calls: CallSet<Result<()>>,
-    segments: BTreeMap<SegmentId, SegmentCopies>,
+    segments: Copies,
     /// The segments in the pending call to each holder, in request order.
     questions: BTreeMap<Target, Vec<SegmentId>>,
     /// Each reply, with the time at which its call started.
@@ -44,12 +66,8 @@ pub(crate) struct CopyCheck {
 }
 
 impl CopyCheck {
-    pub(crate) fn new(
-        now: BootTime,
-        router: &Router,
-        segments: BTreeMap<SegmentId, SegmentCopies>,
-        deadline: BootTime,
-    ) -> Self {
+    /// Starts the check of `segments`, which fails as unavailable at `deadline`.
+    pub fn new(now: BootTime, router: &Router, segments: Copies, deadline: BootTime) -> Self {
         let mut check = Self {
             router: router.clone(),
             calls: CallSet::new(router),

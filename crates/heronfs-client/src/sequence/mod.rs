@@ -9,9 +9,11 @@ mod blob_upload;
 mod copy_check;
 mod mutate_call;
 mod spare_blobs;
+mod splice;
+mod splice_plan;
 
 pub use blob_upload::{Allocation, BlobUpload, ChunkTransfer, StoredBlob};
-pub(crate) use copy_check::CopyCheck;
-pub use copy_check::SegmentCopies;
+pub use copy_check::{Copies, CopyCheck, SegmentCopies, list_chunks_in_ranges};
 pub use mutate_call::{MutateCall, MutationResults};
 pub use spare_blobs::{QUOTA_CHECK_BYTES, VolumeSpares};
+pub use splice::Splice;

@@ -1,17 +1,16 @@
 //! One batch of mutations, from the last check of its copies to a final outcome.
 
-use std::collections::BTreeMap;
 use std::time::Duration;
 
+use heronfs_proto::BootTime;
 use heronfs_proto::control::{CallError, Response};
 use heronfs_proto::index::{
     IndexError, IndexRequest, IndexResponse, MAX_SEQUENCE_AGE, Mutation, Outcome, Query, Reply,
     RequestId,
 };
-use heronfs_proto::{BootTime, SegmentId};
 use heronfs_routing::{CallId, CallSet, Group, IndexCall, Output, Procedure, Router, RoutingError};
 
-use super::SegmentCopies;
+use super::Copies;
 use super::copy_check::CopyCheck;
 use crate::error::expect_reply;
 use crate::{Error, Result};
@@ -43,7 +42,7 @@ pub struct MutateCall {
     router: Router,
     group: Group,
     mutations: Vec<Mutation>,
-    copies: BTreeMap<SegmentId, SegmentCopies>,
+    copies: Copies,
     nonce: u128,
     timeout: Duration,
     /// Bounds the probe and the confirmation together.
@@ -60,7 +59,7 @@ impl MutateCall {
         router: &Router,
         group: Group,
         mutations: Vec<Mutation>,
-        copies: BTreeMap<SegmentId, SegmentCopies>,
+        copies: Copies,
         nonce: u128,
         timeout: Duration,
     ) -> Self {

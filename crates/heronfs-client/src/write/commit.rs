@@ -11,10 +11,9 @@ use heronfs_proto::index::{
 use heronfs_proto::path::{Name, RemotePath};
 use tokio::io::AsyncRead;
 
-use super::Splice;
 use super::allocation::PendingBlob;
 use crate::error::expect_reply;
-use crate::sequence::StoredBlob;
+use crate::sequence::{Splice, StoredBlob};
 use crate::{Client, Error, Result, WriteOptions};
 
 /// Content that peers store but that is not yet committed. Dropping it discards it, and so does
@@ -63,13 +62,7 @@ impl StoredContent {
         let content = self.build_content();
         match &self.splice {
             None => Mutation::Commit { destination, content, attributes },
-            Some(Splice { base, slices, blake3, .. }) => Mutation::Splice {
-                destination,
-                base: *base,
-                content: Content { blake3: *blake3, ..content },
-                slices: slices.clone(),
-                attributes,
-            },
+            Some(splice) => splice.build_commit(destination, content, attributes),
         }
     }
 }

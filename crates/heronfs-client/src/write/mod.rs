@@ -6,8 +6,6 @@ mod chunk;
 mod chunk_buffer;
 mod commit;
 mod shared_chunks;
-mod splice;
-mod splice_plan;
 mod upload;
 mod upload_task;
 
@@ -17,7 +15,6 @@ pub use batch::{PutItem, PutSource};
 pub use commit::StoredContent;
 use heronfs_net::Network;
 use heronfs_transfer::{BufferPool, UPLOAD_WINDOW_BYTES, Uploader};
-pub use splice::Splice;
 use tokio::sync::Semaphore;
 pub use upload::Upload;
 

@@ -1,20 +1,18 @@
 //! The confirmation of chunks that a new version shares and does not upload.
 
-use std::collections::BTreeMap;
+use std::ops::Range;
 
 use futures::{StreamExt, stream};
+use heronfs_proto::BootTime;
 use heronfs_proto::control::{Answer, MAX_CONFIRMED_SEGMENTS, Subject};
-use heronfs_proto::index::{BlobExtent, Mutation, Outcome};
+use heronfs_proto::index::{BlobExtent, Entry, Mutation, Outcome};
 use heronfs_proto::path::Name;
-use heronfs_proto::{BlobId, BootTime, ChunkId, SegmentId};
 
 use crate::error::expect_reply;
-use crate::sequence::{CopyCheck, SegmentCopies};
+use crate::sequence::{Copies, CopyCheck, Splice, list_chunks_in_ranges};
 use crate::{Client, Result};
 
 const MAX_CONCURRENT_LOOKUPS: usize = 32;
-
-type Copies = BTreeMap<SegmentId, SegmentCopies>;
 
 impl Client {
     /// Applies `mutation`, which makes a version of the existing `blobs`, once 3 live peers have
@@ -25,8 +23,9 @@ impl Client {
         mutation: Mutation,
         blobs: &[BlobExtent],
     ) -> Result<Outcome> {
-        let ranges = Vec::from_iter(blobs.iter().map(|blob| (blob.blob_id, 0..blob.length)));
-        let mut copies = self.locate_chunks(ranges).await?;
+        let ranges = blobs.iter().map(|blob| (blob.blob_id, 0..blob.length));
+        let mut copies = list_chunks_in_ranges(self.parameters().chunk_size, ranges);
+        self.add_holders(&mut copies).await?;
         // A holder answers for a bounded number of segments at once.
         while let Some(&segment_id) = copies.keys().nth_back(MAX_CONFIRMED_SEGMENTS) {
             let mut batch = copies.split_off(&segment_id);
@@ -37,19 +36,30 @@ impl Client {
         expect_reply!(result, Some(result) => result)?
     }
 
-    /// Returns the chunks in the byte `ranges` of blobs, with their holders.
-    pub(super) async fn locate_chunks(
+    /// Prepares a file of `length` bytes that equals `base` in the sorted `unchanged_ranges`.
+    ///
+    /// Returns `None` if the whole file must be uploaded: nothing is worth reusing, or a reused
+    /// chunk is on fewer than 3 live peers.
+    pub async fn prepare_splice(
         &self,
-        ranges: Vec<(BlobId, std::ops::Range<u64>)>,
-    ) -> Result<Copies> {
-        let (chunk_size, mut copies) = (self.parameters().chunk_size, Copies::new());
-        for (blob_id, range) in ranges {
-            let first_index = (range.start / chunk_size.bytes()) as u32;
-            for index in first_index..chunk_size.count_chunks(range.end) {
-                let chunk_id = ChunkId { blob_id, index };
-                copies.entry(chunk_id.segment_id()).or_default().chunks |= chunk_id.bit();
-            }
-        }
+        base: &Entry,
+        unchanged_ranges: &[Range<u64>],
+        length: u64,
+    ) -> Option<Splice> {
+        let chunk_size = self.parameters().chunk_size;
+        let mut splice = Splice::from_base(base, chunk_size, unchanged_ranges, length)?;
+        let client = self.with_timeout(self.timeout().min(Splice::CONFIRMATION_TIMEOUT));
+        let confirmation = async {
+            client.add_holders(&mut splice.copies).await?;
+            client.confirm_copies(splice.copies.clone()).await
+        };
+        let result = confirmation.await;
+        result.inspect_err(|error| tracing::info!(%error, "the base is not reused")).ok()?;
+        Some(splice)
+    }
+
+    /// Looks up the holders of each segment of `copies`.
+    async fn add_holders(&self, copies: &mut Copies) -> Result<()> {
         let lookups = stream::iter(Vec::from_iter(copies.keys().copied()))
             .map(async |segment_id| (segment_id, self.look_up(Subject::Holders(segment_id)).await));
         let mut lookups = lookups.buffer_unordered(MAX_CONCURRENT_LOOKUPS);
@@ -59,11 +69,11 @@ impl Client {
                 copies.entry(segment_id).or_default().holders.extend(contacts);
             }
         }
-        Ok(copies)
+        Ok(())
     }
 
     /// Waits until 3 live peers have confirmed each chunk of `copies`.
-    pub(super) async fn confirm_copies(&self, copies: Copies) -> Result<()> {
+    async fn confirm_copies(&self, copies: Copies) -> Result<()> {
         let now = BootTime::now();
         let check = CopyCheck::new(now, self.router(), copies, now + self.timeout());
         self.create_call_driver().run_procedure(check).await

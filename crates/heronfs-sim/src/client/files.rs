@@ -1,11 +1,13 @@
 //! File operations, which record their calls and results in the history.
 
-use heronfs_client::sequence::StoredBlob;
+use std::collections::{BTreeMap, BTreeSet};
+
+use heronfs_client::sequence::{Splice, StoredBlob};
 use heronfs_client::{Error, ErrorKind, Result};
 use heronfs_proto::hash_tree::hash_content;
 use heronfs_proto::index::{
-    Attributes, Condition, Content, Destination, Entry, IndexError, Mutation, Outcome, Query,
-    RemoveMode, Reply, VersionId,
+    Attributes, ChunkHashes, Condition, Content, Destination, Entry, IndexError, Layout, Mutation,
+    Outcome, Query, RemoveMode, Reply, VersionId,
 };
 use heronfs_proto::path::{Name, RemotePath, VolumePath};
 use heronfs_proto::{BlobId, ChunkId, Hash};
@@ -14,19 +16,20 @@ use super::ClientIo;
 use super::io::Command;
 use crate::history::{Action, Expectation};
 
-/// A version of a simulated file, which consists of one blob of full chunks.
+/// A version of a simulated file. It consists of full chunks: those of one new blob and, after an
+/// edit, reused ones of earlier blobs.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct FileVersion {
     /// The version.
     pub version: VersionId,
-    /// The blob, which also identifies the write.
+    /// The new blob, which also identifies the write.
     pub blob_id: BlobId,
-    /// The number of chunks.
+    /// The number of chunks in that blob.
     pub chunk_count: u32,
 }
 
 impl FileVersion {
-    /// Returns the chunks in order.
+    /// Returns the chunks of the new blob in order.
     pub fn list_chunks(self) -> impl Iterator<Item = ChunkId> {
         (0..self.chunk_count).map(move |index| ChunkId { blob_id: self.blob_id, index })
     }
@@ -38,8 +41,19 @@ pub(super) fn derive_hash(chunk_id: ChunkId) -> Hash {
 }
 
 impl ClientIo {
-    fn convert_entry(&self, entry: &Entry) -> FileVersion {
-        let [blob] = entry.blobs[..] else { panic!("{entry:?} does not have one blob") };
+    /// Panics unless `entry` has exactly the chunks and the blobs that its writer intended.
+    pub(super) fn convert_entry(&self, entry: &Entry) -> FileVersion {
+        let blob = entry.blobs.last().expect("a simulated file is not empty");
+        let chunk_bytes = self.parameters.chunk_size.bytes();
+        let mut chunk_ids = Vec::new();
+        for (_, slice) in Layout::from_entry(entry).iter_slices(0..entry.size) {
+            let blob_id = entry.blobs[slice.blob_index].blob_id;
+            let indexes = slice.offset / chunk_bytes..(slice.offset + slice.length) / chunk_bytes;
+            chunk_ids.extend(indexes.map(|index| ChunkId { blob_id, index: index as u32 }));
+        }
+        assert_eq!(chunk_ids, self.history.get_content(blob.blob_id), "{entry:?} has other chunks");
+        let used_blob_ids = BTreeSet::from_iter(chunk_ids.iter().map(|chunk_id| chunk_id.blob_id));
+        assert_eq!(used_blob_ids.len(), entry.blobs.len(), "{entry:?} lists an unused blob");
         let chunk_count = self.parameters.chunk_size.count_chunks(blob.length);
         FileVersion { version: entry.version, blob_id: blob.blob_id, chunk_count }
     }
@@ -59,6 +73,21 @@ impl ClientIo {
         expected: Option<Option<FileVersion>>,
     ) -> Result<FileVersion> {
         let blob_id = blob.manifest.chunk_hashes.blob_id;
+        let indexes = 0..self.parameters.chunk_size.count_chunks(blob.manifest.length);
+        let chunk_ids = indexes.map(|index| ChunkId { blob_id, index });
+        self.history.record_content(blob_id, chunk_ids.collect());
+        self.commit_content(path, blob, None, expected).await
+    }
+
+    /// Like [`Self::commit_blob`], once the history has the intended content.
+    pub(super) async fn commit_content(
+        &self,
+        path: &RemotePath,
+        mut blob: StoredBlob,
+        splice: Option<Splice>,
+        expected: Option<Option<FileVersion>>,
+    ) -> Result<FileVersion> {
+        let blob_id = blob.manifest.chunk_hashes.blob_id;
         let (condition, expectation) = match expected {
             None => (Condition::Always, Expectation::Any),
             Some(None) => (Condition::Absent, Expectation::Exactly(None)),
@@ -68,7 +97,14 @@ impl ClientIo {
         };
         let destination = Destination { condition, ..path.path.clone().into() };
         let content = Content { blobs: vec![blob.manifest], blake3: None, etag: None };
-        let mutation = Mutation::Commit { destination, content, attributes: Attributes::default() };
+        let attributes = Attributes::default();
+        let mutation = match splice {
+            Some(mut splice) => {
+                blob.copies.append(&mut splice.copies);
+                splice.build_commit(destination, content, attributes)
+            }
+            None => Mutation::Commit { destination, content, attributes },
+        };
         let (started_at, call) =
             (self.now(), self.history.begin_write(path, expectation, Some(blob_id)));
         match self.mutate_with_copies((&path.volume).into(), mutation, blob.copies).await {
@@ -76,14 +112,10 @@ impl ClientIo {
                 let file = self.convert_entry(&entry);
                 assert_eq!(file.blob_id, blob_id, "the commit returned another write's entry");
                 self.history.acknowledge_write(call);
-                self.push_command(Command::CheckAcknowledgement {
-                    blob_id,
-                    chunk_count: file.chunk_count,
-                    started_at,
-                });
+                self.push_command(Command::CheckAcknowledgement { blob_id, started_at });
                 Ok(file)
             }
-            Ok(outcome) => panic!("Commit returned {outcome:?}"),
+            Ok(outcome) => panic!("a commit returned {outcome:?}"),
             Err(error) => {
                 let error = self.record_failed_write(call, error);
                 if error.kind() != ErrorKind::OutcomeUnknown {
@@ -118,6 +150,8 @@ impl ClientIo {
                 | IndexError::AlreadyExists(_)
                 | IndexError::VersionMismatch { .. },
             ) => self.history.reject_write(call),
+            // The base of an edit is no longer retained.
+            Error::Index(IndexError::NoSuchVersion { .. }) => self.history.discard_write(call),
             _ if error.kind() == ErrorKind::Unavailable => self.history.discard_write(call),
             _ => panic!("a write failed with {error:?}"),
         }
@@ -126,32 +160,46 @@ impl ClientIo {
 
     /// Opens the current version of `path`, or returns `None` if the index says that it is absent.
     pub async fn open(&self, path: &RemotePath) -> Result<Option<FileVersion>> {
+        Ok(self.open_entry(path).await?.map(|entry| self.convert_entry(&entry)))
+    }
+
+    pub(super) async fn open_entry(&self, path: &RemotePath) -> Result<Option<Entry>> {
         let (started_at, call_time) = (self.now(), self.history.take_timestamp());
         let query = Query::Open { path: path.path.clone(), version: None, range: 0..u64::MAX };
-        let file = match self.query(&path.volume, query).await {
-            Ok(Reply::Opened(opened)) => {
-                let file = self.convert_entry(&opened.entry);
-                let hashes = opened.chunk_hashes.into_iter().flat_map(|page| page.hashes);
-                assert!(
-                    hashes.eq(file.list_chunks().map(derive_hash)),
-                    "{file:?} has other hashes than were written"
-                );
-                self.push_command(Command::CheckOpen { blob_id: file.blob_id, started_at });
-                Some(file)
+        let opened = match self.query(&path.volume, query).await {
+            Ok(Reply::Opened(opened)) => opened,
+            Err(Error::Index(IndexError::NotFound(_))) => {
+                self.history.record_call(path, call_time, Action::Read(None));
+                return Ok(None);
             }
-            Err(Error::Index(IndexError::NotFound(_))) => None,
             Err(error) if error.kind() == ErrorKind::Unavailable => return Err(error),
             result => panic!("Open returned {result:?}"),
         };
-        self.history.record_call(path, call_time, Action::Read(file.map(|file| file.blob_id)));
-        Ok(file)
+        let blob_id = self.convert_entry(&opened.entry).blob_id;
+        let mut hashes = BTreeMap::new();
+        for ChunkHashes { blob_id, first_chunk_index, hashes: page } in opened.chunk_hashes {
+            hashes.extend((first_chunk_index..).map(|index| ChunkId { blob_id, index }).zip(page));
+        }
+        assert!(
+            hashes.iter().all(|(&chunk_id, &hash)| hash == derive_hash(chunk_id))
+                && self.history.get_content(blob_id).iter().all(|id| hashes.contains_key(id)),
+            "{:?} has other hashes than were written",
+            opened.entry
+        );
+        self.push_command(Command::CheckOpen { blob_id, started_at });
+        self.history.record_call(path, call_time, Action::Read(Some(blob_id)));
+        Ok(Some(opened.entry))
     }
 
     /// Opens `path` and reads one block of every chunk.
     pub async fn read(&self, path: &RemotePath) -> Result<Option<FileVersion>> {
         let Some(file) = self.open(path).await? else { return Ok(None) };
-        let ranges = file.list_chunks().map(|chunk_id| self.get_first_block(chunk_id));
-        self.read_blocks(file.blob_id, ranges.collect()).await?;
+        let mut chunk_ids = self.history.get_content(file.blob_id);
+        chunk_ids.sort();
+        for chunk_ids in chunk_ids.chunk_by(|first, second| first.blob_id == second.blob_id) {
+            let ranges = chunk_ids.iter().map(|&chunk_id| self.get_first_block(chunk_id));
+            self.read_blocks(chunk_ids[0].blob_id, ranges.collect()).await?;
+        }
         Ok(Some(file))
     }
 

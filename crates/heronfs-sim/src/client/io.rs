@@ -7,11 +7,11 @@ use std::task::Poll;
 use std::time::Duration;
 
 use heronfs_client::Result;
-use heronfs_client::sequence::{MutateCall, SegmentCopies, VolumeSpares};
+use heronfs_client::sequence::{Copies, MutateCall, VolumeSpares};
 use heronfs_proto::control::{Answer, CallError, Request, Response, Subject, Target};
 use heronfs_proto::index::{IndexRequest, Mutation, Outcome, Query, Reply};
 use heronfs_proto::path::Name;
-use heronfs_proto::{BlobId, BootTime, ClusterParameters, Contact, SegmentId};
+use heronfs_proto::{BlobId, BootTime, ClusterParameters, Contact};
 use heronfs_routing::{CallId, Group, IndexCall, Lookup, Output, Procedure, Router};
 use rand::{RngExt, SeedableRng};
 use rand_chacha::ChaCha8Rng;
@@ -25,7 +25,7 @@ pub(super) enum Command {
     Call(CallId, Target, CallRequest),
     Cancel(CallId),
     Transfer(u64, Target, CallRequest),
-    CheckAcknowledgement { blob_id: BlobId, chunk_count: u32, started_at: BootTime },
+    CheckAcknowledgement { blob_id: BlobId, started_at: BootTime },
     CheckOpen { blob_id: BlobId, started_at: BootTime },
 }
 
@@ -234,7 +234,7 @@ impl ClientIo {
         &self,
         group: Group,
         mutation: Mutation,
-        copies: BTreeMap<SegmentId, SegmentCopies>,
+        copies: Copies,
     ) -> Result<Outcome> {
         let nonce = self.create_random().random();
         let call = MutateCall::new(

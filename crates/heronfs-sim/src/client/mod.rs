@@ -2,6 +2,7 @@
 //! or deadlines arrives, so it reads as sequential code and stays deterministic.
 
 mod cache;
+mod edits;
 mod files;
 mod io;
 mod read;
@@ -173,12 +174,12 @@ impl Simulation {
                         request,
                     );
                 }
-                Command::CheckAcknowledgement { blob_id, chunk_count, started_at } => {
-                    self.check_blob_is_live(blob_id, convert_time(started_at));
-                    self.check_acknowledgement(blob_id, chunk_count, convert_time(started_at));
+                Command::CheckAcknowledgement { blob_id, started_at } => {
+                    self.check_blobs_are_live(blob_id, convert_time(started_at));
+                    self.check_acknowledgement(blob_id, convert_time(started_at));
                 }
                 Command::CheckOpen { blob_id, started_at } => {
-                    self.check_blob_is_live(blob_id, convert_time(started_at))
+                    self.check_blobs_are_live(blob_id, convert_time(started_at))
                 }
             }
         }

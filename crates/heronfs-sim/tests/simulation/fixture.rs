@@ -7,7 +7,7 @@ use heronfs_client::Result;
 use heronfs_proto::consensus::GenesisRecord;
 use heronfs_proto::path::RemotePath;
 use heronfs_proto::{ChunkId, RingKey};
-use heronfs_sim::{FileVersion, HostId, Simulation, SimulationConfig};
+use heronfs_sim::{ClientIo, FileVersion, HostId, Simulation, SimulationConfig};
 
 pub const SECOND: Duration = Duration::from_secs(1);
 
@@ -69,6 +69,13 @@ impl Cluster {
     pub fn put(&mut self, name: &str, chunk_count: u32) -> Result<FileVersion> {
         let path = build_path(name);
         self.simulation.run_operation(self.client, async move |io| io.put(&path, chunk_count).await)
+    }
+
+    /// Writes at `destination` the file `source` with the chunk at `index` replaced or appended.
+    pub fn edit(&mut self, source: &str, destination: &str, index: u32) -> FileVersion {
+        let (source, destination) = (build_path(source), build_path(destination));
+        let edit = async move |io: ClientIo| io.edit(&source, &destination, index..index + 1).await;
+        self.simulation.run_operation(self.client, edit).unwrap().unwrap()
     }
 
     pub fn read(&mut self, name: &str) -> Result<Option<FileVersion>> {

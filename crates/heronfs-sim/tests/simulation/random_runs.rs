@@ -6,6 +6,7 @@ fn run_seeds(seeds: std::ops::Range<u64>) {
     let reports: Vec<_> = seeds.map(run_seed).collect();
     let answered_count: usize = reports.iter().map(|report| report.answered_operation_count).sum();
     let failed_count: usize = reports.iter().map(|report| report.failed_operation_count).sum();
+    assert!(reports.iter().any(|report| report.counters.shared_chunk_count > 0));
     assert!(answered_count > 4 * failed_count, "{answered_count} answered, {failed_count} failed");
 }
 

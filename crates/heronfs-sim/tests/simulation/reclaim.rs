@@ -19,6 +19,22 @@ fn deleted_file_is_reclaimed_without_a_repair() {
 }
 
 #[test]
+fn shared_blob_is_reclaimed_only_after_its_last_version() {
+    let mut cluster = Cluster::start(5, 14);
+    let original = cluster.put_and_settle("file", 8);
+    let edited = cluster.edit("file", "file", 0);
+    let copy = cluster.edit("file", "copy", 0);
+    assert_eq!(cluster.counters().shared_chunk_count, 2 * 7);
+    cluster.remove("file").unwrap();
+    cluster.wait_until(120 * SECOND, |cluster| cluster.list_file_holders(edited).is_empty());
+    cluster.advance_time(120 * SECOND);
+    assert_eq!(cluster.count_live_copies(copy), [6; 8]);
+    assert_eq!(cluster.read("copy").unwrap(), Some(copy));
+    cluster.remove("copy").unwrap();
+    cluster.wait_until(120 * SECOND, |cluster| cluster.count_live_copies(original) == [0; 8]);
+}
+
+#[test]
 fn peers_that_were_off_during_a_delete_return_with_the_only_copies_and_remove_them() {
     let mut cluster = Cluster::start(2, 14);
     let file = cluster.put_and_settle("file", 4);
