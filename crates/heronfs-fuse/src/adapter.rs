@@ -3,9 +3,6 @@
 use std::ffi::OsStr;
 use std::io;
 use std::path::Path;
-use std::sync::Arc;
-use std::task::{Context, Waker};
-use std::time::Instant;
 
 use fuser::{
     AccessFlags, CopyFileRangeFlags, Errno, FallocateFlags, FileHandle, FileType, Filesystem,
@@ -15,51 +12,18 @@ use fuser::{
     SecurityContext, SetAttr, WriteFlags,
 };
 use heronfs_client::RemoveMode;
-use heronfs_proto::path::MAX_NAME_BYTES;
 use rustix::fs::OFlags;
-use tokio::runtime::Handle;
 
-use crate::busy_poll::BusyPoller;
-use crate::operations::{Caller, FileSystem};
+use crate::dispatcher::Dispatcher;
+use crate::operations::Caller;
 use crate::replies::{
-    FILE_ATTRIBUTE_TIMEOUT, KERNEL_CACHE_TIMEOUT, send_attributes, send_data, send_entry,
-    send_status,
+    FILE_ATTRIBUTE_TIMEOUT, KERNEL_CACHE_TIMEOUT, send_attributes, send_capacity, send_data,
+    send_entry, send_status,
 };
 
 const MAX_WRITE_BYTES: u32 = 1 << 20;
 /// The bound on concurrent read-ahead and writeback requests of memory mappings.
 const MAX_BACKGROUND_REQUESTS: u16 = 64;
-const STATFS_BLOCK_BYTES: u64 = 4096;
-/// The index has no limit on the number of entries, but `statfs` must report one.
-const STATFS_FREE_ENTRY_COUNT: u64 = 1 << 32;
-
-pub(crate) struct Adapter {
-    file_system: Arc<FileSystem>,
-    poller: Arc<BusyPoller>,
-    runtime: Handle,
-}
-
-impl Adapter {
-    pub(crate) fn new(file_system: Arc<FileSystem>, poller: Arc<BusyPoller>) -> Self {
-        Self { file_system, poller, runtime: Handle::current() }
-    }
-
-    /// Runs `operation` on this thread until it first waits, and from then on as a task. A request
-    /// that needs no network call is so answered without a thread switch.
-    fn dispatch<Operation>(&self, operation: impl FnOnce(Arc<FileSystem>) -> Operation)
-    where
-        Operation: Future<Output = ()> + Send + 'static,
-    {
-        let received_at = Instant::now();
-        let _runtime_guard = self.runtime.enter();
-        let mut operation = Box::pin(operation(self.file_system.clone()));
-        if operation.as_mut().poll(&mut Context::from_waker(Waker::noop())).is_pending() {
-            self.runtime.spawn(operation);
-        } else {
-            self.poller.poll_next_request(received_at);
-        }
-    }
-}
 
 fn convert_flags(flags: OpenFlags) -> OFlags {
     OFlags::from_bits_retain(flags.0.cast_unsigned())
@@ -71,7 +35,7 @@ fn convert_mode(mode: Mode) -> u32 {
 }
 
 /// Locks are not implemented here, so the kernel keeps them, local to the mount.
-impl Filesystem for Adapter {
+impl Filesystem for Dispatcher {
     fn init(&mut self, _: &Request, config: &mut KernelConfig) -> io::Result<()> {
         for capability in [
             InitFlags::FUSE_ATOMIC_O_TRUNC,
@@ -416,22 +380,6 @@ impl Filesystem for Adapter {
     }
 
     fn statfs(&self, _: &Request, inode: INodeNo, reply: ReplyStatfs) {
-        self.dispatch(|fs| async move {
-            let capacity = match fs.get_capacity(inode.0).await {
-                Ok(capacity) => capacity,
-                Err(errno) => return reply.error(errno),
-            };
-            let free_blocks = capacity.free_bytes / STATFS_BLOCK_BYTES;
-            reply.statfs(
-                capacity.used_bytes.div_ceil(STATFS_BLOCK_BYTES) + free_blocks,
-                free_blocks,
-                free_blocks,
-                capacity.entry_count + STATFS_FREE_ENTRY_COUNT,
-                STATFS_FREE_ENTRY_COUNT,
-                STATFS_BLOCK_BYTES as u32,
-                MAX_NAME_BYTES as u32,
-                STATFS_BLOCK_BYTES as u32,
-            );
-        });
+        self.dispatch(|fs| async move { send_capacity(reply, fs.get_capacity(inode.0).await) });
     }
 }

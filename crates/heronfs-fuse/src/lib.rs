@@ -7,6 +7,7 @@
 mod adapter;
 mod busy_poll;
 mod descriptors;
+mod dispatcher;
 mod draft;
 mod draft_content;
 mod errno;
@@ -28,8 +29,8 @@ use fuser::{Config, MountOption, Session, SessionACL};
 use heronfs_client::Client;
 use tokio::sync::oneshot;
 
-use crate::adapter::Adapter;
 use crate::busy_poll::BusyPoller;
+use crate::dispatcher::Dispatcher;
 use crate::operations::FileSystem;
 use crate::spool::SpoolDirectory;
 
@@ -69,8 +70,8 @@ pub async fn serve_mount(
     detach_dead_mount(mount_point)?;
     let file_system = Arc::new(FileSystem::new(client, spool_directory));
     let poller = Arc::new(BusyPoller::default());
-    let adapter = Adapter::new(file_system.clone(), poller.clone());
-    let mut session = Session::new(adapter, mount_point, &build_session_config(&options))?;
+    let dispatcher = Dispatcher::new(file_system.clone(), poller.clone());
+    let mut session = Session::new(dispatcher, mount_point, &build_session_config(&options))?;
     file_system.set_notifier(session.notifier());
     // On a single core, polling would only delay the program that sends the next request.
     if std::thread::available_parallelism().is_ok_and(|core_count| core_count.get() > 1) {

@@ -83,11 +83,12 @@ impl FileSystem {
                 entry_count: 0,
             });
         }
-        let VolumeInfo { usage, quota_bytes, .. } =
+        let VolumeInfo { usage, quota_bytes, reserved_bytes, .. } =
             self.get_volume_info(&self.get_path(inode_number)?.volume).await?;
-        let subtract_usage = |quota_bytes: u64| quota_bytes.saturating_sub(usage.stored_bytes);
+        let used_bytes = usage.stored_bytes + reserved_bytes;
+        let subtract_usage = |quota_bytes: u64| quota_bytes.saturating_sub(used_bytes);
         Ok(Capacity {
-            used_bytes: usage.stored_bytes,
+            used_bytes,
             free_bytes: quota_bytes.map_or(UNLIMITED_FREE_BYTES, subtract_usage),
             entry_count: usage.file_count + usage.directory_count,
         })

@@ -12,6 +12,7 @@ use std::sync::atomic::{AtomicU64, Ordering};
 use std::sync::{Arc, OnceLock};
 use std::time::SystemTime;
 
+pub(crate) use attributes::Capacity;
 pub(crate) use file::Caller;
 use fuser::{Errno, Notifier};
 use heronfs_client::{Client, Name, RemotePath};
