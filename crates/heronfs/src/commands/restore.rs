@@ -1,11 +1,11 @@
 //! `heronfs restore`
 
-use std::future::ready;
+use std::collections::BTreeMap;
 
 use clap::Args;
 use futures::TryStreamExt;
 use heronfs_client::{Client, Error, WriteOptions};
-use heronfs_proto::index::{IndexError, VersionId};
+use heronfs_proto::index::{IndexError, ListedVersion, VersionId};
 use heronfs_proto::path::RemotePath;
 
 use crate::context::Context;
@@ -26,22 +26,32 @@ pub async fn run(
     let client = context.connect().await?;
     let version = match version {
         Some(version) => version,
-        None => find_last_retained_version(&client, &remote).await?,
+        None => {
+            let last_versions = find_last_versions(&client, &remote, false).await?;
+            let last = last_versions.into_values().next();
+            last.ok_or_else(|| build_nothing_retained_error(&remote))?.entry.version
+        }
     };
     let entry = client.copy(&remote, Some(version), &remote, WriteOptions::default()).await?;
     context.print_entry(&remote, &entry)
 }
 
-async fn find_last_retained_version(
+/// Returns the version that was replaced or removed last at `remote` and, if `is_recursive`, at each
+/// path below it. That need not have the largest number, because a rename keeps a version's number.
+pub async fn find_last_versions(
     client: &Client,
     remote: &RemotePath,
-) -> anyhow::Result<VersionId> {
-    let versions = client.list_versions(remote, false);
-    let retained =
-        versions.try_filter(|version| ready(version.retired.is_some())).try_next().await?;
-    retained
-        .map(|version| version.entry.version)
-        .ok_or_else(|| build_nothing_retained_error(remote))
+    is_recursive: bool,
+) -> Result<BTreeMap<RemotePath, ListedVersion>, Error> {
+    let mut last_versions = BTreeMap::<_, ListedVersion>::new();
+    let mut versions = client.list_versions(remote, is_recursive);
+    while let Some(version) = versions.try_next().await? {
+        let path = remote.with_path(version.path.clone());
+        if version.retired > last_versions.get(&path).and_then(|last| last.retired) {
+            last_versions.insert(path, version);
+        }
+    }
+    Ok(last_versions)
 }
 
 /// Returns an error, with the exit code of "not found", for a `path` with nothing to restore.

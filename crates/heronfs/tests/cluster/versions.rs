@@ -46,6 +46,20 @@ fn undelete_restores_last_versions_and_keeps_newer_files() {
 }
 
 #[test]
+fn last_version_is_the_one_removed_last_also_if_an_older_file_was_renamed_to_its_path() {
+    let cluster = TestCluster::start(3);
+    for command in ["undelete", "restore"] {
+        let path = format!("/data/{command}");
+        cluster.put("/data/backup", b"renamed");
+        cluster.put(&path, b"replaced");
+        cluster.run(&["mv", "/data/backup", &path]).expect_success();
+        cluster.run(&["rm", &path]).expect_success();
+        cluster.run(&[command, &path]).expect_success();
+        cluster.assert_content(&path, b"renamed");
+    }
+}
+
+#[test]
 fn removed_file_is_reclaimed_when_its_retention_ends() {
     let cluster = TestCluster::start(3);
     cluster.put("/data/kept", b"kept");
