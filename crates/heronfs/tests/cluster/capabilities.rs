@@ -224,7 +224,8 @@ fn holders_and_sharing_readers_refuse_the_capabilities_of_a_removed_grant() {
     grant_access(&cluster, "analyst", "read");
     let new_capability = client.fetch_capability(&cluster, "analyst", FILE);
     for source in sources {
-        client.read_block(&mut connect(source), &capability).unwrap_err();
+        let cause = client.read_block(&mut connect(source), &capability).unwrap_err();
+        assert!(cause.contains("was removed"), "{cause}");
         client.read_block(&mut connect(source), &new_capability).unwrap();
     }
 }
