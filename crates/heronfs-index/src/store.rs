@@ -6,7 +6,7 @@
 mod log;
 pub(crate) mod tables;
 
-use heronfs_namespace::{Genesis, Namespace, StorageError};
+use heronfs_namespace::{Command, Genesis, Namespace, StorageError};
 use heronfs_proto::codec::decode;
 use heronfs_proto::consensus::{
     Configuration, Generation, LogEntry, LogPosition, SnapshotMetadata,
@@ -217,7 +217,7 @@ impl Store {
                     self.record.configuration = Some(configuration.clone());
                     results.push(Applied::Configuration(configuration));
                 } else if !entry.data.is_empty() {
-                    let response = namespace.apply(transaction, &decode(&entry.data)?)?;
+                    let response = namespace.apply(transaction, &Command::decode(&entry.data)?)?;
                     results.push(Applied::Command { index, response });
                 }
                 self.record.applied = LogPosition { term: entry.term, index };

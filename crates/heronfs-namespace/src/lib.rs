@@ -25,7 +25,8 @@ mod state;
 mod tree;
 mod validation;
 
-use heronfs_proto::index::{IndexRequest, IndexResponse, Query, UnixTime};
+use heronfs_proto::codec::{DecodeError, decode, encode};
+use heronfs_proto::index::{IndexRequest, IndexResponse, Query, UnixTime, UploadRequest};
 use heronfs_proto::path::Name;
 use heronfs_proto::{ChunkSize, Identity, RingKey, VolumeId};
 use redb::{ReadTransaction, TableDefinition, WriteTransaction};
@@ -59,6 +60,26 @@ pub struct Command {
     pub time: UnixTime,
     /// The operation.
     pub operation: Operation,
+}
+
+impl Command {
+    /// Decodes the payload of a log entry of any disk format.
+    ///
+    /// In format 1, `Begin` ends before its nonce. The record's version cannot select the decoder,
+    /// because a voter that catches up stores the payload of an old entry in a new record.
+    pub fn decode(payload: &[u8]) -> Result<Self, DecodeError> {
+        decode(payload).or_else(|error| {
+            let command = decode::<Self>(&[payload, &encode(&None::<u128>)].concat());
+            command.ok().filter(Self::is_begin).ok_or(error)
+        })
+    }
+
+    fn is_begin(&self) -> bool {
+        matches!(
+            self.operation,
+            Operation::Request { request: IndexRequest::Upload(UploadRequest::Begin { .. }), .. }
+        )
+    }
 }
 
 /// What a [`Command`] does.

@@ -19,6 +19,8 @@ pub use slice::*;
 use crate::{Access, BlobId, Capability, CapabilityTerms, Hash};
 
 /// A request to an index group. Every request is safe to repeat and to hedge.
+///
+/// Except for a query, it is stored in the log, so a change to it changes the disk format.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum IndexRequest {
     /// A read. It does not enter the log.

@@ -1,19 +1,12 @@
-//! Data directories that are cloned, moved to another address, or written by another release.
+//! Data directories that are cloned, moved to another address, or written by a later release.
 
 use std::fs;
 use std::path::Path;
 use std::process::Command;
 
-use heronfs_local::{ClusterOptions, LocalCluster};
 use heronfs_proto::codec::{DISK_FORMAT_VERSION, encode_record};
 
-use crate::fixture::{
-    CHUNK_BYTES, PROGRAM, TestCluster, generate_content, run_command, wait_until,
-};
-
-/// The `peers` directory of a cluster of three, written by the first release.
-const FORMAT_1_ARCHIVE: &str =
-    concat!(env!("CARGO_MANIFEST_DIR"), "/tests/fixtures/format-1.tar.gz");
+use crate::fixture::{CHUNK_BYTES, TestCluster, generate_content, run_command, wait_until};
 
 fn copy_directory(source: &Path, destination: &Path) {
     fs::remove_dir_all(destination).unwrap();
@@ -74,51 +67,4 @@ fn newer_format_is_refused_and_left_unchanged() {
     let expected_cause = format!("disk format is {}", record[0]);
     assert!(error.contains(&expected_cause) && error.contains("upgrade heronfs"), "{error}");
     assert!(chunk_path.exists() && fs::read(format_path).unwrap() == record);
-}
-
-fn start_fixture_cluster(directory: &Path) -> LocalCluster {
-    let mut options = ClusterOptions::new(PROGRAM.into(), directory.to_owned(), 3);
-    options.parameters.chunk_size = heronfs_proto::ChunkSize::MIN;
-    LocalCluster::start_peers(options).unwrap()
-}
-
-/// Two chunks that compress well.
-fn build_fixture_content() -> Vec<u8> {
-    b"format 1\n".repeat(10_000)
-}
-
-/// The cluster gets new credentials and new addresses, so the archive never expires.
-#[test]
-fn format_1_directories_are_read_and_migrated() {
-    let directory = tempfile::tempdir().unwrap();
-    let mut extraction = Command::new("tar");
-    extraction.args(["-xzf", FORMAT_1_ARCHIVE]).current_dir(&directory);
-    run_command(&mut extraction, &[]).expect_success();
-    let cluster = start_fixture_cluster(directory.path());
-    let run = |arguments: &[&str], input: &[u8]| {
-        let mut command = cluster.build_client_command();
-        run_command(command.args(arguments).arg("--timeout=120s"), input)
-    };
-    assert!(run(&["cat", "/data/directory/file"], &[]).expect_success() == build_fixture_content());
-    assert_eq!(
-        run(&["versions", "--json", "/data/directory/file"], &[]).expect_json_lines().len(),
-        2
-    );
-    assert_eq!(run(&["volume", "list", "--json"], &[]).expect_json_lines().len(), 1);
-    run(&["put", "-", "/data/new"], b"new").expect_success();
-
-    let stat = |path| run(&["stat", "--json", path], &[]).expect_json();
-    let version = stat("/data/directory/file")["version"].to_string();
-    run(&["mv", "/data/directory", "/data/moved"], &[]).expect_success();
-    run(&["mv", "/data/moved/file", "/data/moved/renamed"], &[]).expect_success();
-    assert_eq!(run(&["ls", "/data/moved"], &[]).expect_success(), b"renamed\n");
-    let read_version = || run(&["cat", "/data/moved/renamed", "--version", &version], &[]);
-    assert!(read_version().expect_success() == build_fixture_content());
-    run(&["rm", "-r", "/data/moved"], &[]).expect_success();
-    assert!(read_version().expect_success() == build_fixture_content());
-    for peer in cluster.peers() {
-        assert_eq!(fs::read(peer.data_directory().join("format")).unwrap()[0], DISK_FORMAT_VERSION);
-        let log = fs::read_to_string(peer.log_path()).unwrap();
-        assert!(!log.contains("ignoring the state file"), "{log}");
-    }
 }

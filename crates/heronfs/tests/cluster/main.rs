@@ -24,4 +24,5 @@ mod repair;
 mod restart;
 mod round_trip;
 mod trees;
+mod upgrades;
 mod versions;
