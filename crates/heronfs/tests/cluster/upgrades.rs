@@ -87,7 +87,8 @@ fn format_1_log_entries_are_applied_and_replicated() {
     assert_eq!(run(&["ls", "/data"]).expect_success(), b"directory\nfile\n");
     assert_eq!(run(&["versions", "--json", "/data/file"]).expect_json_lines().len(), 2);
     let volume = run(&["volume", "list", "--json"]).expect_json();
-    assert_eq!(volume["pending_upload_count"], 1);
+    // Format 1 allocated a blob for each delivery of the hedged request.
+    assert_eq!(volume["pending_upload_count"], 3);
     assert_eq!(volume["quota_bytes"], 1_000_000_000);
     assert_eq!(volume["grants"]["analyst"], "read");
     cluster.run(&["put", "-", "/data/new"], b"new").expect_success();
