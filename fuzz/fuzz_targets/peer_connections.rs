@@ -104,6 +104,7 @@ fn build_seeds() -> Vec<Vec<u8>> {
         ReaderMessage::ReportCorrupt { blob_id, block_index: 1 },
     ];
     let header = ChunkHeader {
+        writer_id: Default::default(),
         chunk_id: ChunkId { blob_id: heronfs_fuzz::samples::build_blob_id(0), index: 0 },
         digest: ChunkDigest { length: 1, block_hashes: vec![hash_block(0, b"a")] },
         capability: capability(),

@@ -20,7 +20,6 @@ from harness.host import Host
 from harness.roofline import measure_rate, measure_roofline, send_until_closed
 from harness.workload import MIB, ClusterSpec, ReaderSpec, SizeClass, Workload, WriterSpec
 
-PEER_COUNT = 16
 SMALL_FILE_COUNT = 10_000
 SMALL_FILE_BYTES = 16 << 10
 SEGMENT_MIB = 256
@@ -56,13 +55,15 @@ class Trial:
 
     def put_file(self, source: Path) -> dict[str, float]:
         duration_s = self.time_command(self.adapter.build_put_argv(self.host, "large", source))
-        counts = (self.adapter.count_copies(self.injector.get_live_peers()) or {"": 0}).values()
         return {
             "duration_s": duration_s,
             "slowdown": duration_s * self.roofline / source.stat().st_size,
-            "min_copies": min(counts),
-            "mean_copies": sum(counts) / len(counts),
+            **self.summarize_copies(),
         }
+
+    def summarize_copies(self) -> dict[str, float]:
+        counts = (self.adapter.count_copies(self.injector.get_live_peers()) or {"": 0}).values()
+        return {"min_copies": min(counts), "mean_copies": sum(counts) / len(counts)}
 
     def list_holders(self) -> list[Host]:
         """Return the hosts, other than the client's, that store a heronfs chunk."""
@@ -71,6 +72,24 @@ class Trial:
 
 def put_large_file(trial: Trial) -> dict[str, float]:
     return trial.put_file(trial.create_file(trial.size_mib))
+
+
+def put_concurrently(trial: Trial) -> dict[str, float]:
+    """Start one write on each client host at the same time."""
+    source, hosts = trial.create_file(trial.size_mib), trial.cluster.readers
+
+    def measure_slowdown(host: Host) -> float:
+        argv, start = trial.adapter.build_put_argv(host, f"{host.index}", source), time.monotonic()
+        host.run_command(argv, TIMEOUT_S)
+        return (time.monotonic() - start) * trial.roofline / source.stat().st_size
+
+    with ThreadPoolExecutor(len(hosts)) as pool:
+        slowdowns = list(pool.map(measure_slowdown, hosts))
+    return {
+        "mean_slowdown": sum(slowdowns) / len(slowdowns),
+        "max_slowdown": max(slowdowns),
+        **trial.summarize_copies(),
+    }
 
 
 def put_with_fault(trial: Trial, inject: Callable[[list[Host], int], None]) -> dict[str, float]:
@@ -155,6 +174,7 @@ def repair_segment(trial: Trial, has_load: bool) -> dict[str, float]:
 
 SCENARIOS: dict[str, Callable[[Trial], dict[str, float]]] = {
     "put": put_large_file,
+    "put-concurrent": put_concurrently,
     "put-power-off": lambda trial: put_with_fault(trial, trial.injector.power_off),
     "put-slow": lambda trial: put_with_fault(trial, trial.injector.throttle_links),
     "small-files": copy_small_files,
@@ -170,6 +190,8 @@ def main() -> int:
     parser.add_argument("--binary", type=Path, help="executable of the system")
     parser.add_argument("--link-mbit", type=float, default=200)
     parser.add_argument("--size-mib", type=int, default=512)
+    parser.add_argument("--peer-count", type=int, default=16)
+    parser.add_argument("--writer-count", type=int, default=4, help="for put-concurrent")
     parser.add_argument("--state-dir", type=Path, default=Path("/dev/shm"))
     parser.add_argument("--log-dir", type=Path, help="directory that receives the daemon logs")
     arguments = parser.parse_args()
@@ -178,9 +200,10 @@ def main() -> int:
     adapter_class = load_adapter_class(ADAPTER_DIRECTORY / f"{arguments.system}.py")
     adapter = adapter_class(arguments.binary and arguments.binary.resolve())
     version = adapter.check_installation()
-    spec = ClusterSpec(PEER_COUNT, arguments.link_mbit)
+    spec = ClusterSpec(arguments.peer_count, arguments.link_mbit)
     dataset = (SizeClass(1, arguments.size_mib, arguments.size_mib),)
-    workload = Workload("transfers", 1, TIMEOUT_S, spec, dataset, ReaderSpec(1), WriterSpec(), ())
+    clients = ReaderSpec(arguments.writer_count if arguments.scenario == "put-concurrent" else 1)
+    workload = Workload("transfers", 1, TIMEOUT_S, spec, dataset, clients, WriterSpec(), ())
     with create_cluster(
         workload, adapter.infrastructure_host_count, arguments.state_dir, arguments.log_dir
     ) as adapter.cluster:

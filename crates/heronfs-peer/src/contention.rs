@@ -1,8 +1,12 @@
-//! Sans-IO detection of other traffic that competes with the uploads that a holder receives.
+//! Sans-IO detection of other traffic that competes with the uploads through a holder.
 
 use std::time::Duration;
 
 use heronfs_proto::BootTime;
+use heronfs_proto::transfer::WriterId;
+use heronfs_transfer::BlockTraffic;
+
+use crate::storm_control::Direction;
 
 /// The minimum duration of a sample.
 const SAMPLE_INTERVAL: Duration = Duration::from_millis(150);
@@ -11,62 +15,144 @@ const MAX_SAMPLE_DURATION: Duration = Duration::from_secs(1);
 /// The consecutive samples that must show contention. One is not enough: after a packet loss or a
 /// scheduling delay, the interface counts upload bytes before the peer reads them.
 const MIN_SAMPLE_COUNT: u32 = 2;
-/// Uploads below this share of the received bytes are contended. Alone they have about 93%.
+/// Uploads below this share of a direction's bytes are contended. Alone they have about 93%.
 const MAX_UPLOAD_SHARE: f64 = 0.7;
-/// A link that receives less than this share of its capacity is not contended.
+/// A direction that carries less than this share of its capacity is not contended.
 const MIN_LINK_SHARE: f64 = 0.5;
 
-/// Compares the upload bytes of a peer with the receive counter of its interface.
+/// The first writer makes later ones leave if it has at least this share of the received bytes.
+/// Below it, so many writers collide that other holders are unlikely to be idle.
+const MIN_FIRST_WRITER_SHARE: f64 = 0.2;
+
+/// Compares the upload bytes of a peer with the counters of its interface.
 #[derive(Debug, Default)]
 pub(crate) struct ContentionMeter {
-    /// The time and the counter at the start of the current sample.
-    sample_start: Option<(BootTime, u64)>,
-    upload_bytes: usize,
+    sample: Option<Sample>,
+    /// The consecutive samples in which uploads competed with other traffic.
     contended_sample_count: u32,
+    /// The consecutive samples in which the link had no room for a later writer.
+    occupied_sample_count: u32,
+}
+
+#[derive(Debug)]
+struct Sample {
+    start: BootTime,
+    /// The interface's counters at `start`, by direction.
+    counters: [u64; 2],
+    upload_bytes: [usize; 2],
+    /// The writer that has used the link for the longest time, and its received bytes.
+    first_writer_id: WriterId,
+    first_writer_bytes: usize,
+}
+
+impl Sample {
+    /// Returns `byte_count` as a share of the traffic in `direction`, if that is over half full.
+    fn get_share(
+        &self,
+        direction: Direction,
+        byte_count: usize,
+        next: &Self,
+        capacity: f64,
+    ) -> Option<f64> {
+        let (index, duration) = (direction as usize, next.start - self.start);
+        let total_bytes = next.counters[index].saturating_sub(self.counters[index]) as f64;
+        let is_full = total_bytes > MIN_LINK_SHARE * capacity * duration.as_secs_f64();
+        (is_full && byte_count > 0 && duration < MAX_SAMPLE_DURATION)
+            .then(|| byte_count as f64 / total_bytes)
+    }
 }
 
 impl ContentionMeter {
-    /// Records `byte_count` upload bytes, and returns whether the link is contended. `capacity` is
-    /// in bytes per second. `read_counter` is called at most once in [`SAMPLE_INTERVAL`].
+    /// Records `traffic`, and returns whether its writer should use another holder. `capacity` is in
+    /// bytes per second. `read_counters` is called at most once in [`SAMPLE_INTERVAL`].
     pub(crate) fn record_upload(
         &mut self,
         now: BootTime,
-        byte_count: usize,
+        traffic: BlockTraffic,
         capacity: f64,
-        read_counter: impl FnOnce() -> Option<u64>,
+        read_counters: impl FnOnce() -> Option<[u64; 2]>,
     ) -> bool {
-        self.upload_bytes = self.upload_bytes.saturating_add(byte_count);
-        if self.sample_start.is_none_or(|(time, _)| now - time >= SAMPLE_INTERVAL) {
-            let Some(counter) = read_counter() else { return false };
-            let upload_bytes = std::mem::take(&mut self.upload_bytes) as f64;
-            let is_contended =
-                self.sample_start.replace((now, counter)).is_some_and(|(time, last_counter)| {
-                    let total_bytes = counter.saturating_sub(last_counter) as f64;
-                    now - time < MAX_SAMPLE_DURATION
-                        && total_bytes > MIN_LINK_SHARE * capacity * (now - time).as_secs_f64()
-                        && upload_bytes < MAX_UPLOAD_SHARE * total_bytes
-                });
-            self.contended_sample_count =
-                if is_contended { self.contended_sample_count.saturating_add(1) } else { 0 };
+        if let Some(sample) = &mut self.sample {
+            sample.upload_bytes[Direction::Receive as usize] += traffic.received_bytes;
+            sample.upload_bytes[Direction::Send as usize] += traffic.forwarded_bytes;
+            if sample.first_writer_id == traffic.writer_id {
+                sample.first_writer_bytes += traffic.received_bytes;
+            }
         }
+        if self.sample.as_ref().is_none_or(|sample| now - sample.start >= SAMPLE_INTERVAL) {
+            let Some(counters) = read_counters() else { return false };
+            let mut next = Sample {
+                start: now,
+                counters,
+                upload_bytes: [0; 2],
+                first_writer_id: traffic.writer_id,
+                first_writer_bytes: 0,
+            };
+            if let Some(sample) = self.sample.take() {
+                self.evaluate_sample(&sample, &next, capacity);
+                if sample.first_writer_bytes > 0 && now - sample.start < MAX_SAMPLE_DURATION {
+                    next.first_writer_id = sample.first_writer_id;
+                }
+            }
+            self.sample = Some(next);
+        }
+        let is_first_writer =
+            self.sample.as_ref().is_some_and(|it| it.first_writer_id == traffic.writer_id);
         self.contended_sample_count >= MIN_SAMPLE_COUNT
+            || (self.occupied_sample_count >= MIN_SAMPLE_COUNT && !is_first_writer)
+    }
+
+    fn evaluate_sample(&mut self, sample: &Sample, next: &Sample, capacity: f64) {
+        let is_contended = [Direction::Receive, Direction::Send].into_iter().any(|direction| {
+            let upload_bytes = sample.upload_bytes[direction as usize];
+            let share = sample.get_share(direction, upload_bytes, next, capacity);
+            share.is_some_and(|share| share < MAX_UPLOAD_SHARE)
+        });
+        let is_occupied = sample
+            .get_share(Direction::Receive, sample.first_writer_bytes, next, capacity)
+            .is_some_and(|share| share >= MIN_FIRST_WRITER_SHARE);
+        for (count, is_continued) in [
+            (&mut self.contended_sample_count, is_contended),
+            (&mut self.occupied_sample_count, is_occupied),
+        ] {
+            *count = if is_continued { count.saturating_add(1) } else { 0 };
+        }
     }
 }
 
 #[cfg(test)]
 mod tests {
+    use std::collections::BTreeSet;
+
     use super::*;
 
-    /// Returns whether any of `samples` is contended. Each has the upload bytes and the total
-    /// bytes, on a link that can receive 100 bytes in one sample.
-    fn detect_contention(samples: &[(usize, u64)]) -> bool {
-        let (mut meter, mut now, mut counter) = (ContentionMeter::default(), BootTime::ZERO, 0);
+    /// Returns the writers that are told to leave. Each of `samples` has the received bytes of each
+    /// writer and their total with other traffic, on a link that carries 100 bytes in one sample.
+    /// `sent_bytes` has the forwarded bytes of each block, and the total of each sample.
+    fn list_contended(samples: &[(&[usize], u64)], sent_bytes: (usize, u64)) -> Vec<u64> {
+        let (mut meter, mut now, mut counters) =
+            (ContentionMeter::default(), BootTime::ZERO, [0; 2]);
         let capacity = 100.0 / SAMPLE_INTERVAL.as_secs_f64();
-        samples.iter().any(|(upload_bytes, total_bytes)| {
+        let mut writer_ids = BTreeSet::new();
+        for (writer_bytes, total_bytes) in samples {
             now += SAMPLE_INTERVAL;
-            counter += total_bytes;
-            meter.record_upload(now, *upload_bytes, capacity, || Some(counter))
-        })
+            counters[Direction::Receive as usize] += total_bytes;
+            counters[Direction::Send as usize] += sent_bytes.1;
+            for (&received_bytes, id) in writer_bytes.iter().zip(0..) {
+                let (writer_id, forwarded_bytes) = (WriterId(id), sent_bytes.0);
+                let traffic = BlockTraffic { writer_id, received_bytes, forwarded_bytes };
+                if meter.record_upload(now, traffic, capacity, || Some(counters)) {
+                    writer_ids.insert(id);
+                }
+            }
+        }
+        Vec::from_iter(writer_ids)
+    }
+
+    /// Each of `samples` has the bytes of one writer, and the total received bytes.
+    fn detect_contention(samples: &[(usize, u64)]) -> bool {
+        let samples = samples.iter().map(|(bytes, total)| (std::slice::from_ref(bytes), *total));
+        !list_contended(&Vec::from_iter(samples), (0, 0)).is_empty()
     }
 
     #[test]
@@ -80,5 +166,25 @@ mod tests {
         assert!(!detect_contention(&[(10, 40); 10]));
         assert!(!detect_contention(&[(93, 100), (20, 100), (166, 100), (20, 100)]));
         assert!(!detect_contention(&[(93, 0), (93, 300), (93, 0), (93, 0), (93, 300)]));
+    }
+
+    #[test]
+    fn other_traffic_on_the_uplink_is_contention_only_for_a_holder_that_forwards() {
+        let samples = [([93].as_slice(), 100); 4];
+        assert_eq!(list_contended(&samples, (47, 100)), [0]);
+        assert!(list_contended(&samples, (93, 100)).is_empty());
+        assert!(list_contended(&samples, (0, 100)).is_empty());
+    }
+
+    #[test]
+    fn later_writers_leave_a_full_link_unless_many_collide() {
+        let list_for = |writer_bytes: &[usize], total_bytes| {
+            list_contended(&[(writer_bytes, total_bytes); 5], (0, 0))
+        };
+        assert_eq!(list_for(&[47, 47], 100), [1]);
+        assert_eq!(list_for(&[31, 31, 31], 100), [1, 2]);
+        assert!(list_for(&[15; 6], 100).is_empty());
+        assert!(list_for(&[20, 20], 42).is_empty());
+        assert_eq!(list_for(&[90, 3], 100), [1]);
     }
 }

@@ -22,6 +22,10 @@ pub enum TransferMode {
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub struct StreamId(pub u64);
 
+/// A random number that tells the uploads of one client from those of others. It is only a hint.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct WriterId(pub u64);
+
 /// The length and the hashes of a chunk.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct ChunkDigest {
@@ -36,7 +40,9 @@ pub struct ChunkDigest {
 pub struct ChunkHeader {
     /// The chunk.
     pub chunk_id: ChunkId,
-    /// Its length and hashes.
+    /// The client at the start of the chain.
+    pub writer_id: WriterId,
+    /// The length and the hashes of the chunk.
     pub digest: ChunkDigest,
     /// Grants write access to the blob. It is empty if the sender is a peer or an administrator.
     pub capability: Capability,

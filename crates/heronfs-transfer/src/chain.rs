@@ -5,15 +5,15 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use heronfs_proto::transfer::{Bypass, MAX_CHAIN_LENGTH, UploadFailure};
-use heronfs_proto::{BootTime, CHUNKS_PER_SEGMENT, Contact, PeerId};
+use heronfs_proto::{BootTime, Contact, PeerId};
 use parking_lot::Mutex;
+
+use crate::head_rotation::HeadRotation;
 
 /// A holder that refused a chunk is not chosen for this long, unless there is no other candidate.
 const FAILURE_PENALTY: Duration = Duration::from_secs(5);
 /// The same for a slow or silent holder, which takes about a second to detect again.
 const SLOW_PENALTY: Duration = Duration::from_secs(60);
-/// Each change of the head makes two TCP flows compete for one link, so changes are rare.
-const HEAD_INTERVAL: Duration = Duration::from_secs(3);
 /// The holders of one segment that may be replaced because their links are contended.
 pub(crate) const MAX_REPLACEMENTS: usize = 4;
 
@@ -21,6 +21,7 @@ pub(crate) const MAX_REPLACEMENTS: usize = 4;
 #[derive(Clone, Debug)]
 pub struct Chain {
     state: Arc<Mutex<ChainState>>,
+    pub(crate) head_rotation: Arc<HeadRotation>,
     target_copies: usize,
 }
 
@@ -28,20 +29,6 @@ pub struct Chain {
 struct ChainState {
     candidates: Vec<Contact>,
     replacements: Vec<Bypass>,
-    /// The number of changes of the head, and the time of the next.
-    head_change_count: usize,
-    next_head_at: BootTime,
-}
-
-impl ChainState {
-    /// Returns by how many positions the chain of the chunk at `chunk_index` is rotated.
-    fn advance_head(&mut self, now: BootTime, chunk_index: u32) -> usize {
-        if !chunk_index.is_multiple_of(CHUNKS_PER_SEGMENT) && self.next_head_at <= now {
-            self.head_change_count += 1;
-            self.next_head_at = now + HEAD_INTERVAL;
-        }
-        self.head_change_count
-    }
 }
 
 impl Chain {
@@ -50,13 +37,8 @@ impl Chain {
         let mut seen_ids = BTreeSet::new();
         candidates.retain(|contact| seen_ids.insert(contact.peer_id));
         let target_copies = usize::from(target_copies).min(MAX_CHAIN_LENGTH);
-        let state = ChainState {
-            candidates,
-            replacements: Vec::new(),
-            head_change_count: 0,
-            next_head_at: BootTime::ZERO,
-        };
-        Self { state: Arc::new(Mutex::new(state)), target_copies }
+        let state = Arc::new(Mutex::new(ChainState { candidates, replacements: Vec::new() }));
+        Self { state, head_rotation: Arc::default(), target_copies }
     }
 
     pub(crate) fn target_copies(&self) -> usize {
@@ -141,17 +123,15 @@ impl Penalties {
         }
     }
 
-    /// Returns the chain for a chunk that `stored` already hold.
+    /// Returns the chain for a chunk that `stored` already hold, rotated by `rotation` positions.
     ///
-    /// The head changes after the first chunk and then every [`HEAD_INTERVAL`], so a slow
-    /// head also appears behind a faster holder, where it can be detected. Penalized holders are
-    /// used only to reach the target, and come last. A holder on the writer's host comes just
-    /// before them: if it forwarded, each byte would cross the writer's uplink twice.
+    /// Penalized holders are used only to reach the target, and come last. A holder on the writer's
+    /// host comes just before them: if it forwarded, each byte would cross the writer's uplink twice.
     pub(crate) fn select_holders(
         &self,
         now: BootTime,
         chain: &Chain,
-        chunk_index: u32,
+        rotation: usize,
         stored: &[Contact],
         mut is_local: impl FnMut(&Contact) -> bool,
     ) -> Vec<Contact> {
@@ -166,7 +146,7 @@ impl Penalties {
         holders.truncate(missing_count);
         let local_holders: Vec<_> = holders.extract_if(.., |contact| is_local(contact)).collect();
         if !holders.is_empty() {
-            let head_index = chain.state.lock().advance_head(now, chunk_index) % holders.len();
+            let head_index = rotation % holders.len();
             holders.rotate_left(head_index);
         }
         penalized.sort_by_key(|contact| self.expiries[&contact.peer_id]);
@@ -184,9 +164,9 @@ pub(crate) mod tests {
         Contact { peer_id: PeerId(id), address: ([127, 0, 0, 1], 1).into() }
     }
 
-    fn select_ids(penalties: &Penalties, now: BootTime, count: u128, index: u32) -> Vec<u128> {
+    fn select_ids(penalties: &Penalties, now: BootTime, count: u128, rotation: usize) -> Vec<u128> {
         let chain = Chain::new((0..count).map(build_contact).collect(), 4);
-        let holders = penalties.select_holders(now, &chain, index, &[], |_| false);
+        let holders = penalties.select_holders(now, &chain, rotation, &[], |_| false);
         holders.iter().map(|contact| contact.peer_id.0).collect()
     }
 
@@ -196,18 +176,6 @@ pub(crate) mod tests {
         penalties.add_failure(BootTime::ZERO, PeerId(1), UploadFailure::Busy);
         assert_eq!(select_ids(&penalties, BootTime::ZERO, 6, 1), [2, 3, 4, 0]);
         assert_eq!(select_ids(&penalties, BootTime::ZERO + FAILURE_PENALTY, 6, 1), [1, 2, 3, 0]);
-    }
-
-    #[test]
-    fn head_changes_after_the_first_chunk_and_then_with_time() {
-        let chain = Chain::new((0..4).map(build_contact).collect(), 4);
-        let head_ids = [(0, 0), (1, 0), (40, 2), (41, 3), (42, 5)].map(|(chunk_index, seconds)| {
-            let now = BootTime::ZERO + Duration::from_secs(seconds);
-            Penalties::default().select_holders(now, &chain, chunk_index, &[], |_| false)[0]
-                .peer_id
-                .0
-        });
-        assert_eq!(head_ids, [0, 1, 1, 2, 2]);
     }
 
     #[test]
@@ -237,9 +205,8 @@ pub(crate) mod tests {
         let (penalties, chain) =
             (Penalties::default(), Chain::new((0..6).map(build_contact).collect(), 4));
         let is_local = |contact: &Contact| *contact == build_contact(1);
-        for chunk_index in 0..CHUNKS_PER_SEGMENT {
-            let holders =
-                penalties.select_holders(BootTime::ZERO, &chain, chunk_index, &[], is_local);
+        for rotation in 0..8 {
+            let holders = penalties.select_holders(BootTime::ZERO, &chain, rotation, &[], is_local);
             assert_eq!(holders[3..], [build_contact(1)]);
         }
     }

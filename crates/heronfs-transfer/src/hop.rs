@@ -3,6 +3,7 @@
 use std::collections::{BTreeMap, HashMap};
 use std::io::{self, IoSlice};
 use std::sync::Arc;
+use std::sync::atomic::{AtomicUsize, Ordering};
 use std::time::Duration;
 
 use bytes::Bytes;
@@ -41,6 +42,7 @@ pub(crate) struct HopPool {
     network: Network,
     hops: Arc<Mutex<HashMap<Contact, Arc<Hop>>>>,
     last_progress: Arc<Mutex<BootTime>>,
+    sent_bytes: Arc<AtomicUsize>,
 }
 
 struct Hop {
@@ -75,7 +77,17 @@ pub(crate) struct HopEvents(mpsc::Receiver<Option<HolderEvent>>);
 
 impl HopPool {
     pub(crate) fn new(network: Network) -> Self {
-        Self { network, hops: Arc::default(), last_progress: Arc::default() }
+        Self {
+            network,
+            hops: Arc::default(),
+            last_progress: Arc::default(),
+            sent_bytes: Arc::default(),
+        }
+    }
+
+    /// Returns the bytes that were written to all connections since the last call.
+    pub(crate) fn take_sent_bytes(&self) -> usize {
+        self.sent_bytes.swap(0, Ordering::Relaxed)
     }
 
     /// Returns the last time at which any holder reported a part of a chunk.
@@ -145,8 +157,11 @@ impl HopPool {
             state.handshake_duration = start.elapsed().min(STALL_TIMEOUT);
             state.record_reply();
         }
-        tokio::try_join!(hop.read_replies(reader, &self.last_progress), hop.write_frames(writer))
-            .map(drop)
+        tokio::try_join!(
+            hop.read_replies(reader, &self.last_progress),
+            hop.write_frames(writer, &self.sent_bytes)
+        )
+        .map(drop)
     }
 
     /// Fails the streams of a stalled hop. Returns after it removes a dead or idle hop.
@@ -222,7 +237,11 @@ impl Hop {
         }
     }
 
-    async fn write_frames(&self, mut writer: ConnectionWriter) -> io::Result<()> {
+    async fn write_frames(
+        &self,
+        mut writer: ConnectionWriter,
+        sent_bytes: &AtomicUsize,
+    ) -> io::Result<()> {
         writer.write_frame(&TransferMode::Upload).await?;
         loop {
             let pieces = self.state.lock().take_frames()?;
@@ -236,7 +255,10 @@ impl Hop {
             while !unwritten.is_empty() {
                 match writer.write_vectored(unwritten).await? {
                     0 => return Err(io::ErrorKind::WriteZero.into()),
-                    byte_count => IoSlice::advance_slices(&mut unwritten, byte_count),
+                    byte_count => {
+                        sent_bytes.fetch_add(byte_count, Ordering::Relaxed);
+                        IoSlice::advance_slices(&mut unwritten, byte_count);
+                    }
                 }
             }
         }

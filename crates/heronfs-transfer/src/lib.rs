@@ -12,6 +12,7 @@ mod buffer_pool;
 mod chain;
 mod digest;
 mod forward;
+mod head_rotation;
 mod hop;
 mod local_addresses;
 mod monitor;
@@ -21,7 +22,7 @@ mod uploader;
 pub use buffer_pool::{BufferPool, PooledBuffer};
 pub use chain::Chain;
 pub use digest::BlockVerifier;
-pub use server::{ChunkSink, UploadServer, read_block};
+pub use server::{BlockTraffic, ChunkSink, UploadServer, read_block};
 pub use uploader::{OutgoingChunk, UploadError, Uploader};
 
 /// The bytes of [`Uploader::upload_chunk`] calls that a writer should keep in flight.

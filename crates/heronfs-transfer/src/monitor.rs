@@ -28,7 +28,8 @@ const MAX_LAG: Duration = Duration::from_secs(20);
 /// A chunk that is about to be sent.
 #[derive(Clone, Copy)]
 pub(crate) struct ChunkStart {
-    pub index: u32,
+    /// The positions by which its chain is rotated.
+    pub rotation: usize,
     pub length: u32,
     /// The bytes in the transmit window, this chunk included.
     pub queued_bytes: usize,
@@ -62,6 +63,13 @@ impl Attempt {
     /// Returns whether the chunk has left the writer's link.
     pub(crate) fn is_transmitted(&self) -> bool {
         self.head_duration.is_some()
+    }
+
+    /// Returns whether the head has nothing left to forward.
+    pub(crate) fn has_passed_head(&self) -> bool {
+        let states = self.holders.iter().map(|(_, state)| state);
+        let live_states = states.filter(|state| !matches!(state, Some(CopyState::Failed(_))));
+        live_states.take(2).all(Option::is_some)
     }
 
     /// Returns the holders that have stored the chunk, in this or an earlier attempt.
@@ -161,7 +169,7 @@ impl ChainMonitor {
     ) -> Attempt {
         self.receipts.retain(|_, receipts| now - receipts.last_time < MAX_LAG);
         let holders =
-            self.penalties.select_holders(now, chain, chunk.index, &earlier_holders, is_local);
+            self.penalties.select_holders(now, chain, chunk.rotation, &earlier_holders, is_local);
         let holders = holders.into_iter().map(|contact| (contact, None)).collect();
         Attempt {
             holders,

@@ -10,7 +10,7 @@ use bytes::Bytes;
 use heronfs_net::{Connection, ConnectionReader, ConnectionWriter, Network};
 use heronfs_proto::transfer::{
     Bypass, ChunkDigest, ChunkHeader, CopyState, HolderEvent, MAX_CHAIN_LENGTH, StreamId,
-    UploadFailure, UploadFrame, UploadReply,
+    UploadFailure, UploadFrame, UploadReply, WriterId,
 };
 use heronfs_proto::{BLOCK_BYTES, Capability, ChunkId, ChunkSize, Identity, PeerId};
 use tokio::io::AsyncWriteExt;
@@ -30,6 +30,17 @@ const MIN_UPLOAD_COST_BYTES: u32 = 64 << 10;
 const REPLY_QUEUE_LENGTH: usize = 1 << 15;
 /// A connection that delivers no frame for this long is closed, and its uploads are discarded.
 const RECEIVE_TIMEOUT: Duration = Duration::from_secs(30);
+
+/// The upload traffic that one received block accounts for.
+#[derive(Clone, Copy, Debug)]
+pub struct BlockTraffic {
+    /// The writer of the block.
+    pub writer_id: WriterId,
+    /// The length of the block.
+    pub received_bytes: usize,
+    /// The bytes of all uploads that were forwarded since the previous block.
+    pub forwarded_bytes: usize,
+}
 
 /// Where an [`UploadServer`] stores chunks.
 pub trait ChunkSink: Send + Sync + 'static {
@@ -51,9 +62,9 @@ pub trait ChunkSink: Send + Sync + 'static {
         async {}
     }
 
-    /// Records `byte_count` received bytes, and returns whether uploads currently compete with
-    /// other traffic for the host's link.
-    fn measure_contention(&self, _byte_count: usize) -> bool {
+    /// Records `traffic`, and returns whether its writer should leave the host's link to other
+    /// traffic.
+    fn measure_contention(&self, _traffic: BlockTraffic) -> bool {
         false
     }
 }
@@ -73,6 +84,7 @@ struct OpenStream {
     /// Present until the last block has arrived.
     receiving: Option<(BlockVerifier, watch::Sender<Vec<Bytes>>)>,
     bypasses: watch::Sender<Vec<Bypass>>,
+    writer_id: WriterId,
     is_contention_reported: bool,
     _stop_forwarding: DropGuard,
 }
@@ -237,7 +249,12 @@ impl<S: ChunkSink> UploadServer<S> {
                     read_block(reader, length).await?
                 };
                 self.sink.wait_for_bandwidth(block.len()).await;
-                let is_contended = self.sink.measure_contention(block.len());
+                let writer_id = session.streams.lock().get(&stream_id).map(|it| it.writer_id);
+                let is_contended = self.sink.measure_contention(BlockTraffic {
+                    writer_id: writer_id.unwrap_or_default(),
+                    received_bytes: block.len(),
+                    forwarded_bytes: self.pool.take_sent_bytes(),
+                });
                 session.handle_block(stream_id, block);
                 if is_contended {
                     session.report_contention(stream_id);
@@ -278,6 +295,7 @@ impl<S: ChunkSink> UploadServer<S> {
         let stream = OpenStream {
             receiving: Some((verifier, block_sender)),
             bypasses: bypass_sender,
+            writer_id: header.writer_id,
             is_contention_reported: false,
             _stop_forwarding: cancellation.clone().drop_guard(),
         };

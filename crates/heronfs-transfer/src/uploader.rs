@@ -6,7 +6,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use heronfs_net::Network;
 use heronfs_proto::transfer::{
-    Bypass, ChunkDigest, ChunkHeader, CopyState, HolderEvent, UploadFailure,
+    Bypass, ChunkDigest, ChunkHeader, CopyState, HolderEvent, UploadFailure, WriterId,
 };
 use heronfs_proto::{BLOCK_BYTES, BootTime, Capability, ChunkId, Contact, Hash, MIN_COPIES};
 use parking_lot::Mutex;
@@ -70,6 +70,7 @@ pub enum UploadError {
 pub struct Uploader(Arc<UploaderState>);
 
 struct UploaderState {
+    writer_id: WriterId,
     pool: HopPool,
     transmit_window: Semaphore,
     /// Counts the running attempts.
@@ -91,6 +92,7 @@ impl Uploader {
     /// Creates an uploader with no connections.
     pub fn new(network: Network) -> Self {
         Self(Arc::new(UploaderState {
+            writer_id: WriterId(rand::random()),
             pool: HopPool::new(network),
             transmit_window: Semaphore::new(TRANSMIT_WINDOW_BYTES),
             attempts: TaskTracker::new(),
@@ -117,7 +119,9 @@ impl Uploader {
         let blocks = data.chunks(BLOCK_BYTES).map(|block| data.slice_ref(block)).collect();
         let (_, blocks) = watch::channel(blocks);
         let digest = ChunkDigest { length: data.len() as u32, block_hashes };
-        let header = ChunkHeader { chunk_id, digest, capability, downstream: Vec::new() };
+        let writer_id = self.0.writer_id;
+        let header =
+            ChunkHeader { chunk_id, writer_id, digest, capability, downstream: Vec::new() };
         let mut outcome = Outcome::default();
         for delay_ms in ATTEMPT_DELAYS_MS {
             if delay_ms > 0 {
@@ -158,11 +162,13 @@ impl UploaderState {
         let permit_count =
             length.min((TRANSMIT_WINDOW_BYTES / MIN_CHUNKS_IN_TRANSMIT_WINDOW) as u32);
         let mut transmit_permit = self.transmit_window.acquire_many(permit_count).await.ok();
+        let (rotation, head_guard) =
+            chain.head_rotation.enter_chain(BootTime::now(), chunk_index).await;
+        let mut head_guard = Some(head_guard);
         let queued_bytes = TRANSMIT_WINDOW_BYTES - self.transmit_window.available_permits();
         let _token = self.attempts.token();
         let is_direct = queued_bytes <= BLOCK_BYTES && self.attempts.len() <= MAX_DIRECT_ATTEMPTS;
-        let chunk =
-            ChunkStart { index: chunk_index, length, queued_bytes: queued_bytes.max(1), is_direct };
+        let chunk = ChunkStart { rotation, length, queued_bytes: queued_bytes.max(1), is_direct };
         let stored = std::mem::take(&mut outcome.stored);
         let is_local =
             |holder: &Contact| self.local_addresses.lock().is_on_local_link(holder.address.ip());
@@ -181,6 +187,7 @@ impl UploaderState {
             self.monitor.lock().handle_event(BootTime::now(), &mut attempt, event);
             tracing::trace!(chunk_index, ?event);
             transmit_permit.take_if(|_| attempt.is_transmitted());
+            head_guard.take_if(|_| attempt.has_passed_head());
             if let CopyState::Failed(failure) = event.state {
                 tracing::debug!(chunk_index, peer_id = %event.peer_id, %failure, "holder did not store a chunk");
                 outcome.failures.push(failure);

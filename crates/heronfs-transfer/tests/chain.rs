@@ -12,7 +12,9 @@ use heronfs_proto::transfer::{ChunkDigest, ChunkHeader, TransferMode, UploadFail
 use heronfs_proto::{
     BLOCK_BYTES, BlobId, ChunkId, ChunkSize, ClusterParameters, Contact, Identity, Role, VolumeId,
 };
-use heronfs_transfer::{Chain, ChunkSink, OutgoingChunk, UploadError, UploadServer, Uploader};
+use heronfs_transfer::{
+    BlockTraffic, Chain, ChunkSink, OutgoingChunk, UploadError, UploadServer, Uploader,
+};
 use tokio::sync::Notify;
 use tokio::task::JoinSet;
 use tokio_util::task::AbortOnDropHandle;
@@ -82,7 +84,7 @@ impl ChunkSink for MemorySink {
         std::future::pending().await
     }
 
-    fn measure_contention(&self, _byte_count: usize) -> bool {
+    fn measure_contention(&self, _traffic: BlockTraffic) -> bool {
         matches!(self.behavior, Behavior::Contended | Behavior::ContendedAndStalled)
     }
 }

@@ -9,7 +9,7 @@ use heronfs_proto::transfer::{ChunkDigest, ChunkHeader, UploadFailure};
 use heronfs_proto::{BootTime, ChunkBitmap, ChunkId, Identity, SegmentId};
 use heronfs_replica::VerifyId;
 use heronfs_store::{Store, StoreError};
-use heronfs_transfer::ChunkSink;
+use heronfs_transfer::{BlockTraffic, ChunkSink};
 use tokio::sync::{mpsc, oneshot};
 
 use super::disk::{Disk, Priority};
@@ -189,7 +189,7 @@ impl ChunkSink for DataPlane {
         );
     }
 
-    fn measure_contention(&self, byte_count: usize) -> bool {
-        self.limiter.measure_contention(byte_count)
+    fn measure_contention(&self, traffic: BlockTraffic) -> bool {
+        self.limiter.measure_contention(traffic)
     }
 }

@@ -5,6 +5,7 @@ use std::time::Duration;
 
 use heronfs_proto::BootTime;
 use heronfs_proto::transfer::TrafficClass;
+use heronfs_transfer::BlockTraffic;
 use parking_lot::Mutex;
 use tokio::sync::Notify;
 
@@ -101,13 +102,13 @@ impl Limiter {
         })
     }
 
-    /// Records `byte_count` received upload bytes, and returns whether uploads compete with other
+    /// Records `traffic`, and returns whether its writer should leave the link to other
     /// traffic. It is always false on loopback.
-    pub(super) fn measure_contention(&self, byte_count: usize) -> bool {
+    pub(super) fn measure_contention(&self, traffic: BlockTraffic) -> bool {
         let LimiterState { link, contention, .. } = &mut *self.state.lock();
         let Some((interface, control)) = link else { return false };
-        let read_counter = || Some(interface.read_counters()?[Direction::Receive as usize]);
-        contention.record_upload(BootTime::now(), byte_count, control.capacity(), read_counter)
+        let read_counters = || interface.read_counters();
+        contention.record_upload(BootTime::now(), traffic, control.capacity(), read_counters)
     }
 
     pub(super) fn issue_ticket(&self, class: TrafficClass) -> PullTicket {

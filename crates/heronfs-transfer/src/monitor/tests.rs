@@ -5,8 +5,12 @@ use CopyState::{Received, Stored};
 use super::*;
 use crate::chain::tests::build_contact;
 
-const CHUNK: ChunkStart =
-    ChunkStart { index: 0, length: 4 << 20, queued_bytes: TRANSMIT_WINDOW_BYTES, is_direct: false };
+const CHUNK: ChunkStart = ChunkStart {
+    rotation: 0,
+    length: 4 << 20,
+    queued_bytes: TRANSMIT_WINDOW_BYTES,
+    is_direct: false,
+};
 
 fn get_time(seconds: u64) -> BootTime {
     BootTime::ZERO + Duration::from_secs(seconds)
