@@ -163,10 +163,13 @@ impl PinnedVersion {
         }
     }
 
-    /// Fails if the latest renewal was denied. Otherwise starts one that is due or `is_urgent`,
-    /// without waiting for it.
+    /// Fails if the latest renewal was denied or found the version discarded. Otherwise starts one
+    /// that is due or `is_urgent`, without waiting for it.
     pub fn check_access(self: &Arc<Self>, is_urgent: bool) -> Result<()> {
         let lease = self.state.lock().lease;
+        if lease.get_status(BootTime::now()) == Some(VersionStatus::Dead) {
+            return Err(self.describe_reclaim());
+        }
         if is_urgent || lease.is_renewal_due(BootTime::now()) {
             self.start_renewal();
         }

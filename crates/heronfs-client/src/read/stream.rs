@@ -117,7 +117,7 @@ fn has_same_content(left: &Entry, right: &Entry) -> bool {
 mod tests {
     use std::time::SystemTime;
 
-    use heronfs_proto::index::{BlobExtent, BlobSlice, EntryKind, Opened, VersionId};
+    use heronfs_proto::index::{BlobExtent, BlobSlice, ChunkHashes, EntryKind, Opened, VersionId};
     use heronfs_proto::{BlobId, BootTime, VolumeId};
 
     use super::*;
@@ -129,7 +129,7 @@ mod tests {
     };
 
     /// Opens a version that consists of the whole blob, or of 80 of its bytes from `offset`.
-    fn open_version(client: &Client, offset: Option<u64>) -> File {
+    fn open_version(client: &Client, offset: Option<u64>, status: VersionStatus) -> File {
         let (kind, size) = offset.map_or((EntryKind::File, BLOB.length), |offset| {
             let slice = BlobSlice { blob_index: 0, offset, length: 80 };
             (EntryKind::SplicedFile { slices: vec![slice] }, slice.length)
@@ -147,20 +147,34 @@ mod tests {
             metadata: Default::default(),
             is_implicit: false,
         };
-        let (status, capability) = (VersionStatus::Current, Default::default());
-        let opened = Opened { entry, status, chunk_hashes: Vec::new(), capability };
+        let hashes = vec![heronfs_proto::hash_tree::hash_content(&[])];
+        let chunk_hashes =
+            vec![ChunkHashes { blob_id: BLOB.blob_id, first_chunk_index: 0, hashes }];
+        let opened = Opened { entry, status, chunk_hashes, capability: Default::default() };
         File::new(client.clone(), "/data/file".parse().unwrap(), opened, BootTime::now())
+    }
+
+    fn create_disconnected_client() -> Client {
+        let credential = heronfs_net::create_cluster(Default::default()).unwrap().admin;
+        let config = ClientConfig::new(vec![([127, 0, 0, 1], 0).into()]);
+        Client::new(&credential, config).unwrap()
+    }
+
+    #[tokio::test]
+    async fn stalled_read_of_a_discarded_version_fails_without_its_timeout() {
+        let file = open_version(&create_disconnected_client(), None, VersionStatus::Dead);
+        let error = file.read_range(0..u64::MAX).next().await.unwrap_err();
+        assert!(error.to_string().contains("was discarded during the read"), "{error}");
     }
 
     #[tokio::test]
     async fn tentative_read_is_discarded_if_the_confirmed_version_has_other_slices() {
-        let credential = heronfs_net::create_cluster(Default::default()).unwrap().admin;
-        let config = ClientConfig::new(vec![([127, 0, 0, 1], 0).into()]);
-        let client = Client::new(&credential, config).unwrap();
+        let client = create_disconnected_client();
+        let open_version = |offset| open_version(&client, offset, VersionStatus::Current);
         for tentative in [None, Some(0), Some(20)] {
             for confirmed in [None, Some(0), Some(20)] {
-                let stream = open_version(&client, tentative).read_range(0..u64::MAX);
-                let is_kept = stream.confirm_version(&open_version(&client, confirmed)).is_some();
+                let stream = open_version(tentative).read_range(0..u64::MAX);
+                let is_kept = stream.confirm_version(&open_version(confirmed)).is_some();
                 assert_eq!(is_kept, tentative == confirmed, "{tentative:?}, then {confirmed:?}");
             }
         }
