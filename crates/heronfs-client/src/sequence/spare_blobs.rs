@@ -3,6 +3,7 @@
 use std::time::Duration;
 
 use heronfs_proto::BootTime;
+use heronfs_proto::index::MAX_BATCH_LENGTH;
 
 use super::Allocation;
 
@@ -10,7 +11,7 @@ use super::Allocation;
 pub const QUOTA_CHECK_BYTES: u64 = 16 << 20;
 /// The largest number of blobs in one request. The count doubles from 1 with each request, so a
 /// single write leaves no spare, and a run of small files costs one log entry each, not two.
-const MAX_REFILL_COUNT: u32 = 64;
+const MAX_REFILL_COUNT: u32 = MAX_BATCH_LENGTH as u32;
 /// A spare is used for this long. The index discards it at its upload timeout.
 const SPARE_LIFETIME: Duration = Duration::from_secs(30);
 

@@ -4,7 +4,8 @@ use std::fs::File;
 use std::path::PathBuf;
 
 use bytes::Bytes;
-use futures::{Stream, StreamExt, stream};
+use futures::channel::mpsc;
+use futures::{FutureExt, Stream, StreamExt, stream};
 use heronfs_proto::codec::encode;
 use heronfs_proto::index::{Entry, MAX_BATCH_LENGTH, MAX_REQUEST_BYTES, Mutation};
 use heronfs_proto::path::RemotePath;
@@ -63,17 +64,19 @@ impl Client {
         Items: Stream<Item = PutItem> + Send,
     {
         let (uploading_client, committing_client) = (self.clone(), self.clone());
-        // Uploads are tasks, so they continue while a commit is in flight.
         let prepared = items.map(move |item| {
             let path = item.path.clone();
             let task =
                 AbortOnDropHandle::new(tokio::spawn(uploading_client.clone().prepare_item(item)));
             async move { join_task(task.await).flatten().map_err(|error| (path, error)) }
         });
-        let batches =
-            prepared.buffer_unordered(MAX_CONCURRENT_ITEMS).ready_chunks(MAX_BATCH_LENGTH);
+        // The queue lets further uploads start while a commit is in flight.
+        let (sender, queue) = mpsc::channel(MAX_BATCH_LENGTH);
+        let uploading = prepared.buffer_unordered(MAX_CONCURRENT_ITEMS).map(Ok).forward(sender);
+        let batches = queue.ready_chunks(MAX_BATCH_LENGTH);
         let results = batches.then(move |batch| committing_client.clone().commit_items(batch));
-        Box::pin(results.flat_map(stream::iter))
+        let no_results = uploading.map(|_| Vec::new()).into_stream();
+        Box::pin(stream::select(no_results, results).flat_map(stream::iter))
     }
 
     async fn prepare_item(self, item: PutItem) -> Result<PreparedItem> {
