@@ -6,49 +6,20 @@ use std::time::Duration;
 
 use heronfs_proto::control::{Answer, CallError, Response, Subject};
 use heronfs_proto::index::{
-    BlobManifest, ChunkHashes, IndexError, IndexRequest, IndexResponse, MAX_HASH_COUNT, Reply,
+    BlobManifest, ChunkHashes, IndexError, IndexRequest, IndexResponse, MAX_HASH_COUNT,
     UPLOAD_KEEP_ALIVE_INTERVAL, UploadRequest,
 };
-use heronfs_proto::{BlobId, BootTime, Capability, ChunkId, Contact, Hash, MIN_COPIES, SegmentId};
+use heronfs_proto::{BootTime, Capability, ChunkId, Contact, Hash, MIN_COPIES, SegmentId};
 use heronfs_routing::{
     CallId, CallSet, IndexCall, Lookup, Output, Procedure, Router, RoutingError,
 };
 use heronfs_transfer::UploadError;
 
-use super::SegmentCopies;
+use super::{Allocation, SegmentCopies};
 use crate::{Error, Result};
 
 /// The delay before a segment whose placement failed is placed again.
 const PLACEMENT_RETRY_DELAY: Duration = Duration::from_millis(200);
-
-/// A pending upload that the index has allocated.
-#[derive(Clone, Debug)]
-pub struct Allocation {
-    /// The blob.
-    pub blob_id: BlobId,
-    /// Permits writing the blob.
-    pub capability: Capability,
-    /// The length that `capability` permits.
-    pub limit_bytes: u64,
-    /// The time at which the request that allocated the blob was sent.
-    pub requested_at: BootTime,
-}
-
-impl Allocation {
-    /// Returns the blobs in `reply`, the answer to an [`UploadRequest`] sent at `requested_at`.
-    pub fn list_from_reply(reply: Reply, requested_at: BootTime) -> Result<Vec<Self>> {
-        let (blob_ids, capability, limit_bytes) = match reply {
-            Reply::Uploads { blob_ids, capability } => (blob_ids, capability, u64::MAX),
-            Reply::LimitedUploads { blob_ids, capability, limit_bytes } => {
-                (blob_ids, capability, limit_bytes)
-            }
-            reply => return Err(Error::UnexpectedReply(format!("{reply:?}"))),
-        };
-        let build_allocation =
-            |blob_id| Self { blob_id, capability: capability.clone(), limit_bytes, requested_at };
-        Ok(blob_ids.into_iter().map(build_allocation).collect())
-    }
-}
 
 /// An instruction to send one chunk. Its result goes to [`BlobUpload::handle_transfer_result`].
 #[derive(Clone, Debug)]

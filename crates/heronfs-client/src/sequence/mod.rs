@@ -1,10 +1,11 @@
 //! The write sequence as sans-IO procedures, which the client and the simulator both run.
 //!
-//! 1. An [`IndexCall`](heronfs_routing::IndexCall) with `UploadRequest::Begin` gives an
-//!    [`Allocation`].
+//! 1. An [`IndexCall`](heronfs_routing::IndexCall) with [`Allocation::build_request`]
+//!    gives an [`Allocation`].
 //! 2. A [`BlobUpload`] places the segments, has each chunk transferred and keeps the blob alive.
 //! 3. A [`MutateCall`] confirms the copies again, commits, and aborts if the reply is lost.
 
+mod allocation;
 mod blob_upload;
 mod copy_check;
 mod mutate_call;
@@ -12,7 +13,8 @@ mod spare_blobs;
 mod splice;
 mod splice_plan;
 
-pub use blob_upload::{Allocation, BlobUpload, ChunkTransfer, StoredBlob};
+pub use allocation::Allocation;
+pub use blob_upload::{BlobUpload, ChunkTransfer, StoredBlob};
 pub use copy_check::{Copies, CopyCheck, SegmentCopies, list_chunks_in_ranges};
 pub use mutate_call::{MutateCall, MutationResults};
 pub use spare_blobs::{QUOTA_CHECK_BYTES, VolumeSpares};

@@ -64,11 +64,7 @@ impl Client {
         expected_bytes: u64,
     ) -> Result<Vec<Allocation>> {
         let requested_at = BootTime::now();
-        let request = IndexRequest::Upload(UploadRequest::Begin {
-            blob_count,
-            expected_bytes,
-            nonce: Some(rand::random()),
-        });
+        let request = Allocation::build_request(blob_count, expected_bytes, &mut rand::rng());
         let reply = self.call_index(volume, request).await?;
         Allocation::list_from_reply(reply, requested_at)
     }

@@ -15,7 +15,6 @@ use heronfs_proto::path::Name;
 use heronfs_proto::{BlobId, BootTime, ChunkId, Contact, MIN_COPIES};
 use heronfs_routing::{IndexCall, Procedure};
 use heronfs_transfer::{UPLOAD_WINDOW_BYTES, UploadError};
-use rand::RngExt;
 
 use super::ClientIo;
 use super::files::derive_hash;
@@ -118,9 +117,10 @@ impl ClientIo {
         blob_count: u32,
         expected_bytes: u64,
     ) -> Result<Vec<Allocation>> {
-        let (requested_at, nonce) = (self.now(), Some(self.create_random().random()));
-        let request = UploadRequest::Begin { blob_count, expected_bytes, nonce };
-        let reply = self.call_index(volume, IndexRequest::Upload(request)).await?;
+        let requested_at = self.now();
+        let request =
+            Allocation::build_request(blob_count, expected_bytes, &mut self.create_random());
+        let reply = self.call_index(volume, request).await?;
         let allocations = Allocation::list_from_reply(reply, requested_at)?;
         allocations.iter().for_each(|it| self.history.record_allocation(it.blob_id));
         Ok(allocations)
