@@ -71,14 +71,16 @@ impl fmt::Display for Report {
 /// Formats a Markdown table with the range of each figure.
 pub fn format_summary(reports: &[Report]) -> String {
     let mut text =
-        "| figure | min | median | max | runs above 0 |\n|---|---|---|---|---|\n".to_owned();
+        "| figure | min | median | max | mean | runs above 0 |\n|---|---|---|---|---|---|\n"
+            .to_owned();
     for (name, _) in reports.iter().take(1).flat_map(|report| &report.figures) {
         let mut values: Vec<_> =
             reports.iter().map(|report| round_figure(report.get_figure(name))).collect();
         values.sort_by(f64::total_cmp);
         let [min, median, max] = [0, values.len() / 2, values.len() - 1].map(|index| values[index]);
         let positive_count = values.iter().filter(|&&value| value > 0.0).count();
-        let _ = writeln!(text, "| {name} | {min} | {median} | {max} | {positive_count} |");
+        let mean = round_figure(values.iter().sum::<f64>() / values.len() as f64);
+        let _ = writeln!(text, "| {name} | {min} | {median} | {max} | {mean} | {positive_count} |");
     }
     let failure_count = reports.iter().filter(|report| !report.violations.is_empty()).count();
     text + &format!("\n{failure_count} of {} runs have a violation.\n", reports.len())

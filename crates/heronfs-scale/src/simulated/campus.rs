@@ -17,7 +17,7 @@ use super::probes::{VOLUME_NAMES, create_volumes};
 use super::readers::Reader;
 use crate::report::{Histogram, Sample};
 
-const STEP: Duration = Duration::from_secs(1);
+pub const STEP: Duration = Duration::from_secs(1);
 const SAMPLE_INTERVAL_SECONDS: u64 = 5;
 const MIN_CAPACITY_BYTES: f64 = 100e9;
 /// The peers start in ring order within this time, so that few snapshots are in memory at once.
@@ -39,6 +39,8 @@ pub struct Campus {
     pub last_change_time: Duration,
     /// Element `i` is the sum of the seconds that each chunk has had `i` copies.
     pub chunk_seconds: Histogram,
+    /// Each step's time, and the result of [`Census::count_endangered_files`] if it is not empty.
+    pub exposures: Vec<(Duration, Vec<usize>)>,
     change_count: u64,
     readers: Vec<Reader>,
     busy_links: Vec<bool>,
@@ -98,6 +100,7 @@ impl Campus {
             last_out_of_range_time: Duration::ZERO,
             last_change_time: Duration::ZERO,
             chunk_seconds: Histogram::default(),
+            exposures: Vec::new(),
             change_count: 0,
             readers: vec![Reader::default(); options.readers],
             busy_links: vec![false; peer_count],
@@ -183,6 +186,9 @@ impl Campus {
         }
         for (total, chunk_count) in self.chunk_seconds.iter_mut().zip(self.census.histogram) {
             *total += chunk_count * STEP.as_secs();
+        }
+        if self.census.histogram[1] > 0 {
+            self.exposures.push((now, self.census.count_endangered_files(&self.dataset)));
         }
         if self.census.count_out_of_range() > 0 {
             self.last_out_of_range_time = now;

@@ -18,6 +18,8 @@ pub struct Census {
     /// The times that a count fell to a value below `repair_threshold`.
     pub missing_copy_count: u64,
     repair_threshold: u8,
+    /// The indexes of the segments that may have a chunk with one copy.
+    endangered_segments: BTreeSet<usize>,
 }
 
 #[derive(Clone, Default)]
@@ -38,6 +40,7 @@ impl Census {
             unreadable_files: BTreeSet::new(),
             missing_copy_count: 0,
             repair_threshold,
+            endangered_segments: BTreeSet::new(),
         }
     }
 
@@ -51,6 +54,21 @@ impl Census {
 
     pub fn count_running_peers(&self) -> usize {
         self.hosts.iter().filter(|host| host.version.is_some()).count()
+    }
+
+    /// Returns, for each peer that has the only live copy of a chunk, the number of such files.
+    pub fn count_endangered_files(&mut self, dataset: &Dataset) -> Vec<usize> {
+        self.endangered_segments.retain(|&index| self.counts[index].contains(&1));
+        let count_files = |host: &HostSnapshot| {
+            let is_sole_holder = |index: &&usize| {
+                let chunks = host.segments.get(index).copied().unwrap_or(0);
+                let mut counts = self.counts[**index].iter().enumerate();
+                chunks != 0 && counts.any(|(bit, &count)| count == 1 && chunks >> bit & 1 == 1)
+            };
+            let indexes = self.endangered_segments.iter().filter(is_sole_holder);
+            BTreeSet::from_iter(indexes.map(|&index| dataset.segments[index].0.blob_id)).len()
+        };
+        self.hosts.iter().map(count_files).filter(|&file_count| file_count > 0).collect()
     }
 
     /// Applies the changes since the last call, the additions first.
@@ -93,6 +111,8 @@ impl Census {
             self.missing_copy_count += u64::from(change < 0 && *count < self.repair_threshold);
             if *count == 0 {
                 self.unreadable_files.insert(dataset.segments[index].0.blob_id.sequence);
+            } else if *count == 1 && change < 0 {
+                self.endangered_segments.insert(index);
             }
         }
     }

@@ -8,8 +8,8 @@ use rand::seq::SliceRandom;
 use rand::{RngExt, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 
-use super::campus::Campus;
-use super::options::{CampusOptions, Departures, NightOptions};
+use super::campus::{Campus, STEP};
+use super::options::{CampusOptions, Departures, NightOptions, Schedule};
 use super::probes::Probes;
 use crate::report::Report;
 
@@ -64,20 +64,23 @@ fn select_departures(
     host_ids
 }
 
-/// Applies `action` to each host at a random time within `window`, and returns the last time.
-/// The times come from `random`, so that they do not depend on the product's code.
-fn spread_actions(
+/// Draws a time within `window` for each host. `random` is not the simulator's generator, so that
+/// the times do not depend on the product's code.
+fn draw_schedule(host_ids: &[HostId], window: Duration, random: &mut ChaCha8Rng) -> Schedule {
+    let mut schedule: Schedule =
+        host_ids.iter().map(|&id| (random.random_range(Duration::ZERO..window), id)).collect();
+    schedule.sort();
+    schedule
+}
+
+/// Applies `action` to each host at its time, and returns the last time.
+fn run_schedule(
     campus: &mut Campus,
-    host_ids: &[HostId],
-    window: Duration,
-    random: &mut ChaCha8Rng,
+    schedule: &Schedule,
     action: impl Fn(&mut Campus, HostId),
 ) -> Duration {
     let start_time = campus.simulation.now();
-    let mut schedule: Vec<_> =
-        host_ids.iter().map(|&id| (random.random_range(Duration::ZERO..window), id)).collect();
-    schedule.sort();
-    for (offset, host_id) in schedule {
+    for &(offset, host_id) in schedule {
         campus.advance_to(start_time + offset);
         action(campus, host_id);
     }
@@ -87,7 +90,7 @@ fn spread_actions(
 pub fn run_night(options: &CampusOptions, night: &NightOptions, seed: u64) -> Report {
     let mut random = ChaCha8Rng::seed_from_u64(!seed);
     let stabilities = draw_stabilities(night, options.peers as usize, &mut random);
-    let host_ids = select_departures(options, night, &mut random);
+    let mut host_ids = select_departures(options, night, &mut random);
     let mut campus =
         Campus::start(options, SimulationConfig::new(seed), |host_id| stabilities[host_id.0]);
     let window = match night.departures {
@@ -96,13 +99,20 @@ pub fn run_night(options: &CampusOptions, night: &NightOptions, seed: u64) -> Re
     };
     let mut report = Report::default();
     let probes = Probes::start(&mut campus);
+    let drawn_schedule = draw_schedule(&host_ids, window, &mut random);
+    let schedule = night.schedule.as_ref().unwrap_or(&drawn_schedule);
+    if night.schedule.is_some() {
+        host_ids = schedule.iter().map(|&(_, host_id)| host_id).collect();
+    }
+    let start_time = campus.simulation.now();
     let last_departure_time =
-        spread_actions(&mut campus, &host_ids, window, &mut random, |campus, host_id| match night
-            .departures
-        {
+        run_schedule(&mut campus, schedule, |campus, host_id| match night.departures {
             Departures::Notice => campus.simulation.terminate_peer(host_id),
             _ => campus.power_off(host_id),
         });
+    if night.departures == Departures::Random {
+        report_risk(&campus, night, start_time, &mut report);
+    }
     campus.advance_to(last_departure_time + SETTLE_TIMEOUT);
     report_night(&campus, night, last_departure_time, &mut report);
     if !night.no_morning {
@@ -129,6 +139,25 @@ pub fn run_night(options: &CampusOptions, night: &NightOptions, seed: u64) -> Re
     report.check_figure("lost_chunks", count_lost_chunks(&campus) as f64, 0.0);
     report.timeline = campus.timeline;
     report
+}
+
+/// Reports the expected outages of the shutdown that began at `start_time`: the time for which each
+/// peer had the only live copy of a chunk, times the rate at which a running peer departs. These
+/// figures vary much less between seeds than the outages themselves.
+fn report_risk(campus: &Campus, night: &NightOptions, start_time: Duration, report: &mut Report) {
+    let (mut file_count, mut multiple_file_count) = (0.0, 0.0);
+    let departed_share_per_second = night.share / night.window_seconds as f64;
+    for (time, file_counts) in &campus.exposures {
+        let elapsed_seconds = time.saturating_sub(start_time).as_secs_f64();
+        let running_share = 1.0 - departed_share_per_second * elapsed_seconds;
+        let probability = departed_share_per_second * STEP.as_secs_f64() / running_share;
+        file_count += probability * file_counts.iter().sum::<usize>() as f64;
+        multiple_file_count +=
+            probability * file_counts.iter().filter(|&&count| count > 1).count() as f64;
+    }
+    report.add_figure("expected_unreadable_files_per_1000_nights", 1000.0 * file_count);
+    report
+        .add_figure("expected_outages_of_two_files_per_1000_nights", 1000.0 * multiple_file_count);
 }
 
 fn report_night(
@@ -159,7 +188,6 @@ fn report_night(
             / campus.census.missing_copy_count.max(1) as f64;
         report.check_figure("pulls_per_missing_copy", ratio, MAX_PULLS_PER_MISSING_COPY);
     }
-    // The expected number of unreadable files is proportional to the time at one copy.
     report.add_figure("chunk_hours_at_one_copy", campus.chunk_seconds[1] as f64 / 3600.0);
     report.add_figure("chunk_hours_at_two_copies", campus.chunk_seconds[2] as f64 / 3600.0);
     let repair_time = campus.last_shortage_time.saturating_sub(last_departure_time);
@@ -179,9 +207,9 @@ fn run_morning(
     report: &mut Report,
 ) {
     let night_bytes = campus.count_pulled_bytes();
-    let last_return_time = spread_actions(campus, host_ids, window, random, |campus, host_id| {
-        campus.simulation.start_peer(host_id)
-    });
+    let schedule = draw_schedule(host_ids, window, random);
+    let last_return_time =
+        run_schedule(campus, &schedule, |campus, host_id| campus.simulation.start_peer(host_id));
     campus.advance_to(last_return_time + SETTLE_TIMEOUT);
     let get_seconds = |time: Duration| time.saturating_sub(last_return_time).as_secs_f64().ceil();
     report.add_figure("morning_pull_tb", (campus.count_pulled_bytes() - night_bytes) as f64 / 1e12);

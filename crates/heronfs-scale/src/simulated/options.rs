@@ -1,8 +1,11 @@
 //! The command line.
 
 use std::path::PathBuf;
+use std::time::Duration;
 
+use anyhow::Context;
 use clap::{Args, Parser, Subcommand, ValueEnum};
+use heronfs_sim::HostId;
 
 /// Simulates peers with full-size data, modelled link rates and no payload.
 #[derive(Debug, Parser)]
@@ -78,12 +81,27 @@ pub struct NightOptions {
     /// The duration of the shutdown, and of the return.
     #[arg(long, default_value_t = 600, value_parser = clap::value_parser!(u64).range(1..))]
     pub window_seconds: u64,
+    /// Replays the departures in this CSV file of peer indexes and nanoseconds since the start.
+    #[arg(long, value_parser = read_schedule)]
+    pub schedule: Option<Schedule>,
     /// Ends the run before the peers return.
     #[arg(long)]
     pub no_morning: bool,
     /// How long to watch for pulls and drops, from 5 minutes after the last return.
     #[arg(long, default_value_t = 1800)]
     pub quiet_seconds: u64,
+}
+
+/// The peers that leave or return, each with its time since the start, in that order.
+pub type Schedule = Box<[(Duration, HostId)]>;
+
+fn read_schedule(path: &str) -> anyhow::Result<Schedule> {
+    let parse_line = |line: &str| {
+        let (index, nanoseconds) =
+            line.split_once(',').with_context(|| format!("line {line:?} has no comma"))?;
+        Ok((Duration::from_nanos(nanoseconds.parse()?), HostId(index.parse()?)))
+    };
+    std::fs::read_to_string(path)?.lines().map(parse_line).collect()
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, ValueEnum)]
