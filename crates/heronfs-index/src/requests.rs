@@ -8,7 +8,9 @@ use std::time::Duration;
 
 use heronfs_proto::consensus::{GroupResponse, MessageBody};
 use heronfs_proto::control::Response;
-use heronfs_proto::index::{Consistency, IndexError, IndexRequest, IndexResponse, Query};
+use heronfs_proto::index::{
+    BlobStatus, Consistency, IndexError, IndexRequest, IndexResponse, Query, Reply,
+};
 use heronfs_proto::{BootTime, Identity};
 
 use crate::ReplyToken;
@@ -55,6 +57,12 @@ enum Progress {
     Read { read_index: Option<u64> },
     /// Forwarded to the leader. `open_count` attempts may have entered the log.
     Forward { term: u64, next_attempt: BootTime, open_count: u32 },
+}
+
+impl Progress {
+    fn begin_forward(now: BootTime) -> Self {
+        Self::Forward { term: 0, next_attempt: now, open_count: 0 }
+    }
 }
 
 #[derive(Debug)]
@@ -104,8 +112,14 @@ impl Requests {
         request: IndexRequest,
         is_current: bool,
     ) {
-        let forward = Progress::Forward { term: 0, next_attempt: host.now, open_count: 0 };
+        let forward = Progress::begin_forward(host.now);
         let progress = match &request {
+            // Every holder polls this, and the usual answer permits nothing. `answer_reads` forwards
+            // the request if a blob is dead.
+            IndexRequest::Query {
+                query: Query::GetBlobStatuses(_),
+                consistency: Consistency::Tentative,
+            } if is_current => Progress::Read { read_index: Some(0) },
             // These answers acknowledge a write or permit a deletion, so the leader gives them
             // only from a state that is on enough peers.
             IndexRequest::Query {
@@ -200,9 +214,18 @@ impl Requests {
         }
         let (transaction, namespace) = (context.host.database.begin_read()?, store.get_namespace());
         for token in tokens {
-            let PendingRequest { caller, identity, request, .. } = &self.pending[&token];
-            if let IndexRequest::Query { query, .. } = request {
-                caller.reply(context.host, namespace.query(&transaction, identity, query)?);
+            let pending = self.pending.get_mut(&token).expect("a ready request is pending");
+            if let IndexRequest::Query { query, .. } = &pending.request {
+                let response = namespace.query(&transaction, &pending.identity, query)?;
+                // A voter that is cut off must not postpone the reclaim of the caller's blobs.
+                if let Ok(Reply::BlobStatuses(statuses)) = &response.result
+                    && (statuses.contains(&BlobStatus::Dead)
+                        || instance.get_leader(context.now).is_none())
+                {
+                    pending.progress = Progress::begin_forward(context.now);
+                    continue;
+                }
+                pending.caller.reply(context.host, response);
             }
             self.pending.remove(&token);
         }

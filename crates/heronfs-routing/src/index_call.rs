@@ -4,51 +4,16 @@ use std::time::Duration;
 
 use heronfs_proto::control::{Answer, CallError, Request, Response, Subject};
 use heronfs_proto::index::{Consistency, IndexError, IndexRequest, IndexResponse, Query, Reply};
-use heronfs_proto::path::Name;
-use heronfs_proto::{BootTime, Contact, RingKey, VolumeId};
+use heronfs_proto::{BootTime, Contact, RingKey};
 
 use crate::router::{Health, LatencyClass, MAX_HEDGE_DELAY};
-use crate::{CallId, CallSet, Lookup, Output, PendingCall, Procedure, Router, RoutingError};
+use crate::{CallId, CallSet, Group, Lookup, Output, PendingCall, Procedure, Router, RoutingError};
 
 /// A silent call is cancelled after this long, so that the voter is dialed again. A voter holds
 /// a request for up to 5 s during an election.
 const CALL_TIMEOUT: Duration = Duration::from_secs(6);
 /// During an outage, the interval between lookups of the voters grows to this.
 const MAX_LOOKUP_INTERVAL: Duration = Duration::from_secs(2);
-
-/// An index group.
-#[derive(Clone, Debug, PartialEq, Eq)]
-pub enum Group {
-    /// The group that stores volume names and revocations.
-    Root,
-    /// A volume. If no voter is found, the root group is asked whether the volume exists.
-    Volume(Name),
-    /// A group of which only the key is known. If no voter is found, it is unavailable.
-    Key(RingKey),
-}
-
-impl Group {
-    /// Returns the key of the group.
-    pub fn ring_key(&self) -> RingKey {
-        match self {
-            Self::Root => RingKey::root_group(),
-            Self::Volume(name) => RingKey::from_volume_name(name.as_str()),
-            Self::Key(key) => *key,
-        }
-    }
-}
-
-impl From<&Name> for Group {
-    fn from(name: &Name) -> Self {
-        Self::Volume(name.clone())
-    }
-}
-
-impl From<VolumeId> for Group {
-    fn from(volume_id: VolumeId) -> Self {
-        Self::Key(volume_id.ring_key())
-    }
-}
 
 /// Sends a request to one voter after another until one of them answers it.
 ///
@@ -92,13 +57,18 @@ impl IndexCall {
     ) -> Self {
         let key = group.ring_key();
         let hedge_delay = router.get_hedge_delay(get_latency_class(&request));
+        let mut unasked_voters = router.list_voters(key);
+        // Every peer of the cluster polls this, and a follower can usually answer it alone.
+        if matches!(request, IndexRequest::Query { query: Query::GetBlobStatuses(_), .. }) {
+            router.order_followers_first(&mut unasked_voters);
+        }
         let mut call = Self {
             router: router.clone(),
             group,
             key,
             request,
             calls: CallSet::new(router),
-            unasked_voters: router.list_voters(key),
+            unasked_voters,
             failed_voters: Vec::new(),
             lookup: None,
             next_lookup_at: now,
@@ -128,11 +98,7 @@ impl IndexCall {
             (None, Some(lookup)) => lookup.describe_obstacle(),
             (None, None) => "no voter was found".to_owned(),
         };
-        let cause = match &self.group {
-            Group::Root => format!("root index: {obstacle}"),
-            Group::Volume(name) => format!("index of volume {name:?}: {obstacle}"),
-            Group::Key(key) => format!("index group {:016x}: {obstacle}", key.0),
-        };
+        let cause = format!("{}: {obstacle}", self.group);
         let may_be_delivered = self.delivery_count > 0;
         self.finish(Err(RoutingError::Unavailable { cause, may_be_delivered }));
     }
@@ -206,7 +172,7 @@ impl IndexCall {
             Ok(Answer::Peers(mut voters)) if !voters.is_empty() => {
                 self.router.set_voters(now, self.key, voters.clone());
                 if self.delivery_count == 0 && self.last_error.is_none() {
-                    self.router.order_for_first_contact(&mut voters);
+                    self.router.order_followers_first(&mut voters);
                 }
                 self.queue_voters(voters);
             }

@@ -5,6 +5,7 @@
 //! driver runs either, and both learn from and write to a shared [`Router`]. A peer forwards a
 //! client's lookup with a [`Relay`].
 
+mod group;
 mod index_call;
 mod lookup;
 mod procedure;
@@ -13,7 +14,8 @@ mod router;
 #[cfg(feature = "testing")]
 pub mod testing;
 
-pub use index_call::{Group, IndexCall};
+pub use group::Group;
+pub use index_call::IndexCall;
 pub use lookup::Lookup;
 pub use procedure::{CallId, CallSet, Output, PendingCall, Procedure, RoutingError};
 pub use relay::Relay;

@@ -88,9 +88,9 @@ impl Router {
         Self(Arc::new(Mutex::new(State { seeds, rotation, ..State::default() })))
     }
 
-    /// Orders `voters`, the leader first, for a client that has no connection to them. Any voter
+    /// Reorders `voters`, the leader first, for a caller that has no connection to them. Any voter
     /// serves it, and every call of the group waits while the leader is busy with handshakes.
-    pub(crate) fn order_for_first_contact(&self, voters: &mut [Contact]) {
+    pub(crate) fn order_followers_first(&self, voters: &mut [Contact]) {
         let rotation = self.lock_state().rotation;
         if rotation != 0 && !voters.is_empty() {
             rotate_after_first(voters, rotation);

@@ -155,3 +155,34 @@ fn leader_expires_an_abandoned_upload() {
         cluster.run_for(UPLOAD_TIMEOUT + seconds(10));
     }
 }
+
+#[test]
+fn follower_alone_reports_a_live_blob_but_not_a_dead_one() {
+    let mut cluster = Cluster::with_group(8, 3);
+    let voters = cluster.list_voters();
+    let begin = UploadRequest::Begin { blob_count: 1, expected_bytes: 0, nonce: None };
+    let Ok(Reply::Uploads { blob_ids, .. }) = cluster.call(0, IndexRequest::Upload(begin)).result
+    else {
+        panic!("no upload")
+    };
+    let query = Query::GetBlobStatuses(blob_ids.clone());
+    let request = IndexRequest::Query { query, consistency: Consistency::Tentative };
+    cluster.run_for(milliseconds(50));
+    let message_count = cluster.message_count;
+    let result = cluster.call(voters[1], request.clone()).result;
+    assert_eq!(result, Ok(Reply::BlobStatuses(vec![BlobStatus::Pending])));
+    assert_eq!(cluster.message_count, message_count);
+
+    // The blob's end is committed and applied, but on only two peers.
+    let lagging_peer = voters[2];
+    cluster.filter =
+        Box::new(move |_, to, body| to != lagging_peer || !is_append_with_entries(body));
+    cluster.call(voters[0], IndexRequest::Upload(UploadRequest::Abandon(blob_ids)));
+    for peer in [voters[0], voters[1]] {
+        let result = cluster.call(peer, request.clone()).result;
+        assert!(matches!(result, Err(IndexError::Unavailable(_))), "{result:?}");
+    }
+    cluster.heal();
+    let result = cluster.call(voters[1], request).result;
+    assert_eq!(result, Ok(Reply::BlobStatuses(vec![BlobStatus::Dead])));
+}

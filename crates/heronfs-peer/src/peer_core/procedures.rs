@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use heronfs_proto::control::{Answer, CallError, Location, Response, Subject};
 use heronfs_proto::index::{BlobStatus, Consistency, IndexRequest, IndexResponse, Query, Reply};
-use heronfs_proto::{BlobId, BootTime, Contact, RingKey};
+use heronfs_proto::{BlobId, BootTime, Contact, PeerId, RingKey};
 use heronfs_ring::View;
 use heronfs_routing::{
     CallId, Group, IndexCall, Lookup, Output, Procedure, Relay, Router, RoutingError,
@@ -61,9 +61,9 @@ pub(super) struct Procedures {
 }
 
 impl Procedures {
-    pub(super) fn new() -> Self {
+    pub(super) fn new(local_id: PeerId) -> Self {
         Self {
-            router: Router::new(Vec::new()),
+            router: Router::with_rotation(Vec::new(), local_id.0 as usize),
             tasks: BTreeMap::new(),
             task_ids: BTreeMap::new(),
             relay_callers: BTreeMap::new(),
@@ -92,7 +92,7 @@ impl Procedures {
     pub(super) fn check_blobs(&mut self, now: BootTime, view: &View, blob_ids: Vec<BlobId>) {
         let group = Group::from(blob_ids[0].volume_id);
         self.add_contacts(now, view, group.ring_key());
-        // The leader answers this query at any consistency, from a state that is on 3 peers.
+        // At any consistency, only the leader declares a blob dead, from a state that is on 3 peers.
         let query = Query::GetBlobStatuses(blob_ids.clone());
         let request = IndexRequest::Query { query, consistency: Consistency::Tentative };
         let call = IndexCall::new(now, &self.router, group, request, PROCEDURE_TIMEOUT);

@@ -48,7 +48,7 @@ pub enum Query {
         limit: u32,
     },
     /// `BlobStatuses`, for at most [`super::MAX_PAGE_LENGTH`] blobs. Peers and administrators
-    /// only. `Dead` is final, so a tentative answer is safe.
+    /// only. A tentative answer can be stale, but only the leader answers `Dead`.
     GetBlobStatuses(Vec<BlobId>),
     /// `VolumeInfo`.
     GetVolumeInfo,
