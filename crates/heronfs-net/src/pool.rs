@@ -79,6 +79,7 @@ struct PoolState {
     links: Mutex<BTreeMap<Target, Arc<Link>>>,
     advertised_address: Mutex<Option<SocketAddr>>,
     next_call_id: AtomicU64,
+    created_at: tokio::time::Instant,
     user_memory_budget: Arc<Semaphore>,
     peer_memory_budget: Arc<Semaphore>,
 }
@@ -98,6 +99,7 @@ impl ControlPool {
             links: Mutex::default(),
             advertised_address: Mutex::default(),
             next_call_id: AtomicU64::new(0),
+            created_at: tokio::time::Instant::now(),
             user_memory_budget: Arc::new(Semaphore::new(MAX_REASSEMBLY_BYTES)),
             peer_memory_budget: Arc::new(Semaphore::new(MAX_REASSEMBLY_BYTES)),
         });

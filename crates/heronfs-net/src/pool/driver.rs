@@ -9,7 +9,7 @@ use heronfs_proto::control::{CallError, Target};
 use heronfs_proto::{Contact, Identity, Role};
 use socket2::{SockRef, TcpKeepalive};
 use tokio::io::AsyncWriteExt;
-use tokio::time::{Instant, sleep, timeout};
+use tokio::time::{Instant, MissedTickBehavior, interval_at, timeout};
 
 use super::link::{Link, Responder};
 use super::wire::{Frame, FrameReader};
@@ -169,8 +169,11 @@ impl LinkDriver {
 
     async fn wait_until_idle(&self) {
         let idle_timeout = if self.link.is_dialed { IDLE_TIMEOUT } else { 2 * IDLE_TIMEOUT };
+        // The checks of all connections are due together, so that they cost one wake-up.
+        let mut checks = interval_at(self.pool.created_at, IDLE_CHECK_INTERVAL);
+        checks.set_missed_tick_behavior(MissedTickBehavior::Skip);
         loop {
-            sleep(IDLE_CHECK_INTERVAL).await;
+            checks.tick().await;
             if self.link.lock_state().is_idle_for(idle_timeout) {
                 return;
             }
