@@ -196,7 +196,7 @@ impl Group {
 
     /// Does all work that is due, except [`Self::persist`], and registers the next deadline.
     pub(crate) fn advance(&mut self, context: &mut Context) -> StorageResult {
-        let needs_leader = !self.requests.is_empty() || self.is_handover_pending;
+        let needs_leader = self.requests.needs_leader() || self.is_handover_pending;
         if let Some(instance) = &mut self.instance {
             let lateness = self.deadline.map_or(Duration::ZERO, |deadline| context.now - deadline);
             if lateness > PAUSE_THRESHOLD {

@@ -99,8 +99,10 @@ pub(crate) struct Requests {
 }
 
 impl Requests {
-    pub(crate) fn is_empty(&self) -> bool {
-        self.pending.is_empty()
+    /// Returns whether a request is pending that the local state cannot answer at once.
+    pub(crate) fn needs_leader(&self) -> bool {
+        let mut progresses = self.pending.values().map(|pending| &pending.progress);
+        progresses.any(|progress| !matches!(progress, Progress::Read { read_index: Some(0) }))
     }
 
     /// Accepts a request. `is_current` permits a tentative answer from the local state.
@@ -188,7 +190,7 @@ impl Requests {
         context: &mut Context,
         instance: Option<&Instance>,
     ) -> StorageResult {
-        if let Some(instance) = instance.filter(|_| !self.is_empty()) {
+        if let Some(instance) = instance.filter(|_| !self.pending.is_empty()) {
             self.answer_reads(context, instance)?;
             self.send_to_leader(context, instance);
         }
@@ -223,6 +225,8 @@ impl Requests {
                         || instance.get_leader(context.now).is_none())
                 {
                     pending.progress = Progress::begin_forward(context.now);
+                    // The next pass starts to measure the leader's silence.
+                    context.wake_at(context.now);
                     continue;
                 }
                 pending.caller.reply(context.host, response);

@@ -167,10 +167,11 @@ fn follower_alone_reports_a_live_blob_but_not_a_dead_one() {
     };
     let query = Query::GetBlobStatuses(blob_ids.clone());
     let request = IndexRequest::Query { query, consistency: Consistency::Tentative };
-    cluster.run_for(milliseconds(50));
+    cluster.run_for(milliseconds(500));
     let message_count = cluster.message_count;
     let result = cluster.call(voters[1], request.clone()).result;
     assert_eq!(result, Ok(Reply::BlobStatuses(vec![BlobStatus::Pending])));
+    cluster.run_for(milliseconds(500));
     assert_eq!(cluster.message_count, message_count);
 
     // The blob's end is committed and applied, but on only two peers.
