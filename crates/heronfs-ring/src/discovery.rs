@@ -21,8 +21,8 @@ const MIN_SEED_INTERVAL: Duration = Duration::from_millis(50);
 /// The longest such interval for a peer without neighbors.
 const ISOLATED_SEED_INTERVAL: Duration = Duration::from_secs(1);
 /// The longest such interval otherwise, for each peer of the ring, so that the seeds together get
-/// two searches a second whatever its size.
-const SEED_INTERVAL_PER_PEER: Duration = Duration::from_millis(500);
+/// a search every 2 s whatever its size. Each costs a seed a handshake.
+const SEED_INTERVAL_PER_PEER: Duration = Duration::from_secs(2);
 /// A search starts at this many seeds while the peer has no neighbors, and otherwise at one.
 const ISOLATED_SEED_COUNT: usize = 3;
 /// One lost peer is probed at each tick for this long after a loss.
