@@ -34,6 +34,8 @@ pub(crate) struct Reclaim {
     requested: BTreeSet<SegmentId>,
     request_count: usize,
     pub next_sweep_time: BootTime,
+    /// The first sweep has a time within the interval, which is unknown at the start.
+    is_phase_drawn: bool,
 }
 
 impl Reclaim {
@@ -44,6 +46,7 @@ impl Reclaim {
             requested: BTreeSet::new(),
             request_count: 0,
             next_sweep_time: now + MIN_SWEEP_INTERVAL,
+            is_phase_drawn: false,
         }
     }
 
@@ -81,12 +84,19 @@ impl ReplicaControl {
     /// Queues a check of each segment for which the local peer is responsible.
     pub(crate) fn start_sweep(&mut self, now: BootTime, view: &View) {
         let segments = self.table.list_segments().filter(|segment| self.is_checker(view, segment));
-        self.reclaim.sweep_queue = segments.map(|segment| segment.id).collect();
+        let segment_ids: BTreeSet<_> = segments.map(|segment| segment.id).collect();
         let scale =
             |interval: Duration, count: usize| interval.saturating_mul(count.min(1 << 16) as u32);
         let interval = MIN_SWEEP_INTERVAL
             .max(scale(SWEEP_INTERVAL_PER_PEER, view.estimate_peer_count()))
-            .max(scale(SWEEP_INTERVAL_PER_SEGMENT, self.reclaim.sweep_queue.len()));
+            .max(scale(SWEEP_INTERVAL_PER_SEGMENT, segment_ids.len()));
+        // After a power cut all peers start together, and must not ask the index together.
+        if !std::mem::replace(&mut self.reclaim.is_phase_drawn, true) {
+            let delay = (interval - MIN_SWEEP_INTERVAL).mul_f64(self.rng.random());
+            self.reclaim.next_sweep_time = now + delay;
+            return;
+        }
+        self.reclaim.sweep_queue = segment_ids;
         self.reclaim.next_sweep_time = now + interval.mul_f64(self.rng.random_range(0.5..1.5));
     }
 
