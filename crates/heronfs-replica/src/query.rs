@@ -43,10 +43,8 @@ impl ReplicaControl {
     pub fn list_placement(&self, view: &View, segment_id: SegmentId) -> Option<Vec<Contact>> {
         let key = segment_id.ring_key();
         let swarm = view.get_swarm(key)?;
-        let members = swarm.list_members().map(|peer| {
-            let peer_id = peer.peer_id();
-            (&**peer, swarm.is_placement_member(peer_id) && !view.is_suspected(peer_id))
-        });
+        let members =
+            swarm.list_members().map(|peer| (&**peer, !view.is_suspected(peer.peer_id())));
         Some(rank_for_placement(key, self.config.parameters.chunk_size, members).collect())
     }
 

@@ -24,7 +24,8 @@ pub const MAX_LONG_LINK_COUNT: usize = 8;
 pub const MAX_NEIGHBOR_COUNT: usize = 2 * NEAR_NEIGHBORS_PER_SIDE + MAX_LONG_LINK_COUNT;
 /// The number of nearest live peers on each side of a key that form its swarm.
 pub const SWARM_PEERS_PER_SIDE: usize = 10;
-/// The number of nearest live peers on each side of a key that receive new copies.
+/// The number of nearest live peers on each side of a key that pull copies before the others. Such a
+/// copy stays in the swarm when absent peers return.
 pub const PLACEMENT_PEERS_PER_SIDE: usize = 8;
 /// The number of contacts in the answer to one step of a lookup.
 pub const NEAREST_CONTACT_COUNT: usize = 8;

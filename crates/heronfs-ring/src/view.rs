@@ -203,7 +203,7 @@ impl<'a> Swarm<'a> {
         self.list_peers(SWARM_PEERS_PER_SIDE)
     }
 
-    /// Returns the members that may receive new copies, in the order of [`Self::list_members`].
+    /// Returns the members that pull copies first, in the order of [`Self::list_members`].
     pub fn list_placement_members(self) -> impl Iterator<Item = &'a Arc<PeerInfo>> + Clone {
         self.list_peers(PLACEMENT_PEERS_PER_SIDE)
     }
@@ -213,7 +213,7 @@ impl<'a> Swarm<'a> {
         self.is_within(peer_id, SWARM_PEERS_PER_SIDE)
     }
 
-    /// Returns whether `peer_id` may receive new copies.
+    /// Returns whether `peer_id` is one of [`Self::list_placement_members`].
     pub fn is_placement_member(self, peer_id: PeerId) -> bool {
         self.is_within(peer_id, PLACEMENT_PEERS_PER_SIDE)
     }

@@ -173,7 +173,10 @@ impl<'a> Iterator for Ranking<'a> {
 }
 
 /// Returns the peers that can store a new segment at `key`, best first. Each of `members` has a
-/// flag that is true if it is an unsuspected placement member.
+/// flag that is true if it is not suspected.
+///
+/// Unlike a pull, an upload also uses the edges of the swarm. The wider choice makes it less likely
+/// that a few departures leave many segments on the same holders (`journal/replica-policies.md`).
 pub fn rank_for_placement<'a>(
     key: RingKey,
     chunk_size: ChunkSize,

@@ -4,7 +4,7 @@ use std::ops::Range;
 
 use heronfs_proto::{BlobId, CHUNKS_PER_SEGMENT, ChunkBitmap, ChunkSize, SegmentId, VolumeId};
 use heronfs_replica::rank_for_placement;
-use heronfs_ring::{PLACEMENT_PEERS_PER_SIDE, PeerInfo, SWARM_PEERS_PER_SIDE};
+use heronfs_ring::{PeerInfo, SWARM_PEERS_PER_SIDE};
 use heronfs_sim::{HostId, Simulation};
 use rand::{Rng, RngExt};
 
@@ -61,11 +61,10 @@ impl Dataset {
             let key = segment_id.ring_key();
             let successor_index =
                 peers.partition_point(|peer| peer.peer_id().ring_key() < key) as isize;
-            let (radius, placement_radius) =
-                (SWARM_PEERS_PER_SIDE as isize, PLACEMENT_PEERS_PER_SIDE as isize);
+            let radius = SWARM_PEERS_PER_SIDE as isize;
             let members = (-radius..radius).map(|offset| {
                 let index = (successor_index + offset).rem_euclid(peers.len() as isize) as usize;
-                (&peers[index], (-placement_radius..placement_radius).contains(&offset))
+                (&peers[index], true)
             });
             let holders: Vec<_> = rank_for_placement(key, ChunkSize::DEFAULT, members)
                 .take(copy_count.into())
