@@ -25,7 +25,8 @@ const FOREGROUND_DECAY: Duration = Duration::from_secs(1);
 const WIRE_OVERHEAD: f64 = 1.05;
 /// Acknowledgement bytes in the opposite direction for each payload byte.
 const ACK_OVERHEAD: f64 = 0.025;
-/// Repair gives up this many bytes for each foreground byte, so a competing flow can grow.
+/// A class gives up this many bytes for each byte of foreground traffic or of a higher class, so
+/// that the competing flow can grow.
 const YIELD_FACTOR: f64 = 1.5;
 /// Below this share of foreground traffic, which includes the error of the estimate, the link is
 /// idle and repair is sent in bursts.
@@ -33,6 +34,8 @@ const IDLE_SHARE: f64 = 0.1;
 /// On an idle link the budget of this period is granted at once. The burst runs at link rate,
 /// which is how the capacity is measured although the ceiling is below it.
 const BURST_PERIOD: Duration = Duration::from_millis(200);
+/// The time constant of the rate of a class, which the lower classes give up. It spans two bursts.
+const GRANT_DECAY: Duration = Duration::from_millis(400);
 /// `link_busy` is set above the first share of foreground traffic and cleared below the second.
 const BUSY_SHARES: (f64, f64) = (0.5, 0.2);
 /// The floor of [`TrafficClass::Repair`] rises to [`ESCALATED_REPAIR_FLOOR`] between these ages
@@ -71,6 +74,14 @@ struct ClassState {
     last_refill: BootTime,
     last_request: Option<BootTime>,
     backlog_start: BootTime,
+    /// The rate of grants at `last_request`, averaged over [`GRANT_DECAY`].
+    granted_rate: f64,
+}
+
+impl ClassState {
+    fn get_granted_rate(&self, now: BootTime) -> f64 {
+        self.last_request.map_or(0.0, |time| decay(self.granted_rate, now - time, GRANT_DECAY))
+    }
 }
 
 #[derive(Clone, Copy, Debug, Default)]
@@ -177,13 +188,11 @@ impl StormControl {
             let progress = age.saturating_sub(start).div_duration_f64(end - start).min(1.0);
             floor += (ESCALATED_REPAIR_FLOOR - floor) * progress;
         }
-        let is_preempted = state.classes[..class as usize]
-            .iter()
-            .any(|higher| higher.last_request.is_some_and(|time| now - time < 2 * BURST_PERIOD));
-        let yielded_rate =
-            if self.is_idle(direction) { 0.0 } else { YIELD_FACTOR * state.foreground_rate };
-        let spare_rate = ceiling * self.capacity - yielded_rate;
-        (floor * self.capacity).max(if is_preempted { 0.0 } else { spare_rate })
+        let higher_classes = state.classes[..class as usize].iter();
+        let higher_rate: f64 = higher_classes.map(|higher| higher.get_granted_rate(now)).sum();
+        let foreground_rate = if self.is_idle(direction) { 0.0 } else { state.foreground_rate };
+        let spare_rate = ceiling * self.capacity - YIELD_FACTOR * (foreground_rate + higher_rate);
+        (floor * self.capacity).max(spare_rate)
     }
 
     /// Grants `byte_count` bytes of pull payload, or returns the delay before the next attempt.
@@ -194,10 +203,7 @@ impl StormControl {
         class: TrafficClass,
         byte_count: usize,
     ) -> Result<(), Duration> {
-        let class_state = &mut self.directions[direction as usize].classes[class as usize];
-        if class_state.last_request.replace(now).is_none_or(|time| now - time > BACKLOG_GAP) {
-            class_state.backlog_start = now;
-        }
+        self.record_request(now, direction, class, 0.0);
         let rate = self.get_rate_limit(now, direction, class);
         // A burst fills the link's queue, which delays the requests of a reader in the other direction.
         let is_idle = self.is_idle(Direction::Send) && self.is_idle(Direction::Receive);
@@ -218,7 +224,25 @@ impl StormControl {
         }
         class_state.budget -= byte_count as f64;
         state.pulled_bytes += byte_count as f64;
+        self.record_request(now, direction, class, byte_count as f64);
         Ok(())
+    }
+
+    /// Records that `class` has a backlog and was granted `granted_bytes`, which may be 0.
+    /// [`Self::request_bytes`] calls it; only a model of the links needs to.
+    pub fn record_request(
+        &mut self,
+        now: BootTime,
+        direction: Direction,
+        class: TrafficClass,
+        granted_bytes: f64,
+    ) {
+        let state = &mut self.directions[direction as usize].classes[class as usize];
+        state.granted_rate =
+            state.get_granted_rate(now) + granted_bytes / GRANT_DECAY.as_secs_f64();
+        if state.last_request.replace(now).is_none_or(|time| now - time > BACKLOG_GAP) {
+            state.backlog_start = now;
+        }
     }
 }
 
@@ -310,6 +334,21 @@ mod tests {
         let mut link = Link::default();
         link.run(120, true, &[Repair]);
         assert_share(link.run(10, true, &[Repair])[0], 0.23, 0.27);
+    }
+
+    #[test]
+    fn repair_uses_the_rate_that_a_slow_last_copy_leaves() {
+        let mut link = Link::default();
+        link.run(5, false, &[Repair]);
+        for _ in 0..100 {
+            link.now += Duration::from_millis(25);
+            link.control
+                .request_bytes(link.now, Direction::Receive, LastCopy, BLOCK_BYTES)
+                .unwrap();
+        }
+        // The last copy has 10% of the link.
+        let rate = link.control.get_rate_limit(link.now, Direction::Receive, Repair);
+        assert_share(rate / link.control.capacity(), 0.65, 0.72);
     }
 
     #[test]

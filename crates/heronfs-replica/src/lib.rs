@@ -29,6 +29,6 @@ pub use interface::{CopySummary, DeleteReason, ReplicaInput, ReplicaOutput, Veri
 pub use plan::rank::{STABLE_UPTIME_PERCENT, rank_for_placement};
 
 /// The largest number of outstanding [`ReplicaOutput::Pull`]s.
-pub const MAX_ACTIVE_PULL_COUNT: usize = 12;
+pub const MAX_ACTIVE_PULL_COUNT: usize = 16;
 /// The largest number of blobs in one [`ReplicaOutput::CheckBlobs`].
 pub const MAX_CHECKED_BLOB_COUNT: usize = 256;

@@ -15,7 +15,12 @@ use crate::{MAX_ACTIVE_PULL_COUNT, ReplicaControl, ReplicaOutput};
 
 /// A pull starts only while fewer than this many are outstanding, indexed by its class. A class can
 /// be slow, so it leaves slots free for the higher ones.
-const PULL_COUNT_LIMITS: [usize; 3] = [MAX_ACTIVE_PULL_COUNT, 8, 4];
+const PULL_COUNT_LIMITS: [usize; 3] = [MAX_ACTIVE_PULL_COUNT, 12, 4];
+/// This many pulls fill a source's link. More would wait there, and take the slots of pulls whose
+/// sources are idle.
+const MAX_PULLS_PER_SOURCE: usize = 4;
+/// The search for a segment with a free source, which follows every input, ends after this many.
+const MAX_SCANNED_SEGMENT_COUNT: usize = 32;
 /// A claim waits this long for a competing one, because a short pull ends before it can be cancelled.
 /// The pull of a last copy does not wait.
 const CLAIM_DELAY: Duration = Duration::from_millis(100);
@@ -79,11 +84,28 @@ pub(crate) struct Pulls {
     queue: BTreeSet<QueueEntry>,
     /// The claimed chunks of all segments that are below the repair threshold.
     pub repair_backlog: u32,
-    /// The outstanding pulls, each with its first source and its start time.
-    active: BTreeMap<ChunkId, (Option<PeerId>, BootTime)>,
+    active: BTreeMap<ChunkId, ActivePull>,
+}
+
+#[derive(Debug)]
+struct ActivePull {
+    /// The source that it tries first.
+    source_id: Option<PeerId>,
+    class: TrafficClass,
+    start_time: BootTime,
 }
 
 impl Pulls {
+    fn list_active(&self, source_id: PeerId) -> impl Iterator<Item = &ActivePull> + Clone {
+        self.active.values().filter(move |pull| pull.source_id == Some(source_id))
+    }
+
+    /// Returns whether a further pull of `class` would only wait at `source_id`.
+    fn is_saturated(&self, source_id: PeerId, class: TrafficClass) -> bool {
+        let pulls_ahead = self.list_active(source_id).filter(|pull| pull.class <= class);
+        pulls_ahead.count() >= MAX_PULLS_PER_SOURCE
+    }
+
     fn update_queue(&mut self, index: SegmentIndex, state: &mut PullState, is_ready: bool) {
         let waiting = state.select_waiting().zip(state.times).filter(|_| is_ready);
         let entry = waiting.map(|((priority, _), (claim_time, _))| (priority, claim_time, index));
@@ -132,16 +154,34 @@ impl ReplicaControl {
         state.backoff.expire(now, deadline);
     }
 
-    pub(crate) fn start_pulls(&mut self, now: BootTime, view: &View) {
-        while let Some(&((_, class), claim_time, index)) = self.pulls.queue.first() {
-            let is_background = class == TrafficClass::Background;
+    /// Returns the first queue entry that can start a pull, and its chunks that have a free source.
+    fn select_next_pull(&self) -> Option<(QueueEntry, ChunkBitmap)> {
+        for &entry in self.pulls.queue.iter().take(MAX_SCANNED_SEGMENT_COUNT) {
+            let ((_, class), _, index) = entry;
             if self.pulls.active.len() >= PULL_COUNT_LIMITS[class as usize] {
-                return;
+                break;
             }
-            let segment_id = self.table[index].id;
-            let state = &mut self.table[index].activity_mut().pull;
+            let segment = &self.table[index];
+            let state = &segment.activity().pull;
             let (_, waiting) =
                 state.select_waiting().expect("a queued segment has a waiting chunk");
+            let free_sources = segment.records.iter().filter(|record| {
+                let peer_id = self.subscriber.get_link(record.link_index).peer.peer_id();
+                !self.pulls.is_saturated(peer_id, class)
+            });
+            let chunks = waiting & free_sources.fold(0, |chunks, record| chunks | record.held);
+            if chunks != 0 {
+                return Some((entry, chunks));
+            }
+        }
+        None
+    }
+
+    pub(crate) fn start_pulls(&mut self, now: BootTime, view: &View) {
+        while let Some((((_, class), claim_time, index), waiting)) = self.select_next_pull() {
+            let is_background = class == TrafficClass::Background;
+            let segment_id = self.table[index].id;
+            let state = &mut self.table[index].activity_mut().pull;
             // Peers that pull from one source start at different chunks, and then serve each other.
             let seed = view.local().peer_id().ring_key().0
                 ^ (claim_time - BootTime::ZERO).as_nanos() as u64;
@@ -152,14 +192,15 @@ impl ReplicaControl {
             self.pulls.update_queue(index, state, true);
             let chunk_id = segment_id.list_chunks(bit).next().expect("one bit is set");
             let sources = self.list_sources(now, view, index, bit, class);
-            self.pulls.active.insert(chunk_id, (sources.first().map(|source| source.peer_id), now));
+            let source_id = sources.first().map(|source| source.peer_id);
+            self.pulls.active.insert(chunk_id, ActivePull { source_id, class, start_time: now });
             self.outbox.push(ReplicaOutput::Pull { chunk_id, sources, class });
         }
     }
 
-    /// Returns the holders of a chunk, best first: responsive, not congested, with an idle link, in
-    /// the local zone, and with the fewest outstanding pulls. The last criterion gives each of two
-    /// sources a share in proportion to its rate.
+    /// Returns the holders of a chunk, best first: responsive, neither saturated nor congested,
+    /// with an idle link, in the local zone, and with the fewest outstanding pulls. The last
+    /// criterion gives each of two sources a share in proportion to its rate.
     fn list_sources(
         &mut self,
         now: BootTime,
@@ -172,9 +213,9 @@ impl ReplicaControl {
         let mut peers: Vec<_> =
             records.map(|record| &self.subscriber.get_link(record.link_index).peer).collect();
         peers.sort_by_cached_key(|peer| {
-            let pulls = self.pulls.active.values().filter(|pull| pull.0 == Some(peer.peer_id()));
+            let pulls = self.pulls.list_active(peer.peer_id());
             let is_congested = class != TrafficClass::Background
-                && pulls.clone().any(|pull| now - pull.1 > CONGESTION_AGE);
+                && pulls.clone().any(|pull| now - pull.start_time > CONGESTION_AGE);
             let disadvantages = [
                 is_congested,
                 is_congested || peer.link_busy,
@@ -182,6 +223,7 @@ impl ReplicaControl {
             ];
             (
                 view.is_suspected(peer.peer_id()),
+                self.pulls.is_saturated(peer.peer_id(), class),
                 disadvantages,
                 pulls.count(),
                 self.rng.random::<u32>(),

@@ -21,7 +21,7 @@ const UPLOAD_DELAY: Duration = Duration::from_secs(5);
 
 /// A peer with this many chunks to repair leaves further segments to the next candidates, so that
 /// the work goes to those that get it done. Last copies are exempt.
-const MAX_REPAIR_BACKLOG: u32 = 128;
+const MAX_REPAIR_BACKLOG: u32 = 256;
 /// The same for a peer whose link is busy, where repair is slow.
 const MAX_BUSY_REPAIR_BACKLOG: u32 = 64;
 /// A claim that waits in the queue is reconsidered at this interval.
@@ -34,7 +34,7 @@ pub(crate) struct PullPlan {
     pub claimed: ChunkBitmap,
     /// The claimed chunks whose holders are all leaving.
     pub uncounted: ChunkBitmap,
-    /// The claimed chunks with at most one copy.
+    /// The claimed chunks with at most one copy and no better claim.
     pub last_copies: ChunkBitmap,
     /// The claimed chunks below the repair threshold.
     pub repairs: ChunkBitmap,
@@ -82,10 +82,11 @@ pub(crate) fn plan_pull(context: &Context<'_>, schedule: &mut Schedule) -> PullP
     if class >= PeerClass::Full || activity.pull.backoff.retry_time > context.now {
         return PullPlan::default();
     }
-    let mut planner = Planner { context, counts, threshold, repairs };
+    let mut planner = Planner { context, counts, threshold, repairs, superior_claims: 0 };
     let mut plan = planner.plan_claims(shortage, class, is_filling, schedule);
     plan.uncounted = plan.claimed & census.select_below(1);
-    plan.last_copies = plan.claimed & census.select_below(2);
+    // One more copy ends the emergency, so only one of the two claims may use its class.
+    plan.last_copies = plan.claimed & census.select_below(2) & !planner.superior_claims;
     plan.repairs = plan.claimed & repairs;
     plan
 }
@@ -96,6 +97,8 @@ struct Planner<'a> {
     counts: CopyCounts,
     threshold: u8,
     repairs: ChunkBitmap,
+    /// The chunks with another peer's claim that wins over the local one.
+    superior_claims: ChunkBitmap,
 }
 
 impl Planner<'_> {
@@ -172,6 +175,7 @@ impl Planner<'_> {
                 let hash = compute_rendezvous_hash(segment.key, replica.peer.peer_id());
                 if replica.state.flags.is_uploading || hash < local_hash {
                     self.counts.add(claim);
+                    self.superior_claims |= claim;
                 } else {
                     inferior_claims.push(claim);
                 }

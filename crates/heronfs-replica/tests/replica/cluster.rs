@@ -37,7 +37,7 @@ pub struct Peer {
     /// Its pulls never finish.
     pub is_disk_stalled: bool,
     pub process: Option<(ReplicaControl, View)>,
-    pulls: BTreeSet<ChunkId>,
+    pub pulls: BTreeSet<ChunkId>,
 }
 
 enum Event {

@@ -154,3 +154,19 @@ fn chunks_of_leaving_holders_precede_other_last_copies() {
     cluster.stop_peers([1]);
     cluster.assert_copy_count(segment_id, 2);
 }
+
+#[test]
+fn pulls_that_wait_for_one_source_leave_slots_for_another() {
+    let mut cluster = Cluster::new(12, 3);
+    for sequence in 0..10 {
+        cluster.peers[0].disk.insert(create_segment_id(sequence), CHUNKS);
+    }
+    cluster.peers[1].disk.insert(create_segment_id(10), CHUNKS);
+    cluster.peers[2].is_disk_stalled = true;
+    cluster.peers[..2].iter_mut().for_each(|peer| peer.info.retiring = true);
+    cluster.start_all();
+    cluster.advance_time(seconds(5));
+    let pulls = &cluster.peers[2].pulls;
+    let other_count = pulls.iter().filter(|id| id.segment_id() == create_segment_id(10)).count();
+    assert_eq!((pulls.len() - other_count, other_count), (4, 4));
+}

@@ -20,7 +20,7 @@ pub const LINK_RATE: f64 = 117e6;
 const UPLINK_RATE: f64 = 10.0 * LINK_RATE;
 /// Without any traffic, storm control would wait for the interface's counters to be updated.
 const GOSSIP_RATE: f64 = 2000.0;
-/// A link carries under 3 chunks in this time, so a peer's 8 pulls can keep it full.
+/// A link carries under 3 chunks in this time, so the 4 pulls from one source can keep it full.
 pub const LINK_TICK: Duration = Duration::from_millis(100);
 
 /// Why a transfer stops.
@@ -59,7 +59,7 @@ impl HostLink {
         class_bytes.get_or_insert_with(|| get_limit() * seconds).min(budget.total_bytes)
     }
 
-    /// Spends `bytes`. Also with none, `class` has a backlog and preempts the lower classes.
+    /// Spends `bytes`. Also with none, `class` has a backlog.
     fn request_bytes(
         &mut self,
         now: Duration,
@@ -67,7 +67,7 @@ impl HostLink {
         class: TrafficClass,
         bytes: f64,
     ) {
-        let _ = self.control.request_bytes(BootTime::ZERO + now, direction, class, 0);
+        self.control.record_request(BootTime::ZERO + now, direction, class, bytes);
         let budget = &mut self.budgets[direction as usize];
         budget.total_bytes -= bytes;
         budget.class_bytes[class as usize].iter_mut().for_each(|remaining| *remaining -= bytes);
@@ -106,7 +106,9 @@ pub struct Links {
     last_sample_time: Duration,
     /// The bytes of all transfers, also of those that were cancelled or failed.
     pub moved_bytes: f64,
-    /// Those between two buildings.
+    /// The whole chunk of each transfer that has moved a byte, which is an upper bound.
+    pub started_bytes: u64,
+    /// The moved bytes between two buildings.
     pub uplink_bytes: f64,
 }
 
@@ -197,6 +199,9 @@ impl Links {
                 self.uplinks[building][direction].pull_flow_counts[1] += 1;
                 self.uplink_bytes += if direction == 0 { bytes } else { 0.0 };
             }
+            let is_first_grant =
+                bytes > 0.0 && progress.remaining_bytes == transfer.byte_count as f64;
+            self.started_bytes += if is_first_grant { transfer.byte_count } else { 0 };
             self.moved_bytes += bytes;
             progress.remaining_bytes -= bytes;
             if progress.remaining_bytes <= 0.0 {

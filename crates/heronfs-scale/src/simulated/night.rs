@@ -171,9 +171,10 @@ fn report_night(
     let links = campus.links.0.borrow();
     report.check_figure(
         "repair_tb",
-        links.moved_bytes / 1e12,
+        links.started_bytes as f64 / 1e12,
         dataset_tb * MAX_REPAIR_SHARE * scale,
     );
+    report.add_figure("moved_tb", links.moved_bytes / 1e12);
     report.add_figure("uplink_tb", links.uplink_bytes / 1e12);
     let get_rate = |pair: &[crate::report::Sample]| {
         (pair[1].pulled_bytes - pair[0].pulled_bytes) / (pair[1].seconds - pair[0].seconds)
