@@ -15,7 +15,9 @@ mod toml_file;
 mod transfer;
 mod units;
 
-use clap::Parser;
+use std::env;
+
+use clap::{Args, FromArgMatches, Parser, Subcommand};
 
 use crate::commands::Command;
 use crate::configuration::GlobalArguments;
@@ -33,9 +35,22 @@ struct CommandLine {
     global_arguments: GlobalArguments,
 }
 
+impl CommandLine {
+    /// Parses a valid command line that starts with its subcommand. The full parser copies every
+    /// common option to every subcommand, which is a tenth of the time of a short read.
+    fn parse_selected_subcommand() -> Option<Self> {
+        let root = clap::Command::new("heronfs");
+        let all_subcommands = Command::augment_subcommands(root.clone());
+        let subcommand = all_subcommands.find_subcommand(env::args_os().nth(1)?)?.clone();
+        let matches = GlobalArguments::augment_args(root).subcommand(subcommand).try_get_matches();
+        Self::from_arg_matches_mut(&mut matches.ok()?).ok()
+    }
+}
+
 fn main() {
-    let CommandLine { command, global_arguments } =
-        CommandLine::try_parse().unwrap_or_else(|error| exit::exit_with_usage_error(&error));
+    let CommandLine { command, global_arguments } = CommandLine::parse_selected_subcommand()
+        .map_or_else(CommandLine::try_parse, Ok)
+        .unwrap_or_else(|error| exit::exit_with_usage_error(&error));
     let result = Context::load(global_arguments).and_then(|context| {
         logging::install_logger(&context, command.is_daemon());
         command.run(&context)
