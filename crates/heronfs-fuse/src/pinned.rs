@@ -1,5 +1,6 @@
 //! A file that is open for reading, pinned to one version.
 
+use std::ops::Range;
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::sync::{Arc, Weak};
 use std::time::Duration;
@@ -20,7 +21,17 @@ pub(crate) async fn open_version(
     volume: &Name,
     version: VersionId,
 ) -> Result<File> {
-    let options = OpenOptions { version: Some(version), ..OpenOptions::default() };
+    open_range(client, volume, version, 0..u64::MAX).await
+}
+
+/// Like [`open_version`], for a read of `range`. A short range is fetched during the open.
+pub(crate) async fn open_range(
+    client: &Client,
+    volume: &Name,
+    version: VersionId,
+    range: Range<u64>,
+) -> Result<File> {
+    let options = OpenOptions { version: Some(version), range };
     let root = RemotePath::from_volume(volume.clone());
     let opening = client.open(&root, options.clone());
     let file = client.prefetch_during(&root, options, opening).await.map_err(translate_error)?;

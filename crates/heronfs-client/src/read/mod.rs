@@ -53,6 +53,12 @@ impl Default for OpenOptions {
     }
 }
 
+impl OpenOptions {
+    fn is_short(&self) -> bool {
+        self.range.end.saturating_sub(self.range.start) <= SHORT_RANGE_BYTES
+    }
+}
+
 impl Client {
     /// Declares that this client reads each byte once, through [`Client::read`]. It then caches
     /// blocks only for other readers, which saves memory and processor time.
@@ -85,9 +91,7 @@ impl Client {
     pub async fn read(&self, path: &RemotePath, options: OpenOptions) -> Result<ReadStream> {
         let mut confirmation = pin!(self.open(path, options.clone()));
         let start_tentatively = async {
-            let is_short =
-                options.range.end.saturating_sub(options.range.start) <= SHORT_RANGE_BYTES;
-            if !is_short && !self.router().list_voters(path.group_key()).is_empty() {
+            if !options.is_short() && !self.router().list_voters(path.group_key()).is_empty() {
                 tokio::time::sleep(TENTATIVE_OPEN_DELAY).await;
             }
             let file = self.open_with_consistency(path, &options, Consistency::Tentative).await?;
@@ -104,9 +108,9 @@ impl Client {
         Ok(confirmed_stream.unwrap_or_else(|| file.read_range(options.range)))
     }
 
-    /// Awaits `index_call`, which precedes a read of `path`. If that is slow, the bytes of `options`
-    /// meanwhile enter the cache, on the answer of any voter. Like [`Self::read`], this overlaps an
-    /// index election. Those bytes are served only to a read that has a lease on their version.
+    /// Awaits `index_call`, which precedes a read of `path`. If that is slow or the range is short,
+    /// the bytes of `options` meanwhile enter the cache, on the answer of any voter, as in
+    /// [`Self::read`]. They are served only to a read that has a lease on their version.
     pub async fn prefetch_during<T>(
         &self,
         path: &RemotePath,
@@ -115,10 +119,10 @@ impl Client {
     ) -> T {
         let mut index_call = pin!(index_call);
         let open_tentatively = async {
-            tokio::time::sleep(
-                ELECTION_PREFETCH_DELAY + self.router().get_index_read_hedge_delay(),
-            )
-            .await;
+            if !options.is_short() {
+                let hedge_delay = self.router().get_index_read_hedge_delay();
+                tokio::time::sleep(ELECTION_PREFETCH_DELAY + hedge_delay).await;
+            }
             self.open_with_consistency(path, &options, Consistency::Tentative).await
         };
         let file = tokio::select! {

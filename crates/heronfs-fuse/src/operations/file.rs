@@ -6,7 +6,7 @@ use std::sync::atomic::{AtomicU32, Ordering};
 
 use bytes::Bytes;
 use fuser::{Errno, FileAttr};
-use heronfs_client::{Condition, File, Name};
+use heronfs_client::{Condition, Entry, File, Name};
 use heronfs_proto::BootTime;
 use rustix::fs::OFlags;
 
@@ -15,7 +15,7 @@ use crate::descriptors::is_open_for_writing;
 use crate::draft::{Draft, DraftGuard, Origin};
 use crate::errno::{Result, translate_error};
 use crate::inodes::Inode;
-use crate::pinned::{PinnedFile, open_version};
+use crate::pinned::{PinnedFile, open_range, open_version};
 
 /// The origin of a read or a write.
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -110,21 +110,24 @@ impl FileSystem {
         inode_number: u64,
         mut preopened_file: Option<File>,
     ) -> Result<FileContent> {
-        let (volume, version, modification_count) = {
+        let (volume, version, size, modification_count) = {
             let mut inodes = self.lock_inodes();
             let inode = inodes.get_inode(inode_number)?;
             if let Some(draft) = inode.get_dirty_draft() {
                 return Ok(FileContent::Draft(draft));
             }
-            let version = inode.get_version().ok_or(Errno::ESTALE)?;
+            let &Entry { version, size, .. } = inode.entry.as_ref().ok_or(Errno::ESTALE)?;
             preopened_file.take_if(|file| {
                 inode.is_removed || (file.path(), file.entry().version) != (&inode.path, version)
             });
-            (inode.path.volume.clone(), version, inode.modification_count)
+            (inode.path.volume.clone(), version, size, inode.modification_count)
         };
         let file = match preopened_file {
-            Some(file) => file,
-            None => open_version(&self.client, &volume, version).await?,
+            Some(file) => {
+                self.preopened_files.lock().expects_read = true;
+                file
+            }
+            None => open_range(&self.client, &volume, version, 0..size).await?,
         };
         Ok(FileContent::Pinned(Arc::new(PinnedFile::new(file, modification_count))))
     }

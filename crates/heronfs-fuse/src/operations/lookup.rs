@@ -46,7 +46,8 @@ impl FileSystem {
             None => match self.reuse_dirty_inode(&path) {
                 Some(attributes) => return attributes,
                 None => {
-                    let result = self.fetch_entry(&path).await.map(|(entry, file)| {
+                    let options = self.preopened_files.lock().take_prefetch_options();
+                    let result = self.fetch_entry(&path, options).await.map(|(entry, file)| {
                         if let Some(file) = file {
                             self.preopened_files.lock().insert_file(thread_id, now, file);
                         }
@@ -85,7 +86,11 @@ impl FileSystem {
         Some(inodes.count_lookup(number).and_then(|inode| self.build_attributes(number, inode)))
     }
 
-    async fn fetch_entry(&self, path: &RemotePath) -> Result<(Entry, Option<File>)> {
+    async fn fetch_entry(
+        &self,
+        path: &RemotePath,
+        options: OpenOptions,
+    ) -> Result<(Entry, Option<File>)> {
         {
             let (mut failures, now) = (self.failed_lookups.lock(), BootTime::now());
             failures.retain(|(_, failed_at)| now - *failed_at < FAILURE_LIFETIME);
@@ -94,7 +99,7 @@ impl FileSystem {
             }
         }
         let query = self.client.stat_or_open(path);
-        let result = self.client.prefetch_during(path, OpenOptions::default(), query).await;
+        let result = self.client.prefetch_during(path, options, query).await;
         if result.as_ref().map_err(Error::kind).err() == Some(ErrorKind::Unavailable) {
             self.failed_lookups.lock().push((path.clone(), BootTime::now()));
         }
@@ -128,7 +133,7 @@ impl FileSystem {
             }
             inode.path.clone()
         };
-        let result = self.fetch_entry(&path).await;
+        let result = self.fetch_entry(&path, OpenOptions::default()).await;
         let mut inodes = self.lock_inodes();
         let inode = inodes.get_inode(inode_number)?;
         match result {
