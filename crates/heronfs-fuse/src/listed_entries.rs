@@ -33,9 +33,9 @@ impl ListedEntries {
         requested_at: BootTime,
         page: &[ListedEntry],
     ) {
-        let has_room = self.directories.len() < MAX_DIRECTORY_COUNT
+        let has_capacity = self.directories.len() < MAX_DIRECTORY_COUNT
             || self.directories.contains_key(&directory);
-        if !has_room || requested_at <= self.changed_at {
+        if !has_capacity || requested_at <= self.changed_at {
             return;
         }
         let entries = self.directories.entry(directory).or_default();

@@ -1,6 +1,7 @@
 //! The file system operations, as async functions of inode numbers and handles.
 
 mod attributes;
+mod commit;
 mod directory;
 mod file;
 mod lookup;
