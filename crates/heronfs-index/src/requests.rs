@@ -122,11 +122,9 @@ impl Requests {
                 query: Query::GetBlobStatuses(_),
                 consistency: Consistency::Tentative,
             } if is_current => Progress::Read { read_index: Some(0) },
-            // These answers acknowledge a write or permit a deletion, so the leader gives them
-            // only from a state that is on enough peers.
-            IndexRequest::Query {
-                query: Query::Resolve(_) | Query::GetBlobStatuses(_), ..
-            } => forward,
+            // This answer permits a deletion, so the leader gives it only from a state that is on
+            // enough peers.
+            IndexRequest::Query { query: Query::GetBlobStatuses(_), .. } => forward,
             // This answer tells a client that a mutation can be acknowledged now. A majority of a
             // group of 3 serves reads, but cannot do that.
             IndexRequest::Query {

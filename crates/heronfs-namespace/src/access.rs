@@ -47,8 +47,7 @@ impl<T: Table> State<T> {
 
     pub fn authorize_query(&self, identity: &Identity, query: &Query) -> Result<()> {
         match query {
-            // An outcome is stored under the caller's key, so no one else can resolve it.
-            Query::GetSequence | Query::Resolve(_) => Ok(()),
+            Query::GetSequence => Ok(()),
             Query::GetVolume(_) | Query::ListVolumes { .. } | Query::ListRevocations => {
                 self.check_root_group()
             }

@@ -24,9 +24,6 @@ impl<T: Table> State<T> {
         self.authorize_query(identity, query)?;
         Ok(match query {
             Query::GetSequence => Reply::Done,
-            Query::Resolve(request_id) => {
-                self.find_outcome(identity.key_id, *request_id)?.unwrap_or(Ok(Reply::Done))?
-            }
             Query::Stat { path, version } => {
                 Reply::Entry(self.resolve_version(path, *version)?.entry)
             }

@@ -27,7 +27,7 @@ type RequestResult = Result<Reply, IndexError>;
 
 impl<T: Table> State<T> {
     /// Returns the final result of `request_id`, or `None` if it has provably not been applied.
-    pub fn find_outcome(
+    fn find_outcome(
         &self,
         key_id: PeerId,
         request_id: RequestId,

@@ -49,8 +49,7 @@ fn entry_on_two_of_three_peers_is_acknowledged_by_no_path() {
     let lagging_peer = voters[2];
     cluster.filter =
         Box::new(move |_, to, body| to != lagging_peer || !is_append_with_entries(body));
-    let resolve = IndexRequest::from_query(Query::Resolve(request_id));
-    for request in [request.clone(), resolve, IndexRequest::Abort(request_id)] {
+    for request in [request.clone(), IndexRequest::Abort(request_id)] {
         let result = cluster.call(voters[0], request).result;
         assert!(matches!(result, Err(IndexError::Unavailable(_))), "{result:?}");
     }

@@ -99,11 +99,8 @@ fn stored_reply_gives_no_capability_after_the_grant_is_removed() {
     group.identity = admin;
     group.apply_mutation(build_grant("analyst", Access::Read)).unwrap();
     group.identity = user;
-    for result in [
-        group.apply_request(begin),
-        group.apply_request(IndexRequest::Abort(request_id)),
-        group.run_query(Query::Resolve(request_id)),
-    ] {
+    for result in [group.apply_request(begin), group.apply_request(IndexRequest::Abort(request_id))]
+    {
         assert!(matches!(result, Err(IndexError::AccessDenied { .. })), "{result:?}");
     }
 }

@@ -16,13 +16,11 @@ fn retry_returns_the_first_outcome_and_changes_nothing() {
         request_id,
         mutations: vec![build_remove("file", RemoveMode::File)],
     };
-    assert_eq!(group.run_query(Query::Resolve(request_id)), Ok(Reply::Done));
     let first_result = group.apply_request(request.clone());
     let entry = group.put_file("file", 2);
 
     assert_eq!(group.apply_request(request), first_result);
     assert_eq!(group.apply_request(IndexRequest::Abort(request_id)), first_result);
-    assert_eq!(group.run_query(Query::Resolve(request_id)), first_result);
     assert_eq!(group.get_entry("file"), entry);
 }
 

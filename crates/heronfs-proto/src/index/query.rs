@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 
-use super::{ChunkHashes, Entry, MultipartId, RequestId, UnixTime, VersionId};
+use super::{ChunkHashes, Entry, MultipartId, UnixTime, VersionId};
 use crate::path::{Name, VolumePath};
 use crate::{Access, BlobId, Capability, Contact, VolumeId};
 
@@ -18,8 +18,6 @@ pub enum Query {
     /// `Done`: only for [`super::IndexResponse::sequence`]. A linearizable answer also shows that
     /// enough voters are live to acknowledge a write.
     GetSequence,
-    /// `Outcomes` if the request was applied, `Done` if it has not been applied yet.
-    Resolve(RequestId),
     /// `Entry`. `version` selects a current or retained version of `path`, or of any path if
     /// `path` is the root directory.
     Stat { path: VolumePath, version: Option<VersionId> },
