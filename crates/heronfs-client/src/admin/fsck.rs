@@ -9,11 +9,12 @@ use heronfs_proto::admin::COPY_HISTOGRAM_BUCKETS;
 use heronfs_proto::control::{Answer, Request, Response, Subject};
 use heronfs_proto::index::{Entry, ListedEntry};
 use heronfs_proto::path::RemotePath;
-use heronfs_proto::{CHUNKS_PER_SEGMENT, ChunkBitmap, Contact, MIN_COPIES, SegmentId};
+use heronfs_proto::{ChunkBitmap, Contact, MIN_COPIES, SegmentId};
 use parking_lot::Mutex;
 
 use super::PEER_TIMEOUT;
 use crate::error::expect_reply;
+use crate::sequence::list_file_chunks;
 use crate::{Client, Error, Result};
 
 const MAX_CONCURRENT_FILES: usize = 32;
@@ -118,16 +119,9 @@ impl Client {
 
 impl FileChecker {
     async fn check_file(self, path: RemotePath, entry: Entry) -> Result<FileHealth> {
-        let mut segments = Vec::new();
-        for blob in &entry.blobs {
-            let chunk_count = self.client.parameters().chunk_size.count_chunks(blob.length);
-            for index in 0..chunk_count.div_ceil(CHUNKS_PER_SEGMENT) {
-                let length = (chunk_count - index * CHUNKS_PER_SEGMENT).min(CHUNKS_PER_SEGMENT);
-                segments.push((SegmentId { blob_id: blob.blob_id, index }, length));
-            }
-        }
+        let segments = list_file_chunks(self.client.parameters().chunk_size, &entry);
         let copy_histogram = stream::iter(segments)
-            .map(|(segment_id, chunk_count)| self.check_segment(segment_id, chunk_count))
+            .map(|(segment_id, copies)| self.check_segment(segment_id, copies.chunks))
             .buffer_unordered(MAX_CONCURRENT_SEGMENTS_PER_FILE)
             .try_fold(CopyHistogram::default(), |sum, part| ready(Ok(add_histograms(sum, part))))
             .await?;
@@ -137,15 +131,15 @@ impl FileChecker {
     async fn check_segment(
         &self,
         segment_id: SegmentId,
-        chunk_count: u32,
+        chunks: ChunkBitmap,
     ) -> Result<CopyHistogram> {
         let answer = self.client.look_up_merged(Subject::Holders(segment_id), ANSWER_COUNT).await?;
         let holders = expect_reply!(answer, Answer::Holders(holders) => holders)?;
         let calls = holders.iter().map(|holder| self.ask_holder(holder.contact, segment_id));
         let bitmaps = join_all(calls).await;
         let mut histogram = CopyHistogram::default();
-        for bit in 0..chunk_count {
-            let copy_count = bitmaps.iter().filter(|&held| held >> bit & 1 == 1).count();
+        for chunk_id in segment_id.list_chunks(chunks) {
+            let copy_count = bitmaps.iter().filter(|&held| held & chunk_id.bit() != 0).count();
             histogram[copy_count.min(COPY_HISTOGRAM_BUCKETS - 1)] += 1;
         }
         Ok(histogram)

@@ -7,6 +7,7 @@ use std::time::Duration;
 use heronfs_proto::control::{
     Answer, CallError, MAX_CONFIRMED_SEGMENTS, Request, Response, Subject, Target,
 };
+use heronfs_proto::index::{Entry, Layout};
 use heronfs_proto::{
     BlobId, BootTime, ChunkBitmap, ChunkId, ChunkSize, Contact, MIN_COPIES, PeerId, SegmentId,
 };
@@ -48,6 +49,16 @@ pub fn list_chunks_in_ranges(
         }
     }
     copies
+}
+
+/// Returns the chunks that a read of the file `entry` needs, without holders. After an edit, those
+/// are not all the chunks of its blobs.
+pub(crate) fn list_file_chunks(chunk_size: ChunkSize, entry: &Entry) -> Copies {
+    let layout = Layout::from_entry(entry);
+    let ranges = layout.iter_slices(0..entry.size).map(|(_, slice)| {
+        (entry.blobs[slice.blob_index].blob_id, slice.offset..slice.offset + slice.length)
+    });
+    list_chunks_in_ranges(chunk_size, ranges)
 }
 
 /// Asks holders directly until [`MIN_COPIES`] distinct peers have confirmed each chunk.

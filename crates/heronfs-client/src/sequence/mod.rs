@@ -15,6 +15,7 @@ mod splice_plan;
 
 pub use allocation::Allocation;
 pub use blob_upload::{BlobUpload, ChunkTransfer, StoredBlob};
+pub(crate) use copy_check::list_file_chunks;
 pub use copy_check::{Copies, CopyCheck, SegmentCopies, list_chunks_in_ranges};
 pub use mutate_call::{MutateCall, MutationResults};
 pub use spare_blobs::{QUOTA_CHECK_BYTES, VolumeSpares};
