@@ -123,6 +123,23 @@ async fn splice_reuses_a_base_only_if_its_copies_are_confirmed() {
 }
 
 #[tokio::test(flavor = "multi_thread")]
+async fn check_of_a_truncated_file_counts_only_its_remaining_chunks() {
+    let cluster = EmbeddedCluster::start().await;
+    let (client, path) = (cluster.create_client(), parse_path("/data/file"));
+    let chunk_bytes = client.parameters().chunk_size.bytes();
+    let content = vec![1; 12 * chunk_bytes as usize];
+    let base = client.put(&path, &content[..], WriteOptions::default()).await.unwrap();
+    let remaining = 0..8 * chunk_bytes;
+    let splice = client.prepare_splice(&base, std::slice::from_ref(&remaining), remaining.end);
+    let mut stored = client.start_upload(&path.volume, 0).finish().await.unwrap();
+    stored.set_splice(splice.await.unwrap());
+    let entry = client.commit(&path, stored, WriteOptions::default()).await.unwrap();
+    assert_eq!(entry.blobs, base.blobs);
+    let health = client.check_files(&path).try_next().await.unwrap().unwrap();
+    assert_eq!(health.copy_histogram.iter().sum::<u64>(), 8);
+}
+
+#[tokio::test(flavor = "multi_thread")]
 async fn mutation_that_shares_a_blob_without_holders_is_refused() {
     let cluster = EmbeddedCluster::start().await;
     let (client, path) = (cluster.create_client(), parse_path("/data/file"));
