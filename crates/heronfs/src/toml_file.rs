@@ -31,7 +31,12 @@ pub fn resolve_path(file_path: &Path, value: &Path) -> PathBuf {
 fn describe_location(text: &str, offset: usize) -> String {
     let line_index = text.bytes().take(offset).filter(|&byte| byte == b'\n').count();
     let parsed_key = DeTable::parse(text).ok().and_then(|table| find_key(table.get_ref(), offset));
-    let line_key = || Some(text.lines().nth(line_index)?.split_once('=')?.0.trim().to_owned());
+    // In `secret-key: "c2VjcmV0=="`, the text before the `=` is not a key.
+    let is_bare_key = |key: &&str| key.chars().all(|it| it.is_alphanumeric() || "-_.".contains(it));
+    let line_key = || {
+        let key = text.lines().nth(line_index)?.split_once('=')?.0.trim();
+        Some(key).filter(is_bare_key).map(str::to_owned)
+    };
     let key = parsed_key.or_else(line_key).map(|key| format!(": `{key:.80}`"));
     format!(", line {}{}", line_index + 1, key.unwrap_or_default())
 }

@@ -49,13 +49,19 @@ fn unknown_keys_and_bad_values_are_reported_with_their_name_and_line() {
 fn error_in_an_s3_key_file_names_the_key_and_the_line_but_not_the_secret() {
     let directory = tempfile::tempdir().unwrap();
     let path = directory.path().join("keys.toml");
-    for secret_key in ["73519", "73519x", "'73519", "''"] {
-        let text = format!("\u{feff}[[key]]\r\naccess-key = 'a'\r\nsecret-key = {secret_key}\r\n");
+    for (assignment, expected_cause) in [
+        (" = 73519", "secret-key`: "),
+        (" = 73519x", "secret-key`: "),
+        (" = '73519", "secret-key`: "),
+        (" = ''", "secret-key`: "),
+        (": '73519=='", "line 3: "),
+    ] {
+        let text = format!("\u{feff}[[key]]\r\naccess-key = 'a'\r\nsecret-key{assignment}\r\n");
         fs::write(&path, text).unwrap();
         let mut command = build_bare_command(&["s3", "--listen=127.0.0.1:0", "--keys=keys.toml"]);
         let finished = run_command(command.current_dir(&directory), &[]);
         assert!(!finished.get_stderr().contains("73519"), "{}", finished.get_stderr());
         assert!(finished.get_stderr().contains("line 3"), "{}", finished.get_stderr());
-        finished.expect_failure(2, "secret-key`: ");
+        finished.expect_failure(2, expected_cause);
     }
 }
