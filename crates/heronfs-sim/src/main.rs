@@ -3,12 +3,12 @@
 use std::cell::Cell;
 use std::panic::catch_unwind;
 use std::process::ExitCode;
-use std::sync::Mutex;
 use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::Duration;
 
 use clap::Parser;
 use heronfs_sim::{RunReport, run_seed};
+use parking_lot::Mutex;
 use tracing_subscriber::EnvFilter;
 
 /// Runs random clusters under random faults, and checks every invariant.
@@ -48,23 +48,23 @@ fn main() -> ExitCode {
     let run_seeds = || {
         while let seed = next_seed.fetch_add(1, Ordering::Relaxed)
             && seed < end_seed
-            && failed_seeds.lock().unwrap().len() < arguments.max_violations
+            && failed_seeds.lock().len() < arguments.max_violations
         {
             CURRENT_SEED.set(seed);
             match catch_unwind(|| run_seed(seed)) {
-                Ok(report) => reports.lock().unwrap().push((seed, report)),
+                Ok(report) => reports.lock().push((seed, report)),
                 Err(panic) => {
                     let message = panic.downcast_ref::<String>().map(String::as_str);
                     let message = message.or(panic.downcast_ref::<&str>().copied());
                     println!("seed {seed}: {}", message.unwrap_or("panic"));
-                    failed_seeds.lock().unwrap().push(seed);
+                    failed_seeds.lock().push(seed);
                 }
             }
         }
     };
     std::thread::scope(|scope| (0..arguments.threads).for_each(|_| drop(scope.spawn(run_seeds))));
-    let failed_seeds = failed_seeds.into_inner().unwrap();
-    print_summary(&reports.into_inner().unwrap(), failed_seeds.len());
+    let failed_seeds = failed_seeds.into_inner();
+    print_summary(&reports.into_inner(), failed_seeds.len());
     match failed_seeds.iter().min() {
         None => ExitCode::SUCCESS,
         Some(seed) => {
