@@ -113,6 +113,7 @@ fn build_seed() -> Vec<u8> {
             leaf_count: 1,
             proof: Vec::new(),
             sent_at_micros: 0,
+            requested_at_micros: 0,
             backlog: 0,
         }))
     };

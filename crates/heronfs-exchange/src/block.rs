@@ -34,6 +34,7 @@ impl Block {
     pub fn into_frame(
         self,
         block_id: BlockId,
+        requested_at: BootTime,
         now: BootTime,
         backlog: u32,
     ) -> (BlockHeader, Bytes) {
@@ -44,6 +45,7 @@ impl Block {
             leaf_count: self.leaf_count,
             proof: self.proof,
             sent_at_micros: to_wrapping_micros(now),
+            requested_at_micros: to_wrapping_micros(requested_at),
             backlog,
         };
         (header, self.data)

@@ -13,7 +13,7 @@ use rustix::buffer::spare_capacity;
 
 use crate::block::{Block, BlockId};
 use crate::server::{BlockProvider, Uplink, serve_connection};
-use crate::tracker::ReaderTracker;
+use crate::tracker::{Admission, ReaderTracker};
 
 /// A connection keeps this many chunk files open: readers in a swarm interleave a few chunks.
 const OPEN_CHUNKS_PER_CONNECTION: usize = 3;
@@ -145,7 +145,7 @@ impl<Source: ChunkSource> BlockProvider for HolderProvider<'_, Source> {
         self.server.tracker.lock().join_blob(blob_id, self.connection_id, reader)
     }
 
-    fn admit_request(&mut self, blob_id: BlobId) -> bool {
+    fn admit_request(&mut self, blob_id: BlobId) -> Admission {
         self.server.tracker.lock().admit_request(BootTime::now(), blob_id, self.connection_id)
     }
 

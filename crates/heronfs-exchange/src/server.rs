@@ -20,12 +20,11 @@ use tokio::time::{Instant, sleep_until, timeout};
 
 use crate::block::{Block, BlockId};
 use crate::subscription::{ADVERTISE_INTERVAL, Bitmap, Subscription};
+use crate::tracker::Admission;
 
 /// A connection closes after this long without a message, or with a write that cannot finish.
 const IDLE_TIMEOUT: Duration = Duration::from_secs(60);
-/// One write carries one block more for each of this many queued blocks. A long queue means a
-/// fast link, where fewer system calls matter more than a late cancellation.
-const QUEUED_BLOCKS_PER_BATCHED_BLOCK: usize = 4;
+/// One write carries the blocks of one request, up to this many. The others can still be cancelled.
 const MAX_BLOCKS_PER_WRITE: usize = 4;
 
 /// What the connections of one server share.
@@ -42,9 +41,9 @@ pub(crate) trait BlockProvider: Send {
     /// Records that `reader` reads the blob, and returns other readers for it.
     fn join_blob(&mut self, blob_id: BlobId, reader: Option<SharingReader>) -> Vec<SharingReader>;
 
-    /// Returns whether a request for blocks of the blob is served.
-    fn admit_request(&mut self, _blob_id: BlobId) -> bool {
-        true
+    /// Decides whether a request for blocks of the blob is served.
+    fn admit_request(&mut self, _blob_id: BlobId) -> Admission {
+        Admission::Served
     }
 
     fn release_slot(&mut self, _blob_id: BlobId) {}
@@ -87,7 +86,10 @@ struct Session<'a, Provider: BlockProvider> {
     remote_ip: IpAddr,
     capabilities: BTreeMap<BlobId, Capability>,
     subscriptions: BTreeMap<BlobId, Subscription>,
-    queue: VecDeque<BlockId>,
+    /// The requested blocks, with the time at which each request was read.
+    queue: VecDeque<(BlockId, BootTime)>,
+    /// The number of blocks in the latest request, which the reader chooses for its link's rate.
+    request_length: usize,
     /// Encoded frames and payloads, in the order of sending.
     output: Vec<Bytes>,
 }
@@ -110,6 +112,7 @@ pub(crate) async fn serve_connection(
         capabilities: BTreeMap::new(),
         subscriptions: BTreeMap::new(),
         queue: VecDeque::new(),
+        request_length: 1,
         output: Vec::new(),
     };
     let (mut reader, mut writer) = connection.into_split();
@@ -223,9 +226,14 @@ impl<Provider: BlockProvider> Session<'_, Provider> {
                 if self.queue.len() + blocks.len() > MAX_QUEUED_BLOCKS {
                     return Err(ServeError::LimitExceeded(MAX_QUEUED_BLOCKS, "queued blocks"));
                 }
+                self.request_length = blocks.len().max(1);
                 let mut block_ids = blocks.map(|index| BlockId { blob_id, index });
-                if self.provider.admit_request(blob_id) {
-                    self.queue.extend(block_ids);
+                let admission = self.provider.admit_request(blob_id);
+                if admission == Admission::SlotGranted {
+                    self.queue_message(&SourceMessage::SlotGranted(blob_id))?;
+                }
+                if admission != Admission::Refused {
+                    self.queue.extend(block_ids.zip(std::iter::repeat(BootTime::now())));
                 } else {
                     block_ids.try_for_each(|id| self.queue_missing(id, MissingCause::Busy))?;
                 }
@@ -246,21 +254,21 @@ impl<Provider: BlockProvider> Session<'_, Provider> {
         &mut self,
         is_cancelled: impl Fn(BlockId) -> bool,
     ) -> Result<(), FrameError> {
-        for block_id in std::mem::take(&mut self.queue) {
+        for (block_id, requested_at) in std::mem::take(&mut self.queue) {
             if is_cancelled(block_id) {
                 self.queue_missing(block_id, MissingCause::Cancelled)?;
             } else {
-                self.queue.push_back(block_id);
+                self.queue.push_back((block_id, requested_at));
             }
         }
         Ok(())
     }
 
     fn advertise_blocks(&mut self) -> Result<(), FrameError> {
-        let mut messages = Vec::new();
+        let (mut messages, is_alone) = (Vec::new(), self.queue.is_empty());
         for (&blob_id, subscription) in &mut self.subscriptions {
-            let words =
-                subscription.take_changes(|first| self.provider.read_bitmap(blob_id, first));
+            let read_bitmap = |first| self.provider.read_bitmap(blob_id, first);
+            let words = subscription.take_changes(is_alone, read_bitmap);
             if !words.is_empty() {
                 messages.push(SourceMessage::Have { blob_id, words });
             }
@@ -269,16 +277,15 @@ impl<Provider: BlockProvider> Session<'_, Provider> {
     }
 
     async fn dequeue_blocks(&mut self) -> Result<(), FrameError> {
-        let block_count = self.queue.len().div_ceil(QUEUED_BLOCKS_PER_BATCHED_BLOCK);
-        for _ in 0..block_count.min(MAX_BLOCKS_PER_WRITE) {
-            let Some(block_id) = self.queue.pop_front() else { break };
+        for _ in 0..self.request_length.min(MAX_BLOCKS_PER_WRITE) {
+            let Some((block_id, requested_at)) = self.queue.pop_front() else { break };
             let Some(block) = self.provider.read_block(block_id) else {
                 self.queue_missing(block_id, MissingCause::Absent)?;
                 continue;
             };
             self.provider.wait_for_bandwidth(block.data.len()).await;
             let backlog = self.exchange_backlog() as u32;
-            let (header, data) = block.into_frame(block_id, BootTime::now(), backlog);
+            let (header, data) = block.into_frame(block_id, requested_at, BootTime::now(), backlog);
             self.queue_message(&SourceMessage::Block(header))?;
             self.output.push(data);
         }

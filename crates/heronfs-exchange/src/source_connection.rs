@@ -125,6 +125,9 @@ impl SourceConnection {
                         scheduler.handle_bitmap(now, source_id, blob_id, &words)
                     });
                 }
+                SourceMessage::SlotGranted(blob_id) => {
+                    self.update_scheduler(|scheduler, _| scheduler.handle_slot(source_id, blob_id));
+                }
                 SourceMessage::Denied(cause) => return Err(SourceError::Denied(cause)),
             }
         }
@@ -142,6 +145,7 @@ impl SourceConnection {
             leaf_count,
             proof,
             sent_at_micros,
+            requested_at_micros,
             backlog,
         } = header;
         let one_way_micros = to_wrapping_micros(BootTime::now()).wrapping_sub(sent_at_micros);
@@ -164,6 +168,7 @@ impl SourceConnection {
             block: Block { data, leaf_count, proof },
             chunk_hash,
             one_way_micros,
+            requested_at_micros,
             backlog,
         })
     }

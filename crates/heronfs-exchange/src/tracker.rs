@@ -18,6 +18,15 @@ const SLOT_COUNT: usize = 12;
 const MAX_SLOT_AGE: Duration = Duration::from_secs(2);
 const SLOT_IDLE_REQUESTS: u32 = 40;
 
+/// The answer to a request for blocks.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) enum Admission {
+    Served,
+    /// It is served in a new slot, which the reader should release.
+    SlotGranted,
+    Refused,
+}
+
 #[derive(Debug)]
 struct Slot {
     connection_id: u64,
@@ -69,26 +78,37 @@ impl ReaderTracker {
         referrals
     }
 
-    /// Returns whether to serve a request. Only a member of a crowd is refused: it has other
+    /// Decides whether to serve a request. Only a member of a crowd is refused: it has other
     /// readers to ask, whereas one that reads a short range or does not share may have none.
-    pub fn admit_request(&mut self, now: BootTime, blob_id: BlobId, connection_id: u64) -> bool {
-        let Some(Crowd { readers, slots }) = self.crowds.get_mut(&blob_id) else { return true };
+    pub fn admit_request(
+        &mut self,
+        now: BootTime,
+        blob_id: BlobId,
+        connection_id: u64,
+    ) -> Admission {
+        let Some(Crowd { readers, slots }) = self.crowds.get_mut(&blob_id) else {
+            return Admission::Served;
+        };
         if readers.len() <= SLOT_COUNT || readers.iter().all(|(id, _)| *id != connection_id) {
-            return true;
+            return Admission::Served;
         }
         slots.retain(|slot| {
             slot.other_request_count < SLOT_IDLE_REQUESTS && now - slot.granted_at < MAX_SLOT_AGE
         });
         let has_free_slot = slots.len() < SLOT_COUNT;
-        match slots.iter_mut().find(|slot| slot.connection_id == connection_id) {
-            Some(slot) => slot.other_request_count = 0,
-            None if has_free_slot => {
-                slots.push(Slot { connection_id, granted_at: now, other_request_count: 0 })
+        let admission = match slots.iter_mut().find(|slot| slot.connection_id == connection_id) {
+            Some(slot) => {
+                slot.other_request_count = 0;
+                Admission::Served
             }
-            None => return false,
-        }
+            None if has_free_slot => {
+                slots.push(Slot { connection_id, granted_at: now, other_request_count: 0 });
+                Admission::SlotGranted
+            }
+            None => return Admission::Refused,
+        };
         slots.iter_mut().for_each(|slot| slot.other_request_count += 1);
-        true
+        admission
     }
 
     pub fn release_slot(&mut self, blob_id: BlobId, connection_id: u64) {
@@ -140,13 +160,16 @@ mod tests {
     #[test]
     fn full_slots_refuse_only_members_of_the_crowd_and_only_briefly() {
         let (mut tracker, now) = (create_crowd(50), BootTime::ZERO);
-        let admitted_count = (0..50).filter(|&id| tracker.admit_request(now, BLOB_ID, id)).count();
-        assert_eq!(admitted_count, SLOT_COUNT);
-        assert!(tracker.admit_request(now, BLOB_ID, 99));
+        let admissions = Vec::from_iter((0..50).map(|id| tracker.admit_request(now, BLOB_ID, id)));
+        assert_eq!(admissions[..SLOT_COUNT], [Admission::SlotGranted; SLOT_COUNT]);
+        assert_eq!(admissions[SLOT_COUNT..], [Admission::Refused; 50 - SLOT_COUNT]);
+        assert_eq!(tracker.admit_request(now, BLOB_ID, 1), Admission::Served);
+        assert_eq!(tracker.admit_request(now, BLOB_ID, 99), Admission::Served);
         tracker.release_slot(BLOB_ID, 0);
-        assert!(tracker.admit_request(now, BLOB_ID, 48));
-        assert!(!tracker.admit_request(now, BLOB_ID, 49));
-        assert!(tracker.admit_request(now + MAX_SLOT_AGE, BLOB_ID, 49));
+        assert_eq!(tracker.admit_request(now, BLOB_ID, 48), Admission::SlotGranted);
+        assert_eq!(tracker.admit_request(now, BLOB_ID, 49), Admission::Refused);
+        let later = now + MAX_SLOT_AGE;
+        assert_eq!(tracker.admit_request(later, BLOB_ID, 49), Admission::SlotGranted);
     }
 
     #[test]

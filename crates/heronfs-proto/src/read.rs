@@ -76,8 +76,8 @@ pub enum ReaderMessage {
         /// The block.
         block_index: u32,
     },
-    /// Tells a holder that every request for the blob is complete, so another reader can have the
-    /// sender's slot. The holder cannot see when its blocks have left the network's queues.
+    /// Returns the slot of [`SourceMessage::SlotGranted`] once every request is complete. The holder
+    /// cannot see when its blocks have left the network's queues.
     Release(BlobId),
 }
 
@@ -111,6 +111,8 @@ pub enum SourceMessage {
     },
     /// The capability for a blob is refused. The source closes the connection.
     Denied(String),
+    /// The reader now occupies one of the few slots in which a holder serves a crowd of the blob.
+    SlotGranted(BlobId),
 }
 
 /// Why a requested block is not sent.
@@ -139,6 +141,8 @@ pub struct BlockHeader {
     pub proof: Vec<Hash>,
     /// The sender's clock in microseconds, modulo 2^32. Only differences of these are meaningful.
     pub sent_at_micros: u32,
+    /// The same clock when the sender read the request.
+    pub requested_at_micros: u32,
     /// The number of blocks that other readers have queued at the sender.
     pub backlog: u32,
 }

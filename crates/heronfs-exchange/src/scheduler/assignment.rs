@@ -70,7 +70,11 @@ impl Scheduler {
             needed.contains(index) && available.contains(index) && !blob.requested.contains(index)
         };
         let max_length = run_length.min(self.sources[&source_id].count_free_slots(now));
-        let length = (first..).take(max_length).take_while(is_eligible).count() as u32;
+        // Runs that straddle a multiple of `run_length` would leave gaps for shorter ones.
+        let aligned = first - first % run_length as u32;
+        let first = (aligned..=first).rev().take_while(is_eligible).last().unwrap_or(first);
+        let run = (first..aligned + run_length as u32).take(max_length);
+        let length = run.take_while(is_eligible).count() as u32;
         self.request_blocks(now, source_id, blob_id, first..first + length);
         self.last_served_stream_id = stream_id;
         true

@@ -15,13 +15,21 @@ pub(super) struct Link {
     /// Whether `Open` was sent with the current capability.
     pub is_open: bool,
     pub is_joined: bool,
+    /// Whether the holder has granted a slot that is not yet released.
+    pub has_slot: bool,
     /// The time of the link's creation or latest block.
     pub useful_at: BootTime,
 }
 
 impl Link {
     pub fn new(now: BootTime) -> Self {
-        Self { available: BlockSet::default(), is_open: false, is_joined: false, useful_at: now }
+        Self {
+            available: BlockSet::default(),
+            is_open: false,
+            is_joined: false,
+            has_slot: false,
+            useful_at: now,
+        }
     }
 }
 

@@ -10,6 +10,9 @@ use heronfs_proto::BootTime;
 /// The rate is an average over this many blocks, and counts as a peak from the second number on.
 const RATE_SAMPLE_COUNT: f64 = 128.0;
 const MIN_PEAK_SAMPLE_COUNT: f64 = 48.0;
+/// After a stall, up to a window of blocks arrives at once and would count as a peak. The average
+/// therefore includes this many more blocks for each block of the floor.
+const SAMPLES_PER_FLOOR_BLOCK: f64 = 5.0;
 /// The floor rises by the blocks that this fraction of the peak rate would have delivered, and
 /// falls by those that arrive. The rest allows for the noise in the peak.
 const PEAK_FRACTION: f64 = 0.99;
@@ -20,8 +23,6 @@ const MAX_CONCESSION: f64 = 0.1;
 /// link has become slower or is shared. A lower floor slows that in proportion.
 const PEAK_DECAY_BLOCKS: f64 = 4000.0;
 const MIN_FLOOR_BLOCKS: f64 = 4.0;
-/// A reader that starts in a crowd has never seen the rate of its link, and needs about this many.
-const CROWD_FLOOR_BLOCKS: f64 = 16.0;
 const MAX_FLOOR_BLOCKS: f64 = 96.0;
 /// Bounds the queue of a slow link with a large buffer, which lease renewals must pass too.
 const MAX_FLOOR_SECONDS: f64 = 0.5;
@@ -32,6 +33,9 @@ pub(super) struct RateFloor {
     /// The average interval between blocks, and its minimum.
     block_seconds: f64,
     peak_block_seconds: Option<f64>,
+    /// The fraction by which the peak rate has risen within the average's length. The floor aims
+    /// this much higher, because a rising peak is not yet the rate of the link.
+    peak_growth: f64,
     sample_count: f64,
     /// The arrival of the previous block, if the link has been in demand since then.
     previous_block_at: Option<BootTime>,
@@ -40,15 +44,6 @@ pub(super) struct RateFloor {
 impl RateFloor {
     pub fn block_count(&self) -> f64 {
         self.block_count
-    }
-
-    /// Records that a holder refused a request because of a crowd.
-    pub fn record_refusal(&mut self) {
-        self.block_count = self.block_count.max(CROWD_FLOOR_BLOCKS.min(self.get_max_count()));
-    }
-
-    fn get_max_count(&self) -> f64 {
-        MAX_FLOOR_BLOCKS.min(MAX_FLOOR_SECONDS / self.block_seconds)
     }
 
     /// Ignores the time until the next block.
@@ -60,19 +55,23 @@ impl RateFloor {
     pub fn record_block(&mut self, now: BootTime, is_window_full: bool) {
         let Some(previous_block_at) = self.previous_block_at.replace(now) else { return };
         let seconds = (now - previous_block_at).as_secs_f64();
-        self.sample_count = (self.sample_count + 1.0).min(RATE_SAMPLE_COUNT);
+        let max_sample_count = RATE_SAMPLE_COUNT + self.block_count * SAMPLES_PER_FLOOR_BLOCK;
+        self.sample_count = (self.sample_count + 1.0).min(max_sample_count);
         self.block_seconds += (seconds - self.block_seconds) / self.sample_count;
         if self.sample_count < MIN_PEAK_SAMPLE_COUNT || self.block_seconds == 0.0 {
             return;
         }
 
-        let max_count = self.get_max_count();
+        let max_count = MAX_FLOOR_BLOCKS.min(MAX_FLOOR_SECONDS / self.block_seconds);
         let peak_seconds = self.peak_block_seconds.get_or_insert(self.block_seconds);
         let level = (self.block_count / max_count).min(1.0);
         *peak_seconds += (self.block_seconds - *peak_seconds) * level / PEAK_DECAY_BLOCKS;
+        self.peak_growth *= 1.0 - 1.0 / RATE_SAMPLE_COUNT;
+        self.peak_growth += (*peak_seconds / self.block_seconds - 1.0).max(0.0);
         *peak_seconds = peak_seconds.min(self.block_seconds);
 
-        let deficit = seconds / *peak_seconds * (PEAK_FRACTION - level * MAX_CONCESSION) - 1.0;
+        let fraction = PEAK_FRACTION + self.peak_growth - level * MAX_CONCESSION;
+        let deficit = seconds / *peak_seconds * fraction - 1.0;
         if is_window_full || deficit < 0.0 {
             self.block_count = (self.block_count + deficit).max(MIN_FLOOR_BLOCKS).min(max_count);
         }

@@ -6,6 +6,7 @@ use rand::RngExt;
 use std::ops::Range;
 use std::time::Duration;
 
+use super::blob::Link;
 use super::source::{PendingRequest, SourceId};
 use super::{Output, Scheduler};
 use crate::block::{Block, BlockId};
@@ -13,9 +14,6 @@ use crate::block::{Block, BlockId};
 /// A holder that refused a request is not asked again for a random multiple of the window's target
 /// delay in this range: 300 ms on average at 200 Mbit/s.
 const BUSY_DELAY_FACTORS: Range<f64> = 15.0..45.0;
-
-/// A holder refers at least this many readers to each member of a crowd.
-const MIN_CROWD_LINKS: usize = 4;
 
 /// A block that is hashed but not yet compared with the index.
 #[derive(Debug)]
@@ -26,12 +24,21 @@ pub struct ReceivedBlock {
     pub chunk_hash: Option<Hash>,
     /// The reader's clock at the header's arrival minus the source's at its departure, modulo 2^32.
     pub one_way_micros: u32,
+    /// The source's clock when it read the request.
+    pub requested_at_micros: u32,
     pub backlog: u32,
 }
 
 impl Scheduler {
     pub fn handle_block(&mut self, now: BootTime, source_id: SourceId, received: ReceivedBlock) {
-        let ReceivedBlock { block_id, block, chunk_hash, one_way_micros, backlog } = received;
+        let ReceivedBlock {
+            block_id,
+            block,
+            chunk_hash,
+            one_way_micros,
+            requested_at_micros,
+            backlog,
+        } = received;
         let is_window_full = !self.window.has_room(self.window_request_count);
         let Some(request) = self.complete_request(source_id, block_id) else { return };
         let source = self.sources.get_mut(&source_id).expect("the source had the request");
@@ -39,7 +46,8 @@ impl Scheduler {
         let queue_delay = source.record_block(now, latency, one_way_micros);
         let backlog = self.window.get_block_time() * backlog.min(MAX_QUEUED_BLOCKS as u32);
         source.record_backlog(backlog, queue_delay);
-        self.window.record_block(now, latency, queue_delay, source.round_trip);
+        let transit_time = source.get_transit_time(request.sent_at, requested_at_micros);
+        self.window.record_block(now, latency, queue_delay, transit_time.min(latency));
         match source.is_local {
             true => self.window.floor.skip_interval(),
             false => self.window.floor.record_block(now, is_window_full),
@@ -67,7 +75,6 @@ impl Scheduler {
         match self.complete_request(source_id, block_id).map(|_| cause) {
             Some(MissingCause::Absent) => self.withdraw_block(source_id, block_id),
             Some(MissingCause::Busy) => {
-                self.window.floor.record_refusal();
                 let source = self.sources.get_mut(&source_id).expect("the source had the request");
                 source.busy_until = now
                     + Duration::from_secs_f64(
@@ -78,9 +85,7 @@ impl Scheduler {
             Some(MissingCause::Cancelled) | None => {}
         }
         self.assign_requests(now);
-        if cause != MissingCause::Busy {
-            self.release_slot(source_id, block_id.blob_id);
-        }
+        self.release_slot(source_id, block_id.blob_id);
     }
 
     pub fn handle_bitmap(
@@ -103,19 +108,26 @@ impl Scheduler {
         }
     }
 
-    /// Tells a holder that it owes nothing more, if the blob has enough readers for slots to matter.
+    /// Records that a holder has granted a slot.
+    pub fn handle_slot(&mut self, source_id: SourceId, blob_id: BlobId) {
+        if let Some(link) = self.find_link(source_id, blob_id) {
+            link.has_slot = true;
+        }
+    }
+
+    /// Returns the slot at a holder, if that owes no more blocks of the blob.
     fn release_slot(&mut self, source_id: SourceId, blob_id: BlobId) {
-        let (Some(source), Some(blob)) = (self.sources.get(&source_id), self.blobs.get(&blob_id))
-        else {
-            return;
-        };
-        if source.is_holder()
-            && source.requests.is_empty()
-            && blob.links.keys().filter(|id| !self.sources[id].is_holder()).count()
-                >= MIN_CROWD_LINKS
+        let Some(source) = self.sources.get(&source_id) else { return };
+        if source.requests.iter().all(|request| request.block_id.blob_id != blob_id)
+            && let Some(link) = self.find_link(source_id, blob_id)
+            && std::mem::take(&mut link.has_slot)
         {
             self.send_message(source_id, blob_id, ReaderMessage::Release(blob_id));
         }
+    }
+
+    fn find_link(&mut self, source_id: SourceId, blob_id: BlobId) -> Option<&mut Link> {
+        self.blobs.get_mut(&blob_id)?.links.get_mut(&source_id)
     }
 
     fn complete_request(
@@ -181,9 +193,7 @@ impl Scheduler {
 
     /// Stops asking a source for a block until a lookup or a bitmap says that it has it.
     fn withdraw_block(&mut self, source_id: SourceId, block_id: BlockId) {
-        if let Some(blob) = self.blobs.get_mut(&block_id.blob_id)
-            && let Some(link) = blob.links.get_mut(&source_id)
-        {
+        if let Some(link) = self.find_link(source_id, block_id.blob_id) {
             link.available.remove(block_id.index);
         }
     }

@@ -7,7 +7,7 @@ use heronfs_proto::BootTime;
 use heronfs_proto::control::Target;
 use heronfs_proto::read::MAX_QUEUED_BLOCKS;
 
-use crate::block::BlockId;
+use crate::block::{BlockId, to_wrapping_micros};
 
 /// A source may have this many requests, and one more for each block that it has delivered.
 const INITIAL_REQUEST_LIMIT: usize = 3;
@@ -51,7 +51,6 @@ pub(super) struct Source {
     /// The time of the latest block, or of the start or end of connecting.
     pub active_at: BootTime,
     pub busy_until: BootTime,
-    pub round_trip: Duration,
     latency_seconds: f64,
     /// The time that the source needs for the requests of other readers.
     backlog_seconds: f64,
@@ -70,7 +69,6 @@ impl Source {
             requests: VecDeque::new(),
             active_at: now,
             busy_until: BootTime::ZERO,
-            round_trip: Duration::ZERO,
             latency_seconds: 0.0,
             backlog_seconds: 0.0,
             delivered_count: 0,
@@ -102,7 +100,6 @@ impl Source {
 
     /// Records the end of the handshake, which took two round trips.
     pub fn mark_connected(&mut self, now: BootTime) {
-        self.round_trip = (now - self.active_at) / 2;
         self.latency_seconds = (now - self.active_at).as_secs_f64();
         (self.is_connected, self.active_at) = (true, now);
     }
@@ -158,7 +155,6 @@ impl Source {
         one_way_micros: u32,
     ) -> Duration {
         self.latency_seconds += (latency.as_secs_f64() - self.latency_seconds) * LATENCY_WEIGHT;
-        self.round_trip = self.round_trip.min(latency);
         self.delivered_count += 1;
         let drift_micros = ((now - self.active_at).as_micros() / MICROS_PER_DRIFT_MICRO) as u32;
         self.active_at = now;
@@ -167,5 +163,13 @@ impl Source {
         let excess_micros = (one_way_micros.wrapping_sub(min_micros) as i32).max(0) as u32;
         self.min_one_way_micros = Some(one_way_micros.wrapping_sub(excess_micros));
         Duration::from_micros(excess_micros.into())
+    }
+
+    /// Returns the time that a request took to reach the source, plus the one-way delay of a
+    /// block through empty queues. The offset between the clocks cancels in the sum.
+    pub fn get_transit_time(&self, sent_at: BootTime, requested_at_micros: u32) -> Duration {
+        let outbound_micros = requested_at_micros.wrapping_sub(to_wrapping_micros(sent_at));
+        let micros = outbound_micros.wrapping_add(self.min_one_way_micros.unwrap_or(0));
+        Duration::from_micros((micros as i32).max(0) as u64)
     }
 }

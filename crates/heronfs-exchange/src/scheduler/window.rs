@@ -2,7 +2,8 @@
 //!
 //! Too few leave the link idle. Too many overflow its queue, and the losses stall single
 //! connections for a retransmission timeout. The window therefore follows the queueing delay of
-//! the blocks, above a [`RateFloor`].
+//! the blocks, above a [`RateFloor`]. Requests that have not reached their source count extra: they
+//! occupy no queue of blocks, and behind a full uplink they can be most of the window.
 
 use std::time::Duration;
 
@@ -18,12 +19,16 @@ const MAX_BLOCKS: f64 = 384.0;
 const TARGET_QUEUE_BLOCKS: f64 = 4.0;
 const TARGET_QUEUE_SECONDS: (f64, f64) = (0.004, 0.010);
 const STEP_BLOCKS: f64 = 0.2;
-/// The window covers at least this many targets at the measured rate, so that other traffic that
-/// fills the queue cannot starve the reader.
-const MIN_TARGET_COUNT: f64 = 2.0;
-/// The window covers at most this many targets, for links whose queue is shorter than the target.
+/// The window covers at most this many targets at the measured rate, for links whose queue is shorter
+/// than the target. It covers at least one, so that other traffic cannot starve the reader.
 const MAX_TARGET_COUNT: f64 = 8.0;
-const REQUESTS_PER_WINDOW: usize = 24;
+/// One request is for the blocks of at most this much link time, and this part of the window. Each
+/// request costs both ends packets and wake-ups, but a long one is a burst that delays others.
+const MAX_RUN_SECONDS: f64 = 0.008;
+const MIN_RUNS_PER_WINDOW: usize = 8;
+const MAX_RUN_BLOCKS: usize = 16;
+/// The number of requests in transit is an average over this time.
+const TRANSIT_AVERAGE_SECONDS: f64 = 0.15;
 const RATE_INTERVAL: Duration = Duration::from_millis(20);
 const RATE_WEIGHT: f64 = 0.25;
 const LATENCY_WEIGHT: f64 = 0.1;
@@ -37,6 +42,9 @@ pub(super) struct Window {
     interval_start: BootTime,
     interval_block_count: u32,
     latency: Duration,
+    /// The average number of requests that are on their way to a source.
+    transit_count: f64,
+    previous_block_at: BootTime,
 }
 
 impl Window {
@@ -48,16 +56,21 @@ impl Window {
             interval_start: BootTime::ZERO,
             interval_block_count: 0,
             latency: INITIAL_LATENCY,
+            transit_count: 0.0,
+            previous_block_at: BootTime::ZERO,
         }
     }
 
     pub fn block_count(&self) -> usize {
-        self.block_count.max(self.floor.block_count()) as usize
+        (self.block_count.max(self.floor.block_count()) + self.transit_count)
+            .clamp(MIN_BLOCKS, MAX_BLOCKS) as usize
     }
 
-    /// Returns the number of blocks in one request, which batches the requests of a fast link.
+    /// Returns the number of blocks in one request: a power of two, so that runs stay aligned.
     pub fn get_run_length(&self) -> usize {
-        (self.block_count as usize / REQUESTS_PER_WINDOW).max(1)
+        let block_count = (self.blocks_per_second * MAX_RUN_SECONDS) as usize;
+        let block_count = block_count.min(self.block_count() / MIN_RUNS_PER_WINDOW);
+        1 << block_count.clamp(1, MAX_RUN_BLOCKS).ilog2()
     }
 
     /// Returns whether one more request fits beside `request_count` pending blocks.
@@ -88,14 +101,20 @@ impl Window {
     }
 
     /// Records a block that arrived `latency` after its request, of which `queue_delay` was spent
-    /// in queues between the sockets. `round_trip` is the source's delay on idle links.
+    /// in queues between the sockets. `transit_time` is the one-way delay of the request plus that
+    /// of the block without those queues.
     pub fn record_block(
         &mut self,
         now: BootTime,
         latency: Duration,
         queue_delay: Duration,
-        round_trip: Duration,
+        transit_time: Duration,
     ) {
+        // By Little's law, the average count is the transit time that accrues in each second.
+        let interval = now - std::mem::replace(&mut self.previous_block_at, now);
+        self.transit_count *= (-interval.as_secs_f64() / TRANSIT_AVERAGE_SECONDS).exp();
+        self.transit_count += transit_time.as_secs_f64() / TRANSIT_AVERAGE_SECONDS;
+
         // One stalled block must not delay the hedging of the next.
         let sample = latency.min(self.latency * 4);
         self.latency = self.latency.mul_f64(1.0 - LATENCY_WEIGHT) + sample.mul_f64(LATENCY_WEIGHT);
@@ -111,14 +130,10 @@ impl Window {
 
         let target_seconds = self.get_target_seconds();
         self.block_count += STEP_BLOCKS.copysign(target_seconds - queue_delay.as_secs_f64());
-        let count_blocks = |seconds| self.blocks_per_second * (seconds + round_trip.as_secs_f64());
         if self.blocks_per_second > 0.0 {
-            let (min, max) = (
-                self.blocks_per_second * MIN_TARGET_COUNT * target_seconds,
-                count_blocks(MAX_TARGET_COUNT * target_seconds),
-            );
-            self.block_count = self.block_count.clamp(min, max);
+            let min_count = self.blocks_per_second * target_seconds;
+            self.block_count = self.block_count.clamp(min_count, min_count * MAX_TARGET_COUNT);
         }
-        self.block_count = self.block_count.clamp(MIN_BLOCKS, MAX_BLOCKS);
+        self.block_count = self.block_count.clamp(TARGET_QUEUE_BLOCKS, MAX_BLOCKS);
     }
 }

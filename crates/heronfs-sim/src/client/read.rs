@@ -141,6 +141,7 @@ impl Reader<'_> {
                     block,
                     chunk_hash: Some(chunk_hash),
                     one_way_micros: 0,
+                    requested_at_micros: 0,
                     backlog: 0,
                 };
                 self.scheduler.handle_block(now, source_id, received);

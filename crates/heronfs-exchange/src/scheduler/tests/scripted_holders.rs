@@ -8,7 +8,7 @@ use heronfs_proto::read::MissingCause;
 use heronfs_proto::{Contact, PeerId, VolumeId};
 
 use super::super::*;
-use crate::block::{Block, BlockId};
+use crate::block::{Block, BlockId, to_wrapping_micros};
 
 const BLOB_ID: BlobId = BlobId { volume_id: VolumeId(1), epoch: 1, sequence: 1 };
 const SEGMENT_ID: SegmentId = SegmentId { blob_id: BLOB_ID, index: 0 };
@@ -146,11 +146,19 @@ impl Scenario {
             evaluate_proof(hash_block(index.into(), &data), leaf_index, leaf_count, &proof);
         let block = Block { data: data.into(), leaf_count, proof };
         let one_way_micros = (now - sent_at).as_micros() as u32;
+        let requested_at_micros = to_wrapping_micros(sent_at);
         self.sent_block_count += 1;
         self.scheduler.handle_block(
             now,
             source_id,
-            ReceivedBlock { block_id, block, chunk_hash, one_way_micros, backlog: 0 },
+            ReceivedBlock {
+                block_id,
+                block,
+                chunk_hash,
+                one_way_micros,
+                requested_at_micros,
+                backlog: 0,
+            },
         );
     }
 

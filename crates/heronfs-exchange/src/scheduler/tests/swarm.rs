@@ -17,6 +17,8 @@ struct Crowd {
     block_count: u32,
     /// The reads start at random within this many times the duration of one.
     start_spread: f64,
+    /// Other traffic keeps this queue on the uplink of every fourth reader.
+    uplink_delay: Duration,
 }
 
 impl Crowd {
@@ -26,6 +28,7 @@ impl Crowd {
         zone_count: 1,
         block_count: 1024,
         start_spread: 0.01,
+        uplink_delay: Duration::ZERO,
     };
     const STAGGERED: Self = Self {
         reader_count: 50,
@@ -34,6 +37,8 @@ impl Crowd {
         start_spread: 1.0,
         ..Self::FLASH
     };
+    const UPLOADING: Self =
+        Self { reader_count: 24, uplink_delay: Duration::from_millis(100), ..Self::STAGGERED };
 
     fn run_reads(self, profile: Profile, seed: u64) -> (Model, Vec<f64>) {
         let segment_count = self.block_count.div_ceil(SEGMENT_BLOCKS) as usize;
@@ -46,6 +51,7 @@ impl Crowd {
         let spread = (profile.block_time * self.block_count).mul_f64(self.start_spread);
         for host in 0..self.reader_count {
             let delay = spread.mul_f64(model.rng.random());
+            model.delay_uplink(host, self.uplink_delay * u32::from(host % 4 == 0));
             model.start_read(host, 0, delay);
         }
         let slowdowns = (0..self.reader_count).map(|_| model.finish_next_read().slowdown).collect();
@@ -131,6 +137,13 @@ fn foremost_readers_of_a_staggered_crowd_keep_their_rate() {
     assert!(worst_slowdown < 1.15, "the slowest reader had {worst_slowdown}");
 }
 
+#[test]
+fn readers_keep_their_rate_behind_a_full_uplink() {
+    let crowd = Crowd { reader_count: 4, block_count: 4096, ..Crowd::UPLOADING };
+    let worst_slowdown = find_worst(crowd.run_reads(Profile::DEEP_QUEUES, 0).1);
+    assert!(worst_slowdown < 1.25, "the slowest reader had {worst_slowdown}");
+}
+
 /// Prints a row for each scenario whose name matches one of the words in `$SCENARIOS`, or for all.
 #[test]
 #[ignore = "a benchmark: cargo test --release -p heronfs-exchange -- --ignored --nocapture"]
@@ -181,6 +194,7 @@ fn report_slowdowns() {
             ("small-40", Crowd::FLASH, 2),
             ("small-300", Crowd { reader_count: 300, ..Crowd::FLASH }, 1),
             ("staggered", Crowd::STAGGERED, 2),
+            ("uploading", Crowd::UPLOADING, 2),
             ("dense", Crowd { reader_count: 120, holder_count: 3, ..Crowd::STAGGERED }, 1),
             ("sparse", Crowd { reader_count: 20, holder_count: 2, ..Crowd::STAGGERED }, 4),
         ] {

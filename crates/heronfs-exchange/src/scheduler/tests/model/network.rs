@@ -48,7 +48,7 @@ impl Profile {
         wire_delay: Duration::from_millis(1),
         packets_per_block: 1,
         segments_per_packet: 1.0,
-        queue_limit: Duration::from_millis(150),
+        queue_limit: Duration::from_millis(80),
         packets_per_socket: u32::MAX,
         max_stall: Duration::from_millis(16),
         ..Self::SHORT_QUEUES
@@ -86,6 +86,8 @@ impl Link {
 pub(super) struct Host {
     pub zone: usize,
     pub off_at: Option<BootTime>,
+    /// The queue that other traffic keeps on the uplink.
+    uplink_delay: Duration,
     uplink: Link,
     downlink: Link,
     max_stall: Duration,
@@ -96,8 +98,8 @@ pub(super) struct Host {
 impl Host {
     pub fn new(profile: &Profile, zone: usize, rng: &mut ChaCha8Rng) -> Self {
         let max_stall = profile.max_stall.mul_f64(rng.random_range(0.5f64..1.0).powi(3));
-        let (uplink, downlink, stall) = Default::default();
-        Self { zone, off_at: None, uplink, downlink, max_stall, stall }
+        let (uplink_delay, uplink, downlink, stall) = Default::default();
+        Self { zone, off_at: None, uplink_delay, uplink, downlink, max_stall, stall }
     }
 }
 
@@ -123,6 +125,9 @@ impl Model {
         self.hosts[host].off_at = Some(self.now + delay);
     }
 
+    pub fn delay_uplink(&mut self, host: usize, delay: Duration) {
+        self.hosts[host].uplink_delay = delay;
+    }
     pub(super) fn is_off(&self, host: usize) -> bool {
         self.hosts[host].off_at.is_some_and(|off_at| off_at <= self.now)
     }
@@ -133,7 +138,8 @@ impl Model {
         let get_wait = |link: &Link| link.free_at - self.now;
         let zone_wait =
             get_wait(&self.zones[source.zone][0]) + get_wait(&self.zones[target.zone][1]);
-        (get_wait(&source.uplink) + get_wait(&target.downlink)) * u32::from(from != to)
+        (source.uplink_delay + get_wait(&source.uplink) + get_wait(&target.downlink))
+            * u32::from(from != to)
             + zone_wait * u32::from(source.zone != target.zone)
             + self.profile.wire_delay
     }
@@ -206,8 +212,9 @@ impl Model {
             true => Some(self.now + packet_time / 50),
             false => link.transmit(self.now, duration, limit),
         };
+        let last_hop_delay = wire_delay + self.hosts[from].uplink_delay * u32::from(from != to);
         self.schedule(
-            left_at.unwrap_or(self.now) + wire_delay * u32::from(hop == 3),
+            left_at.unwrap_or(self.now) + last_hop_delay * u32::from(hop == 3),
             move |model| {
                 model.connections[index].flow.queued_count -= u32::from(hop == 0);
                 match (left_at, hop) {

@@ -5,9 +5,10 @@ use heronfs_proto::read::MissingCause;
 
 use super::network::Flow;
 use super::{Model, get_blob_id};
-use crate::block::{Block, BlockId};
+use crate::block::{Block, BlockId, to_wrapping_micros};
 use crate::scheduler::*;
 use crate::subscription::{ADVERTISE_INTERVAL, Subscription};
+use crate::tracker::Admission;
 
 pub(super) const CHUNK_HASH: Hash = Hash([0; 32]);
 static BLOCK_DATA: [u8; BLOCK_BYTES] = [0; BLOCK_BYTES];
@@ -24,7 +25,8 @@ pub(super) struct Connection {
     source_reader: Option<usize>,
     /// Keeps the reader's messages in order, and behind the handshake.
     last_request_at: BootTime,
-    queue: VecDeque<BlockId>,
+    /// The requested blocks, with the times of the requests' arrival.
+    queue: VecDeque<(BlockId, BootTime)>,
     /// The blocks in the flow with the times of their writes, and the packets before the first.
     written: VecDeque<(BootTime, ReceivedBlock)>,
     delivered_packet_count: u64,
@@ -123,8 +125,9 @@ impl Model {
         is_removed: impl Fn(&BlockId) -> bool,
     ) -> Vec<BlockId> {
         let queue = &mut self.connections[index].queue;
-        let removed = Vec::from_iter(queue.iter().copied().filter(&is_removed));
-        queue.retain(|block_id| !is_removed(block_id));
+        let removed =
+            Vec::from_iter(queue.iter().map(|&(block_id, _)| block_id).filter(&is_removed));
+        queue.retain(|(block_id, _)| !is_removed(block_id));
         *self.get_backlog(index) -= removed.len();
         removed
     }
@@ -159,10 +162,17 @@ impl Model {
             }
             ReaderMessage::Get { blob_id, blocks } => {
                 let block_ids = Vec::from_iter(blocks.map(|index| BlockId { blob_id, index }));
-                if connection.source_reader.is_some()
-                    || tracker.admit_request(self.now, blob_id, index as u64)
-                {
-                    connection.queue.extend(&block_ids);
+                let admission = match connection.source_reader {
+                    Some(_) => Admission::Served,
+                    None => tracker.admit_request(self.now, blob_id, index as u64),
+                };
+                if admission != Admission::Refused {
+                    connection.queue.extend(block_ids.iter().map(|&id| (id, self.now)));
+                    if admission == Admission::SlotGranted {
+                        self.send_reply(index, move |scheduler, _, id| {
+                            scheduler.handle_slot(id, blob_id)
+                        });
+                    }
                     *self.get_backlog(index) += block_ids.len();
                     self.write_block(index);
                 } else {
@@ -191,18 +201,18 @@ impl Model {
             self.schedule_on_host(*source_host, self.now + ADVERTISE_INTERVAL, move |model| {
                 model.advertise_periodically(index)
             });
-            self.advertise_blocks(index);
+            self.advertise_blocks(index, true);
         }
     }
 
-    fn advertise_blocks(&mut self, index: usize) {
+    fn advertise_blocks(&mut self, index: usize, is_alone: bool) {
         let connection = &mut self.connections[index];
         let source = connection.source_reader.and_then(|other| self.readers[other].as_ref());
         let (Some(source), Some(subscription)) = (source, &mut connection.subscription) else {
             return;
         };
         let (blob_id, cache) = (get_blob_id(source.file_index), source.scheduler.cache());
-        let words = subscription.take_changes(|first| cache.read_bitmap(blob_id, first));
+        let words = subscription.take_changes(is_alone, |first| cache.read_bitmap(blob_id, first));
         if !words.is_empty() {
             self.send_reply(index, move |scheduler, now, id| {
                 scheduler.handle_bitmap(now, id, blob_id, &words)
@@ -226,7 +236,7 @@ impl Model {
         if connection.flow.written_count - connection.flow.sent_count > packet_count / 2 {
             return;
         }
-        let Some(block_id) = connection.queue.pop_front() else { return };
+        let Some((block_id, requested_at)) = connection.queue.pop_front() else { return };
         let (own_backlog, source_reader) = (connection.queue.len(), connection.source_reader);
         *self.get_backlog(index) -= 1;
         let source = source_reader.and_then(|other| self.readers[other].as_ref());
@@ -243,11 +253,12 @@ impl Model {
             },
             chunk_hash: Some(CHUNK_HASH),
             one_way_micros: 0,
+            requested_at_micros: to_wrapping_micros(requested_at),
             backlog: (*self.get_backlog(index) - own_backlog) as u32,
         };
         self.connections[index].written.push_back((self.now, received));
         self.connections[index].flow.written_count += packet_count;
-        self.advertise_blocks(index);
+        self.advertise_blocks(index, false);
         self.send_packets(index);
     }
 
