@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use heronfs_proto::BootTime;
-use heronfs_proto::transfer::WriterId;
+use heronfs_proto::transfer::{Contention, WriterId};
 use heronfs_transfer::BlockTraffic;
 
 use crate::storm_control::Direction;
@@ -28,10 +28,9 @@ const MIN_FIRST_WRITER_SHARE: f64 = 0.2;
 #[derive(Debug, Default)]
 pub(crate) struct ContentionMeter {
     sample: Option<Sample>,
-    /// The consecutive samples in which uploads competed with other traffic.
-    contended_sample_count: u32,
-    /// The consecutive samples in which the link had no room for a later writer.
-    occupied_sample_count: u32,
+    /// The consecutive samples in which the host received other traffic, in which it sent other
+    /// traffic, and in which the first writer left no room for a later one.
+    sample_counts: [u32; 3],
 }
 
 #[derive(Debug)]
@@ -63,15 +62,15 @@ impl Sample {
 }
 
 impl ContentionMeter {
-    /// Records `traffic`, and returns whether its writer should use another holder. `capacity` is in
-    /// bytes per second. `read_counters` is called at most once in [`SAMPLE_INTERVAL`].
+    /// Records `traffic`, and returns the reason if its writer should use another holder. `capacity`
+    /// is in bytes per second. `read_counters` is called at most once in [`SAMPLE_INTERVAL`].
     pub(crate) fn record_upload(
         &mut self,
         now: BootTime,
         traffic: BlockTraffic,
         capacity: f64,
         read_counters: impl FnOnce() -> Option<[u64; 2]>,
-    ) -> bool {
+    ) -> Option<Contention> {
         if let Some(sample) = &mut self.sample {
             sample.upload_bytes[Direction::Receive as usize] += traffic.received_bytes;
             sample.upload_bytes[Direction::Send as usize] += traffic.forwarded_bytes;
@@ -80,7 +79,7 @@ impl ContentionMeter {
             }
         }
         if self.sample.as_ref().is_none_or(|sample| now - sample.start >= SAMPLE_INTERVAL) {
-            let Some(counters) = read_counters() else { return false };
+            let counters = read_counters()?;
             let mut next = Sample {
                 start: now,
                 counters,
@@ -96,14 +95,17 @@ impl ContentionMeter {
             }
             self.sample = Some(next);
         }
-        let is_first_writer =
-            self.sample.as_ref().is_some_and(|it| it.first_writer_id == traffic.writer_id);
-        self.contended_sample_count >= MIN_SAMPLE_COUNT
-            || (self.occupied_sample_count >= MIN_SAMPLE_COUNT && !is_first_writer)
+        let is_later_writer = self.sample.as_ref()?.first_writer_id != traffic.writer_id;
+        let [is_receiving, is_sending, is_occupied] =
+            self.sample_counts.map(|count| count >= MIN_SAMPLE_COUNT);
+        if is_receiving {
+            return Some(Contention::Download);
+        }
+        (is_sending || (is_occupied && is_later_writer)).then_some(Contention::Upload)
     }
 
     fn evaluate_sample(&mut self, sample: &Sample, next: &Sample, capacity: f64) {
-        let is_contended = [Direction::Receive, Direction::Send].into_iter().any(|direction| {
+        let [is_receiving, is_sending] = [Direction::Receive, Direction::Send].map(|direction| {
             let upload_bytes = sample.upload_bytes[direction as usize];
             let share = sample.get_share(direction, upload_bytes, next, capacity);
             share.is_some_and(|share| share < MAX_UPLOAD_SHARE)
@@ -111,10 +113,8 @@ impl ContentionMeter {
         let is_occupied = sample
             .get_share(Direction::Receive, sample.first_writer_bytes, next, capacity)
             .is_some_and(|share| share >= MIN_FIRST_WRITER_SHARE);
-        for (count, is_continued) in [
-            (&mut self.contended_sample_count, is_contended),
-            (&mut self.occupied_sample_count, is_occupied),
-        ] {
+        let conditions = [is_receiving, is_sending, is_occupied];
+        for (count, is_continued) in self.sample_counts.iter_mut().zip(conditions) {
             *count = if is_continued { count.saturating_add(1) } else { 0 };
         }
     }
@@ -122,18 +122,23 @@ impl ContentionMeter {
 
 #[cfg(test)]
 mod tests {
-    use std::collections::BTreeSet;
+    use std::collections::BTreeMap;
+
+    use Contention::{Download, Upload};
 
     use super::*;
 
     /// Returns the writers that are told to leave. Each of `samples` has the received bytes of each
     /// writer and their total with other traffic, on a link that carries 100 bytes in one sample.
     /// `sent_bytes` has the forwarded bytes of each block, and the total of each sample.
-    fn list_contended(samples: &[(&[usize], u64)], sent_bytes: (usize, u64)) -> Vec<u64> {
+    fn list_contended(
+        samples: &[(&[usize], u64)],
+        sent_bytes: (usize, u64),
+    ) -> Vec<(u64, Contention)> {
         let (mut meter, mut now, mut counters) =
             (ContentionMeter::default(), BootTime::ZERO, [0; 2]);
         let capacity = 100.0 / SAMPLE_INTERVAL.as_secs_f64();
-        let mut writer_ids = BTreeSet::new();
+        let mut contended = BTreeMap::new();
         for (writer_bytes, total_bytes) in samples {
             now += SAMPLE_INTERVAL;
             counters[Direction::Receive as usize] += total_bytes;
@@ -141,18 +146,19 @@ mod tests {
             for (&received_bytes, id) in writer_bytes.iter().zip(0..) {
                 let (writer_id, forwarded_bytes) = (WriterId(id), sent_bytes.0);
                 let traffic = BlockTraffic { writer_id, received_bytes, forwarded_bytes };
-                if meter.record_upload(now, traffic, capacity, || Some(counters)) {
-                    writer_ids.insert(id);
-                }
+                let contention = meter.record_upload(now, traffic, capacity, || Some(counters));
+                contended.extend(contention.map(|contention| (id, contention)));
             }
         }
-        Vec::from_iter(writer_ids)
+        Vec::from_iter(contended)
     }
 
     /// Each of `samples` has the bytes of one writer, and the total received bytes.
     fn detect_contention(samples: &[(usize, u64)]) -> bool {
         let samples = samples.iter().map(|(bytes, total)| (std::slice::from_ref(bytes), *total));
-        !list_contended(&Vec::from_iter(samples), (0, 0)).is_empty()
+        let contended = list_contended(&Vec::from_iter(samples), (0, 0));
+        assert!(contended.iter().all(|(_, contention)| *contention == Download));
+        !contended.is_empty()
     }
 
     #[test]
@@ -171,7 +177,7 @@ mod tests {
     #[test]
     fn other_traffic_on_the_uplink_is_contention_only_for_a_holder_that_forwards() {
         let samples = [([93].as_slice(), 100); 4];
-        assert_eq!(list_contended(&samples, (47, 100)), [0]);
+        assert_eq!(list_contended(&samples, (47, 100)), [(0, Upload)]);
         assert!(list_contended(&samples, (93, 100)).is_empty());
         assert!(list_contended(&samples, (0, 100)).is_empty());
     }
@@ -181,10 +187,10 @@ mod tests {
         let list_for = |writer_bytes: &[usize], total_bytes| {
             list_contended(&[(writer_bytes, total_bytes); 5], (0, 0))
         };
-        assert_eq!(list_for(&[47, 47], 100), [1]);
-        assert_eq!(list_for(&[31, 31, 31], 100), [1, 2]);
+        assert_eq!(list_for(&[47, 47], 100), [(1, Upload)]);
+        assert_eq!(list_for(&[31, 31, 31], 100), [(1, Upload), (2, Upload)]);
         assert!(list_for(&[15; 6], 100).is_empty());
         assert!(list_for(&[20, 20], 42).is_empty());
-        assert_eq!(list_for(&[90, 3], 100), [1]);
+        assert_eq!(list_for(&[90, 3], 100), [(1, Upload)]);
     }
 }

@@ -105,7 +105,16 @@ pub enum CopyState {
     Failed(UploadFailure),
     /// The upload competes with other traffic on the holder's link. This is advice to the writer:
     /// the holder continues, and its state is unchanged.
-    Contended,
+    Contended(Contention),
+}
+
+/// What an upload competes with on a holder's link.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Contention {
+    /// A download to the holder's host, such as a read, which has no other link to use.
+    Download,
+    /// An earlier writer, or other traffic that the host sends.
+    Upload,
 }
 
 /// Why a holder did not store a chunk.

@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::Duration;
 
-use heronfs_proto::transfer::{Bypass, MAX_CHAIN_LENGTH, UploadFailure};
+use heronfs_proto::transfer::{Bypass, Contention, MAX_CHAIN_LENGTH, UploadFailure};
 use heronfs_proto::{BootTime, Contact, PeerId};
 use parking_lot::Mutex;
 
@@ -14,8 +14,11 @@ use crate::head_rotation::HeadRotation;
 const FAILURE_PENALTY: Duration = Duration::from_secs(5);
 /// The same for a slow or silent holder, which takes about a second to detect again.
 const SLOW_PENALTY: Duration = Duration::from_secs(60);
+/// The holders of one segment that may be replaced for each kind of [`Contention`]. With a common
+/// bound, other uploads would use it up, and a read on a holder's host would stay slow.
+const MAX_REPLACEMENTS_PER_KIND: usize = 4;
 /// The holders of one segment that may be replaced because their links are contended.
-pub(crate) const MAX_REPLACEMENTS: usize = 4;
+pub(crate) const MAX_REPLACEMENTS: usize = 2 * MAX_REPLACEMENTS_PER_KIND;
 
 /// The candidates for the holders of one segment. Clones share their replacements.
 #[derive(Clone, Debug)]
@@ -25,10 +28,12 @@ pub struct Chain {
     target_copies: usize,
 }
 
-#[derive(Debug)]
+#[derive(Debug, Default)]
 struct ChainState {
     candidates: Vec<Contact>,
     replacements: Vec<Bypass>,
+    /// The number of `replacements` for each kind of [`Contention`].
+    replacement_counts: [usize; 2],
 }
 
 impl Chain {
@@ -37,7 +42,7 @@ impl Chain {
         let mut seen_ids = BTreeSet::new();
         candidates.retain(|contact| seen_ids.insert(contact.peer_id));
         let target_copies = usize::from(target_copies).min(MAX_CHAIN_LENGTH);
-        let state = Arc::new(Mutex::new(ChainState { candidates, replacements: Vec::new() }));
+        let state = Arc::new(Mutex::new(ChainState { candidates, ..ChainState::default() }));
         Self { state, head_rotation: Arc::default(), target_copies }
     }
 
@@ -97,17 +102,19 @@ impl Penalties {
     }
 
     /// Moves the best spare to the position of the holder `peer_id`, which becomes the last spare.
-    /// Does nothing without a usable spare, or after [`MAX_REPLACEMENTS`].
+    /// Does nothing without a usable spare, or after [`MAX_REPLACEMENTS_PER_KIND`].
     pub(crate) fn replace_holder(
         &self,
         now: BootTime,
         chain: &Chain,
         peer_id: PeerId,
+        contention: Contention,
         mut is_local: impl FnMut(&Contact) -> bool,
     ) {
-        let ChainState { candidates, replacements, .. } = &mut *chain.state.lock();
+        let ChainState { candidates, replacements, replacement_counts } = &mut *chain.state.lock();
+        let replacement_count = &mut replacement_counts[contention as usize];
         let is_replaced = |id| replacements.iter().any(|bypass| bypass.peer_id == id);
-        if replacements.len() >= MAX_REPLACEMENTS || is_replaced(peer_id) {
+        if *replacement_count >= MAX_REPLACEMENTS_PER_KIND || is_replaced(peer_id) {
             return;
         }
         let mut usable =
@@ -116,10 +123,11 @@ impl Penalties {
         let holder = holders.into_iter().find(|(_, it)| it.peer_id == peer_id);
         let spare = usable.find(|(_, it)| !is_replaced(it.peer_id) && !is_local(it));
         if let Some(((holder_index, &holder), (spare_index, &spare))) = holder.zip(spare) {
-            tracing::debug!(%peer_id, spare_id = %spare.peer_id, "replacing a contended holder");
+            tracing::debug!(%peer_id, spare_id = %spare.peer_id, ?contention, "replacing a contended holder");
             candidates[holder_index] = candidates.remove(spare_index);
             candidates.push(holder);
             replacements.push(Bypass { peer_id, replacement: Some(spare) });
+            *replacement_count += 1;
         }
     }
 
@@ -158,6 +166,8 @@ impl Penalties {
 
 #[cfg(test)]
 pub(crate) mod tests {
+    use Contention::{Download, Upload};
+
     use super::*;
 
     pub(crate) fn build_contact(id: u128) -> Contact {
@@ -193,11 +203,24 @@ pub(crate) mod tests {
             let penalties = Penalties::default();
             let chain = Chain::new((0..candidate_count).map(build_contact).collect(), 4);
             for id in [0, 0, 1, 2, 3, 4] {
-                penalties.replace_holder(BootTime::ZERO, &chain, PeerId(id), |_| false);
+                penalties.replace_holder(BootTime::ZERO, &chain, PeerId(id), Download, |_| false);
             }
             let holders = penalties.select_holders(BootTime::ZERO, &chain, 0, &[], |_| false);
             assert_eq!(holders, expected.map(build_contact));
         }
+    }
+
+    #[test]
+    fn contention_with_uploads_leaves_replacements_for_downloads() {
+        let (penalties, chain) =
+            (Penalties::default(), Chain::new((0..20).map(build_contact).collect(), 4));
+        for (id, contention) in
+            [0, 1, 2, 3, 4].map(|id| (id, Upload)).into_iter().chain([(5, Download)])
+        {
+            penalties.replace_holder(BootTime::ZERO, &chain, PeerId(id), contention, |_| false);
+        }
+        let holders = penalties.select_holders(BootTime::ZERO, &chain, 0, &[], |_| false);
+        assert_eq!(holders, [4, 8, 6, 7].map(build_contact));
     }
 
     #[test]

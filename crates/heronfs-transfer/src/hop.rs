@@ -18,6 +18,8 @@ use tokio::io::AsyncWriteExt;
 use tokio::sync::{Notify, mpsc};
 use tokio::time::{Instant, MissedTickBehavior};
 
+use crate::chain::MAX_REPLACEMENTS;
+
 /// The interval of a holder's heartbeats, and of the sender's check for them.
 pub(crate) const HEARTBEAT_INTERVAL: Duration = Duration::from_millis(100);
 /// A hop that owes a reply and is silent for this long, plus its handshake time, is bypassed.
@@ -29,8 +31,8 @@ const DEAD_TIMEOUT: Duration = Duration::from_secs(4);
 const IDLE_TIMEOUT: Duration = Duration::from_secs(5);
 /// The blocks that are written together. Larger writes cost less CPU for each byte.
 const BLOCKS_PER_WRITE: usize = 4;
-/// Each holder of a chain causes at most three events: received, stored and failed.
-const EVENT_QUEUE_LENGTH: usize = 4 * (MAX_CHAIN_LENGTH + 1);
+/// Each holder of a chain causes at most four events: contended, received, stored and failed.
+const EVENT_QUEUE_LENGTH: usize = 4 * (MAX_CHAIN_LENGTH + MAX_REPLACEMENTS + 1);
 
 /// The next holder closed the connection or stopped responding.
 #[derive(Debug)]

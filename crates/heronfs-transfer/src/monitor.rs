@@ -6,7 +6,7 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use heronfs_proto::transfer::{Bypass, CopyState, HolderEvent, UploadFailure};
+use heronfs_proto::transfer::{Bypass, Contention, CopyState, HolderEvent, UploadFailure};
 use heronfs_proto::{BootTime, Contact, MIN_COPIES, PeerId};
 
 use crate::chain::{Chain, Penalties};
@@ -190,9 +190,10 @@ impl ChainMonitor {
         now: BootTime,
         chain: &Chain,
         peer_id: PeerId,
+        contention: Contention,
         is_local: impl FnMut(&Contact) -> bool,
     ) {
-        self.penalties.replace_holder(now, chain, peer_id, is_local);
+        self.penalties.replace_holder(now, chain, peer_id, contention, is_local);
     }
 
     /// Applies `event`, which is not `Contended`. A holder that is not in the chain is ignored, and `Stored` is final.
@@ -236,7 +237,7 @@ impl ChainMonitor {
                     self.record_head_duration(duration, attempt.chunk.length);
                 }
             }
-            CopyState::Stored | CopyState::Contended => {}
+            CopyState::Stored | CopyState::Contended(_) => {}
         }
         attempt.receiver_bytes = self.get_receipts(attempt).total_bytes;
     }

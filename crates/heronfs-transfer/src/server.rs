@@ -9,8 +9,8 @@ use std::time::Duration;
 use bytes::Bytes;
 use heronfs_net::{Connection, ConnectionReader, ConnectionWriter, Network};
 use heronfs_proto::transfer::{
-    Bypass, ChunkDigest, ChunkHeader, CopyState, HolderEvent, MAX_CHAIN_LENGTH, StreamId,
-    UploadFailure, UploadFrame, UploadReply, WriterId,
+    Bypass, ChunkDigest, ChunkHeader, Contention, CopyState, HolderEvent, MAX_CHAIN_LENGTH,
+    StreamId, UploadFailure, UploadFrame, UploadReply, WriterId,
 };
 use heronfs_proto::{BLOCK_BYTES, Capability, ChunkId, ChunkSize, Identity, PeerId};
 use tokio::io::AsyncWriteExt;
@@ -62,10 +62,10 @@ pub trait ChunkSink: Send + Sync + 'static {
         async {}
     }
 
-    /// Records `traffic`, and returns whether its writer should leave the host's link to other
+    /// Records `traffic`, and returns the reason if its writer should leave the host's link to other
     /// traffic.
-    fn measure_contention(&self, _traffic: BlockTraffic) -> bool {
-        false
+    fn measure_contention(&self, _traffic: BlockTraffic) -> Option<Contention> {
+        None
     }
 }
 
@@ -111,12 +111,12 @@ impl Session {
     }
 
     /// Reports contention once for each stream that has blocks left to receive.
-    fn report_contention(&self, stream_id: StreamId) {
+    fn report_contention(&self, stream_id: StreamId, contention: Contention) {
         if let Some(stream) = self.streams.lock().get_mut(&stream_id)
             && stream.receiving.is_some()
             && !std::mem::replace(&mut stream.is_contention_reported, true)
         {
-            self.report_state(stream_id, CopyState::Contended);
+            self.report_state(stream_id, CopyState::Contended(contention));
         }
     }
 
@@ -250,14 +250,14 @@ impl<S: ChunkSink> UploadServer<S> {
                 };
                 self.sink.wait_for_bandwidth(block.len()).await;
                 let writer_id = session.streams.lock().get(&stream_id).map(|it| it.writer_id);
-                let is_contended = self.sink.measure_contention(BlockTraffic {
+                let contention = self.sink.measure_contention(BlockTraffic {
                     writer_id: writer_id.unwrap_or_default(),
                     received_bytes: block.len(),
                     forwarded_bytes: self.pool.take_sent_bytes(),
                 });
                 session.handle_block(stream_id, block);
-                if is_contended {
-                    session.report_contention(stream_id);
+                if let Some(contention) = contention {
+                    session.report_contention(stream_id, contention);
                 }
             }
             UploadFrame::Cancel(stream_id) => session.end_stream(stream_id),

@@ -179,9 +179,9 @@ impl UploaderState {
         let (bypass_sender, bypasses) = watch::channel(Vec::new());
 
         let handle_event = |event: HolderEvent| {
-            if event.state == CopyState::Contended {
-                let monitor = self.monitor.lock();
-                return monitor.handle_contention(BootTime::now(), chain, event.peer_id, is_local);
+            if let CopyState::Contended(contention) = event.state {
+                let (now, monitor) = (BootTime::now(), self.monitor.lock());
+                return monitor.handle_contention(now, chain, event.peer_id, contention, is_local);
             }
             let mut attempt = attempt.lock();
             self.monitor.lock().handle_event(BootTime::now(), &mut attempt, event);

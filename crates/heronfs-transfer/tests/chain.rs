@@ -8,7 +8,7 @@ use bytes::Bytes;
 use futures::{StreamExt, TryStreamExt, stream};
 use heronfs_net::{Network, NewCluster, create_cluster};
 use heronfs_proto::hash_tree::hash_blocks;
-use heronfs_proto::transfer::{ChunkDigest, ChunkHeader, TransferMode, UploadFailure};
+use heronfs_proto::transfer::{ChunkDigest, ChunkHeader, Contention, TransferMode, UploadFailure};
 use heronfs_proto::{
     BLOCK_BYTES, BlobId, ChunkId, ChunkSize, ClusterParameters, Contact, Identity, Role, VolumeId,
 };
@@ -84,8 +84,9 @@ impl ChunkSink for MemorySink {
         std::future::pending().await
     }
 
-    fn measure_contention(&self, _traffic: BlockTraffic) -> bool {
+    fn measure_contention(&self, _traffic: BlockTraffic) -> Option<Contention> {
         matches!(self.behavior, Behavior::Contended | Behavior::ContendedAndStalled)
+            .then_some(Contention::Download)
     }
 }
 

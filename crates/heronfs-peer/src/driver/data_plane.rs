@@ -5,7 +5,7 @@ use std::sync::Arc;
 use bytes::Bytes;
 use heronfs_net::Network;
 use heronfs_proto::hash_tree::merge_hashes;
-use heronfs_proto::transfer::{ChunkDigest, ChunkHeader, UploadFailure};
+use heronfs_proto::transfer::{ChunkDigest, ChunkHeader, Contention, UploadFailure};
 use heronfs_proto::{BootTime, ChunkBitmap, ChunkId, Identity, SegmentId};
 use heronfs_replica::VerifyId;
 use heronfs_store::{Store, StoreError};
@@ -189,7 +189,7 @@ impl ChunkSink for DataPlane {
         );
     }
 
-    fn measure_contention(&self, traffic: BlockTraffic) -> bool {
+    fn measure_contention(&self, traffic: BlockTraffic) -> Option<Contention> {
         self.limiter.measure_contention(traffic)
     }
 }

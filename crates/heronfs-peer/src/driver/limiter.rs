@@ -4,7 +4,7 @@ use std::collections::BTreeSet;
 use std::time::Duration;
 
 use heronfs_proto::BootTime;
-use heronfs_proto::transfer::TrafficClass;
+use heronfs_proto::transfer::{Contention, TrafficClass};
 use heronfs_transfer::BlockTraffic;
 use parking_lot::Mutex;
 use tokio::sync::Notify;
@@ -102,11 +102,11 @@ impl Limiter {
         })
     }
 
-    /// Records `traffic`, and returns whether its writer should leave the link to other
-    /// traffic. It is always false on loopback.
-    pub(super) fn measure_contention(&self, traffic: BlockTraffic) -> bool {
+    /// Records `traffic`, and returns the reason if its writer should leave the link to other
+    /// traffic. It is always `None` on loopback.
+    pub(super) fn measure_contention(&self, traffic: BlockTraffic) -> Option<Contention> {
         let LimiterState { link, contention, .. } = &mut *self.state.lock();
-        let Some((interface, control)) = link else { return false };
+        let (interface, control) = link.as_mut()?;
         let read_counters = || interface.read_counters();
         contention.record_upload(BootTime::now(), traffic, control.capacity(), read_counters)
     }

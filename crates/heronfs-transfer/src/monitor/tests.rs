@@ -90,7 +90,13 @@ fn direct_chunk_has_no_sender_to_blame() {
 fn contended_holder_is_used_again_after_its_replacement_fails() {
     let mut writer = Writer::new(5);
     let mut attempt = writer.send_chunk(0, &[]);
-    writer.monitor.handle_contention(get_time(0), &writer.chain, PeerId(1), |_| false);
+    writer.monitor.handle_contention(
+        get_time(0),
+        &writer.chain,
+        PeerId(1),
+        Contention::Download,
+        |_| false,
+    );
     attempt.request_replacements(&writer.chain, |_| true);
     assert!(attempt.has_replacements());
 
