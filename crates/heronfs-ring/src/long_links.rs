@@ -16,16 +16,19 @@ const LINKS_PER_SIDE: usize = MAX_LONG_LINK_COUNT / 2;
 const FIRST_LINK_PEER_GAPS: f64 = 30.0;
 /// The distance to the last link in a large ring, as a fraction of the distance to the antipode.
 const LAST_LINK_FRACTION: f64 = 0.7;
-/// A link is kept while it is within this many peers of its target, or within
-/// `1 / RELATIVE_TOLERANCE_DIVISOR` of the target's distance.
+/// The search for a link ends within this many peers of its target. With a wider tolerance, a share
+/// of the whole ring would keep the first peer that it meets, which is a seed.
 const TOLERANCE_PEER_GAPS: u64 = 2;
+/// Targets move with every change of the near range, so a link that was found is then kept within
+/// `1 / RELATIVE_TOLERANCE_DIVISOR` of the target's distance too.
 const RELATIVE_TOLERANCE_DIVISOR: u64 = 16;
 
 #[derive(Debug)]
 struct Slot {
     target: RingKey,
-    tolerance: u64,
     peer: Option<Arc<PeerInfo>>,
+    /// `peer` is near enough, so no better one is searched for.
+    is_settled: bool,
 }
 
 impl Slot {
@@ -40,6 +43,8 @@ impl Slot {
 #[derive(Debug, Default)]
 pub(crate) struct LongLinks {
     slots: Vec<Slot>,
+    /// [`TOLERANCE_PEER_GAPS`] as a distance.
+    tolerance: u64,
 }
 
 impl LongLinks {
@@ -51,36 +56,39 @@ impl LongLinks {
         let first_distance = FIRST_LINK_PEER_GAPS * peer_gap.max(1) as f64;
         let ratio = (LAST_LINK_FRACTION * half_arc / first_distance)
             .powf(1.0 / (LINKS_PER_SIDE - 1) as f64);
-        let mut previous_peers = self.slots.drain(..).map(|slot| slot.peer).collect::<Vec<_>>();
-        previous_peers.resize(MAX_LONG_LINK_COUNT, None);
-        for (index, peer) in previous_peers.into_iter().enumerate() {
+        self.tolerance = TOLERANCE_PEER_GAPS * peer_gap;
+        let create_slot = || Slot { target: first_key, peer: None, is_settled: false };
+        self.slots.resize_with(MAX_LONG_LINK_COUNT, create_slot);
+        for (index, slot) in self.slots.iter_mut().enumerate() {
             let level = (index / 2) as f64;
             let even_distance = half_arc * (level + 1.0) / (LINKS_PER_SIDE as f64 + 0.5);
             let geometric_distance = first_distance * ratio.powf(level).max(level + 1.0);
             let distance = even_distance.min(geometric_distance) as u64;
-            let target = match index % 2 {
+            slot.target = RingKey(match index % 2 {
                 0 => last_key.0.wrapping_add(distance),
                 _ => first_key.0.wrapping_sub(distance),
-            };
-            let tolerance =
-                (TOLERANCE_PEER_GAPS * peer_gap).max(distance / RELATIVE_TOLERANCE_DIVISOR);
-            self.slots.push(Slot { target: RingKey(target), tolerance, peer });
+            });
+            let error = slot.get_error();
+            slot.is_settled = error <= self.tolerance
+                || slot.is_settled && error <= distance / RELATIVE_TOLERANCE_DIVISOR;
         }
     }
 
     /// Makes `peer`, which is not a link, the link of the nearest target if that improves a slot
-    /// that is outside its tolerance. Returns the former content of that slot.
+    /// that is not settled. Returns the former content of that slot.
     pub fn offer_peer(&mut self, peer: &Arc<PeerInfo>) -> Option<Option<Arc<PeerInfo>>> {
         let key = peer.peer_id().ring_key();
         let slot = self.slots.iter_mut().min_by_key(|slot| slot.target.distance_to(key))?;
-        let error = slot.get_error();
-        (error > slot.tolerance && slot.target.distance_to(key) < error)
-            .then(|| slot.peer.replace(peer.clone()))
+        let error = slot.target.distance_to(key);
+        (!slot.is_settled && error < slot.get_error()).then(|| {
+            slot.is_settled = error <= self.tolerance;
+            slot.peer.replace(peer.clone())
+        })
     }
 
-    /// Returns the targets that have no link within their tolerance.
+    /// Returns the targets whose links are not settled.
     pub fn list_vacant_targets(&self) -> impl Iterator<Item = RingKey> {
-        self.slots.iter().filter(|slot| slot.get_error() > slot.tolerance).map(|slot| slot.target)
+        self.slots.iter().filter(|slot| !slot.is_settled).map(|slot| slot.target)
     }
 
     pub fn list_peers(&self) -> impl Iterator<Item = &Arc<PeerInfo>> {
@@ -93,11 +101,11 @@ impl LongLinks {
 
     /// Replaces the link that has `peer_id`, if there is one.
     pub fn replace_peer(&mut self, peer_id: PeerId, replacement: Option<Arc<PeerInfo>>) {
-        let mut peers = self.slots.iter_mut().map(|slot| &mut slot.peer);
-        if let Some(peer) =
-            peers.find(|peer| peer.as_ref().is_some_and(|peer| peer.peer_id() == peer_id))
+        let is_match = |peer: &Arc<PeerInfo>| peer.peer_id() == peer_id;
+        if let Some(slot) = self.slots.iter_mut().find(|it| it.peer.as_ref().is_some_and(is_match))
         {
-            *peer = replacement;
+            slot.is_settled &= replacement.is_some();
+            slot.peer = replacement;
         }
     }
 }

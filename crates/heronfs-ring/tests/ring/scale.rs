@@ -5,15 +5,19 @@ use std::time::Duration;
 use heronfs_proto::RingKey;
 use rand::RngExt;
 
-use crate::cluster::Cluster;
+use crate::cluster::{Cluster, get_index};
 
 const LOOKUP_COUNT: usize = 4000;
 const IDLE_DURATION: Duration = Duration::from_secs(60);
+/// The mean is 8, and a peer beside a wide gap in the ring is the nearest to more targets.
+const MAX_INBOUND_LINK_COUNT: usize = 100;
 
 struct Costs {
     idle_messages_per_second: f64,
     mean_contact_count: f64,
     max_contact_count: usize,
+    /// The largest number of long links to one peer.
+    max_inbound_link_count: usize,
 }
 
 /// Starts `peer_count` peers at once, and prints and returns the costs of the ring.
@@ -37,12 +41,23 @@ fn measure_costs(peer_count: usize) -> Costs {
         .collect();
     let mean_contact_count = contact_counts.iter().sum::<usize>() as f64 / LOOKUP_COUNT as f64;
     let max_contact_count = contact_counts.into_iter().max().unwrap();
+    let mut inbound_link_counts = vec![0; peer_count];
+    for contact in (0..peer_count).flat_map(|index| cluster.get_view(index).list_long_links()) {
+        inbound_link_counts[get_index(contact.address)] += 1;
+    }
+    let max_inbound_link_count = inbound_link_counts.into_iter().max().unwrap();
     println!(
         "{peer_count} peers: converged in {convergence_time:?} with {join_message_count} messages and {event_count} events per peer; \
          idle {idle_messages_per_second:.1} messages/s, {idle_bytes_per_second:.0} B/s; \
-         a lookup contacts {mean_contact_count:.2} peers, at most {max_contact_count}"
+         a lookup contacts {mean_contact_count:.2} peers, at most {max_contact_count}; \
+         at most {max_inbound_link_count} long links to one peer"
     );
-    Costs { idle_messages_per_second, mean_contact_count, max_contact_count }
+    Costs {
+        idle_messages_per_second,
+        mean_contact_count,
+        max_contact_count,
+        max_inbound_link_count,
+    }
 }
 
 #[test]
@@ -64,6 +79,7 @@ fn idle_traffic_is_flat_up_to_10000_peers() {
         let costs = measure_costs(peer_count);
         assert!(costs.idle_messages_per_second < 6.0);
         assert!(costs.mean_contact_count < 5.5);
+        assert!(costs.max_inbound_link_count <= MAX_INBOUND_LINK_COUNT);
     }
 }
 
