@@ -45,6 +45,12 @@ fn run_shutdown(
     window: Duration,
     report: &mut Report,
 ) -> Result<()> {
+    let staying_peers = cluster.local.peers().iter().enumerate();
+    let staying_peers = staying_peers.filter(|(index, _)| !indexes.contains(index));
+    let statuses = cluster.get_statuses(&Vec::from_iter(staying_peers.map(|(_, peer)| peer)))?;
+    let earlier_drop_count: u64 =
+        statuses.iter().map(|status| status.counters.dropped_chunk_count).sum();
+    report.add_figure("drops_before_the_shutdown", earlier_drop_count as f64);
     let (start_time, copy_counts) = (Instant::now(), cluster.local.count_copies()?);
     let mut remaining_counts = copy_counts.clone();
     let mut missing_count = 0;
@@ -74,7 +80,7 @@ fn run_shutdown(
         stored_count += peer.list_chunks()?.len();
     }
     let pull_count = (stored_count - copy_counts.values().sum::<usize>()) as u64
-        + cluster.count_pulls_and_drops()?.1;
+        + (cluster.count_pulls_and_drops()?.1 - earlier_drop_count);
     report.add_figure("missing_copies", missing_count as f64);
     report.check_figure(
         "pulls_per_missing_copy",
