@@ -104,7 +104,23 @@ raises the price by itself: with uplinks of one link's rate, the p99 is 1.03.
 
 Bitmaps every 8 ms instead of 64 save 0.1 s of a 300-reader flash crowd in the model, whatever the size of the file.
 
-## Open: 300 readers on slow links
+## 300 readers on slow links
 
-The first real run of `crowd.toml` (20 Mbit/s, on a guest that also ran tests) had a p50 of 1.29, as modelled, but a p99 of 2.32.
-The slow reads were not traced. It used 49 core-seconds per GB, four times the usual.
+The first real runs of `crowd.toml` (20 Mbit/s) had a p50 of 1.29, as modelled, but a p99 of 1.69 (idle) to 2.43 (loaded). The slow
+reads had their first byte after 25 to 39 s and then ran at the link rate. The guesses were a livelock of hedges, a connection
+limit and a collapse of the index under handshakes. All were wrong: the creation times of their log files showed that the
+processes had not started. The testbed held one lock around `Popen`, which waits for the child's `exec`, so on a busy machine each
+reader waited for all earlier ones, on its own clock. The testbed now starts them concurrently.
+
+Where the model loses time with 300 readers of 1,024 blocks, in block times:
+
+| links | until each has 96 blocks | the next 912 | the last 16 |
+|---|---|---|---|
+| 200 Mbit/s, short queues | 87 | 35 | 24 |
+| 200 Mbit/s, deep queues | 162 | 130 | 46 |
+| 20 Mbit/s | 81 | 187 | 25 |
+
+At the start only 6 uplinks have anything to send, and no later time makes that up: 300 readers need 98% of all uplinks, where 40
+need 87%. At 20 Mbit/s a queue holds about one block, so uplinks also idle between requests or lose packets. None of these
+helped on every kind of link: 4, 6 or 12 referrals instead of 8, 12 or 48 links instead of 18, 6 slots, a spread of 128 or 1,024
+blocks, a first request limit of 1, a minimum window of 5. Referrals matter most (4 gave 1.73 and 12 gave 1.25, against 1.17).

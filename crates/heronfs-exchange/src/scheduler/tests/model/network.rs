@@ -48,7 +48,7 @@ impl Profile {
         wire_delay: Duration::from_millis(1),
         packets_per_block: 1,
         segments_per_packet: 1.0,
-        queue_limit: Duration::from_millis(80),
+        queue_limit: Duration::from_millis(150),
         packets_per_socket: u32::MAX,
         max_stall: Duration::from_millis(16),
         ..Self::SHORT_QUEUES
