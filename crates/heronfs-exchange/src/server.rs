@@ -265,10 +265,10 @@ impl<Provider: BlockProvider> Session<'_, Provider> {
     }
 
     fn advertise_blocks(&mut self) -> Result<(), FrameError> {
-        let (mut messages, is_alone) = (Vec::new(), self.queue.is_empty());
+        let (mut messages, is_queue_empty) = (Vec::new(), self.queue.is_empty());
         for (&blob_id, subscription) in &mut self.subscriptions {
             let read_bitmap = |first| self.provider.read_bitmap(blob_id, first);
-            let words = subscription.take_changes(is_alone, read_bitmap);
+            let words = subscription.take_changes(is_queue_empty, read_bitmap);
             if !words.is_empty() {
                 messages.push(SourceMessage::Have { blob_id, words });
             }

@@ -35,10 +35,10 @@ impl Subscription {
     }
 
     /// Returns the words that differ from those last returned, with their indexes. `read_bitmap`
-    /// gets the index of the window's first word. `is_alone` says that no block follows.
+    /// gets the index of the window's first word. `is_queue_empty` says that no block follows.
     pub fn take_changes(
         &mut self,
-        is_alone: bool,
+        is_queue_empty: bool,
         read_bitmap: impl FnOnce(u32) -> Bitmap,
     ) -> Vec<(u32, u64)> {
         let current = read_bitmap(self.first_word_index);
@@ -48,7 +48,7 @@ impl Subscription {
         let is_due = self.advertised == Bitmap::default()
             || new_count >= MIN_NEW_BLOCKS
             || self.interval_count >= MAX_WITHHELD_INTERVALS;
-        if is_alone && !is_due {
+        if is_queue_empty && !is_due {
             return Vec::new();
         }
         self.interval_count = 0;
@@ -67,9 +67,9 @@ mod tests {
     #[test]
     fn few_new_blocks_wait_for_a_block_or_for_some_intervals() {
         let mut subscription = Subscription::default();
-        let mut take_changes = |is_alone, word| {
+        let mut take_changes = |is_queue_empty, word| {
             let bitmap = std::array::from_fn(|index| if index == 0 { word } else { 0 });
-            subscription.take_changes(is_alone, |_| bitmap)
+            subscription.take_changes(is_queue_empty, |_| bitmap)
         };
         assert_eq!(take_changes(true, 0b1), [(0, 0b1)]);
         assert_eq!(take_changes(true, 0b11), []);

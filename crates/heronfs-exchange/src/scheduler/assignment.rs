@@ -44,17 +44,18 @@ impl Scheduler {
     /// Issues requests while the window has room, for the streams in turn.
     pub(super) fn assign_requests(&mut self, now: BootTime) {
         let run_length = self.window.get_run_length();
-        let has_room = |this: &Self| this.window.has_room(this.window_request_count);
-        if !has_room(self) {
+        let has_capacity = |this: &Self| this.window.has_capacity(this.window_request_count);
+        if !has_capacity(self) {
             return;
         }
         let later = self.streams.range(self.last_served_stream_id + 1..);
         let earlier = self.streams.range(..=self.last_served_stream_id);
         let mut stream_ids: Vec<_> = later.chain(earlier).map(|(&id, _)| id).collect();
         while !stream_ids.is_empty() {
-            stream_ids.retain(|&id| has_room(self) && self.request_next_run(now, id, run_length));
+            stream_ids
+                .retain(|&id| has_capacity(self) && self.request_next_run(now, id, run_length));
         }
-        if has_room(self) {
+        if has_capacity(self) {
             self.hedge_late_requests(now);
         }
     }

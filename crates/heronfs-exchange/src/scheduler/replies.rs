@@ -39,7 +39,7 @@ impl Scheduler {
             requested_at_micros,
             backlog,
         } = received;
-        let is_window_full = !self.window.has_room(self.window_request_count);
+        let is_window_full = !self.window.has_capacity(self.window_request_count);
         let Some(request) = self.complete_request(source_id, block_id) else { return };
         let source = self.sources.get_mut(&source_id).expect("the source had the request");
         let latency = now - request.sent_at;

@@ -74,7 +74,7 @@ impl Window {
     }
 
     /// Returns whether one more request fits beside `request_count` pending blocks.
-    pub fn has_room(&self, request_count: usize) -> bool {
+    pub fn has_capacity(&self, request_count: usize) -> bool {
         request_count + self.get_run_length() <= self.block_count()
     }
 

@@ -128,6 +128,7 @@ impl Model {
     pub fn delay_uplink(&mut self, host: usize, delay: Duration) {
         self.hosts[host].uplink_delay = delay;
     }
+
     pub(super) fn is_off(&self, host: usize) -> bool {
         self.hosts[host].off_at.is_some_and(|off_at| off_at <= self.now)
     }

@@ -205,14 +205,15 @@ impl Model {
         }
     }
 
-    fn advertise_blocks(&mut self, index: usize, is_alone: bool) {
+    fn advertise_blocks(&mut self, index: usize, is_queue_empty: bool) {
         let connection = &mut self.connections[index];
         let source = connection.source_reader.and_then(|other| self.readers[other].as_ref());
         let (Some(source), Some(subscription)) = (source, &mut connection.subscription) else {
             return;
         };
         let (blob_id, cache) = (get_blob_id(source.file_index), source.scheduler.cache());
-        let words = subscription.take_changes(is_alone, |first| cache.read_bitmap(blob_id, first));
+        let words =
+            subscription.take_changes(is_queue_empty, |first| cache.read_bitmap(blob_id, first));
         if !words.is_empty() {
             self.send_reply(index, move |scheduler, now, id| {
                 scheduler.handle_bitmap(now, id, blob_id, &words)
