@@ -77,6 +77,32 @@ earlier runs, and fetches the next records of a constant stride. In a replay, 10
 column of 200 rows misses 3 times (simulated). Loopback cannot show this gain, and it was not measured on a slow link. A wrong
 lead: `dataset[::4]` took 3.6 s for 128 MB, but HDF5 is as slow on a local file.
 
+### Small files: the fetch during the quorum read
+
+A small read was three steps in turn: the linearizable read, the lookup of the holders and the fetch. The last two now start on a
+tentative answer, as a short `cat` does. A lookup cannot tell `open` from `stat`, so it does that only if the previous lookup led to a
+read; the open of a listed file of up to 1 MiB always does. It costs one more query, which needs no round.
+
+Release builds that differ only in this, alternately, on 4 cores of a loaded machine:
+
+| measured | before | after |
+|---|---|---|
+| `benchmark-mount --file-mib 16`, small files read per second, 5 runs | 297, 238, 235, 308, 327 | 348, 443, 350, 410, 457 |
+| Open, read and close of 4 KiB, median µs, 3 runs | 2,233, 2,199, 2,778 | 1,401, 1,526, 1,276 |
+| `tar` of 400 such files, per second | 472, 538, 503 | 643, 580, 791 |
+
+### Deletes: no round can go
+
+The kernel looks a name up before `unlink`, and that request is the same as for `stat` and `open`, which must be linearizable.
+
+| option | result |
+|---|---|
+| No broadcast of the commit index (`skip_bcast_commit`) | 181, 217 and 162 deletes a second against 179, 218 and 177 (development builds, loaded). The next heartbeat carries it anyway. |
+| Let the kernel keep file names | Not built: an `open` could miss an acknowledged write. |
+| Leader leases | Not built. They would remove the lookup's heartbeat round, and make every election wait for a lease. |
+
+A delete cost about 7 ms of CPU over 8 voters and the mount, 56% of it on the index threads.
+
 ## The night
 
 `night.toml`, seed 1, idle, one run each; slowdown of the reads that overlap the shutdown.

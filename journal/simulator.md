@@ -127,3 +127,19 @@ The code changed between runs, and a seed's execution changes with it.
 
 The last run took 2.5 core-hours with `CARGO_PROFILE_SIMULATION_LTO=thin`. It had 337,388 faults and 2.2 million operations. The first
 write after the faults took at most 25 s, and every chunk had 3 to 6 copies within 97 s.
+
+## Edits
+
+No simulated version shared a blob. Three of 13 operations are now edits, planned by the product's `Splice`: one or two chunks are
+replaced or appended, in place or on a copy of another path. The history keeps the chunks that each writer intended, derived from its
+base's and not from the plan's slices. Every check that took a version's one blob now takes those chunks.
+
+Seeds 0 to 1,499 had no violation, with 50,525 faults and 315,529 chunks shared by acknowledged edits.
+
+| removed on purpose | seeds that fail |
+|---|---|
+| The reference to one shared blob | 11 of 24 |
+| The rule that an unused blob of the base gets no reference | 2 of 120; only every 15th seed waits for leaks |
+| The confirmation of the reused chunks | 9 of 120 |
+
+Slices are whole chunks, so offsets within a chunk are left to the namespace's tests and to `tests/audit`.

@@ -1,0 +1,38 @@
+# Code reviews
+
+The code is model-reviewed: a model that did not write it read it for wrong results, repeated logic, files with several jobs, dead
+code and vocabulary. It read the namespace, the mount, the client, the simulator's clients and checks, most of the S3 endpoint and the
+file commands, and the index's storage and request path. Of the other crates it read only the changes since b4cf2c6.
+
+## Bugs
+
+| finding | how it showed | fix |
+|---|---|---|
+| Format 2 added a nonce to `Begin`, which is also a log entry. A format 1 cluster that had stopped during an upload never answered after its upgrade. | Reading the types' diff; then a fixture with that entry unapplied, whose `cat` failed after 120 s. The old fixture's `Begin` entries were all applied. | A payload that ends before the nonce is decoded without one. |
+| `undelete` and `restore` took the retained version with the largest number. After `mv backup file; rm file` they brought back the file that the rename had replaced. | Reading. | They take the latest time of removal. |
+| `fsck` counted the overwritten chunks of an edited file, so it could report a readable file as unreadable. | Reading. | It counts the chunks of the file's slices. |
+| The error for a key file's line such as `secret-key: "c2VjcmV0=="` quoted the secret as its key. | Reading, after generated variants of that file. | Only a bare key is quoted. |
+| `statfs` omitted reservations, which the quota counts. | Reading. | It adds them. |
+
+The record's version byte cannot select the decoder of `Begin`: a voter that catches up stores the old payload in a new record.
+
+`format-1-unapplied.tar.gz` was made with `heronfs dev --peers 5 --chunk-size 64KiB` of the tag `baseline`. One peer was killed after
+the first `put`. Then came a second `put`, `mkdir`, `cp`, `mv`, `rm`, a grant, a quota and a retention, and a `put` from an open pipe,
+during which the other four were killed.
+
+## Tests that had changed
+
+| change | verdict |
+|---|---|
+| Two capability tests read 8 MiB instead of 24 | As strict: every assertion is unchanged, and both still require the sharing reader to serve a block. One refusal was accepted with any cause, and is now checked. |
+| `repair_tb` counted the bytes that moved | Looser: a cancelled pull had counted in full. It is now charged in full at its first byte. |
+| The testbed starts processes without a lock | As strict: the clock starts before the process. Earlier figures include the wait for that lock. |
+
+## Other results
+
+- 80 generated variants of a configuration file, a credential and an S3 key file (line ends, byte order marks, indentation, other
+  scripts, empty values) were each read correctly or refused with an error.
+- Of 75 pairs of similar code, one repeated logic: the construction of `Begin` in the client and in the simulator. The rest are trait
+  signatures, lists of constants or fields, and the set-up of tests.
+- `Query::Resolve` had no sender and is removed. `Mutation::ReleaseSpace` has none either, but stays: its position numbers the later
+  variants in the log.
