@@ -137,3 +137,23 @@ impl Window {
         self.block_count = self.block_count.clamp(TARGET_QUEUE_BLOCKS, MAX_BLOCKS);
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn window_covers_the_requests_in_transit_while_blocks_are_queued() {
+        let (mut window, mut now) = (Window::new(), BootTime::ZERO);
+        let mut run_phase = |transit_millis| {
+            let [queue_delay, transit_time] = [20, transit_millis].map(Duration::from_millis);
+            for _ in 0..1000 {
+                now += Duration::from_micros(2500);
+                window.record_block(now, queue_delay + transit_time, queue_delay, transit_time);
+            }
+            window.block_count()
+        };
+        // At 400 blocks a second, 200 ms are 80 requests, and the target queue is 4 blocks.
+        assert_eq!([0, 200, 0].map(&mut run_phase), [8, 84, 8]);
+    }
+}
