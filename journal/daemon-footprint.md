@@ -35,7 +35,7 @@ after a read from disk). Median and maximum RSS; the maximum is a voter. Each ro
 | change | RSS, MiB |
 |---|---|
 | None | 22.2, 25.1 |
-| One malloc arena: `malloc_trim` does not shrink the others, and each kept up to the 2 MiB trim threshold | 20.9, 22.3 |
+| One malloc arena: `malloc_trim` does not shrink the others, and each kept up to the 2 MiB trim threshold. It [slowed small uploads](upload-chain.md#single-blocks), so there are now four | 20.9, 22.3 |
 | One codegen unit, and size optimization for start-up crates: 23.3 to 19.7 MB of code and constants | 19.1, 21.2 |
 | The driver is no longer instantiated in the `heronfs` crate | 19.2, 21.2 |
 | Size optimization for the `heronfs` crate: 17.6 MB, and about 1% more CPU time in `cat` (noisy) | 18.2, 20.2 |

@@ -119,7 +119,9 @@ fixture did not show the defect, so a test with unapplied entries of each kind i
 
 - `volume voters` lists a replaced voter as `missing` for about 45 s, beside 9 healthy ones.
 - Four `cat` commands failed, each during a partition of half the peers. In the three that were analyzed, the version was replaced
-  during the read. Three of the four waited for the whole timeout, long after the partition had healed.
+  during the read. Three of the four waited for the whole timeout, long after the partition had healed. The retention was 0, so the
+  version had been reclaimed; the lease's renewal learned that, but a read without any arriving block never looked at it. Such a read
+  now fails at the next renewal. The cause is from reading the code and has a unit test; the partition was not repeated.
 - One fault is active at a time, and a kill loses no unsynced write. No run had over 14 peers or a file over 48 MiB. Credential
   revocation, forced recovery and directory renames were not exercised.
 

@@ -84,7 +84,7 @@ The preload and `put-slow` may be slower; there are too few runs to tell.
 
 The writer does not know zones, so a replacement can reduce a segment's spread, as any spare can.
 Several peers on one interface see each other's uploads as contention, which costs at most
-4 replacements for each segment. Two uploads to the same holder are not contention.
+4 replacements for each segment. Two uploads to the same holder: see [below](#concurrent-uploads).
 
 ## The head at 1 Gbit/s
 
@@ -93,12 +93,27 @@ showed link rate between the changes of the head, and the losses at them: a stal
 that fell 0.6 s behind. A change every 16 chunks is one every 2.8 s at 200 Mbit/s, but one every 0.6 s at 1 Gbit/s. The
 head now changes every 3 s. Idle machine, 512 MiB, alternating runs: 1.21 and 1.08 before, 1.018 and 1.019 after.
 
-**Unresolved: 200 Mbit/s.** There the interval is nearly what it was, and so is the loss. The final code gave 1.09, 1.28 and
-1.21 beside four other clusters on an idle machine. On a loaded one it gave 1.25 and 1.19, against 1.10 and 1.34 for the code
-before these changes. In both of its timelines the chain runs at link rate with under 50 ms of lag until a change of the
-head, and the lag behind the head then grows in steps of 0.3 to 1 s, to over 2 s. Why one change costs that much was not
-found. The next trials would be to change the head only while it is slower than the first one was, and to let the old
-head's chunks finish before the new head's start.
+## The head at 200 Mbit/s
+
+There the interval was nearly what it had been, and so was the loss: 1.09, 1.28 and 1.21. In each timeline the chain runs at link
+rate with under 50 ms of lag until a change of the head. The lag behind the head then grows in steps of 0.1 to 1 s, to 2.7 s.
+
+The new head is the old second holder, so for two chunks it receives from the writer and from the old head at once. Whatever
+backlog that leaves at its next hop is still there at the next change, where that hop becomes the head and has two senders for
+longer. The backlog therefore compounds. In one timeline the hop behind a new head also ran 13% below link rate until the next
+change. My explanation, not confirmed by a packet trace: two flows fill the queue in front of the new head, equal rates never drain
+it, and it delays that hop's acknowledgements.
+
+A change now waits until the earlier chunks have reached their second holder. Idle machine, 512 MiB, 12 clusters at once:
+
+| variant | slowdown |
+|---|---|
+| Before | 1.047, 1.044, 1.082 |
+| The change waits | 1.024, 1.029, 1.031 |
+| No change after the first chunk (not kept: a head that is twice as slow is never found) | 1.024, 1.019, 1.024 |
+
+The loss before is smaller here than in the earlier runs; beside other work on 6 cores it was 1.07 and 1.14. A change of segment
+does not wait, because its timelines showed no backlog. A head also keeps at least 6 chunks, or on a slow link every chunk would wait.
 
 ## Single blocks
 
@@ -109,8 +124,22 @@ between the two builds).
 
 The first rule looked only at the transmit window. That empties as soon as a first holder has each chunk, so a busy
 writer could pass for idle, and `put -r` of 3,000 files took 0.82 s instead of 0.51 (one run). The rule now also counts
-the chunks in progress, which gives 0.66 to 0.74 s. The rest of that regression has no known cause; the index format and the
-peer's allocator changed in the same period.
+the chunks in progress, which gives 0.66 to 0.74 s.
+
+The rest of that regression was the peer's single malloc arena, which had been introduced to save memory: the control thread, the
+index and both bulk workers waited for one lock. Idle machine, 8 peers on loopback, 3,000 files, the range of 8 runs on 2 clusters:
+
+| variant | `put -r`, s |
+|---|---|
+| Tag `baseline` | 0.50 to 0.55 |
+| One arena | 0.69 to 0.82 |
+| Uploads also start while a commit is in flight | 0.65 to 0.80 |
+| That, and `Begin` allocates up to 256 blobs instead of 64 | 0.59 to 0.74 |
+| That with 64 blobs, and 8 arenas | 0.45 to 0.51 |
+| All three | 0.39 to 0.52 |
+
+On another guest, 1, 2, 3, 4 and 8 arenas gave 0.73, 0.57, 0.49, 0.48 and 0.55 s (medians of 3). Four cost about 0.6 MiB of anonymous
+memory after uploads and reads (12.8 against 12.2 MiB), and a large `put` is unchanged (1.72 to 1.86 s for 1 GiB with either).
 
 ## Concurrent uploads
 
@@ -122,8 +151,30 @@ holders for each chain (computed, 6,000 hosts), the mean rate is lower than the 
 |---|---|---|---|
 | slowdown | 1.30 | 2.32 | 3.10 |
 
-At low load, placement avoids the collisions through `link_busy`. Once every link is busy it has no choice. Treating a
-second upload as contention would move each segment up to 4 times among equally loaded peers, and was not built.
+At low load, placement avoids the collisions through `link_busy`. Once every link is busy it has no choice.
+
+Writers that start together also change segments together, before `link_busy` knows. A chunk now names its writer, and a holder
+whose link is full asks every writer but the first to leave. If the first has under a fifth of the link, all peers are probably
+loaded and nobody moves. A holder also reports contention if its uplink carries other traffic, as on the host of another writer.
+
+| `testbed/transfers put-concurrent --peer-count 100`: 4 writers, idle machine | mean slowdown | largest |
+|---|---|---|
+| Before | 1.41 | 1.50 |
+| Later writers leave, without the rule for the uplink | 1.25 | 1.47 |
+| Both rules | 1.03, 1.03, 1.05, 1.05 | 1.04, 1.04, 1.10, 1.05 |
+
+With six such clusters at once, which saturated the processors, both rules gave 1.16 and 1.68 (3 copies at least) against 1.38 and
+1.40 before (5 copies): holders that wait for a core look slow.
+
+**What failed.** The new reports first shared the bound of 4 replacements with those that protect a read. On an overloaded machine
+the p99 of `writers.toml` was then 1.37 and 1.46, against 1.12. Each kind now has its own bound. Idle, seeds 1 to 3, four clusters at once:
+
+| `writers.toml` | p99 | slowest read |
+|---|---|---|
+| Before | 1.12, 1.08, 1.17 | 1.12, 1.09, 1.17 |
+| Neither new rule | 1.07, 1.18, 1.08 | 1.07, 1.37, 1.08 |
+| Without the rule for the uplink | 1.07, 1.09, 1.09 | 1.08, 1.09, 1.31 |
+| Both rules (kept) | 1.10, 1.10, 1.15 | 1.19, 1.12, 1.38 |
 
 ## Left out
 
