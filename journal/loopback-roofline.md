@@ -34,6 +34,24 @@ profile of it in its in-place form, as shares of each end's CPU time:
 The goal of 0.75 leaves the reader 0.07 above the roofline of this processor (a Zen 3), which is less than TCP alone costs. On
 loopback the holder also pays for the reader's receive path, 11% of its time, because that runs inside `send`.
 
+A later profile, after decryption directly into the block, scaled to the 1.01 and 0.92 core-seconds per GB of the same build
+(6 reads of 1 GiB):
+
+| core-seconds per GB | reader | holders |
+|---|---|---|
+| AES-128-GCM | 0.31 | about 0.31, by difference |
+| BLAKE3 | 0.25 | 0.01 |
+| `recv` and `send`, with the copy and TCP | 0.15 | 0.33 |
+| `pread` | | 0.15 |
+| Copies in user space; at the reader with the first touch of block memory | 0.05 | 0.04 |
+| `futex`, `epoll_wait`, `sched_yield` | 0.10 | 0.01 |
+| The rest; no symbol has over 0.02 | 0.15 | 0.07 |
+
+Cryptography and the system calls that move the bytes take 0.71 and 0.80, so no change to the record layer reaches 0.75 on this
+processor. Reading a block directly into the TLS buffer could save the holder 0.04. kTLS with `sendfile` would remove two of its three
+copies, but the kernel at hand is built without it. On a Zen 5, the processor that the goal derives from, the same code takes 0.65
+(0.62 to 0.80) at the reader and 0.65 (0.60 to 0.70) at the holders: 5 reads of 1 GiB, on 6 cores of a shared machine.
+
 ## Each change alone
 
 | change | GB/s before | GB/s after | reader CPU | holder CPU |
@@ -130,3 +148,29 @@ thread wake-ups, page faults and handshakes.
 
 A quarter of what remains is page faults, many of them for the 37,000 relocations of a position-independent executable. Linking at
 a fixed address would give up address randomization in the daemon too.
+
+## From process start to the first block
+
+The timeline of a fast 256 KiB `cat` on a Zen 5, in ms after the dynamic loader, from a preloaded library that timestamps calls:
+
+| step | ms |
+|---|---|
+| Rust's start-up and argument parsing | 1.08 |
+| The runtime, the credential and the TLS configuration | 0.48 |
+| Two handshakes with seeds, and the lookup of the voters | 1.29 |
+| The tentative open, at a seed that is a voter | 0.36 |
+| The lookup of the holders | 0.16 |
+| Two handshakes with holders, and the first block | 1.01 |
+| The other blocks, and the output | 0.56 |
+
+The client's thread waits for only 1.0 ms of these 4.9. On an idle Zen 3, page faults are 27% of its CPU time (7.5% for
+relocations) and elliptic curves about 11%. clap copied the common options to every subcommand; parsing with only the selected one
+shortened the first step from 1.25 and 1.38 to 0.83 and 0.84 ms (loaded).
+
+Counted from the code, a new client of a large cluster needs 3 round trips to a seed, 3 to a voter, 1 for the holders and 3 to a
+holder, plus the relay hops of both lookups, and 2 more for TCP's slow start to deliver 64 KiB. A seed on the same host removes
+the first 3. The linearizable open overlaps the last 6. With a 2 ms round trip that is 18 to 24 ms without the hops, so round trips
+do not explain the 0.3 s that the run on 1,000 hosts had; that network delays the first packet between two hosts.
+
+Not built: a relayed tentative open would save 3 round trips, or 0.2% of a 64 MiB read at 200 Mbit/s. Every peer would have to pass
+on a caller's identity, and the linearizable open would still need the connection to a voter.
