@@ -16,7 +16,7 @@ use crate::{MAX_NEIGHBOR_COUNT, View};
 const MIN_EXCHANGE_INTERVAL: Duration = Duration::from_millis(100);
 /// The interval between exchanges doubles while the view is unchanged, up to this.
 const MAX_EXCHANGE_INTERVAL: Duration = Duration::from_secs(20);
-/// The interval between searches through the seeds doubles from this after a start.
+/// The interval between searches through the seeds grows from this until the view is stable.
 const MIN_SEED_INTERVAL: Duration = Duration::from_millis(50);
 /// The longest such interval for a peer without neighbors.
 const ISOLATED_SEED_INTERVAL: Duration = Duration::from_secs(1);
@@ -114,8 +114,14 @@ impl Discovery {
         } else {
             (4, SEED_INTERVAL_PER_PEER * peer_count.min(1 << 16), 1)
         };
-        self.seed_interval = max_interval.min(self.seed_interval * growth_factor);
-        self.next_seed_search_at = now + self.seed_interval.mul_f64(random.random_range(0.5..1.5));
+        // After a mass start, further short intervals would load the seeds in proportion to the ring.
+        let (interval, factors) = if view.is_stable && !is_isolated {
+            (max_interval, 0.0..2.0)
+        } else {
+            (max_interval.min(self.seed_interval * growth_factor), 0.5..1.5)
+        };
+        self.seed_interval = interval;
+        self.next_seed_search_at = now + interval.mul_f64(random.random_range(factors));
         // A seed that is a neighbor is in this ring already.
         let is_known = |address| view.list_peers().any(|peer| peer.contact.address == address);
         let unknown_seeds: Vec<_> = self.seeds.iter().filter(|&&seed| !is_known(seed)).collect();
