@@ -1,7 +1,7 @@
 //! The hedged search for the peers that are responsible for a key.
 //!
 //! A client first lets two peers relay the lookup. If they are slow or find nothing, it searches
-//! iteratively, as a peer does from the start.
+//! iteratively, as a peer does from the start, except in its index calls.
 
 use std::collections::BTreeMap;
 use std::net::SocketAddr;
@@ -76,6 +76,16 @@ impl Lookup {
         Self::with_answer_count(now, router, subject, timeout, 1)
     }
 
+    /// Starts a lookup that asks the peers nearest to the key directly, never through a relay.
+    pub fn without_relay(
+        now: BootTime,
+        router: &Router,
+        subject: Subject,
+        timeout: Duration,
+    ) -> Self {
+        Self::start(now, router, subject, timeout, 1, false)
+    }
+
     /// Starts a lookup that merges the answers of `answer_count` peers, or of as many as reply.
     pub fn with_answer_count(
         now: BootTime,
@@ -83,6 +93,18 @@ impl Lookup {
         subject: Subject,
         timeout: Duration,
         answer_count: usize,
+    ) -> Self {
+        // The answers of several relays could all come from one peer, so a merge is never relayed.
+        Self::start(now, router, subject, timeout, answer_count, answer_count == 1)
+    }
+
+    fn start(
+        now: BootTime,
+        router: &Router,
+        subject: Subject,
+        timeout: Duration,
+        answer_count: usize,
+        may_relay: bool,
     ) -> Self {
         let hedge_delay = router.get_hedge_delay(LatencyClass::Locate);
         let mut lookup = Self {
@@ -103,7 +125,7 @@ impl Lookup {
             straggler_deadline: None,
             deadline: now + timeout,
         };
-        if lookup.may_relay() {
+        if may_relay && (router.get_local_relay().is_some() || !router.list_seeds().is_empty()) {
             lookup.ask_relays(now);
         } else {
             lookup.start_round(now);
@@ -126,15 +148,12 @@ impl Lookup {
         }
     }
 
-    /// The answers of several relays could all come from one peer, so a merge is never relayed. A
-    /// router without seeds is that of a peer.
-    fn may_relay(&self) -> bool {
-        self.required_answer_count == 1 && !self.router.list_seeds().is_empty()
-    }
-
-    /// Asks peers that are already connected, and otherwise seeds.
+    /// Asks the local peer, or else peers that are already connected, or else seeds.
     fn ask_relays(&mut self, now: BootTime) {
-        let connected = self.router.list_responsive(now, self.key, RELAY_COUNT);
+        let connected = match self.router.get_local_relay() {
+            Some(local) => vec![local],
+            None => self.router.list_responsive(now, self.key, RELAY_COUNT),
+        };
         let mut targets = Vec::from_iter(connected.into_iter().map(Target::from));
         if targets.is_empty() {
             targets
@@ -188,7 +207,8 @@ impl Lookup {
         let remaining_count = self.unasked_seeds.len().saturating_sub(SEED_BATCH_SIZE);
         for address in self.unasked_seeds.split_off(remaining_count).into_iter().rev() {
             if self.calls.iter_pending().all(|call| call.target.address != address) {
-                let request = if self.may_relay() { Request::Resolve } else { Request::Locate };
+                let may_relay = self.required_answer_count == 1;
+                let request = if may_relay { Request::Resolve } else { Request::Locate };
                 self.calls.start_call(now, address.into(), request(self.subject));
             }
         }

@@ -59,6 +59,8 @@ impl CachedContact {
 #[derive(Debug, Default)]
 struct State {
     seeds: Vec<SocketAddr>,
+    /// The peer that runs the procedures, if it relays its own lookups.
+    local_relay: Option<Contact>,
     contacts: BTreeMap<PeerId, CachedContact>,
     voters: BTreeMap<RingKey, (BootTime, Vec<Contact>)>,
     sequences: BTreeMap<RingKey, (BootTime, u64)>,
@@ -86,6 +88,17 @@ impl Router {
     pub fn with_rotation(mut seeds: Vec<SocketAddr>, rotation: usize) -> Self {
         rotate_after_first(&mut seeds, rotation);
         Self(Arc::new(Mutex::new(State { seeds, rotation, ..State::default() })))
+    }
+
+    /// Creates a router whose lookups the peer `local` relays over its connections to its neighbors.
+    /// An iterative search would cost the peers nearest to a popular key a handshake each time.
+    pub fn with_local_relay(local: Contact) -> Self {
+        let (local_relay, rotation) = (Some(local), local.peer_id.0 as usize);
+        Self(Arc::new(Mutex::new(State { local_relay, rotation, ..State::default() })))
+    }
+
+    pub(crate) fn get_local_relay(&self) -> Option<Contact> {
+        self.lock_state().local_relay
     }
 
     /// Reorders `voters`, the leader first, for a caller that has no connection to them. Any voter

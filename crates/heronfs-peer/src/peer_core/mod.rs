@@ -70,7 +70,7 @@ impl PeerCore {
                 metadata,
             ),
             ring,
-            procedures: Procedures::new(local.peer_id()),
+            procedures: Procedures::new(local.contact),
             index: IndexState::default(),
             hosted_groups: HostedGroups::default(),
             voter_records: VoterRecords::default(),

@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use heronfs_proto::control::{Answer, CallError, Location, Response, Subject};
 use heronfs_proto::index::{BlobStatus, Consistency, IndexRequest, IndexResponse, Query, Reply};
-use heronfs_proto::{BlobId, BootTime, Contact, PeerId, RingKey};
+use heronfs_proto::{BlobId, BootTime, Contact, RingKey};
 use heronfs_ring::View;
 use heronfs_routing::{
     CallId, Group, IndexCall, Lookup, Output, Procedure, Relay, Router, RoutingError,
@@ -61,9 +61,9 @@ pub(super) struct Procedures {
 }
 
 impl Procedures {
-    pub(super) fn new(local_id: PeerId) -> Self {
+    pub(super) fn new(local: Contact) -> Self {
         Self {
-            router: Router::with_rotation(Vec::new(), local_id.0 as usize),
+            router: Router::with_local_relay(local),
             tasks: BTreeMap::new(),
             task_ids: BTreeMap::new(),
             relay_callers: BTreeMap::new(),
@@ -84,7 +84,7 @@ impl Procedures {
             LookupUser::IndexVoters => Subject::Voters(key),
             _ => Subject::Swarm(key),
         };
-        let lookup = Lookup::new(now, &self.router, subject, PROCEDURE_TIMEOUT);
+        let lookup = Lookup::without_relay(now, &self.router, subject, PROCEDURE_TIMEOUT);
         self.insert_task(Task::Lookup(user, key, lookup.into()));
     }
 
