@@ -17,7 +17,9 @@ use crate::{DeleteReason, MAX_CHECKED_BLOB_COUNT, ReplicaControl, ReplicaOutput}
 
 const MIN_SWEEP_INTERVAL: Duration = Duration::from_secs(15);
 /// The interval grows with the cluster, so that the request rate at an index group does not.
-const SWEEP_INTERVAL_PER_PEER: Duration = Duration::from_millis(250);
+const SWEEP_INTERVAL_PER_PEER: Duration = Duration::from_secs(1);
+/// It does so beyond this many peers, whose requests need no new connection to a voter.
+const CONNECTED_PEER_COUNT: usize = heronfs_ring::MAX_NEIGHBOR_COUNT;
 /// It also grows with the number of segments, which bounds the traffic of an idle peer.
 const SWEEP_INTERVAL_PER_SEGMENT: Duration = Duration::from_millis(20);
 const MAX_REQUEST_COUNT: usize = 8;
@@ -87,8 +89,9 @@ impl ReplicaControl {
         let segment_ids: BTreeSet<_> = segments.map(|segment| segment.id).collect();
         let scale =
             |interval: Duration, count: usize| interval.saturating_mul(count.min(1 << 16) as u32);
+        let distant_peer_count = view.estimate_peer_count().saturating_sub(CONNECTED_PEER_COUNT);
         let interval = MIN_SWEEP_INTERVAL
-            .max(scale(SWEEP_INTERVAL_PER_PEER, view.estimate_peer_count()))
+            .max(scale(SWEEP_INTERVAL_PER_PEER, distant_peer_count))
             .max(scale(SWEEP_INTERVAL_PER_SEGMENT, segment_ids.len()));
         // After a power cut all peers start together, and must not ask the index together.
         if !std::mem::replace(&mut self.reclaim.is_phase_drawn, true) {

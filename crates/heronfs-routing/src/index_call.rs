@@ -12,6 +12,8 @@ use crate::{CallId, CallSet, Group, Lookup, Output, PendingCall, Procedure, Rout
 /// A silent call is cancelled after this long, so that the voter is dialed again. A voter holds
 /// a request for up to 5 s during an election.
 const CALL_TIMEOUT: Duration = Duration::from_secs(6);
+/// The status of blobs is polled over a new connection, and each hedge opens two more.
+const MIN_POLL_HEDGE_DELAY: Duration = Duration::from_millis(100);
 /// During an outage, the interval between lookups of the voters grows to this.
 const MAX_LOOKUP_INTERVAL: Duration = Duration::from_secs(2);
 
@@ -56,11 +58,12 @@ impl IndexCall {
         timeout: Duration,
     ) -> Self {
         let key = group.ring_key();
-        let hedge_delay = router.get_hedge_delay(get_latency_class(&request));
+        let mut hedge_delay = router.get_hedge_delay(get_latency_class(&request));
         let mut unasked_voters = router.list_voters(key);
         // Every peer of the cluster polls this, and a follower can usually answer it alone.
         if matches!(request, IndexRequest::Query { query: Query::GetBlobStatuses(_), .. }) {
             router.order_followers_first(&mut unasked_voters);
+            hedge_delay = hedge_delay.max(MIN_POLL_HEDGE_DELAY);
         }
         let mut call = Self {
             router: router.clone(),
