@@ -30,13 +30,26 @@ def build_disks(copy_count):
     return {"type": "disks", "copy_counts": {str(copy_count): 1}, "missing_blobs": []}
 
 
+def build_upload(start, copy_count):
+    return {"type": "upload", "start": start, "end": start + 1, "copy_count": copy_count}
+
+
+def build_stability(is_stable, neighbor_count):
+    return {"type": "stability", "is_stable": is_stable, "neighbor_count": neighbor_count}
+
+
+def build_fault(kind, targets, start):
+    fault = {"type": "fault", "kind": kind, "targets": targets, "repair_s": 1, "exited": []}
+    return fault | {"start": start, "end": start + 3}
+
+
 HISTORY = [
     build_write(0, b"old"),
     build_write(10, b"new"),
     build_write(20, b"refused", "unavailable"),
     build_write(40, None),
-    {"type": "fault", "targets": [0, 1, 2], "start": 19, "end": 22, "repair_s": 1, "exited": []},
-    {"type": "fault", "targets": [0, 1], "start": 29, "end": 32, "repair_s": 1, "exited": []},
+    build_fault("kill_many", [0, 1, 2], 19),
+    build_fault("wipe", [0, 1], 29),
     {"type": "append", "interface": "m", "path": "/log", "id": "1", "outcome": "ok"}
     | {"start": 0, "end": 1},
 ]
@@ -61,6 +74,10 @@ DESCRIPTOR = {"kind": "descriptor", "opened_at": 5}
         ("append", build_log(["1"]), build_log(["1", "1"])),
         ("copies", build_disks(3), build_disks(2)),
         ("copies", build_disks(6), build_disks(7)),
+        ("acknowledgement", build_upload(20, 3), build_upload(20, 2)),
+        ("acknowledgement", build_upload(30, 1), build_upload(30, 0)),
+        ("stability", build_stability(True, 48), build_stability(False, 48)),
+        ("stability", build_stability(True, 48), build_stability(True, 49)),
     ],
 )
 def test_violation_is_reported(promise, valid, invalid):

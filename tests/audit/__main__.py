@@ -26,8 +26,8 @@ def main() -> int:
     parser.add_argument("directory", type=Path, help="a new directory, which is kept")
     parser.add_argument("--program", type=Path, default="../target/release/heronfs")
     parser.add_argument("--seed", type=int, default=0)
-    parser.add_argument("--peers", type=int, default=12)
-    parser.add_argument("--chunk-size", default="256KiB")
+    parser.add_argument("--peers", type=int, default=30, help="a swarm has 20")
+    parser.add_argument("--chunk-bytes", type=int, default=256 << 10)
     parser.add_argument("--duration-s", type=float, default=300)
     parser.add_argument("--filter", default="", help="a part of the names of the scenarios")
     options = parser.parse_args()
@@ -35,9 +35,9 @@ def main() -> int:
     if options.command != "check":
         enter_private_namespaces()
     if options.command == "scenarios":
-        return int(run_scenarios(program, directory, options.filter) > 0)
+        return int(run_scenarios(program, directory, options.peers, options.filter) > 0)
     if options.command == "run":
-        with start_cluster(program, directory, options.peers, options.chunk_size) as cluster:
+        with start_cluster(program, directory, options.peers, options.chunk_bytes) as cluster:
             record_history(cluster, options.seed, options.duration_s)
     return int(print_report(load_history(directory)) > 0)
 

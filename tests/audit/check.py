@@ -13,6 +13,7 @@ STALENESS_BOUND_S = 10
 # A lookup can be answered from a listing of this age.
 LISTED_ENTRY_LIFETIME_S = 1
 ALLOWED_COPY_COUNTS = range(3, 7)
+MAX_NEIGHBOR_COUNT = 48
 
 
 @dataclass
@@ -63,6 +64,17 @@ def is_excused(request: Record, faults: list[Record]) -> bool:
         and (len(fault["targets"]) > 2 or request["interface"] == "reader-mount")
         and len(fault["targets"]) != 2
         for fault in faults
+    )
+
+
+def count_erased_disks(request: Record, faults: list[Record]) -> int:
+    """These disks can have lost a confirmed copy before `request` counted it."""
+    return sum(
+        len(fault["targets"])
+        for fault in faults
+        if fault["start"] <= request["end"]
+        and request["start"] <= fault["end"]
+        and fault["kind"] in ("wipe", "rollback", "corrupt")
     )
 
 
@@ -129,6 +141,12 @@ def check_history(history: list[Record]) -> Iterator[str]:
                 yield f"availability: {record}"
         elif record["type"] == "log":
             yield from check_log(record, appends)
+        elif record["type"] == "upload":
+            if record["copy_count"] + count_erased_disks(record, faults) < ALLOWED_COPY_COUNTS[0]:
+                yield f"acknowledgement: {record}"
+        elif record["type"] == "stability":
+            if not record["is_stable"] or record["neighbor_count"] > MAX_NEIGHBOR_COUNT:
+                yield f"stability: {record}"
         elif record["type"] == "fault" and (record["repair_s"] is None or record["exited"]):
             yield f"recovery: {record}"
         elif record["type"] == "disks" and (
@@ -145,12 +163,14 @@ def print_report(history: list[Record]) -> int:
         if "outcome" in record:
             interface = "mount" if "mount" in record["interface"] else record["interface"]
             counts[f"{record['kind']} {interface}"][record["outcome"]] += 1
-        elif record["type"] == "disks":
+        elif record["type"] in ("disks", "stability"):
             print(record)
     for label, outcomes in sorted(counts.items()):
         print(f"{label}: {dict(outcomes)}")
     faults = [record for record in history if record["type"] == "fault"]
-    writes = [record for record in history if record["type"] in ("write", "append")]
+    writes = [record for record in history if record["type"] in ("write", "append", "upload")]
+    copy_counts = Counter(record["copy_count"] for record in writes if "copy_count" in record)
+    print("uploads by their lowest copy count at the acknowledgement:", dict(copy_counts))
     print("operations:", sum(outcomes.total() for outcomes in counts.values()))
     print("acknowledged mutations:", sum(write["outcome"] == "ok" for write in writes))
     print("faults:", len(faults), dict(Counter(fault["kind"] for fault in faults)))

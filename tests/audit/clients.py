@@ -24,6 +24,7 @@ ERRNO_OUTCOMES: dict[int | None, str] = {
     errno.EACCES: "denied",
     errno.EDQUOT: "denied",
 }
+CURL_COMMAND = ("curl", "-s", "--noproxy", "*", "-w", "%{stderr}%{http_code}")
 CURL_TRUNCATED_EXIT_CODES = (18, 52, 56)
 
 
@@ -52,16 +53,21 @@ def send_command(cluster: Cluster, *arguments: object, input: bytes = b"") -> by
 
 
 def send_s3_request(path: str, *options: str, input: bytes = b"") -> bytes:
-    command = ["curl", "-s", "--noproxy", "*", "--aws-sigv4", "aws:amz:us-east-1:s3"]
+    command = [*CURL_COMMAND, "--aws-sigv4", "aws:amz:us-east-1:s3"]
     command += ["-u", ":".join(S3_KEYS.values()), "-H", "x-amz-content-sha256: UNSIGNED-PAYLOAD"]
-    command += ["-w", "%{stderr}%{http_code}", *options, f"http://{S3_ADDRESS}{path}"]
-    result = subprocess.run(command, input=input, capture_output=True, timeout=COMMAND_TIMEOUT_S)
+    command += [*options, f"http://{S3_ADDRESS}{path}"]
+    return parse_s3_response(
+        subprocess.run(command, input=input, capture_output=True, timeout=COMMAND_TIMEOUT_S)
+    )
+
+
+def parse_s3_response(result: subprocess.CompletedProcess[bytes]) -> bytes:
     status = result.stderr.decode()
     if result.returncode in CURL_TRUNCATED_EXIT_CODES:
         raise RequestError("unknown", f"curl exited with {result.returncode}")
     if status == "416":
         return b""
-    if status == "200" and "-XPOST" in options and b"<Error>" in result.stdout:
+    if status == "200" and "-XPOST" in result.args and b"<Error>" in result.stdout:
         raise RequestError("unknown", result.stdout.decode())
     if result.returncode or not status.startswith("2"):
         raise RequestError(

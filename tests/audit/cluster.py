@@ -46,6 +46,7 @@ class Cluster:
     program: Path
     directory: Path
     peer_count: int
+    chunk_bytes: int
     peers: dict[int, Process] = field(default_factory=dict)
     daemons: dict[str, Process] = field(default_factory=dict)
 
@@ -135,14 +136,14 @@ class Cluster:
 
 @contextmanager
 def start_cluster(
-    program: Path, directory: Path, peer_count: int, chunk_size: str
+    program: Path, directory: Path, peer_count: int, chunk_bytes: int
 ) -> Iterator[Cluster]:
     """Start peers with the volume /data, or reopen the data directories in `directory`."""
-    cluster = Cluster(program, directory, peer_count)
+    cluster = Cluster(program, directory, peer_count, chunk_bytes)
     is_new = not (directory / "peers").exists()
     directory.mkdir(parents=True, exist_ok=True)
     try:
-        cluster.run_checked("init", directory, "--chunk-size", chunk_size)
+        cluster.run_checked("init", directory, "--chunk-size", chunk_bytes)
         for index in range(peer_count):
             cluster.start_peer(index)
         if is_new:

@@ -11,15 +11,17 @@ from functools import partial
 from audit import workloads
 from audit.check import ALLOWED_COPY_COUNTS, build_versions, load_history
 from audit.clients import append_record, record_read, record_request, send_command
-from audit.cluster import Cluster, Record, wait_until
+from audit.cluster import Cluster, Record, get_peer_address, wait_until
 from audit.editor import WRITER_MOUNTS, Editor, run_steps
 from audit.faults import FAULT_KINDS, READER_MOUNT, READER_MOUNT_GROUP_ID, inject_fault
+from audit.uploads import find_holders, run_uploader
 
 LARGE_FILE_BYTES = 48 << 20
 EDITOR_COUNT = 3
+UPLOADER_COUNT = 2
 LARGE_READER_COUNT = 8
 CONVERGENCE_TIMEOUT_S = 900
-RECLAIM_WAIT_S = 20
+STABLE_PERIOD_S = 30
 
 
 def create_large_file(cluster: Cluster, generator: random.Random) -> bytes:
@@ -43,9 +45,13 @@ def read_log(cluster: Cluster, path: str) -> Record:
     return {"ids": [i if workloads.build_log_record(i) == data else "corrupt" for i, data in pairs]}
 
 
-def count_copies(cluster: Cluster) -> Record:
+def list_live_blobs(cluster: Cluster) -> set[str]:
     entries = cluster.query_records("ls", "-R", "/data")
-    live_blobs = {blob for entry in entries for blob in entry.get("blobs") or []}
+    return {blob for entry in entries for blob in entry.get("blobs") or []}
+
+
+def count_copies(cluster: Cluster) -> Record:
+    live_blobs = list_live_blobs(cluster)
     copies = Counter(cluster.list_stored_chunks(cluster.peers))
     stored_blobs = {chunk.split("/")[0] for chunk in copies}
     counts = Counter(count for chunk, count in copies.items() if chunk.split("/")[0] in live_blobs)
@@ -59,12 +65,38 @@ def count_copies(cluster: Cluster) -> Record:
     }
 
 
+def wait_for_reclaim(cluster: Cluster) -> None:
+    is_reclaimed = wait_until(lambda: not count_copies(cluster)["unreclaimed_blob_count"], 180)
+    assert is_reclaimed, f"dead blobs remain: {count_copies(cluster)}"
+
+
+def record_stability(cluster: Cluster) -> None:
+    """Wait for a whole period in which no peer adds or removes a chunk of a live blob."""
+    live_blobs = list_live_blobs(cluster)
+
+    def find_live_holders() -> dict[str, set[int]]:
+        holders = find_holders(cluster, cluster.peers)
+        return {name: holders[name] for name in holders if name.split(".")[0] in live_blobs}
+
+    def is_stable() -> bool:
+        holders = find_live_holders()
+        return not wait_until(lambda: find_live_holders() != holders, STABLE_PERIOD_S)
+
+    start = time.monotonic()
+    record = {"type": "stability", "is_stable": wait_until(is_stable, CONVERGENCE_TIMEOUT_S)}
+    statuses = (
+        cluster.query_records("status", "--peer", get_peer_address(i)) for i in cluster.peers
+    )
+    record["neighbor_count"] = max(status["neighbor_count"] for (status,) in statuses)
+    append_record(cluster, record | {"start": start, "end": time.monotonic()})
+
+
 def record_final_state(cluster: Cluster) -> None:
-    time.sleep(RECLAIM_WAIT_S)
     wait_until(
         lambda: set(count_copies(cluster)["copy_counts"]) <= set(ALLOWED_COPY_COUNTS),
         CONVERGENCE_TIMEOUT_S,
     )
+    record_stability(cluster)
     history = load_history(cluster.directory)
     for path in build_versions(history):
         record_read(cluster, "cli", path)
@@ -84,6 +116,7 @@ def record_history(cluster: Cluster, seed: int, duration_s: float) -> None:
     large_content = create_large_file(cluster, generator)
     clients: list[Callable[[Cluster, random.Random, float], None]] = [
         *(partial(workloads.run_editor, index=index) for index in range(EDITOR_COUNT)),
+        *(partial(run_uploader, index=index) for index in range(UPLOADER_COUNT)),
         *(partial(workloads.run_appender, mount=mount) for mount in WRITER_MOUNTS),
         *[partial(workloads.run_large_reader, expected=large_content)] * LARGE_READER_COUNT,
         *[workloads.run_reader] * 2,

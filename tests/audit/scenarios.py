@@ -17,6 +17,7 @@ from pathlib import Path
 from audit.check import STALENESS_BOUND_S
 from audit.clients import (
     RANGES,
+    RequestError,
     get_outcome,
     open_descriptor,
     read_range,
@@ -25,17 +26,13 @@ from audit.clients import (
     upload_parts,
 )
 from audit.cluster import Cluster, start_cluster, wait_until
-from audit.record import count_copies
+from audit.record import wait_for_reclaim
 from audit.shared_copies import check_sharing_without_copies
+from audit.upload_faults import check_isolated_followers, check_loss_of_holders_before_commit
 
 MIB = 1 << 20
 ACCESS_BOUND_S = 60
 FORMAT_1_ARCHIVE = Path(__file__).parents[2] / "crates/heronfs/tests/fixtures/format-1.tar.gz"
-
-
-def wait_for_reclaim(cluster: Cluster) -> None:
-    is_reclaimed = wait_until(lambda: not count_copies(cluster)["unreclaimed_blob_count"], 180)
-    assert is_reclaimed, f"dead blobs remain: {count_copies(cluster)}"
 
 
 def check_grant_removal(cluster: Cluster) -> None:
@@ -272,10 +269,12 @@ SCENARIOS = [
     check_copy_of_replaced_source,
     check_upgrade,
     check_grant_removal,
+    check_loss_of_holders_before_commit,
+    check_isolated_followers,
 ]
 
 
-def run_scenarios(program: Path, root: Path, name_filter: str) -> int:
+def run_scenarios(program: Path, root: Path, peer_count: int, name_filter: str) -> int:
     """Return the number of failures. Each scenario has its own cluster."""
     failure_count = 0
     for scenario in SCENARIOS:
@@ -285,13 +284,15 @@ def run_scenarios(program: Path, root: Path, name_filter: str) -> int:
         directory.mkdir(parents=True)
         if is_upgrade:
             subprocess.run(["tar", "-xzf", FORMAT_1_ARCHIVE, "-C", directory], check=True)
-        with start_cluster(program, directory, 3 if is_upgrade else 12, "64KiB") as cluster:
+        with start_cluster(
+            program, directory, 3 if is_upgrade else peer_count, 64 << 10
+        ) as cluster:
             try:
                 if not is_upgrade:
                     cluster.run_checked("volume", "retention", "data", "0s")
                 scenario(cluster)
                 print(f"{scenario.__name__}: passed", flush=True)
-            except (AssertionError, OSError):
+            except (AssertionError, OSError, RequestError):
                 failure_count += 1
                 print(f"{scenario.__name__}: FAILED\n{traceback.format_exc()}", flush=True)
     return failure_count

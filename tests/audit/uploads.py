@@ -1,0 +1,147 @@
+"""Long and batched uploads, and the copies that are on disk when they are acknowledged."""
+
+import itertools
+import json
+import random
+import subprocess
+import time
+from collections import defaultdict
+from collections.abc import Iterable, Iterator
+from contextlib import suppress
+from functools import partial
+from pathlib import Path
+from tempfile import TemporaryDirectory
+
+from botocore.auth import S3SigV4QueryAuth
+from botocore.awsrequest import AWSRequest
+from botocore.credentials import Credentials
+
+from audit.clients import (
+    CURL_COMMAND,
+    EXIT_OUTCOMES,
+    RequestError,
+    parse_s3_response,
+    record_request,
+    send_command,
+)
+from audit.cluster import COMMAND_TIMEOUT_S, S3_ADDRESS, S3_KEYS, Cluster, Record
+from audit.editor import WRITER_MOUNTS
+
+PIECE_BYTES = 1 << 20
+# Over one segment at a chunk size of 256 KiB.
+MAX_STREAM_BYTES = 24 << 20
+# The longer delay makes an upload last for several changes of its chain's head.
+PIECE_DELAYS_S = (0, 0.3)
+# Over one batch of the index.
+TREE_FILE_COUNT = 300
+
+
+def find_holders(cluster: Cluster, indexes: Iterable[int]) -> dict[str, set[int]]:
+    """Map `<blob id>.<chunk index>` to the peers that have its file. Faster than `inspect`."""
+    holders = defaultdict(set)
+    for index in indexes:
+        # A fault can remove the directory at any time.
+        with suppress(FileNotFoundError):
+            for path in (cluster.get_data_directory(index) / "chunks").iterdir():
+                if path.suffix != ".partial":
+                    holders[path.stem].add(index)
+    return holders
+
+
+def count_fewest_copies(
+    cluster: Cluster, holders: dict[str, set[int]], entries: list[Record]
+) -> int:
+    """Return the lowest copy count among the chunks of `entries`, which have one blob each."""
+    return min(
+        len(holders.get(f"{entry['blobs'][0]}.{index}", ()))
+        for entry in entries
+        for index in range(-(-entry["size"] // cluster.chunk_bytes))
+    )
+
+
+def presign_upload(path: str) -> str:
+    request = AWSRequest("PUT", f"http://{S3_ADDRESS}{path}")
+    S3SigV4QueryAuth(Credentials(*S3_KEYS.values()), "s3", "us-east-1").add_auth(request)
+    return str(request.url)
+
+
+def upload_stream(
+    cluster: Cluster, interface: str, path: str, size: int, pieces: Iterable[bytes]
+) -> None:
+    """Send each piece as soon as `pieces` yields it. `size` is the sum of their lengths."""
+    if interface not in ("cli", "s3"):
+        with open(f"{cluster.directory / interface}{path}", "wb") as file:
+            file.writelines(pieces)
+        return
+    command = [str(cluster.program), "put", "-", path]
+    if interface == "s3":
+        # With `--aws-sigv4`, curl would sign the header that it is told to omit.
+        headers = (f"-HContent-Length: {size}", "-HTransfer-Encoding:")
+        command = [*CURL_COMMAND, "-T-", *headers, presign_upload(path)]
+    pipe, environment = subprocess.PIPE, cluster.build_environment()
+    with subprocess.Popen(command, stdin=pipe, stdout=pipe, stderr=pipe, env=environment) as client:
+        assert client.stdin
+        with suppress(BrokenPipeError):
+            client.stdin.writelines(pieces)
+        output, errors = client.communicate(timeout=COMMAND_TIMEOUT_S)
+    if interface == "s3":
+        parse_s3_response(subprocess.CompletedProcess(command, client.returncode, output, errors))
+    elif client.returncode:
+        raise RequestError(EXIT_OUTCOMES.get(client.returncode, "invalid"), errors.decode())
+
+
+def generate_pieces(content: bytes, delay_s: float) -> Iterator[bytes]:
+    for offset in range(0, len(content), PIECE_BYTES):
+        time.sleep(delay_s)
+        yield content[offset : offset + PIECE_BYTES]
+
+
+def count_acknowledged_copies(cluster: Cluster, directory: str) -> Record:
+    holders = find_holders(cluster, range(cluster.peer_count))
+    lines = send_command(cluster, "ls", directory, "--json", "--timeout=120s").splitlines()
+    return {"copy_count": count_fewest_copies(cluster, holders, list(map(json.loads, lines)))}
+
+
+def write_files(
+    cluster: Cluster, interface: str, directory: str, files: dict[str, bytes], delay_s: float
+) -> Record:
+    if len(files) == 1:
+        ((name, content),) = files.items()
+        send_command(cluster, "mkdir", directory)
+        pieces = generate_pieces(content, delay_s)
+        upload_stream(cluster, interface, f"{directory}/{name}", len(content), pieces)
+    else:
+        with TemporaryDirectory(dir=cluster.directory) as source:
+            for name, content in files.items():
+                Path(source, name).write_bytes(content)
+            send_command(cluster, "put", "-r", source, directory)
+    return count_acknowledged_copies(cluster, directory)
+
+
+def compare_files(cluster: Cluster, directory: str, expected: dict[str, bytes]) -> None:
+    with TemporaryDirectory(dir=cluster.directory) as target:
+        send_command(cluster, "get", "-r", directory, target)
+        if {path.name: path.read_bytes() for path in Path(target).iterdir()} != expected:
+            raise RequestError("invalid", f"{directory} differs from its acknowledged files")
+
+
+def run_uploader(cluster: Cluster, generator: random.Random, deadline: float, index: int) -> None:
+    """Upload a long file or a tree, count its copies, download it and remove it."""
+    for number in itertools.count():
+        if time.monotonic() > deadline:
+            return
+        directory = f"/data/upload-{index}-{number}"
+        interface, kind = generator.choice(["cli", "s3", *WRITER_MOUNTS]), "put_stream"
+        sizes = [generator.randint(1, MAX_STREAM_BYTES)]
+        if generator.random() < 0.2:
+            interface, kind = "cli", "put_tree"
+            sizes = [generator.randint(1, 5000) for _ in range(TREE_FILE_COUNT)]
+        files = {str(name): generator.randbytes(size) for name, size in enumerate(sizes)}
+        delay_s = generator.choice(PIECE_DELAYS_S)
+        record = {"type": "upload", "kind": kind, "interface": interface, "path": directory}
+        request = partial(write_files, cluster, interface, directory, files, delay_s)
+        if record_request(cluster, record, request) == "ok":
+            record |= {"type": "download", "kind": "get_tree", "interface": "cli"}
+            record_request(cluster, record, partial(compare_files, cluster, directory, files))
+        cluster.run_command("rm", "-r", directory)
+        time.sleep(1)
