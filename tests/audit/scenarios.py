@@ -28,7 +28,11 @@ from audit.clients import (
 from audit.cluster import Cluster, start_cluster, wait_until
 from audit.record import wait_for_reclaim
 from audit.shared_copies import check_sharing_without_copies
-from audit.upload_faults import check_isolated_followers, check_loss_of_holders_before_commit
+from audit.upload_faults import (
+    check_isolated_followers,
+    check_loss_of_holders_before_commit,
+    check_return_of_absent_peers,
+)
 
 MIB = 1 << 20
 ACCESS_BOUND_S = 60
@@ -271,6 +275,7 @@ SCENARIOS = [
     check_grant_removal,
     check_loss_of_holders_before_commit,
     check_isolated_followers,
+    check_return_of_absent_peers,
 ]
 
 

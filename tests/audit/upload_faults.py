@@ -1,4 +1,4 @@
-"""Faults that are aimed at the holders of a running upload, and at the index's followers."""
+"""Faults that are aimed at the holders of an upload, and at the followers of the index."""
 
 import itertools
 import os
@@ -10,16 +10,26 @@ from concurrent.futures import ThreadPoolExecutor
 from functools import partial
 from operator import itemgetter
 
+from audit.check import check_history, load_history
 from audit.clients import get_outcome, read_range, send_command, send_s3_request
 from audit.cluster import FIRST_GROUP_ID, Cluster, get_peer_address, wait_until
 from audit.faults import REPAIR_TIMEOUT_S, cut_connections, is_repaired
-from audit.record import count_copies, wait_for_reclaim
-from audit.uploads import count_fewest_copies, find_holders, upload_stream
+from audit.record import count_copies, record_final_state, wait_for_reclaim
+from audit.uploads import (
+    TREE_FILE_COUNT,
+    compare_files,
+    count_fewest_copies,
+    find_holders,
+    upload_stream,
+    write_files,
+)
 
 INTERFACES = ("cli", "s3", "mount")
 PIECE_BYTES = 4 << 20
 # Over the longest first interval, and one further interval, between a holder's blob checks.
 ISOLATION_DURATION_S = 45
+# Long enough for the ring to drop a stopped peer, or to admit a returning one.
+ABSENCE_DURATION_S = 45
 
 
 def start_front_ends(cluster: Cluster) -> None:
@@ -131,3 +141,35 @@ def check_isolated_followers(cluster: Cluster) -> None:
     assert not copies["missing_blobs"] and min(copies["copy_counts"]) >= 3
     for path, content in files.items():
         assert cluster.run_checked("cat", path) == content, f"{path} differs"
+
+
+def check_return_of_absent_peers(cluster: Cluster) -> None:
+    """Write while half of the peers are off. Their return pushes holders out of their swarms."""
+    voters = {
+        voter["address"]
+        for volume in ("/", "data")
+        for voter in cluster.query_records("volume", "voters", volume)
+    }
+    others = [index for index in cluster.peers if get_peer_address(index) not in voters]
+    absent = others[: cluster.peer_count // 2]
+    for index in absent:
+        cluster.stop_peer(index)
+    time.sleep(ABSENCE_DURATION_S)
+    files = {str(name): random.randbytes(100_000) for name in range(TREE_FILE_COUNT)}
+    assert write_files(cluster, "cli", "/data/tree", files, 0)["copy_count"] >= 3
+    for index in absent:
+        cluster.start_peer(index)
+    deadline = time.monotonic() + ABSENCE_DURATION_S
+    while time.monotonic() < deadline:
+        targets = random.sample(list(cluster.peers), 2)
+        for index in targets:
+            cluster.stop_peer(index)
+        compare_files(cluster, "/data/tree", files)
+        for index in targets:
+            cluster.start_peer(index)
+        assert wait_until(lambda: is_repaired(cluster), REPAIR_TIMEOUT_S)
+    record_final_state(cluster)
+    compare_files(cluster, "/data/tree", files)
+    history = load_history(cluster.directory)
+    print(*(f"  {record}" for record in history), sep="\n")
+    assert not list(check_history(history))
