@@ -20,7 +20,7 @@ READER_MOUNT = "reader-mount"
 READER_MOUNT_GROUP_ID = FIRST_GROUP_ID - 1
 FAULT_KINDS = [
     *("kill", "pause", "wipe", "rollback", "corrupt", "partition", "terminate"),
-    *("kill_many", "partition_many", "pause_mount", "cut_mount"),
+    *("kill_many", "kill_all", "partition_many", "pause_mount", "cut_mount"),
 ]
 # Longer than a lease.
 MOUNT_FAULT_DURATION_S = 12
@@ -127,8 +127,8 @@ def restart_peers(cluster: Cluster, kind: str, targets: list[int], duration_s: f
 
 
 def inject_fault(cluster: Cluster, generator: random.Random, kind: str) -> Record:
-    count = 0 if kind.endswith("_mount") else cluster.peer_count // 2 if "many" in kind else 2
-    targets = select_targets(cluster, generator, count)
+    target_counts = {"mount": 0, "many": cluster.peer_count // 2, "all": cluster.peer_count}
+    targets = select_targets(cluster, generator, target_counts.get(kind.partition("_")[2], 2))
     start = time.monotonic()
     run_fault(cluster, kind, targets, generator.uniform(1, 8))
     end = time.monotonic()
