@@ -173,7 +173,8 @@ impl Proposals {
                 applied_index >= barrier.commit_index
                     && is_write_quorum(node, |id| followers.has_answered(id, barrier.round))
             });
-            let has_room = node.raft.raft_log.last_index() - applied_index < MAX_UNAPPLIED_COUNT;
+            let has_capacity =
+                node.raft.raft_log.last_index() - applied_index < MAX_UNAPPLIED_COUNT;
             // A refusal or the result of a query is a read, so it needs a round of its own.
             let (index, response) = match &queued.request {
                 IndexRequest::Query { query, .. } if is_confirmed => (
@@ -181,7 +182,7 @@ impl Proposals {
                     Some(namespace.query(&transaction, &queued.identity, query)?),
                 ),
                 IndexRequest::Query { .. } => (None, None),
-                request if has_room && (is_confirmed || is_recently_confirmed) => {
+                request if has_capacity && (is_confirmed || is_recently_confirmed) => {
                     match validate_request(request) {
                         Err(error) => (is_confirmed.then_some(applied_index), Some(error.into())),
                         Ok(()) => (Some(node.raft.raft_log.last_index() + 1), None),

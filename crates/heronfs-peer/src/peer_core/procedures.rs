@@ -99,7 +99,7 @@ impl Procedures {
         self.insert_task(Task::Blobs(blob_ids, call.into()));
     }
 
-    pub(super) fn has_room_for_relay(&self) -> bool {
+    pub(super) fn has_capacity_for_relay(&self) -> bool {
         self.relay_callers.len() < MAX_RELAY_COUNT
     }
 

@@ -47,7 +47,7 @@ impl PeerCore {
             Request::Locate(subject) => Response::Location(self.locate_subject(now, subject)),
             Request::Resolve(subject) => {
                 let location = self.locate_subject(now, subject);
-                if location.answer.is_none() && self.procedures.has_room_for_relay() {
+                if location.answer.is_none() && self.procedures.has_capacity_for_relay() {
                     return self.procedures.relay_lookup(now, token, subject, location);
                 }
                 Response::Location(location)

@@ -213,9 +213,9 @@ impl Subscriber {
         table: &mut SegmentTable,
     ) {
         let Some(&link_index) = self.indexes.get(&peer_id) else { return };
-        let has_room = self.links.len() < MAX_LINK_COUNT;
+        let has_capacity = self.links.len() < MAX_LINK_COUNT;
         let link = &mut self.links[link_index];
-        if is_live && has_room && !link.segments.is_clear() {
+        if is_live && has_capacity && !link.segments.is_clear() {
             link.lease_deadline = Some(now + GUEST_LEASE);
             link.snapshot_deadline = Deadline::default();
             self.deadline.schedule(now + GUEST_LEASE);

@@ -108,9 +108,9 @@ impl<'a> Ranking<'a> {
         let free_bytes = get_free_bytes(peer);
         // A copy that takes a peer above the offer limit causes a move.
         let causes_move = exceeds_offer_limit(peer, if is_holder { 0 } else { segment_bytes });
-        let has_no_room = free_bytes < segment_bytes;
+        let lacks_space = free_bytes < segment_bytes;
         let tier =
-            compute_tier([causes_move, free_bytes == 0, !is_holder, has_no_room, !is_preferred]);
+            compute_tier([causes_move, free_bytes == 0, !is_holder, lacks_space, !is_preferred]);
         let capacity_bytes = peer.capacity_bytes.max(1) as f64;
         let free_share = (1.0 - peer.used_bytes as f64 / capacity_bytes).max(f64::EPSILON);
         let weight = capacity_bytes * free_share.powi(FREE_SHARE_EXPONENT);

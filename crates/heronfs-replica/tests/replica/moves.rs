@@ -116,7 +116,7 @@ fn full_holder_moves_its_copy_once() {
 }
 
 #[test]
-fn full_holder_keeps_its_copy_until_a_peer_has_room() {
+fn full_holder_keeps_its_copy_until_a_peer_has_free_space() {
     let (mut cluster, segment_id, holders) = start_with_segment(6, 7, 6);
     let other_index = (0..7).find(|index| !holders.contains(index)).unwrap();
     set_used_percent(&mut cluster, other_index, 86);
