@@ -115,6 +115,10 @@ A change now waits until the earlier chunks have reached their second holder. Id
 The loss before is smaller here than in the earlier runs; beside other work on 6 cores it was 1.07 and 1.14. A change of segment
 does not wait, because its timelines showed no backlog. A head also keeps at least 6 chunks, or on a slow link every chunk would wait.
 
+Idle, 64 MiB gave 1.025 three times, and `put-slow` 1.12, 1.09 and 1.09. On 6 cores of a shared machine, 2 GiB gave 1.02, 512 MiB 1.12,
+1.05 and 1.02, and `put-power-off` 1.05, 1.06 and 1.02. The cost of the wait at 1 Gbit/s was not measured on an idle machine. At a load
+of 130 to 180, alternating runs gave 1.13, 1.14 and 1.05 before and 1.18, 1.07 and 1.04 after; three others gave 1.11 to 1.60 after.
+
 ## Single blocks
 
 A chain forwards a block only when it is complete, so a chunk of one block crosses 6 hops in sequence, and on cold
