@@ -48,10 +48,24 @@ took 1 MiB less). Packed relocations would save 0.7 MiB more, but need glibc 2.3
 ## Idle CPU time
 
 A peer wakes about 13 times a second, and a wake-up costs about 100 microseconds in a virtual machine. The median is 0.13 to 0.17%
-of a core. The busiest peer, an index leader where I looked, wakes about 50 times a second for heartbeats, registrations and blob checks,
-and has 0.3 to 0.5%, which misses the goal of 0.3%. A probe's timer is now replaced instead of reset when the reply arrives, because
-tokio still wakes at the earlier time; its gain is within the noise.
+of a core. A probe's timer is replaced instead of reset when the reply arrives, because tokio still wakes at the earlier time;
+its gain is within the noise.
 
-Clusters of 100 and 300 peers, measured from 20 s after their upload on a loaded machine, had medians of 0.23 to 0.66% and sent 4.4
-to 9.0 KB/s, against 1.3 KB/s for 24 peers and 1.7 for 4,000, which were older when measured. The cause is not traced. The next
-step is `--idle-seconds 300`, which would tell activity after a start from a steady cost.
+Clusters of 100 and 300 peers once showed 4.4 to 9.0 KB/s. In a network namespace of their own, for 300 s, the same code sent 2.5 and 2.4 KB/s,
+with medians of 0.18%. So the median was flat, and the earlier figure had either other traffic on loopback or the minute after the upload in it. The
+maxima were real: 0.72% and 1.01%. Each had a cause that `schedstat`, `strace` and the count of sockets showed. All figures are from
+a loaded machine, and each row adds to the row above it.
+
+| busiest peer | cause | change | before | after |
+|---|---|---|---|---|
+| The index leader, 300 peers | Four blob checks a second, each with a handshake and a heartbeat round. | A follower answers unless a blob is dead. | 85 wake-ups a second, 0.90% | 32, 0.42% |
+| The same | A follower pinged the leader after every read that it had answered alone. | Such a read needs no leader. | 0.42% | under 0.23% |
+| Every peer, 300 peers | Each connection had its own 15 s timer, and tokio wakes more than once for each. | The timers share a phase. | 20 wake-ups a second | 11 |
+| The seeds, 300 peers | Two searches a second, each with a handshake. | One every 2 s. | 0.27% | under 0.21% |
+| The seeds, 4,000 peers | A long link was kept within a sixteenth of its distance, so a fixed share of the ring kept the seed that it met first (found by reading the code). | The search ends within 2 peers. | not measured alone | at most 81 links to one of 10,000 peers (simulated) |
+| The seeds, 1,000 peers | After a mass start, the interval between searches took 15 minutes to reach its maximum. | It does so once the view is stable. | 190 sockets, 0.31% | 97, under 0.2% |
+| The three peers nearest to a volume's key, 1,000 peers | The first blob check of every peer looked the voters up at them. | The peer relays that lookup. | 260 sockets, 0.52% | gone |
+| All followers, 1,000 peers | A check over a new connection outlasts the 10 ms hedge delay, and then dials two more voters. | A hedge delay of 100 ms, and one check a second (made together). | 0.32% and 19.4 MiB | 0.25% and 18.8 MiB |
+
+The last change delays the reclaim of space: a round takes 66 minutes on average among 4,000 peers instead of 17. Clusters of up to 60
+peers are unaffected.

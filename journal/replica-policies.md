@@ -150,10 +150,79 @@ about 15% of the events (calculated), but would lengthen the life of a wrong vie
 Commit f8f067a, one binary, 40 buildings; docs/performance.md has the table. None of the 20 nights had an unreadable file.
 
 - **Disks 4:2:1.** One of 4 seeds had 5 unreadable files, with 65 chunk-hours at one copy against at most 7 with equal disks.
-  Not traced. The large disks share more segments, so their departures are probably correlated losses.
+  [Traced below](#why-several-files-fail-together).
 - **Writes above 2 s.** Six runs had one: 2.3 to 2.5 s, and 8.1 s at 10,000 peers. I traced the one of seed 12. It is the first
-  write of a new client, 16 s after all peers started and before any departure. The others are not traced.
+  write of a new client, 16 s after all peers started and before any departure. [The cause](#writes-above-2-s) was found later.
 - **One building, seeds 13 and 16,** exceed the limit on pulls with 2 pulls and no missing copy of the dataset. They are probably the fill
   of a file that was written during the outage, which the census does not count.
 - **Real processes.** The night of 4,000 processes was not repeated: on a saturated machine the upload alone took over 14 minutes.
   A first `growth` run on that machine ended with a connection timeout of the harness's status call; the second, with less load, passed.
+
+## Why several files fail together
+
+**Calculated.** Of 236,000 segments, about 15 have all six holders among the 800 that leave, and about 4,400 fall to two copies. A
+running peer leaves at a rate of λ = 0.00038 a second. A segment that stays at two copies for T2 and at one for T1 is lost with a
+probability of 2λT2 · λT1. With 10 s and 8 s that is 0.1 files a night. If the losses were independent, one night in 200 would have two.
+
+They are not, for two reasons that both come from choosing 6 holders among 16 neighbors:
+
+- Three given neighbors hold about 17 segments together, and three large disks about five times as many. In a stretch of the ring
+  where 10 of 16 peers have left, an eighth of those segments have no other holder. One outage there has about two more files.
+- Such a stretch occurs on about one night in three, and T2 is ten times longer in it, because its few survivors must send everything.
+
+**Traced.** `schedules/seed-16.csv` has the departure times of commit 81073cf, and reproduced its 5 files: one departure at 551.0 s
+took them all. Seed 1 with uneven disks lost 6 files at three departures in one stretch. Four departures there each put 118 to 166
+segments at two copies, and in such batches a segment waited 48 s for its first byte, against 3 s in small ones.
+
+A trace of a similar stretch on 1,000 peers showed that the links were not even full. Three sources had most of the last copies.
+Pulls that waited for them took every slot of every receiver, so five sources with work sent little for 40 s. Those last copies
+arrived at 8% of each receiver's link, which still held all other repair at its floor. And both claimants of a last copy pulled it
+at the highest class.
+
+**A measure.** An outage is too rare to tune by, so a night now reports the time for which each peer was the sole holder of one
+file, or of several, times λ. The next table has these rates for 1,000 nights. It is for 1,000 peers with 23% leaving, so that bad
+stretches are frequent, as the mean of seeds 1 to 8. One stretch dominates each mean, so differences under 20% mean little.
+
+| change | unreadable files | outages of two or more | chunk-hours at 2 copies |
+|---|---|---|---|
+| None | 317 | 51 | 465 |
+| Uploads choose among 18 peers | 217 | 37 | 392 |
+| **Uploads choose among 20** | 130 | 28 | 355 |
+| **At most 4 pulls for each source**, with 20 slots, on 16 peers | 281 | 40 | 388 |
+| That, and **a class yields only to the rate of higher ones**, and **one claimant pulls as last copy** | 252 | 35 | 382 |
+| That, and a backlog of 512 chunks | 215 | 36 | 396 |
+| All, with 20 peers and **a backlog of 256** | 126 | 24 | 301 |
+| All, with **12 slots** and 3 pulls for each source | 117 | 20 | 312 |
+| All, with a rank delay of 0.5 s | 118 | 22 | 294 |
+| All, with the third power of the free share | 104 | 21 | 298 |
+| Disks 4:2:1, no change | 305 | 51 | 589 |
+| Disks 4:2:1, all | 113 | 22 | 385 |
+| The same with a weight that ignores the capacity, third and second power | 130, 130 | 22, 20 | 351, 345 |
+
+The changes in bold were kept. The wider choice has a price: an upload now uses the edge of the swarm, so every later join makes
+guests, and about a fifth of the copies that are written during a night move in the morning (calculated). Pulls still prefer the nearest 8.
+
+Not built: counting a suspected holder as gone would gain about 1 s of both times, a fifth of the risk (calculated), but a loaded
+host is often suspected wrongly. A fourth copy for segments in a bad stretch would be needed only once in four times, and break
+the limit of 1.05 pulls. **No rule that waits for two copies makes the rate zero.** In the uneven night, one segment's last three holders
+lose power within 3.8 s.
+
+## Writes above 2 s
+
+Every peer made its first blob check 15 s after its start, whatever the size of the cluster. After a mass start all of them asked
+each volume's leader within 3 s, and the first write of the run queued behind them: 8.9 s among 10,000 peers when I repeated it, and
+1.2 to 2.5 s among 4,000. A campus would see the same after a power cut. With the first check at a random time within the interval,
+the longest write of the same 15 s among 10,000 peers took 0.03 s.
+
+## 4,000 real processes
+
+The upload of 33,334 files of 68 KiB took 464 s, on a machine that others used too. It is bound by the CPU time of all peers
+together. At about 70 files a second, each file caused about 1,000 gossip messages (6 holders, about 25 subscribers, and updates for
+the claim, each chunk, the end of filling and the digest) and 12 handshakes, because no two hosts of so large a cluster reuse a
+transfer connection within its 5 s. That is 0.1 core-seconds for each file among 1,000 peers and about 0.35 among 4,000, where slower
+uploads batch less and false suspicions add sweeps. The cost is for each segment, and on a campus it is spread over 25 machines, so I
+changed nothing. Holding back the claim of a short upload would save at most a third.
+
+That night had 1.27 pulls for each missing copy. The harness counted every drop since the start as a pull of the night, those of the
+overloaded upload included, and now subtracts them. A later run of 1,000 peers had 12 such drops and a ratio of 1.007, so they would
+have added 0.04. How much of the 1.27 they explain, and how much came from false verdicts at a load average of 2,000, is not known.
