@@ -41,6 +41,9 @@ pub struct Campus {
     pub chunk_seconds: Histogram,
     /// Each step's time, and the result of [`Census::count_endangered_files`] if it is not empty.
     pub exposures: Vec<(Duration, Vec<usize>)>,
+    /// The complete transfers of the dataset's chunks. Those of the probes' files are not counted,
+    /// because the census does not count their missing copies.
+    pub dataset_pull_count: u64,
     change_count: u64,
     readers: Vec<Reader>,
     busy_links: Vec<bool>,
@@ -101,6 +104,7 @@ impl Campus {
             last_change_time: Duration::ZERO,
             chunk_seconds: Histogram::default(),
             exposures: Vec::new(),
+            dataset_pull_count: 0,
             change_count: 0,
             readers: vec![Reader::default(); options.readers],
             busy_links: vec![false; peer_count],
@@ -156,7 +160,12 @@ impl Campus {
         let outcomes = self.links.0.borrow_mut().move_bytes(self.simulation.now(), is_running);
         for (transfer, outcome) in outcomes {
             match outcome {
-                Outcome::Ended => self.simulation.complete_transfer(transfer),
+                Outcome::Ended => {
+                    let is_counted = self.simulation.is_running(transfer.source)
+                        && self.dataset.find_segment(transfer.chunk_id.segment_id()).is_some();
+                    self.dataset_pull_count += u64::from(is_counted);
+                    self.simulation.complete_transfer(transfer);
+                }
                 Outcome::Throttled => self.simulation.throttle_transfer(transfer),
             }
         }

@@ -185,8 +185,8 @@ fn report_night(
     );
     // With a notice, a copy is replaced before it goes missing.
     if night.departures != Departures::Notice {
-        let ratio = campus.simulation.counters().pulled_chunk_count as f64
-            / campus.census.missing_copy_count.max(1) as f64;
+        let ratio =
+            campus.dataset_pull_count as f64 / campus.census.missing_copy_count.max(1) as f64;
         report.check_figure("pulls_per_missing_copy", ratio, MAX_PULLS_PER_MISSING_COPY);
     }
     report.add_figure("chunk_hours_at_one_copy", campus.chunk_seconds[1] as f64 / 3600.0);
