@@ -153,8 +153,8 @@ Commit f8f067a, one binary, 40 buildings; docs/performance.md has the table. Non
   [Traced below](#why-several-files-fail-together).
 - **Writes above 2 s.** Six runs had one: 2.3 to 2.5 s, and 8.1 s at 10,000 peers. I traced the one of seed 12. It is the first
   write of a new client, 16 s after all peers started and before any departure. [The cause](#writes-above-2-s) was found later.
-- **One building, seeds 13 and 16,** exceed the limit on pulls with 2 pulls and no missing copy of the dataset. They are probably the fill
-  of a file that was written during the outage, which the census does not count.
+- **One building, seeds 13 and 16,** exceed the limit on pulls with 2 pulls and no missing copy of the dataset. They are the fill
+  of a file that was written during the outage, which the census does not count. The ratio now leaves such pulls out.
 - **Real processes.** The night of 4,000 processes was not repeated: on a saturated machine the upload alone took over 14 minutes.
   A first `growth` run on that machine ended with a connection timeout of the harness's status call; the second, with less load, passed.
 
@@ -206,6 +206,19 @@ Not built: counting a suspected holder as gone would gain about 1 s of both time
 host is often suspected wrongly. A fourth copy for segments in a bad stretch would be needed only once in four times, and break
 the limit of 1.05 pulls. **No rule that waits for two copies makes the rate zero.** In the uneven night, one segment's last three holders
 lose power within 3.8 s.
+
+**At full size the gain is smaller** than in that stressed table. Seeds 101 to 120 were not used for tuning; the old code ran the same
+departures up to the last one.
+
+| 4,000 peers, 20 nights | expected files in 1,000 nights | expected outages of two or more | nights with more than one file | files |
+|---|---|---|---|---|
+| Before | 171 | 33 | 3 | 10 |
+| After | 115 | 19 | 1 | 3 |
+
+So about one night in 50 still exceeds the limit, against one in 30. In seed 109, two departures in a bad stretch left 22 segments with
+one copy, and the holder of three of them lost power 4.8 s later. The old seed 16 now has 1 file instead of 5, and the uneven seed 1 has 2
+instead of 6. Placement changed, so in both nights these are other segments on the same peers. What remains is bound by the 2.5 s of
+detection and by the survivors' links. Only an earlier pull or a seventh copy would remove it.
 
 ## Writes above 2 s
 
