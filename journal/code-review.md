@@ -2,7 +2,8 @@
 
 The code is model-reviewed: a model that did not write it read it for wrong results, repeated logic, files with several jobs, dead
 code and vocabulary. It read the namespace, the mount, the client, the simulator's clients and checks, most of the S3 endpoint and the
-file commands, and the index's storage and request path. Of the other crates it read only the changes since b4cf2c6.
+file commands, and the index's storage and request path. Of the other crates it read only the changes from b4cf2c6 to 06a7341,
+and of the additions to `tests/audit` only the lines that they removed.
 
 ## Bugs
 
@@ -27,6 +28,16 @@ during which the other four were killed.
 | Two capability tests read 8 MiB instead of 24 | As strict: every assertion is unchanged, and both still require the sharing reader to serve a block. One refusal was accepted with any cause, and is now checked. |
 | `repair_tb` counted the bytes that moved | Looser: a cancelled pull had counted in full. It is now charged in full at its first byte. |
 | The testbed starts processes without a lock | As strict: the clock starts before the process. Earlier figures include the wait for that lock. |
+| The read model's deep queues went from 150 to 80 ms | It changed the workload of an existing test, which also passed at 150 ms. That value is restored. |
+| The night on real processes subtracts the drops before the shutdown | Correct: the pulls are the change of the stored chunks plus the drops in the same interval. |
+
+## The changes from b4cf2c6 to 06a7341
+
+No wrong result and no repeated logic was found. Two costs were noted and left:
+
+- Among 4,000 peers, the mean interval between checks for dead blobs rose from 17 to 66 minutes (computed). The manual now says so.
+- A long link whose target has no peer within 2 mean gaps, about 2% of them (computed), never settles and is searched for in every
+  quiet round.
 
 ## Other results
 

@@ -134,7 +134,11 @@ No simulated version shared a blob. Three of 13 operations are now edits, planne
 replaced or appended, in place or on a copy of another path. The history keeps the chunks that each writer intended, derived from its
 base's and not from the plan's slices. Every check that took a version's one blob now takes those chunks.
 
-Seeds 0 to 1,499 had no violation, with 50,525 faults and 315,529 chunks shared by acknowledged edits.
+| code | seeds | faults | chunks that acknowledged edits shared | violations |
+|---|---|---|---|---|
+| 86d92fa | 0 to 1,499 | 50,525 | 315,529 | none |
+| 2d0f4a7 | 2,000 to 3,199 | 41,498 | 248,706 | none |
+| 06a7341 | 0 to 1,999 | 68,293 | 421,133 | none |
 
 | removed on purpose | seeds that fail |
 |---|---|
