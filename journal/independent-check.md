@@ -129,3 +129,37 @@ fixture did not show the defect, so a test with unapplied entries of each kind i
 
 The same checker ran again on a test build of 2022b35, started by the author of that fix: 120 s with seed 77, 14,802 operations and
 17 faults, with no violation, and all 10 scenarios passed.
+
+# The third check: placement, the upload chain and followers
+
+A model reviewer that wrote none of the system read the changes since b4cf2c6 to placement, the chain, the blob checks and the
+mount's prefetch, and repeated the check. The last product commit that it checked is 06a7341. It found no violation.
+
+| gap in `tests/audit` | addition |
+|---|---|
+| At most 14 peers, so every peer was in every swarm | 30 to 100 peers, and writes while half of the peers are off |
+| No upload's copies were counted at its acknowledgement | Long streams and `put -r` count them on disk. A scenario pauses all but 2, 1 or 0 holders before the commit. |
+| No follower lagged for a whole interval of the blob checks | 4 followers miss 45 s of commits, while holders and clients reach them |
+| Nothing checked that the count stays, or the number of neighbors | 30 s without a change of holders, and at most 48 neighbors |
+| At most half of the peers were killed | A fault kills all of them |
+
+A scratch build that accepted 2 confirmations, and whose followers answered `Dead` for an unknown blob, failed both scenarios.
+
+Measured with release builds on 6 cores of a shared machine, with data in `/dev/shm`:
+
+| code | checker | seed | peers | chunk | faults for | operations | acknowledged | faults | violations |
+|---|---|---|---|---|---|---|---|---|---|
+| 832bcbf | audit | 101 | 30 | 256 KiB | 100 s | 8,597 | 1,949 | 14 | 13, the checker's |
+| 832bcbf | audit | 102 | 60 | 256 KiB | 200 s | 9,377 | 1,770 | 23 | 0 |
+| 832bcbf | testkit | 103 | 30 | 128 KiB | 150 s | 16,693 | 3,218 | 16 | 0 |
+| 2d0f4a7 | audit | 104 | 100 | 256 KiB | 270 s | 16,120 | 3,150 | 27 | 0 |
+| 06a7341 | audit | 105 | 60 | 256 KiB | 310 s | 8,716 | 1,339 | 28 | 0 |
+| 06a7341 | testkit | 105 | 30 | 128 KiB | 310 s | 7,664 | 1,335 | 21 | 0 |
+| 06a7341 | audit | 106 | 40 | 4 MiB | 310 s | 31,142 | 6,325 | 37 | 0 |
+
+The 13 were S3 uploads with a wrong signature from the checker's `curl` command; they now use a presigned URL. All 13 scenarios
+pass on 06a7341. Copies and voters were restored at most 17.8 s after a fault.
+
+Not covered: lost unsynced writes, overlapping faults, clock steps and suspend, slow links, files over 48 MiB, credential
+revocation, forced recovery, and the refill after 72 h. Every peer is a seed, which would hide a split ring. On loopback, the chain
+probably never replaces a contended holder. No faulty build tested the checks for a stale tentative open.
