@@ -69,3 +69,6 @@ a loaded machine, and each row adds to the row above it.
 
 The last change delays the reclaim of space: a round takes 66 minutes on average among 4,000 peers instead of 17. Clusters of up to 60
 peers are unaffected.
+
+With these changes, 24 peers with 22,000 chunks each use at most 0.26% of a core. Their RSS is 17.4 MiB (median) and 21.8 (maximum), against
+16.7 and 17.5 for a build from just before the change to four malloc arenas (one run each; other commits lie between the two).
