@@ -7,17 +7,16 @@ const RELEASE_INTERVAL: Duration = Duration::from_secs(10);
 /// One write to a reader allocates and frees over 512 KiB of blocks and TLS records. At glibc's
 /// default thresholds the heap shrinks after each write, and the next one faults the pages in again.
 ///
-/// `malloc_trim` shrinks only the main arena, so each further arena can keep up to that threshold.
+/// `malloc_trim` shrinks only the main arena, so each further arena would keep up to that threshold.
+/// More arenas make small uploads on loopback faster, but an idle peer then exceeds 20 MiB.
 #[cfg(target_env = "gnu")]
 #[expect(unsafe_code, reason = "no safe wrapper of mallopt exists")]
 pub(super) fn configure_allocator() {
     const THRESHOLD_BYTES: libc::c_int = 2 << 20;
-    /// One for each permanent thread. With fewer, small uploads wait for the allocator's lock.
-    const ARENA_COUNT: libc::c_int = 4;
     let settings = [
         (libc::M_TRIM_THRESHOLD, THRESHOLD_BYTES),
         (libc::M_MMAP_THRESHOLD, THRESHOLD_BYTES),
-        (libc::M_ARENA_MAX, ARENA_COUNT),
+        (libc::M_ARENA_MAX, 1),
     ];
     for (parameter, value) in settings {
         // SAFETY: `mallopt` takes no pointers, and the parameters only affect later allocations.
