@@ -133,7 +133,7 @@ The same checker ran again on a test build of 2022b35, started by the author of 
 # The third check: placement, the upload chain and followers
 
 A model reviewer that wrote none of the system read the changes since b4cf2c6 to placement, the chain, the blob checks and the
-mount's prefetch, and repeated the check. The last product commit that it checked is 06a7341. It found no violation.
+mount's prefetch, and repeated the check. The last product commit that it checked is 504fe08. It found no violation.
 
 | gap in `tests/audit` | addition |
 |---|---|
@@ -156,9 +156,11 @@ Measured with release builds on 6 cores of a shared machine, with data in `/dev/
 | 06a7341 | audit | 105 | 60 | 256 KiB | 310 s | 8,716 | 1,339 | 28 | 0 |
 | 06a7341 | testkit | 105 | 30 | 128 KiB | 310 s | 7,664 | 1,335 | 21 | 0 |
 | 06a7341 | audit | 106 | 40 | 4 MiB | 310 s | 31,142 | 6,325 | 37 | 0 |
+| 504fe08 | audit | 107 | 30 | 256 KiB | 300 s | 19,312 | 3,788 | 41 | 0 |
 
 The 13 were S3 uploads with a wrong signature from the checker's `curl` command; they now use a presigned URL. All 13 scenarios
-pass on 06a7341. Copies and voters were restored at most 17.8 s after a fault.
+pass on 06a7341; the two on paused holders and isolated followers were repeated on 504fe08, and pass.
+Copies and voters were restored at most 17.8 s after a fault.
 
 Not covered: lost unsynced writes, overlapping faults, clock steps and suspend, slow links, files over 48 MiB, credential
 revocation, forced recovery, and the refill after 72 h. Every peer is a seed, which would hide a split ring. On loopback, the chain
