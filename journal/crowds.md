@@ -78,7 +78,7 @@ arrivals have nobody to serve, and the readers behind took the difference from t
 The product starts from 99%. Without the concession, an overestimated peak is a cliff: at 100%, or with an average over 64
 blocks instead of 128, every reader went to the highest floor and the model gave 1.14 to 1.16.
 
-A reader that starts in a flash crowd never sees its link's rate. A floor of 16 blocks took the hosts from 1.122 (worst
+A reader that starts in a flash crowd never sees its link's rate. A floor of 16 blocks ([since removed](request-transit.md)) took the hosts from 1.122 (worst
 1.175) to 1.081 (1.118), but in the model a floor of 10 for everyone cost `dusk` 0.02. Only a holder's refusal raises it.
 
 The remaining shortage is real: 120 staggered readers on 3 holders have 1.2 in the model. Idle peers could relay a popular
@@ -110,7 +110,8 @@ The first real runs of `crowd.toml` (20 Mbit/s) had a p50 of 1.29, as modelled, 
 reads had their first byte after 25 to 39 s and then ran at the link rate. The guesses were a livelock of hedges, a connection
 limit and a collapse of the index under handshakes. All were wrong: the creation times of their log files showed that the
 processes had not started. The testbed held one lock around `Popen`, which waits for the child's `exec`, so on a busy machine each
-reader waited for all earlier ones, on its own clock. The testbed now starts them concurrently.
+reader waited for all earlier ones, on its own clock. The testbed now starts them concurrently. With that and the changes of
+[request-transit.md](request-transit.md), the p50 is 1.20 and the p99 1.28.
 
 Where the model loses time with 300 readers of 1,024 blocks, in block times:
 

@@ -35,7 +35,7 @@ after a read from disk). Median and maximum RSS; the maximum is a voter. Each ro
 | change | RSS, MiB |
 |---|---|
 | None | 22.2, 25.1 |
-| One malloc arena: `malloc_trim` does not shrink the others, and each kept up to the 2 MiB trim threshold. It [slowed small uploads](upload-chain.md#single-blocks), so there are now four | 20.9, 22.3 |
+| One malloc arena: `malloc_trim` does not shrink the others, and each kept up to the 2 MiB trim threshold. It [slowed small uploads](upload-chain.md#single-blocks), but the limit of 20 MiB needs it | 20.9, 22.3 |
 | One codegen unit, and size optimization for start-up crates: 23.3 to 19.7 MB of code and constants | 19.1, 21.2 |
 | The driver is no longer instantiated in the `heronfs` crate | 19.2, 21.2 |
 | Size optimization for the `heronfs` crate: 17.6 MB, and about 1% more CPU time in `cat` (noisy) | 18.2, 20.2 |
@@ -72,3 +72,4 @@ peers are unaffected.
 
 With these changes, 24 peers with 22,000 chunks each use at most 0.26% of a core. Their RSS is 17.4 MiB (median) and 21.8 (maximum), against
 16.7 and 17.5 for a build from just before the change to four malloc arenas (one run each; other commits lie between the two).
+Two arenas gave 18.1 and 20.4, and one gave 17.9 and 19.1, so the peer has one again.

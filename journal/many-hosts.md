@@ -1,4 +1,4 @@
-# 10, 100 and 1,000 hosts
+# 10 to 1,000 hosts
 
 All figures are measured, one run at each size, with `scripts/run-host` (docs/benchmarks.md). Hosts were single-core
 VMs with 4 GiB, 4 peers each, in 7 zones, on links of 200 Mbit/s each way with a 2 ms round trip and an MTU of 60,000.
@@ -116,3 +116,37 @@ to try is to serve less while the rate floor is high.
 The hosts lacked `nft`, so the script's shutdown failed and left a quiet phase of 600 s. The 24 hosts were then destroyed from
 outside, within 162 s, and did not return. `start-peers` now checks for the tools. Four chunks lost all 6 original holders and
 survived through repair.
+
+## 200 hosts, after the count of requests in transit
+
+The diagnosis above was wrong for that run: the slow reads waited behind their own uplinks ([request-transit.md](request-transit.md)).
+One run at commit 06a7341 repeated its workload, with 60 readers and all phases, shortened except for a shutdown of 420 s.
+
+| phase | reads | p50 | p90 | p99 | max |
+|---|---|---|---|---|---|
+| Flash crowd of 60 | 60 | 1.064 | 1.067 | 1.072 | 1.07 |
+| Quiet | 157 | 1.071 | 1.148 | 1.219 | 1.22 |
+| 160 peers power off | 489 | 1.101 | 1.193 | **1.277** | 1.42 |
+| Repair | 155 | 1.100 | 1.168 | 1.310 | 1.42 |
+| Return | 145 | 1.116 | 1.205 | 1.310 | 1.34 |
+| Pauses and a network cut | 141 | 1.110 | 1.231 | 1.290 | 1.34 |
+| Audit | 40 | 1.009 | 1.014 | 1.022 | 1.02 |
+| Flash crowd of all 200 hosts | 200 | 1.195 | 1.198 | 1.206 | 1.21 |
+| The same shutdown in 190 s, at 130 Mbit/s | 179 | 1.047 | 1.076 | **1.098** | 1.15 |
+
+No read failed and no promise was violated, also among 103 writes, 26 deletes and 618 reads of small files. Nine chunks had 2 copies at
+the end of the shutdown and none 90 s later. From the return on, all 14,521 had 6, and the audit saw no pull and no drop.
+
+The slow ramps and the full uplinks are gone from the tail. This time it is the core: the slowest reads ran on hosts that were 92 to 99%
+busy while they sent only 10 to 160 Mbit/s. The same work had taken about 50% of a core on a cluster of 40, so these machines
+were slower, or shared their processors.
+
+| the host's core during a read in the shutdown | reads | p50 | p99 |
+|---|---|---|---|
+| Below 70% | 40 | 1.045 | 1.153 |
+| 70 to 80% | 100 | 1.067 | 1.193 |
+| 80 to 90% | 176 | 1.095 | 1.219 |
+| Above 90% | 173 | 1.153 | 1.304 |
+
+A correlation had misled once, so the last row of the first table is the experiment: the same hosts, files and readers on slower
+links. It had no writer and no plain TCP, and its departures were twice as frequent.

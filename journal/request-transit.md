@@ -67,6 +67,23 @@ the verifier were 14, for 8 packets. The tunnel's cost follows packets.
 A run is a burst, and the model predicted the loss (1.06 to 1.11). Runs of an eighth of the window keep single blocks where the
 window is small, and had 5 to 6 packets a block with the transit count. On short queues they also helped `dusk` (model: 1.047 to 1.037).
 
+## What it costs on short queues
+
+Testbed, p99, one run each on one idle guest. "Off" has no transit count, no runs and no aim above a rising peak.
+
+| | `dusk` | `stagger` |
+|---|---|---|
+| Off | 1.050 | 1.053 |
+| As built | 1.069 | 1.070 |
+| As built, without the aim above a rising peak | 1.096 | 1.098 |
+
+The medians are equal. Earlier runs without the changes had 1.06 to 1.08 and 1.04 to 1.09, so the cost is at most about 0.03 for reads of
+2 to 10 s. Ignoring the first 10 or 20 ms of each transit time was tried against it. Those runs shared a guest in pairs and were too
+noisy to show a gain (1.08 to 1.25, with 1.21 for "off"), and the model lost 0.03 to 0.08 behind a full uplink, so it was not kept.
+
+At 1 Gbit/s with a 100 ms queue on the uplink, the model has 6.1 (4.9 before). That is not traced; its TCP recovers slowly from a loss
+at such a round trip.
+
 ## Left: the end of a popular file
 
 With half of the holders stopped within 16 s, the p50 was 1.047 and the worst read 1.285. Its trace shows the readers ahead finishing

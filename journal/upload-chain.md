@@ -144,6 +144,7 @@ index and both bulk workers waited for one lock. Idle machine, 8 peers on loopba
 
 On another guest, 1, 2, 3, 4 and 8 arenas gave 0.73, 0.57, 0.49, 0.48 and 0.55 s (medians of 3). Four cost about 0.6 MiB of anonymous
 memory after uploads and reads (12.8 against 12.2 MiB), and a large `put` is unchanged (1.72 to 1.86 s for 1 GiB with either).
+With a full share of chunks, two or more took the largest peer [above 20 MiB](daemon-footprint.md), so the product keeps one.
 
 ## Concurrent uploads
 
