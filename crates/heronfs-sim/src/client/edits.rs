@@ -60,7 +60,7 @@ impl ClientIo {
         let timeout = self.timeout.min(Splice::CONFIRMATION_TIMEOUT);
         for (&segment_id, copies) in &mut splice.copies {
             let subject = Subject::Holders(segment_id);
-            let lookup = Lookup::with_answer_count(self.now(), &self.router, subject, timeout, 1);
+            let lookup = Lookup::new(self.now(), &self.router, subject, timeout);
             if let Answer::Holders(holders) = self.run_procedure(lookup).await? {
                 copies.holders.extend(holders.iter().map(|holder| holder.contact));
             }
