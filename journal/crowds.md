@@ -90,6 +90,9 @@ At 20 Mbit/s, 300 readers had 1.85 in the model. A slot at a holder expired afte
 so the holders queued 5 s of blocks, and the hedges of the last block cancelled each other for 10 s. A holder cannot see
 when its blocks have left the network, so the reader now says so with `Release`: 1.36, and no change at 200 Mbit/s.
 
+The reader first guessed from its number of links whether it had a slot, so a member of a crowd with few links kept one for up to 2 s.
+The holder now says so with `SlotGranted`, in the same write as the block. That removes the guess; its gain alone was not measured.
+
 ## Zones
 
 | model, cost of another zone in target delays | 10 | 20 | 30 |
