@@ -123,6 +123,6 @@ pub fn list_requests() -> Vec<Request> {
     let others = [Request::ConfirmCopies(vec![segment_id]), Request::GetStatus];
     let index_requests =
         list_index_requests().into_iter().map(|request| Request::Index { group, request });
-    let lookups = [subjects.map(Request::Locate), subjects.map(Request::Resolve)];
+    let lookups = [Request::Locate, Request::Resolve, Request::Forward].map(|kind| subjects.map(kind));
     lookups.into_iter().flatten().chain(others).chain(index_requests).collect()
 }

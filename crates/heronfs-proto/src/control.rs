@@ -98,6 +98,8 @@ pub enum Request {
     /// Like [`Self::Locate`], but a peer without an answer of its own first forwards the request
     /// towards the key, and includes what it learns.
     Resolve(Subject),
+    /// Like [`Self::Resolve`], but each peer forwards it to one neighbor only.
+    Forward(Subject),
 }
 
 /// The reply to a [`Request`].

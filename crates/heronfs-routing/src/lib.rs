@@ -18,5 +18,5 @@ pub use group::Group;
 pub use index_call::IndexCall;
 pub use lookup::Lookup;
 pub use procedure::{CallId, CallSet, Output, PendingCall, Procedure, RoutingError};
-pub use relay::Relay;
+pub use relay::{Relay, RelayMode};
 pub use router::Router;

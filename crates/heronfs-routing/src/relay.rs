@@ -3,6 +3,7 @@
 //! A client pays three round trips and a handshake for each peer that it contacts. A peer already
 //! has connections to its neighbors, so it forwards a lookup in one round trip.
 
+use std::iter;
 use std::time::Duration;
 
 use heronfs_proto::control::{CallError, Location, Request, Response, Subject};
@@ -11,12 +12,23 @@ use heronfs_proto::{BootTime, Contact};
 use crate::router::MIN_HEDGE_DELAY;
 use crate::{CallId, CallSet, Output, Procedure, Router};
 
-/// The neighbors that are asked at the start, and again at each hedge.
+/// The neighbors that are asked for a [`Request::Resolve`] at the start, and again at each hedge.
 const PARALLEL_CALL_COUNT: usize = 2;
 /// After this long the caller gets the nearest peers so far, and continues by itself.
 const RELAY_TIMEOUT: Duration = Duration::from_millis(100);
 
-/// Forwards a [`Request::Resolve`] to neighbors that are nearer to the key, which bounds the hops.
+/// The request that a [`Relay`] answers.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub enum RelayMode {
+    /// [`Request::Resolve`]: the nearest neighbor gets the same request, and the others get
+    /// [`Request::Forward`]. If every path branched, the calls would grow exponentially with the
+    /// hops, and most of all on an overloaded ring, where every hedge is due.
+    Branching,
+    /// [`Request::Forward`]: only the nearest neighbor is asked.
+    SinglePath,
+}
+
+/// Forwards a lookup to neighbors that are nearer to the key, which bounds the hops.
 ///
 /// The outcome is the local [`Location`] with the nearest peers of every reply, and with the first
 /// answer that is not empty. An empty one is not relayed, because a lookup counts who gives one.
@@ -24,8 +36,8 @@ const RELAY_TIMEOUT: Duration = Duration::from_millis(100);
 pub struct Relay {
     subject: Subject,
     location: Location,
-    /// The nearest last.
-    unasked: Vec<Contact>,
+    /// The nearest contact first.
+    unsent_calls: Vec<(Contact, Request)>,
     calls: CallSet<Location>,
     hedge_at: BootTime,
     deadline: BootTime,
@@ -33,13 +45,25 @@ pub struct Relay {
 
 impl Relay {
     /// `location` is what the local peer knows of `subject`, and has no answer.
-    pub fn new(now: BootTime, router: &Router, subject: Subject, location: Location) -> Self {
+    pub fn new(
+        now: BootTime,
+        router: &Router,
+        subject: Subject,
+        mode: RelayMode,
+        location: Location,
+    ) -> Self {
         let get_distance = |contact: &Contact| get_distance(subject, contact);
         let is_nearer =
             |contact: &Contact| get_distance(contact) < get_distance(&location.responder);
-        let unasked = location.nearest.iter().copied().filter(is_nearer).rev().collect();
+        let (first_request, call_count) = match mode {
+            RelayMode::Branching => (Request::Resolve(subject), usize::MAX),
+            RelayMode::SinglePath => (Request::Forward(subject), 1),
+        };
+        let requests = iter::once(first_request).chain(iter::repeat(Request::Forward(subject)));
+        let contacts = location.nearest.iter().copied().filter(is_nearer);
+        let unsent_calls = contacts.zip(requests).take(call_count).collect();
         let (calls, deadline) = (CallSet::new(router), now + RELAY_TIMEOUT);
-        let mut relay = Self { subject, location, unasked, calls, hedge_at: now, deadline };
+        let mut relay = Self { subject, location, unsent_calls, calls, hedge_at: now, deadline };
         relay.handle_timeout(now);
         relay
     }
@@ -84,11 +108,12 @@ impl Procedure for Relay {
 
     fn handle_timeout(&mut self, now: BootTime) {
         if !self.calls.is_finished() && self.hedge_at <= now && now < self.deadline {
-            let remaining_count = self.unasked.len().saturating_sub(PARALLEL_CALL_COUNT);
-            for contact in self.unasked.drain(remaining_count..).rev() {
-                self.calls.start_call(now, contact.into(), Request::Resolve(self.subject));
+            let call_count = self.unsent_calls.len().min(PARALLEL_CALL_COUNT);
+            for (contact, request) in self.unsent_calls.drain(..call_count) {
+                self.calls.start_call(now, contact.into(), request);
             }
-            self.hedge_at = if remaining_count > 0 { now + MIN_HEDGE_DELAY } else { self.deadline };
+            self.hedge_at =
+                if self.unsent_calls.is_empty() { self.deadline } else { now + MIN_HEDGE_DELAY };
         }
         self.finish_if_settled(now);
     }

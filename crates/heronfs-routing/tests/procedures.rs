@@ -1,5 +1,6 @@
 //! Lookups and index calls on a model of a ring, in virtual time.
 
+use std::cell::Cell;
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
@@ -8,7 +9,7 @@ use heronfs_proto::index::{IndexError, IndexRequest, IndexResponse, Query, Reply
 use heronfs_proto::path::Name;
 use heronfs_proto::{BootTime, Contact, RingKey};
 use heronfs_routing::testing::{DelayedResult, ROUND_TRIP, ScriptedDriver, build_contact};
-use heronfs_routing::{Group, IndexCall, Lookup, Procedure, Relay, Router, RoutingError};
+use heronfs_routing::{Group, IndexCall, Lookup, Procedure, Relay, RelayMode, Router, RoutingError};
 
 const TIMEOUT: Duration = Duration::from_secs(30);
 
@@ -19,6 +20,10 @@ struct RingModel {
     silent: BTreeSet<Contact>,
     /// The keys that have an index group, whose voters are the 9 nearest peers.
     groups: Vec<RingKey>,
+    /// The delay of each reply from [`Self::answer_with_relay`].
+    round_trip: Duration,
+    /// The calls that it has received, from clients and from relays.
+    call_count: Cell<usize>,
 }
 
 impl RingModel {
@@ -26,7 +31,7 @@ impl RingModel {
         let mut peers: Vec<_> = (0..peer_count).map(build_contact).collect();
         peers.sort();
         let groups = vec![RingKey::root_group(), RingKey::from_volume_name("data")];
-        Self { peers, silent: BTreeSet::new(), groups }
+        Self { peers, silent: BTreeSet::new(), groups, round_trip: ROUND_TRIP, call_count: Cell::new(0) }
     }
 
     fn create_router(&self) -> Router {
@@ -72,7 +77,7 @@ impl RingModel {
         let responder = build_contact(target.address.port());
         let response = match request {
             _ if self.silent.contains(&responder) => return None,
-            Request::Locate(subject) | Request::Resolve(subject) => {
+            Request::Locate(subject) | Request::Resolve(subject) | Request::Forward(subject) => {
                 Response::Location(self.locate_subject(responder, *subject))
             }
             Request::Index { group, .. } if !self.list_voters(*group).contains(&responder) => {
@@ -92,27 +97,33 @@ impl RingModel {
     /// Answers like a peer that relays. `relays` has the results of those for the same subject.
     fn answer_with_relay(
         &self,
-        relays: &mut BTreeMap<Contact, (Location, Duration)>,
+        relays: &mut BTreeMap<(Contact, RelayMode), (Location, Duration)>,
         target: Target,
         request: &Request,
     ) -> Option<DelayedResult> {
-        let (subject, location) = match (request, self.answer_call(target, request)?) {
-            (Request::Resolve(subject), Ok(Response::Location(it))) if it.answer.is_none() => {
-                (*subject, it)
-            }
-            (_, result) => return Some((ROUND_TRIP, result)),
+        self.call_count.update(|count| count + 1);
+        let result = self.answer_call(target, request)?;
+        let (subject, mode) = match *request {
+            Request::Resolve(subject) => (subject, RelayMode::Branching),
+            Request::Forward(subject) => (subject, RelayMode::SinglePath),
+            _ => return Some((self.round_trip, result)),
         };
-        let responder = location.responder;
-        if !relays.contains_key(&responder) {
-            let relay = Relay::new(BootTime::ZERO, &Router::new(Vec::new()), subject, location);
+        let location = match result {
+            Ok(Response::Location(location)) if location.answer.is_none() => location,
+            result => return Some((self.round_trip, result)),
+        };
+        let relay_key = (location.responder, mode);
+        if !relays.contains_key(&relay_key) {
+            let router = Router::new(Vec::new());
+            let relay = Relay::new(BootTime::ZERO, &router, subject, mode, location);
             let outcome =
                 run_with_delays(&mut ScriptedDriver::default(), relay, |target, request| {
                     self.answer_with_relay(relays, target, request)
                 });
-            relays.insert(responder, outcome);
+            relays.insert(relay_key, outcome);
         }
-        let (location, duration) = relays[&responder].clone();
-        Some((ROUND_TRIP + duration, Ok(Response::Location(location))))
+        let (location, duration) = relays[&relay_key].clone();
+        Some((self.round_trip + duration, Ok(Response::Location(location))))
     }
 
     fn locate_subject(&self, responder: Contact, subject: Subject) -> Location {
@@ -211,6 +222,21 @@ fn relayed_lookups_contact_only_two_seeds_and_survive_peers_that_do_not_relay() 
     let answer =
         driver.run_procedure(lookup, |_, target, request| ring.answer_call(target, request));
     assert_eq!(answer, Ok(Answer::Peers(ring.list_swarm(RingKey(7)))));
+}
+
+#[test]
+fn calls_of_a_relayed_lookup_stay_bounded_when_every_hedge_is_due() {
+    let mut ring = RingModel::new(4000);
+    for (round_trip, max_mean_call_count) in [(ROUND_TRIP, 15), (20 * ROUND_TRIP, 60)] {
+        ring.round_trip = round_trip;
+        for key in (0..100_u32).map(|index| RingKey::from_parts(&[&index.to_be_bytes()])) {
+            let request = Request::Resolve(Subject::Swarm(key));
+            ring.answer_with_relay(&mut BTreeMap::new(), build_contact(0).into(), &request);
+        }
+        let mean_call_count = ring.call_count.take() / 100;
+        println!("{mean_call_count} calls at a round trip of {round_trip:?}");
+        assert!(mean_call_count <= max_mean_call_count);
+    }
 }
 
 #[test]

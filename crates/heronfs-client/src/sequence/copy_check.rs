@@ -181,7 +181,11 @@ impl Procedure for CopyCheck {
         };
         let segment_ids = self.questions.remove(&call.target).unwrap_or_default();
         let bitmaps = match result {
-            Ok(Response::Copies(bitmaps)) if bitmaps.len() == segment_ids.len() => bitmaps,
+            Ok(Response::Copies(bitmaps)) if bitmaps.len() == segment_ids.len() => {
+                // The holder is now connected, so the lookups of nearby keys can start at it.
+                self.router.record_reply(now, call.target);
+                bitmaps
+            }
             // A failure withdraws the holder's earlier confirmations.
             _ => vec![0; segment_ids.len()],
         };

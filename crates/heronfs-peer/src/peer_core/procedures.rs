@@ -8,7 +8,7 @@ use heronfs_proto::index::{BlobStatus, Consistency, IndexRequest, IndexResponse,
 use heronfs_proto::{BlobId, BootTime, Contact, RingKey};
 use heronfs_ring::View;
 use heronfs_routing::{
-    CallId, Group, IndexCall, Lookup, Output, Procedure, Relay, Router, RoutingError,
+    CallId, Group, IndexCall, Lookup, Output, Procedure, Relay, RelayMode, Router, RoutingError,
 };
 
 use super::{PeerOutput, RequestToken};
@@ -44,7 +44,7 @@ pub(super) enum LookupUser {
 enum Task {
     Lookup(LookupUser, RingKey, Box<Lookup>),
     Blobs(Vec<BlobId>, Box<IndexCall>),
-    Relay(Subject, Box<Relay>),
+    Relay((Subject, RelayMode), Box<Relay>),
 }
 
 /// The running procedures. Each user bounds its own number of them.
@@ -54,7 +54,7 @@ pub(super) struct Procedures {
     tasks: BTreeMap<u64, Task>,
     task_ids: BTreeMap<CallId, u64>,
     /// The requests that wait for each running relay.
-    relay_callers: BTreeMap<Subject, Vec<RequestToken>>,
+    relay_callers: BTreeMap<(Subject, RelayMode), Vec<RequestToken>>,
     next_task_id: u64,
     /// The tasks that may have outputs.
     ready_ids: Vec<u64>,
@@ -104,19 +104,20 @@ impl Procedures {
     }
 
     /// Forwards the lookup of the request `token`, which `location` does not answer. Concurrent
-    /// requests for one subject share a relay.
+    /// equal requests share a relay.
     pub(super) fn relay_lookup(
         &mut self,
         now: BootTime,
         token: RequestToken,
         subject: Subject,
+        mode: RelayMode,
         location: Location,
     ) {
-        let tokens = self.relay_callers.entry(subject).or_default();
+        let tokens = self.relay_callers.entry((subject, mode)).or_default();
         tokens.push(token);
         if tokens.len() == 1 {
-            let relay = Relay::new(now, &self.router, subject, location);
-            self.insert_task(Task::Relay(subject, relay.into()));
+            let relay = Relay::new(now, &self.router, subject, mode, location);
+            self.insert_task(Task::Relay((subject, mode), relay.into()));
         }
     }
 
@@ -184,10 +185,10 @@ impl Procedures {
                     drain_outputs(&mut **call, task_id, task_ids, outputs)
                         .map(|result| complete_blob_check(std::mem::take(blob_ids), result))
                 }
-                Some(Task::Relay(subject, relay)) => {
+                Some(Task::Relay(key, relay)) => {
                     if let Some(location) = drain_outputs(&mut **relay, task_id, task_ids, outputs)
                     {
-                        let tokens = self.relay_callers.remove(subject).into_iter().flatten();
+                        let tokens = self.relay_callers.remove(key).into_iter().flatten();
                         let reply = Response::Location(location);
                         outputs.extend(tokens.map(|token| PeerOutput::Reply(token, reply.clone())));
                         self.tasks.remove(&task_id);

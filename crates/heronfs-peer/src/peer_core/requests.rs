@@ -8,6 +8,7 @@ use heronfs_proto::control::{
 };
 use heronfs_proto::index::IndexError;
 use heronfs_proto::{BootTime, Identity, Role, SegmentId};
+use heronfs_routing::RelayMode;
 
 use super::{PeerCore, PeerOutput, Phase, RequestToken};
 
@@ -16,6 +17,7 @@ fn requires_admin(request: &Request) -> bool {
     match request {
         Request::Locate(_)
         | Request::Resolve(_)
+        | Request::Forward(_)
         | Request::Index { .. }
         | Request::ConfirmCopies(_)
         | Request::GetStatus
@@ -45,10 +47,14 @@ impl PeerCore {
                 ))
             }
             Request::Locate(subject) => Response::Location(self.locate_subject(now, subject)),
-            Request::Resolve(subject) => {
+            Request::Resolve(subject) | Request::Forward(subject) => {
+                let mode = match request {
+                    Request::Resolve(_) => RelayMode::Branching,
+                    _ => RelayMode::SinglePath,
+                };
                 let location = self.locate_subject(now, subject);
                 if location.answer.is_none() && self.procedures.has_capacity_for_relay() {
-                    return self.procedures.relay_lookup(now, token, subject, location);
+                    return self.procedures.relay_lookup(now, token, subject, mode, location);
                 }
                 Response::Location(location)
             }
