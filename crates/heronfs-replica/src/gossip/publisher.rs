@@ -20,7 +20,9 @@ const MAX_STREAM_COUNT: usize = 4096;
 /// A change waits this long for others to join its batch.
 const BATCH_DELAY: Duration = Duration::from_millis(2);
 const MIN_BATCH_INTERVAL: Duration = Duration::from_millis(50);
-/// The progress of a pull waits longer, because subscribers already count on its result.
+/// The progress of a pull waits longer, because subscribers already count on its result. So does an
+/// upload until its last chunk is stored, so that a short one causes a single update. No member
+/// pulls for a filling segment within twice this time.
 const PROGRESS_BATCH_DELAY: Duration = Duration::from_millis(500);
 /// A stream that has been idle for one such interval gets a digest, which reveals a lost last update.
 const TICK_INTERVAL: Duration = Duration::from_secs(3);
@@ -188,11 +190,10 @@ impl Publisher {
         }
         self.changes.insert(entry, state);
         let is_only_progress = state.pulling != 0
-            && !state.flags.is_uploading
             && state.flags == previous.flags
             && state.held | state.pulling == previous.held | previous.pulling
             && state.held > previous.held;
-        self.batch_deadline.schedule(if is_only_progress {
+        self.batch_deadline.schedule(if is_only_progress || state.flags.is_uploading {
             now + PROGRESS_BATCH_DELAY
         } else {
             (now + BATCH_DELAY).max(self.last_batch_time + MIN_BATCH_INTERVAL)
