@@ -1,5 +1,6 @@
 //! A local cluster with files, and the means to inspect it.
 
+use std::collections::{BTreeMap, BTreeSet};
 use std::fs;
 use std::time::{Duration, Instant};
 
@@ -8,7 +9,7 @@ use heronfs_client::{Client, ClientConfig};
 use heronfs_local::{ClusterOptions, LocalCluster, LocalPeer};
 use heronfs_net::Credential;
 use heronfs_proto::admin::PeerStatus;
-use heronfs_proto::{ChunkSize, MAX_COPIES};
+use heronfs_proto::{ChunkId, ChunkSize, MAX_COPIES};
 use tempfile::TempDir;
 use tokio::runtime::Runtime;
 
@@ -21,7 +22,8 @@ const FILL_TIMEOUT: Duration = Duration::from_secs(300);
 pub struct Cluster {
     pub local: LocalCluster,
     pub files: Files,
-    chunk_count: usize,
+    /// The chunks of `files`. The counts ignore those of later writes.
+    chunk_ids: BTreeSet<ChunkId>,
     runtime: Runtime,
     _directory: TempDir,
 }
@@ -55,28 +57,35 @@ impl Cluster {
         report.add_figure("write_seconds", start_time.elapsed().as_secs_f64());
         eprintln!("{file_count} files are written after {:?}", start_time.elapsed());
         let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
-        let cluster = Self {
-            local,
-            files,
-            chunk_count: file_count * chunks_per_file,
-            runtime,
-            _directory: directory,
-        };
+        let chunk_ids = BTreeSet::from_iter(local.count_copies()?.into_keys());
+        let expected_count = file_count * chunks_per_file;
+        ensure!(
+            chunk_ids.len() == expected_count,
+            "the disks have {} chunks, expected {expected_count}",
+            chunk_ids.len()
+        );
+        let cluster = Self { local, files, chunk_ids, runtime, _directory: directory };
         wait_until("every chunk has 6 copies", FILL_TIMEOUT, || cluster.is_at_target())?;
         Ok(cluster)
     }
 
+    /// Lists the chunks of `files` on the disk of `peer`.
+    pub fn list_chunks(&self, peer: &LocalPeer) -> Result<impl Iterator<Item = ChunkId>> {
+        let chunk_ids = peer.list_chunks()?.into_iter().map(|chunk| chunk.chunk_id);
+        Ok(chunk_ids.filter(|chunk_id| self.chunk_ids.contains(chunk_id)))
+    }
+
     /// Counts the copies on the disks of the peers that are running and not paused.
+    pub fn count_copies(&self) -> Result<BTreeMap<ChunkId, usize>> {
+        let mut counts = self.local.count_copies()?;
+        counts.retain(|chunk_id, _| self.chunk_ids.contains(chunk_id));
+        Ok(counts)
+    }
+
     pub fn build_histogram(&self) -> Result<Histogram> {
-        let counts = self.local.count_copies()?;
-        ensure!(
-            counts.len() <= self.chunk_count,
-            "the disks have {} chunks, expected {}",
-            counts.len(),
-            self.chunk_count
-        );
+        let counts = self.count_copies()?;
         let mut histogram = Histogram::default();
-        histogram[0] = (self.chunk_count - counts.len()) as u64;
+        histogram[0] = (self.chunk_ids.len() - counts.len()) as u64;
         counts
             .into_values()
             .for_each(|count| histogram[count.min(usize::from(MAX_COPIES) + 1)] += 1);
@@ -84,7 +93,7 @@ impl Cluster {
     }
 
     pub fn is_at_target(&self) -> Result<bool> {
-        Ok(self.build_histogram()?[usize::from(MAX_COPIES)] == self.chunk_count as u64)
+        Ok(self.build_histogram()?[usize::from(MAX_COPIES)] == self.chunk_ids.len() as u64)
     }
 
     pub fn list_live_peers(&self) -> Vec<&LocalPeer> {

@@ -15,7 +15,7 @@ const MOVE_TIMEOUT: Duration = Duration::from_secs(900);
 
 pub fn run_growth(cluster: &mut Cluster, options: &Options, report: &mut Report) -> Result<()> {
     let (files, mut template) = (cluster.files, cluster.local.build_client_command());
-    files.run_under_load(&template, options.readers, report, |report| {
+    files.run_with_readers(&template, options.readers, report, |report| {
         cluster.local.add_peers(options.peers.saturating_sub(INITIAL_PEER_COUNT))?;
         let statuses = cluster.get_statuses(&cluster.list_live_peers())?;
         let peer_ids: Vec<_> =
@@ -60,9 +60,7 @@ pub fn run_growth(cluster: &mut Cluster, options: &Options, report: &mut Report)
     cluster.local.kill_peers(&Vec::from_iter(0..INITIAL_PEER_COUNT));
     // The seeds were among the first peers, so clients need a new one.
     template.env("HERONFS_SEEDS", cluster.local.peers()[options.peers - 1].address().to_string());
-    let results = (0..files.file_count).map(|file_index| files.check_file(&template, file_index));
-    let failure_count =
-        results.filter_map(Result::err).inspect(|error| eprintln!("{error}")).count();
+    let failure_count = files.count_unreadable(&template, 0..files.file_count);
     report.check_figure("unreadable_files_without_the_first_peers", failure_count as f64, 0.0);
     Ok(())
 }

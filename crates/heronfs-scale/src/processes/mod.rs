@@ -47,7 +47,8 @@ pub struct Options {
 enum Scenario {
     /// Reports the cost of an idle peer, and the duration of its restart.
     Idle,
-    /// The same, and then a fifth of the peers go silent and restart, under read load.
+    /// The same, and then a fifth of the peers go silent and restart, under read load. One client
+    /// writes during the shutdown.
     Night {
         /// The duration of the shutdown.
         #[arg(long, default_value_t = 600)]

@@ -27,15 +27,13 @@ pub fn run_night(
     let mut indexes = Vec::from_iter(0..options.peers);
     indexes.shuffle(&mut ChaCha8Rng::seed_from_u64(1));
     indexes.truncate(options.peers / 5);
-    cluster.files.run_under_load(
-        &cluster.local.build_client_command(),
-        options.readers,
-        report,
-        |report| {
-            run_shutdown(cluster, &indexes, window, report)?;
-            run_morning(cluster, &indexes, quiet_period, report)
-        },
-    )
+    let (files, template) = (cluster.files, cluster.local.build_client_command());
+    files.run_with_readers(&template, options.readers, report, |report| {
+        files.run_with_writer(&template, report, |report| {
+            run_shutdown(cluster, &indexes, window, report)
+        })?;
+        run_morning(cluster, &indexes, quiet_period, report)
+    })
 }
 
 /// Pauses the peers, which leaves their connections open and silent as a power cut does.
@@ -51,7 +49,7 @@ fn run_shutdown(
     let earlier_drop_count: u64 =
         statuses.iter().map(|status| status.counters.dropped_chunk_count).sum();
     report.add_figure("drops_before_the_shutdown", earlier_drop_count as f64);
-    let (start_time, copy_counts) = (Instant::now(), cluster.local.count_copies()?);
+    let (start_time, copy_counts) = (Instant::now(), cluster.count_copies()?);
     let mut remaining_counts = copy_counts.clone();
     let mut missing_count = 0;
     for (position, &index) in (1..).zip(indexes) {
@@ -61,8 +59,8 @@ fn run_shutdown(
         let peer = &cluster.local.peers()[index];
         peer.pause();
         // Each copy that leaves while at most 3 remain is missing, whether it is original or a repair.
-        for chunk in peer.list_chunks()? {
-            let count = remaining_counts.entry(chunk.chunk_id).or_default();
+        for chunk_id in cluster.list_chunks(peer)? {
+            let count = remaining_counts.entry(chunk_id).or_default();
             missing_count += u64::from(*count <= MIN_COPIES.into());
             *count = count.saturating_sub(1).max(MIN_COPIES.into());
         }
@@ -77,7 +75,7 @@ fn run_shutdown(
     report.check_figure("chunks_without_a_live_copy", cluster.build_histogram()?[0] as f64, 0.0);
     let mut stored_count = 0;
     for peer in cluster.local.peers() {
-        stored_count += peer.list_chunks()?.len();
+        stored_count += cluster.list_chunks(peer)?.count();
     }
     let pull_count = (stored_count - copy_counts.values().sum::<usize>()) as u64
         + (cluster.count_pulls_and_drops()?.1 - earlier_drop_count);
