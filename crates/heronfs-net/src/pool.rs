@@ -151,6 +151,21 @@ impl ControlPool {
         self.get_or_dial(target.into());
     }
 
+    /// Closes the connections that this pool dialed and that have been unused for `idle_period`,
+    /// except those for which `is_retained` holds.
+    pub fn close_idle_connections(
+        &self,
+        idle_period: Duration,
+        is_retained: impl Fn(Target) -> bool,
+    ) {
+        for (target, link) in self.state.lock_links().iter() {
+            if link.is_dialed && !is_retained(*target) && link.lock_state().is_idle_for(idle_period)
+            {
+                link.close_requested.notify_waiters();
+            }
+        }
+    }
+
     /// Returns the number of peers that the pool is connected to or is dialing.
     pub fn count_connections(&self) -> usize {
         self.state.lock_links().len()
@@ -188,6 +203,8 @@ impl ControlPool {
 
     fn spawn_driver(&self, link: Arc<Link>, driver: impl Future<Output = ()> + Send + 'static) {
         let shutdown = self.state.shutdown.clone();
+        // Unboxed, the task would reserve the size of `driver` three times.
+        let driver = Box::pin(driver);
         self.state.runtime.spawn(async move {
             if shutdown.run_until_cancelled(driver).await.is_none() {
                 link.fail_calls(&CallError::Lost("the pool is closed".to_owned()));

@@ -9,7 +9,9 @@ use heronfs_proto::index::{IndexError, IndexRequest, IndexResponse, Query, Reply
 use heronfs_proto::path::Name;
 use heronfs_proto::{BootTime, Contact, RingKey};
 use heronfs_routing::testing::{DelayedResult, ROUND_TRIP, ScriptedDriver, build_contact};
-use heronfs_routing::{Group, IndexCall, Lookup, Procedure, Relay, RelayMode, Router, RoutingError};
+use heronfs_routing::{
+    Group, IndexCall, Lookup, Procedure, Relay, RelayMode, Router, RoutingError,
+};
 
 const TIMEOUT: Duration = Duration::from_secs(30);
 
@@ -31,7 +33,13 @@ impl RingModel {
         let mut peers: Vec<_> = (0..peer_count).map(build_contact).collect();
         peers.sort();
         let groups = vec![RingKey::root_group(), RingKey::from_volume_name("data")];
-        Self { peers, silent: BTreeSet::new(), groups, round_trip: ROUND_TRIP, call_count: Cell::new(0) }
+        Self {
+            peers,
+            silent: BTreeSet::new(),
+            groups,
+            round_trip: ROUND_TRIP,
+            call_count: Cell::new(0),
+        }
     }
 
     fn create_router(&self) -> Router {

@@ -68,6 +68,8 @@ impl LinkDriver {
             tracing::debug!(%error, "cannot set the options of a control connection");
         }
         let (reader, mut writer) = connection.into_split();
+        // The frames that were queued during the handshake are only sent now.
+        self.link.lock_state().last_sent = Instant::now();
         let result = {
             let receive = self.receive_frames(reader, &remote, remote_address, &mut contact);
             tokio::pin!(receive);
@@ -78,6 +80,7 @@ impl LinkDriver {
                     timeout(CLOSE_TIMEOUT, receive).await.unwrap_or(Err(error))
                 }
                 () = self.wait_until_idle() => Ok(()),
+                () = self.link.close_requested.notified() => Ok(()),
             }
         };
         let was_registered =

@@ -20,6 +20,7 @@ pub(super) struct Link {
     pub is_dialed: bool,
     pub created_at: Instant,
     pub frame_queued: Notify,
+    pub close_requested: Notify,
     state: Mutex<LinkState>,
 }
 
@@ -53,7 +54,8 @@ impl Link {
             inbound_call_count: 0,
             failure: None,
         });
-        Arc::new(Self { is_dialed, created_at: now, frame_queued: Notify::new(), state })
+        let (frame_queued, close_requested) = Default::default();
+        Arc::new(Self { is_dialed, created_at: now, frame_queued, close_requested, state })
     }
 
     pub fn lock_state(&self) -> MutexGuard<'_, LinkState> {

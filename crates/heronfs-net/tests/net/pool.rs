@@ -1,4 +1,5 @@
 use std::sync::Arc;
+use std::time::Duration;
 
 use heronfs_net::{
     ConnectionKind, ControlEvent, ControlPool, MAX_CALLS_PER_CONNECTION, MAX_CONTROL_MESSAGE_BYTES,
@@ -168,9 +169,34 @@ async fn idle_connection_closes_without_a_hint() {
     first.pool.send(second.contact, first.build_message(0));
     second.receive_message().await;
     tokio::time::pause();
-    tokio::time::sleep(std::time::Duration::from_secs(140)).await;
+    tokio::time::sleep(Duration::from_secs(140)).await;
     assert_eq!((first.pool.count_connections(), second.pool.count_connections()), (0, 0));
     assert!(first.events.try_recv().is_err() && second.events.try_recv().is_err());
+}
+
+#[tokio::test]
+async fn early_close_spares_retained_accepted_and_busy_connections() {
+    let cluster = Cluster::new();
+    let [mut local, mut unused, mut retained, mut busy, dialing] =
+        [(); 5].map(|()| TestPeer::start(cluster.create_peer()));
+    for peer in [&mut unused, &mut retained] {
+        local.pool.send(peer.contact, local.build_message(0));
+        peer.receive_message().await;
+    }
+    let _call = spawn_call(&local.pool, busy.contact);
+    let _responder = busy.receive_request().await;
+    dialing.pool.send(local.contact, dialing.build_message(0));
+    local.receive_message().await;
+
+    local.pool.close_idle_connections(Duration::ZERO, |target| target == retained.contact.into());
+    await_with_timeout(async {
+        while unused.pool.count_connections() > 0 {
+            tokio::time::sleep(Duration::from_millis(1)).await;
+        }
+    })
+    .await;
+    assert_eq!(local.pool.count_connections(), 3);
+    assert!(local.events.try_recv().is_err() && unused.events.try_recv().is_err());
 }
 
 #[tokio::test]

@@ -27,6 +27,12 @@ use crate::{PeerCore, PeerInput, PeerOutput, RequestToken};
 
 /// Timers do not count suspend, so the clock is read again after at most this long.
 const MAX_SLEEP: Duration = Duration::from_secs(1);
+/// A connection to a peer that is not a neighbor is closed once it has been unused for this long,
+/// which exceeds the intervals of guests and voters. A join opens over 100 of them, and after a mass
+/// start a seed would otherwise have one from every peer.
+const DISTANT_IDLE_TIMEOUT: Duration = Duration::from_secs(4);
+/// Such connections are searched for at this interval.
+const IDLE_SEARCH_INTERVAL: Duration = Duration::from_secs(2);
 
 /// The receiver of a reply.
 enum Caller {
@@ -86,7 +92,7 @@ impl ControlLoop {
         mut commands: mpsc::Receiver<CoreCommand>,
     ) -> Result<Option<IndexThread>, PeerError> {
         let mut timer = std::pin::pin!(tokio::time::sleep(Duration::ZERO));
-        let mut timer_deadline = BootTime::ZERO;
+        let (mut timer_deadline, mut next_idle_search_at) = (BootTime::ZERO, BootTime::ZERO);
         loop {
             while let Some(output) = self.core.poll_output() {
                 self.perform_output(output)?;
@@ -95,6 +101,10 @@ impl ControlLoop {
                 return Ok(self.index_thread);
             }
             let now = BootTime::now();
+            if next_idle_search_at <= now {
+                next_idle_search_at = now + IDLE_SEARCH_INTERVAL;
+                self.close_distant_connections();
+            }
             let deadline = self.core.poll_timeout().unwrap_or(now + MAX_SLEEP).min(now + MAX_SLEEP);
             // After `reset` to a later time, the thread would still wake at the earlier one.
             if timer.is_elapsed() || deadline != timer_deadline {
@@ -110,6 +120,12 @@ impl ControlLoop {
                 self.core.handle_timeout(BootTime::now());
             }
         }
+    }
+
+    fn close_distant_connections(&self) {
+        let neighbors: Vec<_> = self.core.view().list_contacts().map(Target::from).collect();
+        self.pool
+            .close_idle_connections(DISTANT_IDLE_TIMEOUT, |target| neighbors.contains(&target));
     }
 
     fn handle_event(&mut self, event: ControlEvent) {
