@@ -6,7 +6,7 @@
 use std::time::Duration;
 
 use heronfs_proto::transfer::TrafficClass;
-use heronfs_proto::{BLOCK_BYTES, BootTime};
+use heronfs_proto::{BLOCK_BYTES, BootTime, ChunkId, SegmentId};
 
 /// The interval of counter samples while a pull is active. It bounds the reaction time.
 pub const SAMPLE_INTERVAL: Duration = Duration::from_millis(40);
@@ -26,8 +26,9 @@ const WIRE_OVERHEAD: f64 = 1.05;
 /// Acknowledgement bytes in the opposite direction for each payload byte.
 const ACK_OVERHEAD: f64 = 0.025;
 /// A class gives up this many bytes for each byte of foreground traffic or of a higher class, so
-/// that the competing flow can grow.
-const YIELD_FACTOR: f64 = 1.5;
+/// that the competing flow can grow. It is indexed by [`Direction`]: a reader has other sources, but only
+/// one link of its own.
+const YIELD_FACTORS: [f64; 2] = [1.0, 1.5];
 /// Below this share of foreground traffic, which includes the error of the estimate, the link is
 /// idle and repair is sent in bursts.
 const IDLE_SHARE: f64 = 0.1;
@@ -49,9 +50,26 @@ const BACKLOG_GAP: Duration = Duration::from_secs(3);
 /// Returns the shares of the link that `class` gets at least and at most.
 fn get_share_range(class: TrafficClass) -> (f64, f64) {
     match class {
-        TrafficClass::LastCopy => (0.5, 0.9),
+        TrafficClass::LastCopy => (0.85, 0.95),
         TrafficClass::Repair => (0.04, 0.85),
         TrafficClass::Background => (0.01, 0.4),
+    }
+}
+
+/// The position of a pull at both ends of its path. Equal ones are served oldest first.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub struct PullPriority {
+    /// The class, whose rate limit the pull shares.
+    pub class: TrafficClass,
+    /// A segment is safe only when all its chunks are, so last copies go one segment at a time, in an
+    /// order on which all peers agree. A slower class would keep a receiver waiting until its claim expires.
+    segment_id: Option<SegmentId>,
+}
+
+impl PullPriority {
+    /// Returns the priority of a pull of `chunk_id`.
+    pub fn new(class: TrafficClass, chunk_id: ChunkId) -> Self {
+        Self { class, segment_id: (class == TrafficClass::LastCopy).then(|| chunk_id.segment_id()) }
     }
 }
 
@@ -191,7 +209,8 @@ impl StormControl {
         let higher_classes = state.classes[..class as usize].iter();
         let higher_rate: f64 = higher_classes.map(|higher| higher.get_granted_rate(now)).sum();
         let foreground_rate = if self.is_idle(direction) { 0.0 } else { state.foreground_rate };
-        let spare_rate = ceiling * self.capacity - YIELD_FACTOR * (foreground_rate + higher_rate);
+        let yielded_rate = YIELD_FACTORS[direction as usize] * (foreground_rate + higher_rate);
+        let spare_rate = ceiling * self.capacity - yielded_rate;
         (floor * self.capacity).max(spare_rate)
     }
 

@@ -168,6 +168,9 @@ impl ReplicaControl {
             self.table.mark_set_dirty(&self.waiting_segments);
         }
         self.exit_deadline.take_if_due(now);
+        if self.pulls.probe_deadline.take_if_due(now) {
+            self.probe_sources(now);
+        }
         self.table.handle_timeout(now);
         self.expire_drops(now);
         self.start_guest_round(now);
@@ -194,6 +197,7 @@ impl ReplicaControl {
             self.view_deadline.0,
             self.news_deadline.0,
             self.exit_deadline.0,
+            self.pulls.probe_deadline.0,
             self.table.poll_timeout(),
             self.subscriber.poll_timeout().filter(|_| self.view_deadline.0.is_none()),
             Some(self.publisher.poll_timeout()),
@@ -273,6 +277,7 @@ impl ReplicaControl {
                 // The view may already include later events.
                 return self.view_deadline.schedule(now);
             }
+            RingEvent::Suspected => return self.news_deadline.schedule(now + NEWS_DELAY),
             RingEvent::StabilityChanged(_) => {}
             RingEvent::CloneDetected { .. } => return,
         }

@@ -65,6 +65,8 @@ pub enum ReplicaOutput {
     },
     /// Abort a pull. [`ReplicaInput::PullFinished`] must still follow.
     CancelPull(ChunkId),
+    /// Probe this neighbor now.
+    Probe(PeerId),
     /// Delete chunks from the disk.
     Delete(SegmentId, ChunkBitmap, DeleteReason),
     /// Re-hash chunks from the disk.

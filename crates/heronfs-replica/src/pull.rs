@@ -9,7 +9,7 @@ use heronfs_ring::View;
 use rand::RngExt;
 
 use crate::backoff::{Backoff, Deadline};
-use crate::plan::pull::PullPlan;
+use crate::plan::pull::{Priority, PullPlan};
 use crate::table::SegmentIndex;
 use crate::{MAX_ACTIVE_PULL_COUNT, ReplicaControl, ReplicaOutput};
 
@@ -28,6 +28,8 @@ const CLAIM_DELAY: Duration = Duration::from_millis(100);
 const INDEX_TIMEOUT: Duration = Duration::from_secs(1);
 /// A source whose oldest pull is older than this is congested, and repair spreads to the others.
 const CONGESTION_AGE: Duration = Duration::from_secs(1);
+/// The sources of repairs are probed at this interval.
+const SOURCE_PROBE_INTERVAL: Duration = Duration::from_millis(250);
 
 /// The pulls of one segment.
 #[derive(Debug, Default, PartialEq, Eq)]
@@ -37,8 +39,7 @@ pub(crate) struct PullState {
     pub active: ChunkBitmap,
     /// Those that were cancelled.
     cancelled: ChunkBitmap,
-    /// Those of the background class.
-    background: ChunkBitmap,
+
     pub backoff: Backoff,
     /// The time of the claim, and the time at which the wait for the index ends.
     times: Option<(BootTime, BootTime)>,
@@ -60,22 +61,10 @@ impl PullState {
 
     /// Returns the rarest chunks that have no pull yet.
     fn select_waiting(&self) -> Option<(Priority, ChunkBitmap)> {
-        let PullPlan { claimed, uncounted, last_copies, repairs, .. } = self.plan;
-        let levels = [
-            (TrafficClass::LastCopy, uncounted),
-            (TrafficClass::LastCopy, last_copies),
-            (TrafficClass::Repair, repairs),
-            (TrafficClass::Background, claimed),
-        ];
-        let mut waiting = (0..)
-            .zip(levels)
-            .map(|(level, (class, chunks))| ((level, class), chunks & claimed & !self.active));
-        waiting.find(|&(_, chunks)| chunks != 0)
+        self.plan.select_most_urgent(!self.active)
     }
 }
 
-/// The position among the levels of urgency, and the class of that level.
-type Priority = (u8, TrafficClass);
 type QueueEntry = (Priority, BootTime, SegmentIndex);
 
 #[derive(Debug, Default)]
@@ -85,6 +74,7 @@ pub(crate) struct Pulls {
     /// The claimed chunks of all segments that are below the repair threshold.
     pub repair_backlog: u32,
     active: BTreeMap<ChunkId, ActivePull>,
+    pub probe_deadline: Deadline,
 }
 
 #[derive(Debug)]
@@ -135,10 +125,13 @@ impl ReplicaControl {
         self.pulls.repair_backlog -= state.repair_backlog;
         state.repair_backlog = (plan.repairs & plan.claimed).count_ones();
         self.pulls.repair_backlog += state.repair_backlog;
-        let unclaimed = state.active & !plan.claimed & !state.cancelled;
-        state.cancelled |= unclaimed;
-        for chunk_id in segment_id.list_chunks(unclaimed) {
-            self.outbox.push(ReplicaOutput::CancelPull(chunk_id));
+        for chunk_id in segment_id.list_chunks(state.active & !state.cancelled) {
+            // A pull whose class has risen starts again, or it would wait for the rest of its segment.
+            let class = self.pulls.active[&chunk_id].class;
+            if plan.get_class(chunk_id.bit()).is_none_or(|planned_class| planned_class < class) {
+                state.cancelled |= chunk_id.bit();
+                self.outbox.push(ReplicaOutput::CancelPull(chunk_id));
+            }
         }
         if !state.has_claim() {
             state.times = None;
@@ -179,7 +172,6 @@ impl ReplicaControl {
 
     pub(crate) fn start_pulls(&mut self, now: BootTime, view: &View) {
         while let Some((((_, class), claim_time, index), waiting)) = self.select_next_pull() {
-            let is_background = class == TrafficClass::Background;
             let segment_id = self.table[index].id;
             let state = &mut self.table[index].activity_mut().pull;
             // Peers that pull from one source start at different chunks, and then serve each other.
@@ -188,13 +180,25 @@ impl ReplicaControl {
             let offset = crate::plan::rank::mix_hash(seed) as u32 % CHUNKS_PER_SEGMENT;
             let bit = 1u64.rotate_left(waiting.rotate_right(offset).trailing_zeros() + offset);
             state.active |= bit;
-            state.background |= if is_background { bit } else { 0 };
+
             self.pulls.update_queue(index, state, true);
             let chunk_id = segment_id.list_chunks(bit).next().expect("one bit is set");
             let sources = self.list_sources(now, view, index, bit, class);
             let source_id = sources.first().map(|source| source.peer_id);
             self.pulls.active.insert(chunk_id, ActivePull { source_id, class, start_time: now });
             self.outbox.push(ReplicaOutput::Pull { chunk_id, sources, class });
+            if class == TrafficClass::Repair {
+                self.pulls.probe_deadline.schedule(now + SOURCE_PROBE_INTERVAL);
+            }
+        }
+    }
+
+    /// Probes the sources of repairs, whose failure would leave a last copy.
+    pub(crate) fn probe_sources(&mut self, now: BootTime) {
+        let repairs = self.pulls.active.values().filter(|pull| pull.class == TrafficClass::Repair);
+        for source_id in BTreeSet::from_iter(repairs.filter_map(|pull| pull.source_id)) {
+            self.outbox.push(ReplicaOutput::Probe(source_id));
+            self.pulls.probe_deadline.schedule(now + SOURCE_PROBE_INTERVAL);
         }
     }
 
@@ -235,11 +239,7 @@ impl ReplicaControl {
     pub(crate) fn finish_pull(&mut self, now: BootTime, chunk_id: ChunkId, is_stored: bool) {
         let index = self.table.find_or_insert(chunk_id.segment_id());
         let (state, bit) = (&mut self.table[index].activity_mut().pull, chunk_id.bit());
-        if state.active & bit == 0 {
-            return;
-        }
-        self.pulls.active.remove(&chunk_id);
-        let is_background = state.background & bit != 0;
+        let Some(pull) = self.pulls.active.remove(&chunk_id) else { return };
         if is_stored {
             state.backoff = Backoff::default();
             state.plan.claimed &= !bit;
@@ -250,7 +250,7 @@ impl ReplicaControl {
         }
         state.active &= !bit;
         state.cancelled &= !bit;
-        state.background &= !bit;
-        self.finish_transfer(index, bit, is_stored, is_background);
+
+        self.finish_transfer(index, bit, is_stored, pull.class == TrafficClass::Background);
     }
 }

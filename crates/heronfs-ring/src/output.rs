@@ -34,6 +34,8 @@ pub enum RingEvent {
     Restarted(Arc<PeerInfo>),
     /// Another field of the neighbor's [`PeerInfo`] changed.
     Changed(Arc<PeerInfo>),
+    /// [`crate::View::is_suspected`] became true for at least one neighbor.
+    Suspected,
     /// [`crate::View::is_view_stable`] changed to this value.
     StabilityChanged(bool),
     /// Two live processes have one peer ID, which may be this peer's own. The view contains at

@@ -3,17 +3,17 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
+use heronfs_peer::storm_control::PullPriority;
 use heronfs_proto::ChunkId;
-use heronfs_proto::transfer::TrafficClass;
 
 use crate::HostId;
 
 /// One chunk on its way from a holder to a peer that pulls it. Transfers are ordered as a peer's
-/// limiter serves them: by class, then the oldest first.
+/// limiter serves them: by priority, then the oldest first.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub struct Transfer {
     /// The priority.
-    pub class: TrafficClass,
+    pub priority: PullPriority,
     /// The time at which the source opened the chunk.
     pub start_time: Duration,
     /// The holder.

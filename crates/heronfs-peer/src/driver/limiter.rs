@@ -3,15 +3,15 @@
 use std::collections::BTreeSet;
 use std::time::Duration;
 
-use heronfs_proto::BootTime;
 use heronfs_proto::transfer::{Contention, TrafficClass};
+use heronfs_proto::{BootTime, ChunkId};
 use heronfs_transfer::BlockTraffic;
 use parking_lot::Mutex;
 use tokio::sync::Notify;
 
 use super::host::Interface;
 use crate::contention::ContentionMeter;
-use crate::storm_control::{Direction, StormControl};
+use crate::storm_control::{Direction, PullPriority, StormControl};
 
 /// The bandwidth limit permits a burst of this duration.
 const BANDWIDTH_BURST: Duration = Duration::from_millis(50);
@@ -31,7 +31,7 @@ struct LimiterState {
     /// `None` on loopback, where there is no link to protect.
     link: Option<(Interface, StormControl)>,
     contention: ContentionMeter,
-    /// The pulls that wait, by direction. The oldest of a class goes first, so that chunks
+    /// The pulls that wait, by direction. The lowest ticket of a class goes first, so that chunks
     /// complete one after the other instead of all at the end.
     waiters: [BTreeSet<PullTicket>; 2],
     ticket_count: u64,
@@ -42,7 +42,7 @@ struct LimiterState {
 /// The priority of one chunk's pull.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub(super) struct PullTicket {
-    class: TrafficClass,
+    priority: PullPriority,
     sequence: u64,
 }
 
@@ -111,10 +111,10 @@ impl Limiter {
         contention.record_upload(BootTime::now(), traffic, control.capacity(), read_counters)
     }
 
-    pub(super) fn issue_ticket(&self, class: TrafficClass) -> PullTicket {
+    pub(super) fn issue_ticket(&self, class: TrafficClass, chunk_id: ChunkId) -> PullTicket {
         let mut state = self.state.lock();
         state.ticket_count += 1;
-        PullTicket { class, sequence: state.ticket_count }
+        PullTicket { priority: PullPriority::new(class, chunk_id), sequence: state.ticket_count }
     }
 
     /// Resolves when the pull of `ticket` may move `byte_count` more bytes.
@@ -137,7 +137,7 @@ impl Limiter {
         self.wait_for_bandwidth(direction, byte_count).await;
     }
 
-    /// Returns `None` if an older pull of the same class waits.
+    /// Returns `None` if a pull of the same class waits with a lower ticket.
     fn request_pull_bytes(
         &self,
         direction: Direction,
@@ -145,14 +145,13 @@ impl Limiter {
         byte_count: usize,
     ) -> Option<Result<(), Duration>> {
         let (now, mut state) = (BootTime::now(), self.state.lock());
-        let older_tickets = PullTicket { sequence: 0, ..ticket }..ticket;
-        if state.waiters[direction as usize].range(older_tickets).next().is_some() {
+        let class = ticket.priority.class;
+        let previous_ticket = state.waiters[direction as usize].range(..ticket).next_back();
+        if previous_ticket.is_some_and(|previous| previous.priority.class == class) {
             return None;
         }
         let control = state.sample_link(now);
-        Some(
-            control.map_or(Ok(()), |it| it.request_bytes(now, direction, ticket.class, byte_count)),
-        )
+        Some(control.map_or(Ok(()), |it| it.request_bytes(now, direction, class, byte_count)))
     }
 
     /// Resolves when the bandwidth limit permits `byte_count` more bytes.

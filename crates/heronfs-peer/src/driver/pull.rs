@@ -86,7 +86,7 @@ enum PullError {
 
 impl Pull {
     pub(super) fn new(plane: Arc<DataPlane>, chunk_id: ChunkId, class: TrafficClass) -> Self {
-        let ticket = plane.limiter.issue_ticket(class);
+        let ticket = plane.limiter.issue_ticket(class, chunk_id);
         Self { plane, chunk_id, class, ticket, verifier: None, blocks: Vec::new() }
     }
 

@@ -40,7 +40,7 @@ pub(super) async fn serve_pulls(plane: &DataPlane, connection: Connection) -> io
                 let result = opening.await.map(|file| {
                     let block_hashes = file.block_hashes().to_vec();
                     let digest = ChunkDigest { length: file.length() as u32, block_hashes };
-                    let ticket = plane.limiter.issue_ticket(class);
+                    let ticket = plane.limiter.issue_ticket(class, chunk_id);
                     chunk = Some(OpenChunk { chunk_id, file, ticket });
                     (PullReply::Opened(digest), Vec::new())
                 });

@@ -304,7 +304,7 @@ impl PeerCore {
                 let neighbor_count = self.view().count_neighbors();
                 tracing::info!(is_stable, neighbor_count, "stability of the ring view changed");
             }
-            RingEvent::Changed(_) => {}
+            RingEvent::Changed(_) | RingEvent::Suspected => {}
         }
     }
 
@@ -318,6 +318,7 @@ impl PeerCore {
                 PeerOutput::Pull { chunk_id, sources, class }
             }
             ReplicaOutput::CancelPull(chunk_id) => PeerOutput::CancelPull(chunk_id),
+            ReplicaOutput::Probe(peer_id) => return self.ring.probe_neighbor(now, peer_id),
             ReplicaOutput::Delete(segment_id, chunks, reason) => {
                 *match reason {
                     DeleteReason::Dropped => &mut self.counters.dropped_chunk_count,

@@ -129,8 +129,10 @@ fn rank_holders<'a>(context: &Context<'a>) -> Vec<Replica<'a>> {
     let mut ranking = Ranking::new(context.segment.key);
     for holder in census.list_holders() {
         let is_partial = holder.state.held != census.known;
-        let criteria =
-            [holder.peer.retiring, holder.state.flags.is_guest, holder.is_offering(), is_partial];
+        // The return that causes a surplus can also make a guest, whose flag arrives later.
+        let is_guest =
+            holder.state.flags.is_guest || !context.swarm.contains(holder.peer.peer_id());
+        let criteria = [holder.peer.retiring, is_guest, holder.is_offering(), is_partial];
         ranking.add_keeper(holder.peer, super::rank::compute_tier(criteria));
     }
     let find_holder =

@@ -2,6 +2,7 @@
 
 use std::time::Duration;
 
+use heronfs_proto::transfer::TrafficClass;
 use heronfs_proto::{BootTime, ChunkBitmap, MIN_COPIES};
 
 use super::rank::{PeerClass, Ranking, compute_rendezvous_hash};
@@ -40,6 +41,30 @@ pub(crate) struct PullPlan {
     pub repairs: ChunkBitmap,
     /// Chunks that it could pull but that nobody has claimed, and the time since when.
     deficit: Option<(ChunkBitmap, BootTime)>,
+}
+
+/// The position among the levels of urgency, and the class of that level.
+pub(crate) type Priority = (u8, TrafficClass);
+
+impl PullPlan {
+    /// Returns the most urgent of the claimed `chunks`, or `None` if none is claimed.
+    pub fn select_most_urgent(&self, chunks: ChunkBitmap) -> Option<(Priority, ChunkBitmap)> {
+        let levels = [
+            (TrafficClass::LastCopy, self.uncounted),
+            (TrafficClass::LastCopy, self.last_copies),
+            (TrafficClass::Repair, self.repairs),
+            (TrafficClass::Background, self.claimed),
+        ];
+        (0..)
+            .zip(levels)
+            .map(|(level, (class, members))| ((level, class), members & self.claimed & chunks))
+            .find(|&(_, chunks)| chunks != 0)
+    }
+
+    /// Returns the class of the chunk `bit`, or `None` if it is not claimed.
+    pub fn get_class(&self, bit: ChunkBitmap) -> Option<TrafficClass> {
+        self.select_most_urgent(bit).map(|((_, class), _)| class)
+    }
 }
 
 pub(crate) fn plan_pull(context: &Context<'_>, schedule: &mut Schedule) -> PullPlan {
@@ -82,11 +107,18 @@ pub(crate) fn plan_pull(context: &Context<'_>, schedule: &mut Schedule) -> PullP
     if class >= PeerClass::Full || activity.pull.backoff.retry_time > context.now {
         return PullPlan::default();
     }
-    let mut planner = Planner { context, counts, threshold, repairs, superior_claims: 0 };
+    // A suspicion hastens a pull, but never causes one.
+    let responsive_holders =
+        census.list_holders().filter(|holder| !context.view.is_suspected(holder.peer.peer_id()));
+    let responsive_counts: CopyCounts =
+        responsive_holders.map(|holder| holder.state.held).collect();
+    let last_copies = repairs & responsive_counts.select_below(2);
+    let mut planner =
+        Planner { context, counts, threshold, repairs, last_copies, superior_claims: 0 };
     let mut plan = planner.plan_claims(shortage, class, is_filling, schedule);
     plan.uncounted = plan.claimed & census.select_below(1);
     // One more copy ends the emergency, so only one of the two claims may use its class.
-    plan.last_copies = plan.claimed & census.select_below(2) & !planner.superior_claims;
+    plan.last_copies = plan.claimed & last_copies & !planner.superior_claims;
     plan.repairs = plan.claimed & repairs;
     plan
 }
@@ -97,6 +129,8 @@ struct Planner<'a> {
     counts: CopyCounts,
     threshold: u8,
     repairs: ChunkBitmap,
+    /// The repairs with at most one holder that is not suspected.
+    last_copies: ChunkBitmap,
     /// The chunks with another peer's claim that wins over the local one.
     superior_claims: ChunkBitmap,
 }
@@ -133,7 +167,7 @@ impl Planner<'_> {
             since
         };
         if deficit != 0 && !schedule.deadline.wait_until(*now, start_time) {
-            let is_slow = view.local().link_busy && deficit & census.counts.select_below(2) == 0;
+            let is_slow = view.local().link_busy && deficit & self.last_copies == 0;
             let rank_delay = if is_slow { BUSY_RANK_DELAY } else { RANK_DELAY };
             let round = (*now - start_time).div_duration_f64(rank_delay) as u32;
             claimed |= self.select_own_share(deficit, round, class) & !declined;
@@ -152,12 +186,12 @@ impl Planner<'_> {
 
     /// Returns the chunks that the local peer leaves to others because of its backlog.
     fn select_declined(&self) -> ChunkBitmap {
-        let Context { census, segment, view, repair_backlog, .. } = self.context;
+        let Context { segment, view, repair_backlog, .. } = self.context;
         let pull = &segment.activity().pull;
         let limit =
             if view.local().link_busy { MAX_BUSY_REPAIR_BACKLOG } else { MAX_REPAIR_BACKLOG };
         let is_backlogged = pull.active == 0 && repair_backlog - pull.repair_backlog >= limit;
-        if is_backlogged { self.repairs & census.counts.select_at_least(2) } else { 0 }
+        if is_backlogged { self.repairs & !self.last_copies } else { 0 }
     }
 
     /// Adds every claim to the counts, and returns the part of `local_claim` that is still needed.
@@ -235,12 +269,10 @@ impl<'a> Planner<'a> {
                 && !view.is_suspected(peer_id);
             if is_able && deficit & !(state.held | state.pulling) != 0 {
                 let is_holder = state.held | state.pulling != 0;
-                ranking.add_receiver(
-                    peer,
-                    segment_bytes,
-                    swarm.is_placement_member(peer_id),
-                    is_holder,
-                );
+                // A repaired copy is surplus when the absent holders return, so it may become a guest.
+                let is_preferred =
+                    deficit & self.repairs != 0 || swarm.is_placement_member(peer_id);
+                ranking.add_receiver(peer, segment_bytes, is_preferred, is_holder, 1.0);
             }
         }
         for replica in &census.replicas {

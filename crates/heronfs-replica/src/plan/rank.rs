@@ -2,12 +2,13 @@
 
 use heronfs_proto::ring::PeerInfo;
 use heronfs_proto::{CHUNKS_PER_SEGMENT, ChunkSize, Contact, PeerId, RingKey};
+use heronfs_ring::SWARM_PEERS_PER_SIDE;
 
 /// A peer whose `stability` is at least this is stable: it was on for most of the recent nights. A
 /// higher value concentrates copies on the few peers that were lucky (`journal/replica-policies.md`).
 pub const STABLE_UPTIME_PERCENT: u8 = 55;
-/// Stable peers come first until this many hold a copy.
-const STABLE_COPY_COUNT: usize = 3;
+/// Stable peers come first until this many hold a copy, so that the loss of one needs no repair.
+const STABLE_COPY_COUNT: usize = 4;
 /// A peer pulls only below this share of its capacity, unless a chunk is below the minimum.
 const PULL_LIMIT_PERCENT: u64 = 85;
 /// A peer offers its copies above this share of its capacity.
@@ -96,7 +97,7 @@ impl<'a> Ranking<'a> {
         Self { key, candidates: Vec::new(), stable_count: 0 }
     }
 
-    /// Adds a peer that may receive `segment_bytes`. Its chance grows with its free space.
+    /// Adds a peer that may receive `segment_bytes`. Its chance grows with its free space and with `position_weight`.
     /// `is_preferred` is false for a peer at the edge of the swarm or one that has missed a probe.
     pub fn add_receiver(
         &mut self,
@@ -104,6 +105,7 @@ impl<'a> Ranking<'a> {
         segment_bytes: u64,
         is_preferred: bool,
         is_holder: bool,
+        position_weight: f64,
     ) {
         let free_bytes = get_free_bytes(peer);
         // A copy that takes a peer above the offer limit causes a move.
@@ -113,7 +115,7 @@ impl<'a> Ranking<'a> {
             compute_tier([causes_move, free_bytes == 0, !is_holder, lacks_space, !is_preferred]);
         let capacity_bytes = peer.capacity_bytes.max(1) as f64;
         let free_share = (1.0 - peer.used_bytes as f64 / capacity_bytes).max(f64::EPSILON);
-        let weight = capacity_bytes * free_share.powi(FREE_SHARE_EXPONENT);
+        let weight = position_weight * capacity_bytes * free_share.powi(FREE_SHARE_EXPONENT);
         let hash = compute_rendezvous_hash(self.key, peer.peer_id());
         let uniform = (hash >> 11) as f64 / (1u64 << 53) as f64;
         // The bits of non-negative floats have the same order as their values.
@@ -172,11 +174,16 @@ impl<'a> Iterator for Ranking<'a> {
     }
 }
 
-/// Returns the peers that can store a new segment at `key`, best first. Each of `members` has a
-/// flag that is true if it is not suspected.
-///
-/// Unlike a pull, an upload also uses the edges of the swarm. The wider choice makes it less likely
-/// that a few departures leave many segments on the same holders (`journal/replica-policies.md`).
+/// Returns the weight of the swarm member at `position` for a new segment. With equal weights, peers
+/// that are adjacent on the ring share the most segments, and a few departures there leave many on the
+/// same two holders. The arcsine density spreads them over more pairs (`journal/repair-order.md`).
+fn compute_position_weight(position: usize) -> f64 {
+    let distance = ((position / 2) as f64 + 0.5) / SWARM_PEERS_PER_SIDE as f64;
+    (1.0 - distance * distance).sqrt().recip()
+}
+
+/// Returns the peers that can store a new segment at `key`, best first. `members` are nearest first, alternating
+/// between the sides, and each has a flag that is true if it is not suspected.
 pub fn rank_for_placement<'a>(
     key: RingKey,
     chunk_size: ChunkSize,
@@ -184,9 +191,10 @@ pub fn rank_for_placement<'a>(
 ) -> impl Iterator<Item = Contact> {
     let mut ranking = Ranking::new(key);
     let segment_bytes = u64::from(CHUNKS_PER_SEGMENT) * chunk_size.bytes();
-    for (peer, is_preferred) in members {
+    for (position, (peer, is_preferred)) in members.into_iter().enumerate() {
         if PeerClass::from(peer) < PeerClass::Full {
-            ranking.add_receiver(peer, segment_bytes, is_preferred, false);
+            let weight = compute_position_weight(position);
+            ranking.add_receiver(peer, segment_bytes, is_preferred, false, weight);
         }
     }
     ranking.map(|peer| peer.contact)

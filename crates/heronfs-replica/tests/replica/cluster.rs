@@ -379,6 +379,7 @@ impl Cluster {
                 peer.metadata.remove(&segment_id);
                 return peer.metadata.extend(bytes.map(|bytes| (segment_id, bytes)));
             }
+            ReplicaOutput::Probe(_) => return,
             ReplicaOutput::CancelPull(chunk_id) if !peer.pulls.remove(&chunk_id) => return,
             ReplicaOutput::CancelPull(chunk_id) => {
                 ReplicaInput::PullFinished { chunk_id, is_stored: false }

@@ -35,12 +35,12 @@ fn copies_spread_evenly_over_two_zones_of_one_host() {
 }
 
 #[test]
-fn three_copies_go_to_stable_peers_and_the_others_anywhere() {
+fn four_copies_go_to_stable_peers_and_the_others_anywhere() {
     let placements =
         place_segments(|index, info| info.stability = if index < 5 { 100 } else { 20 });
     let stable_counts: Vec<_> = placements.iter().map(|holders| count_below(holders, 5)).collect();
-    assert_eq!(stable_counts.iter().min(), Some(&3));
-    assert!(stable_counts.iter().sum::<usize>() < 4 * 500);
+    assert_eq!(stable_counts.iter().min(), Some(&4));
+    assert!(stable_counts.iter().sum::<usize>() < 9 * 500 / 2);
 }
 
 #[test]
@@ -50,6 +50,20 @@ fn peers_with_more_free_space_receive_more_copies() {
     });
     let large_count: usize = placements.iter().map(|holders| count_below(holders, 8)).sum();
     assert!(large_count > 4 * 500, "{large_count} of 3000 copies are on the large peers");
+}
+
+#[test]
+fn uploads_prefer_the_edges_of_the_swarm() {
+    let mut cluster = Cluster::new(1, 40);
+    cluster.start_all();
+    let mut copy_counts = [0; 10];
+    for segment_id in (0..500).map(create_segment_id) {
+        let indexes = cluster.list_by_distance(segment_id.ring_key());
+        for holder in &cluster.list_placement(segment_id)[..6] {
+            copy_counts[indexes.iter().position(|index| index == holder).unwrap() / 2] += 1;
+        }
+    }
+    assert!(copy_counts[9] > 2 * copy_counts[0] && copy_counts[0] > 150, "{copy_counts:?}");
 }
 
 #[test]

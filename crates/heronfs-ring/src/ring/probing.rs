@@ -8,7 +8,7 @@ use rand::seq::IndexedRandom;
 
 use super::Ring;
 use crate::detector::scale_timeout;
-use crate::{ConnectionFailure, DownReason, MAX_NEIGHBOR_COUNT};
+use crate::{ConnectionFailure, DownReason, MAX_NEIGHBOR_COUNT, RingEvent};
 
 /// The number of neighbors that are asked for each indirect probe.
 const INDIRECT_PROBE_COUNT: usize = 3;
@@ -86,6 +86,7 @@ impl Ring {
         let verdicts = self.detector.expire_probes(now, &self.view.get_adjacent_ids());
         if verdicts.has_new_suspect {
             self.view.suspect_ids = self.detector.list_suspects().collect();
+            self.emit_event(RingEvent::Suspected);
             if verdicts.needs_sweep {
                 self.sweep_neighbors(now, None);
             }

@@ -104,7 +104,8 @@ fn isolated_peer_is_unstable_before_it_removes_a_neighbor() {
     let mut cluster = Cluster::start_converged(8, 60);
     cluster.hosts[9].side = 1;
     cluster.advance_time(Duration::from_secs(60));
-    assert_eq!(cluster.hosts[9].events[0].1, RingEvent::StabilityChanged(false));
+    let first_change = cluster.hosts[9].events.iter().find(|event| event.1 != RingEvent::Suspected);
+    assert_eq!(first_change.unwrap().1, RingEvent::StabilityChanged(false));
     assert!(
         cluster
             .list_running()

@@ -40,7 +40,7 @@ pub struct Campus {
     /// Element `i` is the sum of the seconds that each chunk has had `i` copies.
     pub chunk_seconds: Histogram,
     /// Each step's time, and the result of [`Census::count_endangered_files`] if it is not empty.
-    pub exposures: Vec<(Duration, Vec<usize>)>,
+    pub exposures: Vec<(Duration, Vec<(HostId, usize)>)>,
     /// The complete transfers of the dataset's chunks. Those of the probes' files are not counted,
     /// because the census does not count their missing copies.
     pub dataset_pull_count: u64,

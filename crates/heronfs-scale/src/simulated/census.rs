@@ -57,7 +57,7 @@ impl Census {
     }
 
     /// Returns, for each peer that has the only live copy of a chunk, the number of such files.
-    pub fn count_endangered_files(&mut self, dataset: &Dataset) -> Vec<usize> {
+    pub fn count_endangered_files(&mut self, dataset: &Dataset) -> Vec<(HostId, usize)> {
         self.endangered_segments.retain(|&index| self.counts[index].contains(&1));
         let count_files = |host: &HostSnapshot| {
             let is_sole_holder = |index: &&usize| {
@@ -68,7 +68,8 @@ impl Census {
             let indexes = self.endangered_segments.iter().filter(is_sole_holder);
             BTreeSet::from_iter(indexes.map(|&index| dataset.segments[index].0.blob_id)).len()
         };
-        self.hosts.iter().map(count_files).filter(|&file_count| file_count > 0).collect()
+        let file_counts = (0..).map(HostId).zip(self.hosts.iter().map(count_files));
+        file_counts.filter(|&(_, file_count)| file_count > 0).collect()
     }
 
     /// Applies the changes since the last call, the additions first.

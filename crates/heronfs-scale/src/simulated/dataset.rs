@@ -62,7 +62,7 @@ impl Dataset {
             let successor_index =
                 peers.partition_point(|peer| peer.peer_id().ring_key() < key) as isize;
             let radius = SWARM_PEERS_PER_SIDE as isize;
-            let members = (-radius..radius).map(|offset| {
+            let members = (0..radius).flat_map(|offset| [offset, -1 - offset]).map(|offset| {
                 let index = (successor_index + offset).rem_euclid(peers.len() as isize) as usize;
                 (&peers[index], true)
             });

@@ -1,6 +1,6 @@
 //! The progress of pulls: the product's storm control at both hosts, and the building uplinks.
 //!
-//! Each tick distributes the bytes that the rate limits allow, as a peer's limiter does: by class,
+//! Each tick distributes the bytes that the rate limits allow, as a peer's limiter does: by priority,
 //! then the oldest transfer first. A reader that starts therefore also slows the running transfers.
 
 use std::cell::RefCell;
@@ -9,7 +9,7 @@ use std::rc::Rc;
 use std::time::Duration;
 
 use heronfs_peer::storm_control::{
-    Direction, LinkCounters, StormControl, THROTTLE_NOTICE_INTERVAL,
+    Direction, LinkCounters, PullPriority, StormControl, THROTTLE_NOTICE_INTERVAL,
 };
 use heronfs_proto::BootTime;
 use heronfs_proto::transfer::TrafficClass;
@@ -170,7 +170,13 @@ impl Links {
         }
         let mut outcomes = Vec::new();
         for (&transfer, progress) in &mut self.transfers {
-            let Transfer { class, start_time, source, destination, .. } = transfer;
+            let Transfer {
+                priority: PullPriority { class, .. },
+                start_time,
+                source,
+                destination,
+                ..
+            } = transfer;
             if !is_running(source) {
                 outcomes.push((transfer, Outcome::Ended));
                 continue;
@@ -255,27 +261,56 @@ mod tests {
         (links.moved_bytes - start_bytes) / LINK_RATE
     }
 
+    fn start_transfer(links: &mut SharedLinks, class: TrafficClass, sequence: u64) -> Transfer {
+        let blob_id = BlobId { volume_id: VolumeId(0), epoch: 0, sequence };
+        let chunk_id = ChunkId { blob_id, index: 0 };
+        let transfer = Transfer {
+            priority: PullPriority::new(class, chunk_id),
+            start_time: links.0.borrow().last_sample_time,
+            source: HostId(0),
+            destination: HostId(1),
+            chunk_id,
+            byte_count: 1 << 40,
+            may_switch_source: false,
+        };
+        links.begin_transfer(transfer);
+        transfer
+    }
+
+    fn create_links() -> SharedLinks {
+        SharedLinks(Rc::new(Links::new(Duration::from_secs(1), 3, 0).into()))
+    }
+
     #[test]
     fn reader_at_either_end_slows_a_running_repair_to_the_floor() {
         let [source, destination, other] = [0, 1, 2].map(HostId);
         for flow in [(source, other, LINK_RATE), (other, destination, LINK_RATE)] {
-            let start_time = Duration::from_secs(1);
-            let mut shared = SharedLinks(Rc::new(Links::new(start_time, 3, 0).into()));
-            let blob_id = BlobId { volume_id: VolumeId(0), epoch: 0, sequence: 0 };
-            shared.begin_transfer(Transfer {
-                class: TrafficClass::Repair,
-                start_time,
-                source,
-                destination,
-                chunk_id: ChunkId { blob_id, index: 0 },
-                byte_count: u64::MAX,
-                may_switch_source: false,
-            });
+            let mut shared = create_links();
+            start_transfer(&mut shared, TrafficClass::Repair, 0);
             let links = &mut *shared.0.borrow_mut();
             let idle_shares: Vec<_> = (0..10).map(|_| measure_share(links, &[])).collect();
             assert!((0.84..0.86).contains(&idle_shares[9]), "idle shares are {idle_shares:?}");
             let busy_share = measure_share(links, &[flow]);
             assert!((0.039..0.041).contains(&busy_share), "busy share is {busy_share}");
+        }
+    }
+
+    #[test]
+    fn last_copies_go_in_segment_order_and_repairs_oldest_first() {
+        for (class, expected_sequence) in [(TrafficClass::LastCopy, 1), (TrafficClass::Repair, 2)] {
+            let mut shared = create_links();
+            let transfers = [2, 1].map(|sequence| {
+                measure_share(&mut shared.0.borrow_mut(), &[]);
+                start_transfer(&mut shared, class, sequence)
+            });
+            let links = &mut *shared.0.borrow_mut();
+            let before = transfers.map(|transfer| links.transfers[&transfer].remaining_bytes);
+            measure_share(links, &[]);
+            let served: Vec<_> = (transfers.iter().zip(before))
+                .filter(|&(transfer, bytes)| links.transfers[transfer].remaining_bytes < bytes)
+                .map(|(transfer, _)| transfer.chunk_id.blob_id.sequence)
+                .collect();
+            assert_eq!(served, [expected_sequence]);
         }
     }
 }

@@ -20,20 +20,21 @@ const MAX_REPAIR_SHARE: f64 = 1.6 / 60.0;
 const MAX_PULLS_PER_MISSING_COPY: f64 = 1.05;
 const HISTORY_NIGHT_COUNT: u32 = 7;
 
-/// Returns the chance that a peer is off on a night, if mostly the same machines are.
-fn get_absence_probability(host_id: HostId) -> f64 {
-    // The stride is coprime to the number of buildings and of disk sizes.
-    if host_id.0 % 101 < 20 { 0.8 } else { 0.05 }
+/// Returns the chance that a peer is off on an ordinary night.
+fn get_absence_probability(night: &NightOptions, host_id: HostId) -> f64 {
+    match night.departures {
+        // The stride is coprime to the number of buildings and of disk sizes.
+        Departures::Habit if host_id.0 % 101 < 20 => 0.8,
+        Departures::Habit => 0.05,
+        Departures::Random | Departures::Notice => night.share,
+        Departures::Building => 0.0,
+    }
 }
 
 /// Returns the stability that each peer measured over the past week.
 fn draw_stabilities(night: &NightOptions, peer_count: usize, random: &mut ChaCha8Rng) -> Vec<u8> {
     let draw_stability = |index| {
-        let probability = match night.departures {
-            Departures::Habit => get_absence_probability(HostId(index)),
-            Departures::Random | Departures::Notice => night.share,
-            Departures::Building => 0.0,
-        };
+        let probability = get_absence_probability(night, HostId(index));
         let up_count =
             (0..HISTORY_NIGHT_COUNT).filter(|_| !random.random_bool(probability)).count();
         (up_count as u32 * 100 / HISTORY_NIGHT_COUNT) as u8
@@ -53,7 +54,7 @@ fn select_departures(
             host_ids.truncate((night.share * f64::from(options.peers)) as usize)
         }
         Departures::Habit => {
-            host_ids.retain(|&host_id| random.random_bool(get_absence_probability(host_id)))
+            host_ids.retain(|&host_id| random.random_bool(get_absence_probability(night, host_id)))
         }
         Departures::Building => {
             let get_building = |host_id: &HostId| host_id.0.checked_rem(options.buildings);
@@ -110,7 +111,7 @@ pub fn run_night(options: &CampusOptions, night: &NightOptions, seed: u64) -> Re
             Departures::Notice => campus.simulation.terminate_peer(host_id),
             _ => campus.power_off(host_id),
         });
-    if night.departures == Departures::Random {
+    if matches!(night.departures, Departures::Random | Departures::Habit) {
         report_risk(&campus, night, start_time, &mut report);
     }
     campus.advance_to(last_departure_time + SETTLE_TIMEOUT);
@@ -146,14 +147,15 @@ pub fn run_night(options: &CampusOptions, night: &NightOptions, seed: u64) -> Re
 /// figures vary much less between seeds than the outages themselves.
 fn report_risk(campus: &Campus, night: &NightOptions, start_time: Duration, report: &mut Report) {
     let (mut file_count, mut multiple_file_count) = (0.0, 0.0);
-    let departed_share_per_second = night.share / night.window_seconds as f64;
+
     for (time, file_counts) in &campus.exposures {
         let elapsed_seconds = time.saturating_sub(start_time).as_secs_f64();
-        let running_share = 1.0 - departed_share_per_second * elapsed_seconds;
-        let probability = departed_share_per_second * STEP.as_secs_f64() / running_share;
-        file_count += probability * file_counts.iter().sum::<usize>() as f64;
-        multiple_file_count +=
-            probability * file_counts.iter().filter(|&&count| count > 1).count() as f64;
+        for &(host_id, count) in file_counts {
+            let rate = get_absence_probability(night, host_id) / night.window_seconds as f64;
+            let probability = rate * STEP.as_secs_f64() / (1.0 - rate * elapsed_seconds);
+            file_count += probability * count as f64;
+            multiple_file_count += if count > 1 { probability } else { 0.0 };
+        }
     }
     report.add_figure("expected_unreadable_files_per_1000_nights", 1000.0 * file_count);
     report

@@ -4,6 +4,7 @@ use std::collections::VecDeque;
 use std::time::Duration;
 
 use heronfs_peer::PeerInput;
+use heronfs_peer::storm_control::PullPriority;
 use heronfs_proto::transfer::TrafficClass;
 use heronfs_proto::{ChunkId, Contact};
 
@@ -135,7 +136,7 @@ impl Simulation {
             return Some(round_trip);
         }
         let transfer = Transfer {
-            class,
+            priority: PullPriority::new(class, chunk_id),
             start_time: self.now,
             source,
             destination,

@@ -4,6 +4,7 @@ mod clients;
 mod fixture;
 mod hosts;
 mod index;
+mod last_copies;
 mod random_runs;
 mod reclaim;
 mod replicas;
