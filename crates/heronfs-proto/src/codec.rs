@@ -6,7 +6,7 @@ use serde::Serialize;
 use serde::de::DeserializeOwned;
 
 /// The wire protocol version, negotiated in the TLS handshake.
-pub const PROTOCOL_VERSION: u8 = 3;
+pub const PROTOCOL_VERSION: u8 = 4;
 /// The version of every record that this release writes. It reads all earlier versions too.
 pub const DISK_FORMAT_VERSION: u8 = 2;
 
