@@ -218,7 +218,8 @@ departures up to the last one.
 So about one night in 50 still exceeds the limit, against one in 30. In seed 109, two departures in a bad stretch left 22 segments with
 one copy, and the holder of three of them lost power 4.8 s later. The old seed 16 now has 1 file instead of 5, and the uneven seed 1 has 2
 instead of 6. Placement changed, so in both nights these are other segments on the same peers. What remains is bound by the 2.5 s of
-detection and by the survivors' links. Only an earlier pull or a seventh copy would remove it.
+detection and by the survivors' links. Only an earlier pull or a seventh copy would remove it. (That was too
+pessimistic: see [repair-order.md](repair-order.md).)
 
 ## Writes above 2 s
 
