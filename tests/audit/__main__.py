@@ -29,6 +29,7 @@ def main() -> int:
     parser.add_argument("--peers", type=int, default=30, help="a swarm has 20")
     parser.add_argument("--chunk-bytes", type=int, default=256 << 10)
     parser.add_argument("--duration-s", type=float, default=300)
+    parser.add_argument("--bandwidth-limit", help="of each peer, so that repairs overlap faults")
     parser.add_argument("--filter", default="", help="a part of the names of the scenarios")
     options = parser.parse_args()
     program, directory = options.program.resolve(), options.directory.resolve()
@@ -37,7 +38,10 @@ def main() -> int:
     if options.command == "scenarios":
         return int(run_scenarios(program, directory, options.peers, options.filter) > 0)
     if options.command == "run":
-        with start_cluster(program, directory, options.peers, options.chunk_bytes) as cluster:
+        limit = ["--bandwidth-limit", options.bandwidth_limit] if options.bandwidth_limit else []
+        with start_cluster(
+            program, directory, options.peers, options.chunk_bytes, *limit
+        ) as cluster:
             record_history(cluster, options.seed, options.duration_s)
     return int(print_report(load_history(directory)) > 0)
 

@@ -20,6 +20,8 @@ S3_KEYS = {"HERONFS_S3_ACCESS_KEY": "audit", "HERONFS_S3_SECRET_KEY": "audit-sec
 # The nftables rules identify the process that dialed by its group ID.
 FIRST_GROUP_ID = 47_000
 COMMAND_TIMEOUT_S = 150
+# Peers know only these first ones, so that the seeds do not hide a split ring. Clients know all.
+PEER_SEED_COUNT = 3
 
 
 def wait_until(condition: Callable[[], object], timeout_s: float) -> bool:
@@ -49,14 +51,17 @@ class Cluster:
     chunk_bytes: int
     peers: dict[int, Process] = field(default_factory=dict)
     daemons: dict[str, Process] = field(default_factory=dict)
+    # The options of each peer that is started from now on.
+    peer_options: list[str] = field(default_factory=list)
 
     def build_environment(self, credential: str = "admin") -> dict[str, str]:
+        seed_count = PEER_SEED_COUNT if credential == "peer" else self.peer_count
         return S3_KEYS | {
             "PATH": os.environ["PATH"],
             "HOME": str(self.directory),
             "HERONFS_CACHE_DIR": str(self.directory),
             "HERONFS_CREDENTIAL": str(self.directory / f"{credential}.pem"),
-            "HERONFS_SEEDS": ",".join(map(get_peer_address, range(self.peer_count))),
+            "HERONFS_SEEDS": ",".join(map(get_peer_address, range(seed_count))),
         }
 
     def run_command(
@@ -78,6 +83,11 @@ class Cluster:
     def query_records(self, *arguments: object) -> list[Record]:
         lines = self.run_command(*arguments, "--json").stdout.splitlines()
         return [json.loads(line) for line in lines]
+
+    def list_statuses(self, indexes: Iterable[int]) -> list[Record]:
+        """Omit the peers that do not answer."""
+        addresses = map(get_peer_address, indexes)
+        return [s for address in addresses for s in self.query_records("status", "--peer", address)]
 
     def start_process(
         self,
@@ -103,7 +113,7 @@ class Cluster:
         self.peers[index] = self.start_process(
             f"peer-{index}",
             *("peer", "--data-dir", self.get_data_directory(index)),
-            *("--listen", get_peer_address(index)),
+            *("--listen", get_peer_address(index), *self.peer_options),
             credential="peer",
             group_id=FIRST_GROUP_ID + index,
         )
@@ -136,10 +146,10 @@ class Cluster:
 
 @contextmanager
 def start_cluster(
-    program: Path, directory: Path, peer_count: int, chunk_bytes: int
+    program: Path, directory: Path, peer_count: int, chunk_bytes: int, *peer_options: str
 ) -> Iterator[Cluster]:
     """Start peers with the volume /data, or reopen the data directories in `directory`."""
-    cluster = Cluster(program, directory, peer_count, chunk_bytes)
+    cluster = Cluster(program, directory, peer_count, chunk_bytes, peer_options=list(peer_options))
     is_new = not (directory / "peers").exists()
     directory.mkdir(parents=True, exist_ok=True)
     try:

@@ -5,7 +5,8 @@ import shutil
 import signal
 import subprocess
 import time
-from contextlib import suppress
+from collections.abc import Iterator
+from contextlib import contextmanager, suppress
 
 from audit.cluster import (
     FIRST_GROUP_ID,
@@ -21,15 +22,24 @@ READER_MOUNT_GROUP_ID = FIRST_GROUP_ID - 1
 FAULT_KINDS = [
     *("kill", "pause", "wipe", "rollback", "corrupt", "partition", "terminate"),
     *("kill_many", "kill_all", "partition_many", "pause_mount", "cut_mount"),
+    *("shutdown_many", "split_many", "congest_all"),
 ]
 # Longer than a lease.
 MOUNT_FAULT_DURATION_S = 12
+# Shorter than the detection of a silent peer.
+MAX_DEPARTURE_INTERVAL_S = 2
+# Long enough for each side of a partition to form its own ring.
+SPLIT_DURATION_S = 10
+# The queue delays a probe for longer than the suspicion timeout of 0.5 s.
+CONGESTED_QUEUE = ("tbf", "rate", "100mbit", "burst", "256kb", "latency", "400ms")
+NEAR_NEIGHBORS_PER_SIDE = 20
 REPAIR_TIMEOUT_S = 180
 VOTER_COUNT = 9
 TABLE = "ip heronfs_audit"
 
 
-def cut_connections(cuts: list[tuple[list[int], list[int]]], duration_s: float) -> None:
+@contextmanager
+def cut_connections(cuts: list[tuple[list[int], list[int]]]) -> Iterator[None]:
     """Drop the packets from each list of group IDs to its list of peer indexes."""
     rules = [
         f"add table {TABLE}",
@@ -42,8 +52,29 @@ def cut_connections(cuts: list[tuple[list[int], list[int]]], duration_s: float) 
         match = f"meta skgid {{ {sources} }} ip daddr {{ {destinations} }}"
         rules.append(f"add rule {TABLE} output {match} meta mark set 1")
     subprocess.run(["nft", "; ".join(rules)], check=True)
-    time.sleep(duration_s)
+    yield
     subprocess.run(["nft", f"delete table {TABLE}"], check=True)
+
+
+def partition_peers(first: list[int], second: list[int], duration_s: float) -> None:
+    with cut_connections(list_cuts(first, second)):
+        time.sleep(duration_s)
+
+
+def list_cuts(first: list[int], second: list[int]) -> list[tuple[list[int], list[int]]]:
+    sides = [(first, second), (second, first)]
+    return [([FIRST_GROUP_ID + index for index in side], rest) for side, rest in sides]
+
+
+def is_ring_whole(cluster: Cluster) -> bool:
+    """Return whether each peer knows its nearest peers among all."""
+    statuses = sorted(cluster.list_statuses(cluster.peers), key=lambda status: status["peer_id"])
+    offsets = range(-NEAR_NEIGHBORS_PER_SIDE, NEAR_NEIGHBORS_PER_SIDE + 1)
+    return len(statuses) == cluster.peer_count and all(
+        {statuses[(index + offset) % len(statuses)]["peer_id"] for offset in offsets}
+        <= {peer["peer_id"] for peer in [status, *status["neighbors"]]}
+        for index, status in enumerate(statuses)
+    )
 
 
 def is_repaired(cluster: Cluster) -> bool:
@@ -53,7 +84,7 @@ def is_repaired(cluster: Cluster) -> bool:
     groups = [cluster.query_records("volume", "voters", volume) for volume in ("/", "data")]
     # A replaced voter stays listed as missing for up to 45 s, so count the active ones.
     active_counts = (sum(v["state"] in ("leader", "follower") for v in group) for group in groups)
-    return min(active_counts) >= min(VOTER_COUNT, cluster.peer_count)
+    return min(active_counts) >= min(VOTER_COUNT, cluster.peer_count) and is_ring_whole(cluster)
 
 
 def select_targets(cluster: Cluster, generator: random.Random, count: int) -> list[int]:
@@ -79,13 +110,30 @@ def corrupt_chunks(cluster: Cluster, index: int) -> None:
 
 def run_fault(cluster: Cluster, kind: str, targets: list[int], duration_s: float) -> None:
     all_indexes = list(range(cluster.peer_count))
+    others = [index for index in all_indexes if index not in targets]
     if kind == "cut_mount":
-        cut_connections([([READER_MOUNT_GROUP_ID], all_indexes)], MOUNT_FAULT_DURATION_S)
+        with cut_connections([([READER_MOUNT_GROUP_ID], all_indexes)]):
+            time.sleep(MOUNT_FAULT_DURATION_S)
     elif kind.startswith("partition"):
-        others = [index for index in all_indexes if index not in targets]
-        sides = [(targets, others), (others, targets)]
-        cuts = [([FIRST_GROUP_ID + index for index in side], rest) for side, rest in sides]
-        cut_connections(cuts, duration_s)
+        partition_peers(targets, others, duration_s)
+    elif kind == "split_many":
+        with cut_connections(list_cuts(targets, others)):
+            # A restart erases the memory of the lost neighbors.
+            for side in (targets, others):
+                time.sleep(SPLIT_DURATION_S)
+                restart_peers(cluster, "kill", side, 0)
+            time.sleep(duration_s)
+    elif kind == "shutdown_many":
+        # A paused peer is as silent as one without power.
+        for index in targets:
+            cluster.peers[index].send_signal(signal.SIGSTOP)
+            time.sleep(random.uniform(0, MAX_DEPARTURE_INTERVAL_S))
+        time.sleep(duration_s)
+        restart_peers(cluster, "kill", targets, 0)
+    elif kind == "congest_all":
+        subprocess.run(["tc", "qdisc", "add", "dev", "lo", "root", *CONGESTED_QUEUE], check=True)
+        time.sleep(2 * duration_s)
+        subprocess.run(["tc", "qdisc", "delete", "dev", "lo", "root"], check=True)
     elif kind.startswith("pause"):
         processes = [cluster.peers[index] for index in targets] or [cluster.daemons[READER_MOUNT]]
         for process in processes:

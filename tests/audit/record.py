@@ -11,7 +11,7 @@ from functools import partial
 from audit import workloads
 from audit.check import ALLOWED_COPY_COUNTS, build_versions, load_history
 from audit.clients import append_record, record_read, record_request, send_command
-from audit.cluster import Cluster, Record, get_peer_address, wait_until
+from audit.cluster import Cluster, Record, wait_until
 from audit.editor import WRITER_MOUNTS, Editor, run_steps
 from audit.faults import FAULT_KINDS, READER_MOUNT, READER_MOUNT_GROUP_ID, inject_fault
 from audit.uploads import find_holders, run_uploader
@@ -84,10 +84,9 @@ def record_stability(cluster: Cluster) -> None:
 
     start = time.monotonic()
     record = {"type": "stability", "is_stable": wait_until(is_stable, CONVERGENCE_TIMEOUT_S)}
-    statuses = (
-        cluster.query_records("status", "--peer", get_peer_address(i)) for i in cluster.peers
-    )
-    record["neighbor_count"] = max(status["neighbor_count"] for (status,) in statuses)
+    statuses = cluster.list_statuses(cluster.peers)
+    assert len(statuses) == cluster.peer_count, f"only {len(statuses)} peers report their status"
+    record["neighbor_count"] = max(status["neighbor_count"] for status in statuses)
     append_record(cluster, record | {"start": start, "end": time.monotonic()})
 
 

@@ -27,6 +27,7 @@ from audit.clients import (
 )
 from audit.cluster import Cluster, start_cluster, wait_until
 from audit.record import wait_for_reclaim
+from audit.ring_faults import check_departures_during_repair, check_split_ring
 from audit.shared_copies import check_sharing_without_copies
 from audit.upload_faults import (
     check_isolated_followers,
@@ -276,6 +277,8 @@ SCENARIOS = [
     check_loss_of_holders_before_commit,
     check_isolated_followers,
     check_return_of_absent_peers,
+    check_departures_during_repair,
+    check_split_ring,
 ]
 
 

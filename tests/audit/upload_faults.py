@@ -12,8 +12,8 @@ from operator import itemgetter
 
 from audit.check import check_history, load_history
 from audit.clients import get_outcome, read_range, send_command, send_s3_request
-from audit.cluster import FIRST_GROUP_ID, Cluster, get_peer_address, wait_until
-from audit.faults import REPAIR_TIMEOUT_S, cut_connections, is_repaired
+from audit.cluster import Cluster, get_peer_address, wait_until
+from audit.faults import REPAIR_TIMEOUT_S, is_repaired, partition_peers
 from audit.record import count_copies, record_final_state, wait_for_reclaim
 from audit.uploads import (
     TREE_FILE_COUNT,
@@ -110,8 +110,7 @@ def check_isolated_followers(cluster: Cluster) -> None:
     indexes = {get_peer_address(index): index for index in cluster.peers}
     voters = sorted(cluster.query_records("volume", "voters", "data"), key=itemgetter("state"))
     voter_indexes = [indexes[voter["address"]] for voter in voters]
-    sides = [(voter_indexes[:4], voter_indexes[4:]), (voter_indexes[4:], voter_indexes[:4])]
-    cuts = [([FIRST_GROUP_ID + index for index in side], rest) for side, rest in sides]
+    sides = (voter_indexes[:4], voter_indexes[4:])
     files = {f"/data/saved/{name}": random.randbytes(PIECE_BYTES) for name in INTERFACES}
     cluster.run_checked("put", "-", "/data/saved/first", input=b"first")
     cluster.run_checked("put", "-", "/data/replaced", input=random.randbytes(3000))
@@ -123,7 +122,7 @@ def check_isolated_followers(cluster: Cluster) -> None:
         yield content[-1:]
 
     with ThreadPoolExecutor(4) as pool:
-        isolation = pool.submit(cut_connections, cuts, ISOLATION_DURATION_S)
+        isolation = pool.submit(partition_peers, *sides, ISOLATION_DURATION_S)
         uploads = [
             pool.submit(upload_stream, cluster, name, path, PIECE_BYTES, generate_pieces(content))
             for name, (path, content) in zip(INTERFACES, files.items(), strict=True)
