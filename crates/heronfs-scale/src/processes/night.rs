@@ -1,11 +1,11 @@
-//! A fifth of the peers go silent one by one, and later restart.
+//! A fifth of the peers go silent at random times, and later restart.
 
 use std::time::{Duration, Instant};
 
 use anyhow::Result;
 use heronfs_proto::{MAX_COPIES, MIN_COPIES};
-use rand::SeedableRng;
 use rand::seq::SliceRandom;
+use rand::{RngExt, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 
 use super::cluster::Cluster;
@@ -52,10 +52,11 @@ fn run_shutdown(
     let (start_time, copy_counts) = (Instant::now(), cluster.count_copies()?);
     let mut remaining_counts = copy_counts.clone();
     let mut missing_count = 0;
-    for (position, &index) in (1..).zip(indexes) {
-        std::thread::sleep(
-            (window * position / indexes.len() as u32).saturating_sub(start_time.elapsed()),
-        );
+    let mut random = ChaCha8Rng::seed_from_u64(2);
+    let mut times = Vec::from_iter(indexes.iter().map(|_| window.mul_f64(random.random())));
+    times.sort();
+    for (time, &index) in times.into_iter().zip(indexes) {
+        std::thread::sleep(time.saturating_sub(start_time.elapsed()));
         let peer = &cluster.local.peers()[index];
         peer.pause();
         // Each copy that leaves while at most 3 remain is missing, whether it is original or a repair.
