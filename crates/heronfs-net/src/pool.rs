@@ -158,12 +158,16 @@ impl ControlPool {
         idle_period: Duration,
         is_retained: impl Fn(Target) -> bool,
     ) {
-        for (target, link) in self.state.lock_links().iter() {
-            if link.is_dialed && !is_retained(*target) && link.lock_state().is_idle_for(idle_period)
-            {
-                link.close_requested.notify_waiters();
+        self.state.lock_links().retain(|target, link| {
+            let state = link.lock_state();
+            // A link that has received nothing may still be in its handshake.
+            let is_idle = state.last_received.is_some() && state.is_idle_for(idle_period);
+            let is_closed = is_idle && link.is_dialed && !is_retained(*target);
+            if is_closed {
+                link.close_requested.notify_one();
             }
-        }
+            !is_closed
+        });
     }
 
     /// Returns the number of peers that the pool is connected to or is dialing.

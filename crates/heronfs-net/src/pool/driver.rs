@@ -68,8 +68,6 @@ impl LinkDriver {
             tracing::debug!(%error, "cannot set the options of a control connection");
         }
         let (reader, mut writer) = connection.into_split();
-        // The frames that were queued during the handshake are only sent now.
-        self.link.lock_state().last_sent = Instant::now();
         let result = {
             let receive = self.receive_frames(reader, &remote, remote_address, &mut contact);
             tokio::pin!(receive);

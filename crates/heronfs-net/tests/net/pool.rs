@@ -182,9 +182,13 @@ async fn early_close_spares_retained_accepted_and_busy_connections() {
     for peer in [&mut unused, &mut retained] {
         local.pool.send(peer.contact, local.build_message(0));
         peer.receive_message().await;
+        peer.pool.send(local.contact, peer.build_message(0));
+        local.receive_message().await;
     }
     let _call = spawn_call(&local.pool, busy.contact);
     let _responder = busy.receive_request().await;
+    busy.pool.send(local.contact, busy.build_message(0));
+    local.receive_message().await;
     dialing.pool.send(local.contact, dialing.build_message(0));
     local.receive_message().await;
 
