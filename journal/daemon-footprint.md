@@ -73,3 +73,8 @@ peers are unaffected.
 With these changes, 24 peers with 22,000 chunks each use at most 0.26% of a core. Their RSS is 17.4 MiB (median) and 21.8 (maximum), against
 16.7 and 17.5 for a build from just before the change to four malloc arenas (one run each; other commits lie between the two).
 Two arenas gave 18.1 and 20.4, and one gave 17.9 and 19.1, so the peer has one again.
+
+**`timerfd`.** `strace` showed two wake-ups for each timer of over 64 ms, because tokio's wheel first moves it to a finer level. The control loop
+and the host monitor now sleep on a `timerfd`. Four clusters of 100 peers ran at once on a saturated machine, two with each version: the medians
+fell from 0.248 and 0.242% of a core to 0.215 and 0.213, and the maxima from 0.37 and 0.38 to 0.36 and 0.35. Those figures also show that
+the cost of a wake-up nearly doubles when every core of the machine is busy.

@@ -23,10 +23,9 @@ use super::index_thread::{IndexSettings, IndexThread};
 use super::pull::Pull;
 use super::scrub::run_requested_scrub;
 use super::state_file::StateWriter;
+use super::timer::Timer;
 use crate::{PeerCore, PeerInput, PeerOutput, RequestToken};
 
-/// Timers do not count suspend, so the clock is read again after at most this long.
-const MAX_SLEEP: Duration = Duration::from_secs(1);
 /// A connection to a peer that is not a neighbor is closed once it has been unused for this long,
 /// which exceeds the intervals of guests and voters. A join opens over 100 of them, and after a mass
 /// start a seed would otherwise have one from every peer.
@@ -91,8 +90,8 @@ impl ControlLoop {
         mut events: mpsc::Receiver<ControlEvent>,
         mut commands: mpsc::Receiver<CoreCommand>,
     ) -> Result<Option<IndexThread>, PeerError> {
-        let mut timer = std::pin::pin!(tokio::time::sleep(Duration::ZERO));
-        let (mut timer_deadline, mut next_idle_search_at) = (BootTime::ZERO, BootTime::ZERO);
+        let mut timer = Timer::new(&Handle::current()).map_err(PeerError::Runtime)?;
+        let mut next_idle_search_at = BootTime::ZERO;
         loop {
             while let Some(output) = self.core.poll_output() {
                 self.perform_output(output)?;
@@ -105,16 +104,11 @@ impl ControlLoop {
                 next_idle_search_at = now + IDLE_SEARCH_INTERVAL;
                 self.close_distant_connections();
             }
-            let deadline = self.core.poll_timeout().unwrap_or(now + MAX_SLEEP).min(now + MAX_SLEEP);
-            // After `reset` to a later time, the thread would still wake at the earlier one.
-            if timer.is_elapsed() || deadline != timer_deadline {
-                timer.set(tokio::time::sleep(deadline - now));
-                timer_deadline = deadline;
-            }
+            let deadline = self.core.poll_timeout().unwrap_or(next_idle_search_at);
             tokio::select! {
                 Some(event) = events.recv() => self.handle_event(event),
                 Some(command) = commands.recv() => self.handle_command(command),
-                () = &mut timer => {}
+                () = timer.sleep_until(deadline) => {}
             }
             if deadline <= BootTime::now() {
                 self.core.handle_timeout(BootTime::now());

@@ -4,6 +4,7 @@ use std::net::SocketAddr;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
+use heronfs_proto::BootTime;
 use heronfs_store::Usage;
 use tokio::sync::watch;
 
@@ -11,6 +12,7 @@ use super::data_plane::DataPlane;
 use super::disk::Priority;
 use super::host::{Interface, find_advertised_address, get_unix_seconds, resolve_seeds};
 use super::state_file::StateWriter;
+use super::timer::Timer;
 use crate::{HostState, PeerConfig, PeerInput};
 
 /// The interval of space and link measurements.
@@ -30,19 +32,24 @@ pub(super) struct HostMonitor {
 impl HostMonitor {
     /// Reports each change to the core. Name resolution can take seconds, so it runs beside the
     /// measurements.
-    pub(super) async fn run(self, initial_state: HostState, seeds: Vec<SocketAddr>) {
+    pub(super) async fn run(self, timer: Timer, initial_state: HostState, seeds: Vec<SocketAddr>) {
         let (sender, receiver) = watch::channel(initial_state.address);
         tokio::join!(
             self.track_addresses(seeds, sender),
-            self.measure_host(initial_state, receiver)
+            self.measure_host(timer, initial_state, receiver)
         );
     }
 
-    async fn measure_host(&self, mut host: HostState, address: watch::Receiver<SocketAddr>) {
+    async fn measure_host(
+        &self,
+        mut timer: Timer,
+        mut host: HostState,
+        address: watch::Receiver<SocketAddr>,
+    ) {
         // `Instant` does not count suspend, so a suspended host is down for that time.
         let (started_at, mut recorded_seconds) = (Instant::now(), 0);
         loop {
-            tokio::time::sleep(MEASUREMENT_INTERVAL).await;
+            timer.sleep_until(BootTime::now() + MEASUREMENT_INTERVAL).await;
             self.plane.pull_connections.close_expired();
             let previous = host;
             let running_seconds = started_at.elapsed().as_secs() - recorded_seconds;

@@ -23,6 +23,7 @@ mod reads;
 mod scrub;
 mod startup;
 mod state_file;
+mod timer;
 
 use std::io;
 use std::net::SocketAddr;
@@ -44,6 +45,7 @@ use self::host_monitor::HostMonitor;
 use self::index_thread::IndexThread;
 use self::limiter::Limiter;
 use self::startup::Resources;
+use self::timer::Timer;
 use crate::{PeerConfig, PeerInput};
 
 /// Two workers encrypt more than 10 Gbit/s, and keep the thread count of 4,000 peers on one
@@ -171,7 +173,7 @@ async fn run_peer(
     };
     let config = Arc::new(config);
     let monitor = HostMonitor { config, plane: plane.clone(), state: state.clone(), bound_address };
-    bulk.spawn(monitor.run(host_state, seeds));
+    bulk.spawn(monitor.run(Timer::new(&bulk).map_err(PeerError::Runtime)?, host_state, seeds));
 
     tracing::info!(peer_id = %contact.peer_id, address = %contact.address, "peer started");
     on_ready(contact);
