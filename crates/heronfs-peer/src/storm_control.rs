@@ -374,7 +374,10 @@ mod tests {
     fn last_copy_precedes_a_reader_and_repair_precedes_background() {
         let mut link = Link::default();
         link.run(1, true, &[]);
+        // The limit is higher than the half of the link that TCP gives the pull.
         assert_share(link.run(10, true, &[LastCopy])[0], 0.45, 0.52);
+        let rate = link.control.get_rate_limit(link.now, Direction::Receive, LastCopy);
+        assert_share(rate / link.control.capacity(), 0.84, 0.86);
         link.run(5, false, &[]);
         let shares = link.run(10, false, &[Background, Repair]);
         assert_share(shares[0], 0.005, 0.03);

@@ -15,6 +15,9 @@ pub const VOLUME_NAMES: [&str; 4] = ["optics", "genomics", "seismic", "imaging"]
 const RETENTION: Duration = Duration::from_secs(7 * 24 * 3600);
 const READ_INTERVAL: Duration = Duration::from_millis(100);
 const WRITE_INTERVAL: Duration = Duration::from_secs(2);
+/// A stall of an index is longer than its longest query by at most this.
+const QUERY_INTERVAL: Duration = Duration::from_millis(200);
+const MAX_STALL: Duration = Duration::from_secs(2);
 const MAX_REFUSED_WRITE_PERCENT: f64 = 0.1;
 
 /// Starts to found the root group and the volumes.
@@ -31,11 +34,13 @@ pub fn create_volumes(simulation: &mut Simulation) -> OperationHandle<()> {
 /// The duration and the success of each operation.
 type Outcomes = Vec<(Duration, bool)>;
 
-/// One reader of random chunks of the dataset, and one writer of small files for each volume.
+/// One reader of random chunks of the dataset. Each volume also has a writer of small files, and a
+/// client that queries its index.
 pub struct Probes {
     is_stopped: Rc<RefCell<bool>>,
     reader: OperationHandle<Outcomes>,
     writers: Vec<OperationHandle<Outcomes>>,
+    queriers: Vec<OperationHandle<Outcomes>>,
 }
 
 impl Probes {
@@ -58,20 +63,28 @@ impl Probes {
                     .is_ok()
             })
         };
-        Self { writers: VOLUME_NAMES.map(start_writer).into(), reader, is_stopped }
+        let writers = VOLUME_NAMES.map(start_writer).into();
+        let start_querier = |name| {
+            let path = format!("/{name}/missing").parse().expect("the path is valid");
+            start_loop(simulation, &is_stopped, QUERY_INTERVAL, async move |io, _| {
+                matches!(io.read(&path).await, Ok(None))
+            })
+        };
+        Self { queriers: VOLUME_NAMES.map(start_querier).into(), writers, reader, is_stopped }
     }
 
     pub fn finish(self, campus: &mut Campus, report: &mut Report) {
         self.is_stopped.replace(true);
-        while !self.reader.is_finished() || !self.writers.iter().all(OperationHandle::is_finished) {
-            campus.advance_to(campus.simulation.now() + WRITE_INTERVAL);
-        }
-        let reads = campus.simulation.wait_for_operation(self.reader);
-        let writes: Outcomes = self
-            .writers
-            .into_iter()
-            .flat_map(|writer| campus.simulation.wait_for_operation(writer))
-            .collect();
+        let [reads, writes, queries] =
+            [vec![self.reader], self.writers, self.queriers].map(|clients| {
+                while !clients.iter().all(OperationHandle::is_finished) {
+                    campus.advance_to(campus.simulation.now() + WRITE_INTERVAL);
+                }
+                let outcomes = clients
+                    .into_iter()
+                    .flat_map(|client| campus.simulation.wait_for_operation(client));
+                outcomes.collect::<Outcomes>()
+            });
         let count_failures = |outcomes: &Outcomes| {
             outcomes.iter().filter(|(_, is_success)| !is_success).count() as f64
         };
@@ -88,6 +101,12 @@ impl Probes {
             MAX_REFUSED_WRITE_PERCENT,
         );
         report.add_figure("max_write_seconds", get_max_seconds(&writes));
+        report.check_figure("failed_queries", count_failures(&queries), 0.0);
+        report.check_figure(
+            "max_index_stall_seconds",
+            get_max_seconds(&queries) + QUERY_INTERVAL.as_secs_f64(),
+            MAX_STALL.as_secs_f64(),
+        );
     }
 }
 
