@@ -1,4 +1,4 @@
-"""Peer processes on loopback that can be restarted, and their front ends."""
+"""Peer processes on the loopback interface that can be restarted, and their front ends."""
 
 import json
 import os
@@ -34,7 +34,8 @@ def wait_until(condition: Callable[[], object], timeout_s: float) -> bool:
 
 
 def get_peer_ip(index: int) -> str:
-    return f"127.74.0.{index + 1}"
+    """Peers at a loopback address would disable storm control and the detection of contention."""
+    return f"10.74.0.{index + 1}"
 
 
 def get_peer_address(index: int) -> str:
@@ -153,6 +154,8 @@ def start_cluster(
     is_new = not (directory / "peers").exists()
     directory.mkdir(parents=True, exist_ok=True)
     try:
+        commands = (f"address replace {get_peer_ip(i)}/24 dev lo\n" for i in range(peer_count))
+        subprocess.run(["ip", "-batch", "-"], input="".join(commands), text=True, check=True)
         cluster.run_checked("init", directory, "--chunk-size", chunk_bytes)
         for index in range(peer_count):
             cluster.start_peer(index)
