@@ -103,6 +103,21 @@ def test_cut_off_mount_fails_within_the_timeout_and_recovers(prefix, tmp_path):
         os.close(reader)
 
 
+@pytest.mark.parametrize("name", ["data", "never-looked-up"])
+def test_timeout_of_a_lookup_does_not_fail_the_next_call(tmp_path, name):
+    with (
+        start_cluster(tmp_path / "cluster", peer_count=3) as cluster,
+        cluster.start_mount(tmp_path / "mount", "--timeout", "1s"),
+    ):
+        os.stat(tmp_path / "mount/data")
+        with pause_processes(cluster.list_peer_process_ids()):
+            for _ in range(2):
+                started_at = time.monotonic()
+                with expect_errno(errno.EIO):
+                    os.stat(tmp_path / "mount" / name)
+                assert time.monotonic() - started_at > 0.5, "the call did not wait for the index"
+
+
 def test_open_file_survives_an_outage_that_ends_before_its_close(prefix, tmp_path):
     content = os.urandom(18 * MIB)
     with (

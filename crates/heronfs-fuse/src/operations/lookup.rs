@@ -4,15 +4,15 @@ use std::ffi::OsStr;
 use std::time::Duration;
 
 use fuser::{Errno, FileAttr, FileType, INodeNo};
-use heronfs_client::{Entry, EntryKind, Error, ErrorKind, File, OpenOptions, RemotePath};
+use heronfs_client::{Entry, EntryKind, File, OpenOptions, RemotePath};
 use heronfs_proto::BootTime;
 
 use super::FileSystem;
 use crate::errno::{Result, translate_error};
 use crate::inodes::{Inode, ROOT_INODE};
 
-/// The kernel repeats a failed lookup at once. Within this time the repeat gets the same error,
-/// so that a system call waits for one timeout and not two.
+/// The kernel repeats a failed lookup of a cached name at once, on the same thread. Within this time
+/// the repeat gets the same error, so that a system call waits for one timeout and not two.
 const FAILURE_LIFETIME: Duration = Duration::from_millis(200);
 /// `st_blksize`. Programs size their buffers by it, and each system call is a round trip.
 const PREFERRED_IO_BYTES: u32 = 128 << 10;
@@ -47,12 +47,14 @@ impl FileSystem {
                 Some(attributes) => return attributes,
                 None => {
                     let options = self.preopened_files.lock().take_prefetch_options();
-                    let result = self.fetch_entry(&path, options).await.map(|(entry, file)| {
-                        if let Some(file) = file {
-                            self.preopened_files.lock().insert_file(thread_id, now, file);
-                        }
-                        entry
-                    });
+                    let result = self.fetch_entry_once(&path, options, thread_id).await.map(
+                        |(entry, file)| {
+                            if let Some(file) = file {
+                                self.preopened_files.lock().insert_file(thread_id, now, file);
+                            }
+                            entry
+                        },
+                    );
                     (now, result)
                 }
             },
@@ -86,24 +88,36 @@ impl FileSystem {
         Some(inodes.count_lookup(number).and_then(|inode| self.build_attributes(number, inode)))
     }
 
+    /// Like [`Self::fetch_entry`], but the kernel's repeat of a failed lookup fails at once.
+    async fn fetch_entry_once(
+        &self,
+        path: &RemotePath,
+        options: OpenOptions,
+        thread_id: u32,
+    ) -> Result<(Entry, Option<File>)> {
+        let key = (thread_id, path.clone());
+        {
+            let (mut failures, now) = (self.failed_lookups.lock(), BootTime::now());
+            failures.retain(|_, failed_at| now - *failed_at < FAILURE_LIFETIME);
+            if failures.remove(&key).is_some() {
+                return Err(Errno::EIO);
+            }
+        }
+        let is_cached = self.lock_inodes().find_inode(path).is_some();
+        let result = self.fetch_entry(path, options).await;
+        if is_cached && matches!(result, Err(Errno::EIO)) {
+            self.failed_lookups.lock().insert(key, BootTime::now());
+        }
+        result
+    }
+
     async fn fetch_entry(
         &self,
         path: &RemotePath,
         options: OpenOptions,
     ) -> Result<(Entry, Option<File>)> {
-        {
-            let (mut failures, now) = (self.failed_lookups.lock(), BootTime::now());
-            failures.retain(|(_, failed_at)| now - *failed_at < FAILURE_LIFETIME);
-            if failures.iter().any(|(failed_path, _)| failed_path == path) {
-                return Err(Errno::EIO);
-            }
-        }
         let query = self.client.stat_or_open(path);
-        let result = self.client.prefetch_during(path, options, query).await;
-        if result.as_ref().map_err(Error::kind).err() == Some(ErrorKind::Unavailable) {
-            self.failed_lookups.lock().push((path.clone(), BootTime::now()));
-        }
-        result.map_err(translate_error)
+        self.client.prefetch_during(path, options, query).await.map_err(translate_error)
     }
 
     /// Returns whether the inode's attributes can change only through a request of the kernel.

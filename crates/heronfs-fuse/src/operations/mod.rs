@@ -42,8 +42,8 @@ pub(crate) struct FileSystem {
     preopened_files: Mutex<PreopenedFiles>,
     /// Only volumes that exist have an entry.
     volumes: Mutex<HashMap<Name, (BootTime, VolumeInfo)>>,
-    /// The paths whose lookups have just timed out, and the times at which they did.
-    failed_lookups: Mutex<Vec<(RemotePath, BootTime)>>,
+    /// The threads and paths whose lookups have just failed, and the times at which they did.
+    failed_lookups: Mutex<HashMap<(u32, RemotePath), BootTime>>,
     /// A rename of a directory changes the paths of open files, so it excludes their commits.
     directory_rename_lock: tokio::sync::RwLock<()>,
     commits: TaskTracker,
