@@ -17,6 +17,7 @@ use tokio::sync::{Notify, mpsc};
 use tokio_util::task::AbortOnDropHandle;
 
 use crate::block::BlockId;
+use crate::local_peer::announce_read;
 use crate::scheduler::{Extent, Output, Scheduler, SourceId, StreamId};
 use crate::sharing::start_sharing;
 use crate::source_connection::run_source_connection;
@@ -32,6 +33,8 @@ pub struct ExchangeConfig {
     pub zone: String,
     /// Where to serve verified blocks to other readers, from the first long read on.
     pub share_address: Option<SocketAddr>,
+    /// Any seed. The peer on this host, if there is one, is expected at the same port.
+    pub seed: SocketAddr,
 }
 
 /// What a [`BlockStream`] yields.
@@ -50,6 +53,7 @@ pub struct Exchange {
 
 pub(crate) struct SharedExchange {
     pub pool: ControlPool,
+    seed: SocketAddr,
     runtime: Handle,
     state: Mutex<State>,
     timer_wakeup: Arc<Notify>,
@@ -81,8 +85,8 @@ impl Exchange {
             tasks: Vec::new(),
         };
         let (runtime, timer_wakeup) = (Handle::current(), Arc::new(Notify::new()));
-        let shared =
-            Arc::new(SharedExchange { pool, runtime, state: Mutex::new(state), timer_wakeup });
+        let (seed, state) = (config.seed, Mutex::new(state));
+        let shared = Arc::new(SharedExchange { pool, seed, runtime, state, timer_wakeup });
         let timer =
             shared.spawn_task(run_timer(Arc::downgrade(&shared), shared.timer_wakeup.clone()));
         shared.state.lock().tasks.push(timer);
@@ -207,6 +211,18 @@ impl SharedExchange {
                     if let Some(exchange) = exchange.upgrade() {
                         exchange.update_scheduler(|scheduler, now| {
                             scheduler.handle_holders(now, segment_id, holders)
+                        });
+                    }
+                });
+            }
+            Output::AnnounceRead => {
+                let (exchange, pool, seed) = (Arc::downgrade(self), self.pool.clone(), self.seed);
+                self.runtime.spawn(async move {
+                    let link_use = announce_read(&pool, seed).await;
+                    tracing::trace!(?link_use, "announced");
+                    if let Some(exchange) = exchange.upgrade() {
+                        exchange.update_scheduler(|scheduler, now| {
+                            scheduler.handle_link_use(now, link_use)
                         });
                     }
                 });

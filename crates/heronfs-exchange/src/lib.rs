@@ -11,6 +11,7 @@ mod block_set;
 mod cache;
 mod exchange;
 mod holder;
+mod local_peer;
 #[expect(missing_docs, reason = "exported only for the simulator")]
 mod scheduler;
 mod server;

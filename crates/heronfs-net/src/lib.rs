@@ -17,6 +17,7 @@ mod pool;
 mod revocation;
 mod revocation_exchange;
 mod revocation_follower;
+mod route;
 mod signature;
 mod tls;
 mod trust;
@@ -41,5 +42,6 @@ pub use pool::{
 };
 pub use revocation_exchange::RevocationExchange;
 pub use revocation_follower::RevocationFollower;
+pub use route::find_source_ip;
 pub use signature::SignatureError;
 pub use tls::{describe_rejection, release_spare_buffers};

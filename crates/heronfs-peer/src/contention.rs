@@ -6,12 +6,16 @@ use heronfs_proto::BootTime;
 use heronfs_proto::transfer::{Contention, WriterId};
 use heronfs_transfer::BlockTraffic;
 
+use crate::local_readers::ANNOUNCEMENT_LIFETIME;
 use crate::storm_control::Direction;
 
 /// The minimum duration of a sample.
 const SAMPLE_INTERVAL: Duration = Duration::from_millis(150);
-/// A longer sample includes time without an upload, and does not count.
+/// A longer sample includes a pause of this process, and does not count.
 const MAX_SAMPLE_DURATION: Duration = Duration::from_secs(1);
+/// Without an upload, a sample ends after this long, so that an upload is told at its first block.
+const IDLE_SAMPLE_INTERVAL: Duration = Duration::from_millis(300);
+
 /// The consecutive samples that must show contention. One is not enough: after a packet loss or a
 /// scheduling delay, the interface counts upload bytes before the peer reads them.
 const MIN_SAMPLE_COUNT: u32 = 2;
@@ -31,16 +35,17 @@ pub(crate) struct ContentionMeter {
     /// The consecutive samples in which the host received other traffic, in which it sent other
     /// traffic, and in which the first writer left no room for a later one.
     sample_counts: [u32; 3],
+    announced_read_until: BootTime,
 }
 
-#[derive(Debug)]
+#[derive(Debug, Default)]
 struct Sample {
     start: BootTime,
     /// The interface's counters at `start`, by direction.
     counters: [u64; 2],
     upload_bytes: [usize; 2],
     /// The writer that has used the link for the longest time, and its received bytes.
-    first_writer_id: WriterId,
+    first_writer_id: Option<WriterId>,
     first_writer_bytes: usize,
 }
 
@@ -56,8 +61,7 @@ impl Sample {
         let (index, duration) = (direction as usize, next.start - self.start);
         let total_bytes = next.counters[index].saturating_sub(self.counters[index]) as f64;
         let is_full = total_bytes > MIN_LINK_SHARE * capacity * duration.as_secs_f64();
-        (is_full && byte_count > 0 && duration < MAX_SAMPLE_DURATION)
-            .then(|| byte_count as f64 / total_bytes)
+        (is_full && duration < MAX_SAMPLE_DURATION).then(|| byte_count as f64 / total_bytes)
     }
 }
 
@@ -74,34 +78,54 @@ impl ContentionMeter {
         if let Some(sample) = &mut self.sample {
             sample.upload_bytes[Direction::Receive as usize] += traffic.received_bytes;
             sample.upload_bytes[Direction::Send as usize] += traffic.forwarded_bytes;
-            if sample.first_writer_id == traffic.writer_id {
+            if *sample.first_writer_id.get_or_insert(traffic.writer_id) == traffic.writer_id {
                 sample.first_writer_bytes += traffic.received_bytes;
             }
         }
-        if self.sample.as_ref().is_none_or(|sample| now - sample.start >= SAMPLE_INTERVAL) {
-            let counters = read_counters()?;
-            let mut next = Sample {
-                start: now,
-                counters,
-                upload_bytes: [0; 2],
-                first_writer_id: traffic.writer_id,
-                first_writer_bytes: 0,
-            };
-            if let Some(sample) = self.sample.take() {
-                self.evaluate_sample(&sample, &next, capacity);
-                if sample.first_writer_bytes > 0 && now - sample.start < MAX_SAMPLE_DURATION {
-                    next.first_writer_id = sample.first_writer_id;
-                }
-            }
-            self.sample = Some(next);
+        if self.is_sample_due(now, SAMPLE_INTERVAL) {
+            self.start_sample(now, read_counters()?, capacity, Some(traffic.writer_id));
         }
-        let is_later_writer = self.sample.as_ref()?.first_writer_id != traffic.writer_id;
+        let first_writer_id = self.sample.as_ref()?.first_writer_id;
+        let is_later_writer = first_writer_id.is_some_and(|id| id != traffic.writer_id);
         let [is_receiving, is_sending, is_occupied] =
             self.sample_counts.map(|count| count >= MIN_SAMPLE_COUNT);
-        if is_receiving {
+        if is_receiving || now < self.announced_read_until {
             return Some(Contention::Download);
         }
         (is_sending || (is_occupied && is_later_writer)).then_some(Contention::Upload)
+    }
+
+    /// Continues the samples while no upload arrives.
+    pub(crate) fn record_idle_time(&mut self, now: BootTime, counters: [u64; 2], capacity: f64) {
+        if self.is_sample_due(now, IDLE_SAMPLE_INTERVAL) {
+            self.start_sample(now, counters, capacity, None);
+        }
+    }
+
+    /// Records that a client on this host runs a long read.
+    pub(crate) fn record_local_read(&mut self, now: BootTime) {
+        self.announced_read_until = now + ANNOUNCEMENT_LIFETIME;
+    }
+
+    fn is_sample_due(&self, now: BootTime, interval: Duration) -> bool {
+        self.sample.as_ref().is_none_or(|sample| now - sample.start >= interval)
+    }
+
+    fn start_sample(
+        &mut self,
+        now: BootTime,
+        counters: [u64; 2],
+        capacity: f64,
+        first_writer_id: Option<WriterId>,
+    ) {
+        let mut next = Sample { start: now, counters, first_writer_id, ..Sample::default() };
+        if let Some(sample) = self.sample.take() {
+            self.evaluate_sample(&sample, &next, capacity);
+            if sample.first_writer_bytes > 0 && now - sample.start < MAX_SAMPLE_DURATION {
+                next.first_writer_id = sample.first_writer_id;
+            }
+        }
+        self.sample = Some(next);
     }
 
     fn evaluate_sample(&mut self, sample: &Sample, next: &Sample, capacity: f64) {
@@ -110,6 +134,7 @@ impl ContentionMeter {
             let share = sample.get_share(direction, upload_bytes, next, capacity);
             share.is_some_and(|share| share < MAX_UPLOAD_SHARE)
         });
+        let is_sending = is_sending && sample.upload_bytes[Direction::Send as usize] > 0;
         let is_occupied = sample
             .get_share(Direction::Receive, sample.first_writer_bytes, next, capacity)
             .is_some_and(|share| share >= MIN_FIRST_WRITER_SHARE);
@@ -172,6 +197,25 @@ mod tests {
         assert!(!detect_contention(&[(10, 40); 10]));
         assert!(!detect_contention(&[(93, 100), (20, 100), (166, 100), (20, 100)]));
         assert!(!detect_contention(&[(93, 0), (93, 300), (93, 0), (93, 0), (93, 300)]));
+    }
+
+    #[test]
+    fn first_block_of_an_upload_is_told_of_a_read_that_is_announced_or_running() {
+        let get_time = |millis| BootTime::ZERO + Duration::from_millis(millis);
+        let traffic =
+            BlockTraffic { writer_id: WriterId(0), received_bytes: 1, forwarded_bytes: 0 };
+        let record_first_block = |received_bytes_per_second: u64, announced_at: Option<u64>| {
+            let mut meter = ContentionMeter::default();
+            announced_at.into_iter().for_each(|millis| meter.record_local_read(get_time(millis)));
+            for millis in [1000, 1500, 2000] {
+                let counters = [0, received_bytes_per_second * millis / 1000];
+                meter.record_idle_time(get_time(millis), counters, 100.0);
+            }
+            meter.record_upload(get_time(2010), traffic, 100.0, || None)
+        };
+        assert_eq!(record_first_block(100, None), Some(Download));
+        assert_eq!(record_first_block(0, Some(2000)), Some(Download));
+        assert_eq!(record_first_block(30, Some(0)), None);
     }
 
     #[test]

@@ -1,6 +1,7 @@
 //! Everything that a control connection carries: one-way messages between peers, and calls.
 
 use std::net::SocketAddr;
+use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 
@@ -100,6 +101,9 @@ pub enum Request {
     Resolve(Subject),
     /// Like [`Self::Resolve`], but each peer forwards it to one neighbor only.
     Forward(Subject),
+    /// A client on the peer's host runs a long read, so uploads should use another holder. It
+    /// repeats this every [`ANNOUNCE_INTERVAL`]. The reply is [`Response::LinkUse`].
+    AnnounceRead,
 }
 
 /// The reply to a [`Request`].
@@ -126,6 +130,20 @@ pub enum Response {
     Group(GroupResponse),
     /// The revoked credentials and grants.
     Revocations(Revocations),
+    /// The reply to [`Request::AnnounceRead`].
+    LinkUse(LinkUse),
+}
+
+/// The interval of a reader's [`Request::AnnounceRead`].
+pub const ANNOUNCE_INTERVAL: Duration = Duration::from_millis(250);
+
+/// What a peer knows about its host's link.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct LinkUse {
+    /// The highest rate that it has carried, in bytes per second; 0 if unknown.
+    pub capacity: u64,
+    /// The other processes that read through it.
+    pub other_reader_count: u32,
 }
 
 /// A call ended without a [`Response`].

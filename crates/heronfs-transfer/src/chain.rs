@@ -7,6 +7,7 @@ use std::time::Duration;
 use heronfs_proto::transfer::{Bypass, Contention, MAX_CHAIN_LENGTH, UploadFailure};
 use heronfs_proto::{BootTime, Contact, PeerId};
 use parking_lot::Mutex;
+use tokio::sync::Notify;
 
 use crate::head_rotation::HeadRotation;
 
@@ -14,26 +15,36 @@ use crate::head_rotation::HeadRotation;
 const FAILURE_PENALTY: Duration = Duration::from_secs(5);
 /// The same for a slow or silent holder, which takes about a second to detect again.
 const SLOW_PENALTY: Duration = Duration::from_secs(60);
-/// The holders of one segment that may be replaced for each kind of [`Contention`]. With a common
-/// bound, other uploads would use it up, and a read on a holder's host would stay slow.
-const MAX_REPLACEMENTS_PER_KIND: usize = 4;
-/// The holders of one segment that may be replaced because their links are contended.
-pub(crate) const MAX_REPLACEMENTS: usize = 2 * MAX_REPLACEMENTS_PER_KIND;
+/// The holders of one segment that may be replaced for other uploads. Where that many collide, the
+/// spares are unlikely to be idle.
+const MAX_UPLOAD_REPLACEMENTS: usize = 4;
+/// The same for downloads. A spare may be on a reader's host too, so this exceeds the spares' number.
+const MAX_DOWNLOAD_REPLACEMENTS: usize = 32;
+/// A holder that was replaced for a download is no spare for this long.
+const DOWNLOAD_REUSE_DELAY: Duration = Duration::from_secs(3);
+/// The holders of one attempt at a chunk that may be replaced.
+pub(crate) const MAX_REPLACEMENTS: usize = 16;
 
 /// The candidates for the holders of one segment. Clones share their replacements.
 #[derive(Clone, Debug)]
 pub struct Chain {
     state: Arc<Mutex<ChainState>>,
     pub(crate) head_rotation: Arc<HeadRotation>,
+    pub(crate) holder_replaced: Arc<Notify>,
     target_copies: usize,
 }
 
 #[derive(Debug, Default)]
 struct ChainState {
     candidates: Vec<Contact>,
-    replacements: Vec<Bypass>,
-    /// The number of `replacements` for each kind of [`Contention`].
-    replacement_counts: [usize; 2],
+    replacements: Vec<Replacement>,
+}
+
+#[derive(Debug)]
+struct Replacement {
+    bypass: Bypass,
+    contention: Contention,
+    time: BootTime,
 }
 
 impl Chain {
@@ -43,7 +54,12 @@ impl Chain {
         candidates.retain(|contact| seen_ids.insert(contact.peer_id));
         let target_copies = usize::from(target_copies).min(MAX_CHAIN_LENGTH);
         let state = Arc::new(Mutex::new(ChainState { candidates, ..ChainState::default() }));
-        Self { state, head_rotation: Arc::default(), target_copies }
+        Self {
+            state,
+            head_rotation: Arc::default(),
+            holder_replaced: Arc::default(),
+            target_copies,
+        }
     }
 
     pub(crate) fn target_copies(&self) -> usize {
@@ -52,7 +68,7 @@ impl Chain {
 
     /// Returns the contended holders that have been replaced, each with its replacement.
     pub(crate) fn list_replacements(&self) -> Vec<Bypass> {
-        self.state.lock().replacements.clone()
+        self.state.lock().replacements.iter().map(|it| it.bypass).collect()
     }
 }
 
@@ -102,7 +118,8 @@ impl Penalties {
     }
 
     /// Moves the best spare to the position of the holder `peer_id`, which becomes the last spare.
-    /// Does nothing without a usable spare, or after [`MAX_REPLACEMENTS_PER_KIND`].
+    /// Does nothing without a usable spare, or at the bound for `contention`. Only a download also
+    /// takes the spares that were replaced before: it matters more than a collision of uploads.
     pub(crate) fn replace_holder(
         &self,
         now: BootTime,
@@ -111,23 +128,34 @@ impl Penalties {
         contention: Contention,
         mut is_local: impl FnMut(&Contact) -> bool,
     ) {
-        let ChainState { candidates, replacements, replacement_counts } = &mut *chain.state.lock();
-        let replacement_count = &mut replacement_counts[contention as usize];
-        let is_replaced = |id| replacements.iter().any(|bypass| bypass.peer_id == id);
-        if *replacement_count >= MAX_REPLACEMENTS_PER_KIND || is_replaced(peer_id) {
+        let ChainState { candidates, replacements } = &mut *chain.state.lock();
+        let max_count = match contention {
+            Contention::Download => MAX_DOWNLOAD_REPLACEMENTS,
+            Contention::Upload => MAX_UPLOAD_REPLACEMENTS,
+        };
+        let is_excluded = |id| {
+            replacements.iter().filter(|it| it.bypass.peer_id == id).any(|it| {
+                let is_recent = now - it.time < DOWNLOAD_REUSE_DELAY;
+                contention == Contention::Upload
+                    || (it.contention == Contention::Download && is_recent)
+            })
+        };
+        let count = replacements.iter().filter(|it| it.contention == contention).count();
+        if count >= max_count || is_excluded(peer_id) {
             return;
         }
         let mut usable =
             candidates.iter().enumerate().filter(|(_, it)| !self.is_penalized(now, it.peer_id));
         let holders: Vec<_> = usable.by_ref().take(chain.target_copies).collect();
         let holder = holders.into_iter().find(|(_, it)| it.peer_id == peer_id);
-        let spare = usable.find(|(_, it)| !is_replaced(it.peer_id) && !is_local(it));
+        let spare = usable.find(|(_, it)| !is_excluded(it.peer_id) && !is_local(it));
         if let Some(((holder_index, &holder), (spare_index, &spare))) = holder.zip(spare) {
             tracing::debug!(%peer_id, spare_id = %spare.peer_id, ?contention, "replacing a contended holder");
             candidates[holder_index] = candidates.remove(spare_index);
             candidates.push(holder);
-            replacements.push(Bypass { peer_id, replacement: Some(spare) });
-            *replacement_count += 1;
+            let bypass = Bypass { peer_id, replacement: Some(spare) };
+            replacements.push(Replacement { bypass, contention, time: now });
+            chain.holder_replaced.notify_waiters();
         }
     }
 
@@ -196,9 +224,9 @@ pub(crate) mod tests {
     }
 
     #[test]
-    fn contended_holders_are_replaced_in_position_while_spares_and_the_bound_permit() {
+    fn contended_holders_are_replaced_in_position_while_spares_permit() {
         for (candidate_count, expected) in
-            [(4, [0, 1, 2, 3]), (5, [4, 1, 2, 3]), (20, [4, 5, 6, 7])]
+            [(4, [0, 1, 2, 3]), (5, [4, 1, 2, 3]), (20, [8, 5, 6, 7])]
         {
             let penalties = Penalties::default();
             let chain = Chain::new((0..candidate_count).map(build_contact).collect(), 4);
@@ -221,6 +249,23 @@ pub(crate) mod tests {
         }
         let holders = penalties.select_holders(BootTime::ZERO, &chain, 0, &[], |_| false);
         assert_eq!(holders, [4, 8, 6, 7].map(build_contact));
+    }
+
+    #[test]
+    fn download_moves_to_a_replaced_holder_unless_that_had_a_recent_download() {
+        let (penalties, chain) =
+            (Penalties::default(), Chain::new((0..5).map(build_contact).collect(), 4));
+        let replace_holder = |now, id, contention| {
+            penalties.replace_holder(now, &chain, PeerId(id), contention, |_| false);
+            let holders = penalties.select_holders(now, &chain, 0, &[], |_| false);
+            Vec::from_iter(holders.iter().map(|contact| contact.peer_id.0))
+        };
+        let (start, later) = (BootTime::ZERO, BootTime::ZERO + DOWNLOAD_REUSE_DELAY);
+        assert_eq!(replace_holder(start, 0, Upload), [4, 1, 2, 3]);
+        assert_eq!(replace_holder(start, 1, Upload), [4, 1, 2, 3]);
+        assert_eq!(replace_holder(start, 1, Download), [4, 0, 2, 3]);
+        assert_eq!(replace_holder(start, 2, Download), [4, 0, 2, 3]);
+        assert_eq!(replace_holder(later, 2, Download), [4, 0, 1, 3]);
     }
 
     #[test]

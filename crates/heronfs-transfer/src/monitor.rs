@@ -9,7 +9,7 @@ use std::time::Duration;
 use heronfs_proto::transfer::{Bypass, Contention, CopyState, HolderEvent, UploadFailure};
 use heronfs_proto::{BootTime, Contact, MIN_COPIES, PeerId};
 
-use crate::chain::{Chain, Penalties};
+use crate::chain::{Chain, MAX_REPLACEMENTS, Penalties};
 use crate::uploader::{MIN_CHUNKS_IN_TRANSMIT_WINDOW, TRANSMIT_WINDOW_BYTES};
 
 /// A holder is never considered slow before a chunk has waited this long for it. It exceeds the
@@ -94,7 +94,8 @@ impl Attempt {
                 .list_holders()
                 .chain(self.list_stored())
                 .any(|it| Some(it) == bypass.replacement);
-            if is_receiving && !is_spare_used && send_bypass(bypass) {
+            let is_below_bound = self.replacements.len() < MAX_REPLACEMENTS;
+            if is_receiving && !is_spare_used && is_below_bound && send_bypass(bypass) {
                 self.replacements.push(bypass);
             }
         }

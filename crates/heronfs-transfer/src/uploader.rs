@@ -11,6 +11,7 @@ use heronfs_proto::transfer::{
 use heronfs_proto::{BLOCK_BYTES, BootTime, Capability, ChunkId, Contact, Hash, MIN_COPIES};
 use parking_lot::Mutex;
 use tokio::sync::{Semaphore, watch};
+use tokio::time::timeout;
 use tokio_util::task::TaskTracker;
 
 use crate::chain::{Chain, MAX_REPLACEMENTS};
@@ -195,7 +196,7 @@ impl UploaderState {
         };
         let bypass_slow_holders = async {
             loop {
-                tokio::time::sleep(HEARTBEAT_INTERVAL).await;
+                let _ = timeout(HEARTBEAT_INTERVAL, chain.holder_replaced.notified()).await;
                 let mut attempt = attempt.lock();
                 attempt.request_replacements(chain, |bypass| add_bypass(&bypass_sender, bypass));
                 let mut monitor = self.monitor.lock();

@@ -159,13 +159,14 @@ impl Client {
 }
 
 pub(crate) fn create_exchange(pool: ControlPool, config: &ClientConfig) -> Exchange {
-    let any_interface = match config.seeds.first() {
-        Some(SocketAddr::V6(_)) => SocketAddr::from((Ipv6Addr::UNSPECIFIED, 0)),
-        _ => SocketAddr::from((Ipv4Addr::UNSPECIFIED, 0)),
+    let seed = *config.seeds.first().expect("a client has a seed");
+    let any_interface = match seed {
+        SocketAddr::V6(_) => SocketAddr::from((Ipv6Addr::UNSPECIFIED, 0)),
+        SocketAddr::V4(_) => SocketAddr::from((Ipv4Addr::UNSPECIFIED, 0)),
     };
     let share_address = match config.sharing {
         Sharing::Disabled => None,
         Sharing::Enabled(address) => Some(address.unwrap_or(any_interface)),
     };
-    Exchange::new(pool, ExchangeConfig { zone: config.zone.clone(), share_address })
+    Exchange::new(pool, ExchangeConfig { zone: config.zone.clone(), share_address, seed })
 }

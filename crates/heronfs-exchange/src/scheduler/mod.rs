@@ -16,7 +16,7 @@ use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
 
 use bytes::Bytes;
-use heronfs_proto::control::Target;
+use heronfs_proto::control::{LinkUse, Target};
 use heronfs_proto::read::{ReaderMessage, SharingReader};
 use heronfs_proto::{BLOCK_BYTES, BlobId, BootTime, Capability, ChunkSize, SegmentId};
 use rand::SeedableRng;
@@ -40,6 +40,8 @@ const TOTAL_READ_AHEAD_BLOCKS: u64 = 1536;
 const MIN_READ_AHEAD_BLOCKS: u64 = 16;
 /// A stream of this many blocks (4 MiB) joins the reader swarm and uses every holder at once.
 const LONG_STREAM_BLOCKS: u64 = 64;
+/// A host without a peer is tried again after this long.
+const ANNOUNCE_RETRY_DELAY: Duration = Duration::from_secs(5);
 const BUSY_TICK: Duration = Duration::from_millis(10);
 const IDLE_TICK: Duration = Duration::from_secs(1);
 
@@ -57,6 +59,8 @@ pub enum Output {
         segment_id: SegmentId,
         is_retry: bool,
     },
+    /// Tell the peer on this host about the read, and report its reply with `handle_link_use`.
+    AnnounceRead,
     /// The next verified blocks of a stream.
     Deliver(StreamId, Vec<Bytes>),
 }
@@ -82,6 +86,7 @@ pub struct Scheduler {
     next_id: u64,
     ticked_at: BootTime,
     expired_at: BootTime,
+    next_announcement_at: BootTime,
     outputs: VecDeque<Output>,
 }
 
@@ -104,6 +109,7 @@ impl Scheduler {
             next_id: 0,
             ticked_at: BootTime::ZERO,
             expired_at: BootTime::ZERO,
+            next_announcement_at: BootTime::ZERO,
             outputs: VecDeque::new(),
         }
     }
@@ -119,6 +125,14 @@ impl Scheduler {
 
     pub fn set_share_address(&mut self, address: std::net::SocketAddr) {
         self.local_reader = Some(SharingReader { address, zone: self.zone.clone() });
+    }
+
+    /// Applies the reply of the peer on this host, or `None` if there was none.
+    pub fn handle_link_use(&mut self, now: BootTime, link_use: Option<LinkUse>) {
+        self.window.floor.set_link_use(link_use.unwrap_or_default());
+        if link_use.is_none() {
+            self.next_announcement_at = now + ANNOUNCE_RETRY_DELAY;
+        }
     }
 
     /// Returns the number of sources that have a pending request.

@@ -4,8 +4,12 @@
 //! Queueing delay cannot tell a full downlink from sources whose uplinks are all busy. A reader in
 //! the second situation, typically the foremost of a crowd, needs a larger share of those uplinks,
 //! and gets it with more requests. Readers whose links are full keep small windows and yield.
+//!
+//! The peer on the reader's host knows the link's rate before the reader has seen it, and the
+//! number of readers that share the link. Each of them aims at an equal part.
 
-use heronfs_proto::BootTime;
+use heronfs_proto::control::LinkUse;
+use heronfs_proto::{BLOCK_BYTES, BootTime};
 
 /// The rate is an average over this many blocks, and counts as a peak from the second number on.
 const RATE_SAMPLE_COUNT: f64 = 128.0;
@@ -22,6 +26,9 @@ const MAX_CONCESSION: f64 = 0.1;
 /// At the highest floor, the peak approaches the rate within about this many blocks, because the
 /// link has become slower or is shared. A lower floor slows that in proportion.
 const PEAK_DECAY_BLOCKS: f64 = 4000.0;
+/// Blocks can reach this share of the capacity that the local peer has measured. Headers and proofs
+/// are up to 6% of it, and a burst overstates it by up to 10%.
+const PAYLOAD_SHARE: f64 = 0.87;
 const MIN_FLOOR_BLOCKS: f64 = 4.0;
 const MAX_FLOOR_BLOCKS: f64 = 96.0;
 /// Bounds the queue of a slow link with a large buffer, which lease renewals must pass too.
@@ -37,6 +44,10 @@ pub(super) struct RateFloor {
     /// this much higher, because a rising peak is not yet the rate of the link.
     peak_growth: f64,
     sample_count: f64,
+    link_use: LinkUse,
+    /// The capacity in blocks per second. It decays like the peak, but is separate from it: the
+    /// first peak above a low capacity is no growth.
+    capacity_rate: f64,
     /// The arrival of the previous block, if the link has been in demand since then.
     previous_block_at: Option<BootTime>,
 }
@@ -44,6 +55,24 @@ pub(super) struct RateFloor {
 impl RateFloor {
     pub fn block_count(&self) -> f64 {
         self.block_count
+    }
+
+    /// Returns the blocks per second that the link can carry for this reader; 0 if unknown.
+    pub fn get_target_rate(&self) -> f64 {
+        self.divide_link(self.peak_block_seconds.map_or(0.0, f64::recip))
+    }
+
+    /// Returns this reader's part of `peak_rate`, or of the capacity if that is higher.
+    fn divide_link(&self, peak_rate: f64) -> f64 {
+        peak_rate.max(self.capacity_rate) / (f64::from(self.link_use.other_reader_count) + 1.0)
+    }
+
+    /// Only a higher capacity takes effect, so that an overstated one can decay.
+    pub fn set_link_use(&mut self, link_use: LinkUse) {
+        if link_use.capacity > self.link_use.capacity {
+            self.capacity_rate = link_use.capacity as f64 * PAYLOAD_SHARE / BLOCK_BYTES as f64;
+        }
+        self.link_use = link_use;
     }
 
     /// Ignores the time until the next block.
@@ -69,9 +98,12 @@ impl RateFloor {
         self.peak_growth *= 1.0 - 1.0 / RATE_SAMPLE_COUNT;
         self.peak_growth += (*peak_seconds / self.block_seconds - 1.0).max(0.0);
         *peak_seconds = peak_seconds.min(self.block_seconds);
+        let growing_rate = (1.0 + self.peak_growth) / *peak_seconds;
+        self.capacity_rate +=
+            (self.block_seconds.recip() - self.capacity_rate) * level / PEAK_DECAY_BLOCKS;
 
-        let fraction = PEAK_FRACTION + self.peak_growth - level * MAX_CONCESSION;
-        let deficit = seconds / *peak_seconds * fraction - 1.0;
+        let fraction = PEAK_FRACTION - level * MAX_CONCESSION;
+        let deficit = seconds * self.divide_link(growing_rate) * fraction - 1.0;
         if is_window_full || deficit < 0.0 {
             self.block_count = (self.block_count + deficit).max(MIN_FLOOR_BLOCKS).min(max_count);
         }
@@ -83,6 +115,29 @@ mod tests {
     use std::time::Duration;
 
     use super::*;
+
+    /// Returns the floor after 300 blocks at 200 a second, on a link that carries `capacity_rate`.
+    fn run_with_link_use(capacity_rate: u64, other_reader_count: u32) -> f64 {
+        let (mut floor, mut now) = (RateFloor::default(), BootTime::ZERO);
+        let capacity = capacity_rate * BLOCK_BYTES as u64;
+        floor.set_link_use(LinkUse { capacity, other_reader_count });
+        for _ in 0..300 {
+            now += Duration::from_millis(5);
+            floor.record_block(now, true);
+        }
+        floor.block_count()
+    }
+
+    #[test]
+    fn floor_rises_below_the_share_of_a_capacity_that_the_reader_has_never_seen() {
+        assert!(run_with_link_use(400, 0) > 90.0);
+        assert_eq!(run_with_link_use(400, 1), MIN_FLOOR_BLOCKS);
+    }
+
+    #[test]
+    fn understated_capacity_does_not_raise_the_floor() {
+        assert_eq!(run_with_link_use(20, 0), MIN_FLOOR_BLOCKS);
+    }
 
     /// Returns the floor after each of `phases`: a number of blocks and their interval in µs.
     fn run_phases(phases: &[(u32, u64)], is_window_full: bool) -> Vec<f64> {

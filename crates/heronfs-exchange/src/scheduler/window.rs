@@ -29,6 +29,8 @@ const MIN_RUNS_PER_WINDOW: usize = 8;
 const MAX_RUN_BLOCKS: usize = 16;
 /// The number of requests in transit is an average over this time.
 const TRANSIT_AVERAGE_SECONDS: f64 = 0.15;
+/// The lowest transit time rises towards each higher sample by this fraction.
+const MIN_TRANSIT_WEIGHT: f64 = 0.02;
 const RATE_INTERVAL: Duration = Duration::from_millis(20);
 const RATE_WEIGHT: f64 = 0.25;
 const LATENCY_WEIGHT: f64 = 0.1;
@@ -44,6 +46,8 @@ pub(super) struct Window {
     latency: Duration,
     /// The average number of requests that are on their way to a source.
     transit_count: f64,
+    /// The lowest of the recent transit times. Unlike their average, it has no queue of any source.
+    min_transit_seconds: Option<f64>,
     previous_block_at: BootTime,
 }
 
@@ -57,12 +61,15 @@ impl Window {
             interval_block_count: 0,
             latency: INITIAL_LATENCY,
             transit_count: 0.0,
+            min_transit_seconds: None,
             previous_block_at: BootTime::ZERO,
         }
     }
 
     pub fn block_count(&self) -> usize {
-        (self.block_count.max(self.floor.block_count()) + self.transit_count)
+        // The count in transit follows the rate, so alone it would take many round trips to grow.
+        let target_count = self.floor.get_target_rate() * self.min_transit_seconds.unwrap_or(0.0);
+        (self.block_count.max(self.floor.block_count()) + self.transit_count.max(target_count))
             .clamp(MIN_BLOCKS, MAX_BLOCKS) as usize
     }
 
@@ -113,7 +120,11 @@ impl Window {
         // By Little's law, the average count is the transit time that accrues in each second.
         let interval = now - std::mem::replace(&mut self.previous_block_at, now);
         self.transit_count *= (-interval.as_secs_f64() / TRANSIT_AVERAGE_SECONDS).exp();
-        self.transit_count += transit_time.as_secs_f64() / TRANSIT_AVERAGE_SECONDS;
+        let transit_seconds = transit_time.as_secs_f64();
+        self.transit_count += transit_seconds / TRANSIT_AVERAGE_SECONDS;
+        let min_seconds = self.min_transit_seconds.get_or_insert(transit_seconds);
+        *min_seconds += (transit_seconds - *min_seconds) * MIN_TRANSIT_WEIGHT;
+        *min_seconds = min_seconds.min(transit_seconds);
 
         // One stalled block must not delay the hedging of the next.
         let sample = latency.min(self.latency * 4);
@@ -140,6 +151,8 @@ impl Window {
 
 #[cfg(test)]
 mod tests {
+    use heronfs_proto::control::LinkUse;
+
     use super::*;
 
     #[test]
@@ -155,5 +168,15 @@ mod tests {
         };
         // At 400 blocks a second, 200 ms are 80 requests, and the target queue is 4 blocks.
         assert_eq!([0, 200, 0].map(&mut run_phase), [8, 84, 8]);
+    }
+
+    #[test]
+    fn first_block_opens_the_window_for_the_round_trip_of_a_known_link() {
+        let mut window = Window::new();
+        window.floor.set_link_use(LinkUse { capacity: 125_000_000, other_reader_count: 0 });
+        let round_trip = Duration::from_millis(100);
+        window.record_block(BootTime::ZERO + round_trip, round_trip, Duration::ZERO, round_trip);
+        // 100 ms of 1 Gbit/s are 190 blocks.
+        assert!((160..190).contains(&window.block_count()), "{window:?}");
     }
 }

@@ -1,10 +1,11 @@
 //! Facts about the host: its addresses, its identity and its interface counters.
 
 use std::fs::{self, File};
-use std::net::{IpAddr, SocketAddr, ToSocketAddrs, UdpSocket};
+use std::net::{IpAddr, SocketAddr, ToSocketAddrs};
 use std::os::unix::fs::{FileExt, MetadataExt};
 use std::time::{SystemTime, UNIX_EPOCH};
 
+use heronfs_net::find_source_ip;
 use heronfs_proto::RingKey;
 
 use crate::PeerConfig;
@@ -56,13 +57,6 @@ pub(super) fn find_advertised_address(
         interfaces.iter().filter(|each| !each.is_link_local()).map(|each| each.ip());
     let ips = routed_ips.chain(interface_ips).filter(|ip| is_usable(*ip));
     ips.min_by_key(IpAddr::is_loopback).map(|ip| SocketAddr::new(ip, bound_address.port()))
-}
-
-/// Connecting a UDP socket only consults the routing table; it sends nothing.
-fn find_source_ip(remote: SocketAddr) -> Option<IpAddr> {
-    let socket = UdpSocket::bind(if remote.is_ipv4() { "0.0.0.0:0" } else { "[::]:0" }).ok()?;
-    socket.connect(remote).ok()?;
-    Some(socket.local_addr().ok()?.ip())
 }
 
 /// The byte counters of one network interface.

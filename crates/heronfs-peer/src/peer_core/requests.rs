@@ -21,6 +21,7 @@ fn requires_admin(request: &Request) -> bool {
         | Request::Index { .. }
         | Request::ConfirmCopies(_)
         | Request::GetStatus
+        | Request::AnnounceRead
         | Request::ListRevocations { .. }
         | Request::AddRevocations(_)
         | Request::Group(GroupRequest::GetStatus(_)) => false,
@@ -72,6 +73,7 @@ impl PeerCore {
             Request::ListRevocations { .. } | Request::AddRevocations(_) => {
                 Response::Failed("the transport answers requests about revocations".to_owned())
             }
+            Request::AnnounceRead => Response::LinkUse(Default::default()),
             Request::ConfirmCopies(segment_ids) => self.confirm_copies(&segment_ids),
             Request::GetStatus => Response::Status(Box::new(self.get_status(now))),
             Request::StartScrub => Response::Scrub(self.start_scrub()),

@@ -64,6 +64,8 @@ impl Reader<'_> {
     fn apply_output(&mut self, output: Output) {
         let (io, chunk_size) = (self.io, self.io.parameters.chunk_size);
         match output {
+            // A simulated host has no link to share.
+            Output::AnnounceRead => {}
             Output::Connect(source_id, target) => {
                 self.targets.insert(source_id, target);
                 self.start_call(source_id, None, CallRequest::Connect);

@@ -98,6 +98,7 @@ impl Scenario {
     fn apply_output(&mut self, output: Output) {
         let now = self.get_time();
         match output {
+            Output::AnnounceRead => {}
             Output::Locate { .. } => {
                 let holders = (0..self.behaviors.len() as u16).map(|port| Holder {
                     contact: Contact {

@@ -188,6 +188,7 @@ fn report_slowdowns() {
         ("gigabit", Profile::GIGABIT),
         ("narrow", Profile::NARROW),
     ] {
+        let profile = Profile { has_local_peers: true, ..profile };
         for (name, crowd, seed_count) in [
             ("flash-40", flash, 2),
             ("flash-300", Crowd { reader_count: 300, zone_count: 7, ..flash }, 1),
@@ -195,6 +196,7 @@ fn report_slowdowns() {
             ("small-300", Crowd { reader_count: 300, ..Crowd::FLASH }, 1),
             ("staggered", Crowd::STAGGERED, 2),
             ("uploading", Crowd::UPLOADING, 2),
+            ("lagging", Crowd { uplink_delay: Duration::from_millis(20), ..Crowd::UPLOADING }, 2),
             ("dense", Crowd { reader_count: 120, holder_count: 3, ..Crowd::STAGGERED }, 1),
             ("sparse", Crowd { reader_count: 20, holder_count: 2, ..Crowd::STAGGERED }, 4),
         ] {
@@ -204,6 +206,8 @@ fn report_slowdowns() {
         let zones = Crowd { zone_count: 4, ..flash };
         report(format!("{links}/zones"), 2, &|seed| zones.run_reads(zone_profile, seed));
         report(format!("{links}/dusk"), 4, &|seed| dusk.run_reads(profile, seed));
+        let full = Night { host_count: 50, reader_count: 36, file_count: 24, ..dusk };
+        report(format!("{links}/full"), 4, &|seed| full.run_reads(profile, seed));
         report(format!("{links}/campus"), 1, &|seed| campus.run_reads(profile, seed));
     }
 }

@@ -29,6 +29,8 @@ pub struct Profile {
     pub packets_per_socket: u32,
     /// A process runs for about 5 ms at a time. On the slowest host it then waits up to this long.
     pub max_stall: Duration,
+    /// Whether each reader learns the capacity of its link from a peer on its host.
+    pub has_local_peers: bool,
 }
 
 impl Profile {
@@ -42,6 +44,7 @@ impl Profile {
         queue_limit: Duration::from_millis(20),
         packets_per_socket: 2,
         max_stall: Duration::from_millis(1),
+        has_local_peers: false,
     };
     /// 200 Mbit/s behind a tunnel: a sender does not see its uplink's queue, and its core is busy.
     pub const DEEP_QUEUES: Self = Self {

@@ -12,6 +12,8 @@ use crate::scheduler::*;
 
 /// The consumer takes 1 GB/s.
 const CONSUME_TIME: Duration = Duration::from_micros(65);
+/// The capacity that a peer measures, relative to the payload rate of its link.
+const CAPACITY_FACTOR: f64 = 1.07;
 /// A lookup omits the holders that have been off for this long.
 const FAILURE_DETECTION_TIME: Duration = Duration::from_secs(3);
 
@@ -95,6 +97,13 @@ impl Model {
         let reader = self.readers[id].as_mut().expect("the reader gave the output");
         match output {
             Output::Locate { segment_id, .. } => self.locate_segment(id, segment_id),
+            Output::AnnounceRead => {
+                let rate = BLOCK_BYTES as f64 / self.profile.block_time.as_secs_f64();
+                let capacity = (rate * CAPACITY_FACTOR) as u64;
+                let link_use = LinkUse { capacity, other_reader_count: 0 };
+                let has_local_peer = self.profile.has_local_peers;
+                reader.scheduler.handle_link_use(self.now, has_local_peer.then_some(link_use));
+            }
             Output::Connect(source_id, target) => {
                 reader.connections.insert(source_id, self.connections.len());
                 let SocketAddr::V4(address) = target.address else { unreachable!("IPv4 only") };
