@@ -81,8 +81,7 @@ The medians are equal. Earlier runs without the changes had 1.06 to 1.08 and 1.0
 2 to 10 s. Ignoring the first 10 or 20 ms of each transit time was tried against it. Those runs shared a guest in pairs and were too
 noisy to show a gain (1.08 to 1.25, with 1.21 for "off"), and the model lost 0.03 to 0.08 behind a full uplink, so it was not kept.
 
-At 1 Gbit/s with a 100 ms queue on the uplink, the model has 6.1 (4.9 before). That is not traced; its TCP recovers slowly from a loss
-at such a round trip.
+At 1 Gbit/s with a 100 ms queue on the uplink, the model has 6.1 (4.9 before). [local-peer.md](local-peer.md) has the trace.
 
 ## Left: the end of a popular file
 
