@@ -10,6 +10,7 @@ from contextlib import contextmanager, suppress
 
 from audit.cluster import (
     FIRST_GROUP_ID,
+    PEER_PORT,
     Cluster,
     Record,
     get_peer_address,
@@ -49,7 +50,8 @@ def cut_connections(cuts: list[tuple[list[int], list[int]]]) -> Iterator[None]:
     ]
     for group_ids, indexes in cuts:
         sources, destinations = ",".join(map(str, group_ids)), ",".join(map(get_peer_ip, indexes))
-        match = f"meta skgid {{ {sources} }} ip daddr {{ {destinations} }}"
+        # Every process dials from the address of peer 0, so without the port replies would match.
+        match = f"meta skgid {{ {sources} }} ip daddr {{ {destinations} }} tcp dport {PEER_PORT}"
         rules.append(f"add rule {TABLE} output {match} meta mark set 1")
     subprocess.run(["nft", "; ".join(rules)], check=True)
     yield
