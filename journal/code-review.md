@@ -47,3 +47,35 @@ No wrong result and no repeated logic was found. Two costs were noted and left:
   signatures, lists of constants or fields, and the set-up of tests.
 - `Query::Resolve` had no sender and is removed. `Mutation::ReleaseSpace` has none either, but stays: its position numbers the later
   variants in the log.
+
+## The changes from 8aaa6bb to 9016425
+
+Another model read every product and test change. It found no wrong result, lost data, livelock or unbounded growth.
+
+| suspicion | result |
+|---|---|
+| Last copies go by segment, so a receiver waits until its claim expires and others pull too | Not seen (simulated). With 40% of 80 peers gone in 30 s, or half in 1 s, there were at most 0.998 pulls for each missing copy on 6 seeds. That ratio is too low on such nights, because it counts copies of chunks that have no live source. |
+| A pull restarts for ever as suspicions come and go | It restarts only when its class rises, and keeps the higher class. |
+| The chain applies an old replacement to a holder that has returned | An attempt ignores the replacements from before its start. |
+| A call is queued on a connection between the decision to close it and the close | It failed as lost, and its caller retried. Fixed in ecbfb20. |
+
+| test or harness change | verdict |
+|---|---|
+| Edits in the simulator's workload | Stricter: each check of a blob now covers every chunk that the version uses, by the writer's own record. A write that fails with `NoSuchVersion` counts as refused, so reading it fails the check; nothing checks that its base was really gone. Whole-file writes fell from 40% to 31% of the operations. |
+| The simulated pull ratio counts only the dataset's chunks | Correct: its denominator always did. `repair_tb` still counts every started transfer. |
+| Four copies on stable peers; a mean below 4.5 instead of 4 | As strict: it requires the new minimum exactly, and that at least half of the segments leave the fifth stable peer out. |
+| An isolated peer's first event ignores `Suspected` | As strict: it must still become unstable before any removal. |
+| The real night counts only the first files' chunks | As strict. Drops of later files can only raise its ratio. It no longer notices a surplus of the later files. |
+| The chain's test expects a fifth replacement | It follows the new bound. The bound of 32 has no test. |
+| The testbed divides a link among a host's jobs | Existing workloads are unchanged. `pairs` is too low for reads in the first 3 s, while one job has not started. |
+| The model's report gives readers a local peer | Its figures no longer describe a host without one. The assertions of the model's tests run without. |
+
+`heronfs-scale` had three gaps, which are closed (3c58b08, 04687a6): the simulated night never read an index, it sampled a stall only every
+2 s and did not check it, and the real night spaced its departures evenly. These remain:
+
+- Simulated readers are a fixed load, and control messages never queue. So the simulation shows neither what last copies at 85% of a link
+  cost a reader, nor wrong suspicions on a full link.
+- The simulated dataset has whole segments on 6 holders, and its links start with a known capacity. Real uploads spread a segment over more
+  peers when they replace a holder.
+- The real night has 4 readers, files of 68 KiB, no storm control, one schedule, and by default 2 quiet minutes instead of 30.
+- Idle traffic is a mean over the peers, not a maximum.

@@ -165,3 +165,44 @@ Copies and voters were restored at most 17.8 s after a fault.
 Not covered: lost unsynced writes, overlapping faults, clock steps and suspend, slow links, files over 48 MiB, credential
 revocation, forced recovery, and the refill after 72 h. Every peer is a seed, which would hide a split ring. On loopback, the chain
 probably never replaces a contended holder. No faulty build tested the checks for a stale tentative open.
+
+# The fourth check: split rings, running repairs and measured links
+
+A model reviewer that wrote none of the system, except the fix below, read the changes since 8aaa6bb and repeated the check. The last
+product commit that it checked is 9016425.
+
+| gap in `tests/audit` | addition |
+|---|---|
+| Every peer was a seed, which would hide a split ring | Peers know 3 seeds. A fault splits the ring for over 20 s and restarts both sides, and after every fault each peer must know its nearest peers. In a scenario, a side without a seed or a voter must answer `unavailable` and then merge. |
+| No peer failed during a repair | A fault silences half of the peers, up to 2 s apart, and `--bandwidth-limit` slows the repairs. In a scenario, all 6 holders of a segment of a 256 MiB file lose power, the last two during its repair. |
+| Loopback addresses disable storm control, the chain's replacements and a reader's announcement | Peers have other addresses on the same interface. They all see the traffic of the whole cluster. |
+| No slow link | A fault limits that interface to 100 Mbit/s with a 400 ms queue. The kernel has no `netem` or `prio`, so it cannot slow one peer alone. |
+
+Measured with release builds on 6 cores of a shared machine, at a load of up to 1,600, with data in `/dev/shm`:
+
+| code | checker | seed | peers | chunk | limit | faults for | operations | acknowledged | faults | violations |
+|---|---|---|---|---|---|---|---|---|---|---|
+| e40a974, at loopback addresses | audit | 200 | 30 | 256 KiB | 16 MiB/s | 260 s | 19,723 | 2,661 | 21 | 0 |
+| e40a974 | audit | 201 | 50 | 256 KiB | | 240 s | 11,692 | 1,968 | 18 | **4** |
+| 9016425 | audit | 201 | 50 | 256 KiB | | 300 s | 15,500 | 2,477 | 19 | 0 |
+| 9016425 | audit | 202 | 30 | 256 KiB | 16 MiB/s | 300 s | 16,645 | 2,510 | 25 | 0 |
+| 9016425 | audit | 203 | 50 | 256 KiB | 16 MiB/s | 300 s | 12,928 | 1,856 | 18 | 0 |
+| 9016425 | audit | 204 | 30 | 4 MiB | | 300 s | 16,394 | 2,354 | 26 | 0 |
+| 9016425 | testkit | 203 | 30 | 128 KiB | | 300 s | 12,716 | 2,258 | 26 | 0 |
+
+Copies, voters and the ring were whole at most 9.6 s after a fault. A split ring merged in 2.0 and 3.6 s. With all 6 holders gone,
+none of 111 reads failed, 192 missing copies caused 192 pulls, and every chunk had 3 copies 5.9 s after the last departure.
+
+**The 4 violations.** Half a second after a split had healed, `stat` on a mount returned `EIO` within 6 ms. The mount kept a lookup's
+timeout for 200 ms, so that the kernel's repeat would not wait again, and gave it to every caller. It now fails only the same thread's next
+lookup of a cached name (78a90b9). If an open file keeps the inode but the kernel has dropped the name, that next lookup can still be a
+new call. The fix has its own test, because the audit meets the case only when a timeout ends just after an outage.
+
+**A fault of the checker.** `check_isolated_followers` failed once on 9016425: the index had no leader for 43 s. With the new addresses
+every process dials from that of peer 0, so the rule that cut peer 0 off also dropped the other side's replies to everyone, and the logs
+show those voters as unreachable for the root group too. The rule now matches the port, and the scenario passes. Seeds 201 and 202 ran
+with the wider cuts. The other 14 scenarios passed before that change, and the split ring also after it.
+
+Not covered: lost unsynced writes, overlapping faults other than a shutdown, clock steps and suspend, one slow link among fast ones, files
+over 256 MiB, more than 50 peers, credential revocation, forced recovery, and the refill after 72 h. A failure during a fault of over two
+peers is excused, so the random shutdowns, splits and congestion check the answers and the recovery, not availability.

@@ -120,7 +120,7 @@ def run_fault(cluster: Cluster, kind: str, targets: list[int], duration_s: float
         partition_peers(targets, others, duration_s)
     elif kind == "split_many":
         with cut_connections(list_cuts(targets, others)):
-            # A restart erases the memory of the lost neighbors.
+            # After a restart, only persisted neighbors and seeds can merge the ring.
             for side in (targets, others):
                 time.sleep(SPLIT_DURATION_S)
                 restart_peers(cluster, "kill", side, 0)
