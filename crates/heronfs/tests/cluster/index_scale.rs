@@ -33,7 +33,8 @@ async fn create_batch(client: &Client, volume: &str, file_indexes: Range<u32>) {
     let begin = UploadRequest::Begin {
         blob_count: file_indexes.len() as u32,
         expected_bytes: 0,
-        nonce: None,
+        // Without a nonce, each hedge would allocate blobs that stay pending.
+        nonce: Some(rand::random()),
     };
     let reply = client.call_index(&name, IndexRequest::Upload(begin)).await.unwrap();
     let Reply::Uploads { blob_ids, .. } = reply else { panic!("unexpected {reply:?}") };
