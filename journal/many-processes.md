@@ -75,3 +75,16 @@ A seed still sees each joining peer for about 10 s, so its heap stays fragmented
 About 12 of a peer's 15 MiB are clean pages of the binary and of libc, and a voter maps 2 more. The kernel maps whole folios, so a
 binary that `cp` has written costs about 1.4 MiB more than the one that the linker wrote. Ordering the functions for the linker would save
 about 2 MiB of start-up code (estimated from the page map). It was not built, because it needs a linker script for each linker.
+
+## Moves overloaded the voters
+
+The first complete night passed its shutdown, but 4 of 43,549 reads failed in the morning, with an index that was unavailable for 30 s. An
+earlier, shorter night had one read of 24 s; I blamed other load for it, and a morning of 1,500 peers did not reproduce it.
+
+The counter did, among 4,000 peers on about 9 cores, with 5,000 files written while 800 were paused. Those files move when the 800 return,
+and each receiver first asked the index whether the blob was dead: over a new connection, with hedges to every voter. The calls rose from 1 a
+second to between 120 and 470, the periods of that rate were those of the failures, and 16 reads failed. A voter's handshakes share a
+thread with its Raft messages. On a host of its own it would have been faster, but the burst still grows with the cluster.
+
+Only a repair now asks. A move or a fill may copy a blob that is dead and not yet swept. A loss that puts thousands of segments
+below 3 copies at once still causes such a burst; that was not run on real peers.

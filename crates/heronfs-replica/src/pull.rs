@@ -135,6 +135,9 @@ impl ReplicaControl {
         }
         if !state.has_claim() {
             state.times = None;
+        } else if state.times.is_none() && plan.repairs == 0 {
+            // Moves start together on the whole ring after a morning, and would overload the voters.
+            state.times = Some((now, now));
         } else if state.times.is_none() {
             state.times = Some((now, now + INDEX_TIMEOUT));
             self.reclaim.request_urgent_check(segment_id);

@@ -60,6 +60,8 @@ pub struct Cluster {
     pub dead_blob_ids: BTreeSet<BlobId>,
     pub is_index_reachable: bool,
     pub pull_count: usize,
+    /// The blob checks of peers that store nothing, which can only precede a pull.
+    pub pull_check_count: usize,
     pub drop_count: usize,
     pub message_count: usize,
     /// The distinct successive copy counts of each chunk on the disks of running peers.
@@ -98,6 +100,7 @@ impl Cluster {
             dead_blob_ids: BTreeSet::new(),
             is_index_reachable: true,
             pull_count: 0,
+            pull_check_count: 0,
             drop_count: 0,
             message_count: 0,
             histories: BTreeMap::new(),
@@ -393,6 +396,7 @@ impl Cluster {
                 return self.schedule(seconds(30), index, Event::Input(input));
             }
             ReplicaOutput::CheckBlobs(blob_ids) => {
+                self.pull_check_count += usize::from(self.peers[index].disk.is_empty());
                 let dead_blob_ids =
                     blob_ids.iter().copied().filter(|id| self.dead_blob_ids.contains(id)).collect();
                 ReplicaInput::BlobsChecked { blob_ids, dead_blob_ids }

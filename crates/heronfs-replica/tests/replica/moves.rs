@@ -43,6 +43,16 @@ fn move_goes_from_six_to_five_to_six() {
 }
 
 #[test]
+fn repair_asks_the_index_first_and_a_move_does_not() {
+    for (member_count, is_repair) in [(1, true), (5, false)] {
+        let (mut cluster, _, _) = start_with_distant_guest(1, 6, member_count);
+        cluster.advance_time(seconds(120));
+        assert!(cluster.pull_count > 0);
+        assert_eq!(cluster.pull_check_count > 0, is_repair);
+    }
+}
+
+#[test]
 fn move_at_target_three_pulls_first() {
     let (mut cluster, segment_id, guest) = start_with_distant_guest(1, 3, 2);
     cluster.advance_time(seconds(120));
