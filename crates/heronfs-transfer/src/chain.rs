@@ -239,6 +239,16 @@ pub(crate) mod tests {
     }
 
     #[test]
+    fn replacements_for_downloads_end_at_their_bound() {
+        let (penalties, chain) =
+            (Penalties::default(), Chain::new((0..100).map(build_contact).collect(), 4));
+        for id in 0..50 {
+            penalties.replace_holder(BootTime::ZERO, &chain, PeerId(id), Download, |_| false);
+        }
+        assert_eq!(chain.list_replacements().len(), MAX_DOWNLOAD_REPLACEMENTS);
+    }
+
+    #[test]
     fn contention_with_uploads_leaves_replacements_for_downloads() {
         let (penalties, chain) =
             (Penalties::default(), Chain::new((0..20).map(build_contact).collect(), 4));
