@@ -48,7 +48,7 @@ No wrong result and no repeated logic was found. Two costs were noted and left:
 - `Query::Resolve` had no sender and is removed. `Mutation::ReleaseSpace` has none either, but stays: its position numbers the later
   variants in the log.
 
-## The changes from 8aaa6bb to 9016425
+## The changes from 8aaa6bb to 262d214
 
 Another model read every product and test change. It found no wrong result, lost data, livelock or unbounded growth.
 
@@ -66,7 +66,7 @@ Another model read every product and test change. It found no wrong result, lost
 | Four copies on stable peers; a mean below 4.5 instead of 4 | As strict: it requires the new minimum exactly, and that at least half of the segments leave the fifth stable peer out. |
 | An isolated peer's first event ignores `Suspected` | As strict: it must still become unstable before any removal. |
 | The real night counts only the first files' chunks | As strict. Drops of later files can only raise its ratio. It no longer notices a surplus of the later files. |
-| The chain's test expects a fifth replacement | It follows the new bound. The bound of 32 has no test. |
+| The chain's test expects a fifth replacement | It follows the new bound. That left the bound untested, until 262d214. |
 | The testbed divides a link among a host's jobs | Existing workloads are unchanged. `pairs` is too low for reads in the first 3 s, while one job has not started. |
 | The model's report gives readers a local peer | Its figures no longer describe a host without one. The assertions of the model's tests run without. |
 

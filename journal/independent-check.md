@@ -169,7 +169,7 @@ probably never replaces a contended holder. No faulty build tested the checks fo
 # The fourth check: split rings, running repairs and measured links
 
 A model reviewer that wrote none of the system, except the fix below, read the changes since 8aaa6bb and repeated the check. The last
-product commit that it checked is 9016425.
+product commit that it checked is d063bbf, which differs from 9016425 in that a move or a fill does not ask the index.
 
 | gap in `tests/audit` | addition |
 |---|---|
@@ -189,9 +189,13 @@ Measured with release builds on 6 cores of a shared machine, at a load of up to 
 | 9016425 | audit | 203 | 50 | 256 KiB | 16 MiB/s | 300 s | 12,928 | 1,856 | 18 | 0 |
 | 9016425 | audit | 204 | 30 | 4 MiB | | 300 s | 16,394 | 2,354 | 26 | 0 |
 | 9016425 | testkit | 203 | 30 | 128 KiB | | 300 s | 12,716 | 2,258 | 26 | 0 |
+| d063bbf | audit | 205 | 30 | 256 KiB | 16 MiB/s | 200 s | 12,589 | 1,779 | 18 | 0 |
 
 Copies, voters and the ring were whole at most 9.6 s after a fault. A split ring merged in 2.0 and 3.6 s. With all 6 holders gone,
 none of 111 reads failed, 192 missing copies caused 192 pulls, and every chunk had 3 copies 5.9 s after the last departure.
+
+Four scenarios were repeated on d063bbf and pass: departures during a repair, absent peers, a reclaimed source and retained edits. The
+simulator's seeds 0 to 1,999 pass on both commits, with 68,550 and 68,841 faults.
 
 **The 4 violations.** Half a second after a split had healed, `stat` on a mount returned `EIO` within 6 ms. The mount kept a lookup's
 timeout for 200 ms, so that the kernel's repeat would not wait again, and gave it to every caller. It now fails only the same thread's next
