@@ -35,6 +35,11 @@ link, and after the fourth the upload stayed. The changes were measured together
 The p99 of `writers` was then 1.06 and 1.06, and the puts took 1.75 and 1.67 times their link time. Writers during the shutdown had 1.11
 (slowest 1.14), with puts at 1.95 against 1.81. Dropping the holder without a spare was not built, because it costs a copy.
 
+| `writers`, seeds 1 to 3, alternately | p99 | slowest |
+|---|---|---|
+| Before | 1.18, 1.20, 1.40 | 1.32, 1.25, 1.53 |
+| After | 1.12, 1.06, 1.06 | 1.12, 1.09, 1.06 |
+
 ## A 100 ms queue at 1 Gbit/s
 
 The model's 5 to 6 had three causes.
