@@ -88,3 +88,12 @@ thread with its Raft messages. On a host of its own it would have been faster, b
 
 Only a repair now asks. A move or a fill may copy a blob that is dead and not yet swept. A loss that puts thousands of segments
 below 3 copies at once still causes such a burst; that was not run on real peers.
+
+With that change, and with more cores free, the same morning had no failure in 9,388 reads, and the longest took 4.6 s.
+
+## Open: growth on few cores
+
+`growth` to 300 peers passed on 32 loaded cores before the last changes. On 8 cores it then failed twice. Beside the index measurement, the
+index was unavailable while the peers joined, and 4 reads failed. Alone, no read failed, but 18 of 2,500 segments had 5 copies after 380 s, and the
+first 9 peers had not changed for 90 s. The cause was not traced. A guess: a witness of a move ends its filling after 1 s at a count of 6,
+so a dropper whose gossip is later than that leaves the segment at 5 until the absence timeout.
