@@ -123,6 +123,7 @@ pub fn list_requests() -> Vec<Request> {
     let others = [Request::ConfirmCopies(vec![segment_id]), Request::GetStatus];
     let index_requests =
         list_index_requests().into_iter().map(|request| Request::Index { group, request });
-    let lookups = [Request::Locate, Request::Resolve, Request::Forward].map(|kind| subjects.map(kind));
+    let lookups =
+        [Request::Locate, Request::Resolve, Request::Forward].map(|kind| subjects.map(kind));
     lookups.into_iter().flatten().chain(others).chain(index_requests).collect()
 }
