@@ -97,7 +97,8 @@ impl<'a> Ranking<'a> {
         Self { key, candidates: Vec::new(), stable_count: 0 }
     }
 
-    /// Adds a peer that may receive `segment_bytes`. Its chance grows with its free space and with `position_weight`.
+    /// Adds a peer that may receive `segment_bytes`. Its chance grows with its free space and with
+    /// `position_weight`.
     /// `is_preferred` is false for a peer at the edge of the swarm or one that has missed a probe.
     pub fn add_receiver(
         &mut self,
@@ -182,8 +183,8 @@ fn compute_position_weight(position: usize) -> f64 {
     (1.0 - distance * distance).sqrt().recip()
 }
 
-/// Returns the peers that can store a new segment at `key`, best first. `members` are nearest first, alternating
-/// between the sides, and each has a flag that is true if it is not suspected.
+/// Returns the peers that can store a new segment at `key`, best first. `members` are nearest first,
+/// alternating between the sides, and each has a flag that is true if it is not suspected.
 pub fn rank_for_placement<'a>(
     key: RingKey,
     chunk_size: ChunkSize,
