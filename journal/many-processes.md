@@ -97,3 +97,10 @@ With that change, and with more cores free, the same morning had no failure in 9
 index was unavailable while the peers joined, and 4 reads failed. Alone, no read failed, but 18 of 2,500 segments had 5 copies after 380 s, and the
 first 9 peers had not changed for 90 s. The cause was not traced. A guess: a witness of a move ends its filling after 1 s at a count of 6,
 so a dropper whose gossip is later than that leaves the segment at 5 until the absence timeout.
+
+## Growth on too few cores
+
+`growth` passed twice with 32 loaded cores, and failed twice before that with 8, which 300 peers, their readers and other work shared. In
+one of those runs, 18 of 2,500 segments stayed at 5 copies. That is inside the promised range, but such a segment's guests stop moving until
+the absence timeout. It is not traced. The guess is that a member ends the filling after 1 s, while the dropper's lower count has not yet
+reached it. Waiting for a guest's lease instead would add 10 s to each of a segment's six moves.

@@ -81,3 +81,10 @@ third, and leave the number of unreadable files as it is. Only the source knows 
 An existing test found one flaw that the edges made frequent. A returning peer caused a surplus and made a guest at the same
 moment. A member dropped its copy before the guest's flag arrived, and the guest then had to move. A holder outside the local
 view of the swarm now ranks as a guest at once.
+
+## At full size
+
+The gain is about half of that in the forced stretch, because ordinary nights are bound by detection and by one link. On seeds 101 to 120,
+the estimate fell from 115 to 57 files in 1,000 nights, and from 19 to 7 outages of two or more. Seed 109, which had 3 unreadable files,
+has none. I had read its trace, so it is no longer an independent case; seeds 201 to 220 had never run. The cost to readers of last copies at
+85% of a link is not simulated. The testbed's `night` and `dusk` did not change.
