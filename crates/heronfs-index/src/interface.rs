@@ -68,6 +68,21 @@ pub enum IndexOutput {
     HandoverComplete,
     /// The result of [`IndexInput::StartScrub`].
     ScrubFinished(IndexCondition),
+    /// The status has changed, or [`IndexInput::SetAvailability`] was applied.
+    Status(IndexStatus),
+}
+
+/// What the index database of this peer stores, and whether it works.
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
+pub struct IndexStatus {
+    /// The number of groups whose log this peer stores or is receiving, as a voter or not. `None`
+    /// means unknown: the database is not loaded yet, or has failed.
+    pub group_count: Option<u64>,
+    /// A warning for the administrator, while the database cannot be read or written.
+    pub failure: Option<String>,
+    /// Whether the database can be wiped: the service has received [`Availability::Retiring`], so
+    /// it accepts no new role, and `group_count` is 0.
+    pub is_retired: bool,
 }
 
 /// A group in which this peer is a voter.

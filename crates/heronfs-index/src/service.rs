@@ -18,7 +18,7 @@ use crate::database::{StorageResult, is_corruption};
 use crate::group::Group;
 use crate::scrub::Scrub;
 use crate::store::Store;
-use crate::{IndexConfig, IndexInput, IndexOutput, IndexStorage, ReplyToken};
+use crate::{IndexConfig, IndexInput, IndexOutput, IndexStatus, IndexStorage, ReplyToken};
 
 /// The largest number of groups in which the peer is no member, or no longer one. Beyond it the
 /// least recently used one is forgotten, which a recovery counts like an empty disk.
@@ -41,6 +41,10 @@ pub struct IndexService {
     load_deadline: Option<BootTime>,
     /// The time of the latest storage error, and the delay that followed it.
     last_error: Option<(BootTime, Duration)>,
+    /// Why the database is closed, until it is loaded again.
+    failure: Option<String>,
+    /// The last status that was output.
+    status: Option<IndexStatus>,
     is_handing_over: bool,
     scrub: Scrub,
 }
@@ -56,6 +60,8 @@ impl IndexService {
             deadlines: BTreeSet::new(),
             load_deadline: Some(BootTime::ZERO),
             last_error: None,
+            failure: None,
+            status: None,
             is_handing_over: false,
             scrub: Scrub::default(),
         }
@@ -108,7 +114,7 @@ impl IndexService {
             }
             IndexInput::StartScrub => self.scrub.request_pass(now),
             IndexInput::SetAvailability(availability) => {
-                self.host.availability = availability;
+                (self.host.availability, self.status) = (availability, None);
                 self.is_handing_over = availability == Availability::Leaving;
                 self.update_all_groups(Group::handle_availability_change);
             }
@@ -155,9 +161,18 @@ impl IndexService {
                     self.handle_storage_error(&error);
                 }
             } else {
-                return None;
+                return self.poll_status().map(IndexOutput::Status);
             }
         }
+    }
+
+    /// Returns the status if it has changed.
+    fn poll_status(&mut self) -> Option<IndexStatus> {
+        let active_groups = self.groups.values().filter(|group| !group.is_inactive());
+        let group_count = self.load_deadline.is_none().then(|| active_groups.count() as u64);
+        let is_retired = self.host.availability == Availability::Retiring && group_count == Some(0);
+        let status = IndexStatus { group_count, failure: self.failure.clone(), is_retired };
+        (self.status.as_ref() != Some(&status)).then(|| self.status.insert(status).clone())
     }
 
     /// Returns the next deadline for [`Self::handle_timeout`]. It can be in the past.
@@ -168,9 +183,11 @@ impl IndexService {
 
     fn set_time(&mut self, now: BootTime, wall_time: UnixTime) {
         (self.host.now, self.host.wall_time) = (now, wall_time);
-        if self.load_deadline.take_if(|deadline| *deadline <= now).is_none()
-            || !self.host.database.storage.exists()
-        {
+        if self.load_deadline.take_if(|deadline| *deadline <= now).is_none() {
+            return;
+        }
+        self.failure = None;
+        if !self.host.database.storage.exists() {
             return;
         }
         match Store::load_all(&self.host.database) {
@@ -313,6 +330,7 @@ impl IndexService {
     /// Ends every incarnation, and returns the delay after which the database is opened again.
     fn close_storage(&mut self, reason: &str) -> Duration {
         self.end_incarnations(reason);
+        self.failure = Some(reason.to_owned());
         let now = self.host.now;
         let delay = match self.last_error {
             Some((time, delay)) if now - time < REOPEN_DELAY_RESET => {

@@ -32,7 +32,8 @@ impl FileStorage {
 
 impl IndexStorage for FileStorage {
     fn exists(&self) -> bool {
-        self.path.exists()
+        // After an error the file may exist, and `open` reports the cause.
+        self.path.try_exists().unwrap_or(true)
     }
 
     fn open(&self) -> io::Result<Box<dyn IndexFile>> {

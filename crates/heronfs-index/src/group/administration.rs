@@ -5,8 +5,8 @@ use std::time::Duration;
 
 use heronfs_namespace::Genesis;
 use heronfs_proto::consensus::{
-    Configuration, GenesisRecord, GroupReport, GroupRequest, GroupResponse, LogPosition,
-    MIN_VOTER_COUNT, MemberId, TARGET_VOTER_COUNT,
+    Availability, Configuration, GenesisRecord, GroupReport, GroupRequest, GroupResponse,
+    LogPosition, MIN_VOTER_COUNT, MemberId, TARGET_VOTER_COUNT,
 };
 use heronfs_proto::index::{IndexRequest, Query};
 use heronfs_proto::{BootTime, Identity, RingKey};
@@ -43,6 +43,11 @@ impl Group {
         let store = self.store();
         Ok(Some(match request {
             GroupRequest::Reserve(_) if store.is_stored() => GroupResponse::AlreadyExists(self.id),
+            GroupRequest::Reserve(_) | GroupRequest::Found(_)
+                if self.is_inactive() && context.host.availability == Availability::Retiring =>
+            {
+                GroupResponse::Unavailable("the peer is retiring".to_owned())
+            }
             GroupRequest::Reserve(volume_id) => {
                 context.host.database.write(Durability::Immediate, |transaction| {
                     update_reservations(transaction, |reservations| {

@@ -6,7 +6,8 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use heronfs_index::{
-    HostedGroup, IndexConfig, IndexInput, IndexOutput, IndexService, MemoryStorage, ReplyToken,
+    HostedGroup, IndexConfig, IndexInput, IndexOutput, IndexService, IndexStatus, MemoryStorage,
+    ReplyToken,
 };
 use heronfs_proto::admin::IndexCondition;
 use heronfs_proto::consensus::MessageBody;
@@ -41,6 +42,7 @@ pub struct Peer {
     pub hosting: Option<HostedGroup>,
     pub is_handover_complete: bool,
     pub index_condition: Option<IndexCondition>,
+    pub status: IndexStatus,
     service: Option<IndexService>,
     stopped_at: BootTime,
     paused_until: BootTime,
@@ -110,6 +112,7 @@ impl Cluster {
             hosting: None,
             is_handover_complete: false,
             index_condition: None,
+            status: IndexStatus::default(),
             service: None,
             stopped_at: BootTime::ZERO,
             paused_until: BootTime::ZERO,
@@ -148,6 +151,7 @@ impl Cluster {
             (peer.stopped_at, peer.paused_until) = (self.now, self.now);
         }
         (peer.hosting, peer.is_handover_complete) = (None, false);
+        peer.status = IndexStatus::default();
         peer.start_count += 1;
     }
 
@@ -259,6 +263,7 @@ impl Cluster {
                 );
             }
             IndexOutput::Hosting { status, .. } => self.peers[source].hosting = status,
+            IndexOutput::Status(status) => self.peers[source].status = status,
             IndexOutput::HandoverComplete => self.peers[source].is_handover_complete = true,
             IndexOutput::ScrubFinished(condition) => {
                 self.peers[source].index_condition = Some(condition)

@@ -140,3 +140,26 @@ fn removed_voter_releases_its_disk_space() {
     let remaining_bytes = cluster.peers[voters[3]].storage.count_used_bytes();
     assert!(remaining_bytes < used_bytes / 10, "{remaining_bytes} of {used_bytes} bytes remain");
 }
+
+#[test]
+fn voter_is_retired_only_once_its_loaded_database_has_no_group() {
+    let mut cluster = Cluster::with_group(8, 4);
+    let retire = |cluster: &mut Cluster| {
+        cluster.start(0);
+        cluster.inject(0, IndexInput::SetAvailability(Availability::Retiring));
+        cluster.run_until(seconds(30), |cluster| cluster.peers[0].status.is_retired)
+    };
+    cluster.isolate(&[0]);
+    assert!(!retire(&mut cluster));
+    assert_eq!(cluster.peers[0].status.group_count, Some(1));
+
+    cluster.heal();
+    cluster.peers[0].storage.set_full(true);
+    assert!(!retire(&mut cluster));
+    let status = &cluster.peers[0].status;
+    assert!(status.group_count.is_none() && status.failure.is_some(), "{status:?}");
+
+    cluster.peers[0].storage.set_full(false);
+    assert!(retire(&mut cluster));
+    assert_eq!(cluster.peers[0].status.failure, None);
+}

@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 use std::collections::btree_map::Entry;
 use std::sync::Arc;
 
-use heronfs_index::{IndexInput, IndexOutput};
+use heronfs_index::{IndexInput, IndexOutput, IndexStatus};
 use heronfs_proto::admin::IndexCondition;
 use heronfs_proto::consensus::Availability;
 use heronfs_proto::control::PeerMessage;
@@ -22,6 +22,7 @@ pub(super) struct IndexState {
     pub is_handover_complete: bool,
     /// The result of the latest requested scrub, once it has one.
     pub condition: Option<IndexCondition>,
+    pub status: IndexStatus,
     /// The `FindPeers` requests for groups whose swarm this peer is not in, one for each group.
     searches: BTreeMap<RingKey, PeerSearch>,
 }
@@ -77,6 +78,7 @@ impl PeerCore {
             IndexOutput::Hosting { group, status } => self.update_hosted_group(now, group, status),
             IndexOutput::HandoverComplete => self.index.is_handover_complete = true,
             IndexOutput::ScrubFinished(condition) => self.index.condition = Some(condition),
+            IndexOutput::Status(status) => self.index.status = status,
         }
     }
 

@@ -82,7 +82,11 @@ impl PeerCore {
                 self.set_retiring(now, is_retiring);
                 Response::Retire(RetireProgress {
                     chunk_count: self.count_chunks() + self.active_pulls.len() as u64,
-                    group_count: self.hosted_groups.list_summaries().len() as u64,
+                    group_count: self
+                        .index
+                        .status
+                        .group_count
+                        .unwrap_or(self.index.is_started.into()),
                 })
             }
         };
