@@ -91,9 +91,9 @@ async fn read_from_source(pieces: Vec<Piece>) {
         let mut expected_blocks = CONTENT.chunks(BLOCK_BYTES);
         while let Some(event) = stream.receive_event().await {
             let StreamEvent::Blocks(blocks) = event else { continue };
-            for block in blocks {
+            for delivered in blocks {
                 assert!(
-                    expected_blocks.next() == Some(&block[..]),
+                    expected_blocks.next() == Some(&delivered.block.data[..]),
                     "the reader delivered a wrong block"
                 );
             }

@@ -1,8 +1,11 @@
 //! A block with the proof that ties it to its chunk.
 
+use std::net::SocketAddr;
+
 use bytes::Bytes;
 use heronfs_proto::read::BlockHeader;
 use heronfs_proto::{BlobId, BootTime, ChunkId, ChunkSize, Hash};
+use serde::{Deserialize, Serialize};
 
 /// A block of a blob.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
@@ -28,6 +31,24 @@ pub struct Block {
     pub data: Bytes,
     pub leaf_count: u32,
     pub proof: Vec<Hash>,
+}
+
+/// Where a block came from.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub enum Origin {
+    /// This host had fetched it before.
+    Cache,
+    /// A holder of its chunk.
+    Holder(SocketAddr),
+    /// A sharing reader, or the cache of another host.
+    Reader(SocketAddr),
+}
+
+/// A verified block of a stream.
+#[derive(Clone, Debug)]
+pub struct DeliveredBlock {
+    pub block: Block,
+    pub origin: Origin,
 }
 
 impl Block {

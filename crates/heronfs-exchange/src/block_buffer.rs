@@ -41,6 +41,16 @@ impl BlockBuffer {
     }
 }
 
+/// Returns the pages of the free buffers to the kernel.
+#[expect(unsafe_code, reason = "no safe wrapper of MADV_DONTNEED exists")]
+pub(crate) fn release_free_buffers() {
+    for slot in FREE_SLOTS.lock().iter_mut() {
+        let advice = rustix::mm::Advice::LinuxDontNeed;
+        // SAFETY: the slot is borrowed exclusively, and the call only sets its bytes to zero.
+        let _ = unsafe { rustix::mm::madvise(slot.as_mut_ptr().cast(), slot.len(), advice) };
+    }
+}
+
 impl AsRef<[u8]> for BlockBuffer {
     fn as_ref(&self) -> &[u8] {
         self.0

@@ -39,6 +39,10 @@ impl BlockCache {
         self.is_reduced = is_reduced;
     }
 
+    pub fn clear(&mut self) {
+        *self = Self { is_reduced: self.is_reduced, ..Self::default() };
+    }
+
     pub fn get_block(&self, block_id: BlockId) -> Option<&Block> {
         self.blobs.get(&block_id.blob_id)?.blocks.get(&block_id.index)
     }

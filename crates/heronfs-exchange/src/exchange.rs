@@ -16,8 +16,8 @@ use tokio::runtime::Handle;
 use tokio::sync::{Notify, mpsc};
 use tokio_util::task::AbortOnDropHandle;
 
-use crate::block::BlockId;
-use crate::local_peer::announce_read;
+use crate::block::{Block, BlockId, DeliveredBlock};
+use crate::block_buffer::release_free_buffers;
 use crate::scheduler::{Extent, Output, Scheduler, SourceId, StreamId};
 use crate::sharing::start_sharing;
 use crate::source_connection::run_source_connection;
@@ -41,7 +41,7 @@ pub struct ExchangeConfig {
 #[derive(Debug)]
 pub enum StreamEvent {
     /// The next blocks, verified: at most 1 MiB.
-    Blocks(Vec<Bytes>),
+    Blocks(Vec<DeliveredBlock>),
     /// A holder refused the credential or the capability. Other sources may still deliver.
     Denied(String),
 }
@@ -53,7 +53,6 @@ pub struct Exchange {
 
 pub(crate) struct SharedExchange {
     pub pool: ControlPool,
-    seed: SocketAddr,
     runtime: Handle,
     state: Mutex<State>,
     timer_wakeup: Arc<Notify>,
@@ -85,8 +84,8 @@ impl Exchange {
             tasks: Vec::new(),
         };
         let (runtime, timer_wakeup) = (Handle::current(), Arc::new(Notify::new()));
-        let (seed, state) = (config.seed, Mutex::new(state));
-        let shared = Arc::new(SharedExchange { pool, seed, runtime, state, timer_wakeup });
+        let state = Mutex::new(state);
+        let shared = Arc::new(SharedExchange { pool, runtime, state, timer_wakeup });
         let timer =
             shared.spawn_task(run_timer(Arc::downgrade(&shared), shared.timer_wakeup.clone()));
         shared.state.lock().tasks.push(timer);
@@ -126,7 +125,26 @@ impl Exchange {
     /// Keeps only the latest 16 MiB of blocks until another reader appears, which is too few for a
     /// prefetch.
     pub fn reduce_cache(&self) {
-        self.shared.state.lock().scheduler.reduce_cache();
+        self.shared.state.lock().scheduler.cache_mut().set_reduced(true);
+    }
+
+    /// Adds verified `blocks` to the cache.
+    pub fn insert_blocks(&self, blocks: impl IntoIterator<Item = (BlockId, Block)>) {
+        let mut state = self.shared.state.lock();
+        for (block_id, block) in blocks {
+            state.scheduler.cache_mut().insert_block(block_id, block);
+        }
+    }
+
+    /// Empties the cache, and returns the memory of unused blocks to the kernel.
+    pub fn clear_cache(&self) {
+        self.shared.state.lock().scheduler.cache_mut().clear();
+        release_free_buffers();
+    }
+
+    /// Sets the highest rate that the link has carried, in bytes per second.
+    pub fn set_link_capacity(&self, capacity: u64) {
+        self.shared.state.lock().scheduler.set_link_capacity(capacity);
     }
 
     /// Replaces the capability of those of `blob_ids` that are being read.
@@ -211,18 +229,6 @@ impl SharedExchange {
                     if let Some(exchange) = exchange.upgrade() {
                         exchange.update_scheduler(|scheduler, now| {
                             scheduler.handle_holders(now, segment_id, holders)
-                        });
-                    }
-                });
-            }
-            Output::AnnounceRead => {
-                let (exchange, pool, seed) = (Arc::downgrade(self), self.pool.clone(), self.seed);
-                self.runtime.spawn(async move {
-                    let link_use = announce_read(&pool, seed).await;
-                    tracing::trace!(?link_use, "announced");
-                    if let Some(exchange) = exchange.upgrade() {
-                        exchange.update_scheduler(|scheduler, now| {
-                            scheduler.handle_link_use(now, link_use)
                         });
                     }
                 });

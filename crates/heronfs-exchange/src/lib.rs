@@ -11,7 +11,6 @@ mod block_set;
 mod cache;
 mod exchange;
 mod holder;
-mod local_peer;
 #[expect(missing_docs, reason = "exported only for the simulator")]
 mod scheduler;
 mod server;
@@ -20,9 +19,9 @@ mod source_connection;
 mod subscription;
 mod tracker;
 
+pub use block::{Block, BlockId, DeliveredBlock, Origin};
 pub use exchange::{BlockStream, Exchange, ExchangeConfig, Locator, StreamEvent};
 pub use holder::{BlockServer, ChunkSource, OpenChunk};
 pub use scheduler::{Extent, MAX_READ_AHEAD_BLOCKS};
 // The simulator drives the scheduler itself.
-pub use block::{Block, BlockId};
 pub use scheduler::{Output, ReceivedBlock, Scheduler, SourceId, StreamId};

@@ -36,7 +36,7 @@ pub(crate) fn start_sharing(
             while sessions.try_join_next().is_some() {}
             if sessions.len() >= MAX_SERVED_READERS {
                 connection.refuse(&format!("the limit of {MAX_SERVED_READERS} readers is reached"));
-            } else if connection.kind() == ConnectionKind::Read {
+            } else if connection.kind() == ConnectionKind::Share {
                 let (network, provider) = (network.clone(), CacheProvider(weak_exchange.clone()));
                 let uplink = uplink.clone();
                 let session =

@@ -28,20 +28,23 @@ use crate::trust::parse_identity;
 pub enum ConnectionKind {
     /// Peer messages and calls. A [`crate::ControlPool`] drives it.
     Control,
-    /// Block requests to a holder or a sharing reader.
+    /// Block requests to a holder.
     Read,
     /// Uploads and pulls.
     Transfer,
+    /// Block requests to a sharing reader, or to the cache of a peer.
+    Share,
 }
 
 impl ConnectionKind {
-    pub(crate) const ALL: [Self; 3] = [Self::Control, Self::Read, Self::Transfer];
+    pub(crate) const ALL: [Self; 4] = [Self::Control, Self::Read, Self::Transfer, Self::Share];
 
     pub(crate) fn to_alpn(self) -> Vec<u8> {
         let name = match self {
             Self::Control => "control",
             Self::Read => "read",
             Self::Transfer => "transfer",
+            Self::Share => "share",
         };
         format!("heronfs/{PROTOCOL_VERSION}/{name}").into_bytes()
     }

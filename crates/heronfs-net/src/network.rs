@@ -155,9 +155,9 @@ impl Network {
         }
     }
 
-    /// Opens a `Read` connection to a sharing reader, which may have any role.
+    /// Opens a `Share` connection to a sharing reader, which may have any role.
     pub async fn connect_to_reader(&self, address: SocketAddr) -> Result<Connection, ConnectError> {
-        self.connect_to_any_role(address, ConnectionKind::Read).await
+        self.connect_to_any_role(address, ConnectionKind::Share).await
     }
 
     async fn connect_to_any_role(

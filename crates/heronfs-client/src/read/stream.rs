@@ -69,9 +69,9 @@ impl ReadStream {
             self.start_fetching().await?;
             match timeout_at(step_end, self.feeder.blocks.receive_event()).await {
                 Ok(Some(StreamEvent::Blocks(blocks))) => {
-                    for block in blocks {
+                    for delivered in blocks {
                         let range = self.feeder.consume_block().expect("the block was pushed");
-                        self.ready.push_back(block.slice(range));
+                        self.ready.push_back(delivered.block.data.slice(range));
                     }
                 }
                 Ok(Some(StreamEvent::Denied(cause))) => denial = Some(cause),

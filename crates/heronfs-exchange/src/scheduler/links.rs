@@ -3,7 +3,7 @@
 use std::collections::BTreeSet;
 use std::time::Duration;
 
-use heronfs_proto::control::{ANNOUNCE_INTERVAL, Holder, Target};
+use heronfs_proto::control::{Holder, Target};
 use heronfs_proto::read::{ADVERTISED_WORD_COUNT, ReaderMessage, SharingReader};
 use heronfs_proto::{BlobId, BootTime, CHUNKS_PER_SEGMENT, SegmentId};
 use rand::seq::SliceRandom;
@@ -137,7 +137,7 @@ impl Scheduler {
             .collect()
     }
 
-    /// Looks up and dials the holders of a stream's segments, and informs its swarm and the local peer.
+    /// Looks up and dials the holders of a stream's segments, and informs its swarm.
     pub(super) fn maintain_links(&mut self, now: BootTime, stream_id: StreamId) {
         let stream = &self.streams[&stream_id];
         let is_long = stream.is_long;
@@ -154,10 +154,6 @@ impl Scheduler {
             if is_long && has_needs && previous_blob_id.replace(blob_id) != Some(blob_id) {
                 self.update_position(blob_id, cursor);
                 self.join_swarm(blob_id);
-                if self.next_announcement_at <= now {
-                    self.next_announcement_at = now + ANNOUNCE_INTERVAL;
-                    self.outputs.push_back(Output::AnnounceRead);
-                }
             }
         }
     }

@@ -15,8 +15,7 @@ mod window;
 use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
 
-use bytes::Bytes;
-use heronfs_proto::control::{LinkUse, Target};
+use heronfs_proto::control::Target;
 use heronfs_proto::read::{ReaderMessage, SharingReader};
 use heronfs_proto::{BLOCK_BYTES, BlobId, BootTime, Capability, ChunkSize, SegmentId};
 use rand::SeedableRng;
@@ -30,6 +29,7 @@ pub use self::stream::Extent;
 use self::stream::Stream;
 pub use self::stream::StreamId;
 use self::window::Window;
+use crate::block::DeliveredBlock;
 use crate::cache::BlockCache;
 
 /// A stream fetches at most this far ahead of its consumer: 64 MiB. That hides an index election
@@ -40,8 +40,6 @@ const TOTAL_READ_AHEAD_BLOCKS: u64 = 1536;
 const MIN_READ_AHEAD_BLOCKS: u64 = 16;
 /// A stream of this many blocks (4 MiB) joins the reader swarm and uses every holder at once.
 const LONG_STREAM_BLOCKS: u64 = 64;
-/// A host without a peer is tried again after this long.
-const ANNOUNCE_RETRY_DELAY: Duration = Duration::from_secs(5);
 const BUSY_TICK: Duration = Duration::from_millis(10);
 const IDLE_TICK: Duration = Duration::from_secs(1);
 
@@ -59,10 +57,8 @@ pub enum Output {
         segment_id: SegmentId,
         is_retry: bool,
     },
-    /// Tell the peer on this host about the read, and report its reply with `handle_link_use`.
-    AnnounceRead,
     /// The next verified blocks of a stream.
-    Deliver(StreamId, Vec<Bytes>),
+    Deliver(StreamId, Vec<DeliveredBlock>),
 }
 
 #[derive(Debug)]
@@ -86,7 +82,6 @@ pub struct Scheduler {
     next_id: u64,
     ticked_at: BootTime,
     expired_at: BootTime,
-    next_announcement_at: BootTime,
     outputs: VecDeque<Output>,
 }
 
@@ -109,7 +104,6 @@ impl Scheduler {
             next_id: 0,
             ticked_at: BootTime::ZERO,
             expired_at: BootTime::ZERO,
-            next_announcement_at: BootTime::ZERO,
             outputs: VecDeque::new(),
         }
     }
@@ -118,21 +112,17 @@ impl Scheduler {
         &self.cache
     }
 
-    /// Keeps few blocks until another reader appears.
-    pub(crate) fn reduce_cache(&mut self) {
-        self.cache.set_reduced(true);
+    pub(crate) fn cache_mut(&mut self) -> &mut BlockCache {
+        &mut self.cache
     }
 
     pub fn set_share_address(&mut self, address: std::net::SocketAddr) {
         self.local_reader = Some(SharingReader { address, zone: self.zone.clone() });
     }
 
-    /// Applies the reply of the peer on this host, or `None` if there was none.
-    pub fn handle_link_use(&mut self, now: BootTime, link_use: Option<LinkUse>) {
-        self.window.floor.set_link_use(link_use.unwrap_or_default());
-        if link_use.is_none() {
-            self.next_announcement_at = now + ANNOUNCE_RETRY_DELAY;
-        }
+    /// Sets the highest rate that the link has carried, in bytes per second.
+    pub fn set_link_capacity(&mut self, capacity: u64) {
+        self.window.floor.set_link_capacity(capacity);
     }
 
     /// Returns the number of sources that have a pending request.
@@ -165,7 +155,7 @@ impl Scheduler {
         let segment = blob.segments.entry(segment_id.index).or_insert_with(|| Segment::new(now));
         (segment.used_at, segment.located_at, segment.progress_at) = (now, now, now);
         let capability = extent.capability.clone();
-        stream.push_extent(extent);
+        stream.push_extent(extent, self.chunk_size);
         self.update_capability(segment_id.blob_id, capability);
         self.refresh_stream(now, stream_id);
     }

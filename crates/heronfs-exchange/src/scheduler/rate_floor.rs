@@ -5,10 +5,8 @@
 //! the second situation, typically the foremost of a crowd, needs a larger share of those uplinks,
 //! and gets it with more requests. Readers whose links are full keep small windows and yield.
 //!
-//! The peer on the reader's host knows the link's rate before the reader has seen it, and the
-//! number of readers that share the link. Each of them aims at an equal part.
+//! A peer knows the link's rate before its scheduler has seen it.
 
-use heronfs_proto::control::LinkUse;
 use heronfs_proto::{BLOCK_BYTES, BootTime};
 
 /// The rate is an average over this many blocks, and counts as a peak from the second number on.
@@ -44,7 +42,7 @@ pub(super) struct RateFloor {
     /// this much higher, because a rising peak is not yet the rate of the link.
     peak_growth: f64,
     sample_count: f64,
-    link_use: LinkUse,
+    capacity: u64,
     /// The capacity in blocks per second. It decays like the peak, but is separate from it: the
     /// first peak above a low capacity is no growth.
     capacity_rate: f64,
@@ -59,20 +57,14 @@ impl RateFloor {
 
     /// Returns the blocks per second that the link can carry for this reader; 0 if unknown.
     pub fn get_target_rate(&self) -> f64 {
-        self.divide_link(self.peak_block_seconds.map_or(0.0, f64::recip))
-    }
-
-    /// Returns this reader's part of `peak_rate`, or of the capacity if that is higher.
-    fn divide_link(&self, peak_rate: f64) -> f64 {
-        peak_rate.max(self.capacity_rate) / (f64::from(self.link_use.other_reader_count) + 1.0)
+        self.peak_block_seconds.map_or(0.0, f64::recip).max(self.capacity_rate)
     }
 
     /// Only a higher capacity takes effect, so that an overstated one can decay.
-    pub fn set_link_use(&mut self, link_use: LinkUse) {
-        if link_use.capacity > self.link_use.capacity {
-            self.capacity_rate = link_use.capacity as f64 * PAYLOAD_SHARE / BLOCK_BYTES as f64;
+    pub fn set_link_capacity(&mut self, capacity: u64) {
+        if capacity > std::mem::replace(&mut self.capacity, capacity) {
+            self.capacity_rate = capacity as f64 * PAYLOAD_SHARE / BLOCK_BYTES as f64;
         }
-        self.link_use = link_use;
     }
 
     /// Ignores the time until the next block.
@@ -103,7 +95,7 @@ impl RateFloor {
             (self.block_seconds.recip() - self.capacity_rate) * level / PEAK_DECAY_BLOCKS;
 
         let fraction = PEAK_FRACTION - level * MAX_CONCESSION;
-        let deficit = seconds * self.divide_link(growing_rate) * fraction - 1.0;
+        let deficit = seconds * growing_rate.max(self.capacity_rate) * fraction - 1.0;
         if is_window_full || deficit < 0.0 {
             self.block_count = (self.block_count + deficit).max(MIN_FLOOR_BLOCKS).min(max_count);
         }
@@ -117,10 +109,10 @@ mod tests {
     use super::*;
 
     /// Returns the floor after 300 blocks at 200 a second, on a link that carries `capacity_rate`.
-    fn run_with_link_use(capacity_rate: u64, other_reader_count: u32) -> f64 {
+    fn run_with_capacity(capacity_rate: u64) -> f64 {
         let (mut floor, mut now) = (RateFloor::default(), BootTime::ZERO);
         let capacity = capacity_rate * BLOCK_BYTES as u64;
-        floor.set_link_use(LinkUse { capacity, other_reader_count });
+        floor.set_link_capacity(capacity);
         for _ in 0..300 {
             now += Duration::from_millis(5);
             floor.record_block(now, true);
@@ -129,14 +121,13 @@ mod tests {
     }
 
     #[test]
-    fn floor_rises_below_the_share_of_a_capacity_that_the_reader_has_never_seen() {
-        assert!(run_with_link_use(400, 0) > 90.0);
-        assert_eq!(run_with_link_use(400, 1), MIN_FLOOR_BLOCKS);
+    fn floor_rises_below_a_capacity_that_the_reader_has_never_seen() {
+        assert!(run_with_capacity(400) > 90.0);
     }
 
     #[test]
     fn understated_capacity_does_not_raise_the_floor() {
-        assert_eq!(run_with_link_use(20, 0), MIN_FLOOR_BLOCKS);
+        assert_eq!(run_with_capacity(20), MIN_FLOOR_BLOCKS);
     }
 
     /// Returns the floor after each of `phases`: a number of blocks and their interval in µs.

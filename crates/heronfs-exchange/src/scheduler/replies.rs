@@ -9,7 +9,7 @@ use std::time::Duration;
 use super::blob::Link;
 use super::source::{PendingRequest, SourceId};
 use super::{Output, Scheduler};
-use crate::block::{Block, BlockId};
+use crate::block::{Block, BlockId, DeliveredBlock, Origin};
 
 /// A holder that refused a request is not asked again for a random multiple of the window's target
 /// delay in this range: 300 ms on average at 200 Mbit/s.
@@ -170,13 +170,16 @@ impl Scheduler {
         if let Some(segment) = blob.segments.get_mut(&segment_index) {
             (segment.progress_at, segment.lookup_count) = (now, 0);
         }
+        let source = &self.sources[&source_id];
+        let create_origin = if source.is_holder() { Origin::Holder } else { Origin::Reader };
+        let delivered = DeliveredBlock { block, origin: create_origin(source.target.address) };
         for (&stream_id, stream) in &mut self.streams {
-            stream.accept_block(block_id, &block.data);
+            stream.accept_block(block_id, &delivered);
             while let Some(batch) = stream.poll_batch(now) {
                 self.outputs.push_back(Output::Deliver(stream_id, batch));
             }
         }
-        self.cache.insert_block(block_id, block);
+        self.cache.insert_block(block_id, delivered.block);
     }
 
     fn reject_block(&mut self, source_id: SourceId, block_id: BlockId) {

@@ -4,10 +4,10 @@ use std::collections::{BTreeMap, VecDeque};
 use std::ops::Range;
 use std::time::Duration;
 
-use bytes::Bytes;
 use heronfs_proto::{BLOCK_BYTES, BootTime, Capability, ChunkSize, Hash, SegmentId};
+use serde::{Deserialize, Serialize};
 
-use crate::block::BlockId;
+use crate::block::{BlockId, DeliveredBlock, Origin};
 use crate::block_set::BlockSet;
 use crate::cache::BlockCache;
 
@@ -19,7 +19,7 @@ const MAX_BATCH_DELAY: Duration = Duration::from_millis(50);
 pub type StreamId = u64;
 
 /// Consecutive blocks within one segment.
-#[derive(Clone, Debug)]
+#[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Extent {
     /// The segment.
     pub segment_id: SegmentId,
@@ -44,7 +44,7 @@ pub(super) struct Fetch {
     /// The admitted blocks that have not arrived.
     pub needed: BlockSet,
     /// The blocks after `cursor` that have arrived.
-    ready: BTreeMap<u32, Bytes>,
+    ready: BTreeMap<u32, DeliveredBlock>,
 }
 
 impl Fetch {
@@ -81,7 +81,7 @@ pub(super) struct Stream {
     pub allowed_count: u64,
     admitted_count: u64,
     /// The blocks that are next in order and wait for their batch to fill.
-    batch: Vec<Bytes>,
+    batch: Vec<DeliveredBlock>,
     delivered_at: Option<BootTime>,
 }
 
@@ -90,8 +90,17 @@ impl Stream {
         Self { is_long, ..Self::default() }
     }
 
-    pub fn push_extent(&mut self, extent: Extent) {
+    /// An extent that continues the last one, at a chunk boundary in its segment, is merged into it.
+    pub fn push_extent(&mut self, extent: Extent, chunk_size: ChunkSize) {
         let start = extent.blocks.start;
+        if let Some(Fetch { extent: last, .. }) = self.fetches.back_mut()
+            && (last.segment_id, last.blob_length) == (extent.segment_id, extent.blob_length)
+            && last.blocks.end == start
+            && start.is_multiple_of(chunk_size.block_count())
+        {
+            last.blocks.end = extent.blocks.end;
+            return last.chunk_hashes.extend(extent.chunk_hashes);
+        }
         let (needed, ready) = Default::default();
         self.fetches.push_back(Fetch { extent, cursor: start, limit: start, needed, ready });
     }
@@ -107,7 +116,8 @@ impl Stream {
             for index in admitted {
                 if let Some(block) = cache.get_block(BlockId { blob_id, index }) {
                     fetch.needed.remove(index);
-                    fetch.ready.insert(index, block.data.clone());
+                    let delivered = DeliveredBlock { block: block.clone(), origin: Origin::Cache };
+                    fetch.ready.insert(index, delivered);
                 }
             }
             fetch.limit += count;
@@ -116,18 +126,18 @@ impl Stream {
     }
 
     /// Stores a verified block wherever it is needed.
-    pub fn accept_block(&mut self, block_id: BlockId, data: &Bytes) {
+    pub fn accept_block(&mut self, block_id: BlockId, delivered: &DeliveredBlock) {
         for fetch in &mut self.fetches {
             if fetch.contains_block(block_id) && fetch.needed.contains(block_id.index) {
                 fetch.needed.remove(block_id.index);
-                fetch.ready.insert(block_id.index, data.clone());
+                fetch.ready.insert(block_id.index, delivered.clone());
             }
         }
     }
 
     /// Returns the next blocks in order, once they are worth waking the consumer for: a full batch,
     /// the first or the last blocks, or those that have waited long enough.
-    pub fn poll_batch(&mut self, now: BootTime) -> Option<Vec<Bytes>> {
+    pub fn poll_batch(&mut self, now: BootTime) -> Option<Vec<DeliveredBlock>> {
         while self.batch.len() < BATCH_BLOCKS
             && let Some(data) = self.pop_block()
         {
@@ -142,7 +152,7 @@ impl Stream {
         })
     }
 
-    fn pop_block(&mut self) -> Option<Bytes> {
+    fn pop_block(&mut self) -> Option<DeliveredBlock> {
         let fetch = self.fetches.front_mut()?;
         let data = fetch.ready.remove(&fetch.cursor)?;
         fetch.cursor += 1;

@@ -151,8 +151,6 @@ impl Window {
 
 #[cfg(test)]
 mod tests {
-    use heronfs_proto::control::LinkUse;
-
     use super::*;
 
     #[test]
@@ -173,7 +171,7 @@ mod tests {
     #[test]
     fn first_block_opens_the_window_for_the_round_trip_of_a_known_link() {
         let mut window = Window::new();
-        window.floor.set_link_use(LinkUse { capacity: 125_000_000, other_reader_count: 0 });
+        window.floor.set_link_capacity(125_000_000);
         let round_trip = Duration::from_millis(100);
         window.record_block(BootTime::ZERO + round_trip, round_trip, Duration::ZERO, round_trip);
         // 100 ms of 1 Gbit/s are 190 blocks.

@@ -65,7 +65,6 @@ impl Reader<'_> {
         let (io, chunk_size) = (self.io, self.io.parameters.chunk_size);
         match output {
             // A simulated host has no link to share.
-            Output::AnnounceRead => {}
             Output::Connect(source_id, target) => {
                 self.targets.insert(source_id, target);
                 self.start_call(source_id, None, CallRequest::Connect);
@@ -94,10 +93,10 @@ impl Reader<'_> {
             }
             Output::Deliver(_, blocks) => {
                 self.progress_at = io.now();
-                for data in blocks {
+                for delivered in blocks {
                     let marker = self.expected_indexes.pop_front().map(|it| it % CONTENT_PERIOD);
                     assert_eq!(
-                        Some(data[0].into()),
+                        Some(delivered.block.data[0].into()),
                         marker,
                         "a corrupt or wrong block is delivered"
                     );

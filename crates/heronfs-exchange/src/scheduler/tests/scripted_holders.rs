@@ -2,6 +2,7 @@
 
 use std::net::SocketAddr;
 
+use bytes::Bytes;
 use heronfs_proto::control::Holder;
 use heronfs_proto::hash_tree::{ChunkTree, evaluate_proof, hash_block, hash_blocks};
 use heronfs_proto::read::MissingCause;
@@ -98,7 +99,6 @@ impl Scenario {
     fn apply_output(&mut self, output: Output) {
         let now = self.get_time();
         match output {
-            Output::AnnounceRead => {}
             Output::Locate { .. } => {
                 let holders = (0..self.behaviors.len() as u16).map(|port| Holder {
                     contact: Contact {
@@ -120,7 +120,9 @@ impl Scenario {
                 self.queue.extend(blocks.map(|index| (source_id, index, now)));
             }
             Output::Send(_, ReaderMessage::ReportCorrupt { .. }) => self.report_count += 1,
-            Output::Deliver(_, batch) => self.output.extend(batch.concat()),
+            Output::Deliver(_, batch) => {
+                self.output.extend(batch.iter().flat_map(|each| &each.block.data))
+            }
             Output::Send(..) | Output::Disconnect(_) => {}
         }
     }
@@ -249,7 +251,7 @@ fn repeated_read_is_served_from_the_cache() {
 #[test]
 fn reduced_cache_keeps_only_the_latest_blocks() {
     let mut scenario = Scenario::new(&[Behavior::Healthy; 3]);
-    scenario.scheduler.reduce_cache();
+    scenario.scheduler.cache_mut().set_reduced(true);
     scenario.run_steps(10_000);
     assert!(scenario.output == scenario.content);
     let is_cached =

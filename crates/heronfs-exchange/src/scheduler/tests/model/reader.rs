@@ -34,7 +34,7 @@ impl Model {
             let (id, block_count) = (model.readers.len(), model.files[file_index].block_count);
             let zone = model.hosts[host].zone.to_string();
             let mut scheduler = Scheduler::new(ChunkSize::DEFAULT, zone, model.rng.random());
-            scheduler.reduce_cache();
+            scheduler.cache_mut().set_reduced(true);
             scheduler.set_share_address(get_address(id, false));
             let stream_id = scheduler.open_stream(block_count.into());
             model.readers.push(Some(Reader {
@@ -96,13 +96,12 @@ impl Model {
     fn apply_output(&mut self, id: usize, output: Output) {
         let reader = self.readers[id].as_mut().expect("the reader gave the output");
         match output {
-            Output::Locate { segment_id, .. } => self.locate_segment(id, segment_id),
-            Output::AnnounceRead => {
+            Output::Locate { segment_id, .. } => {
                 let rate = BLOCK_BYTES as f64 / self.profile.block_time.as_secs_f64();
-                let capacity = (rate * CAPACITY_FACTOR) as u64;
-                let link_use = LinkUse { capacity, other_reader_count: 0 };
-                let has_local_peer = self.profile.has_local_peers;
-                reader.scheduler.handle_link_use(self.now, has_local_peer.then_some(link_use));
+                if self.profile.has_local_peers {
+                    reader.scheduler.set_link_capacity((rate * CAPACITY_FACTOR) as u64);
+                }
+                self.locate_segment(id, segment_id);
             }
             Output::Connect(source_id, target) => {
                 reader.connections.insert(source_id, self.connections.len());

@@ -1,5 +1,6 @@
 //! The block server of a holder or a sharing reader in the model.
 
+use bytes::Bytes;
 use heronfs_proto::Hash;
 use heronfs_proto::read::MissingCause;
 
