@@ -218,7 +218,10 @@ impl Membership {
         let mut next = current.clone();
         let mut unneeded_ids = Vec::new();
         for (&learner_id, &contact) in &current.learners {
-            if census.get_health(learner_id) < Health::Guest {
+            // A retiring voter that has restarted rejoins, because only a live voter can retire.
+            let health = census.get_health(learner_id);
+            let is_rejoining = health == Health::Retiring && current.has_voter_on(contact.peer_id);
+            if health < Health::Guest && !is_rejoining {
                 unneeded_ids.push(learner_id);
                 continue;
             }
