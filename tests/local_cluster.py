@@ -101,10 +101,12 @@ class Cluster:
 
 
 @contextmanager
-def start_cluster(directory: Path, peer_count: int = 6) -> Iterator[Cluster]:
+def start_cluster(directory: Path, peer_count: int = 6, **variables: str) -> Iterator[Cluster]:
+    """`variables` are added to the environment of the peers."""
     environment = {"PATH": os.environ["PATH"], "HOME": str(directory)}
     cluster = Cluster(directory, environment)
-    with cluster.start("dev", "--json", "--peers", peer_count, "--directory", directory) as process:
+    options = ("--json", "--peers", peer_count, "--directory", directory)
+    with cluster.start("dev", *options, **variables) as process:
         read_ready_record(process)
         words = shlex.split((directory / "env").read_text(), comments=True)
         environment.update(word.split("=", 1) for word in words if word != "export")

@@ -1,92 +1,159 @@
 //! Conditional requests, as RFC 9110 section 13 orders them.
 
+use futures::{StreamExt, TryStreamExt};
 use heronfs_client::Client;
-use heronfs_proto::index::{Condition, Entry};
+use heronfs_proto::index::{Condition, Entry, MAX_PAGE_LENGTH, UnixTime};
+use heronfs_proto::path::RemotePath;
 use hyper::HeaderMap;
 use hyper::header::ETAG;
-use s3s::dto::{ETagCondition, Timestamp};
+use s3s::dto::{ETag, ETagCondition};
 use s3s::{S3Result, s3_error};
 
-use crate::object::{ObjectKey, get_etag, get_modified_second};
+use crate::error::convert_error;
+use crate::guard::get_header;
+use crate::object::{ObjectKey, get_etag, truncate_to_second};
 
-fn matches_etag(condition: &ETagCondition, entry: &Entry) -> bool {
-    condition.as_etag().is_none_or(|etag| etag.value() == get_etag(entry).value())
-}
+/// The value of `If-Match` or `If-None-Match`.
+pub(crate) struct ETagList(pub Vec<ETagCondition>);
 
-/// The conditions on the object that a request reads.
-pub(crate) struct ReadConditions {
-    pub if_match: Option<ETagCondition>,
-    pub if_none_match: Option<ETagCondition>,
-    pub if_modified_since: Option<Timestamp>,
-    pub if_unmodified_since: Option<Timestamp>,
-}
-
-impl ReadConditions {
-    fn is_precondition_met(&self, entry: &Entry) -> bool {
-        match (&self.if_match, &self.if_unmodified_since) {
-            (Some(condition), _) => matches_etag(condition, entry),
-            (None, time) => time.as_ref().is_none_or(|time| get_modified_second(entry) <= *time),
-        }
+impl ETagList {
+    /// Returns `None` if `headers` has no `name`, or it is empty. No object has an ETag that is
+    /// malformed or contains a comma, so such items are dropped.
+    fn from_header(headers: &HeaderMap, name: &str) -> Option<Self> {
+        let values = headers.get_all(name);
+        let items = values.iter().flat_map(|value| value.as_bytes().split(|byte| *byte == b','));
+        let etags = items.flat_map(|item| ETagCondition::parse_http_header(item.trim_ascii()));
+        values.iter().any(|value| !value.is_empty()).then(|| Self(etags.collect()))
     }
 
-    fn is_modified(&self, entry: &Entry) -> bool {
-        match (&self.if_none_match, &self.if_modified_since) {
-            (Some(condition), _) => !matches_etag(condition, entry),
-            (None, time) => time.as_ref().is_none_or(|time| get_modified_second(entry) > *time),
-        }
+    fn matches_entry(&self, entry: &Entry, compare: fn(&ETag, &ETag) -> bool) -> bool {
+        let actual = get_etag(entry);
+        self.0.iter().any(|item| item.as_etag().is_none_or(|etag| compare(etag, &actual)))
     }
+}
 
-    pub fn check_read(&self, entry: &Entry) -> S3Result<()> {
-        if !self.is_precondition_met(entry) {
-            return Err(s3_error!(
-                PreconditionFailed,
-                "If-Match or If-Unmodified-Since does not hold"
-            ));
+/// Whether a key has had other content since a date.
+#[derive(PartialEq)]
+enum DateComparison {
+    Modified,
+    Unmodified,
+    /// The date is also the `LastModified` of an earlier version with other content.
+    Ambiguous,
+}
+
+/// `LastModified` is the file's modification time, which a restore, a rename or `put` can move
+/// backward. Unless `date` equals it, the time at which `path` got the version `entry` decides.
+async fn compare_date(
+    client: &Client,
+    path: &RemotePath,
+    entry: &Entry,
+    date: UnixTime,
+) -> heronfs_client::Result<DateComparison> {
+    let is_later = |time| truncate_to_second(time) > date;
+    let has_date = |entry: &Entry| truncate_to_second(entry.modified) == date;
+    if is_later(entry.modified) || !has_date(entry) && is_later(entry.created) {
+        return Ok(DateComparison::Modified);
+    }
+    let versions: Vec<_> =
+        client.list_versions(path, false).take(MAX_PAGE_LENGTH).try_collect().await?;
+    let others = || versions.iter().filter(|other| get_etag(&other.entry) != get_etag(entry));
+    Ok(if !has_date(entry) && others().any(|other| other.retired.is_some_and(is_later)) {
+        DateComparison::Modified
+    } else if versions.len() == MAX_PAGE_LENGTH || others().any(|other| has_date(&other.entry)) {
+        DateComparison::Ambiguous
+    } else {
+        DateComparison::Unmodified
+    })
+}
+
+/// The result of the conditions on the object that a request reads.
+#[derive(PartialEq)]
+pub(crate) enum ReadDecision {
+    Proceed,
+    NotModified,
+    PreconditionFailed,
+}
+
+/// Evaluates the conditional `headers` whose names start with `prefix` on the `entry` at `path`.
+pub(crate) async fn evaluate_read_conditions(
+    client: &Client,
+    path: &RemotePath,
+    entry: &Entry,
+    headers: &HeaderMap,
+    prefix: &str,
+) -> S3Result<ReadDecision> {
+    let get_etags = |name: &str| ETagList::from_header(headers, &format!("{prefix}{name}"));
+    // A header that is not a date is ignored.
+    let compare_header = |name: &'static str| async move {
+        let text = get_header(headers, &format!("{prefix}{name}")).unwrap_or_default();
+        let Ok(date) = httpdate::parse_http_date(text) else { return Ok(None) };
+        compare_date(client, path, entry, date.into()).await.map(Some).map_err(convert_error)
+    };
+    let is_precondition_met = match get_etags("if-match") {
+        Some(etags) => etags.matches_entry(entry, ETag::strong_cmp),
+        None => compare_header("if-unmodified-since").await? != Some(DateComparison::Modified),
+    };
+    if !is_precondition_met {
+        return Ok(ReadDecision::PreconditionFailed);
+    }
+    let is_unmodified = match get_etags("if-none-match") {
+        Some(etags) => etags.matches_entry(entry, ETag::weak_cmp),
+        None => compare_header("if-modified-since").await? == Some(DateComparison::Unmodified),
+    };
+    Ok(if is_unmodified { ReadDecision::NotModified } else { ReadDecision::Proceed })
+}
+
+/// Checks the conditional `headers` of GetObject or HeadObject.
+pub(crate) async fn check_read_conditions(
+    client: &Client,
+    path: &RemotePath,
+    entry: &Entry,
+    headers: &HeaderMap,
+) -> S3Result<()> {
+    match evaluate_read_conditions(client, path, entry, headers, "").await? {
+        ReadDecision::Proceed => Ok(()),
+        ReadDecision::PreconditionFailed => {
+            Err(s3_error!(PreconditionFailed, "If-Match or If-Unmodified-Since does not hold"))
         }
-        if !self.is_modified(entry) {
+        ReadDecision::NotModified => {
             let mut error = s3_error!(NotModified);
             error.set_headers(HeaderMap::from_iter(
                 get_etag(entry).to_http_header().map(|value| (ETAG, value)),
             ));
-            return Err(error);
+            Err(error)
         }
-        Ok(())
-    }
-
-    pub fn check_copy_source(&self, entry: &Entry) -> S3Result<()> {
-        if !self.is_precondition_met(entry) || !self.is_modified(entry) {
-            return Err(s3_error!(
-                PreconditionFailed,
-                "a condition on the copy source does not hold"
-            ));
-        }
-        Ok(())
     }
 }
 
-/// Converts the conditions of a write to one that the index checks atomically with the commit.
+/// Converts the conditional `headers` of a write to a condition that the index checks atomically
+/// with the commit.
 pub(crate) async fn resolve_write_condition(
     client: &Client,
     key: &ObjectKey,
-    if_match: Option<&ETagCondition>,
-    if_none_match: Option<&ETagCondition>,
+    headers: &HeaderMap,
 ) -> S3Result<Condition> {
-    match (if_match, if_none_match) {
-        (None, None) => Ok(Condition::Always),
-        (None, Some(ETagCondition::Any)) => Ok(Condition::Absent),
-        (Some(condition), None) => {
-            let entry = key.get_entry(client).await?;
-            if !matches_etag(condition, &entry) {
-                return Err(s3_error!(
-                    PreconditionFailed,
-                    "If-Match does not match the object's ETag"
-                ));
-            }
-            Ok(Condition::Version(entry.version))
+    let if_match = ETagList::from_header(headers, "if-match");
+    match ETagList::from_header(headers, "if-none-match") {
+        None => resolve_if_match(client, key, if_match).await,
+        Some(etags) if etags.0 == [ETagCondition::Any] && if_match.is_none() => {
+            Ok(Condition::Absent)
         }
-        (_, Some(_)) => Err(s3_error!(
+        Some(_) => Err(s3_error!(
             NotImplemented,
             "a write supports If-None-Match only as '*' and without If-Match"
         )),
     }
+}
+
+pub(crate) async fn resolve_if_match(
+    client: &Client,
+    key: &ObjectKey,
+    if_match: Option<ETagList>,
+) -> S3Result<Condition> {
+    let Some(etags) = if_match else { return Ok(Condition::Always) };
+    let entry = key.get_entry(client).await?;
+    if !etags.matches_entry(&entry, ETag::strong_cmp) {
+        return Err(s3_error!(PreconditionFailed, "If-Match does not match the object's ETag"));
+    }
+    Ok(Condition::Version(entry.version))
 }

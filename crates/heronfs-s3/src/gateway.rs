@@ -9,7 +9,8 @@ use s3s::dto::*;
 use s3s::validation::NameValidation;
 use s3s::{S3, S3Request, S3Response, S3Result, s3_error};
 
-use crate::{Account, buckets, listing, multipart, object, read, write};
+use crate::adapter::VerifiedRequest;
+use crate::{Account, buckets, copy, listing, multipart, object, read, write};
 
 type Response<Output> = S3Result<S3Response<Output>>;
 
@@ -34,10 +35,13 @@ impl Gateway {
             .ok_or_else(|| s3_error!(InvalidAccessKeyId, "the access key is not known"))
     }
 
-    /// Returns the client of the key that signed `request`.
-    fn get_client<Input>(&self, request: &S3Request<Input>) -> S3Result<&Client> {
-        let credentials = request.credentials.as_ref().ok_or_else(|| s3_error!(AccessDenied))?;
-        Ok(&self.get_account(&credentials.access_key)?.client)
+    /// Restores the headers that the adapter withheld from `request`, and returns the client of
+    /// the key that signed it.
+    fn restore_request<Input>(&self, request: &mut S3Request<Input>) -> S3Result<&Client> {
+        let verified = VerifiedRequest::from_extensions(&request.extensions)?;
+        request.headers = verified.headers.clone();
+        request.trailing_headers = verified.trailing_headers.clone();
+        Ok(&self.get_account(&verified.access_key)?.client)
     }
 }
 
@@ -59,133 +63,155 @@ impl NameValidation for Gateway {
 impl S3 for Gateway {
     async fn list_buckets(
         &self,
-        request: S3Request<ListBucketsInput>,
+        mut request: S3Request<ListBucketsInput>,
     ) -> Response<ListBucketsOutput> {
-        buckets::list_buckets(self.get_client(&request)?, request).await
+        buckets::list_buckets(self.restore_request(&mut request)?, request).await
     }
 
     async fn create_bucket(
         &self,
-        request: S3Request<CreateBucketInput>,
+        mut request: S3Request<CreateBucketInput>,
     ) -> Response<CreateBucketOutput> {
-        buckets::create_bucket(self.get_client(&request)?, request).await
+        buckets::create_bucket(self.restore_request(&mut request)?, request).await
     }
 
     async fn list_objects(
         &self,
-        request: S3Request<ListObjectsInput>,
+        mut request: S3Request<ListObjectsInput>,
     ) -> Response<ListObjectsOutput> {
-        listing::list_objects(self.get_client(&request)?, request).await
+        listing::list_objects(self.restore_request(&mut request)?, request).await
     }
 
     async fn list_objects_v2(
         &self,
-        request: S3Request<ListObjectsV2Input>,
+        mut request: S3Request<ListObjectsV2Input>,
     ) -> Response<ListObjectsV2Output> {
-        listing::list_objects_v2(self.get_client(&request)?, request).await
+        listing::list_objects_v2(self.restore_request(&mut request)?, request).await
     }
 
-    async fn get_object(&self, request: S3Request<GetObjectInput>) -> Response<GetObjectOutput> {
-        read::get_object(self.get_client(&request)?, request).await
+    async fn get_object(
+        &self,
+        mut request: S3Request<GetObjectInput>,
+    ) -> Response<GetObjectOutput> {
+        read::get_object(self.restore_request(&mut request)?, request).await
     }
 
-    async fn head_object(&self, request: S3Request<HeadObjectInput>) -> Response<HeadObjectOutput> {
-        read::head_object(self.get_client(&request)?, request).await
+    async fn head_object(
+        &self,
+        mut request: S3Request<HeadObjectInput>,
+    ) -> Response<HeadObjectOutput> {
+        read::head_object(self.restore_request(&mut request)?, request).await
     }
 
-    async fn put_object(&self, request: S3Request<PutObjectInput>) -> Response<PutObjectOutput> {
-        write::put_object(self.get_client(&request)?, request).await
+    async fn put_object(
+        &self,
+        mut request: S3Request<PutObjectInput>,
+    ) -> Response<PutObjectOutput> {
+        write::put_object(self.restore_request(&mut request)?, request).await
     }
 
-    async fn copy_object(&self, request: S3Request<CopyObjectInput>) -> Response<CopyObjectOutput> {
-        write::copy_object(self.get_client(&request)?, request).await
+    async fn copy_object(
+        &self,
+        mut request: S3Request<CopyObjectInput>,
+    ) -> Response<CopyObjectOutput> {
+        copy::copy_object(self.restore_request(&mut request)?, request).await
     }
 
     async fn delete_object(
         &self,
-        request: S3Request<DeleteObjectInput>,
+        mut request: S3Request<DeleteObjectInput>,
     ) -> Response<DeleteObjectOutput> {
-        write::delete_object(self.get_client(&request)?, request).await
+        write::delete_object(self.restore_request(&mut request)?, request).await
     }
 
     async fn delete_objects(
         &self,
-        request: S3Request<DeleteObjectsInput>,
+        mut request: S3Request<DeleteObjectsInput>,
     ) -> Response<DeleteObjectsOutput> {
-        write::delete_objects(self.get_client(&request)?, request).await
+        write::delete_objects(self.restore_request(&mut request)?, request).await
     }
 
     async fn create_multipart_upload(
         &self,
-        request: S3Request<CreateMultipartUploadInput>,
+        mut request: S3Request<CreateMultipartUploadInput>,
     ) -> Response<CreateMultipartUploadOutput> {
-        multipart::create_upload(self.get_client(&request)?, request).await
+        multipart::create_upload(self.restore_request(&mut request)?, request).await
     }
 
-    async fn upload_part(&self, request: S3Request<UploadPartInput>) -> Response<UploadPartOutput> {
-        multipart::upload_part(self.get_client(&request)?, request).await
+    async fn upload_part(
+        &self,
+        mut request: S3Request<UploadPartInput>,
+    ) -> Response<UploadPartOutput> {
+        multipart::upload_part(self.restore_request(&mut request)?, request).await
     }
 
     async fn upload_part_copy(
         &self,
-        request: S3Request<UploadPartCopyInput>,
+        mut request: S3Request<UploadPartCopyInput>,
     ) -> Response<UploadPartCopyOutput> {
-        multipart::copy_part(self.get_client(&request)?, request).await
+        multipart::copy_part(self.restore_request(&mut request)?, request).await
     }
 
     async fn complete_multipart_upload(
         &self,
-        request: S3Request<CompleteMultipartUploadInput>,
+        mut request: S3Request<CompleteMultipartUploadInput>,
     ) -> Response<CompleteMultipartUploadOutput> {
-        multipart::complete_upload(self.get_client(&request)?, request).await
+        multipart::complete_upload(self.restore_request(&mut request)?, request).await
     }
 
     async fn abort_multipart_upload(
         &self,
-        request: S3Request<AbortMultipartUploadInput>,
+        mut request: S3Request<AbortMultipartUploadInput>,
     ) -> Response<AbortMultipartUploadOutput> {
-        multipart::abort_upload(self.get_client(&request)?, request).await
+        multipart::abort_upload(self.restore_request(&mut request)?, request).await
     }
 
-    async fn list_parts(&self, request: S3Request<ListPartsInput>) -> Response<ListPartsOutput> {
-        multipart::list_parts(self.get_client(&request)?, request).await
+    async fn list_parts(
+        &self,
+        mut request: S3Request<ListPartsInput>,
+    ) -> Response<ListPartsOutput> {
+        multipart::list_parts(self.restore_request(&mut request)?, request).await
     }
 
     async fn list_multipart_uploads(
         &self,
-        request: S3Request<ListMultipartUploadsInput>,
+        mut request: S3Request<ListMultipartUploadsInput>,
     ) -> Response<ListMultipartUploadsOutput> {
-        multipart::list_uploads(self.get_client(&request)?, request).await
+        multipart::list_uploads(self.restore_request(&mut request)?, request).await
     }
 
-    async fn head_bucket(&self, request: S3Request<HeadBucketInput>) -> Response<HeadBucketOutput> {
-        buckets::check_bucket(self.get_client(&request)?, &request.input.bucket).await?;
+    async fn head_bucket(
+        &self,
+        mut request: S3Request<HeadBucketInput>,
+    ) -> Response<HeadBucketOutput> {
+        buckets::check_bucket(self.restore_request(&mut request)?, &request.input.bucket).await?;
         Ok(S3Response::new(Default::default()))
     }
 
     async fn get_bucket_location(
         &self,
-        request: S3Request<GetBucketLocationInput>,
+        mut request: S3Request<GetBucketLocationInput>,
     ) -> Response<GetBucketLocationOutput> {
-        buckets::check_bucket(self.get_client(&request)?, &request.input.bucket).await?;
+        buckets::check_bucket(self.restore_request(&mut request)?, &request.input.bucket).await?;
         Ok(S3Response::new(Default::default()))
     }
 
     async fn get_bucket_versioning(
         &self,
-        request: S3Request<GetBucketVersioningInput>,
+        mut request: S3Request<GetBucketVersioningInput>,
     ) -> Response<GetBucketVersioningOutput> {
-        buckets::check_bucket(self.get_client(&request)?, &request.input.bucket).await?;
+        buckets::check_bucket(self.restore_request(&mut request)?, &request.input.bucket).await?;
         Ok(S3Response::new(Default::default()))
     }
 
     /// No object has tags. The AWS CLI asks for them before a multipart copy.
     async fn get_object_tagging(
         &self,
-        request: S3Request<GetObjectTaggingInput>,
+        mut request: S3Request<GetObjectTaggingInput>,
     ) -> Response<GetObjectTaggingOutput> {
+        object::check_version_id(request.input.version_id.as_deref())?;
         let key = object::ObjectKey::parse(&request.input.bucket, &request.input.key)?;
-        key.get_entry(self.get_client(&request)?).await?;
+        key.get_entry(self.restore_request(&mut request)?).await?;
         Ok(S3Response::new(Default::default()))
     }
 }

@@ -1,5 +1,4 @@
-//! The refusals that precede `s3s`, which accepts more forms of authentication than is safe and
-//! ignores headers that ask for features that heronfs lacks.
+//! The refusals that precede `s3s`, which accepts more forms of authentication than is safe.
 
 use std::collections::BTreeMap;
 
@@ -7,18 +6,10 @@ use hyper::header::{AUTHORIZATION, CONTENT_TYPE};
 use hyper::{HeaderMap, Method, Uri};
 use s3s::{S3Result, s3_error};
 
+use crate::adapter::parse_query;
+
 const SIGNATURE_ALGORITHM: &str = "AWS4-HMAC-SHA256";
 const MAX_PRESIGNED_SECONDS: u32 = 7 * 86_400;
-/// Ignoring one of these would store an object without the property that the client asked for.
-const UNSUPPORTED_HEADER_PREFIXES: [&str; 7] = [
-    "x-amz-server-side-encryption",
-    "x-amz-copy-source-server-side-encryption",
-    "x-amz-object-lock",
-    "x-amz-grant",
-    "x-amz-write-offset-bytes",
-    "x-amz-if-match",
-    "x-amz-website-redirect-location",
-];
 
 pub(crate) fn get_header<'a>(headers: &'a HeaderMap, name: &str) -> Option<&'a str> {
     headers.get(name).and_then(|value| value.to_str().ok())
@@ -35,19 +26,11 @@ pub(crate) fn check_request(method: &Method, uri: &Uri, headers: &HeaderMap) -> 
     if !is_signed("host") {
         return Err(s3_error!(AccessDenied, "the host header is not signed"));
     }
-    for (name, value) in headers {
+    for name in headers.keys() {
         let name = name.as_str();
         // The signature covers the payload hash whether or not it is listed.
         if name.starts_with("x-amz-") && name != "x-amz-content-sha256" && !is_signed(name) {
             return Err(s3_error!(AccessDenied, "the header {name} is not signed"));
-        }
-        let is_unsupported = match name {
-            "x-amz-acl" => value != "private" && value != "bucket-owner-full-control",
-            "x-amz-tagging" => !value.is_empty(),
-            _ => UNSUPPORTED_HEADER_PREFIXES.iter().any(|prefix| name.starts_with(prefix)),
-        };
-        if is_unsupported {
-            return Err(s3_error!(NotImplemented, "the header {name} is not supported"));
         }
     }
     Ok(())
@@ -60,7 +43,7 @@ fn check_dates(uri: &Uri, headers: &HeaderMap) -> S3Result<()> {
     let has_valid_date = |credential: &str| credential.split('/').nth(1).is_none_or(is_valid);
     let list_values =
         |name| headers.get_all(name).iter().flat_map(|value| str::from_utf8(value.as_bytes()));
-    let mut query = form_urlencoded::parse(uri.query().unwrap_or_default().as_bytes());
+    let mut query = parse_query(uri);
     let list_credentials =
         |text| str::match_indices(text, "Credential=").map(move |(start, _)| &text[start..]);
     let are_valid = list_values("x-amz-date").all(is_valid)
@@ -77,8 +60,7 @@ fn check_dates(uri: &Uri, headers: &HeaderMap) -> S3Result<()> {
 
 /// Returns the header list of the Signature Version 4 that `s3s` will verify.
 fn find_signed_headers(uri: &Uri, headers: &HeaderMap) -> S3Result<String> {
-    let query: BTreeMap<_, _> =
-        form_urlencoded::parse(uri.query().unwrap_or_default().as_bytes()).collect();
+    let query: BTreeMap<_, _> = parse_query(uri).collect();
     let authorization = headers.get(AUTHORIZATION).map(|value| value.to_str().unwrap_or_default());
     if query.contains_key("Signature")
         || authorization.is_some_and(|text| !text.starts_with(SIGNATURE_ALGORITHM))
@@ -163,14 +145,5 @@ mod tests {
             let signed = SIGNED.1.replace("acl", "date");
             assert_eq!(get_refusal("/b/k", &[(SIGNED.0, &signed), ("x-amz-date", date)]), expected);
         }
-    }
-
-    #[test]
-    fn public_acl_is_refused_instead_of_ignored() {
-        assert_eq!(get_refusal("/b/k", &[SIGNED, ("x-amz-acl", "private")]), None);
-        assert_eq!(
-            get_refusal("/b/k", &[SIGNED, ("x-amz-acl", "public-read")]),
-            Some(NotImplemented)
-        );
     }
 }

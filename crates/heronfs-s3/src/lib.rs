@@ -3,12 +3,16 @@
 //! The endpoint holds no state. Each access key has its own [`Client`], so the index applies the
 //! grants of that client's credential.
 
+mod adapter;
 mod buckets;
 mod checksum;
 mod conditions;
+mod copy;
 mod error;
+mod features;
 mod gateway;
 mod guard;
+mod keep_alive;
 mod listing;
 mod multipart;
 mod object;

@@ -12,7 +12,9 @@ use s3s::{S3Request, S3Response, S3Result, s3_error};
 
 use crate::buckets::check_bucket;
 use crate::error::{convert_error, convert_unexpected_reply, is_missing_object};
-use crate::object::{ObjectKey, convert_time, get_etag, is_object, parse_bucket, parse_key_path};
+use crate::object::{
+    ObjectKey, build_owner, convert_time, get_etag, is_object, parse_bucket, parse_key_path,
+};
 
 const MAX_KEY_COUNT: usize = 1000;
 const ESCAPED_BYTES: &AsciiSet =
@@ -174,7 +176,11 @@ impl<'a> Listing<'a> {
         self.items.last().filter(|_| self.is_truncated).map(|(key, _)| key.clone())
     }
 
-    fn build_items(&self, encoder: KeyEncoder) -> (Vec<Object>, Vec<CommonPrefix>) {
+    fn build_items(
+        &self,
+        encoder: KeyEncoder,
+        has_owner: bool,
+    ) -> (Vec<Object>, Vec<CommonPrefix>) {
         let (mut objects, mut common_prefixes) = (Vec::new(), Vec::new());
         for (key, entry) in &self.items {
             let key = Some(encoder.encode(key));
@@ -185,6 +191,7 @@ impl<'a> Listing<'a> {
                     size: entry.size.try_into().ok(),
                     e_tag: Some(get_etag(entry)),
                     last_modified: Some(convert_time(entry.modified)),
+                    owner: has_owner.then(build_owner),
                     storage_class: Some(ObjectStorageClass::from_static(
                         ObjectStorageClass::STANDARD,
                     )),
@@ -210,7 +217,7 @@ pub(crate) async fn list_objects(
         limit,
     );
     listing.fill(client, &input.bucket).await?;
-    let (objects, common_prefixes) = listing.build_items(encoder);
+    let (objects, common_prefixes) = listing.build_items(encoder, true);
     Ok(S3Response::new(ListObjectsOutput {
         is_truncated: Some(listing.is_truncated),
         next_marker: encoder.encode_optional(listing.get_next_marker()),
@@ -240,7 +247,7 @@ pub(crate) async fn list_objects_v2(
     let mut listing =
         Listing::new(input.prefix.as_deref(), input.delimiter.as_deref(), marker, limit);
     listing.fill(client, &input.bucket).await?;
-    let (objects, common_prefixes) = listing.build_items(encoder);
+    let (objects, common_prefixes) = listing.build_items(encoder, input.fetch_owner == Some(true));
     Ok(S3Response::new(ListObjectsV2Output {
         is_truncated: Some(listing.is_truncated),
         next_continuation_token: KeyEncoder { is_enabled: true }

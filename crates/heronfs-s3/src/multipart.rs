@@ -9,13 +9,13 @@ use s3s::dto::*;
 use s3s::{S3Request, S3Response, S3Result, s3_error};
 
 use crate::checksum::{build_checksum_headers, compute_multipart_etag, list_declared_algorithms};
-use crate::conditions::{ReadConditions, resolve_write_condition};
+use crate::conditions::resolve_write_condition;
+use crate::copy::{check_source_conditions, copy_content, parse_copy_source};
 use crate::error::{convert_error, convert_unexpected_reply};
 use crate::listing::{KeyEncoder, clamp_limit};
 use crate::object::{ObjectKey, build_attributes, convert_time, parse_bucket};
 use crate::read::open_object;
 use crate::request_body::store_body;
-use crate::write::{copy_content, parse_copy_source};
 
 /// The fixed width makes the order of the text that of the numbers.
 fn format_upload_id(upload_id: MultipartId) -> String {
@@ -108,14 +108,12 @@ pub(crate) async fn copy_part(
     let range = input.copy_source_range.as_deref().map(Range::parse).transpose();
     let range = range
         .map_err(|_| s3_error!(InvalidArgument, "x-amz-copy-source-range is not a byte range"))?;
-    let file = open_object(client, &parse_copy_source(&input.copy_source)?, range).await?;
-    let conditions = ReadConditions {
-        if_match: input.copy_source_if_match,
-        if_none_match: input.copy_source_if_none_match,
-        if_modified_since: input.copy_source_if_modified_since,
-        if_unmodified_since: input.copy_source_if_unmodified_since,
-    };
-    conditions.check_copy_source(file.entry())?;
+    let source = parse_copy_source(&request.headers)?;
+    if source.is_directory {
+        return Err(s3_error!(InvalidArgument, "the source key of a part ends in '/'"));
+    }
+    let file = open_object(client, &source, range).await?;
+    check_source_conditions(client, &source, file.entry(), &request.headers).await?;
     let size = file.entry().size;
     let range = match range {
         None => 0..size,
@@ -127,7 +125,8 @@ pub(crate) async fn copy_part(
             ));
         }
     };
-    let content = copy_content(client, &file, range, &part.key.path.volume).await?;
+    let content =
+        copy_content(client, &file, range, &part.key.path.volume, &request.extensions).await?;
     let result = CopyPartResult {
         e_tag: part.commit(client, content).await?,
         last_modified: Some(std::time::SystemTime::now().into()),
@@ -167,13 +166,7 @@ pub(crate) async fn complete_upload(
         (ObjectKey::parse_file(&input.bucket, &input.key)?, parse_upload_id(&input.upload_id)?);
     let parts = parse_completed_parts(input.multipart_upload)?;
     let etag = compute_multipart_etag(&parts)?;
-    let condition = resolve_write_condition(
-        client,
-        &key,
-        input.if_match.as_ref(),
-        input.if_none_match.as_ref(),
-    )
-    .await?;
+    let condition = resolve_write_condition(client, &key, &request.headers).await?;
     let destination = Destination { condition, ..key.path.path.clone().into() };
     let completion = async {
         let query = Query::ListPartBlobs { path: key.path.path.clone(), upload_id };
@@ -183,6 +176,12 @@ pub(crate) async fn complete_upload(
         };
         blobs.retain(|(number, _)| parts.binary_search_by_key(number, |part| part.0).is_ok());
         let blobs = Vec::from_iter(blobs.into_iter().map(|(_, blob)| blob));
+        let size: u64 = blobs.iter().map(|blob| blob.length).sum();
+        if let Some(expected) = input.mpu_object_size.filter(|&expected| expected != size as i64) {
+            let cause =
+                format!("the parts have {size} bytes, but x-amz-mp-object-size is {expected}");
+            return Err(Error::InvalidArgument(cause));
+        }
         let mutation =
             Mutation::CompleteMultipart { destination, upload_id, parts, etag: etag.clone() };
         // The parts can be hours old, so their copies are confirmed again.

@@ -8,7 +8,7 @@ use heronfs_proto::index::{Attributes, Entry, UnixTime};
 use heronfs_proto::path::{Name, PathError, RemotePath, VolumePath};
 use hyper::HeaderMap;
 use hyper::header::{CONTENT_TYPE, HeaderValue};
-use s3s::dto::{ETag, Timestamp};
+use s3s::dto::{ETag, Owner, Timestamp};
 use s3s::{S3Result, s3_error};
 
 use crate::error::{convert_error, is_missing_object};
@@ -16,7 +16,7 @@ use crate::error::{convert_error, is_missing_object};
 const USER_METADATA_PREFIX: &str = "x-amz-meta-";
 /// rclone's modification time: seconds since 1970, with a fraction.
 const MTIME_HEADER: &str = "x-amz-meta-mtime";
-const STORED_HEADERS: [&str; 6] = [
+pub(crate) const STORED_HEADERS: [&str; 6] = [
     "cache-control",
     "content-disposition",
     "content-encoding",
@@ -120,10 +120,17 @@ pub(crate) fn convert_time(time: UnixTime) -> Timestamp {
 }
 
 /// HTTP dates have no fraction.
+pub(crate) fn truncate_to_second(time: UnixTime) -> UnixTime {
+    UnixTime(time.0.saturating_sub(time.0.rem_euclid(NANOSECONDS_PER_SECOND)))
+}
+
 pub(crate) fn get_modified_second(entry: &Entry) -> Timestamp {
-    convert_time(UnixTime(
-        entry.modified.0.saturating_sub(entry.modified.0.rem_euclid(NANOSECONDS_PER_SECOND)),
-    ))
+    convert_time(truncate_to_second(entry.modified))
+}
+
+/// Access is granted by volume, so every bucket and object reports the same owner.
+pub(crate) fn build_owner() -> Owner {
+    Owner { id: Some("heronfs".to_owned()), display_name: Some("heronfs".to_owned()) }
 }
 
 fn parse_mtime(text: &str) -> Option<UnixTime> {
@@ -144,8 +151,9 @@ fn is_stored_header(name: &str) -> bool {
 /// Returns the attributes that the `headers` of a write give. The metadata keys are header names.
 pub(crate) fn build_attributes(headers: &HeaderMap) -> Attributes {
     let mut metadata = BTreeMap::new();
-    for (name, value) in headers.iter().filter(|(name, _)| is_stored_header(name.as_str())) {
-        let mut value = String::from_utf8_lossy(value.as_bytes()).into_owned();
+    for name in headers.keys().filter(|name| is_stored_header(name.as_str())) {
+        let values = Vec::from_iter(headers.get_all(name).iter().map(HeaderValue::as_bytes));
+        let mut value = String::from_utf8_lossy(&values.join(&b',')).into_owned();
         if name == "content-encoding" {
             let encodings = value.split(',').filter(|encoding| encoding.trim() != "aws-chunked");
             value = encodings.collect::<Vec<_>>().join(",").trim().to_owned();

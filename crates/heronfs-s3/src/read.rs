@@ -5,17 +5,25 @@ use std::ops::Range;
 use futures::{StreamExt, stream};
 use heronfs_client::{Client, File, OpenOptions};
 use heronfs_proto::index::{Entry, EntryKind, Layout};
-use hyper::HeaderMap;
 use hyper::header::{ACCEPT_RANGES, HeaderValue};
+use hyper::{HeaderMap, Uri};
 use s3s::dto::{
     self, GetObjectInput, GetObjectOutput, HeadObjectInput, HeadObjectOutput, StreamingBlob,
 };
 use s3s::{S3Request, S3Response, S3Result, s3_error};
 
-use crate::conditions::ReadConditions;
+use crate::adapter::parse_query;
+use crate::conditions::check_read_conditions;
 use crate::error::{convert_error, is_missing_object};
 use crate::guard::get_header;
-use crate::object::{ObjectKey, build_headers, check_version_id, get_etag, get_modified_second};
+use crate::object::{
+    ObjectKey, STORED_HEADERS, build_headers, check_version_id, get_etag, get_modified_second,
+};
+
+/// A `Range` that is invalid or has several ranges selects the whole object (RFC 9110, 14.2).
+fn parse_range(headers: &HeaderMap) -> Option<dto::Range> {
+    dto::Range::parse(get_header(headers, "range")?).ok()
+}
 
 /// The bytes of an object that a request selects.
 struct Selection {
@@ -26,16 +34,11 @@ struct Selection {
 }
 
 impl Selection {
-    fn new(
-        entry: &Entry,
-        range: Option<dto::Range>,
-        part_number: Option<i32>,
-        headers: &HeaderMap,
-    ) -> S3Result<Self> {
+    fn new(entry: &Entry, part_number: Option<i32>, headers: &HeaderMap) -> S3Result<Self> {
         // A date is too weak to prove that the client's earlier bytes are of this version.
         let is_same_version = get_header(headers, "if-range")
             .is_none_or(|text| text.trim_matches('"') == get_etag(entry).value());
-        let range = match (range.filter(|_| is_same_version), part_number) {
+        let range = match (parse_range(headers).filter(|_| is_same_version), part_number) {
             (Some(_), Some(_)) => {
                 return Err(s3_error!(InvalidRequest, "Range and partNumber cannot be combined"));
             }
@@ -80,6 +83,19 @@ fn build_response_headers(entry: &Entry) -> HeaderMap {
     headers
 }
 
+/// Returns the headers that the `response-*` parameters of `uri` set.
+fn parse_header_overrides(uri: &Uri) -> S3Result<HeaderMap> {
+    let mut headers = HeaderMap::new();
+    for (parameter, value) in parse_query(uri) {
+        let Some(name) = parameter.strip_prefix("response-") else { continue };
+        match (STORED_HEADERS.into_iter().find(|stored| *stored == name), value.parse()) {
+            (Some(name), Ok(value)) => headers.insert(name, value),
+            _ => return Err(s3_error!(InvalidArgument, "the parameter {parameter:?} is invalid")),
+        };
+    }
+    Ok(headers)
+}
+
 /// Pins the current version of the file `key`. `range` selects the chunk hashes that come with it.
 pub(crate) async fn open_object(
     client: &Client,
@@ -119,29 +135,26 @@ pub(crate) async fn get_object(
     let input = request.input;
     check_version_id(input.version_id.as_deref())?;
     let key = ObjectKey::parse(&input.bucket, &input.key)?;
-    let file =
-        if key.is_directory { None } else { Some(open_object(client, &key, input.range).await?) };
+    let file = if key.is_directory {
+        None
+    } else {
+        Some(open_object(client, &key, parse_range(&request.headers)).await?)
+    };
     let entry = match &file {
         Some(file) => file.entry(),
         None => &key.get_entry(client).await?,
     };
-    let GetObjectInput { if_match, if_none_match, if_modified_since, if_unmodified_since, .. } =
-        input;
-    ReadConditions { if_match, if_none_match, if_modified_since, if_unmodified_since }
-        .check_read(entry)?;
-    let selection = Selection::new(entry, input.range, input.part_number, &request.headers)?;
+    check_read_conditions(client, &key.path, entry, &request.headers).await?;
+    let selection = Selection::new(entry, input.part_number, &request.headers)?;
     let body = match &file {
         Some(file) => Some(stream_range(file, selection.range.clone()).await?),
         None => None,
     };
 
-    // `s3s` adds the headers that `response-*` parameters override.
+    // For GetObject, `s3s` adds the overrides itself.
     let mut headers = build_response_headers(entry);
-    for (parameter, _) in form_urlencoded::parse(request.uri.query().unwrap_or_default().as_bytes())
-    {
-        if let Some(name) = parameter.strip_prefix("response-") {
-            headers.remove(name);
-        }
+    for name in parse_header_overrides(&request.uri)?.keys() {
+        headers.remove(name);
     }
     let output = GetObjectOutput {
         body,
@@ -161,12 +174,10 @@ pub(crate) async fn head_object(
 ) -> S3Result<S3Response<HeadObjectOutput>> {
     let input = request.input;
     check_version_id(input.version_id.as_deref())?;
-    let entry = ObjectKey::parse(&input.bucket, &input.key)?.get_entry(client).await?;
-    let HeadObjectInput { if_match, if_none_match, if_modified_since, if_unmodified_since, .. } =
-        input;
-    ReadConditions { if_match, if_none_match, if_modified_since, if_unmodified_since }
-        .check_read(&entry)?;
-    let selection = Selection::new(&entry, input.range, input.part_number, &request.headers)?;
+    let key = ObjectKey::parse(&input.bucket, &input.key)?;
+    let entry = key.get_entry(client).await?;
+    check_read_conditions(client, &key.path, &entry, &request.headers).await?;
+    let selection = Selection::new(&entry, input.part_number, &request.headers)?;
     let output = HeadObjectOutput {
         content_length: selection.get_length(),
         content_range: selection.content_range,
@@ -175,5 +186,7 @@ pub(crate) async fn head_object(
         last_modified: Some(get_modified_second(&entry)),
         ..Default::default()
     };
-    Ok(S3Response::with_headers(output, build_response_headers(&entry)))
+    let mut headers = build_response_headers(&entry);
+    headers.extend(parse_header_overrides(&request.uri)?);
+    Ok(S3Response::with_headers(output, headers))
 }

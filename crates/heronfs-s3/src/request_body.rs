@@ -13,10 +13,10 @@ use s3s::dto::{Checksum, StreamingBlob};
 use s3s::{Body, HttpRequest, S3Error, S3Request, S3Result, StdError, s3_error};
 use tokio::time::timeout;
 
-use crate::checksum::{ContentHasher, verify_checksums};
+use crate::checksum::{ContentHasher, Digests, verify_checksums};
 use crate::error::convert_error;
 use crate::guard::get_header;
-use crate::server::IDLE_TIMEOUT;
+use crate::server::{IDLE_TIMEOUT, MAX_XML_BYTES};
 
 /// The largest chunk of an aws-chunked body. `s3s` buffers each chunk whole, without a bound.
 const MAX_UNDECODED_BYTES: usize = 128 << 20;
@@ -104,8 +104,19 @@ pub(crate) async fn store_body<Input: Sync>(
 
     let (content, digests) = tokio::join!(upload.finish(), hasher.finish());
     let (mut content, digests) = (content.map_err(convert_error)?, digests?);
-    let trailers = request.trailing_headers.as_ref().and_then(|trailers| trailers.take());
-    verify_checksums(&digests, headers, &trailers.unwrap_or_default())?;
+    verify_request_checksums(request, &digests)?;
     content.etag = Some(digests.format_etag());
     Ok((content, digests.checksum))
+}
+
+/// Reads `body` into memory, and compares it with each checksum in `request`.
+pub(crate) async fn verify_xml_body(request: &S3Request<Body>, body: &mut Body) -> S3Result<()> {
+    let mut hasher = ContentHasher::from_headers(&request.headers)?;
+    hasher.update(body.store_all_limited(MAX_XML_BYTES).await.map_err(convert_body_error)?).await?;
+    verify_request_checksums(request, &hasher.finish().await?)
+}
+
+fn verify_request_checksums<Input>(request: &S3Request<Input>, digests: &Digests) -> S3Result<()> {
+    let trailers = request.trailing_headers.as_ref().and_then(|trailers| trailers.take());
+    verify_checksums(digests, &request.headers, &trailers.unwrap_or_default())
 }

@@ -25,6 +25,8 @@ use tokio::time::{sleep, timeout};
 use tokio_rustls::TlsAcceptor;
 use tokio_util::sync::CancellationToken;
 
+use crate::adapter::Adapter;
+use crate::features::FeatureCheck;
 use crate::gateway::Gateway;
 use crate::{Account, error, guard, request_body};
 
@@ -39,7 +41,7 @@ const ACCEPT_RETRY_DELAY: Duration = Duration::from_millis(100);
 /// Bounds the request headers and each direction's buffer.
 const CONNECTION_BUFFER_BYTES: usize = 1 << 20;
 /// Enough for 10,000 parts with checksums, or 1,000 keys of 1,024 bytes.
-const MAX_XML_BYTES: usize = 4 << 20;
+pub(crate) const MAX_XML_BYTES: usize = 4 << 20;
 
 /// The certificate or the key of the HTTPS server cannot be used.
 #[derive(Debug, thiserror::Error)]
@@ -85,12 +87,18 @@ impl Server {
         let gateway = Gateway::new(accounts);
         let mut config = S3Config::default();
         config.xml_max_body_size = MAX_XML_BYTES;
-        let mut builder = S3ServiceBuilder::new(gateway.clone());
-        builder.set_config(Arc::new(StaticConfigProvider::new(Arc::new(config))));
-        builder.set_auth(gateway.clone());
-        builder.set_validation(gateway);
+        let config = Arc::new(StaticConfigProvider::new(Arc::new(config)));
+        let [mut authentication, mut operations] = [(); 2].map(|()| {
+            let mut builder = S3ServiceBuilder::new(gateway.clone());
+            builder.set_config(config.clone());
+            builder.set_auth(gateway.clone());
+            builder.set_validation(gateway.clone());
+            builder
+        });
+        operations.set_access(FeatureCheck);
+        authentication.set_route(Adapter { operations: operations.build() });
         let tls_acceptor = tls_config.map(|config| TlsAcceptor::from(Arc::new(config)));
-        Self { service: builder.build(), tls_acceptor, shutdown: CancellationToken::new() }
+        Self { service: authentication.build(), tls_acceptor, shutdown: CancellationToken::new() }
     }
 
     /// Serves the connections of `listener` until `shutdown` completes.
