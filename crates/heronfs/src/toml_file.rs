@@ -1,7 +1,9 @@
 //! TOML files that users write. An error names the file, the line and the key.
 
+use std::env;
+use std::fs::File;
+use std::io::{self, Read};
 use std::path::{Path, PathBuf};
-use std::{env, fs};
 
 use serde::de::DeserializeOwned;
 use toml::Spanned;
@@ -9,9 +11,22 @@ use toml::de::{DeTable, DeValue};
 
 use crate::exit::UsageError;
 
+/// Enough for an S3 key file with 20,000 keys.
+const MAX_TOML_FILE_BYTES: u64 = 4 << 20;
+
+fn read_text(path: &Path) -> io::Result<String> {
+    let mut bytes = Vec::new();
+    if File::open(path)?.take(MAX_TOML_FILE_BYTES + 1).read_to_end(&mut bytes)? as u64
+        > MAX_TOML_FILE_BYTES
+    {
+        return Err(io::Error::other(format!("it is longer than {MAX_TOML_FILE_BYTES} bytes")));
+    }
+    String::from_utf8(bytes).map_err(|error| io::Error::other(format!("it is not UTF-8: {error}")))
+}
+
 /// Reads the file at `path`. No error quotes a line, because it may contain a secret.
 pub fn load_toml_file<T: DeserializeOwned>(path: &Path) -> Result<T, UsageError> {
-    let text = fs::read_to_string(path)
+    let text = read_text(path)
         .map_err(|error| UsageError(format!("cannot read {}: {error}", path.display())))?;
     toml::from_str(&text).map_err(|error| {
         let location = error.span().map(|span| describe_location(&text, span.start));

@@ -1,6 +1,5 @@
 //! `heronfs get`
 
-use std::fs::File;
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context as _, ensure};
@@ -14,7 +13,8 @@ use crate::exit::UsageError;
 use crate::progress::TransferProgress;
 use crate::signals::run_until_stopped;
 use crate::transfer::{
-    LocalDirectory, copy_content, download_file, download_tree, follow_replacements,
+    Destination, LocalDirectory, copy_content, download_file, download_tree, follow_replacements,
+    get_parent,
 };
 
 #[derive(Args)]
@@ -44,36 +44,44 @@ pub async fn run(arguments: Arguments, context: &Context) -> anyhow::Result<()> 
     }
     ensure!(!entry.is_directory(), UsageError(format!("{remote} is a directory; use get -r")));
     let is_directory = local.is_dir() || local.as_os_str().as_encoded_bytes().ends_with(b"/");
-    let local =
-        if is_directory { local.join(remote.path.file_name().unwrap_or_default()) } else { local };
+    // Only a link that the user names is followed. One in a directory may be an earlier download.
+    let destination = if is_directory {
+        Destination::Path(local.join(remote.path.file_name().unwrap_or_default()))
+    } else {
+        match Destination::resolve(&local) {
+            Ok(Destination::Path(_)) | Err(_) if !entry.is_file() => {
+                Destination::Path(local.clone())
+            }
+            result => result.with_context(|| format!("cannot write {}", local.display()))?,
+        }
+    };
     let progress = TransferProgress::start(&client, Some(entry.size));
-    let entry =
-        run_until_stopped(get_file(&client, &remote, entry, version.is_some(), &local)).await?;
+    let download =
+        async |entry: &Entry| get_file(&client, &remote, entry, &destination, &local).await;
+    let transfer = follow_replacements(&client, &remote, entry, version.is_some(), download);
+    let (entry, ()) = run_until_stopped(transfer).await?;
     drop(progress);
     context.print_entry(&remote, &entry)
 }
 
-/// Returns the entry of the version that was written to `local`.
+/// Writes the version `entry` to `destination`, which the user named as `local`.
 async fn get_file(
     client: &Client,
     remote: &RemotePath,
-    entry: Entry,
-    is_pinned: bool,
+    entry: &Entry,
+    destination: &Destination,
     local: &Path,
-) -> anyhow::Result<Entry> {
-    let describe_failure = || format!("cannot write {}", local.display());
-    // A rename would replace a device or a FIFO such as /dev/null, not write to it.
-    if local.metadata().is_ok_and(|metadata| !metadata.is_file()) {
-        let file = File::options().write(true).open(local).with_context(describe_failure)?;
-        let copy = async |entry: &Entry| {
-            copy_content(client, remote, entry, file.try_clone()?, local).await
-        };
-        return Ok(follow_replacements(client, remote, entry, is_pinned, copy).await?.0);
+) -> anyhow::Result<()> {
+    match destination {
+        Destination::Stream(file) => {
+            copy_content(client, remote, entry, file.try_clone()?, local).await.map(drop)
+        }
+        Destination::Path(path) => {
+            let describe_failure = || format!("cannot write {}", path.display());
+            let directory =
+                LocalDirectory::open(get_parent(path)).with_context(describe_failure)?;
+            download_file(client, remote, entry, directory.clone(), path).await?;
+            directory.sync_entries().with_context(describe_failure)
+        }
     }
-    let parent = local.parent().filter(|parent| !parent.as_os_str().is_empty());
-    let directory =
-        LocalDirectory::open(parent.unwrap_or(Path::new("."))).with_context(describe_failure)?;
-    let download =
-        async |entry: &Entry| download_file(client, remote, entry, directory.clone(), local).await;
-    Ok(follow_replacements(client, remote, entry, is_pinned, download).await?.0)
 }

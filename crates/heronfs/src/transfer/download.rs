@@ -1,6 +1,7 @@
 //! `get` and `get -r`: concurrent downloads that keep permissions and modification times.
 
 use std::cell::RefCell;
+use std::collections::BTreeSet;
 use std::fs::{self, File, Permissions};
 use std::io::{self, IoSlice, Write};
 use std::os::unix::fs::{MetadataExt, PermissionsExt};
@@ -12,19 +13,38 @@ use futures::{StreamExt, TryStreamExt, stream};
 use heronfs_client::{Client, OpenOptions};
 use heronfs_proto::index::{Entry, EntryKind, ListedEntry};
 use heronfs_proto::path::RemotePath;
+use rustix::process::{Resource, getrlimit};
 use tokio::sync::Semaphore;
 use tokio::task::spawn_blocking;
 
 use super::{
-    ItemOutcome, LocalDirectory, PERMISSION_BITS, TransferSummary, follow_replacements,
+    ItemOutcome, LocalDirectory, PERMISSION_BITS, TransferSummary, follow_replacements, get_parent,
     has_identical_content, read_attributes,
 };
 use crate::progress::TransferProgress;
 
-/// Each download holds two descriptors, and the usual limit is 1,024.
 const MAX_CONCURRENT_FILES: usize = 128;
+/// A download holds its file and its directory, and may connect to 6 holders and 4 other peers.
+const DESCRIPTORS_PER_FILE: usize = 12;
+/// The descriptors of the runtime, and of the connections to the seeds and the voters.
+const RESERVED_DESCRIPTOR_COUNT: usize = 32;
 /// The total size of the files in progress. A larger file counts as half of it, so two overlap.
 const WINDOW_BYTES: u64 = 32 << 20;
+
+/// Returns the number of concurrent downloads that the limit on open files allows.
+fn compute_concurrency() -> usize {
+    let limit = getrlimit(Resource::Nofile).current.map_or(usize::MAX, |limit| limit as usize);
+    (limit.saturating_sub(RESERVED_DESCRIPTOR_COUNT) / DESCRIPTORS_PER_FILE)
+        .clamp(1, MAX_CONCURRENT_FILES)
+}
+
+/// Creates the directory `path` and its missing ancestors, and makes their names durable.
+fn create_directories(path: &Path) -> io::Result<()> {
+    let missing_count = path.ancestors().take_while(|ancestor| !ancestor.exists()).count();
+    fs::create_dir_all(path)?;
+    let mut created = path.ancestors().take(missing_count);
+    created.try_for_each(|directory| LocalDirectory::open(get_parent(directory))?.sync_entries())
+}
 
 /// Runs `operation`, which writes `local`, on a blocking thread.
 async fn write_locally<T: Send + 'static>(
@@ -104,7 +124,7 @@ pub async fn download_tree(
 ) -> anyhow::Result<TransferSummary> {
     // An existing target, which may be a home or a shared directory, keeps its attributes.
     let new_root = (!local.exists()).then(|| (String::new(), root_entry.clone()));
-    let root = fs::create_dir_all(local).and_then(|()| LocalDirectory::open(local));
+    let root = create_directories(local).and_then(|()| LocalDirectory::open(local));
     let download = TreeDownload {
         client,
         remote,
@@ -117,12 +137,19 @@ pub async fn download_tree(
     let results =
         client.list(remote, true).err_into().map_ok(|listed| download.download_entry(listed));
     let mut summary =
-        TransferSummary::collect(results.try_buffer_unordered(MAX_CONCURRENT_FILES)).await?;
+        TransferSummary::collect(results.try_buffer_unordered(compute_concurrency())).await?;
     // Writing into a directory changes its time, so directories are finished last, innermost first.
-    let directories = stream::iter(download.directories.take().into_iter().rev());
+    let directories = download.directories.take();
+    let paths = BTreeSet::from_iter(
+        directories.iter().map(|(path, _)| path.clone()).chain([String::new()]),
+    );
+    let directories = stream::iter(directories.into_iter().rev());
     summary
         .add_all(directories.then(|(path, entry)| download.finish_directory(path, entry)))
         .await?;
+    // Concurrent calls of fsync share the commits of the file system's journal.
+    let syncs = stream::iter(paths).map(|path| download.sync_directory(path));
+    summary.add_all(syncs.buffer_unordered(compute_concurrency())).await?;
     Ok(summary)
 }
 
@@ -177,6 +204,14 @@ impl TreeDownload<'_> {
         };
         let (entry, ()) = follow_replacements(client, &remote, entry, false, download).await?;
         Ok(ItemOutcome::from_entry(&entry))
+    }
+
+    async fn sync_directory(&self, relative_path: String) -> anyhow::Result<ItemOutcome> {
+        let (local, root) = (self.local.join(&relative_path), self.root.clone());
+        // `finish_directory` has reported a directory that cannot be opened.
+        let sync =
+            move || root.open_descendant(&relative_path).map_or(Ok(()), |it| it.sync_entries());
+        write_locally(&local, sync).await.map(|()| ItemOutcome::Directory)
     }
 
     /// Creates the directory if it is empty, and sets its time. Its permissions are only narrowed,

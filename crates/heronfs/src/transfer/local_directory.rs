@@ -11,7 +11,8 @@ use std::path::Path;
 use std::sync::Arc;
 
 use rustix::fs::{
-    AtFlags, CWD, Mode, OFlags, linkat, mkdirat, openat, readlinkat, renameat, symlinkat, unlinkat,
+    AtFlags, CWD, Mode, OFlags, fsync, linkat, mkdirat, openat, readlinkat, renameat, symlinkat,
+    unlinkat,
 };
 use rustix::io::Errno;
 
@@ -48,6 +49,15 @@ impl LocalDirectory {
     /// Returns the directory as a file, to change its attributes.
     pub fn as_file(&self) -> &File {
         &self.0
+    }
+
+    /// Makes the names in this directory durable.
+    pub fn sync_entries(&self) -> io::Result<()> {
+        match fsync(&self.0) {
+            // The file system has no such operation, as with CIFS.
+            Err(Errno::INVAL) => Ok(()),
+            result => Ok(result?),
+        }
     }
 
     /// Opens the existing entry `name` for reading, unless it is a link.

@@ -1,5 +1,6 @@
 //! Transfers between local files and remote ones, for `put` and `get`.
 
+mod destination;
 mod download;
 mod local_directory;
 mod replacement;
@@ -10,6 +11,7 @@ use std::fs::{File, Metadata};
 use std::io;
 use std::os::unix::fs::MetadataExt;
 
+pub use destination::{Destination, get_parent};
 pub use download::{copy_content, download_file, download_tree, write_blocks};
 use heronfs_proto::Hash;
 use heronfs_proto::index::{Attributes, Entry};

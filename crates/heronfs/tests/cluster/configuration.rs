@@ -65,3 +65,9 @@ fn error_in_an_s3_key_file_names_the_key_and_the_line_but_not_the_secret() {
         finished.expect_failure(2, expected_cause);
     }
 }
+
+#[test]
+fn endless_file_is_refused() {
+    let mut command = build_bare_command(&["ls", "/data", "--config", "/dev/zero"]);
+    run_command(&mut command, &[]).expect_failure(2, "longer than 4194304 bytes");
+}
