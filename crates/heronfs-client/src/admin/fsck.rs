@@ -15,7 +15,7 @@ use parking_lot::Mutex;
 use super::PEER_TIMEOUT;
 use crate::error::expect_reply;
 use crate::sequence::list_file_chunks;
-use crate::{Client, Error, Result};
+use crate::{Client, Error, ErrorKind, Result};
 
 const MAX_CONCURRENT_FILES: usize = 32;
 const MAX_CONCURRENT_SEGMENTS_PER_FILE: usize = 4;
@@ -86,6 +86,8 @@ fn add_histograms(left: CopyHistogram, right: CopyHistogram) -> CopyHistogram {
 #[derive(Clone)]
 struct FileChecker {
     client: Client,
+    /// Copies in these zones do not count.
+    excluded_zones: Arc<[String]>,
     /// Each silent peer delays the check only once.
     silent_peers: Arc<Mutex<BTreeSet<Contact>>>,
 }
@@ -98,6 +100,15 @@ impl Client {
         &self,
         path: &RemotePath,
     ) -> impl Stream<Item = Result<FileHealth>> + Send + Unpin + use<> {
+        self.check_files_without_zones(path, &[])
+    }
+
+    /// Like [`Self::check_files`], but as if the peers of `zones` were off.
+    pub fn check_files_without_zones(
+        &self,
+        path: &RemotePath,
+        zones: &[String],
+    ) -> impl Stream<Item = Result<FileHealth>> + Send + Unpin + use<> {
         let (client, root) = (self.clone(), path.clone());
         let entries = stream::once(async move {
             let entry = client.stat(&root).await?;
@@ -107,25 +118,40 @@ impl Client {
                 Either::Right(stream::iter([Ok(ListedEntry { path: root.path, entry })]))
             })
         });
-        let checker = FileChecker { client: self.clone(), silent_peers: Arc::default() };
+        let checker = FileChecker {
+            client: self.clone(),
+            excluded_zones: zones.into(),
+            silent_peers: Arc::default(),
+        };
         let root = path.clone();
         let files = entries.try_flatten().try_filter(|listed| ready(listed.entry.is_file()));
         let checks = files.map_ok(move |listed| {
             checker.clone().check_file(root.with_path(listed.path), listed.entry)
         });
-        Box::pin(checks.try_buffered(MAX_CONCURRENT_FILES))
+        Box::pin(checks.try_buffered(MAX_CONCURRENT_FILES).try_filter_map(|file| ready(Ok(file))))
     }
 }
 
 impl FileChecker {
-    async fn check_file(self, path: RemotePath, entry: Entry) -> Result<FileHealth> {
+    /// Returns `None` if the version was discarded during the check.
+    async fn check_file(self, path: RemotePath, entry: Entry) -> Result<Option<FileHealth>> {
         let segments = list_file_chunks(self.client.parameters().chunk_size, &entry);
         let copy_histogram = stream::iter(segments)
             .map(|(segment_id, copies)| self.check_segment(segment_id, copies.chunks))
             .buffer_unordered(MAX_CONCURRENT_SEGMENTS_PER_FILE)
             .try_fold(CopyHistogram::default(), |sum, part| ready(Ok(add_histograms(sum, part))))
             .await?;
-        Ok(FileHealth { path, entry, copy_histogram })
+        let file = FileHealth { path, entry, copy_histogram };
+        // Copies are also missing if they were reclaimed, or if this client has lost the network.
+        if file.is_at_risk() {
+            // At the root, the version is found even if the file was renamed.
+            let root = RemotePath::from_volume(file.path.volume.clone());
+            match self.client.stat_version(&root, Some(file.entry.version)).await {
+                Err(error) if error.kind() == ErrorKind::NotFound => return Ok(None),
+                result => result?,
+            };
+        }
+        Ok(Some(file))
     }
 
     async fn check_segment(
@@ -134,7 +160,8 @@ impl FileChecker {
         chunks: ChunkBitmap,
     ) -> Result<CopyHistogram> {
         let answer = self.client.look_up_merged(Subject::Holders(segment_id), ANSWER_COUNT).await?;
-        let holders = expect_reply!(answer, Answer::Holders(holders) => holders)?;
+        let mut holders = expect_reply!(answer, Answer::Holders(holders) => holders)?;
+        holders.retain(|holder| !self.excluded_zones.contains(&holder.zone));
         let calls = holders.iter().map(|holder| self.ask_holder(holder.contact, segment_id));
         let bitmaps = join_all(calls).await;
         let mut histogram = CopyHistogram::default();

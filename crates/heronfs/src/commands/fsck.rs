@@ -9,6 +9,7 @@ use heronfs_proto::MIN_COPIES;
 use heronfs_proto::path::RemotePath;
 use serde_json::json;
 
+use super::fsck_zones::ZoneOutage;
 use crate::context::Context;
 use crate::output::{Output, escape_text, print_message};
 use crate::units::Size;
@@ -20,16 +21,30 @@ pub struct Arguments {
     /// List every file, not only those with a chunk below 3 copies
     #[arg(short, long)]
     all: bool,
+    /// Report the files and indexes as if every peer of this zone had powered off; repeatable
+    #[arg(long = "without-zone", value_name = "NAME")]
+    excluded_zones: Vec<String>,
 }
 
-pub async fn run(Arguments { remote, all }: Arguments, context: &Context) -> anyhow::Result<()> {
+pub async fn run(arguments: Arguments, context: &Context) -> anyhow::Result<()> {
+    let Arguments { remote, all, excluded_zones } = arguments;
     let client = context.connect().await?;
-    let mut check =
-        Check { output: context.open_output(), summary: FsckSummary::default(), lists_all: all };
+    let (outage, verb) = match excluded_zones.as_slice() {
+        [] => (None, "are"),
+        zones => (Some(ZoneOutage::find_peers(&client, zones).await?), "would be"),
+    };
+    let mut check = Check {
+        output: context.open_output(),
+        summary: FsckSummary::default(),
+        lists_all: all,
+        excluded_zones,
+        outage,
+    };
     let mut unavailable_volume_count = 0;
     if let Some(remote) = remote {
         check.check_tree(&client, &remote).await?;
     } else {
+        check.check_index(&client, "").await?;
         for volume in client.list_volumes().try_collect::<Vec<_>>().await? {
             let root = RemotePath::from_volume(volume.name);
             let Err(error) = check.check_tree(&client, &root).await else { continue };
@@ -41,29 +56,42 @@ pub async fn run(Arguments { remote, all }: Arguments, context: &Context) -> any
             print_message(format_args!("{root} is not checked: {error}"));
         }
     }
-    match (check.finish()?.unreadable_file_count, unavailable_volume_count) {
-        (0, 0) => Ok(()),
-        (0, count) => Err(Error::Unavailable(format!("{count} volumes do not answer")).into()),
-        (count, _) => Err(Error::Unavailable(format!("{count} files are unreadable")).into()),
-    }
+    let affected_index_count = (check.outage.as_ref())
+        .map_or(0, |outage| outage.unavailable_index_count + outage.read_only_index_count);
+    let problems = [
+        (check.finish()?.unreadable_file_count, format!("files {verb} unreadable")),
+        (unavailable_volume_count, "volumes do not answer".to_owned()),
+        (affected_index_count, "indexes would be unavailable or read-only".to_owned()),
+    ];
+    let problems = problems.iter().filter(|(count, _)| *count > 0);
+    let causes = Vec::from_iter(problems.map(|(count, text)| format!("{count} {text}")));
+    if causes.is_empty() { Ok(()) } else { Err(Error::Unavailable(causes.join(", ")).into()) }
 }
 
 struct Check {
     output: Output,
     summary: FsckSummary,
     lists_all: bool,
+    excluded_zones: Vec<String>,
+    /// `None` if `excluded_zones` is empty.
+    outage: Option<ZoneOutage>,
 }
 
 impl Check {
     async fn check_tree(&mut self, client: &Client, root: &RemotePath) -> anyhow::Result<()> {
-        let mut files = client.check_files(root);
+        let mut files = client.check_files_without_zones(root, &self.excluded_zones);
         while let Some(file) = files.try_next().await? {
             self.summary.add_file(&file);
             if self.lists_all || file.is_at_risk() {
                 self.write_file(&file)?;
             }
         }
-        Ok(())
+        self.check_index(client, root.volume.as_str()).await
+    }
+
+    async fn check_index(&mut self, client: &Client, volume: &str) -> anyhow::Result<()> {
+        let Some(outage) = &mut self.outage else { return Ok(()) };
+        outage.check_index(client, volume, &mut self.output, self.lists_all).await
     }
 
     fn write_file(&mut self, file: &FileHealth) -> anyhow::Result<()> {
@@ -91,21 +119,31 @@ impl Check {
             at_risk_file_count,
             unreadable_file_count,
         } = self.summary;
-        self.output.write_record(
-            &json!({
-                "file_count": file_count,
-                "size": file_bytes,
-                "chunks_by_copy_count": list_buckets(&copy_histogram),
-                "at_risk_file_count": at_risk_file_count,
-                "unreadable_file_count": unreadable_file_count,
-            }),
-            format_args!(
-                "{file_count} files ({}): {}\n\
+        let mut record = json!({
+            "file_count": file_count,
+            "size": file_bytes,
+            "chunks_by_copy_count": list_buckets(&copy_histogram),
+            "at_risk_file_count": at_risk_file_count,
+            "unreadable_file_count": unreadable_file_count,
+        });
+        let mut text = format!(
+            "{file_count} files ({}): {}\n\
                  {at_risk_file_count} files below {MIN_COPIES} copies, {unreadable_file_count} unreadable",
-                Size(file_bytes),
-                format_histogram(&copy_histogram)
-            ),
-        )?;
+            Size(file_bytes),
+            format_histogram(&copy_histogram)
+        );
+        if let Some(ZoneOutage { unavailable_index_count, read_only_index_count, .. }) = self.outage
+        {
+            record["without_zones"] = self.excluded_zones.as_slice().into();
+            record["unavailable_index_count"] = unavailable_index_count.into();
+            record["read_only_index_count"] = read_only_index_count.into();
+            text = format!(
+                "Without {}:\n{text}\n\
+                 {unavailable_index_count} indexes without a quorum, {read_only_index_count} read-only",
+                escape_text(&self.excluded_zones.join(", "))
+            );
+        }
+        self.output.write_record(&record, text)?;
         self.output.finish()?;
         Ok(self.summary)
     }

@@ -10,6 +10,7 @@ mod dev;
 mod documentation;
 mod du;
 mod fsck;
+mod fsck_zones;
 mod get;
 mod init;
 mod inspect;
@@ -18,6 +19,7 @@ mod mkdir;
 mod mount;
 mod mv;
 mod peer;
+mod peers;
 mod put;
 mod restore;
 mod retire;
@@ -98,6 +100,8 @@ pub enum Command {
 
     /// Show one peer's own view
     Status(status::Arguments),
+    /// List every live peer with its zone, release, credential, space and warnings
+    Peers,
     /// Count the live copies of every chunk
     Fsck(fsck::Arguments),
     /// Verify one peer's chunks and index now
@@ -171,6 +175,7 @@ impl Command {
             Self::S3(arguments) => s3::run(arguments, context).await,
             Self::Mount(arguments) => mount::run(arguments, context).await,
             Self::Status(arguments) => status::run(arguments, context).await,
+            Self::Peers => peers::run(context).await,
             Self::Fsck(arguments) => fsck::run(arguments, context).await,
             Self::Scrub(arguments) => scrub::run(arguments, context).await,
             Self::Retire(arguments) => retire::run(arguments, context).await,
