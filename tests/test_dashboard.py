@@ -4,6 +4,8 @@ import json
 import os
 import shutil
 import signal
+import time
+from concurrent.futures import ThreadPoolExecutor
 from http.client import HTTPConnection
 from urllib.parse import urlsplit
 
@@ -16,11 +18,12 @@ from dashboard_helpers import (
     start_dashboard,
     wait_for_text,
 )
-from local_cluster import start_cluster
+from local_cluster import pause_processes, start_cluster, wait_until
 
 MARKUP_NAME = '<img src=x onerror="document.title=1">&amp;'
 MARKUP_ZONE = "<b>lab</b><script>document.title=2</script>"
 FILE_BYTES = 9 << 20
+MAX_OUTDATED_S = 5
 
 
 @pytest.fixture(scope="module")
@@ -56,7 +59,7 @@ def test_page_shows_a_shutdown_and_its_repair_and_renders_markup_as_text(browser
         wait_for_text(browser, "#files", f"/data/{MARKUP_NAME}")
         assert "fewer than 3 copies" in get_text(browser, "#health")
         assert count_elements(browser, "#ring .offline") == 1
-        assert "onerror" not in json.dumps(json.loads(fetch_state(url, {})[1])["files_at_risk"])
+        assert "onerror" not in fetch_state(url, {})[1]
 
         with cluster.start(
             *("peer", "--credential", tmp_path / "credentials/peer.pem", "--zone", MARKUP_ZONE),
@@ -66,6 +69,11 @@ def test_page_shows_a_shutdown_and_its_repair_and_renders_markup_as_text(browser
             wait_for_text(browser, "#zones", MARKUP_ZONE)
             wait_for_text(browser, "#health", "Every chunk has at least 3 copies")
             assert get_text(browser, "#risk-count") == "0"
+            assert count_elements(browser, "#peers tbody tr") == 4
+            browser.find_element("id", "peer-search").send_keys("LAB online")
+            assert count_elements(browser, "#peers tbody tr") == 1
+            assert f"{MARKUP_ZONE}\tonline" in get_text(browser, "#peers")
+            assert "1 of 4 peers; 1 online" in get_text(browser, "#peer-totals")
             assert "MB/s" in browser.execute_script(
                 "return document.getElementById('repair-chart').textContent"
             )
@@ -78,17 +86,77 @@ def test_page_shows_a_shutdown_and_its_repair_and_renders_markup_as_text(browser
         }
         assert browser.get_log("browser") == []
     wait_for_text(browser, "#health", "does not answer")
+    assert get_text(browser, "#peer-count") == "unknown"
 
 
-def test_page_reports_a_file_without_a_live_copy(browser, tmp_path):
+def test_page_reports_a_file_without_a_live_copy_also_during_an_outage(browser, tmp_path):
     with start_cluster(tmp_path, peer_count=3) as cluster:
         cluster.run("put", "-", "/data/lost", input=b"content")
     for directory in tmp_path.glob("peers/*/data/chunks"):
         shutil.rmtree(directory)
-    with start_cluster(tmp_path, peer_count=3) as cluster, start_dashboard(cluster) as url:
+    with (
+        start_cluster(tmp_path, peer_count=3) as cluster,
+        start_dashboard(cluster, "--timeout", "2s") as url,
+    ):
         browser.get(url)
         wait_for_text(browser, "#health", "1 file unreadable")
         assert "/data/lost" in get_text(browser, "#files")
+        with pause_processes(cluster.list_peer_process_ids()):
+            wait_until(
+                lambda: json.loads(fetch_state(url, {})[1])["files"]["error"], "a failed check"
+            )
+            browser.refresh()
+            wait_for_text(browser, "[data-survey=files] h2", "last known")
+            assert "/data/lost" in get_text(browser, "#files")
+
+
+def test_figures_become_unknown_when_the_cluster_stops_and_the_chart_has_a_gap(browser, tmp_path):
+    with start_cluster(tmp_path, peer_count=3) as cluster, start_dashboard(cluster) as url:
+        cluster.run("put", "-", "/data/file", input=b"content")
+        browser.get(url)
+        wait_for_text(browser, "#health", "Every chunk has at least 3 copies")
+        area_count = count_elements(browser, "#repair-chart polygon")
+        with pause_processes(cluster.list_peer_process_ids()):
+            time.sleep(MAX_OUTDATED_S)
+            assert count_elements(browser, "#health.good, #ring .online") == 0
+            assert count_elements(browser, ".totals .unknown") == 5
+            assert "0 unreadable" not in get_text(browser, "main")
+            assert "online" not in get_text(browser, "#peers")
+        wait_for_text(browser, "#health", "Every chunk has at least 3 copies")
+        assert count_elements(browser, "#repair-chart polygon") > area_count
+
+
+def test_upload_causes_no_warning(browser, tmp_path):
+    with (
+        start_cluster(tmp_path, peer_count=3) as cluster,
+        start_dashboard(cluster) as url,
+        ThreadPoolExecutor() as pool,
+    ):
+        cluster.run("put", "-", "/data/file", input=b"content")
+        browser.get(url)
+        wait_for_text(browser, "#health", "Every chunk has at least 3 copies")
+        deadline, content = time.monotonic() + 4, os.urandom(FILE_BYTES)
+        for index in range(20):
+            upload = pool.submit(cluster.run, "put", "-", f"/data/{index}", input=content)
+            while not upload.done():
+                assert count_elements(browser, "#health.warning, #warnings li") == 0
+            upload.result()
+            if time.monotonic() > deadline:
+                break
+
+
+def test_page_is_not_green_for_a_user_who_can_check_no_file(browser, cluster, prefix, tmp_path):
+    credential = tmp_path / "user.pem"
+    cluster.run("credential", "create", "--role", "user", "--name", prefix, "--output", credential)
+    cluster.run("volume", "create", prefix)
+    cluster.run("put", "-", f"/{prefix}/file", input=b"content")
+    with start_dashboard(cluster, "--credential", credential) as url:
+        browser.get(url)
+        wait_for_text(browser, "#health", "can check no file")
+        assert count_elements(browser, "#health.good") == 0
+        assert get_text(browser, "#risk-count") == "unknown"
+        cluster.run("volume", "grant", prefix, prefix, "--access", "read")
+        wait_for_text(browser, "#health", "in the 1 volume that you can read")
 
 
 def test_only_loopback_is_served(cluster):

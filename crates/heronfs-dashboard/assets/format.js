@@ -33,3 +33,20 @@ export function createColoredLabel(color, text) {
   swatch.style.background = color;
   return createElement("span", swatch, text);
 }
+
+export const getElement = (id) => document.getElementById(id);
+
+export function setText(id, text) {
+  getElement(id).textContent = text;
+}
+
+/** Fills a table. The last cell of a short row spans the remaining columns. */
+export function setRows(id, rows) {
+  const table = getElement(id);
+  table.tBodies[0].replaceChildren(...rows.map((values) => {
+    const cells = values.map((value) => createElement("td", value));
+    const span = table.rows[0].cells.length - cells.length + 1;
+    if (span > 1) cells.at(-1).colSpan = span;
+    return createElement("tr", ...cells);
+  }));
+}

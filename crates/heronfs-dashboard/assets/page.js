@@ -1,12 +1,16 @@
 // Polls the dashboard process and renders its state.
 
-import { drawRing, drawStackedChart } from "./charts.js";
+import { drawStackedChart } from "./charts.js";
 import {
   computeSum, createColoredLabel, createElement, formatBytes, formatCompactCount, formatCount,
-  formatQuantity, formatRate, formatTime,
+  formatQuantity, formatRate, formatTime, getElement, setRows, setText,
 } from "./format.js";
+import { assessFreshness, assessHealth } from "./health.js";
+import { isOnline, renderPeerTable, renderZones, sumField } from "./peers.js";
 
 const POLL_INTERVAL_MILLISECONDS = 1000;
+const POLL_TIMEOUT_MILLISECONDS = 3000;
+const MAX_WARNING_COUNT = 100;
 const MIN_COPIES = 3;
 /** The label, the color and the range of histogram buckets of each layer. */
 const COPY_LAYERS = [
@@ -16,84 +20,58 @@ const COPY_LAYERS = [
   label, color, getValue: (sample) => computeSum(sample.copy_histogram.slice(start, end)),
 }));
 
-const getElement = (id) => document.getElementById(id);
-const isOnline = (peer) => peer.state !== "offline";
-const sumField = (peers, field) => computeSum(peers.map((peer) => peer[field]));
 const countChunksAtRisk = (sample) => computeSum(sample.copy_histogram.slice(0, MIN_COPIES));
-
-function setText(id, text) {
-  getElement(id).textContent = text;
-}
-
-/** Fills a table. The last cell of a short row spans the remaining columns. */
-function setRows(id, rows) {
-  const table = getElement(id);
-  table.tBodies[0].replaceChildren(...rows.map((values) => {
-    const cells = values.map((value) => createElement("td", value));
-    const span = table.rows[0].cells.length - cells.length + 1;
-    if (span > 1) cells.at(-1).colSpan = span;
-    return createElement("tr", ...cells);
-  }));
-}
 
 function setHealth(className, text) {
   getElement("health").className = className;
   setText("health", text);
 }
 
-/** Returns the class and the text of the worst current condition. */
-function assessHealth({ ring, volumes, files }) {
-  const sample = ring.report.history.at(-1);
-  const { unreadable_file_count, at_risk_file_count, volume_errors } = files.report;
-  if (ring.error) return ["bad", "The ring cannot be reached"];
-  if (!sample) return ["", "Crawling the ring…"];
-  if (unreadable_file_count) return ["bad", `${formatQuantity(unreadable_file_count, "file")} unreadable`];
-  if (volumes.error || files.error || volume_errors.length || volumes.report.some((volume) => volume.error)) {
-    return ["bad", "An index cannot be read"];
+/** Sets one total. If `outdatedTime` is set, `value` is from that time and the total is unknown. */
+function setTotal(id, value, note, outdatedTime) {
+  setText(id, outdatedTime ? "unknown" : value);
+  getElement(id).classList.toggle("unknown", Boolean(outdatedTime));
+  getElement(id).nextElementSibling.textContent = outdatedTime ? `was ${value} at ${formatTime(outdatedTime)}` : note;
+}
+
+/** Labels the sections of `survey` with `outdatedTime`, or removes the label. */
+function markSections(survey, outdatedTime) {
+  for (const section of document.querySelectorAll(`[data-survey=${survey}]`)) {
+    section.classList.toggle("outdated", Boolean(outdatedTime));
+    section.querySelector("h2 span").textContent = outdatedTime ? `last known, at ${formatTime(outdatedTime)}` : "";
   }
-  if (countChunksAtRisk(sample) || at_risk_file_count) return ["warning", "Some chunks have fewer than 3 copies"];
-  if (!files.updated_at) return ["", "Checking the files…"];
-  return ["good", "Every chunk has at least 3 copies"];
 }
 
-function renderPeers(peers) {
-  const onlinePeers = peers.filter(isOnline);
-  setText("peer-count", formatCount(onlinePeers.length));
-  setText("peer-note", `${formatCount(peers.length - onlinePeers.length)} offline`);
-  setText("used-bytes", formatBytes(sumField(onlinePeers, "used_bytes")));
-  setText("capacity-note", `of ${formatBytes(sumField(onlinePeers, "capacity_bytes"))} on online peers`);
-
-  const zones = [...new Set(peers.map((peer) => peer.zone))].sort();
-  // The golden angle keeps neighboring hues apart for any number of zones.
-  const zoneColors = new Map(zones.map((zone, index) => [zone, `oklch(0.66 0.12 ${250 + 137.5 * index})`]));
-  drawRing(getElement("ring"), peers, zoneColors);
-  setRows("zones", zones.map((zone) => {
-    const members = peers.filter((peer) => peer.zone === zone);
-    const onlineMembers = members.filter(isOnline);
-    return [
-      createColoredLabel(zoneColors.get(zone), zone || "(no zone)"),
-      formatCount(onlineMembers.length),
-      formatCount(members.length - onlineMembers.length),
-      formatBytes(sumField(onlineMembers, "used_bytes")),
-      formatBytes(sumField(onlineMembers, "capacity_bytes")),
-    ];
-  }));
-}
-
-function renderHistory(history, targetCopies) {
+function renderRing({ now, ring, target_copies }, isCurrent) {
+  const { peers, history } = ring.report;
   const sample = history.at(-1);
-  setText("chunk-count", formatCount(computeSum(sample.copy_histogram)));
-  setText("chunk-note", `${formatCount(countChunksAtRisk(sample))} below 3 copies; target ${targetCopies}`);
-  setText("repair-rate", formatRate(sample.repair_bytes_per_second));
+  const outdatedTime = isCurrent ? null : ring.updated_at;
+  const onlineCount = peers.filter(isOnline).length;
+  const shortageCount = countChunksAtRisk(sample);
+  const shortageNote = `${formatCount(shortageCount)} below 3 copies${shortageCount ? ", uploads included" : ""}`;
+  const capacity = formatBytes(sumField(peers, "capacity_bytes"));
+  for (const [id, value, note] of [
+    ["peer-count", formatCount(onlineCount), `${formatCount(peers.length - onlineCount)} offline`],
+    ["chunk-count", formatCount(computeSum(sample.copy_histogram)), `${shortageNote}; target ${target_copies}`],
+    ["repair-rate", formatRate(sample.repair_bytes_per_second), "all pulls between peers"],
+    ["used-bytes", formatBytes(sumField(peers, "used_bytes")), `of ${capacity} on online peers`],
+  ]) setTotal(id, value, note, outdatedTime);
+  setText("updated", `Crawled at ${formatTime(ring.updated_at)}`);
+  markSections("ring", outdatedTime);
+  renderZones(peers, isCurrent);
+  renderPeerTable(peers, isCurrent);
+
   getElement("copy-legend").replaceChildren(...COPY_LAYERS.map(({ label, color, getValue }) =>
-    createElement("li", createColoredLabel(color, `${label}: ${formatCount(getValue(sample))}`))));
-  drawStackedChart(getElement("copy-chart"), history, COPY_LAYERS, formatCompactCount);
+    createElement("li", createColoredLabel(color, `${label}: ${isCurrent ? formatCount(getValue(sample)) : "?"}`))));
+  const endTime = isCurrent ? sample.time : now;
+  drawStackedChart(getElement("copy-chart"), history, endTime, COPY_LAYERS, formatCompactCount);
   const repairLayer = { color: "#2a9d8f", getValue: (sample) => sample.repair_bytes_per_second };
-  drawStackedChart(getElement("repair-chart"), history, [repairLayer], formatRate);
+  drawStackedChart(getElement("repair-chart"), history, endTime, [repairLayer], formatRate);
 }
 
-function renderVolumes(volumes) {
-  setRows("volumes", volumes.map(({ name, usage, quota_bytes, error }) => error ? [name, error] : [
+function renderVolumes({ report, updated_at }, isCurrent) {
+  markSections("volumes", isCurrent ? null : updated_at);
+  setRows("volumes", report.map(({ name, usage, quota_bytes, error }) => error ? [name, error] : [
     name,
     formatCount(usage.file_count),
     formatBytes(usage.file_bytes),
@@ -102,43 +80,63 @@ function renderVolumes(volumes) {
   ]));
 }
 
-function renderFiles({ report, updated_at }, filesAtRisk) {
-  if (!updated_at) return;
-  setText("risk-count", formatCount(report.at_risk_file_count));
-  setText("risk-note", `${formatCount(report.unreadable_file_count)} unreadable`);
-  const rows = (filesAtRisk ?? []).map(({ path, size, min_copy_count }) =>
+function renderFiles({ files: { report, updated_at }, files_at_risk, is_administrator }, isCurrent) {
+  const isUnchecked = !report.file_count && (!is_administrator || report.volume_errors.length > 0);
+  const outdatedTime = isCurrent || isUnchecked ? null : report.checked_at ?? updated_at;
+  if (isUnchecked) {
+    setTotal("risk-count", "unknown", "no file could be checked");
+  } else {
+    const note = `${formatCount(report.unreadable_file_count)} unreadable`;
+    setTotal("risk-count", formatCount(report.at_risk_file_count), note, outdatedTime);
+  }
+  markSections("files", outdatedTime);
+  const rows = (files_at_risk ?? []).map(({ path, size, min_copy_count }) =>
     [path, formatBytes(size), min_copy_count || "0 (unreadable)"]);
-  setRows("files", report.at_risk_file_count ? rows : [["None"]]);
-  let note = `Checked ${formatQuantity(report.file_count, "file")} at ${formatTime(updated_at)}.`;
-  if (!filesAtRisk) note += " To see file names, open the whole URL that heronfs dashboard printed.";
+  setRows("files", report.at_risk_file_count ? rows : [[isCurrent && !isUnchecked ? "None" : "Unknown"]]);
+  let note = `Checked ${formatQuantity(report.file_count, "file")} at ${formatTime(report.checked_at ?? updated_at)}.`;
+  if (!files_at_risk) note += " To see names, open the whole URL that heronfs dashboard printed.";
   else if (rows.length < report.at_risk_file_count) note += " heronfs fsck lists all files at risk.";
   setText("file-note", note);
 }
 
-function renderState(state) {
-  const { ring, volumes, files } = state;
-  setHealth(...assessHealth(state));
-  const warnings = [ring.error, volumes.error, files.error, ...files.report.volume_errors, ...ring.report.warnings];
+function renderWarnings({ ring, volumes, files }) {
+  const peerWarnings = ring.report.peers.flatMap((peer) => {
+    if (peer.state === "unreachable") return [`${peer.address}: does not answer, and the totals omit it`];
+    return isOnline(peer) ? peer.warnings.map((text) => `${peer.address}: ${text}`) : [];
+  });
+  const warnings = new Set([ring.error, volumes.error, files.error, ...files.report.volume_errors, ...peerWarnings]);
   getElement("warnings").replaceChildren(
-    ...[...new Set(warnings.filter(Boolean))].map((text) => createElement("li", text)));
-  renderVolumes(volumes.report);
-  renderFiles(files, state.files_at_risk);
-  if (ring.updated_at) {
-    setText("updated", `Crawled at ${formatTime(ring.updated_at)}`);
-    renderPeers(ring.report.peers);
-    renderHistory(ring.report.history, state.target_copies);
-  }
+    ...[...warnings].filter(Boolean).slice(0, MAX_WARNING_COUNT).map((text) => createElement("li", text)));
 }
+
+function renderState(state) {
+  const { isRingCurrent, areVolumesCurrent, areFilesCurrent } = assessFreshness(state);
+  setHealth(...assessHealth(state));
+  renderWarnings(state);
+  renderVolumes(state.volumes, areVolumesCurrent);
+  if (state.files.updated_at) renderFiles(state, areFilesCurrent);
+  if (state.ring.updated_at) renderRing(state, isRingCurrent);
+}
+
+/** The last response, with `pollError` if a later request failed. */
+let lastState = null;
 
 async function pollState() {
+  const startTime = performance.now();
   try {
     const headers = { Authorization: `Bearer ${location.hash.slice(1)}` };
-    const response = await fetch("state.json", { headers, signal: AbortSignal.timeout(10000) });
-    renderState(await response.json());
+    const response = await fetch("state.json", { headers, signal: AbortSignal.timeout(POLL_TIMEOUT_MILLISECONDS) });
+    lastState = await response.json();
   } catch (error) {
-    setHealth("bad", `The dashboard process does not answer (${error.message})`);
+    const pollError = `The dashboard process does not answer (${error.message})`;
+    lastState &&= { ...lastState, pollError };
+    setHealth("bad", pollError);
   }
-  setTimeout(pollState, POLL_INTERVAL_MILLISECONDS);
+  setTimeout(pollState, POLL_INTERVAL_MILLISECONDS - (performance.now() - startTime));
+  if (lastState) renderState(lastState);
 }
 
+getElement("peer-search").addEventListener("input", () => {
+  if (lastState) renderPeerTable(lastState.ring.report.peers, assessFreshness(lastState).isRingCurrent);
+});
 pollState();

@@ -6,52 +6,29 @@
 mod files;
 mod ring;
 mod server;
+mod survey;
 mod volumes;
 
 use std::io;
 use std::net::SocketAddr;
 use std::sync::Arc;
-use std::time::{Duration, SystemTime};
 
 use heronfs_client::Client;
+use heronfs_proto::Role;
 use parking_lot::Mutex;
-use serde::Serialize;
 use tokio::net::TcpListener;
-use tokio::time::{Instant, sleep};
 
-/// The shortest pause between two runs of a survey.
-const MIN_SURVEY_PAUSE: Duration = Duration::from_secs(1);
+use crate::survey::{SURVEY_TIMEOUT, Survey, repeat_survey};
 
 /// Everything that the page shows.
-#[derive(Default, Serialize)]
+#[derive(Default)]
 struct ClusterState {
     target_copies: u8,
+    /// Whether the credential can check every volume.
+    is_administrator: bool,
     ring: Survey<ring::RingReport>,
     volumes: Survey<Vec<volumes::VolumeRow>>,
     files: Survey<files::FileReport>,
-}
-
-/// The last successful result of a repeated survey, and the error of a later attempt.
-#[derive(Default, Serialize)]
-struct Survey<Report> {
-    report: Report,
-    /// In seconds since 1970; `None` before the first result.
-    updated_at: Option<f64>,
-    error: Option<String>,
-}
-
-impl<Report> Survey<Report> {
-    fn record_result<T>(
-        &mut self,
-        result: heronfs_client::Result<T>,
-        update_report: impl FnOnce(&mut Report, T, f64),
-    ) {
-        self.error = result.as_ref().err().map(ToString::to_string);
-        if let Ok(value) = result {
-            let now = SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default().as_secs_f64();
-            update_report(&mut self.report, value, *self.updated_at.insert(now));
-        }
-    }
 }
 
 type SharedState = Arc<Mutex<ClusterState>>;
@@ -73,8 +50,8 @@ impl Dashboard {
         Ok(Self { listener: TcpListener::bind(address).await?, token })
     }
 
-    /// Returns the URL to open. Without its token the page omits file names, because other users
-    /// of the machine can reach a loopback port.
+    /// Returns the URL to open. Without its token the page omits the names of files and volumes,
+    /// because other users of the machine can reach a loopback port.
     pub fn get_url(&self) -> io::Result<String> {
         Ok(format!("http://{}/#{}", self.listener.local_addr()?, self.token))
     }
@@ -83,13 +60,18 @@ impl Dashboard {
     pub async fn serve(self, client: Client) -> io::Result<()> {
         let state = SharedState::default();
         state.lock().target_copies = client.parameters().target_copies;
+        state.lock().is_administrator = client.network().identity().role == Role::Admin;
+        let survey_client = client.with_timeout(SURVEY_TIMEOUT);
         let router = server::build_router(state.clone(), &self.token);
         let survey_ring = repeat_survey(async || {
-            let result = client.crawl_ring().await;
-            state.lock().ring.record_result(result, ring::RingReport::add_crawl);
+            let silent_peers = state.lock().ring.report.silent_peers.clone();
+            let result = survey_client.repeat_crawl(&silent_peers).await;
+            let ring = &mut state.lock().ring;
+            ring.report.loss_count += u64::from(result.is_err());
+            ring.record_result(result, ring::RingReport::add_crawl);
         });
         let survey_volumes = repeat_survey(async || {
-            let result = volumes::list_volume_rows(&client).await;
+            let result = volumes::list_volume_rows(&survey_client).await;
             state.lock().volumes.record_result(result, |report, rows, _| *report = rows);
         });
         tokio::select! {
@@ -98,14 +80,5 @@ impl Dashboard {
             () = survey_volumes => Ok(()),
             () = files::watch_files(&client, &state) => Ok(()),
         }
-    }
-}
-
-/// Pauses for as long as each run took, so that the load on a large cluster stays bounded.
-async fn repeat_survey(run_survey: impl AsyncFn()) {
-    loop {
-        let start = Instant::now();
-        run_survey().await;
-        sleep(start.elapsed().max(MIN_SURVEY_PAUSE)).await;
     }
 }

@@ -1,38 +1,37 @@
 //! Turns successive crawls of the ring into peer states and a history.
 
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::net::SocketAddr;
 
 use heronfs_client::RingCrawl;
-use heronfs_proto::admin::{COPY_HISTOGRAM_BUCKETS, PeerStatus};
-use heronfs_proto::{Incarnation, PeerId};
+use heronfs_proto::admin::{COPY_HISTOGRAM_BUCKETS, PeerCounters, PeerStatus};
+use heronfs_proto::{Contact, Incarnation, MIN_COPIES, PeerId};
 use serde::{Serialize, Serializer};
 
 /// The history keeps this many crawls.
 const MAX_SAMPLE_COUNT: usize = 1800;
 /// An offline peer is shown for this long.
 const OFFLINE_RETENTION_SECONDS: f64 = 24.0 * 3600.0;
-/// The page lists this many warnings.
-const MAX_WARNING_COUNT: usize = 100;
+/// The state of a peer that no neighbor lists any more.
+const OFFLINE_STATE: &str = "offline";
 
 #[derive(Default, Serialize)]
 pub(crate) struct RingReport {
     #[serde(serialize_with = "serialize_values")]
     peers: BTreeMap<PeerId, PeerRow>,
     history: VecDeque<Sample>,
-    warnings: Vec<String>,
-    /// Increases whenever a peer goes offline or returns.
+    /// Since this time, every crawl has seen a chunk below `MIN_COPIES`, and no upload has stored one.
+    shortage_start: Option<f64>,
+    /// The peers that did not answer the last crawl.
     #[serde(skip)]
-    pub membership_change_count: u64,
-}
-
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize)]
-#[serde(rename_all = "lowercase")]
-enum PeerState {
-    Online,
-    Leaving,
-    Retiring,
-    Offline,
+    pub silent_peers: BTreeSet<Contact>,
+    /// Increases whenever copies may have been lost: a peer stops answering, restarts, withdraws a
+    /// chunk or gains a warning, or a crawl fails.
+    #[serde(skip)]
+    pub loss_count: u64,
+    /// Increases whenever a peer starts to answer.
+    #[serde(skip)]
+    pub join_count: u64,
 }
 
 #[derive(Serialize)]
@@ -41,16 +40,31 @@ struct PeerRow {
     position: f32,
     address: SocketAddr,
     zone: String,
-    state: PeerState,
+    state: &'static str,
+    /// `None` if the peer has never answered.
+    #[serde(flatten)]
+    answer: Option<PeerAnswer>,
+    /// Whether `answer` is from the last crawl.
+    is_online: bool,
+    /// The time of the last crawl that listed the peer.
+    #[serde(skip)]
+    listed_at: f64,
+}
+
+/// The fields of a peer's last status.
+#[derive(Serialize)]
+struct PeerAnswer {
     used_bytes: u64,
     capacity_bytes: u64,
     version: String,
+    credential_name: String,
+    warnings: Vec<String>,
     #[serde(skip)]
     incarnation: Incarnation,
     #[serde(skip)]
-    pulled_bytes: u64,
+    counters: PeerCounters,
     #[serde(skip)]
-    last_seen: f64,
+    time: f64,
 }
 
 #[derive(Default, Serialize)]
@@ -65,80 +79,109 @@ impl RingReport {
     /// Adds a crawl that ended at `now`, in seconds since 1970.
     pub fn add_crawl(&mut self, crawl: RingCrawl, now: f64) {
         let mut sample = Sample { time: now, peer_count: crawl.peers.len(), ..Sample::default() };
-        self.warnings.clear();
-        if let Some(contact) = crawl.unreachable_peers.first() {
-            self.warnings.push(format!(
-                "{} of the peers in the ring did not answer, such as {}; the totals omit them",
-                crawl.unreachable_peers.len(),
-                contact.address
-            ));
-        }
-        for status in crawl.peers {
-            let contact = status.summary.contact;
+        let mut previous_rows = std::mem::take(&mut self.peers);
+        let mut has_upload = false;
+        for status in &crawl.peers {
             for (sum, count) in sample.copy_histogram.iter_mut().zip(status.copy_histogram) {
                 *sum += count;
             }
-            let warnings =
-                status.warnings.iter().map(|text| format!("{}: {text}", contact.address));
-            self.warnings.extend(warnings.take(MAX_WARNING_COUNT - self.warnings.len()));
-            let previous = self.peers.get(&contact.peer_id);
-            if let Some(previous) = previous {
-                sample.repair_bytes_per_second += previous.compute_pull_rate(&status, now);
+            let (contact, answer) = (status.summary.contact, PeerAnswer::new(status, now));
+            let previous_row = previous_rows.remove(&contact.peer_id);
+            self.join_count += u64::from(previous_row.as_ref().is_none_or(|row| !row.is_online));
+            if let Some(previous) = previous_row.and_then(|row| row.answer) {
+                sample.repair_bytes_per_second += answer.compute_pull_rate(&previous);
+                self.loss_count += u64::from(answer.may_have_lost_copies(&previous));
+                has_upload |= answer.counters.uploaded_bytes > previous.counters.uploaded_bytes;
             }
-            if previous.is_none_or(|row| row.state == PeerState::Offline) {
-                self.membership_change_count += 1;
-            }
-            self.peers.insert(contact.peer_id, PeerRow::new(status, now));
+            let row = PeerRow::new(contact, &status.summary.zone, Some(status), Some(answer), now);
+            self.peers.insert(contact.peer_id, row);
         }
-        self.peers.retain(|_, row| {
-            if row.last_seen != now && row.state != PeerState::Offline {
-                row.state = PeerState::Offline;
-                self.membership_change_count += 1;
+
+        self.loss_count += previous_rows.values().filter(|row| row.is_online).count() as u64;
+        self.silent_peers = crawl.unreachable_peers.iter().copied().collect();
+        let zones = crawl.get_peer_zones();
+        for &contact in &self.silent_peers {
+            let answer = previous_rows.remove(&contact.peer_id).and_then(|row| row.answer);
+            let zone = zones.get(&contact.peer_id).copied().unwrap_or_default();
+            let row = PeerRow::new(contact, zone, None, answer, now);
+            self.peers.insert(contact.peer_id, row);
+        }
+        for (peer_id, row) in previous_rows {
+            if now - row.listed_at < OFFLINE_RETENTION_SECONDS {
+                self.peers
+                    .insert(peer_id, PeerRow { state: OFFLINE_STATE, is_online: false, ..row });
             }
-            now - row.last_seen < OFFLINE_RETENTION_SECONDS
-        });
+        }
+
         if self.history.len() == MAX_SAMPLE_COUNT {
             self.history.pop_front();
         }
         self.history.push_back(sample);
+        self.shortage_start =
+            (self.has_chunks_at_risk() && !has_upload).then(|| self.shortage_start.unwrap_or(now));
     }
 
-    /// Returns whether the last crawl saw a chunk below the minimum copy count.
+    /// Returns whether the last crawl saw a chunk below the minimum copy count. The chunks of an
+    /// upload in progress are among those.
     pub fn has_chunks_at_risk(&self) -> bool {
-        let minimum = usize::from(heronfs_proto::MIN_COPIES);
-        self.history
-            .back()
-            .is_some_and(|sample| sample.copy_histogram[..minimum].iter().any(|count| *count > 0))
+        let has_shortage = |sample: &Sample| {
+            sample.copy_histogram[..MIN_COPIES.into()].iter().any(|count| *count > 0)
+        };
+        self.history.back().is_some_and(has_shortage)
     }
 }
 
 impl PeerRow {
-    fn new(status: PeerStatus, now: f64) -> Self {
-        let summary = status.summary;
+    fn new(
+        contact: Contact,
+        zone: &str,
+        status: Option<&PeerStatus>,
+        answer: Option<PeerAnswer>,
+        now: f64,
+    ) -> Self {
         Self {
-            position: summary.contact.peer_id.ring_key().0 as f32 / u64::MAX as f32,
-            address: summary.contact.address,
-            zone: summary.zone,
-            state: match (summary.is_leaving, summary.is_retiring) {
-                (true, _) => PeerState::Leaving,
-                (false, true) => PeerState::Retiring,
-                (false, false) => PeerState::Online,
-            },
-            used_bytes: summary.used_bytes,
-            capacity_bytes: summary.capacity_bytes,
-            version: status.version,
+            position: contact.peer_id.ring_key().0 as f32 / u64::MAX as f32,
+            address: contact.address,
+            zone: zone.to_owned(),
+            state: RingCrawl::describe_state(status),
+            answer,
+            is_online: status.is_some(),
+            listed_at: now,
+        }
+    }
+}
+
+impl PeerAnswer {
+    fn new(status: &PeerStatus, time: f64) -> Self {
+        Self {
+            used_bytes: status.summary.used_bytes,
+            capacity_bytes: status.summary.capacity_bytes,
+            version: status.version.clone(),
+            credential_name: status.credential_name.clone(),
+            warnings: status.warnings.clone(),
             incarnation: status.incarnation,
-            pulled_bytes: status.counters.pulled_bytes,
-            last_seen: now,
+            counters: status.counters,
+            time,
         }
     }
 
-    /// Returns the bytes per second that the peer pulled between this row and `status`.
-    fn compute_pull_rate(&self, status: &PeerStatus, now: f64) -> f64 {
+    fn may_have_lost_copies(&self, previous: &Self) -> bool {
+        self.incarnation != previous.incarnation
+            || self.counters.corrupt_chunk_count > previous.counters.corrupt_chunk_count
+            || self.warnings.len() > previous.warnings.len()
+    }
+
+    /// Returns the bytes per second that the peer has pulled since `previous`.
+    fn compute_pull_rate(&self, previous: &Self) -> f64 {
         // A restart resets the counter.
-        let baseline = if status.incarnation == self.incarnation { self.pulled_bytes } else { 0 };
-        let pulled_bytes = status.counters.pulled_bytes.saturating_sub(baseline);
-        if now > self.last_seen { pulled_bytes as f64 / (now - self.last_seen) } else { 0.0 }
+        let is_same_process = self.incarnation == previous.incarnation;
+        let baseline = if is_same_process { previous.counters.pulled_bytes } else { 0 };
+        let pulled_bytes = self.counters.pulled_bytes.saturating_sub(baseline);
+        if self.time > previous.time {
+            pulled_bytes as f64 / (self.time - previous.time)
+        } else {
+            0.0
+        }
     }
 }
 

@@ -1,6 +1,5 @@
 //! The HTTP routes.
 
-use std::collections::BTreeSet;
 use std::net::IpAddr;
 
 use axum::extract::Request;
@@ -12,14 +11,19 @@ use axum::routing::get;
 use axum::{Json, Router};
 use serde::Serialize;
 
-use crate::files::FileRow;
+use crate::files::{FileRow, FileTotals};
+use crate::ring::RingReport;
+use crate::survey::{Survey, read_clock};
+use crate::volumes::VolumeRow;
 use crate::{ClusterState, SharedState};
 
 /// The path, the content type and the text of each static file.
-const ASSETS: [(&str, &str, &str); 5] = [
+const ASSETS: [(&str, &str, &str); 7] = [
     ("/", "text/html; charset=utf-8", include_str!("../assets/index.html")),
     ("/style.css", "text/css", include_str!("../assets/style.css")),
     ("/page.js", "text/javascript", include_str!("../assets/page.js")),
+    ("/health.js", "text/javascript", include_str!("../assets/health.js")),
+    ("/peers.js", "text/javascript", include_str!("../assets/peers.js")),
     ("/charts.js", "text/javascript", include_str!("../assets/charts.js")),
     ("/format.js", "text/javascript", include_str!("../assets/format.js")),
 ];
@@ -28,9 +32,34 @@ const CONTENT_SECURITY_POLICY: &str = "default-src 'self'; img-src data:; frame-
 
 #[derive(Serialize)]
 struct StateResponse<'a> {
-    #[serde(flatten)]
-    state: &'a ClusterState,
-    files_at_risk: Option<&'a BTreeSet<FileRow>>,
+    now: f64,
+    target_copies: u8,
+    is_administrator: bool,
+    ring: &'a Survey<RingReport>,
+    volumes: Survey<Vec<VolumeRow>>,
+    files: Survey<FileTotals>,
+    files_at_risk: Option<Vec<&'a FileRow>>,
+}
+
+impl<'a> StateResponse<'a> {
+    /// Only a caller that `has_token` gets the names of files and volumes.
+    fn new(state: &'a ClusterState, has_token: bool) -> Self {
+        let ClusterState { ring, volumes, files, .. } = state;
+        let mut volume_rows = volumes.report.clone();
+        if !has_token {
+            volume_rows.iter_mut().for_each(VolumeRow::hide_name);
+        }
+        Self {
+            now: read_clock(),
+            target_copies: state.target_copies,
+            is_administrator: state.is_administrator,
+            ring,
+            volumes: volumes.with_report(volume_rows),
+            files: files
+                .with_report(files.report.compute_totals(ring.report.loss_count, has_token)),
+            files_at_risk: has_token.then(|| files.report.list_files_at_risk()),
+        }
+    }
 }
 
 pub(crate) fn build_router(state: SharedState, token: &str) -> Router {
@@ -39,9 +68,7 @@ pub(crate) fn build_router(state: SharedState, token: &str) -> Router {
     let get_state = async move |headers: HeaderMap| {
         let has_token = (headers.get(header::AUTHORIZATION))
             .is_some_and(|value| blake3::hash(value.as_bytes()) == expected_hash);
-        let state = state.lock();
-        let files_at_risk = has_token.then_some(&state.files.report.files_at_risk);
-        Json(StateResponse { state: &state, files_at_risk }).into_response()
+        Json(StateResponse::new(&state.lock(), has_token)).into_response()
     };
     let mut router = Router::new().route("/state.json", get(get_state));
     for (path, content_type, text) in ASSETS {

@@ -1,27 +1,40 @@
 //! The usage of each volume.
 
 use futures::{StreamExt, TryStreamExt};
-use heronfs_client::{Client, ErrorKind, Name, Result};
+use heronfs_client::{Client, ErrorKind, Result};
 use heronfs_proto::index::Usage;
 use serde::Serialize;
 
 const MAX_CONCURRENT_QUERIES: usize = 16;
 
-#[derive(Serialize)]
+#[derive(Clone, Serialize)]
 pub(crate) struct VolumeRow {
-    name: Name,
-    usage: Option<Usage>,
+    name: String,
+    pub usage: Option<Usage>,
     quota_bytes: Option<u64>,
     /// Why `usage` is missing.
     error: Option<String>,
+}
+
+impl VolumeRow {
+    /// Removes the volume's name, which the error may also contain.
+    pub fn hide_name(&mut self) {
+        self.name = "(hidden)".to_owned();
+        self.error = self.error.as_ref().map(|_| "unavailable".to_owned());
+    }
 }
 
 /// Lists the volumes to which the client has access. One unavailable volume does not hide others.
 pub(crate) async fn list_volume_rows(client: &Client) -> Result<Vec<VolumeRow>> {
     let records: Vec<_> = client.list_volumes().try_collect().await?;
     let rows = futures::stream::iter(records).map(async |record| {
-        let row = VolumeRow { name: record.name, usage: None, quota_bytes: None, error: None };
-        match client.get_volume_info(&row.name).await {
+        let row = VolumeRow {
+            name: record.name.to_string(),
+            usage: None,
+            quota_bytes: None,
+            error: None,
+        };
+        match client.get_volume_info(&record.name).await {
             Ok(info) => {
                 Some(VolumeRow { usage: Some(info.usage), quota_bytes: info.quota_bytes, ..row })
             }

@@ -1,0 +1,59 @@
+//! The result of a repeated survey, with its age.
+
+use std::sync::LazyLock;
+use std::time::{Duration, SystemTime};
+
+use heronfs_proto::BootTime;
+use serde::Serialize;
+use tokio::time::{Instant, sleep};
+
+/// The timeout of a lookup or an index query in the surveys of the ring and the volumes.
+pub(crate) const SURVEY_TIMEOUT: Duration = Duration::from_millis(2500);
+/// The pause after a run shrinks to keep results this far apart. The page shows a result as
+/// outdated after 3.5 s.
+const TARGET_INTERVAL: Duration = Duration::from_millis(2500);
+const MIN_PAUSE: Duration = Duration::from_millis(250);
+pub(crate) const MAX_PAUSE: Duration = Duration::from_secs(1);
+
+/// Returns the seconds since 1970. A later step of the system clock does not affect it, so a
+/// difference of two values is an age.
+pub(crate) fn read_clock() -> f64 {
+    static START: LazyLock<(Duration, BootTime)> =
+        LazyLock::new(|| (SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default(), BootTime::now()));
+    let (unix_time, boot_time) = *START;
+    (unix_time + (BootTime::now() - boot_time)).as_secs_f64()
+}
+
+/// The last successful result of a repeated survey, and the error of a later attempt.
+#[derive(Default, Serialize)]
+pub(crate) struct Survey<Report> {
+    pub report: Report,
+    /// A value of [`read_clock`]; `None` before the first result.
+    pub updated_at: Option<f64>,
+    pub error: Option<String>,
+}
+
+impl<Report> Survey<Report> {
+    pub fn record_result<T>(
+        &mut self,
+        result: heronfs_client::Result<T>,
+        update_report: impl FnOnce(&mut Report, T, f64),
+    ) {
+        self.error = result.as_ref().err().map(ToString::to_string);
+        if let Ok(value) = result {
+            update_report(&mut self.report, value, *self.updated_at.insert(read_clock()));
+        }
+    }
+
+    pub fn with_report<T>(&self, report: T) -> Survey<T> {
+        Survey { report, updated_at: self.updated_at, error: self.error.clone() }
+    }
+}
+
+pub(crate) async fn repeat_survey(run_survey: impl AsyncFn()) {
+    loop {
+        let start = Instant::now();
+        run_survey().await;
+        sleep(TARGET_INTERVAL.saturating_sub(start.elapsed()).clamp(MIN_PAUSE, MAX_PAUSE)).await;
+    }
+}
