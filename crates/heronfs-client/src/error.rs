@@ -3,6 +3,7 @@
 use std::io;
 use std::sync::Arc;
 
+use heronfs_proto::BlobId;
 use heronfs_proto::index::{IndexError, VersionId};
 use heronfs_proto::path::PathError;
 use heronfs_routing::RoutingError;
@@ -17,9 +18,12 @@ pub enum Error {
     /// The index refused the request.
     #[error(transparent)]
     Index(IndexError),
-    /// There was no progress within the timeout. The text names the obstacle.
+    /// There was no progress within the timeout. The text names the cause.
     #[error("unavailable: {0}")]
     Unavailable(String),
+    /// The index discarded an upload that had no keep-alive for too long. Upload the content again.
+    #[error("unavailable: {}", IndexError::UploadExpired(*.0))]
+    UploadExpired(BlobId),
     /// A commit was sent, and neither its reply nor that of an abort arrived.
     #[error("the outcome of the write is unknown: {0}")]
     OutcomeUnknown(String),
@@ -88,7 +92,7 @@ impl Error {
     pub fn kind(&self) -> ErrorKind {
         match self {
             Self::Index(error) => classify_index_error(error),
-            Self::Unavailable(_) => ErrorKind::Unavailable,
+            Self::Unavailable(_) | Self::UploadExpired(_) => ErrorKind::Unavailable,
             Self::OutcomeUnknown(_) => ErrorKind::OutcomeUnknown,
             Self::Stale { .. } => ErrorKind::Stale,
             Self::Denied(_) => ErrorKind::PermissionDenied,
@@ -119,7 +123,7 @@ fn classify_index_error(error: &IndexError) -> ErrorKind {
         }
         RequestExpired => ErrorKind::OutcomeUnknown,
         NotFound(_) | NoSuchVersion { .. } | NoSuchVolume(_) | NoSuchBlob(_) => ErrorKind::NotFound,
-        NoSuchMultipartUpload => ErrorKind::NotFound,
+        NoSuchMultipartUpload | NoSuchNode(_) => ErrorKind::NotFound,
         AlreadyExists(_) | NotADirectory(_) | IsADirectory(_) | IsASymlink(_) | NotEmpty(_) => {
             ErrorKind::Conflict
         }
@@ -134,6 +138,9 @@ fn classify_index_error(error: &IndexError) -> ErrorKind {
 
 impl From<IndexError> for Error {
     fn from(error: IndexError) -> Self {
+        if let IndexError::UploadExpired(blob_id) = error {
+            return Self::UploadExpired(blob_id);
+        }
         match classify_index_error(&error) {
             ErrorKind::Unavailable => Self::Unavailable(error.to_string()),
             ErrorKind::OutcomeUnknown => Self::OutcomeUnknown(error.to_string()),

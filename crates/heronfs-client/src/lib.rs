@@ -42,10 +42,13 @@
 //! | task | methods of [`Client`] |
 //! |---|---|
 //! | read | [`read`](Client::read) for one pass, [`open`](Client::open) for random access |
-//! | write | [`put`](Client::put), [`put_file`](Client::put_file), [`put_batch`](Client::put_batch) for many files, [`start_upload`](Client::start_upload) and [`commit`](Client::commit) for separate steps |
+//! | write | [`put`](Client::put), [`put_file`](Client::put_file), [`put_batch`](Client::put_batch) for many files, [`start_upload`](Client::start_upload) and [`commit`](Client::commit) for separate steps, [`append`](Client::append) |
 //! | browse | [`stat`](Client::stat), [`list`](Client::list), [`list_versions`](Client::list_versions), [`list_volumes`](Client::list_volumes) |
 //! | organize | [`create_directory`](Client::create_directory), [`rename`](Client::rename), [`copy`](Client::copy), [`remove`](Client::remove), [`set_attributes`](Client::set_attributes) |
 //! | administer | [`bootstrap`](Client::bootstrap), [`create_volume`](Client::create_volume), [`check_files`](Client::check_files), [`crawl_ring`](Client::crawl_ring), [`retire_peer`](Client::retire_peer) |
+//!
+//! A path from [`RemotePath::from_node`] denotes one file or directory, wherever another client moves
+//! it, and [`RemotePath::join`] names its children. Every method accepts such paths.
 //!
 //! Every operation retries until [`ClientConfig::timeout`] passes without progress. Dropping the
 //! future of a write cancels it, but a commit that was already sent may still be applied.
@@ -66,7 +69,9 @@ pub use client::Client;
 pub use config::{ClientConfig, DEFAULT_TIMEOUT, Sharing};
 pub use error::{Error, ErrorKind, Result};
 pub use heronfs_net::Credential;
-pub use heronfs_proto::index::{Attributes, Condition, Entry, EntryKind, RemoveMode, VersionId};
+pub use heronfs_proto::index::{
+    Attributes, Condition, Entry, EntryKind, NodeId, RemoveMode, VersionId,
+};
 pub use heronfs_proto::path::{Name, RemotePath};
 pub use heronfs_routing::Group;
 pub use namespace::WriteOptions;

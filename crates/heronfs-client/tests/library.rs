@@ -10,6 +10,7 @@ use heronfs_client::{
     Client, Condition, ErrorKind, OpenOptions, PutItem, PutSource, RemotePath, WriteOptions,
 };
 use heronfs_proto::hash_tree::hash_content;
+use heronfs_proto::index::{Mutation, RemoveMode};
 use support::EmbeddedCluster;
 
 fn parse_path(text: &str) -> RemotePath {
@@ -145,7 +146,7 @@ async fn mutation_that_shares_a_blob_without_holders_is_refused() {
     let (client, path) = (cluster.create_client(), parse_path("/data/file"));
     let mut entry = client.put(&path, &b"content"[..], WriteOptions::default()).await.unwrap();
     entry.blobs[0].blob_id.sequence += 1000;
-    let mutation = heronfs_proto::index::Mutation::Copy {
+    let mutation = Mutation::Copy {
         source: path.path.clone(),
         source_version: None,
         destination: path.path.clone().into(),
@@ -155,4 +156,50 @@ async fn mutation_that_shares_a_blob_without_holders_is_refused() {
     let result = short_timeout_client.mutate_with_blobs(&path.volume, mutation, &entry.blobs).await;
     assert_eq!(result.unwrap_err().kind(), ErrorKind::Unavailable);
     assert_eq!(client.stat(&path).await.unwrap().version, entry.version);
+}
+
+async fn append_bytes(client: &Client, path: &RemotePath, bytes: Bytes) {
+    let read_range = |range: std::ops::Range<u64>| {
+        std::future::ready(Ok(bytes.slice(range.start as usize..range.end as usize)))
+    };
+    client.append(path, bytes.len() as u64, read_range, Default::default()).await.unwrap();
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn concurrent_appends_land_once_and_a_reader_follows_them() {
+    let cluster = EmbeddedCluster::start().await;
+    let (client, path) = (cluster.create_client(), parse_path("/data/log"));
+    for (base_bytes, retention) in [(400_000, Duration::from_hours(1)), (1, Duration::ZERO)] {
+        client.mutate(&path.volume, Mutation::SetRetention(retention)).await.unwrap();
+        client.put(&path, &vec![0; base_bytes][..], WriteOptions::default()).await.unwrap();
+        let file = client.open(&path, OpenOptions::default()).await.unwrap();
+        let run_writer = async |first_byte: u8| {
+            let client = cluster.create_client();
+            for byte in first_byte..first_byte + 10 {
+                append_bytes(&client, &path, vec![byte].into()).await;
+            }
+        };
+        futures::future::join_all([0, 10, 20, 30].map(run_writer)).await;
+        let file = file.open_successor().await.unwrap();
+        let mut appended = file.read_at(base_bytes as u64, 100).await.unwrap().to_vec();
+        appended.sort();
+        assert_eq!(appended, Vec::from_iter(0..40));
+
+        client.put(&path, &b"other"[..], WriteOptions::default()).await.unwrap();
+        assert_eq!(file.open_successor().await.err().unwrap().kind(), ErrorKind::Stale);
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn held_file_stays_readable_after_its_removal_without_retention() {
+    let cluster = EmbeddedCluster::start().await;
+    let (client, path) = (cluster.create_client(), parse_path("/data/file"));
+    client.mutate(&path.volume, Mutation::SetRetention(Duration::ZERO)).await.unwrap();
+    client.put(&path, &b"content"[..], WriteOptions::default()).await.unwrap();
+    let file = client.open(&path, OpenOptions::default()).await.unwrap();
+    let held_file = file.hold().await.unwrap();
+    client.remove(&path, RemoveMode::File, Condition::Always).await.unwrap();
+    tokio::time::sleep(heronfs_client::LEASE_DURATION).await;
+    assert_eq!(held_file.read_at(0, 100).await.unwrap(), "content");
+    assert_eq!(file.read_at(0, 100).await.unwrap_err().kind(), ErrorKind::Stale);
 }

@@ -3,7 +3,9 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use heronfs_client::sequence::{Allocation, BlobUpload, MutateCall, SegmentCopies, StoredBlob};
+use heronfs_client::sequence::{
+    Allocation, BlobUpload, CopyCheck, MutateCall, SegmentCopies, StoredBlob,
+};
 use heronfs_client::{Group, Result};
 use heronfs_proto::control::{
     Answer, CallError, Holder, Location, Request, Response, Subject, Target,
@@ -103,6 +105,22 @@ fn commit_is_sent_only_when_3_live_peers_confirm_every_chunk() {
     assert_eq!(run_with_bitmaps(&[(10, 0b11), (12, 0b11), (15, 0b01)]), (4, false));
     assert_eq!(run_with_bitmaps(&[(10, 0b11), (12, 0b11), (14, 0b10), (15, 0b01)]), (0, true));
     assert_eq!(run_with_bitmaps(&[(10, 0b11), (20, 0b11), (21, 0b11)]), (0, true), "after repair");
+}
+
+#[test]
+fn copies_that_are_not_yet_gossiped_are_confirmed_without_a_delay() {
+    let mut driver = ScriptedDriver::default();
+    let copies = SegmentCopies { chunks: 0b11, holders: [build_contact(10)].into() };
+    let copies = BTreeMap::from([(SegmentId { blob_id: BLOB_ID, index: 0 }, copies)]);
+    let check = CopyCheck::new(driver.now, &create_router(), copies, driver.now + TIMEOUT);
+    let outcome = driver.run_procedure(check, |_, target, request| match request {
+        Request::ConfirmCopies(_) if target.address.port() >= 20 => {
+            Some(Ok(Response::Copies(vec![0])))
+        }
+        _ => answer_call(target, request),
+    });
+    outcome.unwrap();
+    assert!(driver.now - BootTime::ZERO < Duration::from_millis(20));
 }
 
 #[test]

@@ -261,7 +261,7 @@ mod tests {
             blake3: None,
             etag: None,
             metadata: BTreeMap::new(),
-            is_implicit: false,
+            history: Default::default(),
         };
         let number = table.insert_entry(&parse_path(path), entry, BootTime::ZERO);
         table.count_lookup(number).unwrap();

@@ -3,8 +3,9 @@
 use std::ops::Range;
 
 use heronfs_proto::index::{
-    BlobExtent, BlobManifest, BlobStatus, ChunkHashes, Content, IndexError, MAX_BLOBS_PER_VERSION,
-    MAX_HASH_COUNT, MAX_PENDING_UPLOADS, Reply, UPLOAD_TIMEOUT, UploadRequest,
+    BlobExtent, BlobManifest, BlobStatus, ChunkHashes, Content, Entry, IndexError,
+    MAX_BLOBS_PER_VERSION, MAX_HASH_COUNT, MAX_PENDING_UPLOADS, Reply, UPLOAD_TIMEOUT,
+    UploadRequest,
 };
 use heronfs_proto::{
     Access, BlobId, CHUNKS_PER_SEGMENT, Capability, Identity, MAX_CHUNKS_PER_BLOB, PeerId,
@@ -110,6 +111,12 @@ impl WritableState<'_> {
                     }
                 }
                 return Ok(Reply::Done);
+            }
+            &UploadRequest::Hold(hold_id) => {
+                return self.hold_version(owner, hold_id).map(|()| Reply::Done);
+            }
+            &UploadRequest::Release(hold_id) => {
+                return self.release_hold(owner, hold_id).map(|()| Reply::Done);
             }
         };
         Ok(Reply::Uploads { blob_ids, capability: Capability::default() })
@@ -228,6 +235,14 @@ impl WritableState<'_> {
                 Err(StorageError::Inconsistent("a version refers to a pending blob"))
             }
         }
+    }
+
+    pub fn add_blob_references(&mut self, entry: &Entry) -> Result<()> {
+        entry.blobs.iter().try_for_each(|blob| self.add_blob_reference(blob.blob_id))
+    }
+
+    pub fn release_blob_references(&mut self, entry: &Entry) -> Result<()> {
+        entry.blobs.iter().try_for_each(|blob| self.release_blob_reference(blob.blob_id))
     }
 
     pub fn add_blob_reference(&mut self, blob_id: BlobId) -> Result<()> {

@@ -3,6 +3,7 @@
 //! A current file or link is stored under its name, so a listing reads consecutive records. A
 //! directory is stored under its version, because every change of its children changes it.
 
+use std::collections::BTreeSet;
 use std::fmt;
 
 use heronfs_proto::index::{Entry, VersionId};
@@ -19,7 +20,7 @@ const INLINE_MARKER: VersionId = VersionId(0);
 
 /// The value under a name.
 pub(crate) enum Child {
-    /// A directory, or a file or link that has not changed since disk format 1.
+    /// A directory.
     Reference(VersionId),
     Inline(Box<Entry>),
 }
@@ -57,11 +58,13 @@ impl<'de> Visitor<'de> for ChildVisitor {
     }
 }
 
-/// Returns the name in a key from [`keys::child`], with the `/` of a directory.
-pub(crate) fn get_child_key(key: &Key<Child>) -> Result<&str, StorageError> {
-    let name =
-        key.bytes.get(1 + size_of::<VersionId>()..).and_then(|name| str::from_utf8(name).ok());
-    name.ok_or(StorageError::Inconsistent("a name is not UTF-8"))
+/// Returns the directory and the name in a key from [`keys::child`]. The name of a directory ends
+/// in `/`.
+pub(crate) fn split_child_key(key: &Key<Child>) -> Result<(VersionId, &str), StorageError> {
+    let fields = key.bytes[1..].split_first_chunk().and_then(|(directory, name)| {
+        Some((VersionId(u64::from_be_bytes(*directory)), str::from_utf8(name).ok()?))
+    });
+    fields.ok_or(StorageError::Inconsistent("a name is not UTF-8"))
 }
 
 impl<T: Table> State<T> {
@@ -79,31 +82,46 @@ impl<T: Table> State<T> {
         }))
     }
 
-    /// Returns a directory, or a current or retained version.
+    /// Returns a current directory, or a current or retained version.
     pub fn find_version(&self, version: VersionId) -> Result<Option<Node>> {
-        let Some((parent, name)) = self.get(&keys::version_name(version))? else {
-            return Ok(self.get(&keys::node(version))?);
-        };
-        Ok(Some(self.load_child(self.get_required(&keys::child(parent, &name, false))?)?))
+        if let Some((parent, name)) = self.get(&keys::version_name(version))? {
+            let node = self.load_child(self.get_required(&keys::child(parent, &name, false))?)?;
+            if node.entry.version == version {
+                return Ok(Some(node));
+            }
+        }
+        let node = self.get(&keys::node(version))?;
+        Ok(node.filter(|node| !node.entry.is_directory() || node.get_retirement().is_none()))
     }
+}
+
+/// Returns the keys under which the parent and the name of `entry` are stored.
+fn list_name_keys(entry: &Entry) -> Vec<Key<(VersionId, String)>> {
+    if entry.is_directory() {
+        return vec![keys::directory_name(entry.version)];
+    }
+    let versions = BTreeSet::from([entry.version, entry.node_id().first_version()]);
+    versions.into_iter().map(keys::version_name).collect()
 }
 
 impl WritableState<'_> {
     /// Stores `node` as `name` in the directory `parent`.
     pub fn put_child(&mut self, parent: VersionId, name: &str, node: &Node) -> Result<()> {
+        for key in list_name_keys(&node.entry) {
+            self.put(key, &(parent, name.to_owned()))?;
+        }
         let version = node.entry.version;
         if node.entry.is_directory() {
             self.put(keys::node(version), node)?;
             return Ok(self.put(keys::child(parent, name, true), &Child::Reference(version))?);
         }
-        // This migrates an entry of disk format 1.
-        self.delete(keys::node(version))?;
-        self.put(keys::version_name(version), &(parent, name.to_owned()))?;
         Ok(self.put(keys::child(parent, name, false), &Child::Inline(node.entry.clone().into()))?)
     }
 
     pub fn delete_child(&mut self, parent: VersionId, name: &str, entry: &Entry) -> Result<()> {
-        self.delete(keys::version_name(entry.version))?;
+        for key in list_name_keys(entry) {
+            self.delete(key)?;
+        }
         Ok(self.delete(keys::child(parent, name, entry.is_directory()))?)
     }
 }

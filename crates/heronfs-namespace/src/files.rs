@@ -5,7 +5,7 @@ use std::collections::BTreeMap;
 use heronfs_proto::PeerId;
 use heronfs_proto::index::{
     Attributes, BlobExtent, Condition, Content, Destination, Entry, EntryKind, IndexError,
-    UnixTime, VersionId,
+    NodeHistory, RetirementCause, UnixTime, VersionId,
 };
 use heronfs_proto::path::{MAX_PATH_BYTES, VolumePath};
 
@@ -33,7 +33,7 @@ pub(crate) fn build_entry(version: VersionId, kind: EntryKind, now: UnixTime) ->
         blake3: None,
         etag: None,
         metadata: BTreeMap::new(),
-        is_implicit: false,
+        history: NodeHistory::Created,
     }
 }
 
@@ -62,7 +62,7 @@ impl WritableState<'_> {
     pub fn install_version(
         &mut self,
         destination: &Destination,
-        entry: Entry,
+        mut entry: Entry,
         attributes: &Attributes,
     ) -> Result<Entry> {
         let (location, existing) = self.prepare_destination(destination)?;
@@ -70,7 +70,16 @@ impl WritableState<'_> {
             Some(node) if node.entry.is_directory() => {
                 return Err(self.refuse(IndexError::IsADirectory, &location.path));
             }
-            Some(node) => self.delete_entry(&location, node)?,
+            Some(node) => {
+                if entry.is_file() && node.entry.is_file() {
+                    self.inherit_node(&mut entry, &node.entry, destination.condition);
+                    if destination.path.is_anchor() {
+                        (entry.mode, entry.metadata) =
+                            (node.entry.mode, node.entry.metadata.clone());
+                    }
+                }
+                self.delete_entry(&location, node, RetirementCause::Replacement)?;
+            }
             None => self.touch_parent(&location)?,
         }
         self.insert_entry(&location, apply_attributes(entry, attributes)?)
@@ -115,11 +124,14 @@ impl WritableState<'_> {
         if entry.is_directory() {
             return Err(self.refuse(IndexError::IsADirectory, source));
         }
-        for blob in &entry.blobs {
-            self.add_blob_reference(blob.blob_id)?;
-        }
+        self.add_blob_references(&entry)?;
         let version = VersionId(self.header.allocate_id());
-        let copy = Entry { version, created: self.header.wall_time, ..entry };
+        let copy = Entry {
+            version,
+            created: self.header.wall_time,
+            history: NodeHistory::Created,
+            ..entry
+        };
         self.install_version(destination, copy, attributes)
     }
 
@@ -130,7 +142,7 @@ impl WritableState<'_> {
     ) -> Result<Entry> {
         match self.prepare_destination(destination)? {
             (location, Some(mut node)) if node.entry.is_directory() => {
-                node.entry.is_implicit = false;
+                self.set_implicit(&mut node.entry, false);
                 self.update_node(&location, node, attributes)
             }
             (location, Some(_)) => Err(self.refuse(IndexError::AlreadyExists, &location.path)),
@@ -150,7 +162,7 @@ impl WritableState<'_> {
         attributes: &Attributes,
     ) -> Result<Entry> {
         let (location, node) = self.resolve_path(path)?;
-        self.check_condition(path, Some(&node), condition)?;
+        self.check_condition(&location.path, Some(&node), condition)?;
         self.update_node(&location, node, attributes)
     }
 
@@ -160,7 +172,8 @@ impl WritableState<'_> {
         node: Node,
         attributes: &Attributes,
     ) -> Result<Entry> {
-        let node = Node { entry: apply_attributes(node.entry, attributes)?, ..node };
+        let mut node = Node { entry: apply_attributes(node.entry, attributes)?, ..node };
+        self.record_change(&mut node.entry);
         self.replace_node(location, &node)?;
         Ok(node.entry)
     }
@@ -170,11 +183,10 @@ impl WritableState<'_> {
         source: &VolumePath,
         destination: &Destination,
     ) -> Result<Entry> {
-        let (source_location, node) = self.resolve_path(source)?;
+        let (source_location, mut node) = self.resolve_path(source)?;
+        let (source, path) = (&source_location.path, self.resolve_anchor(&destination.path)?);
         let is_directory = node.entry.is_directory();
-        if is_directory
-            && destination.path.strip_prefix(source).is_some_and(|rest| !rest.is_empty())
-        {
+        if is_directory && path.strip_prefix(source).is_some_and(|rest| !rest.is_empty()) {
             return Err(self.refuse(IndexError::MoveIntoItself, source));
         }
         let (location, existing) = self.prepare_destination(destination)?;
@@ -183,8 +195,9 @@ impl WritableState<'_> {
         }
         if let Some(existing) = existing {
             self.check_removable(&location.path, &existing.entry, is_directory)?;
-            self.delete_entry(&location, existing)?;
+            self.delete_entry(&location, existing, RetirementCause::Replacement)?;
         }
+        self.record_change(&mut node.entry);
         self.unlink_node(&source_location, &node)?;
         self.link_node(&location, &node)?;
         self.touch_parent(&source_location)?;

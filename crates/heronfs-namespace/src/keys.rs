@@ -2,13 +2,15 @@
 
 use std::marker::PhantomData;
 
-use heronfs_proto::index::{IndexError, MultipartId, Reply, VersionId, VolumeRecord};
+use heronfs_proto::index::{
+    Entry, HoldId, IndexError, MultipartId, Reply, VersionId, VolumeRecord,
+};
 use heronfs_proto::path::VolumePath;
 use heronfs_proto::{Access, BlobId, Hash, PeerId};
 
 use crate::children::Child;
 use crate::records::{
-    BlobRecord, Header, IndexTime, MultipartRecord, Node, OutcomeAge, PartRecord,
+    BlobRecord, Header, HoldRecord, IndexTime, MultipartRecord, Node, OutcomeAge, PartRecord,
 };
 
 /// The key, or a prefix of the keys, of values of type `V`.
@@ -53,8 +55,12 @@ pub(crate) fn header() -> Key<Header> {
     from_tag(0)
 }
 
+pub(crate) fn all_children() -> Key<Child> {
+    from_tag(1)
+}
+
 pub(crate) fn children(directory: VersionId) -> Key<Child> {
-    from_tag(1).with_number(directory.0)
+    all_children().with_number(directory.0)
 }
 
 /// A directory's name ends in `/`, so that a depth-first scan visits paths in S3's key order.
@@ -66,17 +72,22 @@ pub(crate) fn node(version: VersionId) -> Key<Node> {
     from_tag(2).with_number(version.0)
 }
 
-pub(crate) fn history_at(path: &VolumePath) -> Key<VersionId> {
-    from_tag(3).with_text(path.as_str()).with_text("\0")
+/// Retained versions and removed directories have separate histories.
+fn history(path: &VolumePath, is_directory: bool) -> Key<VersionId> {
+    from_tag(if is_directory { 19 } else { 3 }).with_text(path.as_str())
 }
 
-pub(crate) fn history_below(path: &VolumePath) -> Key<VersionId> {
-    from_tag(3).with_text(path.as_str()).with_text(if path.is_root() { "" } else { "/" })
+pub(crate) fn history_at(path: &VolumePath, is_directory: bool) -> Key<VersionId> {
+    history(path, is_directory).with_text("\0")
+}
+
+pub(crate) fn history_below(path: &VolumePath, is_directory: bool) -> Key<VersionId> {
+    history(path, is_directory).with_text(if path.is_root() { "" } else { "/" })
 }
 
 /// Sorts the newest version first.
-pub(crate) fn history_item(path: &VolumePath, version: VersionId) -> Key<VersionId> {
-    history_at(path).with_number(!version.0)
+pub(crate) fn history_item(path: &VolumePath, entry: &Entry) -> Key<VersionId> {
+    history_at(path, entry.is_directory()).with_number(!entry.version.0)
 }
 
 pub(crate) fn retention_queue() -> QueueKey<VersionId> {
@@ -161,7 +172,39 @@ pub(crate) fn reservation_total() -> Key<u64> {
     from_tag(17)
 }
 
-/// The parent directory and the name of a version that is a [`Child::Inline`].
+/// The parent directory and the name of a [`Child::Inline`], by its current version and by the
+/// first version of its node.
 pub(crate) fn version_name(version: VersionId) -> Key<(VersionId, String)> {
     from_tag(18).with_number(version.0)
+}
+
+/// The parent directory and the name of a directory.
+pub(crate) fn directory_name(directory: VersionId) -> Key<(VersionId, String)> {
+    from_tag(20).with_number(directory.0)
+}
+
+/// Present once every directory has a [`directory_name`].
+pub(crate) fn directory_names_marker() -> Key<()> {
+    from_tag(21)
+}
+
+pub(crate) fn holds(key_id: PeerId, version: VersionId) -> Key<HoldRecord> {
+    from_tag(22).with_wide_number(key_id.0).with_number(version.0)
+}
+
+pub(crate) fn hold(key_id: PeerId, hold_id: HoldId) -> Key<HoldRecord> {
+    holds(key_id, hold_id.version).with_number(hold_id.nonce)
+}
+
+pub(crate) fn hold_queue() -> QueueKey<(PeerId, HoldId)> {
+    from_tag(23)
+}
+
+pub(crate) fn hold_item(
+    deadline: IndexTime,
+    key_id: PeerId,
+    hold_id: HoldId,
+) -> QueueKey<(PeerId, HoldId)> {
+    let prefix = hold_queue().with_number(deadline.0).with_wide_number(key_id.0);
+    prefix.with_number(hold_id.version.0).with_number(hold_id.nonce)
 }

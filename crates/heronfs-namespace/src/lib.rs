@@ -8,10 +8,12 @@ mod blobs;
 mod children;
 mod error;
 mod files;
+mod holds;
 mod keys;
 mod listing;
 mod multipart;
 mod mutations;
+mod nodes;
 mod queries;
 mod quota;
 mod records;
@@ -25,8 +27,8 @@ mod state;
 mod tree;
 mod validation;
 
-use heronfs_proto::codec::{DecodeError, decode, encode};
-use heronfs_proto::index::{IndexRequest, IndexResponse, Query, UnixTime, UploadRequest};
+use heronfs_proto::codec::{DecodeError, decode};
+use heronfs_proto::index::{IndexRequest, IndexResponse, Query, UnixTime};
 use heronfs_proto::path::Name;
 use heronfs_proto::{ChunkSize, Identity, RingKey, VolumeId};
 use redb::{ReadTransaction, TableDefinition, WriteTransaction};
@@ -63,30 +65,19 @@ pub struct Command {
 }
 
 impl Command {
-    /// Decodes the payload of a log entry of any disk format.
-    ///
-    /// In format 1, `Begin` ends before its nonce. The record's version cannot select the decoder,
-    /// because a voter that catches up stores the payload of an old entry in a new record.
+    /// Decodes the payload of a log entry.
     pub fn decode(payload: &[u8]) -> Result<Self, DecodeError> {
-        decode(payload).or_else(|error| {
-            let command = decode::<Self>(&[payload, &encode(&None::<u128>)].concat());
-            command.ok().filter(Self::is_begin).ok_or(error)
-        })
-    }
-
-    fn is_begin(&self) -> bool {
-        matches!(
-            self.operation,
-            Operation::Request { request: IndexRequest::Upload(UploadRequest::Begin { .. }), .. }
-        )
+        decode(payload)
     }
 }
 
 /// What a [`Command`] does.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Operation {
-    /// A client's request.
-    Request {
+    /// A `Request` in the log of a release without node identities. Another voter may have applied
+    /// it with that release, so it records no [`heronfs_proto::index::NodeHistory`], no cause of a
+    /// retirement and no removed directory.
+    Format2Request {
         /// The authenticated caller.
         identity: Identity,
         /// Any request except a query.
@@ -97,6 +88,13 @@ pub enum Operation {
     Maintain,
     /// Starts the given random epoch. It must precede every request after a forced recovery.
     StartEpoch(u64),
+    /// A client's request.
+    Request {
+        /// The authenticated caller.
+        identity: Identity,
+        /// Any request except a query.
+        request: IndexRequest,
+    },
 }
 
 /// One state in a database: a redb table of its own. The handle holds no data.
@@ -136,7 +134,9 @@ impl Namespace {
         let result = state.apply_command(command)?;
         state.save_header()?;
         match &command.operation {
-            Operation::Request { identity, .. } => state.build_response(identity, result),
+            Operation::Request { identity, .. } | Operation::Format2Request { identity, .. } => {
+                state.build_response(identity, result)
+            }
             _ => Ok(IndexResponse { sequence: state.header.sequence, result }),
         }
     }

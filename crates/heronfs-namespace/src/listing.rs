@@ -2,15 +2,16 @@
 
 use heronfs_proto::codec::encode;
 use heronfs_proto::index::{
-    IndexError, ListedEntry, ListedVersion, MAX_PAGE_BYTES, MAX_PAGE_LENGTH, Page, VersionCursor,
-    VersionId,
+    IndexError, ListedEntry, ListedVersion, MAX_PAGE_BYTES, MAX_PAGE_LENGTH, Page, RetiredEntry,
+    VersionCursor, VersionId,
 };
 use heronfs_proto::path::VolumePath;
 use serde::Serialize;
 
-use crate::children::get_child_key;
+use crate::children::split_child_key;
 use crate::error::{Result, StorageError};
 use crate::keys::{self, Key};
+use crate::records::Node;
 use crate::state::{State, Table};
 
 struct PageBuilder<Item, Cursor> {
@@ -98,7 +99,7 @@ impl<T: Table> Walk<'_, T> {
         while !self.page.is_truncated
             && let Some((key, child)) = children.next().transpose()?
         {
-            let key = [directory_key, get_child_key(&key)?].concat();
+            let key = [directory_key, split_child_key(&key)?.1].concat();
             let path = self.top.join(key.trim_end_matches('/'))?;
             let entry = state.load_child(child)?.entry;
             let version = entry.version;
@@ -120,7 +121,8 @@ impl<T: Table> State<T> {
         is_recursive: bool,
         limit: u32,
     ) -> Result<Page<ListedEntry, String>> {
-        let entry = self.resolve_path(top)?.1.entry;
+        let (location, Node { entry, .. }) = self.resolve_path(top)?;
+        let top = &location.path;
         if !entry.is_directory() {
             return Err(self.refuse(IndexError::NotADirectory, top));
         }
@@ -139,6 +141,7 @@ impl<T: Table> State<T> {
         limit: u32,
     ) -> Result<Page<ListedVersion, VersionCursor>> {
         let mut page = PageBuilder::new(limit);
+        let path = &*self.resolve_anchor(path)?;
         let current = self.find_entry(path)?.map(|(_, node)| node.entry);
         let is_missing = current.is_none();
         if let Some(entry) = current.filter(|entry| start_after.is_none() && !entry.is_directory())
@@ -148,22 +151,52 @@ impl<T: Table> State<T> {
                 ListedVersion { path: path.clone(), entry, retired: None },
             );
         }
-        let prefixes =
-            [Some(keys::history_at(path)), is_recursive.then(|| keys::history_below(path))];
-        for prefix in prefixes.into_iter().flatten() {
-            let records = self.scan(prefix, start_after.map_or(&[], |cursor| &cursor.0))?;
-            page.extend(records, |key, version| {
-                let node = self.get_required(&keys::node(version))?;
-                let retirement = node
-                    .retirement
-                    .ok_or(StorageError::Inconsistent("a current version is in the history"))?;
-                let (path, retired) = (retirement.path, Some(retirement.wall_time));
-                Ok((VersionCursor(key.bytes), ListedVersion { path, entry: node.entry, retired }))
-            })?;
+        let below = is_recursive.then(|| keys::history_below(path, false));
+        for prefix in [keys::history_at(path, false)].into_iter().chain(below) {
+            self.add_history(
+                &mut page,
+                prefix,
+                start_after,
+                |RetiredEntry { entry, retirement }| ListedVersion {
+                    path: retirement.path,
+                    entry,
+                    retired: Some(retirement.time),
+                },
+            )?;
         }
         if is_missing && page.items.is_empty() && start_after.is_none() {
             return Err(self.refuse(IndexError::NotFound, path));
         }
         Ok(page.finish())
+    }
+
+    pub fn list_retired_entries(
+        &self,
+        path: &VolumePath,
+        start_after: Option<&VersionCursor>,
+        limit: u32,
+    ) -> Result<Page<RetiredEntry, VersionCursor>> {
+        let (mut page, path) = (PageBuilder::new(limit), self.resolve_anchor(path)?);
+        for is_directory in [false, true] {
+            for build_prefix in [keys::history_at, keys::history_below] {
+                let prefix = build_prefix(&path, is_directory);
+                self.add_history(&mut page, prefix, start_after, |retired| retired)?;
+            }
+        }
+        Ok(page.finish())
+    }
+
+    /// Adds the history records under `prefix` to `page`. Successive prefixes must increase.
+    fn add_history<Item: Serialize>(
+        &self,
+        page: &mut PageBuilder<Item, VersionCursor>,
+        prefix: Key<VersionId>,
+        start_after: Option<&VersionCursor>,
+        convert: impl Fn(RetiredEntry) -> Item,
+    ) -> Result<()> {
+        let records = self.scan(prefix, start_after.map_or(&[], |cursor| &cursor.0))?;
+        page.extend(records, |key, version| {
+            Ok((VersionCursor(key.bytes), convert(self.get_retired_entry(version)?)))
+        })
     }
 }

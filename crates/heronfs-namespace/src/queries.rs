@@ -12,11 +12,14 @@ use heronfs_proto::{Capability, Identity};
 
 use crate::error::{Result, check_limit};
 use crate::keys;
-use crate::records::Node;
+use crate::records::{Node, NodeStatus};
 use crate::state::{State, Table};
 
-fn get_version_status(node: &Node) -> VersionStatus {
-    if node.retirement.is_some() { VersionStatus::Retained } else { VersionStatus::Current }
+pub(crate) fn get_version_status(node: &Node) -> VersionStatus {
+    match node.status {
+        NodeStatus::Current => VersionStatus::Current,
+        _ => VersionStatus::Retained,
+    }
 }
 
 impl<T: Table> State<T> {
@@ -30,26 +33,20 @@ impl<T: Table> State<T> {
             Query::Open { path, version, range } => {
                 Reply::Opened(self.open_version(path, *version, range)?)
             }
-            Query::StatOrOpen(path) => {
-                let entry = self.resolve_version(path, None)?.entry;
-                if entry.is_file() && entry.size <= self.get_volume()?.chunk_size.bytes() {
-                    Reply::Opened(self.open_version(path, None, &(0..entry.size))?)
-                } else {
-                    Reply::Entry(entry)
-                }
+            Query::StatOrOpen(path) => self.stat_or_open(path)?,
+            Query::StatOrOpenIn { path, parent } => {
+                self.check_parent(path, *parent)?;
+                self.stat_or_open(path)?
             }
             Query::GetChunkHashes { blob_id, chunk_range } => {
                 Reply::ChunkHashes(self.read_chunk_hashes(*blob_id, chunk_range.clone())?)
             }
             Query::Renew(version) => {
-                let node = self.find_version(*version)?;
+                let readable = self.find_readable_version(identity.key_id, *version)?;
+                let blobs = readable.iter().flat_map(|(entry, _)| &entry.blobs);
                 Reply::Renewed {
-                    status: node.as_ref().map_or(VersionStatus::Dead, get_version_status),
-                    blob_ids: node
-                        .iter()
-                        .flat_map(|node| &node.entry.blobs)
-                        .map(|blob| blob.blob_id)
-                        .collect(),
+                    blob_ids: blobs.map(|blob| blob.blob_id).collect(),
+                    status: readable.map_or(VersionStatus::Dead, |(_, status)| status),
                     capability: Capability::default(),
                 }
             }
@@ -64,6 +61,9 @@ impl<T: Table> State<T> {
             }
             Query::ListVersions { path, is_recursive, start_after, limit } => Reply::Versions(
                 self.list_versions(path, *is_recursive, start_after.as_ref(), *limit)?,
+            ),
+            Query::ListRetiredEntries { path, start_after, limit } => Reply::RetiredEntries(
+                self.list_retired_entries(path, start_after.as_ref(), *limit)?,
             ),
             Query::GetBlobStatuses(blob_ids) => {
                 check_limit("the number of blobs", blob_ids.len() as u64, MAX_PAGE_LENGTH as u64)?;
@@ -85,6 +85,15 @@ impl<T: Table> State<T> {
                 Reply::Volumes(self.list_volumes(start_after.as_ref(), *limit)?)
             }
             Query::ListRevocations => Reply::Revocations(self.list_values(keys::revocations())?),
+        })
+    }
+
+    fn stat_or_open(&self, path: &VolumePath) -> Result<Reply> {
+        let entry = self.resolve_version(path, None)?.entry;
+        Ok(if entry.is_file() && entry.size <= self.get_volume()?.chunk_size.bytes() {
+            Reply::Opened(self.open_version(path, None, &(0..entry.size))?)
+        } else {
+            Reply::Entry(entry)
         })
     }
 

@@ -5,8 +5,8 @@ use std::time::Duration;
 
 use heronfs_proto::PeerId;
 use heronfs_proto::index::{
-    Attributes, BlobExtent, DEFAULT_RETENTION, Entry, MultipartUpload, Part, UnixTime, Usage,
-    VersionId,
+    Attributes, BlobExtent, DEFAULT_RETENTION, Entry, MultipartUpload, Part, Retirement,
+    RetirementCause, UnixTime, Usage, VersionId,
 };
 use heronfs_proto::path::VolumePath;
 use serde::{Deserialize, Serialize};
@@ -81,17 +81,29 @@ impl Header {
     }
 }
 
-/// A directory, or a current or retained version.
+/// A current or retired version or directory.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub(crate) struct Node {
     pub entry: Entry,
     pub subtree: SubtreeBound,
-    pub retirement: Option<Retirement>,
+    pub status: NodeStatus,
+}
+
+impl Node {
+    pub fn get_retirement(&self) -> Option<Retirement> {
+        match self.status.clone() {
+            NodeStatus::Current => None,
+            NodeStatus::Format2Retired { path, time } => {
+                Some(Retirement { path, time, cause: RetirementCause::Removal })
+            }
+            NodeStatus::Retired(retirement) => Some(retirement),
+        }
+    }
 }
 
 impl From<Entry> for Node {
     fn from(entry: Entry) -> Self {
-        Self { entry, subtree: SubtreeBound::default(), retirement: None }
+        Self { entry, subtree: SubtreeBound::default(), status: NodeStatus::Current }
     }
 }
 
@@ -103,11 +115,23 @@ pub(crate) struct SubtreeBound {
     pub depth: usize,
 }
 
-/// Where and when a version was replaced or removed.
+/// Whether a [`Node`] still has a name.
 #[derive(Clone, Debug, Serialize, Deserialize)]
-pub(crate) struct Retirement {
-    pub path: VolumePath,
-    pub wall_time: UnixTime,
+pub(crate) enum NodeStatus {
+    Current,
+    /// The cause was not recorded.
+    Format2Retired {
+        path: VolumePath,
+        time: UnixTime,
+    },
+    Retired(Retirement),
+}
+
+/// A version that stays readable for one client. It has one reference to each blob of `entry`.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(crate) struct HoldRecord {
+    pub entry: Entry,
+    pub deadline: IndexTime,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]

@@ -1,9 +1,9 @@
 //! Removal of entries and of subtrees.
 
-use heronfs_proto::index::{Condition, Entry, IndexError, Outcome, RemoveMode};
+use heronfs_proto::index::{Condition, Entry, IndexError, Outcome, RemoveMode, RetirementCause};
 use heronfs_proto::path::VolumePath;
 
-use crate::children::get_child_key;
+use crate::children::split_child_key;
 use crate::error::{Result, check_argument};
 use crate::keys;
 use crate::records::Node;
@@ -37,13 +37,14 @@ impl WritableState<'_> {
     ) -> Result<Outcome> {
         check_argument(!path.is_root(), "the root of a volume cannot be removed")?;
         let (location, mut node) = self.resolve_path(path)?;
+        let path = &location.path;
         self.check_condition(path, Some(&node), condition)?;
         let entry = &node.entry;
         match mode {
             RemoveMode::Object { is_directory: true }
                 if entry.is_directory() && !self.is_empty_directory(entry)? =>
             {
-                node.entry.is_implicit = true;
+                self.set_implicit(&mut node.entry, true);
                 self.replace_node(&location, &node)?;
                 return Ok(Outcome::Removed { entry_count: 0, is_complete: true });
             }
@@ -56,7 +57,11 @@ impl WritableState<'_> {
             RemoveMode::Recursive => {}
         }
         let mut entry_count = 0;
-        let is_complete = self.remove_subtree(&location, node, &mut entry_count)?;
+        let cause = match mode {
+            RemoveMode::Recursive => RetirementCause::RecursiveRemoval(entry.node_id()),
+            _ => RetirementCause::Removal,
+        };
+        let is_complete = self.remove_subtree(&location, node, cause, &mut entry_count)?;
         if is_complete {
             self.touch_parent(&location)?;
         }
@@ -72,6 +77,7 @@ impl WritableState<'_> {
         &mut self,
         location: &Location,
         node: Node,
+        cause: RetirementCause,
         entry_count: &mut u64,
     ) -> Result<bool> {
         let version = node.entry.version;
@@ -82,15 +88,15 @@ impl WritableState<'_> {
                 return Ok(false);
             }
             let child_location =
-                location.join(version, get_child_key(&key)?.trim_end_matches('/'))?;
+                location.join(version, split_child_key(&key)?.1.trim_end_matches('/'))?;
             let child = self.load_child(child)?;
-            if !self.remove_subtree(&child_location, child, entry_count)? {
+            if !self.remove_subtree(&child_location, child, cause, entry_count)? {
                 return Ok(false);
             }
         }
         self.spend_work(1);
         *entry_count += 1;
-        self.delete_entry(location, node)?;
+        self.delete_entry(location, node, cause)?;
         Ok(true)
     }
 
@@ -98,10 +104,10 @@ impl WritableState<'_> {
         let mut entry_count = 0;
         while let Some(parent) = location.get_parent()
             && let Some(node) = self.find_node(&parent)?
-            && node.entry.is_implicit
+            && node.entry.is_implicit()
             && self.is_empty_directory(&node.entry)?
         {
-            self.delete_entry(&parent, node)?;
+            self.delete_entry(&parent, node, RetirementCause::Removal)?;
             self.touch_parent(&parent)?;
             entry_count += 1;
             location = parent;

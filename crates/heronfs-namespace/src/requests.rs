@@ -47,7 +47,12 @@ impl WritableState<'_> {
     pub fn apply_command(&mut self, command: &Command) -> Result<RequestResult, StorageError> {
         self.header.clock = self.header.project_clock(command.time);
         self.header.wall_time = command.time;
+        self.add_missing_directory_names()?;
         match &command.operation {
+            Operation::Format2Request { identity, request } => {
+                self.is_format_2_request = true;
+                self.apply_request(identity, request)
+            }
             Operation::Request { identity, request } => self.apply_request(identity, request),
             Operation::Maintain => {
                 self.run_atomically(|state| state.expire_records().map(|()| Reply::Done))

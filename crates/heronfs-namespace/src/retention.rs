@@ -2,12 +2,14 @@
 
 use std::time::Duration;
 
-use heronfs_proto::index::{Entry, MIN_FORCED_RETENTION, UnixTime};
+use heronfs_proto::index::{
+    Entry, MIN_FORCED_RETENTION, RetiredEntry, Retirement, RetirementCause, UnixTime, VersionId,
+};
 use heronfs_proto::path::VolumePath;
 
 use crate::error::{Result, StorageError};
 use crate::keys;
-use crate::records::{MAX_CLOCK_STEP, Node, Retirement};
+use crate::records::{MAX_CLOCK_STEP, Node, NodeStatus};
 use crate::state::{State, Table, WritableState};
 
 /// While a deadline is pending, an idle group logs a command this often to advance its clock.
@@ -16,6 +18,14 @@ const CLOCK_TICK: Duration = Duration::from_secs(MAX_CLOCK_STEP.as_secs() / 2);
 const MAX_FORCED_EXPIRIES: usize = 16_384;
 
 impl<T: Table> State<T> {
+    /// Returns the entry that a history record or an item of the retention queue refers to.
+    pub fn get_retired_entry(&self, version: VersionId) -> Result<RetiredEntry, StorageError> {
+        let node = self.get_required(&keys::node(version))?;
+        let retirement = (node.get_retirement())
+            .ok_or(StorageError::Inconsistent("a current version is listed as retained"))?;
+        Ok(RetiredEntry { entry: node.entry, retirement })
+    }
+
     pub fn is_maintenance_due(&self, now: UnixTime) -> Result<bool, StorageError> {
         let retention = self.header.retention;
         let deadlines = [
@@ -23,32 +33,42 @@ impl<T: Table> State<T> {
                 .map(|(_, (retired, _))| retired.add_duration(retention)),
             self.get_first(keys::upload_queue())?.map(|(_, (deadline, _))| deadline),
             self.get_first(keys::multipart_queue())?.map(|(_, (deadline, _))| deadline),
+            self.get_first(keys::hold_queue())?.map(|(_, (deadline, _))| deadline),
         ];
         let is_tick_due =
             Duration::from_nanos(now.0.abs_diff(self.header.wall_time.0)) >= CLOCK_TICK;
         let clock = self.header.project_clock(now);
-        Ok(deadlines.into_iter().flatten().any(|deadline| is_tick_due || deadline <= clock))
+        Ok(!self.has_directory_names()?
+            || deadlines.into_iter().flatten().any(|deadline| is_tick_due || deadline <= clock))
     }
 }
 
 impl WritableState<'_> {
-    /// Retains `node`, which was replaced or removed at `path`.
-    pub fn retire_version(&mut self, path: &VolumePath, mut node: Node) -> Result<()> {
-        if self.header.retention.is_zero() {
+    /// Retains `node`, a version or a directory that was replaced or removed at `path`.
+    pub fn retire_node(
+        &mut self,
+        path: &VolumePath,
+        mut node: Node,
+        cause: RetirementCause,
+    ) -> Result<()> {
+        let is_directory = node.entry.is_directory();
+        if self.header.retention.is_zero() || is_directory && self.is_format_2_request {
             return self.destroy_version(&node.entry);
         }
-        let (version, clock) = (node.entry.version, self.header.clock);
-        node.retirement = Some(Retirement { path: path.clone(), wall_time: self.header.wall_time });
-        self.header.usage.retained_version_count += 1;
+        let (version, clock, time) = (node.entry.version, self.header.clock, self.header.wall_time);
+        node.status = if self.is_format_2_request {
+            NodeStatus::Format2Retired { path: path.clone(), time }
+        } else {
+            NodeStatus::Retired(Retirement { path: path.clone(), time, cause })
+        };
+        self.header.usage.retained_version_count += u64::from(!is_directory);
         self.put(keys::node(version), &node)?;
-        self.put(keys::history_item(path, version), &version)?;
+        self.put(keys::history_item(path, &node.entry), &version)?;
         Ok(self.put(keys::retention_item(clock, version), &(clock, version))?)
     }
 
     fn destroy_version(&mut self, entry: &Entry) -> Result<()> {
-        for blob in &entry.blobs {
-            self.release_blob_reference(blob.blob_id)?;
-        }
+        self.release_blob_references(entry)?;
         Ok(self.delete(keys::node(entry.version))?)
     }
 
@@ -61,14 +81,11 @@ impl WritableState<'_> {
         if retired.add_duration(min_age) > self.header.clock {
             return Ok(false);
         }
-        let node = self.get_required(&keys::node(version))?;
-        let retirement = node
-            .retirement
-            .ok_or(StorageError::Inconsistent("a current version is in the retention queue"))?;
-        self.header.usage.retained_version_count -= 1;
+        let RetiredEntry { entry, retirement } = self.get_retired_entry(version)?;
+        self.header.usage.retained_version_count -= u64::from(!entry.is_directory());
         self.delete(key)?;
-        self.delete(keys::history_item(&retirement.path, version))?;
-        self.destroy_version(&node.entry)?;
+        self.delete(keys::history_item(&retirement.path, &entry))?;
+        self.destroy_version(&entry)?;
         self.spend_work(1);
         Ok(true)
     }
@@ -86,7 +103,7 @@ impl WritableState<'_> {
         Ok(())
     }
 
-    /// Expires uploads, multipart uploads and retained versions, within the work budget.
+    /// Expires uploads, multipart uploads, holds and retained versions, within the work budget.
     pub fn expire_records(&mut self) -> Result<()> {
         while self.work_budget > 0
             && let Some((_, (deadline, blob_id))) = self.get_first(keys::upload_queue())?
@@ -100,6 +117,12 @@ impl WritableState<'_> {
             && deadline <= self.header.clock
         {
             self.delete_multipart(&self.get_required(&keys::multipart(upload_id))?)?;
+        }
+        while self.work_budget > 0
+            && let Some((_, (deadline, (key_id, hold_id)))) = self.get_first(keys::hold_queue())?
+            && deadline <= self.header.clock
+        {
+            self.release_hold(key_id, hold_id)?;
         }
         while self.work_budget > 0 && self.expire_oldest_version(self.header.retention)? {}
         Ok(())

@@ -33,6 +33,8 @@ pub(crate) struct State<T> {
     pub header: Header,
     /// What remains of [`WORK_BUDGET`].
     pub work_budget: usize,
+    /// Whether the command is a [`crate::Operation::Format2Request`].
+    pub is_format_2_request: bool,
     /// The previous value of each key that the command has written, oldest first.
     undo_log: Vec<(Vec<u8>, Option<Vec<u8>>)>,
 }
@@ -70,7 +72,13 @@ fn read_value<V: DeserializeOwned>(
 
 impl<T: Table> State<T> {
     fn new(table: T, header: Header) -> Self {
-        Self { table, header, work_budget: WORK_BUDGET, undo_log: Vec::new() }
+        Self {
+            table,
+            header,
+            work_budget: WORK_BUDGET,
+            is_format_2_request: false,
+            undo_log: Vec::new(),
+        }
     }
 
     pub fn load(table: T) -> Result<Self, StorageError> {
@@ -110,6 +118,21 @@ impl<T: Table> State<T> {
             };
             read_item().transpose()
         }))
+    }
+
+    /// Returns the keys that start with `prefix` and end with `suffix`, without decoding any value.
+    pub fn list_keys<V>(&self, prefix: Key<V>, suffix: &[u8]) -> Result<Vec<Key<V>>, StorageError> {
+        let mut keys = Vec::new();
+        for item in self.table.range(prefix.bytes.as_slice()..)? {
+            let (key, _) = item?;
+            if !key.value().starts_with(&prefix.bytes) {
+                break;
+            }
+            if key.value().ends_with(suffix) {
+                keys.push(Key::from_bytes(key.value().to_vec()));
+            }
+        }
+        Ok(keys)
     }
 
     pub fn get_first<V: DeserializeOwned>(
@@ -152,6 +175,7 @@ impl<'a> WritableState<'a> {
         let root =
             build_entry(VersionId::ROOT_DIRECTORY, EntryKind::Directory, state.header.wall_time);
         state.put(keys::node(root.version), &root.into())?;
+        state.put(keys::directory_names_marker(), &())?;
         state.save_header()
     }
 

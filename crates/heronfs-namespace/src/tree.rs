@@ -1,6 +1,8 @@
 //! The directory tree: path resolution, and linking and unlinking of entries.
 
-use heronfs_proto::index::{Condition, Destination, Entry, EntryKind, IndexError, VersionId};
+use heronfs_proto::index::{
+    Condition, Destination, Entry, EntryKind, IndexError, NodeHistory, RetirementCause, VersionId,
+};
 use heronfs_proto::path::{VolumePath, validate_path_size};
 
 use crate::children::Child;
@@ -9,7 +11,7 @@ use crate::keys;
 use crate::records::{Node, SubtreeBound};
 use crate::state::{State, Table, WritableState};
 
-/// A path whose parent directories all exist.
+/// A path from the root directory whose parent directories all exist.
 pub(crate) struct Location {
     pub path: VolumePath,
     /// The directories from the root to the parent; empty for the root directory itself.
@@ -82,7 +84,8 @@ impl<T: Table> State<T> {
 
     /// Returns the entry at `path`, or `None` if it or a parent is missing or a parent is a file.
     pub fn find_entry(&self, path: &VolumePath) -> Result<Option<(Location, Node)>> {
-        let location = self.descend(path)?;
+        let path = self.resolve_anchor(path)?;
+        let location = self.descend(&path)?;
         if location.path != *path {
             return Ok(None);
         }
@@ -90,16 +93,18 @@ impl<T: Table> State<T> {
     }
 
     pub fn resolve_path(&self, path: &VolumePath) -> Result<(Location, Node)> {
-        self.find_entry(path)?.ok_or_else(|| self.refuse(IndexError::NotFound, path))
+        let path = self.resolve_anchor(path)?;
+        self.find_entry(&path)?.ok_or_else(|| self.refuse(IndexError::NotFound, &path))
     }
 
     /// Returns the current entry at `path`, or the current or retained `version` of `path`.
     pub fn resolve_version(&self, path: &VolumePath, version: Option<VersionId>) -> Result<Node> {
         let Some(version) = version else { return Ok(self.resolve_path(path)?.1) };
         if let Some(node) = self.find_version(version)? {
-            let is_at_path = match &node.retirement {
+            let is_at_path = match node.get_retirement() {
                 _ if path.is_root() => true,
-                Some(retirement) => retirement.path == *path,
+                _ if path.is_anchor() => node.entry.node_id() == path.anchor(),
+                Some(retirement) => retirement.path == *self.resolve_anchor(path)?,
                 None => self
                     .find_entry(path)?
                     .is_some_and(|(_, current)| current.entry.version == version),
@@ -126,7 +131,9 @@ impl<T: Table> State<T> {
             Condition::Absent if actual.is_some() => {
                 Err(self.refuse(IndexError::AlreadyExists, path))
             }
-            Condition::Version(expected) if actual != Some(expected) => {
+            Condition::Version(expected) | Condition::AppendTo(expected)
+                if actual != Some(expected) =>
+            {
                 Err(IndexError::VersionMismatch { path: self.format_path(path), expected, actual }
                     .into())
             }
@@ -142,15 +149,19 @@ impl WritableState<'_> {
         &mut self,
         destination: &Destination,
     ) -> Result<(Location, Option<Node>)> {
-        let mut location = self.descend(&destination.path)?;
-        for name in destination.path.names().skip(location.ancestors.len()) {
+        let path = self.resolve_anchor(&destination.path)?;
+        let mut location = self.descend(&path)?;
+        for name in path.names().skip(location.ancestors.len()) {
             if self.find_node(&location)?.is_some() {
                 return Err(self.refuse(IndexError::NotADirectory, &location.path));
             }
             if !destination.create_parents {
                 return Err(self.refuse(IndexError::NotFound, &location.path));
             }
-            let parent = Entry { is_implicit: true, ..self.allocate_entry(EntryKind::Directory) };
+            let parent = Entry {
+                history: NodeHistory::CreatedImplicitly,
+                ..self.allocate_entry(EntryKind::Directory)
+            };
             let parent = self.insert_entry(&location, parent)?;
             self.touch_parent(&location)?;
             location = location.join(parent.version, name)?;
@@ -173,17 +184,19 @@ impl WritableState<'_> {
     }
 
     /// Removes `node`, a file, a link or an empty directory, from `location`, and retains it.
-    pub fn delete_entry(&mut self, location: &Location, node: Node) -> Result<()> {
+    pub fn delete_entry(
+        &mut self,
+        location: &Location,
+        node: Node,
+        cause: RetirementCause,
+    ) -> Result<()> {
         self.unlink_node(location, &node)?;
         let (usage, entry) = (&mut self.header.usage, &node.entry);
-        if entry.is_directory() {
-            usage.directory_count -= 1;
-            return Ok(self.delete(keys::node(entry.version))?);
-        }
-        usage.file_count -= 1;
+        usage.directory_count -= u64::from(entry.is_directory());
+        usage.file_count -= u64::from(!entry.is_directory());
         usage.file_bytes =
             usage.file_bytes.saturating_sub(if entry.is_file() { entry.size } else { 0 });
-        self.retire_version(&location.path, node)
+        self.retire_node(&location.path, node, cause)
     }
 
     /// Stores `node` at `location`, and raises the subtree bounds of its ancestors.
@@ -231,6 +244,7 @@ impl WritableState<'_> {
         let mut node = self.get_required(&keys::node(parent))?;
         if node.entry.modified != self.header.wall_time {
             node.entry.modified = self.header.wall_time;
+            self.record_change(&mut node.entry);
             self.put(keys::node(parent), &node)?;
         }
         Ok(())

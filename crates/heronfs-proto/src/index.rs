@@ -5,6 +5,7 @@ mod entry;
 mod error;
 mod limits;
 mod mutation;
+mod node;
 mod query;
 mod slice;
 
@@ -12,6 +13,7 @@ pub use entry::*;
 pub use error::*;
 pub use limits::*;
 pub use mutation::*;
+pub use node::*;
 pub use query::*;
 use serde::{Deserialize, Serialize};
 pub use slice::*;
@@ -105,6 +107,20 @@ pub enum UploadRequest {
         /// The total length.
         length: u64,
     },
+    /// Keeps a version readable for the caller's key for [`UPLOAD_TIMEOUT`], even if retention
+    /// discards it. A repeat restarts the timeout. The reply is [`Reply::Done`].
+    Hold(HoldId),
+    /// Ends a `Hold`. The reply is [`Reply::Done`].
+    Release(HoldId),
+}
+
+/// Identifies an [`UploadRequest::Hold`] among those of one key.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct HoldId {
+    /// The held version.
+    pub version: VersionId,
+    /// A random number, because several clients can share a key.
+    pub nonce: u64,
 }
 
 /// The hashes of consecutive chunks of a blob.
@@ -219,4 +235,6 @@ pub enum Reply {
     },
     /// The blob of each part of a multipart upload that has one, by part number.
     PartBlobs(Vec<(u32, BlobExtent)>),
+    /// A page of replaced and removed entries.
+    RetiredEntries(Page<RetiredEntry, VersionCursor>),
 }

@@ -3,9 +3,10 @@
 use std::fmt;
 use std::str::FromStr;
 
-use serde::{Deserialize, Serialize};
+use serde::{Deserialize, Deserializer, Serialize, Serializer, de};
 
 use crate::RingKey;
+use crate::index::NodeId;
 
 /// The longest name of a volume, a directory or a file.
 pub const MAX_NAME_BYTES: usize = 255;
@@ -69,95 +70,169 @@ pub fn validate_path_size(byte_count: usize, depth: usize) -> Result<(), PathErr
     }
 }
 
-macro_rules! define_validated_string {
-    ($(#[$documentation:meta])* $name:ident, $validate:ident) => {
-        $(#[$documentation])*
-        #[derive(Clone, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
-        #[serde(try_from = "String")]
-        pub struct $name(String);
+/// The name of a volume, a directory or a file. It is never normalized.
+#[derive(Clone, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+#[serde(try_from = "String")]
+pub struct Name(String);
 
-        impl $name {
-            /// Returns the text.
-            pub fn as_str(&self) -> &str {
-                &self.0
-            }
-        }
-
-        impl TryFrom<String> for $name {
-            type Error = PathError;
-
-            fn try_from(text: String) -> Result<Self, PathError> {
-                $validate(&text).map(|()| Self(text))
-            }
-        }
-
-        impl FromStr for $name {
-            type Err = PathError;
-
-            fn from_str(text: &str) -> Result<Self, PathError> {
-                text.to_owned().try_into()
-            }
-        }
-
-        impl fmt::Display for $name {
-            fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
-                fmt::Display::fmt(&self.0, formatter)
-            }
-        }
-
-        impl fmt::Debug for $name {
-            fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
-                fmt::Debug::fmt(&self.0, formatter)
-            }
-        }
-    };
+impl Name {
+    /// Returns the text.
+    pub fn as_str(&self) -> &str {
+        &self.0
+    }
 }
 
-define_validated_string! {
-    /// The name of a volume, a directory or a file. It is never normalized.
-    Name, validate_name
+impl TryFrom<String> for Name {
+    type Error = PathError;
+
+    fn try_from(text: String) -> Result<Self, PathError> {
+        validate_name(&text).map(|()| Self(text))
+    }
 }
 
-define_validated_string! {
-    /// A path within a volume: names joined by `/`. The volume's root directory is the empty path.
-    VolumePath, validate_path
+impl FromStr for Name {
+    type Err = PathError;
+
+    fn from_str(text: &str) -> Result<Self, PathError> {
+        text.to_owned().try_into()
+    }
+}
+
+impl fmt::Display for Name {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        fmt::Display::fmt(&self.0, formatter)
+    }
+}
+
+impl fmt::Debug for Name {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        fmt::Debug::fmt(&self.0, formatter)
+    }
+}
+
+/// A path within a volume: names joined by `/`. The volume's root directory is the empty path.
+///
+/// As in `openat(2)`, the names are relative to an *anchor*, which is the root directory unless the
+/// path derives from [`Self::from_node`]. Parsed text never has another anchor.
+#[derive(Clone, PartialEq, Eq, PartialOrd, Ord, Hash)]
+pub struct VolumePath {
+    anchor: NodeId,
+    text: String,
 }
 
 impl VolumePath {
     /// The root directory of a volume.
-    pub const ROOT: Self = Self(String::new());
+    pub const ROOT: Self = Self::from_node(NodeId::ROOT);
+
+    /// Returns the path that denotes the file, link or directory `anchor`, wherever it is moved.
+    pub const fn from_node(anchor: NodeId) -> Self {
+        Self { anchor, text: String::new() }
+    }
+
+    /// Returns the node to which the names are relative.
+    pub fn anchor(&self) -> NodeId {
+        self.anchor
+    }
+
+    /// Returns the names, joined by `/`.
+    pub fn as_str(&self) -> &str {
+        &self.text
+    }
 
     /// Returns whether this is the root directory.
     pub fn is_root(&self) -> bool {
-        self.0.is_empty()
+        *self == Self::ROOT
+    }
+
+    /// Returns whether the path has no names, and so denotes its anchor.
+    pub fn is_anchor(&self) -> bool {
+        self.text.is_empty()
     }
 
     /// Returns the names, outermost first.
     pub fn names(&self) -> impl DoubleEndedIterator<Item = &str> {
-        self.0.split_terminator('/')
+        self.text.split_terminator('/')
     }
 
-    /// Returns the last name, or `None` for the root directory.
+    /// Returns the last name, or `None` for the anchor.
     pub fn file_name(&self) -> Option<&str> {
         self.names().next_back()
     }
 
-    /// Returns the directory that contains this path, or `None` for the root directory.
+    /// Returns the directory that contains this path, or `None` for the anchor.
     pub fn parent(&self) -> Option<Self> {
-        let parent = self.0.rsplit_once('/').map_or("", |(parent, _)| parent);
-        (!self.is_root()).then(|| Self(parent.to_owned()))
+        let parent = self.text.rsplit_once('/').map_or("", |(parent, _)| parent);
+        (!self.is_anchor()).then(|| Self { anchor: self.anchor, text: parent.to_owned() })
     }
 
     /// Appends `relative_path`, which is zero or more names joined by `/`.
     pub fn join(&self, relative_path: &str) -> Result<Self, PathError> {
-        let separator = if self.is_root() || relative_path.is_empty() { "" } else { "/" };
-        [&self.0, separator, relative_path].concat().try_into()
+        let separator = if self.is_anchor() || relative_path.is_empty() { "" } else { "/" };
+        let text = [&self.text, separator, relative_path].concat();
+        Ok(Self { anchor: self.anchor, ..text.try_into()? })
     }
 
-    /// Returns this path relative to `ancestor`, or `None` if it is not at or below `ancestor`.
+    /// Returns this path relative to `ancestor`, or `None` if it does not start with the anchor and
+    /// the names of `ancestor`.
     pub fn strip_prefix(&self, ancestor: &Self) -> Option<&str> {
-        let rest = self.0.strip_prefix(&ancestor.0)?;
-        if ancestor.is_root() || rest.is_empty() { Some(rest) } else { rest.strip_prefix('/') }
+        let rest =
+            self.text.strip_prefix(&ancestor.text).filter(|_| self.anchor == ancestor.anchor)?;
+        if ancestor.is_anchor() || rest.is_empty() { Some(rest) } else { rest.strip_prefix('/') }
+    }
+}
+
+impl TryFrom<String> for VolumePath {
+    type Error = PathError;
+
+    fn try_from(text: String) -> Result<Self, PathError> {
+        validate_path(&text).map(|()| Self { anchor: NodeId::ROOT, text })
+    }
+}
+
+impl FromStr for VolumePath {
+    type Err = PathError;
+
+    fn from_str(text: &str) -> Result<Self, PathError> {
+        text.to_owned().try_into()
+    }
+}
+
+/// One string: the names, after `/NODE/` unless the anchor is the root directory.
+impl Serialize for VolumePath {
+    fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
+        match self.anchor {
+            NodeId::ROOT => serializer.serialize_str(&self.text),
+            anchor => serializer.serialize_str(&format!("/{anchor}/{}", self.text)),
+        }
+    }
+}
+
+impl<'de> Deserialize<'de> for VolumePath {
+    fn deserialize<D: Deserializer<'de>>(deserializer: D) -> Result<Self, D::Error> {
+        let text = String::deserialize(deserializer)?;
+        let path = match text.strip_prefix('/').and_then(|rest| rest.split_once('/')) {
+            Some((anchor, names)) => {
+                Self::from_node(NodeId(anchor.parse().map_err(de::Error::custom)?)).join(names)
+            }
+            None => text.try_into(),
+        };
+        path.map_err(de::Error::custom)
+    }
+}
+
+impl fmt::Display for VolumePath {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        match self.anchor {
+            NodeId::ROOT => fmt::Display::fmt(&self.text, formatter),
+            anchor if self.is_anchor() => write!(formatter, "<node {anchor}>"),
+            anchor => write!(formatter, "<node {anchor}>/{}", self.text),
+        }
+    }
+}
+
+impl fmt::Debug for VolumePath {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        fmt::Debug::fmt(&self.to_string(), formatter)
     }
 }
 
@@ -174,6 +249,11 @@ impl RemotePath {
     /// Returns the root directory of `volume`.
     pub fn from_volume(volume: Name) -> Self {
         Self { volume, path: VolumePath::ROOT }
+    }
+
+    /// Returns the path that denotes the node `node_id` of `volume`, wherever it is moved.
+    pub fn from_node(volume: Name, node_id: NodeId) -> Self {
+        Self { volume, path: VolumePath::from_node(node_id) }
     }
 
     /// Returns the key of the volume's index group.
@@ -238,6 +318,16 @@ mod tests {
         for (text, expected_error) in cases {
             assert_eq!(text.parse::<VolumePath>(), Err(expected_error));
             assert!(decode::<VolumePath>(&encode(&text)).is_err());
+        }
+    }
+
+    #[test]
+    fn anchor_is_decoded_but_never_parsed() {
+        for names in ["", "a/b"] {
+            let path = VolumePath::from_node(NodeId(7)).join(names).unwrap();
+            assert_eq!(decode::<VolumePath>(&encode(&path)).unwrap(), path);
+            let text: String = decode(&encode(&path)).unwrap();
+            assert_eq!(text.parse::<VolumePath>(), Err(PathError::EmptyName));
         }
     }
 

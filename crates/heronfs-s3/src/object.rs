@@ -99,7 +99,7 @@ pub(crate) fn check_version_id(version_id: Option<&str>) -> S3Result<()> {
 pub(crate) fn is_object(entry: &Entry) -> bool {
     entry.is_file()
         || entry.is_directory()
-            && !entry.is_implicit
+            && !entry.is_implicit()
             && entry.metadata.contains_key(CONTENT_TYPE.as_str())
 }
 

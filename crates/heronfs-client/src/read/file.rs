@@ -12,6 +12,7 @@ use heronfs_proto::path::RemotePath;
 use heronfs_proto::{BLOCK_BYTES, BlobId, BootTime, Capability, Hash};
 use parking_lot::Mutex;
 
+use super::node::VersionHold;
 use super::read_ahead::ReadAhead;
 use super::{Lease, ReadStream};
 use crate::error::expect_reply;
@@ -25,6 +26,7 @@ const MAX_FETCHED_HASH_PAGES: usize = 64;
 pub struct File {
     version: Arc<PinnedVersion>,
     read_ahead: Arc<Mutex<ReadAhead>>,
+    hold: Option<Arc<VersionHold>>,
 }
 
 pub(super) struct PinnedVersion {
@@ -68,7 +70,11 @@ impl File {
         let layout = Layout::from_entry(&entry);
         let (state, renewal) = (Mutex::new(state), Arc::default());
         let version = PinnedVersion { client, path, entry, layout, state, renewal };
-        Self { version: Arc::new(version), read_ahead: Arc::default() }
+        Self { version: Arc::new(version), read_ahead: Arc::default(), hold: None }
+    }
+
+    pub(super) fn with_hold(&self, hold: VersionHold) -> Self {
+        Self { hold: Some(Arc::new(hold)), ..self.clone() }
     }
 
     /// Returns the path at which the file was opened.
@@ -122,6 +128,7 @@ impl File {
     pub async fn check_current(&self) -> Result<()> {
         match self.version.get_status().await? {
             VersionStatus::Current => Ok(()),
+            VersionStatus::Retained if self.hold.is_some() => Ok(()),
             _ => Err(Error::Stale {
                 path: self.version.path.to_string(),
                 version: self.entry().version,

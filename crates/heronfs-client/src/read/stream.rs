@@ -145,7 +145,7 @@ mod tests {
             blake3: None,
             etag: None,
             metadata: Default::default(),
-            is_implicit: false,
+            history: Default::default(),
         };
         let hashes = vec![heronfs_proto::hash_tree::hash_content(&[])];
         let chunk_hashes =

@@ -39,6 +39,8 @@ pub struct StoredBlob {
     pub manifest: BlobManifest,
     /// The copies to confirm before the commit.
     pub copies: BTreeMap<SegmentId, SegmentCopies>,
+    /// The last time at which the blob is known to have been pending.
+    pub pending_at: BootTime,
 }
 
 #[derive(Debug)]
@@ -72,6 +74,7 @@ pub struct BlobUpload {
     copies: BTreeMap<SegmentId, SegmentCopies>,
     keep_alive: Option<IndexCall>,
     keep_alive_at: BootTime,
+    keep_alive_sent_at: BootTime,
     /// The number of chunks that the capability is known to permit.
     permitted_chunk_count: u32,
     /// The number of chunks that the last reservation was requested for.
@@ -90,6 +93,7 @@ impl BlobUpload {
         Self {
             router: router.clone(),
             keep_alive_at: allocation.requested_at + UPLOAD_KEEP_ALIVE_INTERVAL,
+            keep_alive_sent_at: allocation.requested_at,
             allocation,
             timeout,
             calls: CallSet::new(router),
@@ -254,12 +258,15 @@ impl BlobUpload {
                 self.keep_alive_at = now + UPLOAD_KEEP_ALIVE_INTERVAL;
                 if self.keep_alive.is_none() {
                     let request = UploadRequest::KeepAlive(vec![blob_id]);
+                    self.keep_alive_sent_at = now;
                     self.keep_alive = Some(self.start_index_call(now, request));
                 }
             }
             match drain_index_call(&mut self.calls, &mut self.keep_alive) {
                 Some(Ok(response)) => {
-                    let allocation = Allocation::list_from_reply(response.result?, now)?.pop();
+                    let allocation =
+                        Allocation::list_from_reply(response.result?, self.keep_alive_sent_at)?
+                            .pop();
                     self.allocation = allocation.ok_or(IndexError::UploadExpired(blob_id))?;
                     self.permitted_chunk_count = self.requested_chunk_count;
                 }
@@ -305,7 +312,8 @@ impl BlobUpload {
             && self.hash_append.is_none()
         {
             let copies = std::mem::take(&mut self.copies);
-            self.finish(Ok(StoredBlob { manifest: self.manifest.clone(), copies }));
+            let (manifest, pending_at) = (self.manifest.clone(), self.allocation.requested_at);
+            self.finish(Ok(StoredBlob { manifest, copies, pending_at }));
         }
     }
 

@@ -15,8 +15,10 @@ use heronfs_routing::{CallId, CallSet, Lookup, Output, Procedure, Router};
 
 use crate::{Error, Result};
 
-/// The interval at which the holders are asked again and new holders are looked up.
-const ROUND_INTERVAL: Duration = Duration::from_millis(500);
+/// The interval at which the holders are asked again and new holders are looked up. It doubles from
+/// the minimum in each round.
+const MIN_ROUND_INTERVAL: Duration = Duration::from_millis(60);
+const MAX_ROUND_INTERVAL: Duration = Duration::from_millis(500);
 /// Only replies to calls that are younger than this count, so the counted holders were alive
 /// at about the same time.
 const CONFIRMATION_LIFETIME: Duration = Duration::from_secs(2);
@@ -71,8 +73,10 @@ pub struct CopyCheck {
     questions: BTreeMap<Target, Vec<SegmentId>>,
     /// Each reply, with the time at which its call started.
     confirmations: BTreeMap<SegmentId, BTreeMap<PeerId, (BootTime, ChunkBitmap)>>,
-    lookups: BTreeMap<SegmentId, Lookup>,
-    next_round_at: BootTime,
+    lookups: BTreeMap<SegmentId, Vec<Lookup>>,
+    has_started_lookups: bool,
+    round_started_at: BootTime,
+    round_interval: Duration,
     deadline: BootTime,
 }
 
@@ -86,7 +90,9 @@ impl CopyCheck {
             questions: BTreeMap::new(),
             confirmations: BTreeMap::new(),
             lookups: BTreeMap::new(),
-            next_round_at: now,
+            has_started_lookups: false,
+            round_started_at: now,
+            round_interval: MIN_ROUND_INTERVAL,
             deadline,
         };
         check.ask_holders(now);
@@ -94,14 +100,26 @@ impl CopyCheck {
         check
     }
 
-    fn ask_holders(&mut self, now: BootTime) {
-        self.next_round_at = now + ROUND_INTERVAL;
+    fn start_round(&mut self, now: BootTime) {
+        self.round_started_at = now;
+        self.round_interval = (self.round_interval * 2).min(MAX_ROUND_INTERVAL);
         for call in self.calls.cancel_calls(|call| now - call.started_at >= CONFIRMATION_LIFETIME) {
             self.questions.remove(&call.target);
         }
+        self.ask_holders(now);
+        self.start_lookups(now);
+    }
+
+    /// Asks each idle holder about the segments for which it has not replied in this round.
+    fn ask_holders(&mut self, now: BootTime) {
         let mut questions = BTreeMap::<Target, Vec<SegmentId>>::new();
         for (&segment_id, copies) in &self.segments {
-            for &holder in &copies.holders {
+            let replies = self.confirmations.get(&segment_id);
+            let is_unasked = |holder: &&Contact| {
+                let reply = replies.and_then(|replies| replies.get(&holder.peer_id));
+                reply.is_none_or(|(asked_at, _)| *asked_at < self.round_started_at)
+            };
+            for &holder in copies.holders.iter().filter(is_unasked) {
                 questions.entry(holder.into()).or_default().push(segment_id);
             }
         }
@@ -126,29 +144,59 @@ impl CopyCheck {
         })
     }
 
-    /// Repair may have moved copies to peers that the writer has never seen.
+    /// Repair may have moved copies to peers that the writer has never seen. Copies that are too
+    /// recent to have been gossiped are on the peers of the segment's placement.
     fn start_lookups(&mut self, now: BootTime) {
+        self.has_started_lookups = true;
         let shortages: Vec<_> = self.iter_shortages(now).take(MAX_LOOKUP_COUNT).collect();
         for segment_id in shortages.into_iter().map(|(chunk_id, _)| chunk_id.segment_id()) {
             if self.lookups.len() < MAX_LOOKUP_COUNT {
-                let (subject, timeout) = (Subject::Holders(segment_id), self.deadline - now);
-                let start_lookup =
-                    || Lookup::with_answer_count(now, &self.router, subject, timeout, 2);
-                self.lookups.entry(segment_id).or_insert_with(start_lookup);
+                let (router, timeout) = (&self.router, self.deadline - now);
+                self.lookups.entry(segment_id).or_insert_with(|| {
+                    vec![
+                        Lookup::with_answer_count(
+                            now,
+                            router,
+                            Subject::Holders(segment_id),
+                            timeout,
+                            2,
+                        ),
+                        Lookup::new(now, router, Subject::Placement(segment_id), timeout),
+                    ]
+                });
             }
         }
     }
 
-    fn advance(&mut self, now: BootTime) {
-        self.lookups.retain(|segment_id, lookup| {
-            let outcome = self.calls.drain_child(lookup);
-            if let Some(Ok(Answer::Holders(holders))) = &outcome
-                && let Some(copies) = self.segments.get_mut(segment_id)
-            {
-                copies.holders.extend(holders.iter().map(|holder| holder.contact));
-            }
-            outcome.is_none()
+    fn collect_lookup_answers(&mut self) {
+        self.lookups.retain(|segment_id, lookups| {
+            let known_holders = &mut self.segments.entry(*segment_id).or_default().holders;
+            lookups.retain_mut(|lookup| {
+                match self.calls.drain_child(lookup) {
+                    None => return true,
+                    Some(Ok(Answer::Peers(peers))) => known_holders.extend(peers),
+                    Some(Ok(Answer::Holders(holders))) => {
+                        known_holders.extend(holders.iter().map(|holder| holder.contact));
+                    }
+                    Some(_) => {}
+                }
+                false
+            });
+            !lookups.is_empty()
         });
+    }
+
+    fn advance(&mut self, now: BootTime) {
+        if self.calls.is_finished() {
+            return;
+        }
+        if self.questions.is_empty() && !self.has_started_lookups {
+            self.start_lookups(now);
+        }
+        if self.has_started_lookups {
+            self.collect_lookup_answers();
+            self.ask_holders(now);
+        }
         let outcome = match self.iter_shortages(now).next() {
             None => Ok(()),
             Some(_) if now < self.deadline => return,
@@ -156,7 +204,7 @@ impl CopyCheck {
                 "{copy_count} live peers confirmed chunk {chunk_id}, but {MIN_COPIES} are required"
             ))),
         };
-        for mut lookup in std::mem::take(&mut self.lookups).into_values() {
+        for mut lookup in std::mem::take(&mut self.lookups).into_values().flatten() {
             lookup.abort();
             self.calls.drain_child(&mut lookup);
         }
@@ -174,7 +222,7 @@ impl Procedure for CopyCheck {
         result: Result<Response, CallError>,
     ) {
         let Some(call) = self.calls.complete_call(call_id) else {
-            for lookup in self.lookups.values_mut() {
+            for lookup in self.lookups.values_mut().flatten() {
                 lookup.handle_response(now, call_id, result.clone());
             }
             return self.advance(now);
@@ -201,19 +249,19 @@ impl Procedure for CopyCheck {
         if self.calls.is_finished() {
             return;
         }
-        for lookup in self.lookups.values_mut() {
+        for lookup in self.lookups.values_mut().flatten() {
             lookup.handle_timeout(now);
         }
-        if self.next_round_at <= now && now < self.deadline {
-            self.ask_holders(now);
-            self.start_lookups(now);
+        if self.round_started_at + self.round_interval <= now && now < self.deadline {
+            self.start_round(now);
         }
         self.advance(now);
     }
 
     fn poll_timeout(&self) -> Option<BootTime> {
-        let own = (!self.calls.is_finished()).then_some(self.next_round_at.min(self.deadline));
-        self.lookups.values().filter_map(Lookup::poll_timeout).chain(own).min()
+        let next_round_at = self.round_started_at + self.round_interval;
+        let own = (!self.calls.is_finished()).then_some(next_round_at.min(self.deadline));
+        self.lookups.values().flatten().filter_map(Lookup::poll_timeout).chain(own).min()
     }
 
     fn poll_output(&mut self) -> Option<Output<Self::Outcome>> {

@@ -10,7 +10,7 @@ use parking_lot::Mutex;
 
 use crate::error::expect_reply;
 use crate::sequence::{Allocation, QUOTA_CHECK_BYTES, VolumeSpares};
-use crate::{Client, Result};
+use crate::{Client, Group, Result};
 
 /// The unused blobs of each volume. The asynchronous lock makes concurrent writes share a refill.
 #[derive(Default)]
@@ -68,6 +68,19 @@ impl Client {
         let reply = self.call_index(volume, request).await?;
         Allocation::list_from_reply(reply, requested_at)
     }
+
+    /// Sends `request`, whose loss the index's own timeouts make harmless.
+    pub(crate) async fn notify_index(&self, group: Group, request: UploadRequest) {
+        if let Err(error) = self.call_index(group, IndexRequest::Upload(request.clone())).await {
+            tracing::debug!(?request, %error, "the index did not confirm the request");
+        }
+    }
+
+    /// Sends `request`, which releases uploads or a hold before their timeout, in the background.
+    pub(crate) fn spawn_release(&self, group: Group, request: UploadRequest) {
+        let client = self.clone();
+        self.spawn_cleanup(async move { client.notify_index(group, request).await });
+    }
 }
 
 /// Abandons a pending blob when dropped, so that its chunks are reclaimed before its timeout.
@@ -90,12 +103,6 @@ impl PendingBlob {
 impl Drop for PendingBlob {
     fn drop(&mut self) {
         let Some(blob_id) = self.blob_id else { return };
-        let client = self.client.clone();
-        self.client.spawn_cleanup(async move {
-            let request = IndexRequest::Upload(UploadRequest::Abandon(vec![blob_id]));
-            if let Err(error) = client.call_index(blob_id.volume_id, request).await {
-                tracing::debug!(%blob_id, %error, "the upload was not abandoned and will time out");
-            }
-        });
+        self.client.spawn_release(blob_id.volume_id.into(), UploadRequest::Abandon(vec![blob_id]));
     }
 }

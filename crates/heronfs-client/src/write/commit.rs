@@ -2,19 +2,24 @@
 
 use std::collections::BTreeMap;
 use std::fs::File;
+use std::time::Duration;
 
-use heronfs_proto::Hash;
 use heronfs_proto::hash_tree::hash_content;
 use heronfs_proto::index::{
-    Content, Entry, IndexRequest, MultipartId, Mutation, Outcome, UploadRequest,
+    Content, Entry, IndexRequest, MultipartId, Mutation, Outcome, UPLOAD_KEEP_ALIVE_INTERVAL,
+    UploadRequest,
 };
 use heronfs_proto::path::{Name, RemotePath};
+use heronfs_proto::{BootTime, Hash};
 use tokio::io::AsyncRead;
 
 use super::allocation::PendingBlob;
 use crate::error::expect_reply;
-use crate::sequence::{Splice, StoredBlob};
+use crate::sequence::{Allocation, Splice, StoredBlob};
 use crate::{Client, Error, Result, WriteOptions};
+
+/// An upload that has missed a keep-alive may have expired.
+const MAX_PENDING_AGE: Duration = UPLOAD_KEEP_ALIVE_INTERVAL.saturating_mul(2);
 
 /// Content that peers store but that is not yet committed. Dropping it discards it, and so does
 /// the index after some minutes.
@@ -104,14 +109,26 @@ impl Client {
         content: StoredContent,
         options: WriteOptions,
     ) -> Result<Entry> {
-        if content.blob.is_none() {
-            // No upload has shown that 3 peers are live. Without them this empty log entry fails
-            // as unavailable, where the commit would have an unknown outcome.
-            let request = IndexRequest::Upload(UploadRequest::KeepAlive(Vec::new()));
-            self.call_index(&path.volume, request).await?;
-        }
+        self.check_pending(&path.volume, &content).await?;
         let mutation = content.build_commit(path, options);
         extract_entry(self.commit_one(&path.volume, mutation, content).await)
+    }
+
+    /// Sends a keep-alive unless a recent one has shown that the index accepts writes and that the
+    /// upload of `content` is pending. The commit itself would have an unknown outcome in the first
+    /// case, and wait for copies that were already reclaimed in the second.
+    async fn check_pending(&self, volume: &Name, content: &StoredContent) -> Result<()> {
+        let (now, blob) = (BootTime::now(), content.blob.as_ref().map(|(blob, _)| blob));
+        if blob.is_some_and(|blob| now - blob.pending_at < MAX_PENDING_AGE) {
+            return Ok(());
+        }
+        let blob_id = blob.map(|blob| blob.manifest.chunk_hashes.blob_id);
+        let request = IndexRequest::Upload(UploadRequest::KeepAlive(Vec::from_iter(blob_id)));
+        let pending = Allocation::list_from_reply(self.call_index(volume, request).await?, now)?;
+        match blob_id {
+            Some(blob_id) if pending.is_empty() => Err(Error::UploadExpired(blob_id)),
+            _ => Ok(()),
+        }
     }
 
     /// Commits `content` as the part `part_number` of a multipart upload to `path`. The other

@@ -1,6 +1,7 @@
 //! The async driver of the write sequence: chunking, hashing, transfers and commits.
 
 mod allocation;
+mod append;
 mod batch;
 mod chunk;
 mod chunk_buffer;

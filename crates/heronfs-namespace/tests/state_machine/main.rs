@@ -4,6 +4,7 @@ mod access;
 mod blobs;
 mod fixture;
 mod model;
+mod nodes;
 mod requests;
 mod splice;
 mod storage;

@@ -5,6 +5,7 @@ use std::time::Duration;
 
 use heronfs_proto::BlobId;
 use heronfs_proto::index::*;
+use heronfs_proto::path::VolumePath;
 use proptest::prelude::*;
 
 use crate::fixture::*;
@@ -242,6 +243,10 @@ fn compare_listing(
 
 fn compare_state(group: &Group, model: &Model, blob_ids: &BTreeSet<BlobId>) {
     compare_listing(group, model, "", "", "", true, 1000);
+    for ListedEntry { entry, .. } in group.list_entries("", "", "", true, 1000).unwrap() {
+        let query = Query::Stat { path: VolumePath::from_node(entry.node_id()), version: None };
+        assert_eq!(group.run_query(query), Ok(Reply::Entry(entry)));
+    }
     let files = || model.entries.values().flatten();
     let retained = model.retained.iter().map(|(blob, _)| blob);
     let live: BTreeMap<_, _> =

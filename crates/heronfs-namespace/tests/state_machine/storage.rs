@@ -15,7 +15,7 @@ fn create_populated_volume() -> Group {
     group
 }
 
-fn export_pages(group: &Group) -> Vec<Vec<u8>> {
+pub fn export_pages(group: &Group) -> Vec<Vec<u8>> {
     let transaction = group.database.begin_read().unwrap();
     let (mut pages, mut next) = (Vec::new(), Some(Vec::new()));
     while let Some(cursor) = next {

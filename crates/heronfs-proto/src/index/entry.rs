@@ -8,7 +8,7 @@ use std::time::{Duration, SystemTime, UNIX_EPOCH};
 
 use serde::{Deserialize, Serialize};
 
-use super::BlobSlice;
+use super::{BlobSlice, NodeHistory};
 use crate::{BlobId, Hash};
 
 /// Wall-clock time in nanoseconds since 1970. No safety property depends on it.
@@ -117,8 +117,8 @@ pub struct Entry {
     pub etag: Option<String>,
     /// User metadata.
     pub metadata: BTreeMap<String, String>,
-    /// Whether this directory was created only as the parent of another entry.
-    pub is_implicit: bool,
+    /// The source of [`Self::node_id`], [`Self::changed`] and [`Self::extends`].
+    pub history: NodeHistory,
 }
 
 impl Entry {

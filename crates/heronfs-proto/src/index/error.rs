@@ -2,7 +2,7 @@
 
 use serde::{Deserialize, Serialize};
 
-use super::VersionId;
+use super::{NodeId, VersionId};
 use crate::path::{Name, PathError};
 use crate::{Access, BlobId};
 
@@ -74,4 +74,6 @@ pub enum IndexError {
     /// Like `Unavailable`, but this attempt did not enter the log and is never applied.
     #[error("the index is unavailable for writes: {0}")]
     Refused(String),
+    #[error("the file or directory with node ID {0} was removed")]
+    NoSuchNode(NodeId),
 }

@@ -18,6 +18,9 @@ pub enum Condition {
     Absent,
     /// The entry has this version; otherwise the error is `VersionMismatch`.
     Version(VersionId),
+    /// Like `Version`. The writer also states that the new content starts with all the bytes of
+    /// this version, so that its readers can continue; see [`Entry::extends`].
+    AppendTo(VersionId),
 }
 
 /// The path at which a mutation creates or replaces an entry.
@@ -83,6 +86,9 @@ pub struct MultipartId(pub u64);
 
 /// A change. The outcome of each one that has a `destination` is [`Outcome::Entry`]; the default
 /// is [`Outcome::Done`]. A file or a link that is replaced or removed is retained.
+///
+/// A file that is committed or copied over a file becomes a version of that node. If the destination
+/// is [`VolumePath::from_node`], a commit also keeps the mode and the metadata that it does not set.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[expect(missing_docs, reason = "each variant documents its fields")]
 pub enum Mutation {

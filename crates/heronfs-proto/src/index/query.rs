@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 
-use super::{ChunkHashes, Entry, MultipartId, UnixTime, VersionId};
+use super::{ChunkHashes, Entry, MultipartId, NodeId, UnixTime, VersionId};
 use crate::path::{Name, VolumePath};
 use crate::{Access, BlobId, Capability, Contact, VolumeId};
 
@@ -66,6 +66,10 @@ pub enum Query {
     StatOrOpen(VolumePath),
     /// `PartBlobs`.
     ListPartBlobs { path: VolumePath, upload_id: MultipartId },
+    /// `RetiredEntries`: the retained versions at and below `path`, then the removed directories.
+    ListRetiredEntries { path: VolumePath, start_after: Option<VersionCursor>, limit: u32 },
+    /// Like `StatOrOpen`, but the error is `NoSuchNode` unless the parent of `path` is `parent`.
+    StatOrOpenIn { path: VolumePath, parent: NodeId },
 }
 
 /// Part of a sorted list.
@@ -132,6 +136,37 @@ pub struct ListedVersion {
     pub entry: Entry,
     /// When it was replaced or removed; `None` if it is current.
     pub retired: Option<UnixTime>,
+}
+
+/// A retained version, or a removed directory.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct RetiredEntry {
+    /// The entry.
+    pub entry: Entry,
+    /// Where, when and why it lost its name.
+    pub retirement: Retirement,
+}
+
+/// The replacement or the removal of an entry.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Retirement {
+    /// The last path of the entry.
+    pub path: VolumePath,
+    /// The leader's wall clock.
+    pub time: UnixTime,
+    /// The kind of mutation.
+    pub cause: RetirementCause,
+}
+
+/// The kind of mutation that took an entry's name.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum RetirementCause {
+    /// A commit, a copy or a rename put another entry at its path.
+    Replacement,
+    /// A removal of this entry alone.
+    Removal,
+    /// A recursive removal of this node, which is the entry or one of its ancestors.
+    RecursiveRemoval(NodeId),
 }
 
 /// A position in a list of versions.

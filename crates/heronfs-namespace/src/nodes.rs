@@ -1,0 +1,111 @@
+//! Node identities: the current path of a node, and what a new version inherits.
+
+use std::borrow::Cow;
+
+use heronfs_proto::BlobId;
+use heronfs_proto::index::{
+    Condition, Entry, IndexError, Layout, NodeHistory, NodeId, NodeState, VersionId,
+};
+use heronfs_proto::path::{MAX_PATH_DEPTH, VolumePath};
+
+use crate::children::split_child_key;
+use crate::error::{Result, StorageError};
+use crate::keys;
+use crate::state::{State, Table, WritableState};
+
+impl<T: Table> State<T> {
+    /// Returns whether [`WritableState::add_missing_directory_names`] has nothing to do.
+    pub fn has_directory_names(&self) -> Result<bool, StorageError> {
+        Ok(self.get(&keys::directory_names_marker())?.is_some())
+    }
+
+    /// Returns `path` relative to the root directory, with the names that its anchor has now.
+    pub fn resolve_anchor<'a>(&self, path: &'a VolumePath) -> Result<Cow<'a, VolumePath>> {
+        if path.anchor() == NodeId::ROOT {
+            return Ok(Cow::Borrowed(path));
+        }
+        if !self.has_directory_names()? {
+            return Err(IndexError::Unavailable("its state is being upgraded".into()).into());
+        }
+        let version = path.anchor().first_version();
+        let link = match self.get(&keys::directory_name(version))? {
+            None => self.get(&keys::version_name(version))?,
+            link => link,
+        };
+        let (mut directory, name) = link.ok_or(IndexError::NoSuchNode(path.anchor()))?;
+        let mut names = vec![name];
+        while directory != VersionId::ROOT_DIRECTORY {
+            if names.len() == MAX_PATH_DEPTH {
+                return Err(StorageError::Inconsistent("a directory is its own ancestor").into());
+            }
+            let (parent, name) = self.get_required(&keys::directory_name(directory))?;
+            names.push(name);
+            directory = parent;
+        }
+        names.reverse();
+        Ok(Cow::Owned(VolumePath::try_from(names.join("/"))?.join(path.as_str())?))
+    }
+
+    /// Checks that the names of `path`, except the last, lead to the directory `parent`.
+    pub fn check_parent(&self, path: &VolumePath, parent: NodeId) -> Result<()> {
+        match path.parent().map(|path| self.find_entry(&path)).transpose()?.flatten() {
+            Some((_, node)) if node.entry.node_id() == parent => Ok(()),
+            _ => Err(IndexError::NoSuchNode(parent).into()),
+        }
+    }
+
+    /// Records that the name or the attributes of `entry` change in this command.
+    pub fn record_change(&self, entry: &mut Entry) {
+        self.set_node_state(entry, entry.node_state());
+    }
+
+    pub fn set_implicit(&self, directory: &mut Entry, is_implicit: bool) {
+        self.set_node_state(directory, NodeState { is_implicit, ..directory.node_state() });
+    }
+
+    /// Makes the new file `entry` the next version of the file `previous`, which it replaces under
+    /// `condition`.
+    pub fn inherit_node(&self, entry: &mut Entry, previous: &Entry, condition: Condition) {
+        let mut state = previous.node_state();
+        if !matches!(condition, Condition::AppendTo(_)) && !is_known_prefix(previous, entry) {
+            state.append_base = entry.version;
+        }
+        self.set_node_state(entry, state);
+    }
+
+    fn set_node_state(&self, entry: &mut Entry, state: NodeState) {
+        entry.history = match (self.is_format_2_request, state.is_implicit) {
+            (true, true) => NodeHistory::CreatedImplicitly,
+            (true, false) => NodeHistory::Created,
+            _ => NodeHistory::Changed(NodeState { changed: self.header.wall_time, ..state }.into()),
+        };
+    }
+}
+
+/// Returns whether the hashes or the layouts of the two files prove that `file` starts with `prefix`.
+fn is_known_prefix(prefix: &Entry, file: &Entry) -> bool {
+    let list_slices = |entry: &Entry| -> Vec<(BlobId, u64, u64)> {
+        (Layout::from_entry(entry).iter_slices(0..prefix.size))
+            .map(|(_, slice)| (entry.blobs[slice.blob_index].blob_id, slice.offset, slice.length))
+            .collect()
+    };
+    let is_identical =
+        prefix.blake3.is_some() && (prefix.blake3, prefix.size) == (file.blake3, file.size);
+    is_identical || list_slices(prefix) == list_slices(file)
+}
+
+impl WritableState<'_> {
+    /// Derives [`keys::directory_name`] from the tree, if the state is from a release without it.
+    pub fn add_missing_directory_names(&mut self) -> Result<(), StorageError> {
+        if self.has_directory_names()? {
+            return Ok(());
+        }
+        for key in self.list_keys(keys::all_children(), b"/")? {
+            let (parent, name) = split_child_key(&key)?;
+            let directory = self.load_child(self.get_required(&key)?)?.entry.version;
+            let name = name.trim_end_matches('/').to_owned();
+            self.put(keys::directory_name(directory), &(parent, name))?;
+        }
+        self.put(keys::directory_names_marker(), &())
+    }
+}

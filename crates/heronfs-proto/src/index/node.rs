@@ -1,0 +1,94 @@
+//! The identity of a file, a link or a directory, which outlasts its versions and its names.
+
+use std::fmt;
+
+use serde::{Deserialize, Serialize};
+
+use super::{Entry, UnixTime, VersionId};
+
+/// Identifies a file, a symbolic link or a directory within a volume, like an inode number.
+///
+/// It is the number of the node's first version, so it is never reused. A rename keeps it, and so
+/// does the commit of a new version of a file.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub struct NodeId(pub u64);
+
+impl NodeId {
+    /// The root directory of every volume.
+    pub const ROOT: Self = Self(VersionId::ROOT_DIRECTORY.0);
+
+    /// Returns the version with which the node was created. A directory has no other.
+    pub fn first_version(self) -> VersionId {
+        VersionId(self.0)
+    }
+}
+
+impl fmt::Display for NodeId {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        self.0.fmt(formatter)
+    }
+}
+
+/// What has happened to the node of an [`Entry`]. The methods of `Entry` interpret it.
+///
+/// On disk, the first two variants equal the `is_implicit` flag of earlier releases.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub enum NodeHistory {
+    /// The entry is as it was created.
+    #[default]
+    Created,
+    /// The same, for a directory that was created only as the parent of another entry.
+    CreatedImplicitly,
+    /// The node has had another version, name or attribute.
+    Changed(Box<NodeState>),
+}
+
+/// The properties of a node after its last change.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct NodeState {
+    /// The node.
+    pub node_id: NodeId,
+    /// The content of each version of the node from this one on is a prefix of the next.
+    pub append_base: VersionId,
+    /// The time of the change.
+    pub changed: UnixTime,
+    /// Whether this directory exists only as the parent of other entries.
+    pub is_implicit: bool,
+}
+
+impl Entry {
+    /// Returns the properties of the entry's node.
+    pub fn node_state(&self) -> NodeState {
+        match &self.history {
+            NodeHistory::Changed(state) => **state,
+            history => NodeState {
+                node_id: NodeId(self.version.0),
+                append_base: self.version,
+                changed: self.created,
+                is_implicit: *history == NodeHistory::CreatedImplicitly,
+            },
+        }
+    }
+
+    /// Returns the identity of the file, link or directory.
+    pub fn node_id(&self) -> NodeId {
+        self.node_state().node_id
+    }
+
+    /// Returns the time of the last change of content, name or attributes: the POSIX `ctime`.
+    pub fn changed(&self) -> UnixTime {
+        self.node_state().changed
+    }
+
+    /// Returns whether this directory exists only as the parent of other entries.
+    pub fn is_implicit(&self) -> bool {
+        self.node_state().is_implicit
+    }
+
+    /// Returns whether this is the version `older`, or a later one of the same node that is known
+    /// to start with all the bytes of `older`.
+    pub fn extends(&self, older: &Self) -> bool {
+        let NodeState { node_id, append_base, .. } = self.node_state();
+        node_id == older.node_id() && (append_base..=self.version).contains(&older.version)
+    }
+}
