@@ -24,6 +24,7 @@ fn build_status(summaries: &[PeerSummary], index: usize) -> PeerStatus {
     let near_offsets = (1..=NEIGHBORS_PER_SIDE).flat_map(|offset| [offset, count - offset]);
     let offsets = near_offsets.chain((1..=LONG_LINK_COUNT).map(|level| count >> level));
     PeerStatus {
+        detached_peers: Vec::new(),
         summary: summaries[index].clone(),
         incarnation: Incarnation(0),
         version: "stub".to_owned(),

@@ -8,7 +8,7 @@ use heronfs_index::{HostedGroup, IndexInput, IndexOutput};
 use heronfs_peer::{CoreConfig, HostState, PeerCore, PeerInput, PeerOutput, RequestToken};
 use heronfs_proto::consensus::GroupRequest;
 use heronfs_proto::control::{Answer, MAX_CONFIRMED_SEGMENTS, Request, Response, Subject};
-use heronfs_proto::ring::PeerInfo;
+use heronfs_proto::ring::{DialOutcome, PeerInfo};
 use heronfs_proto::transfer::UploadFailure;
 use heronfs_proto::{
     BlobId, BootTime, ChunkId, Contact, Identity, Incarnation, PeerId, RingKey, Role, VolumeId,
@@ -40,6 +40,12 @@ fn call_core(
     let identity = Identity { key_id: PeerId(7), role, name: "analyst".to_owned() };
     core.handle_input(now, PeerInput::Request(RequestToken(0), identity, request));
     let mut outputs: Vec<_> = std::iter::from_fn(|| core.poll_output()).collect();
+    if let Some(PeerOutput::CheckCopies(token, copies)) =
+        outputs.pop_if(|output| matches!(output, PeerOutput::CheckCopies(..)))
+    {
+        core.handle_input(now, PeerInput::CopiesChecked(token, copies));
+        outputs.extend(core.poll_output());
+    }
     let position = outputs.iter().position(|output| matches!(output, PeerOutput::Reply(..)));
     match outputs.remove(position.expect("the core replies at once")) {
         PeerOutput::Reply(_, response) => (response, outputs),
@@ -97,6 +103,12 @@ impl Cluster {
             PeerOutput::Call(call_id, target, request) => {
                 let response = self.call_peer(target.address.port().into(), Role::Peer, request);
                 self.send_input(index, PeerInput::Response(call_id, Ok(response)));
+            }
+            PeerOutput::DialBack(contact) => {
+                self.send_input(
+                    index,
+                    PeerInput::DialBackFinished(contact, DialOutcome::Connected),
+                );
             }
             action => self.actions[index].push(action),
         }

@@ -86,6 +86,9 @@ pub struct PeerStatus {
     pub is_view_stable: bool,
     /// Its live neighbors, long links included. A crawl follows these.
     pub neighbors: Vec<PeerSummary>,
+    /// The live peers between its predecessor and itself that run outside the ring, because they
+    /// retire, are unreachable or have a failed disk. A crawl follows these too.
+    pub detached_peers: Vec<PeerSummary>,
     /// The chunks that it stores.
     pub chunk_count: u64,
     /// The pulls in progress.
@@ -138,8 +141,9 @@ pub enum IndexCondition {
 /// What a retiring peer still holds. It can be wiped when both counts are zero.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct RetireProgress {
-    /// The chunks that it stores.
+    /// The chunks that it stores or is receiving.
     pub chunk_count: u64,
-    /// The index groups in which it is a voter.
+    /// The index groups in which it is a voter. It is at least 1 until the peer has read its
+    /// index database and has stored that it retires.
     pub group_count: u64,
 }

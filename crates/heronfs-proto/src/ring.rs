@@ -1,5 +1,6 @@
 //! Ring membership and failure detection.
 
+use std::net::SocketAddr;
 use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
@@ -31,6 +32,12 @@ pub struct PeerInfo {
     pub stability: u8,
     /// Its host's network link is busy.
     pub link_busy: bool,
+    /// Its neighbors cannot open a connection to its advertised address.
+    pub unreachable: bool,
+    /// Its disk is missing or refuses writes. It still serves the chunks that it can read.
+    pub disk_failed: bool,
+    /// It has given up its position on the ring, so it is no peer's neighbor and in no swarm.
+    pub detached: bool,
 }
 
 impl PeerInfo {
@@ -48,12 +55,20 @@ impl PeerInfo {
             capacity_bytes: u64::MAX,
             stability: 0,
             link_busy: false,
+            unreachable: false,
+            disk_failed: false,
+            detached: false,
         }
     }
 
     /// Returns the peer's ID.
     pub fn peer_id(&self) -> PeerId {
         self.contact.peer_id
+    }
+
+    /// Returns whether the peer's copies count towards the copy count of a chunk.
+    pub fn has_counted_copies(&self) -> bool {
+        !(self.leaving || self.unreachable || self.disk_failed)
     }
 }
 
@@ -99,4 +114,19 @@ pub enum RingBody {
     Cloned(Contact),
     /// The sending process exits now.
     Exit,
+    /// Asks the receiver to open a new connection to the sender's advertised address.
+    DialBack,
+    /// Answers [`Self::DialBack`], with the address that was dialed.
+    DialResult(SocketAddr, DialOutcome),
+}
+
+/// The result of a new connection to a peer's advertised address.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum DialOutcome {
+    /// The peer completed the TLS handshake.
+    Connected,
+    /// No TCP connection was established, or another process answered.
+    Unreachable,
+    /// The attempt failed for another reason, which may be an overload of either end.
+    HandshakeFailed,
 }

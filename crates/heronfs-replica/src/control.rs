@@ -1,13 +1,14 @@
 //! The state machine: dispatches inputs and timers, then evaluates the segments that they touched.
 
 use std::collections::BTreeMap;
+use std::sync::Arc;
 use std::time::Duration;
 
 use fixedbitset::FixedBitSet;
 use heronfs_proto::codec::decode;
 use heronfs_proto::replica::{KeyRange, ReplicaBody, ReplicaMessage};
 use heronfs_proto::{BootTime, ChunkBitmap, ChunkId, PeerId, RingKey, SegmentId};
-use heronfs_ring::{DownReason, RingEvent, SWARM_PEERS_PER_SIDE, View};
+use heronfs_ring::{DownReason, PeerInfo, RingEvent, SWARM_PEERS_PER_SIDE, View};
 use rand::{RngExt, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 
@@ -51,8 +52,11 @@ pub struct ReplicaControl {
     pub(crate) drops: Drops,
     pub(crate) guest: Guest,
     pub(crate) reclaim: Reclaim,
-    /// The keys whose swarms include the local peer.
-    pub(crate) member_range: KeyRange,
+    /// The keys whose swarms include the local peer, unless it is detached.
+    member_range: KeyRange,
+    /// The local peer is outside the ring: a guest of every swarm, which receives no gossip.
+    is_detached: bool,
+    is_unreachable: bool,
     pub(crate) move_time: BootTime,
     /// The segments whose decision depends on peers without a record.
     pub(crate) waiting_segments: FixedBitSet,
@@ -92,6 +96,8 @@ impl ReplicaControl {
             guest: Guest::default(),
             reclaim: Reclaim::new(now),
             member_range: KeyRange::ALL,
+            is_detached: false,
+            is_unreachable: false,
             move_time: now + MOVE_DELAY,
             waiting_segments: FixedBitSet::new(),
             segments_at_risk: FixedBitSet::new(),
@@ -124,7 +130,6 @@ impl ReplicaControl {
     pub fn handle_input(&mut self, now: BootTime, view: &View, input: ReplicaInput) {
         match input {
             ReplicaInput::Ring(event) => self.handle_ring_event(now, view, event),
-            ReplicaInput::LocalChanged => self.handle_local_change(now, view),
             ReplicaInput::Message(sender_id, message) => {
                 self.handle_message(now, view, sender_id, message)
             }
@@ -264,19 +269,21 @@ impl ReplicaControl {
                     self.move_time = now + MOVE_DELAY;
                 }
                 self.publisher.add_neighbor(peer.contact, &mut self.outbox);
-                self.subscriber.set_neighbor(now, peer, &mut self.table);
+                self.subscribe_to_neighbor(now, peer);
             }
             RingEvent::Down(peer, reason) => {
                 self.publisher.remove_neighbor(now, peer.peer_id());
-                let is_live = reason == DownReason::Displaced;
+                let is_live = matches!(reason, DownReason::Displaced | DownReason::Detached)
+                    && !peer.unreachable;
                 self.subscriber.remove_neighbor(now, peer.peer_id(), is_live, &mut self.table);
             }
             RingEvent::Changed(peer) => {
                 self.publisher.set_contact(peer.contact);
-                self.subscriber.set_neighbor(now, peer, &mut self.table);
+                self.subscribe_to_neighbor(now, peer);
                 // The view may already include later events.
                 return self.view_deadline.schedule(now);
             }
+            RingEvent::LocalChanged => return self.handle_local_change(now, view),
             RingEvent::Suspected => return self.news_deadline.schedule(now + NEWS_DELAY),
             RingEvent::StabilityChanged(_) => {}
             RingEvent::CloneDetected { .. } => return,
@@ -299,14 +306,34 @@ impl ReplicaControl {
         self.subscriber.update_range(now, view);
     }
 
-    fn handle_local_change(&mut self, now: BootTime, view: &View) {
-        let class = PeerClass::from(&**view.local());
-        if std::mem::replace(&mut self.local_class, class) != class {
-            self.exit_time = view.local().leaving.then(|| now + MIN_LEAVE_DURATION);
-            self.exit_deadline = Deadline(self.exit_time);
-            self.table.mark_keys_dirty(RingKey(0)..=RingKey(u64::MAX));
-            self.publisher.refresh_registrations(now);
+    fn subscribe_to_neighbor(&mut self, now: BootTime, peer: Arc<PeerInfo>) {
+        if !self.is_detached {
+            self.subscriber.set_neighbor(now, peer, &mut self.table);
         }
+    }
+
+    /// Returns whether the local peer is in the swarm of `key`.
+    pub(crate) fn is_member(&self, key: RingKey) -> bool {
+        !self.is_detached && self.member_range.contains(key)
+    }
+
+    fn handle_local_change(&mut self, now: BootTime, view: &View) {
+        let local = &**view.local();
+        let previous = (self.local_class, self.is_detached, self.is_unreachable, self.exit_time);
+        let was_detached = std::mem::replace(&mut self.is_detached, local.detached);
+        (self.local_class, self.is_unreachable) = (local.into(), local.unreachable);
+        self.exit_time = self.exit_time.or(local.leaving.then(|| now + MIN_LEAVE_DURATION));
+        if previous == (self.local_class, self.is_detached, self.is_unreachable, self.exit_time) {
+            return;
+        }
+        if self.is_detached {
+            self.subscriber.remove_all_links(now, &mut self.table);
+        } else if was_detached {
+            view.list_neighbors().for_each(|peer| self.subscribe_to_neighbor(now, peer.clone()));
+        }
+        self.exit_deadline = Deadline(self.exit_time);
+        self.table.mark_keys_dirty(RingKey(0)..=RingKey(u64::MAX));
+        self.publisher.refresh_registrations(now);
     }
 
     fn handle_message(
@@ -339,7 +366,7 @@ impl ReplicaControl {
             ReplicaBody::Filled(segment_id) => self.set_filling(segment_id, false),
             ReplicaBody::Moved(segment_id) => self.set_filling(segment_id, true),
             ReplicaBody::ProposeDrop(segment_id, plan) => {
-                self.handle_drop_proposal(now, segment_id, plan)
+                self.handle_drop_proposal(now, view, segment_id, plan)
             }
             ReplicaBody::RequestWitness(request) => {
                 self.handle_witness_request(view, sender_id, request)

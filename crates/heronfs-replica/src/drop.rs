@@ -78,7 +78,7 @@ impl ReplicaControl {
         {
             if let Some((index, (plan, expiry))) = self.drops.queue.pop_first()
                 && now < expiry
-                && !view.local().leaving
+                && view.local().has_counted_copies()
             {
                 self.start_drop(now, view, index, plan);
             }
@@ -187,10 +187,17 @@ impl ReplicaControl {
     pub(crate) fn handle_drop_proposal(
         &mut self,
         now: BootTime,
+        view: &View,
         segment_id: SegmentId,
         plan: DropPlan,
     ) {
         if let Some(index) = self.table.find(segment_id) {
+            // The witnesses must hear of the drop, even if no lookup has returned them yet.
+            for &(contact, _) in &plan.witnesses {
+                if contact.peer_id != view.local().peer_id() {
+                    self.publisher.add_host(now, view.local(), contact, &mut self.outbox);
+                }
+            }
             self.drops.set_plan(now, index, Some(plan));
         }
     }
@@ -238,7 +245,9 @@ impl ReplicaControl {
         request: WitnessRequest,
         verified: ChunkBitmap,
     ) {
-        let held = if view.local().leaving { 0 } else { self.get_held_chunks(request.segment_id) };
+        // The request may have arrived on a connection that the local peer dialed.
+        let is_counted = view.local().has_counted_copies() && view.is_address_confirmed();
+        let held = if is_counted { self.get_held_chunks(request.segment_id) } else { 0 };
         let confirmed = held & (verified | !request.chunks_to_verify);
         self.outbox.send(
             contact,

@@ -31,7 +31,7 @@ impl ReplicaControl {
             self.suspend_decisions(index);
             PullPlan::default()
         } else {
-            self.decide(now, view, index, &mut schedule)
+            self.decide_segment(now, view, index, &mut schedule)
         };
         let had_claim = self.table[index].activity().pull.has_claim();
         self.apply_pull_plan(now, index, pull_plan, &mut schedule.deadline);
@@ -48,8 +48,9 @@ impl ReplicaControl {
             segment.activity_mut().drop_backoff.expire(now, &mut schedule.deadline);
             segment.release_idle_activity();
         }
+        let segment = &self.table[index];
         let is_stored = segment.get_stored_chunks() != 0;
-        let is_guest = is_stored && !self.member_range.contains(segment.key);
+        let is_guest = is_stored && !self.is_member(segment.key) && !view.local().unreachable;
         self.guest.set_segment(now, segment.key, index, is_guest);
         if !is_stored {
             self.set_fill_state(index, FillState::default());
@@ -65,7 +66,7 @@ impl ReplicaControl {
     }
 
     /// Applies the fill and drop decisions, and returns the pull decision.
-    fn decide(
+    fn decide_segment(
         &mut self,
         now: BootTime,
         view: &View,
@@ -73,9 +74,8 @@ impl ReplicaControl {
         schedule: &mut Schedule,
     ) -> PullPlan {
         let segment = &self.table[index];
-        let swarm =
-            self.member_range.contains(segment.key).then(|| view.get_swarm(segment.key)).flatten();
-        let Some(swarm) = swarm.filter(|_| !view.local().leaving) else {
+        let swarm = self.is_member(segment.key).then(|| view.get_swarm(segment.key)).flatten();
+        let Some(swarm) = swarm.filter(|_| view.local().has_counted_copies()) else {
             self.suspend_decisions(index);
             return PullPlan::default();
         };
@@ -160,6 +160,7 @@ impl ReplicaControl {
         let endangered = segment.held & census.select_below(MIN_COPIES);
         let swarm = view.get_swarm(segment.key);
         endangered != 0
+            && !view.local().unreachable
             && view.list_neighbors().any(|peer| {
                 PeerClass::from(&**peer) < PeerClass::Full
                     && swarm.is_none_or(|swarm| swarm.contains(peer.peer_id()))
@@ -204,7 +205,7 @@ impl ReplicaControl {
             is_overdue: is_holder && remaining == Some(Duration::ZERO),
             is_uploading: !activity.uploads.is_empty(),
             is_dropping: activity.marked | activity.deleting != 0,
-            is_guest: is_holder && !self.member_range.contains(segment.key),
+            is_guest: is_holder && !self.is_member(segment.key),
             is_dead: false,
         };
         let pulling =

@@ -15,16 +15,23 @@ const START_DELAY: Duration = Duration::from_millis(200);
 /// The pause between rounds doubles from the first value to the second while no swarm changes.
 const MIN_ROUND_INTERVAL: Duration = Duration::from_secs(1);
 const MAX_ROUND_INTERVAL: Duration = Duration::from_secs(8);
-/// A host that no lookup has returned for this long is forgotten.
+/// A host is forgotten once no lookup has returned it for this long, and a round without a failed
+/// lookup has omitted it. A round can take any time.
 const HOST_TIMEOUT: Duration = Duration::from_secs(40);
 
 /// Looks up the swarms of the guest segments in rounds, one lookup at a time in key order.
 #[derive(Debug, Default)]
 pub(crate) struct Guest {
     segments: BTreeSet<(RingKey, SegmentIndex)>,
-    is_round_running: bool,
+    round: Option<Round>,
     round_interval: Duration,
     deadline: Deadline,
+}
+
+#[derive(Debug)]
+struct Round {
+    start_time: BootTime,
+    has_failed_lookup: bool,
 }
 
 impl Guest {
@@ -44,7 +51,7 @@ impl Guest {
     }
 
     pub fn poll_timeout(&self) -> Option<BootTime> {
-        self.deadline.0.filter(|_| !self.is_round_running)
+        self.deadline.0.filter(|_| self.round.is_none())
     }
 
     /// Returns the key of the lookup after the one of `key`, which returned `members`.
@@ -71,13 +78,21 @@ impl Guest {
 impl ReplicaControl {
     pub(crate) fn start_guest_round(&mut self, now: BootTime) {
         let guest = &mut self.guest;
-        if !guest.is_round_running
-            && guest.deadline.take_if_due(now)
-            && let Some(&(key, _)) = guest.segments.first()
-        {
-            guest.is_round_running = true;
-            self.outbox.push(ReplicaOutput::LookUpSwarm(key));
+        if guest.round.is_some() || !guest.deadline.take_if_due(now) {
+            return;
         }
+        if let Some(&(key, _)) = guest.segments.first() {
+            guest.round = Some(Round { start_time: now, has_failed_lookup: false });
+            self.outbox.push(ReplicaOutput::LookUpSwarm(key));
+        } else if self.expire_hosts(now, now) {
+            self.guest.deadline.schedule(now + MAX_ROUND_INTERVAL);
+        }
+    }
+
+    /// Forgets the hosts that were omitted since `round_start_time`. Returns whether any remains.
+    fn expire_hosts(&mut self, now: BootTime, round_start_time: BootTime) -> bool {
+        self.publisher.flush(now, &mut self.outbox);
+        self.publisher.expire_hosts(|time| time < round_start_time && now - time >= HOST_TIMEOUT)
     }
 
     pub(crate) fn handle_swarm(
@@ -89,16 +104,20 @@ impl ReplicaControl {
     ) {
         let (guest, local) = (&mut self.guest, view.local());
         for &member in members.iter().filter(|member| member.peer_id != local.peer_id()) {
-            if self.publisher.add_host(now, local, member, now + HOST_TIMEOUT, &mut self.outbox) {
+            if self.publisher.add_host(now, local, member, &mut self.outbox) {
                 guest.round_interval = Duration::ZERO;
             }
         }
+        let Some(round) = &mut guest.round else { return };
+        round.has_failed_lookup |= members.is_empty();
         if let Some(next_key) = guest.find_next_key(key, members) {
             return self.outbox.push(ReplicaOutput::LookUpSwarm(next_key));
         }
-        guest.is_round_running = false;
         guest.round_interval =
             (guest.round_interval * 2).clamp(MIN_ROUND_INTERVAL, MAX_ROUND_INTERVAL);
         guest.deadline.schedule(now + guest.round_interval);
+        if let Some(round) = guest.round.take().filter(|round| !round.has_failed_lookup) {
+            self.expire_hosts(now, round.start_time);
+        }
     }
 }

@@ -11,8 +11,6 @@ use heronfs_ring::RingEvent;
 pub enum ReplicaInput {
     /// Every event of the ring, in order.
     Ring(RingEvent),
-    /// The local `PeerInfo` changed, for example `leaving`, `retiring` or `used_bytes`.
-    LocalChanged,
     /// A message from an authenticated peer.
     Message(PeerId, ReplicaMessage),
     /// Ends an upload that [`crate::ReplicaControl::begin_upload`] accepted.

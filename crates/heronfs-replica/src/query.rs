@@ -27,7 +27,7 @@ impl ReplicaControl {
             }
         };
         if let Some(segment) = self.table.find(segment_id).map(|index| &self.table[index])
-            && (swarm.is_some() || segment.held != 0)
+            && (swarm.is_some() || segment.held != 0 && !view.local().detached)
         {
             add_holder(view.local(), segment.held);
             for record in &segment.records {

@@ -108,7 +108,7 @@ impl ReplicaControl {
         let local_hash = compute_rendezvous_hash(segment.key, view.local().peer_id());
         let mut holders = segment.records.iter().filter(|record| record.held != 0);
         segment.held != 0
-            && (!self.member_range.contains(segment.key)
+            && (!self.is_member(segment.key)
                 || holders.all(|record| {
                     let peer_id = self.subscriber.get_link(record.link_index).peer.peer_id();
                     compute_rendezvous_hash(segment.key, peer_id) > local_hash

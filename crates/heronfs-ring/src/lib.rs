@@ -7,6 +7,7 @@ mod detector;
 mod discovery;
 mod long_links;
 mod output;
+mod reachability;
 mod ring;
 mod stability;
 mod view;

@@ -21,6 +21,8 @@ pub enum RingOutput {
     /// Store these contacts and pass them as `recent_neighbors` at the next start. The write
     /// needs no fsync, and the record may be lost or old.
     Persist(Vec<Contact>),
+    /// Open a new connection to this peer, close it, and call [`crate::Ring::finish_dial_back`].
+    DialBack(Contact),
 }
 
 /// A change among the near neighbors. Long links cause no events.
@@ -34,6 +36,8 @@ pub enum RingEvent {
     Restarted(Arc<PeerInfo>),
     /// Another field of the neighbor's [`PeerInfo`] changed.
     Changed(Arc<PeerInfo>),
+    /// The local [`PeerInfo`] changed.
+    LocalChanged,
     /// [`crate::View::is_suspected`] became true for at least one neighbor.
     Suspected,
     /// [`crate::View::is_view_stable`] changed to this value.
@@ -57,6 +61,8 @@ pub enum DownReason {
     Exited,
     /// It is live, but nearer peers have joined.
     Displaced,
+    /// It is live, but has given up its position on the ring.
+    Detached,
 }
 
 /// A failure that the transport observed on a control connection.

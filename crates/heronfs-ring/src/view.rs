@@ -21,6 +21,7 @@ pub struct View {
     /// The neighbors that have missed a probe.
     pub(crate) suspect_ids: Vec<PeerId>,
     pub(crate) is_stable: bool,
+    pub(crate) is_address_confirmed: bool,
 }
 
 impl View {
@@ -35,9 +36,10 @@ impl View {
             long_links: Vec::new(),
             suspect_ids: Vec::new(),
             is_stable: true,
+            is_address_confirmed: true,
         };
         for peer in peers {
-            if peer.peer_id() != view.local.peer_id() {
+            if peer.peer_id() != view.local.peer_id() && !peer.detached {
                 view.insert_near(Arc::new(peer));
             }
         }
@@ -53,6 +55,12 @@ impl View {
     /// neighbors at once. That lasts at most 2 minutes.
     pub fn is_view_stable(&self) -> bool {
         self.is_stable
+    }
+
+    /// Returns whether a neighbor has connected to the advertised address within the last minute,
+    /// and none has failed to since.
+    pub fn is_address_confirmed(&self) -> bool {
+        self.is_address_confirmed
     }
 
     /// Returns the near neighbors in ID order, those that are leaving included.
@@ -85,7 +93,7 @@ impl View {
     pub fn get_swarm(&self, key: RingKey) -> Option<Swarm<'_>> {
         let successor_index = self.near_ids.partition_point(|peer_id| peer_id.ring_key() < key);
         let swarm = Swarm { view: self, successor_index };
-        swarm.contains(self.local.peer_id()).then_some(swarm)
+        (!self.local.detached && swarm.contains(self.local.peer_id())).then_some(swarm)
     }
 
     /// Returns the answer to one step of a lookup: the [`NEAREST_CONTACT_COUNT`] unsuspected

@@ -71,6 +71,8 @@ pub(crate) struct Disk {
     pub chunk_count: u64,
     /// Something else has filled the file system.
     pub is_full: bool,
+    /// The file system was remounted read-only.
+    pub is_read_only: bool,
     /// The intact chunks that faults destroyed or that were reclaimed, and when.
     destroyed: ChunkLog,
     /// The chunks that were wiped or whose deletion was decided, and when.
@@ -81,6 +83,10 @@ pub(crate) struct Disk {
 }
 
 impl Disk {
+    pub fn is_writable(&self) -> bool {
+        !self.is_full && !self.is_read_only
+    }
+
     pub fn get_segment(&self, segment_id: SegmentId) -> StoredSegment {
         self.content.segments.get(&segment_id).copied().unwrap_or_default()
     }
@@ -238,7 +244,7 @@ impl Disk {
             self.record_removal(now, segment_id, ChunkBitmap::MAX);
         }
         self.content = backup;
-        self.content.index.set_full(self.is_full);
+        self.content.index.set_full(!self.is_writable());
         self.chunk_count = self
             .content
             .segments

@@ -4,7 +4,7 @@ use std::cmp::Reverse;
 use std::collections::BinaryHeap;
 use std::time::Duration;
 
-use heronfs_peer::PeerInput;
+use heronfs_peer::{PeerInput, RequestToken};
 use heronfs_proto::control::PeerMessage;
 use heronfs_proto::{ChunkBitmap, ChunkId, PeerId, SegmentId};
 use heronfs_replica::VerifyId;
@@ -44,6 +44,9 @@ pub(crate) enum LocalEvent {
     WriteFinished(ChunkId, WriteOrigin, bool),
     Unlink(SegmentId, ChunkBitmap),
     Verify(VerifyId, SegmentId, ChunkBitmap),
+    CheckCopies(RequestToken, Vec<(SegmentId, ChunkBitmap)>),
+    /// The disk monitor compares the inventory with the files, and tests a write.
+    CheckDisk,
 }
 
 /// Events in order of time, and of insertion at equal times.

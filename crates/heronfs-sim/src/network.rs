@@ -7,13 +7,18 @@ use heronfs_peer::PeerInput;
 use heronfs_proto::consensus::{MessageBody, RaftMessageKind};
 use heronfs_proto::control::{PeerMessage, Target};
 use heronfs_proto::replica::ReplicaBody;
+use heronfs_proto::ring::DialOutcome;
 use heronfs_proto::{Contact, Identity, PeerId, Role, codec};
 use heronfs_ring::ConnectionFailure;
 use rand::RngExt;
 
 use crate::event::{Event, LocalEvent, Payload};
-use crate::host::get_address_index;
+use crate::host::{HostState, get_address_index};
 use crate::{HostId, NetworkConditions, Simulation};
+
+/// The daemon's timeouts of the TCP and TLS handshakes.
+const CONNECT_TIMEOUT: Duration = Duration::from_millis(3500);
+const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(10);
 
 type MessageFilter = Box<dyn FnMut(HostId, HostId, &PeerMessage) -> bool>;
 
@@ -26,6 +31,9 @@ pub(crate) struct Network {
     pub is_one_way: bool,
     /// The (source, destination) pairs whose packets are lost.
     pub cut_links: BTreeSet<(HostId, HostId)>,
+    /// The hosts whose firewall drops new inbound connections, each with the hosts that it has
+    /// dialed since, whose packets pass.
+    pub firewalls: BTreeMap<HostId, BTreeSet<HostId>>,
     /// Returns whether to discard a one-way message.
     pub message_filter: Option<MessageFilter>,
     /// The ends of the last message that was a step of an election, a recovery, a membership
@@ -74,6 +82,31 @@ impl Simulation {
         host.is_on_network()
             && !is_partitioned
             && !self.network.cut_links.contains(&(source, destination))
+    }
+
+    /// Returns whether the kernel of `destination` answers a new connection from `source`.
+    pub(crate) fn can_connect(&self, source: HostId, destination: HostId) -> bool {
+        self.is_reachable(source, destination)
+            && self.is_reachable(destination, source)
+            && !self.network.firewalls.contains_key(&destination)
+    }
+
+    /// Opens a new connection from the peer on `source` to `contact`, and reports the outcome.
+    pub(crate) fn dial_back(&mut self, source: HostId, contact: Contact) {
+        let destination = self.resolve_target(contact.into());
+        let (host, handshake_time) =
+            (&self.hosts[destination.0], 4 * self.get_latency(source, destination));
+        let (outcome, delay) = if !self.can_connect(source, destination) {
+            (DialOutcome::Unreachable, CONNECT_TIMEOUT)
+        } else if host.peer.is_none() || host.contact != contact {
+            (DialOutcome::Unreachable, handshake_time)
+        } else if host.state == HostState::Paused {
+            (DialOutcome::HandshakeFailed, HANDSHAKE_TIMEOUT)
+        } else {
+            (DialOutcome::Connected, handshake_time)
+        };
+        let input = Box::new(PeerInput::DialBackFinished(contact, outcome));
+        self.schedule_local(self.now + delay, source, LocalEvent::Input(input));
     }
 
     pub(crate) fn get_latency(&self, source: HostId, destination: HostId) -> Duration {
@@ -149,6 +182,11 @@ impl Simulation {
     /// Returns whether the packet was queued.
     pub(crate) fn send_packet(&mut self, source: HostId, target: Target, payload: Payload) -> bool {
         let destination = self.resolve_target(target);
+        let firewalls = &mut self.network.firewalls;
+        firewalls.entry(source).and_modify(|dialed_ids| _ = dialed_ids.insert(destination));
+        if firewalls.get(&destination).is_some_and(|dialed_ids| !dialed_ids.contains(&source)) {
+            return false;
+        }
         let Some(arrival_time) = self.draw_arrival_time(source, destination) else { return false };
         self.queue.push(
             arrival_time,

@@ -5,7 +5,7 @@ use std::io;
 use std::os::unix::fs::FileExt;
 use std::path::PathBuf;
 
-use heronfs_proto::codec::decode_record;
+use heronfs_proto::codec::{DISK_FORMAT_VERSION, DecodeError, decode_record};
 use heronfs_proto::hash_tree::{hash_block, merge_hashes};
 use heronfs_proto::{BLOCK_BYTES, ChunkId, ChunkSize, Hash};
 use rustix::fs::{Advice, fadvise};
@@ -13,6 +13,9 @@ use serde::{Deserialize, Serialize};
 
 use crate::StoreError;
 use crate::error::IoContext;
+
+/// The trailer of a later disk format must not be longer than this.
+const MAX_LATER_TRAILER_BYTES: usize = 1 << 20;
 
 /// The record that follows the data, so that blocks are page-aligned and written in one pass.
 #[derive(Debug, Serialize, Deserialize)]
@@ -62,10 +65,20 @@ impl ChunkFile {
             result => result.with_context("open", &path)?,
         };
         let mut record = vec![0; Trailer::get_max_bytes(length)];
-        let record_bytes = file.read_at(&mut record, length.into()).with_context("read", &path)?;
+        let read_record =
+            |record: &mut [u8]| file.read_at(record, length.into()).with_context("read", &path);
+        let mut record_bytes = read_record(&mut record)?;
+        if record[0] > DISK_FORMAT_VERSION {
+            // Only the checksum at its end tells a later format from a damaged first byte.
+            record.resize(MAX_LATER_TRAILER_BYTES, 0);
+            record_bytes = read_record(&mut record)?;
+        }
         let cause = match decode_record::<Trailer>(&record[..record_bytes]) {
             Ok(trailer) if trailer.matches_chunk(chunk_id, length) => {
                 return Ok(Self { file, path, trailer });
+            }
+            Err(cause @ DecodeError::UnsupportedFormat(_)) => {
+                return Err(StoreError::UnsupportedFormat { path, cause });
             }
             Ok(_) => "its trailer does not match its file name".to_owned(),
             Err(error) => format!("its trailer is invalid: {error}"),

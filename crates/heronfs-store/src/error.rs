@@ -5,6 +5,7 @@ use std::path::{Path, PathBuf};
 
 use heronfs_proto::codec::DecodeError;
 use heronfs_proto::{ChunkId, Hash};
+use rustix::io::Errno;
 
 /// A store operation failed.
 #[derive(Debug, thiserror::Error)]
@@ -49,10 +50,10 @@ pub enum StoreError {
     /// Another process has the data directory open.
     #[error("data directory {} is in use by another process", .0.display())]
     Locked(PathBuf),
-    /// The data directory has a format that this release cannot read.
+    /// The data directory or a chunk has a format that this release cannot read.
     #[error("cannot open {}: {cause}", path.display())]
     UnsupportedFormat {
-        /// The data directory.
+        /// The data directory or the chunk file.
         path: PathBuf,
         /// The version mismatch.
         cause: DecodeError,
@@ -67,6 +68,17 @@ pub enum StoreError {
         /// The error of the system call.
         cause: io::Error,
     },
+}
+
+impl StoreError {
+    /// Returns whether space, descriptors or memory ran out, which says nothing about the disk.
+    pub fn is_resource_shortage(&self) -> bool {
+        match self {
+            Self::Io { cause, .. } => Errno::from_io_error(cause)
+                .is_some_and(|errno| [Errno::MFILE, Errno::NFILE, Errno::NOMEM].contains(&errno)),
+            _ => matches!(self, Self::Full { .. }),
+        }
+    }
 }
 
 /// Converts an I/O result into a [`StoreError`] that names the operation and the path.

@@ -4,9 +4,13 @@ use std::fs;
 use std::path::{Path, PathBuf};
 
 use heronfs_proto::ChunkId;
+use heronfs_proto::codec::decode_record;
 
 use crate::error::IoContext;
-use crate::layout::{CHUNK_DIRECTORY, check_format, format_chunk_name, scan_chunk_directory};
+use crate::files::read_optional_file;
+use crate::layout::{
+    CHUNK_DIRECTORY, FORMAT_FILE, check_format, format_chunk_name, scan_chunk_directory,
+};
 use crate::{ChunkFile, StoreError};
 
 /// A complete chunk file in a data directory.
@@ -42,4 +46,18 @@ pub fn inspect(data_directory: &Path) -> Result<Vec<StoredChunk>, StoreError> {
         StoredChunk { chunk_id, length, path }
     };
     Ok(chunks.into_iter().map(describe_chunk).collect())
+}
+
+/// Fails if a later release wrote any chunk. It reads every trailer, unless the format file is
+/// intact and so already gives the answer.
+pub(crate) fn check_chunk_formats(data_directory: &Path) -> Result<(), StoreError> {
+    if decode_record::<()>(&read_optional_file(&data_directory.join(FORMAT_FILE))?).is_ok() {
+        return Ok(());
+    }
+    inspect(data_directory)?.into_iter().try_for_each(|chunk| {
+        match ChunkFile::open(chunk.path, chunk.chunk_id, chunk.length) {
+            Err(error @ StoreError::UnsupportedFormat { .. }) => Err(error),
+            _ => Ok(()),
+        }
+    })
 }

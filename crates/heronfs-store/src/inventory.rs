@@ -1,6 +1,7 @@
 //! The length of each stored chunk, in little memory: all but the last chunk of a blob are full.
 
 use std::collections::BTreeMap;
+use std::ops::Bound::{Excluded, Included, Unbounded};
 
 use heronfs_proto::{ChunkBitmap, ChunkId, SegmentId};
 
@@ -38,6 +39,21 @@ impl Inventory {
             *bitmaps.entry(chunk_id.segment_id()).or_default() |= chunk_id.bit();
         }
         bitmaps
+    }
+
+    /// Returns the first `max_count` chunks after `cursor`, in increasing order.
+    pub fn list_chunks_after(&self, cursor: Option<ChunkId>, max_count: usize) -> Vec<ChunkId> {
+        let first_segment = cursor.map_or(Unbounded, |chunk_id| Included(chunk_id.segment_id()));
+        let full_ids = (self.full_chunks.range((first_segment, Unbounded)))
+            .flat_map(|(segment_id, &chunks)| segment_id.list_chunks(chunks))
+            .filter(|&chunk_id| Some(chunk_id) > cursor);
+        let others = self.other_lengths.range((cursor.map_or(Unbounded, Excluded), Unbounded));
+        let other_ids = others.map(|(&chunk_id, _)| chunk_id);
+        let mut chunk_ids =
+            Vec::from_iter(full_ids.take(max_count).chain(other_ids.take(max_count)));
+        chunk_ids.sort();
+        chunk_ids.truncate(max_count);
+        chunk_ids
     }
 
     /// Adds or replaces a chunk, and returns its previous length.
@@ -94,6 +110,8 @@ mod tests {
                 prop_assert!(bitmaps.values().all(|&chunks| chunks != 0));
                 let chunk_ids = bitmaps.into_iter().flat_map(|(id, chunks)| id.list_chunks(chunks));
                 prop_assert!(chunk_ids.eq(expected.keys().copied()));
+                let following_ids = expected.keys().copied().filter(|&id| id > chunk_id).take(2);
+                prop_assert!(following_ids.eq(inventory.list_chunks_after(Some(chunk_id), 2)));
             }
         }
     }

@@ -12,6 +12,7 @@
 mod chunk_file;
 mod error;
 mod files;
+mod health;
 mod inspect;
 mod inventory;
 mod layout;

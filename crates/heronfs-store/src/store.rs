@@ -9,12 +9,14 @@ use std::sync::atomic::{AtomicU64, Ordering};
 use heronfs_proto::codec::encode_record;
 use heronfs_proto::{ChunkBitmap, ChunkId, ChunkSize, SegmentId};
 use parking_lot::Mutex;
+use rustix::fs::StatVfs;
 
 use crate::chunk_file::Trailer;
 use crate::error::IoContext;
 use crate::files::{
     create_private_directory, remove_optional_file, sync_directory, write_file_atomically,
 };
+use crate::inspect::check_chunk_formats;
 use crate::inventory::Inventory;
 use crate::layout::{
     CHUNK_DIRECTORY, FORMAT_FILE, METADATA_LOG_FILE, PARTIAL_SUFFIX, check_format,
@@ -26,6 +28,8 @@ use crate::{ChunkFile, StoreError};
 /// Chunks leave this much of the file system free (a twentieth of a smaller one), so that the
 /// index can still commit deletes when chunks have filled the disk.
 const RESERVED_FREE_BYTES: u64 = 256 << 20;
+/// Chunks leave at least this share of the inodes free.
+const MIN_RESERVED_INODE_SHARE: f64 = 0.05;
 /// The assumed allocation unit of the file system.
 const ALLOCATION_UNIT_BYTES: u64 = 4096;
 
@@ -45,7 +49,7 @@ pub struct Usage {
     pub chunk_count: u64,
     /// The disk space of committed chunks and of those being written.
     pub used_bytes: u64,
-    /// The configured capacity, or less if the file system has less free space.
+    /// The configured capacity, or less if the file system has less free space or few inodes.
     pub capacity_bytes: u64,
 }
 
@@ -56,6 +60,7 @@ pub struct Store(Arc<Shared>);
 #[derive(Debug)]
 struct Shared {
     options: StoreOptions,
+    data_directory: PathBuf,
     chunk_directory: PathBuf,
     locked_directory: File,
     /// The length of each durable chunk. It is never locked across a system call.
@@ -74,6 +79,22 @@ pub(crate) fn get_footprint(length: u32) -> u64 {
         .next_multiple_of(ALLOCATION_UNIT_BYTES)
 }
 
+/// Returns the space that further chunks of `mean_footprint` bytes each may use.
+fn compute_free_bytes(statistics: &StatVfs, reserve_bytes: u64, mean_footprint: u64) -> u64 {
+    let total_bytes = statistics.f_blocks.saturating_mul(statistics.f_frsize);
+    let reserve_bytes = RESERVED_FREE_BYTES.min(total_bytes / 20).max(reserve_bytes);
+    let available_bytes = statistics.f_bavail.saturating_mul(statistics.f_frsize);
+    let free_bytes = available_bytes.saturating_sub(reserve_bytes);
+    // A file system without a limit on inodes, such as btrfs, reports none.
+    if statistics.f_files == 0 {
+        return free_bytes;
+    }
+    let reserved_share = (reserve_bytes as f64 / total_bytes as f64).max(MIN_RESERVED_INODE_SHARE);
+    let reserved_inode_count = (statistics.f_files as f64 * reserved_share) as u64;
+    let free_inode_count = statistics.f_favail.saturating_sub(reserved_inode_count);
+    free_bytes.min(free_inode_count.saturating_mul(mean_footprint))
+}
+
 fn lock_directory(path: &Path) -> Result<File, StoreError> {
     let directory = File::open(path).with_context("open", path)?;
     match directory.try_lock() {
@@ -90,6 +111,7 @@ impl Store {
         create_private_directory(data_directory)?;
         let locked_directory = lock_directory(data_directory)?;
         if !check_format(data_directory)? {
+            check_chunk_formats(data_directory)?;
             write_file_atomically(&data_directory.join(FORMAT_FILE), &encode_record(&()))?;
         }
         let chunk_directory = data_directory.join(CHUNK_DIRECTORY);
@@ -108,6 +130,7 @@ impl Store {
         }
         Ok(Self(Arc::new(Shared {
             options,
+            data_directory: data_directory.to_owned(),
             chunk_directory,
             locked_directory,
             used_bytes: AtomicU64::new(used_bytes),
@@ -129,12 +152,18 @@ impl Store {
         self.0.inventory.lock().build_bitmaps()
     }
 
+    /// Returns the first `max_count` durable chunks after `cursor` in increasing order, from memory.
+    pub fn list_chunks_after(&self, cursor: Option<ChunkId>, max_count: usize) -> Vec<ChunkId> {
+        self.0.inventory.lock().list_chunks_after(cursor, max_count)
+    }
+
     /// Returns the length of `chunk_id` if it is durable, from memory.
     pub fn get_chunk_length(&self, chunk_id: ChunkId) -> Option<u32> {
         self.0.inventory.lock().get_length(chunk_id)
     }
 
-    /// Makes chunks leave at least `reserve_bytes` of the file system free for other users.
+    /// Makes chunks leave at least `reserve_bytes` of the file system free for other users, and the
+    /// same share of its inodes.
     pub fn set_reserve(&self, reserve_bytes: u64) {
         self.0.reserve_bytes.store(reserve_bytes, Ordering::Relaxed);
     }
@@ -142,15 +171,14 @@ impl Store {
     /// Returns the used space and the capacity, at the cost of one `fstatvfs`.
     pub fn get_usage(&self) -> Usage {
         let used_bytes = self.0.used_bytes.load(Ordering::Relaxed);
-        let free_bytes = rustix::fs::fstatvfs(&self.0.locked_directory).map_or(0, |statistics| {
-            let total_bytes = statistics.f_blocks.saturating_mul(statistics.f_frsize);
-            let available_bytes = statistics.f_bavail.saturating_mul(statistics.f_frsize);
-            let reserve_bytes = self.0.reserve_bytes.load(Ordering::Relaxed);
-            available_bytes
-                .saturating_sub(RESERVED_FREE_BYTES.min(total_bytes / 20).max(reserve_bytes))
-        });
+        let chunk_count = self.0.inventory.lock().count_chunks();
+        let mean_footprint =
+            used_bytes.checked_div(chunk_count).unwrap_or(self.chunk_size().bytes());
+        let reserve_bytes = self.0.reserve_bytes.load(Ordering::Relaxed);
+        let free_bytes = rustix::fs::fstatvfs(&self.0.locked_directory)
+            .map_or(0, |statistics| compute_free_bytes(&statistics, reserve_bytes, mean_footprint));
         Usage {
-            chunk_count: self.0.inventory.lock().count_chunks(),
+            chunk_count,
             used_bytes,
             capacity_bytes: used_bytes.saturating_add(free_bytes).min(self.get_capacity_limit()),
         }
@@ -177,6 +205,12 @@ impl Store {
         Ok(true)
     }
 
+    /// Removes a chunk from the inventory until the next start, and keeps its file.
+    pub fn forget_chunk(&self, chunk_id: ChunkId) {
+        let _guard = self.0.mutation_lock.lock();
+        self.release_space(self.0.inventory.lock().remove_chunk(chunk_id).map_or(0, get_footprint));
+    }
+
     /// Reads the metadata of every segment. After a crash or corruption it can be an earlier state.
     pub fn load_segment_metadata(&self) -> Result<BTreeMap<SegmentId, Vec<u8>>, StoreError> {
         self.0.metadata_log.lock().load()
@@ -196,6 +230,15 @@ impl Store {
     /// Makes all earlier metadata updates durable.
     pub fn sync_segment_metadata(&self) -> Result<(), StoreError> {
         self.0.metadata_log.lock().sync()
+    }
+
+    /// Returns the path of the data directory, and the directory that was locked at that path.
+    pub(crate) fn data_directory(&self) -> (&Path, &File) {
+        (&self.0.data_directory, &self.0.locked_directory)
+    }
+
+    pub(crate) fn chunk_directory(&self) -> &Path {
+        &self.0.chunk_directory
     }
 
     pub(crate) fn get_chunk_path(&self, chunk_id: ChunkId, length: u32) -> PathBuf {
@@ -248,5 +291,24 @@ impl Store {
 
     fn build_full_error(&self) -> StoreError {
         StoreError::Full { path: self.0.chunk_directory.clone() }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn reserve_applies_to_bytes_and_to_inodes() {
+        let mut statistics = rustix::fs::statvfs(".").unwrap();
+        (statistics.f_frsize, statistics.f_blocks, statistics.f_bavail) = (1000, 1000, 600);
+        let mut compute = |inode_count, free_inode_count| {
+            (statistics.f_files, statistics.f_favail) = (inode_count, free_inode_count);
+            compute_free_bytes(&statistics, 100_000, 1000)
+        };
+        assert_eq!(compute(0, 0), 500_000);
+        assert_eq!(compute(2000, 1000), 500_000);
+        assert_eq!(compute(2000, 203), 3000);
+        assert_eq!(compute(2000, 150), 0);
     }
 }

@@ -20,7 +20,7 @@ trait LoginManager {
 }
 
 /// If systemd started this process, reports that the peer at `contact` is ready, and has it leave
-/// the ring when logind announces a shutdown. The peer must already handle SIGTERM.
+/// the ring when logind announces a shutdown. The peer must already handle SIGPWR.
 pub fn register_service(contact: Contact) {
     if env::var_os("NOTIFY_SOCKET").is_none() {
         return;
@@ -46,7 +46,7 @@ fn run_inhibitor() -> anyhow::Result<()> {
         while let Some(announcement) = announcements.next().await {
             if announcement.args()?.is_starting {
                 tracing::info!("the machine is shutting down");
-                kill_process(getpid(), Signal::TERM)?;
+                kill_process(getpid(), Signal::POWER)?;
                 // The exit of the process closes the inhibitor, and the shutdown continues.
                 std::future::pending::<()>().await;
             }

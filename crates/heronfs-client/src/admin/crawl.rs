@@ -89,7 +89,8 @@ impl Client {
             }
             match calls.next().await {
                 Some((_, Ok(status))) => {
-                    let neighbors = status.neighbors.iter().map(|neighbor| neighbor.contact);
+                    let neighbors = status.neighbors.iter().chain(&status.detached_peers);
+                    let neighbors = neighbors.map(|neighbor| neighbor.contact);
                     unasked.extend(neighbors.filter(|contact| known_ids.insert(contact.peer_id)));
                     crawl.peers.push(status);
                 }

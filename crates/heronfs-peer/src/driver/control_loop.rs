@@ -19,6 +19,8 @@ use tokio_util::task::AbortOnDropHandle;
 
 use super::PeerError;
 use super::data_plane::{CoreCommand, DataPlane};
+use super::dial_back::dial_back;
+use super::disk_monitor::check_copies;
 use super::index_thread::{IndexSettings, IndexThread};
 use super::pull::Pull;
 use super::scrub::run_requested_scrub;
@@ -195,6 +197,12 @@ impl ControlLoop {
             PeerOutput::Verify(verify_id, segment_id, chunks) => {
                 let verifying = self.plane.clone().verify_chunks(verify_id, segment_id, chunks);
                 self.bulk_runtime.spawn(verifying);
+            }
+            PeerOutput::CheckCopies(token, copies) => {
+                tokio::spawn(check_copies(self.plane.clone(), token, copies));
+            }
+            PeerOutput::DialBack(contact) => {
+                self.bulk_runtime.spawn(dial_back(self.plane.clone(), contact));
             }
             PeerOutput::StartScrub => {
                 self.bulk_runtime.spawn(run_requested_scrub(self.plane.clone()));

@@ -1,6 +1,7 @@
 //! The state that transfers, reads and disk work share. None of it runs on the control thread.
 
 use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
 
 use bytes::Bytes;
 use heronfs_net::Network;
@@ -53,6 +54,8 @@ pub(super) struct DataPlane {
     pub disk: Disk,
     pub limiter: Limiter,
     pub pull_connections: PullConnections,
+    /// The write of a chunk has failed since the disk monitor last ran.
+    pub has_write_error: AtomicBool,
 }
 
 impl DataPlane {
@@ -69,17 +72,21 @@ impl DataPlane {
         let write = move |store: &Store| {
             // A write capability outlives the commit, and must not change committed content.
             if store.open_chunk(chunk_id).is_ok_and(|file| file.chunk_hash() != chunk_hash) {
-                return Err(UploadFailure::Invalid);
+                return Ok(false);
             }
-            store.write_verified_chunk(chunk_id, &blocks, block_hashes).map_err(|error| {
-                tracing::warn!(%chunk_id, %error, "cannot store a chunk");
-                match error {
-                    StoreError::Full { .. } => UploadFailure::NoSpace,
-                    _ => UploadFailure::Disk,
-                }
-            })
+            store.write_verified_chunk(chunk_id, &blocks, block_hashes).map(|()| true)
         };
-        self.disk.run_blocking(priority, write).await
+        match self.disk.run_blocking(priority, write).await {
+            Ok(true) => Ok(()),
+            Ok(false) => Err(UploadFailure::Invalid),
+            Err(StoreError::Full { .. }) => Err(UploadFailure::NoSpace),
+            Err(error) => {
+                if !self.has_write_error.swap(true, Ordering::Relaxed) {
+                    tracing::warn!(%chunk_id, %error, "cannot store a chunk");
+                }
+                Err(UploadFailure::Disk)
+            }
+        }
     }
 
     /// Re-hashes a chunk from the disk, and withdraws it if it is corrupt or its file is missing.
@@ -88,20 +95,17 @@ impl DataPlane {
         priority: Priority,
         chunk_id: ChunkId,
     ) -> VerifyOutcome {
-        let verify = move |store: &Store| match store.verify_chunk(chunk_id) {
-            Ok(()) => VerifyOutcome::Intact,
-            Err(StoreError::NotFound(_)) if store.get_chunk_length(chunk_id).is_none() => {
-                VerifyOutcome::Unknown
+        let verify = move |store: &Store| {
+            let result = store.verify_chunk(chunk_id);
+            let outcome = classify_check(store, chunk_id, &result);
+            match result {
+                Err(error) if outcome == VerifyOutcome::Lost => {
+                    tracing::error!(%chunk_id, %error, "withdrawing a corrupt or missing chunk");
+                }
+                Ok(()) | Err(StoreError::NotFound(_)) => {}
+                Err(error) => tracing::warn!(%chunk_id, %error, "cannot re-hash a chunk"),
             }
-            // A shortage of descriptors or memory says nothing about the chunk.
-            Err(StoreError::Io { cause, .. }) if !is_media_error(&cause) => {
-                tracing::warn!(%chunk_id, error = %cause, "cannot re-hash a chunk");
-                VerifyOutcome::Unknown
-            }
-            Err(error) => {
-                tracing::error!(%chunk_id, %error, "withdrawing a corrupt or missing chunk");
-                VerifyOutcome::Lost
-            }
+            outcome
         };
         let outcome = self.disk.run_blocking(priority, verify).await;
         if outcome == VerifyOutcome::Lost {
@@ -138,14 +142,32 @@ impl DataPlane {
     }
 }
 
-/// The result of a re-hash.
+/// The result of the check of a chunk.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(super) enum VerifyOutcome {
     Intact,
-    /// The chunk is corrupt, unreadable or missing, and has been withdrawn.
+    /// The chunk is corrupt, unreadable or missing, and must be withdrawn.
     Lost,
-    /// The chunk was deleted meanwhile, or the re-hash could not run.
+    /// The chunk was deleted meanwhile, or the check could not run.
     Unknown,
+}
+
+/// Decides what `result`, of a check of `chunk_id`, says about the copy.
+pub(super) fn classify_check(
+    store: &Store,
+    chunk_id: ChunkId,
+    result: &Result<(), StoreError>,
+) -> VerifyOutcome {
+    match result {
+        Ok(()) => return VerifyOutcome::Intact,
+        Err(_) if store.get_chunk_length(chunk_id).is_none() => return VerifyOutcome::Unknown,
+        Err(error) if error.is_resource_shortage() => return VerifyOutcome::Unknown,
+        Err(StoreError::NotFound(_) | StoreError::Corrupt { .. }) => {}
+        Err(StoreError::Io { cause, .. }) if is_media_error(cause) => {}
+        // The file has a later format or the wrong permissions. It may be intact, so it stays.
+        Err(_) => store.forget_chunk(chunk_id),
+    }
+    VerifyOutcome::Lost
 }
 
 fn is_media_error(error: &std::io::Error) -> bool {

@@ -1,6 +1,7 @@
 //! Facts about the host: its addresses, its identity and its interface counters.
 
 use std::fs::{self, File};
+use std::io;
 use std::net::{IpAddr, SocketAddr, ToSocketAddrs};
 use std::os::unix::fs::{FileExt, MetadataExt};
 use std::time::{SystemTime, UNIX_EPOCH};
@@ -8,7 +9,6 @@ use std::time::{SystemTime, UNIX_EPOCH};
 use heronfs_net::find_source_ip;
 use heronfs_proto::RingKey;
 
-use crate::PeerConfig;
 use crate::storm_control::LinkCounters;
 
 /// The number of addresses kept for one seed name.
@@ -27,36 +27,59 @@ pub(super) fn get_host_id() -> Option<u64> {
     Some(RingKey::from_parts(&[&boot_id, &namespace.to_be_bytes()]).0)
 }
 
-/// Resolves the seeds, which can block. A name that does not resolve is skipped.
-pub(super) fn resolve_seeds(seeds: &[String]) -> Vec<SocketAddr> {
-    let resolve_seed = |seed: &String| {
-        let result = seed.to_socket_addrs();
-        result.inspect_err(|error| tracing::warn!(seed, %error, "cannot resolve a seed")).ok()
+/// Resolves the seeds, which can block. A name that does not resolve is skipped, and logged if
+/// `logs_failures`.
+pub(super) fn resolve_seeds(seeds: &[String], logs_failures: bool) -> Vec<SocketAddr> {
+    let resolve_seed = |seed: &String| match seed.to_socket_addrs() {
+        Err(error) if logs_failures => {
+            tracing::warn!(seed, %error, "cannot resolve a seed; the peer keeps trying");
+            None
+        }
+        result => result.ok(),
     };
     let addresses = seeds.iter().filter_map(resolve_seed);
     addresses.flat_map(|addresses| addresses.take(MAX_ADDRESSES_PER_SEED)).collect()
 }
 
-/// Returns the address to advertise, which can block, or `None` if there is none now. A peer that
-/// is bound to all interfaces advertises the source address of its route to one of `remotes`.
-pub(super) fn find_advertised_address(
-    config: &PeerConfig,
+/// Resolves the `advertise` setting `name`, which can block.
+pub(super) fn resolve_advertised_name(
+    name: &str,
+    bound_address: SocketAddr,
+) -> Result<Option<SocketAddr>, io::Error> {
+    Ok(select_resolved_address(name, name.to_socket_addrs()?, bound_address))
+}
+
+/// Returns `None` if `addresses` has none that another host could use. Debian maps a machine's own
+/// name to 127.0.1.1, so a loopback address is used only if the settings ask for one.
+fn select_resolved_address(
+    name: &str,
+    addresses: impl Iterator<Item = SocketAddr>,
+    bound_address: SocketAddr,
+) -> Option<SocketAddr> {
+    let is_loopback_intended = bound_address.ip().is_loopback()
+        || name.parse::<SocketAddr>().is_ok()
+        || name.starts_with("localhost:");
+    let addresses = addresses.filter(|address| is_loopback_intended || !address.ip().is_loopback());
+    addresses.min_by_key(SocketAddr::is_ipv6)
+}
+
+/// Returns the bound address or, for a peer that is bound to all interfaces, the source address of
+/// its route to one of `remotes`. IPv4 comes first, because more hosts can reach it.
+pub(super) fn find_local_address(
     bound_address: SocketAddr,
     remotes: &[SocketAddr],
 ) -> Option<SocketAddr> {
-    let is_usable = |ip: IpAddr| bound_address.is_ipv6() || ip.is_ipv4();
-    if let Some(name) = &config.advertised_address {
-        return name.to_socket_addrs().ok()?.min_by_key(|address| !is_usable(address.ip()));
-    }
     if !bound_address.ip().is_unspecified() {
         return Some(bound_address);
     }
     let routed_ips = remotes.iter().filter_map(|remote| find_source_ip(*remote));
     let interfaces = if_addrs::get_if_addrs().unwrap_or_default();
     let interface_ips =
-        interfaces.iter().filter(|each| !each.is_link_local()).map(|each| each.ip());
-    let ips = routed_ips.chain(interface_ips).filter(|ip| is_usable(*ip));
-    ips.min_by_key(IpAddr::is_loopback).map(|ip| SocketAddr::new(ip, bound_address.port()))
+        interfaces.iter().filter(|each| !each.is_link_local()).map(|each| (each.ip(), false));
+    let (ip, _) = (routed_ips.map(|ip| (ip, true)).chain(interface_ips))
+        .filter(|(ip, _)| bound_address.is_ipv6() || ip.is_ipv4())
+        .min_by_key(|(ip, is_routed)| (ip.is_loopback(), !is_routed, ip.is_ipv6()))?;
+    Some(SocketAddr::new(ip, bound_address.port()))
 }
 
 /// The byte counters of one network interface.
@@ -117,10 +140,23 @@ mod tests {
     }
 
     #[test]
+    fn host_name_that_resolves_to_loopback_is_not_advertised() {
+        let select = |name, addresses: &[&str]| {
+            let addresses = addresses.iter().map(|address| address.parse().unwrap());
+            select_resolved_address(name, addresses, "[::]:1".parse().unwrap())
+                .map(|address| address.to_string())
+        };
+        assert_eq!(select("ws1.example.org:1", &["127.0.1.1:1"]), None);
+        let addresses = ["127.0.1.1:1", "[2001:db8::1]:1", "192.0.2.1:1"];
+        assert_eq!(select("ws1.example.org:1", &addresses).unwrap(), "192.0.2.1:1");
+        assert_eq!(select("localhost:1", &["127.0.0.1:1"]).unwrap(), "127.0.0.1:1");
+        assert_eq!(select("127.0.0.2:1", &["127.0.0.2:1"]).unwrap(), "127.0.0.2:1");
+    }
+
+    #[test]
     fn peer_on_all_interfaces_advertises_a_specific_address_with_its_port() {
         let bound_address = "0.0.0.0:7400".parse().unwrap();
-        let config = PeerConfig::new("".into(), "".into(), bound_address);
-        let address = find_advertised_address(&config, bound_address, &[]).unwrap();
+        let address = find_local_address(bound_address, &[]).unwrap();
         assert!(address.is_ipv4() && !address.ip().is_unspecified() && address.port() == 7400);
     }
 }

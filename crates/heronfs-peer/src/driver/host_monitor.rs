@@ -10,7 +10,9 @@ use tokio::sync::watch;
 
 use super::data_plane::DataPlane;
 use super::disk::Priority;
-use super::host::{Interface, find_advertised_address, get_unix_seconds, resolve_seeds};
+use super::host::{
+    Interface, find_local_address, get_unix_seconds, resolve_advertised_name, resolve_seeds,
+};
 use super::state_file::StateWriter;
 use super::timer::Timer;
 use crate::{HostState, PeerConfig, PeerInput};
@@ -94,7 +96,7 @@ impl HostMonitor {
             if has_seed_names && is_due {
                 resolved_at = Some(Instant::now());
                 let config = self.config.clone();
-                let resolve = move |_: &_| resolve_seeds(&config.seeds);
+                let resolve = move |_: &_| resolve_seeds(&config.seeds, false);
                 let resolved = self.plane.disk.run_blocking(Priority::Foreground, resolve).await;
                 if !resolved.is_empty() && resolved != seeds {
                     seeds = resolved;
@@ -112,7 +114,13 @@ impl HostMonitor {
     async fn find_address(&self, seeds: &[SocketAddr]) -> Option<SocketAddr> {
         let remotes = self.state.update_state(|state| state.list_remote_addresses(seeds));
         let (config, bound_address) = (self.config.clone(), self.bound_address);
-        let find = move |_: &_| find_advertised_address(&config, bound_address, &remotes);
+        let find = move |_: &_| {
+            let name = config.advertised_address.as_ref();
+            // After a failure of name resolution, the last address stays.
+            let resolved =
+                name.map_or(Ok(None), |name| resolve_advertised_name(name, bound_address));
+            resolved.ok()?.or_else(|| find_local_address(bound_address, &remotes))
+        };
         self.plane.disk.run_blocking(Priority::Foreground, find).await
     }
 

@@ -21,6 +21,7 @@ use tokio::net::TcpListener;
 
 use super::connections::BulkServers;
 use super::data_plane::DataPlane;
+use crate::PeerFault;
 
 const OPENMETRICS_TYPE: &str = "application/openmetrics-text; version=1.0.0; charset=utf-8";
 
@@ -35,12 +36,17 @@ async fn get_metrics(
     State(servers): State<Arc<BulkServers>>,
 ) -> Result<impl IntoResponse, StatusCode> {
     let plane = servers.plane();
-    let status = plane.core.access_core(|core| core.get_status(BootTime::now())).await;
-    let status = status.ok_or(StatusCode::SERVICE_UNAVAILABLE)?;
+    let report = plane.core.access_core(|core| {
+        let faults = PeerFault::ALL.map(|fault| (fault, core.has_fault(fault)));
+        (core.get_status(BootTime::now()), faults, core.list_unreachable_peers().count())
+    });
+    let (status, faults, unreachable_count) =
+        report.await.ok_or(StatusCode::SERVICE_UNAVAILABLE)?;
     let mut registry = Registry::with_prefix("heronfs");
     register_gauges(&mut registry, &status, plane);
     register_counters(&mut registry, &status, servers.get_served_bytes());
     register_labelled_metrics(&mut registry, &status);
+    register_faults(&mut registry, &faults, unreachable_count);
     let mut text = String::new();
     encode(&mut text, &registry).map_err(|_| StatusCode::INTERNAL_SERVER_ERROR)?;
     Ok(([(CONTENT_TYPE, OPENMETRICS_TYPE)], text))
@@ -119,4 +125,18 @@ fn register_labelled_metrics(registry: &mut Registry, status: &PeerStatus) {
     let peer_id = status.summary.contact.peer_id.to_string();
     let labels = vec![("peer_id", peer_id), ("version", status.version.clone()), ("zone", zone)];
     registry.register("peer", "The identity of the peer", Info::new(labels));
+}
+
+fn register_faults(
+    registry: &mut Registry,
+    faults: &[(PeerFault, bool)],
+    unreachable_count: usize,
+) {
+    let family = Family::<[(&str, &str); 1], Gauge>::default();
+    for &(fault, is_present) in faults {
+        family.get_or_create(&[("kind", fault.name())]).set(is_present.into());
+    }
+    registry.register("fault", "1 while the peer has a fault of this kind", family);
+    let help = "Peers that accept no connections; a sum over all peers counts each once";
+    registry.register("unreachable_peers", help, ConstGauge::new(unreachable_count as f64));
 }

@@ -10,7 +10,9 @@
 mod connections;
 mod control_loop;
 mod data_plane;
+mod dial_back;
 mod disk;
+mod disk_monitor;
 mod host;
 mod host_monitor;
 mod index_thread;
@@ -53,6 +55,8 @@ use crate::{PeerConfig, PeerInput};
 const BULK_WORKER_COUNT: usize = 2;
 /// The fsyncs and disk reads that may overlap.
 const MAX_DISK_THREAD_COUNT: usize = 16;
+/// The confirmations of copies that may wait for the disk at once.
+const MAX_CHECK_THREAD_COUNT: usize = 4;
 /// The commands that other threads may queue for the core. At the bound they wait.
 const COMMAND_QUEUE_LENGTH: usize = 1024;
 /// The time that the last messages get to leave their queues.
@@ -85,8 +89,10 @@ pub enum PeerError {
     Runtime(io::Error),
 }
 
-/// Runs a peer until SIGTERM or SIGINT, then leaves the ring and returns. A second signal ends
-/// the leave at once. Calls `on_ready` with the peer's ID and advertised address once it accepts
+/// Runs a peer until SIGTERM, SIGINT or SIGPWR, then leaves the ring and returns. A second SIGTERM
+/// or SIGINT ends the leave at once.
+///
+/// Calls `on_ready` with the peer's ID and advertised address once it accepts
 /// connections. Must not be called inside an async runtime.
 pub fn run(config: PeerConfig, on_ready: impl FnOnce(Contact)) -> Result<(), PeerError> {
     run_threads(config, Box::new(on_ready))
@@ -101,7 +107,12 @@ fn run_threads(
     memory::configure_allocator();
     let resources = Resources::open(&config)?;
     let (store, state) = (resources.store.clone(), resources.state.clone());
-    let control_runtime = Builder::new_current_thread().enable_all().build();
+    let control_runtime = Builder::new_current_thread()
+        .thread_name("check")
+        .max_blocking_threads(MAX_CHECK_THREAD_COUNT)
+        .thread_keep_alive(THREAD_KEEP_ALIVE)
+        .enable_all()
+        .build();
     let control_runtime = control_runtime.map_err(PeerError::Runtime)?;
     let background_runtime = build_background_runtime().map_err(PeerError::Runtime)?;
     let bulk_runtime = Builder::new_multi_thread()
@@ -123,7 +134,9 @@ fn run_threads(
         index_thread.join();
     }
     state.persist_state(|_| {});
-    state.write_updates(&store);
+    if let Err(error) = state.write_updates(&store) {
+        tracing::warn!(%error, "cannot write the peer's state at the exit");
+    }
     Ok(())
 }
 
@@ -138,8 +151,8 @@ async fn run_peer(
     let address = config.listen_address;
     let listener = network.listen(address).map_err(|cause| PeerError::Listen { address, cause })?;
     let bound_address = listener.local_address();
-    let seeds = host::resolve_seeds(&config.seeds);
-    let host_state = resources.measure_host(&config, bound_address, &seeds)?;
+    let seeds = host::resolve_seeds(&config.seeds, true);
+    let host_state = resources.measure_host(&config, bound_address, &seeds);
     let core = resources.build_core(&config, host_state, seeds.clone())?;
     let contact = core.view().local().contact;
 
@@ -152,6 +165,7 @@ async fn run_peer(
         disk: disk.clone(),
         limiter: Limiter::new(config.bandwidth_limit),
         pull_connections: Default::default(),
+        has_write_error: false.into(),
     });
     let servers = Arc::new(BulkServers::new(plane.clone()));
     if let Some(address) = config.metrics_address {
@@ -164,7 +178,8 @@ async fn run_peer(
     tokio::spawn(exchange_revocations(revocations.clone(), plane.core.clone()));
     forward_signals(&plane.core).map_err(PeerError::Runtime)?;
     tokio::spawn(accept_connections(listener, pool.clone(), servers, bulk.clone()));
-    bulk.spawn(state.clone().run(disk));
+    bulk.spawn(state.clone().run(disk, plane.core.clone()));
+    bulk.spawn(disk_monitor::monitor_disk(plane.clone()));
     bulk.spawn(memory::run_memory_release());
     bulk.spawn(scrub::run_background_scrub(plane.clone(), state.clone(), config.scrub_period));
     let index_settings = index_thread::IndexSettings {
@@ -195,14 +210,26 @@ async fn exchange_revocations(revocations: RevocationExchange, core: CoreHandle)
     revocations.run(list_neighbors).await;
 }
 
+/// Each forwarded signal begins the leave or, if it has begun, ends it. SIGPWR announces a shutdown
+/// and so a SIGTERM, which must not end the leave.
 fn forward_signals(core: &CoreHandle) -> io::Result<()> {
-    for kind in [SignalKind::terminate(), SignalKind::interrupt()] {
-        let (mut signals, core) = (signal(kind)?, core.clone());
-        tokio::spawn(async move {
-            while signals.recv().await.is_some() {
+    let mut terminate = signal(SignalKind::terminate())?;
+    let mut interrupt = signal(SignalKind::interrupt())?;
+    let (mut power, core) = (signal(SignalKind::from_raw(libc::SIGPWR))?, core.clone());
+    tokio::spawn(async move {
+        let (mut is_announced, mut is_requested) = (false, false);
+        loop {
+            let is_request = tokio::select! {
+                _ = terminate.recv() => true,
+                _ = interrupt.recv() => true,
+                _ = power.recv() => false,
+            };
+            if !(is_announced || is_requested) || is_request && is_requested {
                 core.send_input(PeerInput::Leave).await;
             }
-        });
-    }
+            is_announced |= !is_request;
+            is_requested |= is_request;
+        }
+    });
     Ok(())
 }

@@ -1,6 +1,6 @@
 //! Opens the data directory and builds the core from it.
 
-use std::net::SocketAddr;
+use std::net::{Ipv4Addr, SocketAddr};
 use std::path::PathBuf;
 use std::sync::Arc;
 use std::time::SystemTime;
@@ -14,7 +14,7 @@ use heronfs_ring::RingConfig;
 use heronfs_store::{Store, StoreOptions, create_private_directory};
 
 use super::PeerError;
-use super::host::{find_advertised_address, get_host_id, get_unix_seconds};
+use super::host::{find_local_address, get_host_id, get_unix_seconds, resolve_advertised_name};
 use super::state_file::StateWriter;
 use crate::{CoreConfig, HostState, MAX_ZONE_BYTES, PeerConfig, PeerCore};
 
@@ -66,23 +66,26 @@ impl Resources {
         config: &PeerConfig,
         bound_address: SocketAddr,
         seeds: &[SocketAddr],
-    ) -> Result<HostState, PeerError> {
+    ) -> HostState {
         let (remotes, stability) = self.state.update_state(|state| {
             state.uptime.record_uptime(get_unix_seconds(), 0);
             (state.list_remote_addresses(seeds), state.uptime.get_stability())
         });
-        let address =
-            find_advertised_address(config, bound_address, &remotes).ok_or_else(|| {
-                PeerError::InvalidSetting(match &config.advertised_address {
-                    Some(name) => {
-                        format!("advertised address {name:?} is not a resolvable HOST:PORT")
-                    }
-                    None => format!("no interface has an address to advertise for {bound_address}"),
-                })
-            })?;
+        // The host monitor corrects the address once the network and name resolution work.
+        let resolved_address = config.advertised_address.as_ref().and_then(|name| {
+            let cause = match resolve_advertised_name(name, bound_address) {
+                Ok(Some(address)) => return Some(address),
+                Ok(None) => "it resolves to a loopback address".to_owned(),
+                Err(error) => error.to_string(),
+            };
+            tracing::warn!(name, cause, "advertising the host's own address instead of the name");
+            None
+        });
+        let address = (resolved_address.or_else(|| find_local_address(bound_address, &remotes)))
+            .unwrap_or((Ipv4Addr::LOCALHOST, bound_address.port()).into());
         let usage = self.store.get_usage();
         let (used_bytes, capacity_bytes) = (usage.used_bytes, usage.capacity_bytes);
-        Ok(HostState { address, used_bytes, capacity_bytes, stability, is_link_busy: false })
+        HostState { address, used_bytes, capacity_bytes, stability, is_link_busy: false }
     }
 
     pub(super) fn build_core(

@@ -8,13 +8,15 @@ use std::time::Duration;
 
 use heronfs_proto::codec::{decode_record, encode_record};
 use heronfs_proto::{ChunkId, Contact, SegmentId};
-use heronfs_store::{Store, write_file_atomically};
+use heronfs_store::{Store, StoreError, write_file_atomically};
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 use tokio::sync::Notify;
 
+use super::data_plane::CoreHandle;
 use super::disk::{Disk, Priority};
 use super::host::get_unix_seconds;
+use crate::PeerInput;
 use crate::uptime::UptimeHistory;
 
 const STATE_FILE: &str = "peer.state";
@@ -23,6 +25,8 @@ const MAX_REMOTE_ADDRESS_COUNT: usize = 8;
 const PERIODIC_WRITE_INTERVAL: Duration = Duration::from_secs(300);
 /// Updates within this period share one write.
 const MIN_WRITE_INTERVAL: Duration = Duration::from_millis(100);
+/// A failed write of the state is repeated after this long.
+const RETRY_INTERVAL: Duration = Duration::from_secs(5);
 
 /// The content of the state file.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -96,40 +100,51 @@ impl StateWriter {
         self.has_updates.notify_one();
     }
 
-    pub(super) async fn run(self: Arc<Self>, disk: Disk) {
+    pub(super) async fn run(self: Arc<Self>, disk: Disk, core: CoreHandle) {
         let mut periodic_write = tokio::time::interval_at(
             tokio::time::Instant::now() + PERIODIC_WRITE_INTERVAL,
             PERIODIC_WRITE_INTERVAL,
         );
+        let mut has_failed = false;
         loop {
             tokio::select! {
                 () = self.has_updates.notified() => {}
                 _ = periodic_write.tick() => self.pending.lock().is_state_changed = true,
             }
             let writer = self.clone();
-            disk.run_blocking(Priority::Background, move |store| writer.write_updates(store)).await;
+            let write = move |store: &Store| writer.write_updates(store);
+            match disk.run_blocking(Priority::Background, write).await {
+                Ok(None) => {}
+                Ok(Some(state)) => {
+                    has_failed = false;
+                    core.send_input(PeerInput::RetiringPersisted(state.is_retiring)).await;
+                }
+                Err(error) => {
+                    if !std::mem::replace(&mut has_failed, true) {
+                        tracing::warn!(%error, "cannot write the peer's state");
+                    }
+                    self.persist_state(|_| {});
+                    tokio::time::sleep(RETRY_INTERVAL).await;
+                }
+            }
             tokio::time::sleep(MIN_WRITE_INTERVAL).await;
         }
     }
 
-    /// Writes what has changed, which blocks. A failure only loses hints, so it is logged.
-    pub(super) fn write_updates(&self, store: &Store) {
+    /// Writes what has changed, which blocks. Returns the state if it was written.
+    pub(super) fn write_updates(&self, store: &Store) -> Result<Option<PeerState>, StoreError> {
         let _guard = self.write_lock.lock();
-        let (record, metadata) = {
+        let (state, metadata) = {
             let mut pending = self.pending.lock();
             let is_changed = std::mem::take(&mut pending.is_state_changed);
-            (
-                is_changed.then(|| encode_record(&pending.state)),
-                std::mem::take(&mut pending.metadata),
-            )
+            (is_changed.then(|| pending.state.clone()), std::mem::take(&mut pending.metadata))
         };
         let metadata_result = metadata.into_iter().try_for_each(|(segment_id, value)| {
             store.set_segment_metadata(segment_id, value.as_deref())
         });
-        let state_result =
-            record.map_or(Ok(()), |record| write_file_atomically(&self.path, &record));
-        if let Err(error) = metadata_result.and(state_result) {
-            tracing::warn!(%error, "cannot write the peer's state");
+        if let Some(state) = &state {
+            write_file_atomically(&self.path, &encode_record(state))?;
         }
+        metadata_result.map(|()| state)
     }
 }

@@ -6,6 +6,7 @@ use std::time::Duration;
 use heronfs_index::{IndexInput, IndexOutput};
 use heronfs_proto::admin::ScrubProgress;
 use heronfs_proto::control::{CallError, PeerMessage, Request, Response, Target};
+use heronfs_proto::ring::DialOutcome;
 use heronfs_proto::transfer::TrafficClass;
 use heronfs_proto::{ChunkBitmap, ChunkId, Contact, Identity, PeerId, SegmentId};
 use heronfs_replica::{ReplicaConfig, VerifyId};
@@ -70,6 +71,14 @@ pub enum PeerInput {
     /// Ends a [`PeerOutput::Verify`], with the chunks that are intact. Report each corrupt one
     /// with [`Self::ChunkLost`] first.
     VerifyFinished(VerifyId, ChunkBitmap),
+    /// Ends a [`PeerOutput::CheckCopies`], with the chunks whose files are present.
+    CopiesChecked(RequestToken, Vec<(SegmentId, ChunkBitmap)>),
+    /// The reason why the disk is unusable, or `None` if it works.
+    DiskChecked(Option<String>),
+    /// Ends a [`PeerOutput::DialBack`].
+    DialBackFinished(Contact, DialOutcome),
+    /// This value of [`PeerOutput::PersistRetiring`] is durable.
+    RetiringPersisted(bool),
     /// The progress of a [`PeerOutput::StartScrub`].
     ScrubProgress(ScrubProgress),
     /// A new measurement of the host.
@@ -108,6 +117,10 @@ pub enum PeerOutput {
     Delete(SegmentId, ChunkBitmap),
     /// Re-hash chunks from the disk.
     Verify(VerifyId, SegmentId, ChunkBitmap),
+    /// Check that the files of these chunks are on the disk, to answer a request.
+    CheckCopies(RequestToken, Vec<(SegmentId, ChunkBitmap)>),
+    /// Open a new connection to this peer, and close it.
+    DialBack(Contact),
     /// Re-hash every chunk, and report [`PeerInput::ScrubProgress`].
     StartScrub,
     /// Store a segment's metadata, or remove it if `None`.

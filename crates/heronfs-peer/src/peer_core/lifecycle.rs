@@ -4,8 +4,9 @@ use std::time::Duration;
 
 use heronfs_index::IndexInput;
 use heronfs_proto::BootTime;
-use heronfs_proto::ring::PeerInfo;
-use heronfs_replica::ReplicaInput;
+use heronfs_proto::admin::RetireProgress;
+use heronfs_proto::consensus::Availability;
+use heronfs_replica::PeerClass;
 
 use super::{HostState, PeerCore, PeerOutput};
 
@@ -16,15 +17,6 @@ const USAGE_CHANGE_DIVISOR: u64 = 100;
 /// They hear of a smaller change in the used space after at most this long.
 const USAGE_ANNOUNCEMENT_INTERVAL: Duration = Duration::from_secs(30);
 
-/// The percentages of the capacity at which replica control stops pulls, offers copies and stops
-/// placement. Neighbors hear of a crossing at once.
-const USAGE_THRESHOLDS: [u128; 3] = [85, 90, 100];
-
-fn count_exceeded_thresholds(used_bytes: u64, capacity_bytes: u64) -> usize {
-    let (used_bytes, capacity_bytes) = (u128::from(used_bytes), u128::from(capacity_bytes));
-    USAGE_THRESHOLDS.partition_point(|percent| 100 * used_bytes >= percent * capacity_bytes)
-}
-
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(super) enum Phase {
     Running,
@@ -33,9 +25,16 @@ pub(super) enum Phase {
 }
 
 impl PeerCore {
-    fn update_local(&mut self, now: BootTime, update: impl FnOnce(&mut PeerInfo)) {
-        self.ring.update_local(now, update);
-        self.notify_replica(now, ReplicaInput::LocalChanged);
+    /// A peer that clients cannot reach, or that cannot write, gives up its index roles too.
+    pub(super) fn get_availability(&self) -> Availability {
+        let local = self.view().local();
+        if local.leaving {
+            Availability::Leaving
+        } else if local.retiring || !local.has_counted_copies() {
+            Availability::Retiring
+        } else {
+            Availability::Available
+        }
     }
 
     /// Each announcement is a message to every neighbor, so small changes are held back.
@@ -46,8 +45,8 @@ impl PeerCore {
         let is_usage_due = now - self.usage_announced_at >= USAGE_ANNOUNCEMENT_INTERVAL;
         let is_moved = host.address != local.contact.address;
         let is_changed = is_moved
-            || count_exceeded_thresholds(host.used_bytes, host.capacity_bytes)
-                != count_exceeded_thresholds(local.used_bytes, local.capacity_bytes)
+            || PeerClass::from_usage(host.used_bytes, host.capacity_bytes)
+                != PeerClass::from_usage(local.used_bytes, local.capacity_bytes)
             || host.is_link_busy != local.link_busy
             || host.stability != local.stability
             || host.capacity_bytes.abs_diff(local.capacity_bytes) > tolerance
@@ -57,7 +56,7 @@ impl PeerCore {
             return;
         }
         self.usage_announced_at = now;
-        self.update_local(now, |local| {
+        self.ring.update_local(now, |local| {
             local.contact.address = host.address;
             local.used_bytes = host.used_bytes;
             local.capacity_bytes = host.capacity_bytes;
@@ -74,9 +73,19 @@ impl PeerCore {
     pub(super) fn set_retiring(&mut self, now: BootTime, is_retiring: bool) {
         if self.view().local().retiring != is_retiring {
             tracing::info!(is_retiring, "retirement changed");
+            self.is_retirement_durable = false;
             self.outputs.push_back(PeerOutput::PersistRetiring(is_retiring));
-            self.update_local(now, |local| local.retiring = is_retiring);
-            self.report_availability();
+            self.ring.update_local(now, |local| local.retiring = is_retiring);
+        }
+    }
+
+    /// Returns what keeps the peer from being wiped. Whatever is not known yet counts too.
+    pub(super) fn get_retire_progress(&self) -> RetireProgress {
+        let is_final = self.is_retirement_durable;
+        let transfer_count = self.active_pulls.len() as u64 + self.active_upload_count;
+        RetireProgress {
+            chunk_count: self.count_chunks() + transfer_count,
+            group_count: (self.hosted_groups.list_summaries().len() as u64).max((!is_final).into()),
         }
     }
 
@@ -90,8 +99,7 @@ impl PeerCore {
         let deadline = now + self.leave_timeout;
         self.phase =
             Phase::Leaving { deadline, next_check: deadline.min(now + LEAVE_CHECK_INTERVAL) };
-        self.update_local(now, |local| local.leaving = true);
-        self.report_availability();
+        self.ring.update_local(now, |local| local.leaving = true);
     }
 
     pub(super) fn check_leave(&mut self, now: BootTime) {

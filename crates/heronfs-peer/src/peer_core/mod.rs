@@ -1,5 +1,6 @@
 //! The sans-IO state machine of one peer.
 
+mod faults;
 mod index_glue;
 mod interface;
 mod lifecycle;
@@ -13,12 +14,15 @@ use std::time::Duration;
 
 use heronfs_index::IndexInput;
 use heronfs_proto::admin::{PeerCounters, ScrubProgress};
+use heronfs_proto::consensus::Availability;
 use heronfs_proto::control::PeerMessage;
 use heronfs_proto::transfer::UploadFailure;
 use heronfs_proto::{BootTime, ChunkBitmap, ChunkId, Contact, PeerId, RingKey, SegmentId};
-use heronfs_replica::{DeleteReason, ReplicaControl, ReplicaInput, ReplicaOutput};
+use heronfs_replica::{DeleteReason, ReplicaControl, ReplicaInput, ReplicaOutput, accepts_uploads};
 use heronfs_ring::{ConnectionFailure, DownReason, Ring, RingEvent, RingOutput, View};
 
+use self::faults::Faults;
+pub use self::faults::PeerFault;
 use self::index_glue::IndexState;
 pub use self::interface::*;
 use self::lifecycle::Phase;
@@ -44,6 +48,12 @@ pub struct PeerCore {
     /// The chunks on disk, those that are marked or being deleted included.
     inventory: BTreeMap<SegmentId, ChunkBitmap>,
     active_pulls: BTreeSet<ChunkId>,
+    /// The accepted uploads that have not finished.
+    active_upload_count: u64,
+    /// The peer would still retire after a restart.
+    is_retirement_durable: bool,
+    reported_availability: Availability,
+    faults: Faults,
     counters: PeerCounters,
     scrub: ScrubProgress,
     /// The time of the last report of two live processes with one ID, and those processes.
@@ -87,11 +97,16 @@ impl PeerCore {
             started_at: now,
             inventory,
             active_pulls: BTreeSet::new(),
+            active_upload_count: 0,
+            is_retirement_durable: local.retiring,
+            reported_availability: Availability::Available,
+            faults: Faults::default(),
             counters: PeerCounters::default(),
             scrub: ScrubProgress::default(),
             last_clone: None,
             outputs: VecDeque::new(),
         };
+        core.handle_local_change();
         if config.has_index_database {
             core.start_index();
         }
@@ -119,10 +134,17 @@ impl PeerCore {
         if self.phase != Phase::Running || self.view().local().retiring {
             return Err(UploadFailure::Leaving);
         }
-        if self.host.used_bytes >= self.host.capacity_bytes {
+        if self.view().local().disk_failed {
+            return Err(UploadFailure::Disk);
+        }
+        if self.view().local().unreachable {
+            return Err(UploadFailure::Unreachable);
+        }
+        if !accepts_uploads(self.host.used_bytes, self.host.capacity_bytes) {
             return Err(UploadFailure::NoSpace);
         }
         let is_accepted = self.replica.begin_upload(now, self.ring.view(), chunk_id);
+        self.active_upload_count += u64::from(is_accepted);
         self.drain_components(now);
         if is_accepted { Ok(()) } else { Err(UploadFailure::Busy) }
     }
@@ -148,6 +170,7 @@ impl PeerCore {
             }
             PeerInput::Index(output) => self.handle_index_output(now, output),
             PeerInput::UploadFinished(chunk_id, length) => {
+                self.active_upload_count = self.active_upload_count.saturating_sub(1);
                 self.counters.uploaded_chunk_count += u64::from(length.is_some());
                 self.counters.uploaded_bytes += length.map_or(0, u64::from);
                 let is_stored = self.record_stored_chunk(chunk_id, length);
@@ -174,6 +197,12 @@ impl PeerCore {
             PeerInput::VerifyFinished(verify_id, intact) => {
                 self.notify_replica(now, ReplicaInput::VerifyFinished(verify_id, intact));
             }
+            PeerInput::CopiesChecked(token, copies) => self.confirm_copies(token, copies),
+            PeerInput::DiskChecked(failure) => self.set_disk_failure(now, failure),
+            PeerInput::DialBackFinished(contact, outcome) => {
+                self.ring.finish_dial_back(contact, outcome);
+            }
+            PeerInput::RetiringPersisted(is_retiring) => self.is_retirement_durable = is_retiring,
             PeerInput::ScrubProgress(progress) => self.scrub = progress,
             PeerInput::HostState(host) => self.update_host_state(now, host),
             PeerInput::Seeds(seeds) => self.ring.set_seeds(seeds),
@@ -190,6 +219,7 @@ impl PeerCore {
         let is_due = |deadline: Option<BootTime>| deadline.is_some_and(|deadline| deadline <= now);
         if is_due(self.ring.poll_timeout()) {
             self.ring.handle_timeout(now);
+            self.check_isolation(now);
             self.drain_components(now);
         }
         if is_due(self.replica.poll_timeout()) {
@@ -276,6 +306,7 @@ impl PeerCore {
             RingOutput::Persist(contacts) => {
                 self.outputs.push_back(PeerOutput::PersistNeighbors(contacts));
             }
+            RingOutput::DialBack(contact) => self.outputs.push_back(PeerOutput::DialBack(contact)),
             RingOutput::Event(event) => {
                 self.handle_ring_event(now, &event);
                 self.notify_replica(now, ReplicaInput::Ring(event));
@@ -291,7 +322,7 @@ impl PeerCore {
             }
             RingEvent::Down(peer, reason) => {
                 tracing::debug!(peer_id = %peer.peer_id(), ?reason, "neighbor is down");
-                if *reason != DownReason::Displaced {
+                if matches!(reason, DownReason::Silent | DownReason::Exited) {
                     self.voter_records.remove_peer(peer.peer_id());
                     self.report_peer_down(peer.peer_id());
                 }
@@ -304,6 +335,7 @@ impl PeerCore {
                 let neighbor_count = self.view().count_neighbors();
                 tracing::info!(is_stable, neighbor_count, "stability of the ring view changed");
             }
+            RingEvent::LocalChanged => self.handle_local_change(),
             RingEvent::Changed(_) | RingEvent::Suspected => {}
         }
     }

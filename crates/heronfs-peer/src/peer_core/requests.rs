@@ -1,16 +1,16 @@
 //! The answers to calls, and the role that each one requires.
 
 use heronfs_index::IndexInput;
-use heronfs_proto::admin::{IndexCondition, RetireProgress, ScrubProgress};
+use heronfs_proto::admin::{IndexCondition, ScrubProgress};
 use heronfs_proto::consensus::GroupRequest;
 use heronfs_proto::control::{
     Answer, Location, MAX_CONFIRMED_SEGMENTS, Request, Response, Subject,
 };
 use heronfs_proto::index::IndexError;
-use heronfs_proto::{BootTime, Identity, Role, SegmentId};
+use heronfs_proto::{BootTime, ChunkBitmap, Identity, Role, SegmentId};
 use heronfs_routing::RelayMode;
 
-use super::{PeerCore, PeerOutput, Phase, RequestToken};
+use super::{PeerCore, PeerFault, PeerOutput, RequestToken};
 
 /// The index checks its own requests against the caller's role and grants.
 fn requires_admin(request: &Request) -> bool {
@@ -74,20 +74,19 @@ impl PeerCore {
                 Response::Failed("the transport answers requests about revocations".to_owned())
             }
             Request::AnnounceRead => Response::LinkUse(Default::default()),
-            Request::ConfirmCopies(segment_ids) => self.confirm_copies(&segment_ids),
+            Request::ConfirmCopies(segment_ids) if segment_ids.len() > MAX_CONFIRMED_SEGMENTS => {
+                Response::Failed(format!(
+                    "the request names {} segments, the limit is {MAX_CONFIRMED_SEGMENTS}",
+                    segment_ids.len()
+                ))
+            }
+            Request::ConfirmCopies(segment_ids) => return self.check_copies(token, segment_ids),
             Request::GetStatus => Response::Status(Box::new(self.get_status(now))),
             Request::StartScrub => Response::Scrub(self.start_scrub()),
             Request::GetScrubProgress => Response::Scrub(self.get_scrub_progress()),
             Request::SetRetiring(is_retiring) => {
                 self.set_retiring(now, is_retiring);
-                Response::Retire(RetireProgress {
-                    chunk_count: self.count_chunks() + self.active_pulls.len() as u64,
-                    group_count: self
-                        .index
-                        .status
-                        .group_count
-                        .unwrap_or(self.index.is_started.into()),
-                })
+                self.build_retire_response(is_retiring)
             }
         };
         self.outputs.push_back(PeerOutput::Reply(token, response));
@@ -112,18 +111,41 @@ impl PeerCore {
         Location { responder: view.local().contact, nearest: view.list_nearest(key), answer }
     }
 
-    fn confirm_copies(&self, segment_ids: &[SegmentId]) -> Response {
-        if segment_ids.len() > MAX_CONFIRMED_SEGMENTS {
-            return Response::Failed(format!(
-                "the request names {} segments, the limit is {MAX_CONFIRMED_SEGMENTS}",
-                segment_ids.len()
-            ));
+    fn get_counted_chunks(&self, segment_id: SegmentId) -> ChunkBitmap {
+        let is_counted = self.view().local().has_counted_copies();
+        if is_counted { self.replica.get_held_chunks(segment_id) } else { 0 }
+    }
+
+    /// Has the driver compare the counted chunks with the disk, because files can vanish.
+    fn check_copies(&mut self, token: RequestToken, segment_ids: Vec<SegmentId>) {
+        let copies: Vec<_> =
+            segment_ids.into_iter().map(|id| (id, self.get_counted_chunks(id))).collect();
+        if copies.iter().all(|&(_, chunks)| chunks == 0) {
+            return self.confirm_copies(token, copies);
         }
-        let get_bitmap = |segment_id: &SegmentId| match self.phase {
-            Phase::Running => self.replica.get_held_chunks(*segment_id),
-            Phase::Leaving { .. } | Phase::Exited => 0,
-        };
-        Response::Copies(segment_ids.iter().map(get_bitmap).collect())
+        self.outputs.push_back(PeerOutput::CheckCopies(token, copies));
+    }
+
+    /// Answers the request `token` with those chunks of `copies` that still count.
+    pub(super) fn confirm_copies(
+        &mut self,
+        token: RequestToken,
+        copies: Vec<(SegmentId, ChunkBitmap)>,
+    ) {
+        let bitmaps = copies.into_iter().map(|(id, chunks)| chunks & self.get_counted_chunks(id));
+        self.outputs.push_back(PeerOutput::Reply(token, Response::Copies(bitmaps.collect())));
+    }
+
+    /// Copies that do not count are never moved, so a retirement with such a fault cannot end.
+    fn build_retire_response(&self, is_retiring: bool) -> Response {
+        let faults = [PeerFault::Unreachable, PeerFault::DiskFailed];
+        match faults.iter().find_map(|fault| self.faults.warnings.get(fault)) {
+            Some(warning) if is_retiring => Response::Failed(format!(
+                "the retirement cannot finish; wipe the peer only if `heronfs fsck` finds every \
+                 file healthy without it: {warning}"
+            )),
+            _ => Response::Retire(self.get_retire_progress()),
+        }
     }
 
     fn start_scrub(&mut self) -> ScrubProgress {

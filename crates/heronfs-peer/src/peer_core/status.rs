@@ -5,9 +5,10 @@ use std::time::Duration;
 use heronfs_proto::admin::{PeerStatus, PeerSummary};
 use heronfs_proto::ring::PeerInfo;
 use heronfs_proto::{BootTime, Contact};
-use heronfs_replica::STABLE_UPTIME_PERCENT;
+use heronfs_replica::{STABLE_UPTIME_PERCENT, accepts_uploads};
 
 use super::PeerCore;
+use super::faults::describe_unreachable_peer;
 
 /// A clone stays in the warnings for this long after its last detection.
 const CLONE_WARNING_LIFETIME: Duration = Duration::from_secs(600);
@@ -51,6 +52,7 @@ impl PeerCore {
             uptime_seconds: (now - self.started_at).as_secs(),
             is_view_stable: view.is_view_stable(),
             neighbors: neighbors.map(|peer| summarize_peer(peer)).collect(),
+            detached_peers: self.ring.list_detached_peers().map(|it| summarize_peer(it)).collect(),
             chunk_count: self.count_chunks(),
             active_pull_count: self.active_pulls.len() as u64,
             counters: self.counters,
@@ -61,17 +63,24 @@ impl PeerCore {
         }
     }
 
+    /// Returns the unreachable peers that this peer reports, because nobody can ask them.
+    pub fn list_unreachable_peers(&self) -> impl Iterator<Item = Contact> {
+        self.ring.list_detached_peers().filter(|peer| peer.unreachable).map(|peer| peer.contact)
+    }
+
     fn list_warnings(&self, now: BootTime) -> Vec<String> {
-        let mut warnings = Vec::new();
+        let mut warnings: Vec<_> = self.faults.warnings.values().cloned().collect();
+        warnings.extend(self.list_unreachable_peers().map(describe_unreachable_peer));
         if let Some((detected_at, counted, ignored)) = self.last_clone
             && now - detected_at < CLONE_WARNING_LIFETIME
         {
             warnings.push(describe_clone(counted, ignored));
         }
         let (used_bytes, capacity_bytes) = (self.host.used_bytes, self.host.capacity_bytes);
-        if used_bytes >= capacity_bytes - capacity_bytes / 10 {
+        if !accepts_uploads(used_bytes, capacity_bytes) {
             warnings.push(format!(
-                "the disk is nearly full: chunks use {used_bytes} of {capacity_bytes} bytes"
+                "the disk is nearly full, so the peer refuses uploads: chunks use {used_bytes} of \
+                 {capacity_bytes} bytes"
             ));
         }
         if self.counters.corrupt_chunk_count > 0 {

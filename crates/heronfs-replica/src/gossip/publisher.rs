@@ -50,8 +50,8 @@ pub(crate) struct Publisher {
 struct Stream {
     contact: Contact,
     is_neighbor: bool,
-    /// The local peer registers as a guest with this peer until this time.
-    host_deadline: BootTime,
+    /// The local peer registers as a guest with this peer, which it last found at this time.
+    host_found_at: Option<BootTime>,
     subscription: Option<(KeyRange, StreamDigest)>,
     /// The time of the last update, unless a digest has followed it.
     unconfirmed_since: Option<BootTime>,
@@ -59,11 +59,10 @@ struct Stream {
 
 impl Stream {
     fn new(contact: Contact) -> Self {
-        let host_deadline = BootTime::ZERO;
         Self {
             contact,
             is_neighbor: false,
-            host_deadline,
+            host_found_at: None,
             subscription: None,
             unconfirmed_since: None,
         }
@@ -143,7 +142,7 @@ impl Publisher {
 
     pub fn remove_neighbor(&mut self, now: BootTime, peer_id: PeerId) {
         match self.streams.get_mut(&peer_id) {
-            Some(stream) if stream.host_deadline > now => {
+            Some(stream) if stream.host_found_at.is_some() => {
                 stream.is_neighbor = false;
                 self.tick_deadline.schedule(now + TICK_INTERVAL);
             }
@@ -151,13 +150,13 @@ impl Publisher {
         }
     }
 
-    /// Registers as a guest with `contact` until `deadline`. Returns whether it is a new host.
+    /// Registers as a guest with `contact` until [`Self::expire_hosts`] ends that. Returns
+    /// whether it is a new host.
     pub fn add_host(
         &mut self,
         now: BootTime,
         local: &Arc<PeerInfo>,
         contact: Contact,
-        deadline: BootTime,
         outbox: &mut Outbox,
     ) -> bool {
         let is_new = !self.streams.contains_key(&contact.peer_id);
@@ -165,7 +164,7 @@ impl Publisher {
             return false;
         }
         let stream = self.streams.entry(contact.peer_id).or_insert_with(|| Stream::new(contact));
-        stream.host_deadline = deadline;
+        stream.host_found_at = Some(now);
         if !stream.is_neighbor {
             stream.contact = contact;
         }
@@ -174,6 +173,16 @@ impl Publisher {
             self.tick_deadline.schedule(now + TICK_INTERVAL);
         }
         is_new
+    }
+
+    /// Stops registering with each host for which `is_expired(time at which it was last found)`.
+    /// Returns whether any host remains.
+    pub fn expire_hosts(&mut self, is_expired: impl Fn(BootTime) -> bool) -> bool {
+        self.streams.retain(|_, stream| {
+            stream.host_found_at.take_if(|found_at| is_expired(*found_at));
+            stream.is_neighbor || stream.host_found_at.is_some()
+        });
+        self.streams.values().any(|stream| stream.host_found_at.is_some())
     }
 
     /// Refreshes the registrations at `now`, because the local `PeerInfo` changed.
@@ -262,15 +271,16 @@ impl Publisher {
         if is_digest_due {
             self.next_digest_time = now + DIGEST_INTERVAL;
         }
-        self.streams.retain(|_, stream| stream.is_neighbor || stream.host_deadline > now);
         for stream in self.streams.values_mut() {
             let is_idle = stream.unconfirmed_since.is_some_and(|time| time + TICK_INTERVAL <= now);
-            if !stream.is_neighbor {
+            // A detached peer is not the neighbor of its own neighbors.
+            let is_guest = !stream.is_neighbor || local.detached && !self.published.is_empty();
+            if is_guest {
                 stream.send_registration(local, outbox);
             } else if is_digest_due || is_idle {
                 stream.send_digest(outbox);
             }
-            if !stream.is_neighbor || stream.unconfirmed_since.is_some() {
+            if is_guest || stream.unconfirmed_since.is_some() {
                 self.tick_deadline.schedule(now + TICK_INTERVAL);
             }
         }

@@ -160,7 +160,9 @@ impl Subscriber {
             Some(link) => link.lease_deadline.is_some(),
             None => self.links.len() < MAX_LINK_COUNT,
         };
-        if is_accepted {
+        if is_accepted && peer.unreachable {
+            self.remove_neighbor(now, peer.peer_id(), false, table);
+        } else if is_accepted {
             self.set_peer(now, peer, Some(now + GUEST_LEASE), table);
             self.deadline.schedule(now + GUEST_LEASE);
         }
@@ -220,6 +222,12 @@ impl Subscriber {
             link.snapshot_deadline = Deadline::default();
             self.deadline.schedule(now + GUEST_LEASE);
         } else {
+            self.remove_link(now, link_index, table);
+        }
+    }
+
+    pub fn remove_all_links(&mut self, now: BootTime, table: &mut SegmentTable) {
+        while let Some((_, &link_index)) = self.indexes.first_key_value() {
             self.remove_link(now, link_index, table);
         }
     }

@@ -38,10 +38,10 @@ impl Replica<'_> {
 
 /// The replicas of one segment, and their sum.
 pub(crate) struct Census<'a> {
-    /// The peers that are not leaving.
+    /// The peers whose copies count.
     pub replicas: Vec<Replica<'a>>,
     pub counts: CopyCounts,
-    /// The chunks that have a source, which may be leaving.
+    /// The chunks that have a source, whose copy may not count.
     pub known: ChunkBitmap,
 }
 
@@ -64,7 +64,7 @@ impl<'a> Census<'a> {
         });
         let mut replicas: Vec<_> = remote_replicas.chain(local_replica).collect();
         let known = replicas.iter().fold(0, |known, replica| known | replica.state.held);
-        replicas.retain(|replica| !replica.peer.leaving);
+        replicas.retain(|replica| replica.peer.has_counted_copies());
         let counts = replicas.iter().map(|replica| replica.state.held).collect();
         Self { replicas, counts, known }
     }
@@ -116,7 +116,7 @@ impl Context<'_> {
 
     /// Returns whether the local peer is the member that instructs the guests.
     fn is_primary(&self) -> bool {
-        let primary = self.swarm.list_members().find(|peer| !peer.leaving);
+        let primary = self.swarm.list_members().find(|peer| peer.has_counted_copies());
         primary.is_some_and(|peer| peer.peer_id() == self.view.local().peer_id())
     }
 

@@ -11,7 +11,8 @@ pub const STABLE_UPTIME_PERCENT: u8 = 55;
 const STABLE_COPY_COUNT: usize = 4;
 /// A peer pulls only below this share of its capacity, unless a chunk is below the minimum.
 const PULL_LIMIT_PERCENT: u64 = 85;
-/// A peer offers its copies above this share of its capacity.
+/// Above this share of its capacity a peer offers its copies and refuses uploads. The rest is kept
+/// for repair.
 const OFFER_LIMIT_PERCENT: u64 = 90;
 
 /// A receiver's weight is its capacity times this power of the free share of that capacity. A higher
@@ -31,14 +32,18 @@ pub(crate) fn compute_rendezvous_hash(key: RingKey, peer_id: PeerId) -> u64 {
     mix_hash(mix_hash(key.0) ^ peer_id.ring_key().0)
 }
 
-/// Returns the bytes that `peer` may still pull in the background.
-pub(crate) fn get_free_bytes(peer: &PeerInfo) -> u64 {
-    (peer.capacity_bytes / 100 * PULL_LIMIT_PERCENT).saturating_sub(peer.used_bytes)
+fn compute_share(capacity_bytes: u64, percent: u64) -> u64 {
+    capacity_bytes / 100 * percent
 }
 
-/// Returns whether `peer` offers its copies after it has stored `added_bytes` more.
-fn exceeds_offer_limit(peer: &PeerInfo, added_bytes: u64) -> bool {
-    peer.used_bytes.saturating_add(added_bytes) > peer.capacity_bytes / 100 * OFFER_LIMIT_PERCENT
+/// Returns the bytes that `peer` may still pull in the background.
+pub(crate) fn get_free_bytes(peer: &PeerInfo) -> u64 {
+    compute_share(peer.capacity_bytes, PULL_LIMIT_PERCENT).saturating_sub(peer.used_bytes)
+}
+
+/// Returns whether a peer whose chunks use `used_bytes` of `capacity_bytes` stores new data.
+pub fn accepts_uploads(used_bytes: u64, capacity_bytes: u64) -> bool {
+    PeerClass::from_usage(used_bytes, capacity_bytes) < PeerClass::AboveOfferLimit
 }
 
 /// Combines disadvantages, the most significant first, into a tier. Lower is better.
@@ -48,29 +53,44 @@ pub(crate) fn compute_tier(criteria: impl IntoIterator<Item = bool>) -> u8 {
 
 /// The facts about a peer whose change requires new decisions.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
-pub(crate) enum PeerClass {
+pub enum PeerClass {
+    /// It stores any copy.
     HasRoom,
+    /// It stores uploads and repairs.
     AbovePullLimit,
+    /// It stores only repairs, and offers its copies.
     AboveOfferLimit,
+    /// It has no space.
     Full,
+    /// It stores nothing, and moves every copy away.
     Retiring,
-    Leaving,
+    /// It stores nothing, and its copies do not count: it is leaving or has a fault.
+    Uncounted,
+}
+
+impl PeerClass {
+    /// Returns the class of a peer in normal service.
+    pub fn from_usage(used_bytes: u64, capacity_bytes: u64) -> Self {
+        if used_bytes < compute_share(capacity_bytes, PULL_LIMIT_PERCENT) {
+            Self::HasRoom
+        } else if used_bytes >= capacity_bytes {
+            Self::Full
+        } else if used_bytes > compute_share(capacity_bytes, OFFER_LIMIT_PERCENT) {
+            Self::AboveOfferLimit
+        } else {
+            Self::AbovePullLimit
+        }
+    }
 }
 
 impl From<&PeerInfo> for PeerClass {
     fn from(peer: &PeerInfo) -> Self {
-        if peer.leaving {
-            Self::Leaving
+        if !peer.has_counted_copies() {
+            Self::Uncounted
         } else if peer.retiring {
             Self::Retiring
-        } else if get_free_bytes(peer) > 0 {
-            Self::HasRoom
-        } else if peer.used_bytes >= peer.capacity_bytes {
-            Self::Full
-        } else if exceeds_offer_limit(peer, 0) {
-            Self::AboveOfferLimit
         } else {
-            Self::AbovePullLimit
+            Self::from_usage(peer.used_bytes, peer.capacity_bytes)
         }
     }
 }
@@ -110,7 +130,8 @@ impl<'a> Ranking<'a> {
     ) {
         let free_bytes = get_free_bytes(peer);
         // A copy that takes a peer above the offer limit causes a move.
-        let causes_move = exceeds_offer_limit(peer, if is_holder { 0 } else { segment_bytes });
+        let used_bytes = peer.used_bytes.saturating_add(if is_holder { 0 } else { segment_bytes });
+        let causes_move = !accepts_uploads(used_bytes, peer.capacity_bytes);
         let lacks_space = free_bytes < segment_bytes;
         let tier =
             compute_tier([causes_move, free_bytes == 0, !is_holder, lacks_space, !is_preferred]);
@@ -193,7 +214,7 @@ pub fn rank_for_placement<'a>(
     let mut ranking = Ranking::new(key);
     let segment_bytes = u64::from(CHUNKS_PER_SEGMENT) * chunk_size.bytes();
     for (position, (peer, is_preferred)) in members.into_iter().enumerate() {
-        if PeerClass::from(peer) < PeerClass::Full {
+        if PeerClass::from(peer) < PeerClass::AboveOfferLimit {
             let weight = compute_position_weight(position);
             ranking.add_receiver(peer, segment_bytes, is_preferred, false, weight);
         }

@@ -231,7 +231,7 @@ impl Cluster {
     pub fn update_peer(&mut self, index: usize, update: impl FnOnce(&mut PeerInfo)) {
         update(&mut self.peers[index].info);
         self.update_views();
-        self.deliver(index, ReplicaInput::LocalChanged);
+        self.deliver(index, ReplicaInput::Ring(RingEvent::LocalChanged));
     }
 
     fn list_running(&self) -> Vec<PeerInfo> {

@@ -40,6 +40,11 @@ impl Ring {
             }
             _ => {}
         }
+        self.detached_peers.remove(&sender_id);
+        if self.get_neighbor(sender_id).unwrap_or(sender).detached {
+            self.record_detached_peer(now, sender);
+            return Ok(());
+        }
         if self.view.get_peer(sender_id).is_none() {
             self.discovery.remove_candidate(sender.contact);
             self.offer_neighbor(now, self.long_links.get_peer(sender_id).unwrap_or(sender).clone());

@@ -1,10 +1,11 @@
 //! The protocol state machine: its inputs, its timers and the dispatch of messages.
 
+mod detachment;
 mod membership;
 mod probing;
 mod search;
 
-use std::collections::VecDeque;
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::net::SocketAddr;
 use std::sync::Arc;
 use std::time::Duration;
@@ -19,6 +20,7 @@ use crate::clones::CloneDetector;
 use crate::detector::{FailureDetector, TICK_INTERVAL};
 use crate::discovery::Discovery;
 use crate::long_links::LongLinks;
+use crate::reachability::Reachability;
 use crate::stability::StabilityTracker;
 use crate::{DownReason, MAX_NEIGHBOR_COUNT, RingEvent, RingOutput, View};
 
@@ -50,6 +52,11 @@ pub struct Ring {
     discovery: Discovery,
     clones: CloneDetector,
     stability: StabilityTracker,
+    reachability: Reachability,
+    /// The peers with an outstanding [`RingOutput::DialBack`].
+    dialed_contacts: BTreeSet<Contact>,
+    /// The result of [`Self::list_detached_peers`], with the time of each one's last message.
+    detached_peers: BTreeMap<PeerId, (Arc<PeerInfo>, BootTime)>,
     random: ChaCha8Rng,
     outputs: VecDeque<RingOutput>,
     next_tick_at: BootTime,
@@ -77,6 +84,9 @@ impl Ring {
             discovery: Discovery::new(now, seeds),
             clones: CloneDetector::default(),
             stability: StabilityTracker::new(now, expected_ids),
+            reachability: Reachability::new(now),
+            dialed_contacts: BTreeSet::new(),
+            detached_peers: BTreeMap::new(),
             outputs: VecDeque::new(),
             next_tick_at: now + TICK_INTERVAL.mul_f64(random.random()),
             random,
@@ -143,6 +153,10 @@ impl Ring {
                 self.continue_search(now, sender_id, key, contacts)
             }
             RingBody::Cloned(contact) => self.report_own_clone(contact),
+            RingBody::DialBack => self.start_dial_back(sender.contact),
+            RingBody::DialResult(address, outcome) => {
+                self.handle_dial_result(now, sender_id, address, outcome)
+            }
             RingBody::Ack | RingBody::Exit => {}
         }
     }
@@ -166,6 +180,8 @@ impl Ring {
     fn run_tick(&mut self, now: BootTime) {
         self.send_periodic_probes(now);
         self.discovery.expire_candidates(now);
+        self.expire_detached_peers(now);
+        self.check_reachability(now);
         for contact in self.clones.take_due_probes(now) {
             self.send(contact, RingBody::Probe);
         }
@@ -186,7 +202,8 @@ impl Ring {
     }
 
     /// Changes the local [`PeerInfo`], for example to set `leaving`. The near neighbors are told at
-    /// once, unless only `used_bytes` changed, within one percent of the capacity.
+    /// once, unless only `used_bytes` changed, within one percent of the capacity. The ring itself
+    /// sets `unreachable` and `detached`.
     ///
     /// # Panics
     /// If `update` changes the peer ID or the incarnation.
@@ -198,6 +215,10 @@ impl Ring {
             (local.peer_id(), local.incarnation),
             (previous.peer_id(), previous.incarnation)
         );
+        if local.contact != previous.contact {
+            (self.reachability, self.view.is_address_confirmed) = (Reachability::new(now), false);
+        }
+        (local.unreachable, local.detached) = self.get_detachment_flags(&local);
         if local == *previous || !self.begin_input(now) {
             return;
         }
@@ -211,6 +232,12 @@ impl Ring {
             let contacts: Vec<_> = self.view.list_neighbors().map(|peer| peer.contact).collect();
             contacts.into_iter().for_each(|contact| self.send(contact, RingBody::Ack));
         }
+        self.emit_event(RingEvent::LocalChanged);
+    }
+
+    /// Returns the addresses of the seeds.
+    pub fn seeds(&self) -> &[SocketAddr] {
+        &self.discovery.seeds
     }
 
     /// Replaces the seeds, for example after their names were resolved again.

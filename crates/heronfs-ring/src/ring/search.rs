@@ -55,7 +55,7 @@ impl Ring {
 
     pub(super) fn answer_search(&mut self, requester: Contact, key: RingKey) {
         let is_neighbor_list =
-            key == requester.peer_id.ring_key() && self.view.get_peer(requester.peer_id).is_some();
+            key == requester.peer_id.ring_key() && self.view.is_in_near_range(requester.peer_id);
         let select = |contacts: &mut dyn Iterator<Item = Contact>, count_per_side| {
             let is_listed = |id| id != requester.peer_id && !self.view.is_suspected(id);
             let contacts = contacts.filter(|contact| is_listed(contact.peer_id));

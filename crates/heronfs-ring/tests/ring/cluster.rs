@@ -5,6 +5,7 @@ use std::net::{Ipv4Addr, SocketAddr};
 use std::time::Duration;
 
 use heronfs_proto::control::Target;
+use heronfs_proto::ring::DialOutcome;
 use heronfs_proto::{BootTime, Contact, Incarnation, PeerId, RingKey, codec};
 use heronfs_ring::{
     ConnectionFailure, DownReason, MAX_NEIGHBOR_COUNT, NEAR_NEIGHBORS_PER_SIDE, PeerInfo, Ring,
@@ -46,6 +47,9 @@ pub struct Cluster {
     /// The time that each event takes on one processor that all hosts share.
     pub event_cost: Duration,
     pub cut_pairs: Vec<[usize; 2]>,
+    /// A dial-back from the first host of a pair to the second has `blocked_outcome`.
+    pub blocked_dials: Vec<[usize; 2]>,
+    pub blocked_outcome: DialOutcome,
     pub message_count: u64,
     pub sent_bytes: u64,
     queue: BTreeMap<(BootTime, u64), (usize, Event)>,
@@ -84,6 +88,8 @@ impl Cluster {
             max_latency: Duration::from_millis(2),
             event_cost: Duration::ZERO,
             cut_pairs: Vec::new(),
+            blocked_dials: Vec::new(),
+            blocked_outcome: DialOutcome::Unreachable,
             message_count: 0,
             sent_bytes: 0,
             queue: BTreeMap::new(),
@@ -249,6 +255,13 @@ impl Cluster {
         while let Some(output) = self.hosts[index].ring.as_mut().and_then(Ring::poll_output) {
             match output {
                 RingOutput::Send { target, message } => self.send_message(index, target, message),
+                RingOutput::DialBack(contact) => {
+                    let is_blocked =
+                        self.blocked_dials.contains(&[index, get_index(contact.address)]);
+                    let outcome =
+                        if is_blocked { self.blocked_outcome } else { DialOutcome::Connected };
+                    self.hosts[index].ring.as_mut().unwrap().finish_dial_back(contact, outcome);
+                }
                 RingOutput::Event(event) => self.hosts[index].events.push((self.now, event)),
                 RingOutput::Persist(contacts) => self.hosts[index].recent_neighbors = contacts,
             }

@@ -61,7 +61,10 @@ fn replay_events(cluster: &Cluster, index: usize) -> BTreeSet<(PeerId, Incarnati
             }
             RingEvent::Down(peer, _) => assert!(neighbors.remove(&peer.peer_id()).is_some()),
             RingEvent::CloneDetected { .. } => panic!("peer {index} reported {event:?}"),
-            RingEvent::Changed(_) | RingEvent::Suspected | RingEvent::StabilityChanged(_) => {}
+            RingEvent::Changed(_)
+            | RingEvent::LocalChanged
+            | RingEvent::Suspected
+            | RingEvent::StabilityChanged(_) => {}
         }
     }
     neighbors.into_iter().collect()

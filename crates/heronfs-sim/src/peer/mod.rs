@@ -4,7 +4,7 @@ mod index;
 mod pull;
 mod storage;
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use heronfs_index::IndexStorage;
 use heronfs_peer::{CoreConfig, HostState, PeerCore, PeerInput, PeerOutput};
@@ -25,6 +25,8 @@ pub(crate) struct PeerProcess {
     index: IndexThread,
     pulls: BTreeMap<ChunkId, Pull>,
     pull_count: u64,
+    /// The chunks in the inventory of the process whose files another program has removed.
+    pub missing_chunks: BTreeSet<ChunkId>,
 }
 
 impl Simulation {
@@ -91,6 +93,7 @@ impl Simulation {
             index: IndexThread::default(),
             pulls: BTreeMap::new(),
             pull_count: 0,
+            missing_chunks: BTreeSet::new(),
         }));
         host.state = host::HostState::Running;
         self.drain_peer_outputs(host_id);
@@ -174,6 +177,8 @@ impl Simulation {
             LocalEvent::Verify(verify_id, segment_id, chunks) => {
                 self.verify_chunks(host_id, verify_id, segment_id, chunks)
             }
+            LocalEvent::CheckCopies(token, copies) => self.check_copies(host_id, token, copies),
+            LocalEvent::CheckDisk => self.check_disk(host_id),
             LocalEvent::Reply(..) => unreachable!("the event loop completes calls"),
         }
     }
@@ -218,14 +223,21 @@ impl Simulation {
                         LocalEvent::Verify(verify_id, segment_id, chunks),
                     );
                 }
+                PeerOutput::CheckCopies(token, copies) => {
+                    self.schedule_disk_event(host_id, LocalEvent::CheckCopies(token, copies));
+                }
+                PeerOutput::DialBack(contact) => self.dial_back(host_id, contact),
                 PeerOutput::StartScrub => self.scrub_chunks(host_id),
                 PeerOutput::PersistMetadata(..) | PeerOutput::PersistNeighbors(_)
-                    if disk.is_full => {}
+                    if !disk.is_writable() => {}
                 PeerOutput::PersistMetadata(segment_id, metadata) => {
                     disk.write_metadata(self.now, segment_id, metadata)
                 }
                 PeerOutput::PersistNeighbors(contacts) => disk.write_neighbors(self.now, contacts),
-                PeerOutput::PersistRetiring(is_retiring) => disk.content.is_retiring = is_retiring,
+                PeerOutput::PersistRetiring(is_retiring) => {
+                    disk.content.is_retiring = is_retiring;
+                    self.queue_peer_input(host_id, PeerInput::RetiringPersisted(is_retiring));
+                }
                 PeerOutput::Exit => return self.kill_peer(host_id),
             }
         }

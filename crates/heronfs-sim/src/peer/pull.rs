@@ -151,8 +151,6 @@ impl Simulation {
 
     /// Returns whether `source` answers or refuses a connection from `host_id`.
     fn is_responsive(&self, host_id: HostId, source: HostId) -> bool {
-        self.hosts[source.0].state == HostState::Running
-            && self.is_reachable(host_id, source)
-            && self.is_reachable(source, host_id)
+        self.hosts[source.0].state == HostState::Running && self.can_connect(host_id, source)
     }
 }

@@ -1,7 +1,7 @@
 //! The chunk operations of a peer's driver. Each takes effect on the disk in one event and is
 //! reported in a later one, so the process can end or pause between the two.
 
-use heronfs_peer::PeerInput;
+use heronfs_peer::{PeerInput, RequestToken};
 use heronfs_proto::admin::ScrubProgress;
 use heronfs_proto::{ChunkBitmap, ChunkId, SegmentId};
 use heronfs_replica::VerifyId;
@@ -45,10 +45,11 @@ impl Simulation {
 
     pub(super) fn write_chunk(&mut self, host_id: HostId, chunk_id: ChunkId, origin: WriteOrigin) {
         let state = self.measure_host(host_id);
-        let is_stored =
-            state.used_bytes + self.config.parameters.chunk_size.bytes() <= state.capacity_bytes;
+        let is_stored = !self.hosts[host_id.0].disk.is_read_only
+            && state.used_bytes + self.config.parameters.chunk_size.bytes() <= state.capacity_bytes;
         if is_stored {
             self.insert_chunks(host_id, chunk_id.segment_id(), chunk_id.bit());
+            self.get_process(host_id).missing_chunks.remove(&chunk_id);
             self.counters.pulled_chunk_count += u64::from(matches!(origin, WriteOrigin::Pull));
         }
         self.schedule_disk_event(host_id, LocalEvent::WriteFinished(chunk_id, origin, is_stored));
@@ -79,13 +80,46 @@ impl Simulation {
         self.report_host_state(host_id);
     }
 
-    /// Returns whether the host has an intact copy. Reports a corrupt one to its peer.
+    /// Returns whether the host has an intact copy. Reports a corrupt or missing one to its peer.
     pub(crate) fn read_chunk(&mut self, host_id: HostId, chunk_id: ChunkId) -> bool {
         let segment = self.hosts[host_id.0].disk.get_segment(chunk_id.segment_id());
+        self.report_if_missing(host_id, chunk_id);
         if segment.corrupt & chunk_id.bit() != 0 {
             self.queue_peer_input(host_id, PeerInput::ChunkLost(chunk_id));
         }
         segment.held & !segment.corrupt & chunk_id.bit() != 0
+    }
+
+    fn report_if_missing(&mut self, host_id: HostId, chunk_id: ChunkId) {
+        let peer = self.hosts[host_id.0].peer.as_mut();
+        if peer.is_some_and(|peer| peer.missing_chunks.remove(&chunk_id)) {
+            self.queue_peer_input(host_id, PeerInput::ChunkLost(chunk_id));
+        }
+    }
+
+    pub(super) fn check_copies(
+        &mut self,
+        host_id: HostId,
+        token: RequestToken,
+        mut copies: Vec<(SegmentId, ChunkBitmap)>,
+    ) {
+        for (segment_id, chunks) in &mut copies {
+            let held = self.hosts[host_id.0].disk.get_segment(*segment_id).held;
+            for chunk_id in segment_id.list_chunks(*chunks & !held) {
+                self.report_if_missing(host_id, chunk_id);
+            }
+            *chunks &= held;
+        }
+        self.handle_peer_input(host_id, PeerInput::CopiesChecked(token, copies));
+    }
+
+    /// Models the pass of the disk monitor that finds a fault.
+    pub(super) fn check_disk(&mut self, host_id: HostId) {
+        for chunk_id in self.get_process(host_id).missing_chunks.clone() {
+            self.report_if_missing(host_id, chunk_id);
+        }
+        let failure = self.hosts[host_id.0].disk.is_read_only.then(|| "read-only".to_owned());
+        self.handle_peer_input(host_id, PeerInput::DiskChecked(failure));
     }
 
     /// Re-hashes every chunk of a running peer.

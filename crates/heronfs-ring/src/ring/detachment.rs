@@ -1,0 +1,92 @@
+//! Dial-back requests, and peers that run outside the ring.
+//!
+//! A peer that can store nothing would take a position in every swarm near it. It *detaches*: its
+//! neighbors remove it from their views but still answer it, so it keeps a view of its own.
+
+use std::net::SocketAddr;
+use std::sync::Arc;
+use std::time::Duration;
+
+use heronfs_proto::ring::{DialOutcome, PeerInfo, RingBody};
+use heronfs_proto::{BootTime, Contact, PeerId};
+
+use super::Ring;
+use crate::{DownReason, MAX_NEIGHBOR_COUNT, RingOutput};
+
+/// A detached peer probes its successor every second, and is forgotten after this much silence.
+const DETACHED_PEER_LIFETIME: Duration = Duration::from_secs(4);
+
+impl Ring {
+    /// Returns the live detached peers whose successor is the local peer, so that each is listed
+    /// by one peer of the ring.
+    pub fn list_detached_peers(&self) -> impl Iterator<Item = &Arc<PeerInfo>> + Clone {
+        self.detached_peers.values().map(|(peer, _)| peer)
+    }
+
+    /// Ends a [`RingOutput::DialBack`].
+    pub fn finish_dial_back(&mut self, contact: Contact, outcome: DialOutcome) {
+        if self.dialed_contacts.remove(&contact) && !self.has_exited {
+            self.send(contact, RingBody::DialResult(contact.address, outcome));
+        }
+    }
+
+    pub(super) fn start_dial_back(&mut self, contact: Contact) {
+        if self.dialed_contacts.len() < MAX_NEIGHBOR_COUNT && self.dialed_contacts.insert(contact) {
+            self.outputs.push_back(RingOutput::DialBack(contact));
+        }
+    }
+
+    pub(super) fn handle_dial_result(
+        &mut self,
+        now: BootTime,
+        sender_id: PeerId,
+        address: SocketAddr,
+        outcome: DialOutcome,
+    ) {
+        if address == self.view.local().contact.address {
+            self.reachability.record_outcome(now, sender_id, outcome, &mut self.random);
+            self.check_reachability(now);
+        }
+    }
+
+    /// Sends the dial-back requests that are due, and publishes the current verdict.
+    pub(super) fn check_reachability(&mut self, now: BootTime) {
+        for contact in self.reachability.start_due_round(now, &self.view, &mut self.random) {
+            self.send(contact, RingBody::DialBack);
+        }
+        self.view.is_address_confirmed = self.reachability.is_confirmed(now);
+        let local = self.view.local();
+        if (local.unreachable, local.detached) != self.get_detachment_flags(local) {
+            self.update_local(now, |_| {});
+        }
+    }
+
+    /// Returns `unreachable` and `detached` for `local`. A reachable peer stays in the ring unless
+    /// a neighbor stays too, because some peer must answer the lookups of its chunks.
+    pub(super) fn get_detachment_flags(&self, local: &PeerInfo) -> (bool, bool) {
+        let is_unreachable = self.reachability.is_unreachable();
+        let is_replaceable = (local.retiring || local.disk_failed)
+            && self.view.list_neighbors().any(|peer| peer.has_counted_copies() && !peer.retiring);
+        (is_unreachable, is_unreachable || is_replaceable)
+    }
+
+    /// Removes `peer`, which says that it is detached, from the view.
+    pub(super) fn record_detached_peer(&mut self, now: BootTime, peer: &Arc<PeerInfo>) {
+        let (peer_id, local_id) = (peer.peer_id(), self.view.local().peer_id());
+        if self.get_neighbor(peer_id).is_some() {
+            self.remove_neighbor(now, peer_id, DownReason::Detached);
+        }
+        self.discovery.remove_lost_peer(peer_id);
+        let [predecessor_id, _] = self.view.get_adjacent_ids();
+        let get_offset = |id: PeerId| id.0.wrapping_sub(predecessor_id.0).wrapping_sub(1);
+        if get_offset(peer_id) < get_offset(local_id)
+            && self.detached_peers.len() < MAX_NEIGHBOR_COUNT
+        {
+            self.detached_peers.insert(peer_id, (peer.clone(), now));
+        }
+    }
+
+    pub(super) fn expire_detached_peers(&mut self, now: BootTime) {
+        self.detached_peers.retain(|_, (_, heard_at)| now - *heard_at < DETACHED_PEER_LIFETIME);
+    }
+}
