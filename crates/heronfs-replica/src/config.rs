@@ -2,7 +2,13 @@
 
 use std::time::Duration;
 
+use heronfs_proto::ring::PeerInfo;
 use heronfs_proto::{ClusterParameters, MIN_COPIES};
+
+use crate::PeerClass;
+
+/// An upper bound on the disk space that a chunk needs beyond its data.
+const MAX_TRAILER_BYTES: u64 = 64 << 10;
 
 /// The settings of replica control. Start from [`ReplicaConfig::new`].
 #[derive(Clone, Debug)]
@@ -31,6 +37,13 @@ impl ReplicaConfig {
             random_seed,
             policy: Policy::default(),
         }
+    }
+
+    /// Returns whether `peer` can store a whole chunk.
+    pub(crate) fn has_space_for_chunk(&self, peer: &PeerInfo) -> bool {
+        let chunk_bytes = self.parameters.chunk_size.bytes();
+        let free_bytes = peer.capacity_bytes.saturating_sub(peer.used_bytes);
+        PeerClass::from(peer) < PeerClass::Full && free_bytes >= chunk_bytes + MAX_TRAILER_BYTES
     }
 }
 

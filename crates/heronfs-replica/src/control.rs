@@ -14,6 +14,7 @@ use rand_chacha::ChaCha8Rng;
 
 use crate::backoff::Deadline;
 use crate::drop::Drops;
+use crate::eviction::Eviction;
 use crate::gossip::{Publisher, Subscriber, get_local_range};
 use crate::guest::Guest;
 use crate::outbox::Outbox;
@@ -50,6 +51,7 @@ pub struct ReplicaControl {
     pub(crate) subscriber: Subscriber,
     pub(crate) pulls: Pulls,
     pub(crate) drops: Drops,
+    pub(crate) eviction: Eviction,
     pub(crate) guest: Guest,
     pub(crate) reclaim: Reclaim,
     /// The keys whose swarms include the local peer, unless it is detached.
@@ -93,6 +95,7 @@ impl ReplicaControl {
             publisher: Publisher::default(),
             pulls: Pulls::default(),
             drops: Drops::default(),
+            eviction: Eviction::default(),
             guest: Guest::default(),
             reclaim: Reclaim::new(now),
             member_range: KeyRange::ALL,
@@ -178,6 +181,9 @@ impl ReplicaControl {
         }
         self.table.handle_timeout(now);
         self.expire_drops(now);
+        if self.eviction.deadline.take_if_due(now) {
+            self.evict_copies(now, view);
+        }
         self.start_guest_round(now);
         if self.reclaim.next_sweep_time <= now {
             self.start_sweep(now, view);
@@ -207,6 +213,7 @@ impl ReplicaControl {
             self.subscriber.poll_timeout().filter(|_| self.view_deadline.0.is_none()),
             Some(self.publisher.poll_timeout()),
             self.drops.poll_timeout(),
+            self.eviction.deadline.0,
             self.guest.poll_timeout(),
             Some(self.reclaim.next_sweep_time),
         ];

@@ -20,7 +20,7 @@ use crate::{DeleteReason, Policy, ReplicaControl, ReplicaOutput, VerifyId};
 /// Every reply must arrive within this time of the mark. A plan is discarded after the same time.
 const WITNESS_TIMEOUT: Duration = Duration::from_secs(10);
 /// No further drop starts while this many chunks are marked.
-const MAX_MARKED_CHUNK_COUNT: u32 = 64;
+pub(crate) const MAX_MARKED_CHUNK_COUNT: u32 = 64;
 /// A witness that has this many chunks to re-hash declines to re-hash more.
 const MAX_VERIFYING_CHUNK_COUNT: u32 = 256;
 
@@ -67,7 +67,7 @@ impl Drops {
 }
 
 /// Returns the `count` lowest bits of `chunks` that are set.
-fn take_chunks(chunks: ChunkBitmap, count: u32) -> ChunkBitmap {
+pub(crate) fn take_chunks(chunks: ChunkBitmap, count: u32) -> ChunkBitmap {
     chunks & !(0..count).fold(chunks, |rest, _| rest & rest.wrapping_sub(1))
 }
 
@@ -85,7 +85,13 @@ impl ReplicaControl {
         }
     }
 
-    fn start_drop(&mut self, now: BootTime, view: &View, index: SegmentIndex, mut plan: DropPlan) {
+    pub(crate) fn start_drop(
+        &mut self,
+        now: BootTime,
+        view: &View,
+        index: SegmentIndex,
+        mut plan: DropPlan,
+    ) {
         let segment = &mut self.table[index];
         let activity = segment.activity();
         let backoff = activity.drop_backoff;

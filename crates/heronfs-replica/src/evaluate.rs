@@ -9,7 +9,7 @@ use heronfs_ring::View;
 
 use crate::plan::drop::plan_drops;
 use crate::plan::fill::plan_fill;
-use crate::plan::pull::{PullPlan, plan_pull};
+use crate::plan::pull::{PullPlan, count_blocked_repairs, plan_pull};
 use crate::plan::rank::PeerClass;
 use crate::plan::{Census, Context, Schedule};
 use crate::segment::{FillState, Segment};
@@ -33,6 +33,7 @@ impl ReplicaControl {
         } else {
             self.decide_segment(now, view, index, &mut schedule)
         };
+        self.eviction.set_blocked_count(now, index, schedule.blocked_repair_count);
         let had_claim = self.table[index].activity().pull.has_claim();
         self.apply_pull_plan(now, index, pull_plan, &mut schedule.deadline);
         let segment = &self.table[index];
@@ -98,6 +99,7 @@ impl ReplicaControl {
         let fill_plan = plan_fill(&context, schedule);
         let pull_plan = plan_pull(&context, schedule);
         let drop_plans = plan_drops(&context, schedule);
+        count_blocked_repairs(&context, schedule);
 
         for guest in fill_plan.filled_guests {
             self.outbox.send(guest, ReplicaBody::Filled(segment.id));

@@ -10,6 +10,7 @@ mod control;
 mod counts;
 mod drop;
 mod evaluate;
+mod eviction;
 mod gossip;
 mod guest;
 mod interface;

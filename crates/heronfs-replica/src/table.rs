@@ -65,6 +65,13 @@ impl SegmentTable {
         self.segments.iter().map(|(_, segment)| segment)
     }
 
+    /// Returns the index of every segment, in cyclic order from `start`, which may be any value.
+    pub fn list_indexes_from(&self, start: u32) -> impl Iterator<Item = SegmentIndex> {
+        let end = self.segments.capacity();
+        let start = start as usize % end.max(1);
+        (start..end).chain(0..start).filter(|&index| self.segments.contains(index))
+    }
+
     pub fn mark_dirty(&mut self, index: SegmentIndex) {
         if !self.dirty_set.contains(index) {
             self.dirty_set.grow_and_insert(index);

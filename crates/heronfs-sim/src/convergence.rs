@@ -22,10 +22,17 @@ impl Simulation {
         self.list_holders(ChunkId { blob_id: file.blob_id, index: 0 })
     }
 
-    /// Returns the number of running peers that have an intact copy, for each chunk of `file`.
+    /// Returns whether a peer runs, accepts connections and can write.
+    pub fn is_in_service(&self, host_id: HostId) -> bool {
+        self.is_running(host_id)
+            && !self.network.firewalls.contains_key(&host_id)
+            && !self.hosts[host_id.0].disk.is_read_only
+    }
+
+    /// Returns the number of peers in service that have an intact copy, for each chunk of `file`.
     pub fn count_live_copies(&self, file: FileVersion) -> Vec<usize> {
         let count_running =
-            |holders: Vec<_>| holders.into_iter().filter(|&id| self.is_running(id)).count();
+            |holders: Vec<_>| holders.into_iter().filter(|&id| self.is_in_service(id)).count();
         let chunk_ids = self.history.get_content(file.blob_id).into_iter();
         chunk_ids.map(|chunk_id| count_running(self.list_holders(chunk_id))).collect()
     }

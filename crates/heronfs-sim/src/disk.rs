@@ -177,6 +177,13 @@ impl Disk {
         self.update_segment(chunk_id.segment_id(), |segment| segment.corrupt |= chunk_id.bit());
     }
 
+    pub fn remove_chunk_file(&mut self, now: Duration, chunk_id: ChunkId) {
+        let (segment_id, bit) = (chunk_id.segment_id(), chunk_id.bit());
+        self.record_destruction(now, segment_id, bit);
+        self.record_removal(now, segment_id, bit);
+        self.update_segment(segment_id, |segment| segment.held &= !bit);
+    }
+
     fn record_destruction(&mut self, now: Duration, segment_id: SegmentId, chunks: ChunkBitmap) {
         let chunks = chunks & self.get_kept_chunks(segment_id, Duration::MAX);
         self.destroyed.record_chunks(now, segment_id, chunks);

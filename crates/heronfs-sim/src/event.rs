@@ -47,6 +47,7 @@ pub(crate) enum LocalEvent {
     CheckCopies(RequestToken, Vec<(SegmentId, ChunkBitmap)>),
     /// The disk monitor compares the inventory with the files, and tests a write.
     CheckDisk,
+    PollRetirement,
 }
 
 /// Events in order of time, and of insertion at equal times.

@@ -1,5 +1,6 @@
 //! The faults that a scenario can inject. None checks that the cluster can tolerate it.
 
+use std::collections::BTreeSet;
 use std::time::Duration;
 
 use heronfs_peer::{PeerInput, RequestToken};
@@ -8,9 +9,16 @@ use heronfs_proto::{ChunkId, Identity, PeerId, Role};
 use heronfs_ring::ConnectionFailure;
 use rand::RngExt;
 
-use crate::event::Timer;
+use crate::event::{LocalEvent, Timer};
 use crate::host::{HostState, get_address_index};
+use crate::network::Firewall;
 use crate::{Backup, HostId, NetworkConditions, Simulation};
+
+/// No call has this token, so the reply is discarded.
+const DISCARDED_TOKEN: RequestToken = RequestToken(0);
+/// The longest times in which the daemon notices a missing file and a read-only disk.
+const FILE_CHECK_PERIOD: Duration = Duration::from_secs(300);
+const DISK_CHECK_PERIOD: Duration = Duration::from_secs(60);
 
 impl Simulation {
     /// Ends the peer process as `SIGKILL` does: its connections close and its writes survive.
@@ -65,18 +73,23 @@ impl Simulation {
     /// Starts or cancels the retirement of a running peer, as an administrator's call does.
     pub fn set_retiring(&mut self, host_id: HostId, is_retiring: bool) {
         tracing::info!(time = ?self.now, host = host_id.0, is_retiring, "retire");
-        self.queue_admin_request(host_id, Request::SetRetiring(is_retiring));
+        self.hosts[host_id.0].retirement.take_if(|_| !is_retiring);
+        self.queue_admin_request(host_id, DISCARDED_TOKEN, Request::SetRetiring(is_retiring));
     }
 
     /// Has a running peer verify its chunks and its index, as its background scrub eventually does.
     pub fn scrub_disk(&mut self, host_id: HostId) {
-        self.queue_admin_request(host_id, Request::StartScrub);
+        self.queue_admin_request(host_id, DISCARDED_TOKEN, Request::StartScrub);
     }
 
-    fn queue_admin_request(&mut self, host_id: HostId, request: Request) {
+    pub(crate) fn queue_admin_request(
+        &mut self,
+        host_id: HostId,
+        token: RequestToken,
+        request: Request,
+    ) {
         let identity = Identity { key_id: PeerId(0), role: Role::Admin, name: String::new() };
-        // No call has this token, so the reply is discarded.
-        self.queue_peer_input(host_id, PeerInput::Request(RequestToken(0), identity, request));
+        self.queue_peer_input(host_id, PeerInput::Request(token, identity, request));
     }
 
     /// Stops the process of a peer or a client as `SIGSTOP` does. Its packets wait for it.
@@ -122,6 +135,18 @@ impl Simulation {
     pub fn cut_link(&mut self, source: HostId, destination: HostId) {
         tracing::info!(time = ?self.now, ?source, ?destination, "cut");
         self.network.cut_links.insert((source, destination));
+    }
+
+    /// Makes the firewall of a host drop or accept new inbound connections. Connections that the
+    /// host dials work in both directions.
+    pub fn set_firewall(&mut self, host_id: HostId, is_enabled: bool) {
+        tracing::info!(time = ?self.now, host = host_id.0, is_enabled, "firewall");
+        if is_enabled {
+            let firewall = Firewall { enabled_at: self.now, dialed_ids: BTreeSet::new() };
+            self.network.firewalls.entry(host_id).or_insert(firewall);
+        } else {
+            self.network.firewalls.remove(&host_id);
+        }
     }
 
     /// Discards each one-way message for which `is_discarded(source, destination, message)`.
@@ -197,6 +222,35 @@ impl Simulation {
         self.hosts[host_id.0].disk.corrupt_chunk(self.now, chunk_id);
     }
 
+    /// Removes the file of a chunk, as another program could. A running peer is not told.
+    pub fn remove_chunk_file(&mut self, host_id: HostId, chunk_id: ChunkId) {
+        tracing::info!(time = ?self.now, host = host_id.0, %chunk_id, "remove chunk file");
+        let host = &mut self.hosts[host_id.0];
+        host.disk.remove_chunk_file(self.now, chunk_id);
+        if let Some(peer) = &mut host.peer
+            && peer.missing_chunks.insert(chunk_id)
+            && peer.missing_chunks.len() == 1
+        {
+            self.schedule_disk_check(host_id, FILE_CHECK_PERIOD);
+        }
+    }
+
+    /// Remounts a peer's file system read-only, or writable again.
+    pub fn set_disk_read_only(&mut self, host_id: HostId, is_read_only: bool) {
+        tracing::info!(time = ?self.now, host = host_id.0, is_read_only, "remount");
+        let disk = &mut self.hosts[host_id.0].disk;
+        disk.is_read_only = is_read_only;
+        disk.content.index.set_full(!disk.is_writable());
+        if self.is_running(host_id) {
+            self.schedule_disk_check(host_id, DISK_CHECK_PERIOD);
+        }
+    }
+
+    fn schedule_disk_check(&mut self, host_id: HostId, max_delay: Duration) {
+        let delay = max_delay.mul_f64(self.random.random::<f64>().powi(4));
+        self.schedule_local(self.now + delay, host_id, LocalEvent::CheckDisk);
+    }
+
     /// Flips one bit of a peer's index database.
     pub fn corrupt_index(&mut self, host_id: HostId) {
         tracing::info!(time = ?self.now, host = host_id.0, "corrupt index");
@@ -208,7 +262,7 @@ impl Simulation {
         let disk = &mut self.hosts[host_id.0].disk;
         if std::mem::replace(&mut disk.is_full, is_full) != is_full {
             tracing::info!(time = ?self.now, host = host_id.0, is_full, "disk");
-            disk.content.index.set_full(is_full);
+            disk.content.index.set_full(!disk.is_writable());
             self.report_host_state(host_id);
         }
     }

@@ -10,7 +10,7 @@ use crate::PeerSettings;
 use crate::client::ClientProcess;
 use crate::disk::Disk;
 use crate::event::{Event, Timer};
-use crate::peer::PeerProcess;
+use crate::peer::{PeerProcess, RetirementStart};
 
 const FIRST_ADDRESS: u32 = 0x0a00_0000;
 const PORT: u16 = 7000;
@@ -63,6 +63,8 @@ pub(crate) struct Host {
     pub side: u8,
     pub settings: PeerSettings,
     pub disk: Disk,
+    /// An administrator's `retire` command that has not ended.
+    pub retirement: Option<RetirementStart>,
 }
 
 impl Host {
@@ -81,6 +83,7 @@ impl Host {
             side: 0,
             settings,
             disk: Disk::default(),
+            retirement: None,
         }
     }
 

@@ -13,6 +13,8 @@ use crate::{HostId, Simulation};
 
 /// A witness may be this old, so a copy that a fault destroyed since then does not blame the drop.
 const WITNESS_LIFETIME: Duration = Duration::from_secs(10);
+/// A peer may be a witness for this long after it last accepted a connection, stalls included.
+const REACHABILITY_LIFETIME: Duration = Duration::from_secs(80);
 /// The holders are promised to have confirmed their copies this long before a commit is first sent.
 const CONFIRMATION_LIFETIME: Duration = Duration::from_secs(2);
 
@@ -81,7 +83,14 @@ impl Simulation {
         for chunk_id in segment_id.list_chunks(chunks).filter(|_| self.checks_drops) {
             let since = self.now.saturating_sub(WITNESS_LIFETIME);
             let copy_count = self.count_peers(chunk_id, |holder, disk| {
-                if holder == host_id { 0 } else { disk.get_kept_chunks(segment_id, since) }
+                let firewall = self.network.firewalls.get(&holder);
+                let is_unreachable =
+                    firewall.is_some_and(|it| it.enabled_at + REACHABILITY_LIFETIME < since);
+                if holder == host_id || is_unreachable {
+                    0
+                } else {
+                    disk.get_kept_chunks(segment_id, since)
+                }
             });
             assert!(
                 copy_count >= MIN_COPIES.into(),

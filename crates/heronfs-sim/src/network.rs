@@ -31,9 +31,8 @@ pub(crate) struct Network {
     pub is_one_way: bool,
     /// The (source, destination) pairs whose packets are lost.
     pub cut_links: BTreeSet<(HostId, HostId)>,
-    /// The hosts whose firewall drops new inbound connections, each with the hosts that it has
-    /// dialed since, whose packets pass.
-    pub firewalls: BTreeMap<HostId, BTreeSet<HostId>>,
+    /// The hosts that drop new inbound connections.
+    pub firewalls: BTreeMap<HostId, Firewall>,
     /// Returns whether to discard a one-way message.
     pub message_filter: Option<MessageFilter>,
     /// The ends of the last message that was a step of an election, a recovery, a membership
@@ -42,6 +41,12 @@ pub(crate) struct Network {
     /// Nothing from the source arrives at the destination before this time.
     stalled_until: BTreeMap<(HostId, HostId), Duration>,
     last_stall_end: Duration,
+}
+
+pub(crate) struct Firewall {
+    pub enabled_at: Duration,
+    /// The hosts that were dialed since then, whose packets pass.
+    pub dialed_ids: BTreeSet<HostId>,
 }
 
 fn is_protocol_step(message: &PeerMessage) -> bool {
@@ -183,8 +188,8 @@ impl Simulation {
     pub(crate) fn send_packet(&mut self, source: HostId, target: Target, payload: Payload) -> bool {
         let destination = self.resolve_target(target);
         let firewalls = &mut self.network.firewalls;
-        firewalls.entry(source).and_modify(|dialed_ids| _ = dialed_ids.insert(destination));
-        if firewalls.get(&destination).is_some_and(|dialed_ids| !dialed_ids.contains(&source)) {
+        firewalls.entry(source).and_modify(|it| _ = it.dialed_ids.insert(destination));
+        if firewalls.get(&destination).is_some_and(|it| !it.dialed_ids.contains(&source)) {
             return false;
         }
         let Some(arrival_time) = self.draw_arrival_time(source, destination) else { return false };

@@ -3,13 +3,14 @@
 
 use std::time::Duration;
 
-use heronfs_proto::RingKey;
+use heronfs_proto::{ChunkId, RingKey};
 use rand::RngExt;
 use rand::seq::{IndexedRandom, IteratorRandom, SliceRandom};
 
-use crate::{Backup, HostId, NetworkConditions, Simulation};
+use crate::{Backup, HostId, NetworkConditions, PeerSettings, RetirementStart, Simulation};
 
 const MAX_DAMAGED_PEER_COUNT: usize = 2;
+const MIN_PEER_COUNT_FOR_PERMANENT_FAULTS: usize = 9;
 const MAX_NEW_PEER_COUNT: usize = 30;
 /// Interruptions cause further protocol steps, so they stop at this number of faults.
 const MAX_FAULT_COUNT: usize = 150;
@@ -21,6 +22,8 @@ enum Fault {
     PowerOff,
     Terminate,
     Retire,
+    /// A retirement during a restart or an upload, and the wipe that it permits.
+    RetireAndWipe,
     Pause,
     Suspend,
     PauseClient,
@@ -28,9 +31,17 @@ enum Fault {
     Isolate,
     Partition,
     CutLink,
+    /// A peer accepts no new connections.
+    Firewall,
     BadNetwork,
     ClockStep,
     FullDisk,
+    /// Every peer is at or near its capacity.
+    FullCluster,
+    ReadOnlyDisk,
+    /// A firewall or a read-only disk that outlasts the run.
+    PermanentFault,
+    LostChunkFiles,
     EmptyDisk,
     OldDisk,
     CorruptChunk,
@@ -43,7 +54,7 @@ enum Fault {
 }
 
 /// The faults that affect only the peers that they are aimed at.
-const PEER_FAULTS: [Fault; 13] = {
+const PEER_FAULTS: [Fault; 18] = {
     use Fault::*;
     [
         Kill,
@@ -59,12 +70,27 @@ const PEER_FAULTS: [Fault; 13] = {
         CorruptChunk,
         CorruptIndex,
         NewPeers,
+        RetireAndWipe,
+        Firewall,
+        ReadOnlyDisk,
+        PermanentFault,
+        LostChunkFiles,
     ]
 };
 
-const CLUSTER_FAULTS: [Fault; 8] = {
+const CLUSTER_FAULTS: [Fault; 9] = {
     use Fault::*;
-    [PauseClient, Partition, CutLink, BadNetwork, ClockStep, Clone, SwapAddresses, Blackout]
+    [
+        PauseClient,
+        Partition,
+        CutLink,
+        BadNetwork,
+        ClockStep,
+        Clone,
+        SwapAddresses,
+        Blackout,
+        FullCluster,
+    ]
 };
 
 #[derive(Clone, Copy, Debug)]
@@ -75,6 +101,9 @@ enum Recovery {
     Heal,
     RestoreNetwork,
     FreeDisk(HostId),
+    RestoreCapacity(HostId),
+    RemountDisk(HostId),
+    DisableFirewall(HostId),
     RemoveClone(HostId),
 }
 
@@ -94,6 +123,8 @@ pub(crate) struct FaultInjector {
     groups: Vec<RingKey>,
     /// The peers whose disks may be damaged, each with an old copy of its disk.
     damaged_peers: Vec<(HostId, Backup)>,
+    /// The damaged peers with a [`Fault::PermanentFault`], and whether it is a firewall.
+    permanent_faults: Vec<(HostId, bool)>,
     new_peer_count: usize,
     has_clone: bool,
     recoveries: Vec<(Duration, Recovery)>,
@@ -132,6 +163,7 @@ impl FaultInjector {
             clients,
             groups,
             damaged_peers: Vec::new(),
+            permanent_faults: Vec::new(),
             new_peer_count: 0,
             has_clone: false,
             recoveries: Vec::new(),
@@ -159,6 +191,9 @@ impl FaultInjector {
         }
         for (_, recovery) in self.recoveries.drain(..) {
             apply_recovery(simulation, recovery);
+        }
+        for &(host_id, is_firewall) in &self.permanent_faults {
+            apply_permanent_fault(simulation, host_id, is_firewall);
         }
         // A peer that was told to leave may not have exited yet.
         simulation.advance_time(Duration::from_millis(100));
@@ -238,7 +273,7 @@ impl FaultInjector {
         let mut apply_to_peers =
             |inject: fn(&mut Simulation, HostId), recover: fn(HostId) -> Recovery| {
                 let peers = match fault {
-                    Fault::Blackout => self.peers.clone(),
+                    Fault::Blackout | Fault::FullCluster => self.peers.clone(),
                     Fault::PauseClient => {
                         self.clients.sample(&mut simulation.random, 1).copied().collect()
                     }
@@ -262,6 +297,34 @@ impl FaultInjector {
                 |simulation, id| simulation.set_retiring(id, true),
                 Recovery::CancelRetirement,
             ),
+            Fault::RetireAndWipe => {
+                for host_id in self.choose_peers(simulation) {
+                    if simulation.random.random() {
+                        simulation.retire_and_wipe(host_id, RetirementStart::DuringUpload);
+                    } else {
+                        simulation.kill_peer(host_id);
+                        simulation.retire_and_wipe(host_id, RetirementStart::Now);
+                        simulation.start_peer(host_id);
+                    }
+                    self.schedule_recovery(simulation, Recovery::Start(host_id));
+                    self.recoveries.push((
+                        simulation.now + MAX_FAULT_DURATION / 2,
+                        Recovery::CancelRetirement(host_id),
+                    ));
+                }
+            }
+            Fault::Firewall => apply_to_peers(
+                |simulation, id| simulation.set_firewall(id, true),
+                Recovery::DisableFirewall,
+            ),
+            Fault::ReadOnlyDisk => apply_to_peers(
+                |simulation, id| simulation.set_disk_read_only(id, true),
+                Recovery::RemountDisk,
+            ),
+            Fault::FullCluster => apply_to_peers(
+                |simulation, id| simulation.limit_free_space(id, 2.5),
+                Recovery::RestoreCapacity,
+            ),
             Fault::Isolate => {
                 let peers = self.choose_peers(simulation);
                 simulation.partition_hosts(&peers, false);
@@ -279,6 +342,8 @@ impl FaultInjector {
             | Fault::OldDisk
             | Fault::CorruptChunk
             | Fault::CorruptIndex
+            | Fault::LostChunkFiles
+            | Fault::PermanentFault
             | Fault::Clone => self.damage_disk(simulation, fault),
             Fault::ClockStep => {
                 let error = simulation.draw_duration(Duration::ZERO..Duration::from_secs(7200));
@@ -357,12 +422,16 @@ impl FaultInjector {
                 };
                 simulation.restore_disk(host_id, std::mem::replace(backup, next_backup));
             }
-            Fault::CorruptChunk => {
-                let segments = simulation.hosts[host_id.0].disk.content.segments.iter();
-                let chunk_ids =
-                    segments.flat_map(|(segment_id, segment)| segment_id.list_chunks(segment.held));
-                for chunk_id in chunk_ids.sample(&mut simulation.random, 5) {
-                    simulation.corrupt_chunk(host_id, chunk_id);
+            Fault::CorruptChunk => damage_chunks(simulation, host_id, 5, Simulation::corrupt_chunk),
+            Fault::LostChunkFiles => {
+                let chunk_count = if simulation.random.random() { 5 } else { 1000 };
+                damage_chunks(simulation, host_id, chunk_count, Simulation::remove_chunk_file);
+            }
+            Fault::PermanentFault => {
+                if simulation.peer_hosts.len() >= MIN_PEER_COUNT_FOR_PERMANENT_FAULTS {
+                    let is_firewall = simulation.random.random();
+                    self.permanent_faults.push((host_id, is_firewall));
+                    apply_permanent_fault(simulation, host_id, is_firewall);
                 }
             }
             Fault::CorruptIndex => simulation.corrupt_index(host_id),
@@ -374,6 +443,26 @@ impl FaultInjector {
             }
         }
         self.schedule_recovery(simulation, Recovery::Start(host_id));
+    }
+}
+
+fn damage_chunks(
+    simulation: &mut Simulation,
+    host_id: HostId,
+    max_chunk_count: usize,
+    damage_chunk: fn(&mut Simulation, HostId, ChunkId),
+) {
+    let segments = simulation.hosts[host_id.0].disk.content.segments.iter();
+    let chunk_ids = segments.flat_map(|(segment_id, segment)| segment_id.list_chunks(segment.held));
+    for chunk_id in chunk_ids.sample(&mut simulation.random, max_chunk_count) {
+        damage_chunk(simulation, host_id, chunk_id);
+    }
+}
+
+fn apply_permanent_fault(simulation: &mut Simulation, host_id: HostId, is_firewall: bool) {
+    match is_firewall {
+        true => simulation.set_firewall(host_id, true),
+        false => simulation.set_disk_read_only(host_id, true),
     }
 }
 
@@ -390,6 +479,11 @@ fn apply_recovery(simulation: &mut Simulation, recovery: Recovery) {
         Recovery::Heal => simulation.heal_network(),
         Recovery::RestoreNetwork => simulation.set_network_conditions(NetworkConditions::default()),
         Recovery::FreeDisk(host_id) => simulation.set_disk_full(host_id, false),
+        Recovery::RestoreCapacity(host_id) => simulation.update_settings(host_id, |settings| {
+            settings.capacity_bytes = PeerSettings::default().capacity_bytes;
+        }),
+        Recovery::RemountDisk(host_id) => simulation.set_disk_read_only(host_id, false),
+        Recovery::DisableFirewall(host_id) => simulation.set_firewall(host_id, false),
         Recovery::RemoveClone(host_id) => simulation.wipe_disk(host_id),
     }
 }

@@ -23,6 +23,8 @@ use crate::{
 const MILD_SEED_PERIOD: u64 = 8;
 /// In one of this many runs the check of the reclaim waits for the upload timeout, which is costly.
 const LEAK_CHECK_SEED_PERIOD: u64 = 15;
+/// One of this many runs ends with failures in a full cluster.
+const FULL_CLUSTER_SEED_PERIOD: u64 = 7;
 const CLIENT_COUNT: usize = 3;
 /// Clients write these concurrently.
 const SHARED_PATH_COUNT: usize = 4;
@@ -111,7 +113,11 @@ pub fn run_seed(seed: u64) -> RunReport {
     let (files, repair_time) =
         check_convergence(&mut simulation, verifier, root.clone(), faults_ended_at);
     check_reclaim(&mut simulation, &files, retention);
-    check_loss_of_two_peers(&mut simulation, root);
+    check_loss_of_two_peers(&mut simulation, root.clone());
+    if seed % FULL_CLUSTER_SEED_PERIOD == 1 {
+        simulation.wait_for_settled_copies(&files);
+        simulation.check_repair_in_full_cluster(&root);
+    }
     RunReport {
         trace_hash: simulation.get_trace_hash(),
         duration: simulation.now(),
@@ -274,7 +280,7 @@ fn check_reclaim(simulation: &mut Simulation, files: &[FileVersion], retention: 
 /// peers remain for a quorum.
 fn check_loss_of_two_peers(simulation: &mut Simulation, root: RemotePath) {
     let mut peers = simulation.list_peers();
-    peers.retain(|&host_id| simulation.is_running(host_id));
+    peers.retain(|&host_id| simulation.is_in_service(host_id));
     if peers.len() >= 5 {
         peers.shuffle(&mut simulation.random);
         for &host_id in &peers[..2] {

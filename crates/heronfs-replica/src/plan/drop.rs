@@ -57,14 +57,8 @@ pub(crate) fn plan_drops(
         .schedule(context.now + if drops.is_empty() { OFFER_INTERVAL } else { RETRY_INTERVAL });
     drops.retain(|(holder, _, _)| is_responsible(holder));
     let build_plan = |(holder, chunks, required_count): (Replica<'_>, ChunkBitmap, u8)| {
-        let witnesses = census
-            .list_holders()
-            .filter(|other| {
-                other.peer.peer_id() != holder.peer.peer_id() && other.state.held & chunks != 0
-            })
-            .map(|other| (other.peer.contact, other.state.held))
-            .collect();
-        (holder.peer.contact, DropPlan { chunks, witnesses, required_count, is_move: surplus == 0 })
+        let plan = census.build_drop_plan(holder.peer.peer_id(), chunks, required_count);
+        (holder.peer.contact, DropPlan { is_move: surplus == 0, ..plan })
     };
     drops.into_iter().map(build_plan).collect()
 }

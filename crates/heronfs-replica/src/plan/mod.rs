@@ -5,7 +5,7 @@ pub(crate) mod fill;
 pub(crate) mod pull;
 pub(crate) mod rank;
 
-use heronfs_proto::replica::{SegmentFlags, SegmentState};
+use heronfs_proto::replica::{DropPlan, SegmentFlags, SegmentState};
 use heronfs_proto::ring::PeerInfo;
 use heronfs_proto::{BootTime, ChunkBitmap, PeerId};
 use heronfs_ring::{Swarm, View};
@@ -83,6 +83,20 @@ impl<'a> Census<'a> {
         replica.map(|replica| replica.state).unwrap_or_default()
     }
 
+    /// Returns the plan by which `holder_id` drops `chunks`, with the other holders as witnesses.
+    pub fn build_drop_plan(
+        &self,
+        holder_id: PeerId,
+        chunks: ChunkBitmap,
+        required_count: u8,
+    ) -> DropPlan {
+        let witnesses = (self.list_holders())
+            .filter(|other| other.peer.peer_id() != holder_id && other.state.held & chunks != 0)
+            .map(|other| (other.peer.contact, other.state.held))
+            .collect();
+        DropPlan { chunks, witnesses, required_count, is_move: false }
+    }
+
     fn has_flag(&self, get_flag: impl Fn(SegmentFlags) -> bool) -> bool {
         self.replicas.iter().any(|replica| get_flag(replica.state.flags))
     }
@@ -141,4 +155,6 @@ pub(crate) struct Schedule {
     pub deadline: Deadline,
     /// The decision depends on peers that have no record, so any change of the view can alter it.
     pub depends_on_view: bool,
+    /// The chunks below the minimum that only the local peer, or a peer without space, could pull.
+    pub blocked_repair_count: u32,
 }

@@ -123,6 +123,26 @@ pub(crate) fn plan_pull(context: &Context<'_>, schedule: &mut Schedule) -> PullP
     plan
 }
 
+/// Counts the repairs for which the local peer may have to free space.
+pub(crate) fn count_blocked_repairs(context: &Context<'_>, schedule: &mut Schedule) {
+    let Context { now, census, segment, config, view, swarm, .. } = context;
+    let (local, repairs) = (&**view.local(), census.select_below(MIN_COPIES));
+    let mut blocked = repairs & !segment.get_stored_chunks();
+    let has_room =
+        PeerClass::from(local) == PeerClass::HasRoom && config.has_space_for_chunk(local);
+    if blocked == 0 || has_room || local.retiring {
+        return;
+    }
+    for peer in swarm.list_members().filter(|peer| peer.peer_id() != local.peer_id()) {
+        if config.has_space_for_chunk(peer) {
+            blocked &= census.get_state(peer.peer_id()).held;
+        }
+    }
+    schedule.blocked_repair_count = blocked.count_ones();
+    // A peer can run out of space without a change of its class.
+    schedule.deadline.schedule(*now + CLAIM_REVIEW_INTERVAL);
+}
+
 struct Planner<'a> {
     context: &'a Context<'a>,
     /// The copies, and the claims that were added so far.

@@ -32,6 +32,13 @@ pub(super) struct IndexThread {
     hosted_groups: BTreeMap<RingKey, HostedGroup>,
 }
 
+impl IndexThread {
+    /// Returns whether the peer is no voter, and no database is waiting to be loaded.
+    pub fn is_idle(&self) -> bool {
+        self.hosted_groups.is_empty() && (self.service.is_some() || self.inputs.is_empty())
+    }
+}
+
 impl Simulation {
     /// Returns what the peer on `host_id` last reported of `group`, if it is a voter.
     pub fn get_hosted_group(&self, host_id: HostId, group: RingKey) -> Option<&HostedGroup> {

@@ -2,6 +2,7 @@
 
 mod index;
 mod pull;
+mod retirement;
 mod storage;
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -18,6 +19,8 @@ use crate::event::LocalEvent;
 use crate::{HostId, PeerSettings, Simulation, host};
 use index::IndexThread;
 use pull::Pull;
+use retirement::POLL_TOKEN;
+pub use retirement::RetirementStart;
 pub(crate) use storage::WriteOrigin;
 
 pub(crate) struct PeerProcess {
@@ -25,6 +28,8 @@ pub(crate) struct PeerProcess {
     index: IndexThread,
     pulls: BTreeMap<ChunkId, Pull>,
     pull_count: u64,
+    /// The accepted uploads that have not finished.
+    upload_count: u64,
     /// The chunks in the inventory of the process whose files another program has removed.
     pub missing_chunks: BTreeSet<ChunkId>,
 }
@@ -93,9 +98,14 @@ impl Simulation {
             index: IndexThread::default(),
             pulls: BTreeMap::new(),
             pull_count: 0,
+            upload_count: 0,
             missing_chunks: BTreeSet::new(),
         }));
         host.state = host::HostState::Running;
+        self.poll_retirement(host_id);
+        if self.hosts[host_id.0].disk.is_read_only {
+            self.schedule_disk_event(host_id, LocalEvent::CheckDisk);
+        }
         self.drain_peer_outputs(host_id);
     }
 
@@ -179,6 +189,7 @@ impl Simulation {
             }
             LocalEvent::CheckCopies(token, copies) => self.check_copies(host_id, token, copies),
             LocalEvent::CheckDisk => self.check_disk(host_id),
+            LocalEvent::PollRetirement => self.poll_retirement(host_id),
             LocalEvent::Reply(..) => unreachable!("the event loop completes calls"),
         }
     }
@@ -199,6 +210,11 @@ impl Simulation {
             let disk = &mut self.hosts[host_id.0].disk;
             match output {
                 PeerOutput::Send(target, message) => self.send_message(host_id, target, message),
+                PeerOutput::Reply(POLL_TOKEN, response) => {
+                    if self.finish_retirement(host_id, &response) {
+                        return self.wipe_disk(host_id);
+                    }
+                }
                 PeerOutput::Reply(token, response) => {
                     self.send_reply(host_id, token.0, CallReply::Control(Box::new(response)))
                 }

@@ -8,7 +8,7 @@ use heronfs_replica::VerifyId;
 
 use crate::calls::{CallReply, CallToken};
 use crate::event::LocalEvent;
-use crate::{HostId, Simulation};
+use crate::{HostId, RetirementStart, Simulation};
 
 /// The reason for which a chunk is written.
 #[derive(Clone, Copy, Debug)]
@@ -34,10 +34,14 @@ impl Simulation {
     pub(crate) fn begin_upload(&mut self, host_id: HostId, token: CallToken, chunk_id: ChunkId) {
         let now = self.hosts[host_id.0].get_boot_time(self.now);
         match self.get_process(host_id).core.begin_upload(now, chunk_id) {
-            Ok(()) => self.schedule_disk_event(
-                host_id,
-                LocalEvent::Write(chunk_id, WriteOrigin::Upload(token)),
-            ),
+            Ok(()) => {
+                self.get_process(host_id).upload_count += 1;
+                let event = LocalEvent::Write(chunk_id, WriteOrigin::Upload(token));
+                self.schedule_disk_event(host_id, event);
+                if self.hosts[host_id.0].retirement.is_some() {
+                    self.retire_and_wipe(host_id, RetirementStart::Now);
+                }
+            }
             Err(_) => self.send_reply(host_id, token, CallReply::Absent),
         }
         self.drain_peer_outputs(host_id);
@@ -69,6 +73,7 @@ impl Simulation {
                 self.handle_peer_input(host_id, PeerInput::PullFinished(chunk_id, length))
             }
             WriteOrigin::Upload(token) => {
+                self.get_process(host_id).upload_count -= 1;
                 self.handle_peer_input(host_id, PeerInput::UploadFinished(chunk_id, length));
                 self.send_reply(
                     host_id,
