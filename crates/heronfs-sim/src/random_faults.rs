@@ -40,7 +40,7 @@ enum Fault {
     FullCluster,
     ReadOnlyDisk,
     /// A firewall or a read-only disk that outlasts the run.
-    PermanentFault,
+    Permanent,
     LostChunkFiles,
     EmptyDisk,
     OldDisk,
@@ -73,7 +73,7 @@ const PEER_FAULTS: [Fault; 18] = {
         RetireAndWipe,
         Firewall,
         ReadOnlyDisk,
-        PermanentFault,
+        Permanent,
         LostChunkFiles,
     ]
 };
@@ -123,7 +123,7 @@ pub(crate) struct FaultInjector {
     groups: Vec<RingKey>,
     /// The peers whose disks may be damaged, each with an old copy of its disk.
     damaged_peers: Vec<(HostId, Backup)>,
-    /// The damaged peers with a [`Fault::PermanentFault`], and whether it is a firewall.
+    /// The damaged peers with a [`Fault::Permanent`], and whether it is a firewall.
     permanent_faults: Vec<(HostId, bool)>,
     new_peer_count: usize,
     has_clone: bool,
@@ -343,7 +343,7 @@ impl FaultInjector {
             | Fault::CorruptChunk
             | Fault::CorruptIndex
             | Fault::LostChunkFiles
-            | Fault::PermanentFault
+            | Fault::Permanent
             | Fault::Clone => self.damage_disk(simulation, fault),
             Fault::ClockStep => {
                 let error = simulation.draw_duration(Duration::ZERO..Duration::from_secs(7200));
@@ -427,7 +427,7 @@ impl FaultInjector {
                 let chunk_count = if simulation.random.random() { 5 } else { 1000 };
                 damage_chunks(simulation, host_id, chunk_count, Simulation::remove_chunk_file);
             }
-            Fault::PermanentFault => {
+            Fault::Permanent => {
                 if simulation.peer_hosts.len() >= MIN_PEER_COUNT_FOR_PERMANENT_FAULTS {
                     let is_firewall = simulation.random.random();
                     self.permanent_faults.push((host_id, is_firewall));

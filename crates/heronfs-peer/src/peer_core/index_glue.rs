@@ -6,7 +6,6 @@ use std::sync::Arc;
 
 use heronfs_index::{IndexInput, IndexOutput, IndexStatus};
 use heronfs_proto::admin::IndexCondition;
-use heronfs_proto::consensus::Availability;
 use heronfs_proto::control::PeerMessage;
 use heronfs_proto::ring::PeerInfo;
 use heronfs_proto::{BootTime, Contact, Incarnation, PeerId, RingKey};
@@ -53,12 +52,7 @@ impl PeerCore {
     }
 
     pub(super) fn report_availability(&mut self) {
-        let local = self.view().local();
-        self.notify_index(IndexInput::SetAvailability(match (local.leaving, local.retiring) {
-            (true, _) => Availability::Leaving,
-            (false, true) => Availability::Retiring,
-            (false, false) => Availability::Available,
-        }));
+        self.notify_index(IndexInput::SetAvailability(self.get_availability()));
     }
 
     pub(super) fn report_peer_down(&mut self, peer_id: PeerId) {

@@ -81,11 +81,12 @@ impl PeerCore {
 
     /// Returns what keeps the peer from being wiped. Whatever is not known yet counts too.
     pub(super) fn get_retire_progress(&self) -> RetireProgress {
-        let is_final = self.is_retirement_durable;
+        let index = &self.index;
+        let is_final = self.is_retirement_durable && (index.status.is_retired || !index.is_started);
         let transfer_count = self.active_pulls.len() as u64 + self.active_upload_count;
         RetireProgress {
             chunk_count: self.count_chunks() + transfer_count,
-            group_count: (self.hosted_groups.list_summaries().len() as u64).max((!is_final).into()),
+            group_count: index.status.group_count.unwrap_or(0).max((!is_final).into()),
         }
     }
 
