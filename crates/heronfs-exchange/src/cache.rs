@@ -43,6 +43,14 @@ impl BlockCache {
         *self = Self { is_reduced: self.is_reduced, ..Self::default() };
     }
 
+    pub fn remove_blobs(&mut self, is_removed: impl Fn(BlobId) -> bool) {
+        self.insertion_order.retain(|block_id| !is_removed(block_id.blob_id));
+        let removed = self.blobs.extract_if(.., |&blob_id, _| is_removed(blob_id));
+        for block in removed.flat_map(|(_, blob)| blob.blocks.into_values()) {
+            self.used_bytes -= block.data.len() + ENTRY_OVERHEAD_BYTES;
+        }
+    }
+
     pub fn get_block(&self, block_id: BlockId) -> Option<&Block> {
         self.blobs.get(&block_id.blob_id)?.blocks.get(&block_id.index)
     }

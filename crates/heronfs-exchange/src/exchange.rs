@@ -136,6 +136,11 @@ impl Exchange {
         }
     }
 
+    /// Removes the blobs for which `is_removed` holds from the cache.
+    pub fn remove_cached_blobs(&self, is_removed: impl Fn(BlobId) -> bool) {
+        self.shared.state.lock().scheduler.cache_mut().remove_blobs(is_removed);
+    }
+
     /// Empties the cache, and returns the memory of unused blocks to the kernel.
     pub fn clear_cache(&self) {
         self.shared.state.lock().scheduler.cache_mut().clear();
@@ -281,6 +286,11 @@ impl BlockStream {
         self.shared.update_scheduler(|scheduler, now| {
             scheduler.advance_stream(now, self.stream_id, consumed_count, read_ahead_count);
         });
+    }
+
+    /// Returns the events, for a consumer that receives them apart from the other calls.
+    pub fn take_events(&mut self) -> mpsc::UnboundedReceiver<StreamEvent> {
+        std::mem::replace(&mut self.events, mpsc::unbounded_channel().1)
     }
 
     /// Returns the next event, or `None` for a prefetch. This is cancel safe.

@@ -1,0 +1,145 @@
+//! The consumer's end of a stream.
+
+use std::sync::Arc;
+use std::sync::atomic::Ordering;
+use std::time::{Duration, Instant};
+
+use heronfs_exchange::{BlockStream, DeliveredBlock, Extent, Locator, StreamEvent};
+use tokio::sync::{mpsc, watch};
+
+use super::SharedState;
+use super::demand::Demand;
+use super::transfer::Transfer;
+
+/// The cache does the read-ahead, so a stream receives only enough ahead to hide the local round
+/// trip. The consumers of a process share 16 MiB for that.
+const TOTAL_WINDOW_BLOCKS: u64 = 256;
+const MIN_WINDOW_BLOCKS: u64 = 2;
+const MAX_WINDOW_BLOCKS: u64 = 64;
+/// The blocks of a prefetch are in the exchange's cache, which has its own limit.
+const PREFETCH_WINDOW_BLOCKS: u64 = 128;
+/// A longer wait for the next block is a stall.
+const STALL_DURATION: Duration = Duration::from_millis(200);
+
+/// What one source has contributed to a client's reads.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct SourceStatistics {
+    /// The length of its blocks.
+    pub byte_count: u64,
+    /// The waits of over 200 ms for one of its blocks.
+    pub stall_count: u64,
+    /// Their total duration.
+    pub stall_time: Duration,
+}
+
+/// Like a [`BlockStream`], which it becomes if the cache is absent or fails.
+pub struct CachedStream {
+    shared: Arc<SharedState>,
+    route: Route,
+    waiting_since: Option<Instant>,
+}
+
+enum Route {
+    Direct(BlockStream),
+    /// A prefetch has no `events`. The limits of `demand` bound them.
+    Cache {
+        demand: watch::Sender<Demand>,
+        events: Option<mpsc::UnboundedReceiver<StreamEvent>>,
+    },
+}
+
+impl CachedStream {
+    pub(super) fn open(
+        shared: Arc<SharedState>,
+        block_count: u64,
+        is_prefetch: bool,
+        locator: Locator,
+    ) -> Self {
+        let route = match shared.connector.dial() {
+            Err(_) => Route::Direct(shared.exchange.open_stream(block_count, is_prefetch, locator)),
+            Ok(dial) => {
+                let (sender, events) = (!is_prefetch).then(mpsc::unbounded_channel).unzip();
+                shared.consumer_count.fetch_add(events.is_some().into(), Ordering::Relaxed);
+                let demand = watch::Sender::default();
+                let transfer = Transfer {
+                    shared: shared.clone(),
+                    block_count,
+                    locator,
+                    demand: demand.clone(),
+                    events: sender,
+                };
+                shared.runtime.spawn(transfer.run(dial));
+                Route::Cache { demand, events }
+            }
+        };
+        Self { shared, route, waiting_since: None }
+    }
+
+    /// Appends `extent`.
+    pub fn push_extent(&self, extent: Extent) {
+        match &self.route {
+            Route::Direct(stream) => stream.push_extent(extent),
+            Route::Cache { demand, .. } => {
+                demand.send_modify(|demand| demand.extents.push_back(extent))
+            }
+        }
+    }
+
+    /// Lets the stream fetch up to `read_ahead_count` blocks beyond its first `consumed_count`.
+    pub fn advance(&self, consumed_count: u64, read_ahead_count: u64) {
+        let (demand, window) = match &self.route {
+            Route::Direct(stream) => return stream.advance(consumed_count, read_ahead_count),
+            Route::Cache { demand, events: None } => (demand, PREFETCH_WINDOW_BLOCKS),
+            Route::Cache { demand, .. } => {
+                let share =
+                    TOTAL_WINDOW_BLOCKS / self.shared.consumer_count.load(Ordering::Relaxed);
+                (demand, share.clamp(MIN_WINDOW_BLOCKS, MAX_WINDOW_BLOCKS))
+            }
+        };
+        demand.send_if_modified(|demand| {
+            demand.consumed_count = consumed_count;
+            let limits = &mut demand.limits;
+            let previous = *limits;
+            limits.send_count =
+                limits.send_count.max(consumed_count + read_ahead_count.min(window));
+            limits.fetch_count = limits.send_count.max(consumed_count + read_ahead_count);
+            *limits != previous
+        });
+    }
+
+    /// Returns the next event, or `None` for a prefetch. This is cancel safe.
+    pub async fn receive_event(&mut self) -> Option<StreamEvent> {
+        let waiting_since = *self.waiting_since.get_or_insert_with(Instant::now);
+        let event = match &mut self.route {
+            Route::Direct(stream) => stream.receive_event().await?,
+            Route::Cache { events, .. } => events.as_mut()?.recv().await?,
+        };
+        if let StreamEvent::Blocks(blocks) = &event {
+            self.waiting_since = None;
+            self.record_statistics(blocks, waiting_since.elapsed());
+        }
+        Some(event)
+    }
+
+    /// The blocks before a late one are delivered without it, so it is the first of its batch.
+    fn record_statistics(&self, blocks: &[DeliveredBlock], wait_time: Duration) {
+        let Some(statistics) = &mut *self.shared.statistics.lock() else { return };
+        for (index, DeliveredBlock { block, origin }) in blocks.iter().enumerate() {
+            let source = statistics.entry(*origin).or_default();
+            source.byte_count += block.data.len() as u64;
+            if index == 0 && wait_time > STALL_DURATION {
+                source.stall_count += 1;
+                source.stall_time += wait_time;
+            }
+        }
+    }
+}
+
+impl Drop for CachedStream {
+    fn drop(&mut self) {
+        if let Route::Cache { demand, events } = &self.route {
+            self.shared.consumer_count.fetch_sub(events.is_some().into(), Ordering::Relaxed);
+            demand.send_modify(|demand| demand.is_closed = true);
+        }
+    }
+}

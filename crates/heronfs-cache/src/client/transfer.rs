@@ -1,0 +1,229 @@
+//! The task that gets a stream's blocks from the cache, or from the client's own exchange once the
+//! cache has failed.
+
+use std::convert::Infallible;
+use std::io;
+use std::sync::Arc;
+use std::sync::atomic::Ordering;
+use std::time::Duration;
+
+use bytes::BufMut;
+use heronfs_exchange::{BlockId, DeliveredBlock, Extent, Locator, Origin, Scheduler, StreamEvent};
+use heronfs_proto::BootTime;
+use tokio::io::{AsyncReadExt, AsyncWriteExt};
+use tokio::net::unix::{ReadHalf, WriteHalf};
+use tokio::sync::{mpsc, watch};
+use tokio::time::timeout;
+
+use super::connector::{Dial, MAX_IDLE_TIME};
+use super::demand::{Demand, Forwarded};
+use super::{SharedState, describe_unexpected_reply};
+use crate::protocol::{MAX_BATCH_BLOCKS, Reply, Request, encode_frame, read_frame};
+use crate::record::{count_record_bytes, verify_records};
+
+/// The cache has failed if it sends no heartbeat for this long.
+const SILENCE_TIMEOUT: Duration = Duration::from_secs(1);
+/// It has also failed if it sends no block for this share of the client's timeout. The peer's own
+/// credential may be revoked, for example.
+const STALL_TIMEOUT_SHARE: f64 = 0.33;
+/// The stream becomes direct after this many connections in a row have failed without a block.
+const MAX_FAILURE_COUNT: u32 = 2;
+
+#[derive(Debug, thiserror::Error)]
+enum Failure {
+    #[error(transparent)]
+    Io(#[from] io::Error),
+    #[error("blocks {:?} of blob {} failed verification", .0.blocks, .0.segment_id.blob_id)]
+    Corrupt(Box<Extent>),
+}
+
+pub(super) struct Transfer {
+    pub shared: Arc<SharedState>,
+    pub block_count: u64,
+    pub locator: Locator,
+    pub demand: watch::Sender<Demand>,
+    /// `None` for a prefetch.
+    pub events: Option<mpsc::UnboundedSender<StreamEvent>>,
+}
+
+impl Transfer {
+    /// Runs until the stream is dropped.
+    pub async fn run(self, dial: Dial) {
+        if let Err(error) = self.read_through_cache(dial).await {
+            tracing::info!(%error, "the cache on this host has failed; reading without it");
+            self.read_directly().await;
+        }
+    }
+
+    async fn wait_until(&self, is_ready: impl FnMut(&Demand) -> bool) {
+        let _ = self.demand.subscribe().wait_for(is_ready).await;
+    }
+
+    async fn read_through_cache(&self, dial: Dial) -> Result<(), Failure> {
+        let (connector, mut dial, mut failure_count) = (&self.shared.connector, Some(dial), 0);
+        loop {
+            self.wait_until(|demand| demand.is_block_due() || demand.is_closed).await;
+            let Demand { received_count, is_closed: false, .. } = *self.demand.borrow() else {
+                return Ok(());
+            };
+            let dial = dial.take().map_or_else(|| connector.dial(), Ok)?;
+            let Err(failure) = self.use_connection(dial).await else { continue };
+            match &failure {
+                Failure::Io(error) => connector.report_failure(error),
+                Failure::Corrupt(extent) => {
+                    tracing::warn!("{failure}; removing the blob from this host's cache");
+                    let blob_ids = vec![extent.segment_id.blob_id];
+                    let request = Request::RemoveBlobs(blob_ids, extent.capability.clone());
+                    let _ = self.shared.call_cache(&request, SILENCE_TIMEOUT).await;
+                }
+            }
+            let has_progressed = self.demand.borrow().received_count > received_count;
+            failure_count = if has_progressed { 1 } else { failure_count + 1 };
+            if failure_count == MAX_FAILURE_COUNT {
+                return Err(failure);
+            }
+        }
+    }
+
+    /// Returns once the stream is dropped or needs no connection, which another can then use.
+    async fn use_connection(&self, dial: Dial) -> Result<(), Failure> {
+        let mut connection = self.shared.connector.finish_dial(dial).await?;
+        let (mut reader, mut writer) = connection.socket.split();
+        let is_reusable = tokio::select! {
+            biased;
+            result = self.send_requests(&mut writer) => result?,
+            Err(failure) = self.receive_blocks(&mut reader, &mut connection.used_at) => {
+                return Err(failure);
+            }
+        };
+        if is_reusable {
+            self.shared.connector.release_connection(connection);
+        }
+        Ok(())
+    }
+
+    /// Returns whether the stream has ended with no block in transit.
+    async fn send_requests(&self, writer: &mut WriteHalf<'_>) -> io::Result<bool> {
+        let (mut changes, mut output) = (self.demand.subscribe(), Vec::new());
+        let mut forwarded = Forwarded::new(&changes.borrow());
+        let is_warming = self.shared.is_warming.load(Ordering::Relaxed);
+        encode_frame(&Request::Open { block_count: self.block_count, is_warming }, &mut output);
+        let mut is_idle = false;
+        loop {
+            {
+                let demand = changes.borrow_and_update();
+                if demand.is_closed && demand.is_block_due() {
+                    return Ok(false);
+                }
+                if !demand.is_block_due() && (demand.is_closed || is_idle || !demand.has_work()) {
+                    break;
+                }
+                let (extents, limits) = forwarded.take_changes(&demand);
+                let requests = extents.into_iter().map(Request::Push);
+                for request in requests.chain(limits.map(Request::Advance)) {
+                    encode_frame(&request, &mut output);
+                }
+            }
+            writer.write_all(&output).await?;
+            output.clear();
+            is_idle = timeout(MAX_IDLE_TIME, changes.changed()).await.is_err();
+        }
+        encode_frame(&Request::Close, &mut output);
+        Ok(writer.try_write(&output).is_ok_and(|written_bytes| written_bytes == output.len()))
+    }
+
+    async fn receive_blocks(
+        &self,
+        reader: &mut ReadHalf<'_>,
+        used_at: &mut BootTime,
+    ) -> Result<Infallible, Failure> {
+        let chunk_size = self.shared.chunk_size;
+        loop {
+            self.wait_until(Demand::is_block_due).await;
+            let (extent, origins) = self.receive_batch_header(reader).await?;
+            let length = count_record_bytes(&extent, &extent.blocks);
+            let mut records = Vec::with_capacity(length);
+            while let missing_bytes @ 1.. = length - records.len() {
+                let mut buffer = (&mut records).limit(missing_bytes);
+                let read = timeout(SILENCE_TIMEOUT, reader.read_buf(&mut buffer)).await;
+                if read.map_err(io::Error::from)?? == 0 {
+                    return Err(Failure::Io(io::ErrorKind::UnexpectedEof.into()));
+                }
+            }
+            *used_at = BootTime::now();
+            let Some(blocks) = verify_records(records.into(), &extent, chunk_size) else {
+                return Err(Failure::Corrupt(extent.into()));
+            };
+            self.demand.send_modify(|demand| demand.record_blocks(blocks.len() as u32, chunk_size));
+            // The next small read probably needs the same block.
+            if self.events.is_none() || !Scheduler::is_long_stream(self.block_count) {
+                let blob_id = extent.segment_id.blob_id;
+                let block_ids = extent.blocks.map(|index| BlockId { blob_id, index });
+                self.shared.exchange.insert_blocks(block_ids.zip(blocks.iter().cloned()));
+            }
+            let blocks = blocks.into_iter().zip(origins);
+            let blocks = blocks.map(|(block, origin)| DeliveredBlock { block, origin });
+            self.send_event(StreamEvent::Blocks(blocks.collect()));
+        }
+    }
+
+    async fn receive_batch_header(
+        &self,
+        reader: &mut ReadHalf<'_>,
+    ) -> io::Result<(Extent, Vec<Origin>)> {
+        let receive_reply = async {
+            loop {
+                match timeout(SILENCE_TIMEOUT, read_frame(reader)).await?? {
+                    Reply::Heartbeat => {}
+                    reply => return io::Result::Ok(reply),
+                }
+            }
+        };
+        let reply =
+            timeout(self.shared.timeout.mul_f64(STALL_TIMEOUT_SHARE), receive_reply).await??;
+        let demand = self.demand.borrow();
+        if let Reply::Blocks(origins) = &reply
+            && origins.len() <= MAX_BATCH_BLOCKS
+            && let Some(extent) = demand.select_blocks(
+                demand.received_count,
+                origins.len() as u32,
+                self.shared.chunk_size,
+            )
+        {
+            return Ok((extent, origins.clone()));
+        }
+        Err(describe_unexpected_reply(&reply))
+    }
+
+    fn send_event(&self, event: StreamEvent) {
+        if let Some(events) = &self.events {
+            let _ = events.send(event);
+        }
+    }
+
+    async fn read_directly(&self) {
+        let (is_prefetch, locator) = (self.events.is_none(), self.locator.clone());
+        let mut stream = self.shared.exchange.open_stream(self.block_count, is_prefetch, locator);
+        let mut changes = self.demand.subscribe();
+        changes.mark_changed();
+        loop {
+            tokio::select! {
+                _ = changes.changed() => {}
+                Some(event) = stream.receive_event() => {
+                    self.send_event(event);
+                    continue;
+                }
+            }
+            self.demand.send_if_modified(|demand| {
+                demand.extents.drain(..).for_each(|extent| stream.push_extent(extent));
+                let position = demand.consumed_count.max(demand.received_count);
+                let read_ahead_count = demand.limits.fetch_count.saturating_sub(position);
+                stream.advance(position - demand.received_count, read_ahead_count);
+                false
+            });
+            if self.demand.borrow().is_closed {
+                return;
+            }
+        }
+    }
+}

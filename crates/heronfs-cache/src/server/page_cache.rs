@@ -1,0 +1,34 @@
+//! System calls on the page cache that `rustix` lacks.
+#![expect(unsafe_code, reason = "no safe wrappers of mincore and sync_file_range exist")]
+
+use std::fs::File;
+use std::io;
+use std::ops::Range;
+use std::os::fd::AsRawFd;
+
+use memmap2::MmapOptions;
+
+/// Returns whether `range` of `file` can be read without the disk. Unlike a read with `RWF_NOWAIT`,
+/// this starts no read-ahead.
+pub(super) fn is_resident(file: &File, range: &Range<u64>) -> bool {
+    let page_bytes = rustix::param::page_size();
+    let start = range.start - range.start % page_bytes as u64;
+    let length = (range.end - start) as usize;
+    let Ok(mapping) = MmapOptions::new().offset(start).len(length).map_raw_read_only(file) else {
+        return false;
+    };
+    let mut pages = vec![0; length.div_ceil(page_bytes)];
+    // SAFETY: `mapping` has `length` bytes, and `pages` has one byte for each of its pages.
+    let result = unsafe { libc::mincore(mapping.as_mut_ptr().cast(), length, pages.as_mut_ptr()) };
+    result == 0 && pages.iter().all(|page| page & 1 == 1)
+}
+
+/// Writes the dirty pages of `file` and waits for them. Unlike `fdatasync`, this commits no journal.
+pub(super) fn write_back(file: &File) -> io::Result<()> {
+    let flags = libc::SYNC_FILE_RANGE_WRITE | libc::SYNC_FILE_RANGE_WAIT_AFTER;
+    // SAFETY: the call takes no pointers, and `file` keeps the descriptor open.
+    match unsafe { libc::sync_file_range(file.as_raw_fd(), 0, 0, flags) } {
+        0 => Ok(()),
+        _ => Err(io::Error::last_os_error()),
+    }
+}

@@ -1,0 +1,338 @@
+//! Serves one stream of a local client, from cache files and from the network.
+//!
+//! Four loops run concurrently. `receive_requests` passes extents to `plan_runs`, which divides
+//! them into stored and missing runs as the read-ahead reaches them. `receive_blocks` admits the
+//! blocks of the missing runs, and `send_runs` sends all runs in order.
+
+use std::collections::VecDeque;
+use std::convert::Infallible;
+use std::io::{self, IoSlice};
+use std::time::Duration;
+
+use heronfs_exchange::{
+    BlockId, BlockStream, DeliveredBlock, Extent, MAX_READ_AHEAD_BLOCKS, Origin, Scheduler,
+    StreamEvent,
+};
+use heronfs_proto::{Access, Identity};
+use tokio::io::{AsyncWriteExt, BufReader, Interest};
+use tokio::net::unix::{ReadHalf, WriteHalf};
+use tokio::sync::{mpsc, watch};
+use tokio::time::timeout;
+
+use super::HostCache;
+use super::disk_read::StoredRun;
+use super::page_cache::is_resident;
+use super::store::get_record_offset;
+use super::writer::Write;
+use crate::extent::{count_data_bytes, is_valid_extent, locate_leaves, slice_extent};
+use crate::protocol::{
+    IDLE_TIMEOUT, Limits, MAX_BATCH_BLOCKS, Reply, Request, encode_frame, read_frame, write_frame,
+};
+use crate::record::{count_record_bytes, encode_header};
+
+const HEARTBEAT_INTERVAL: Duration = Duration::from_millis(200);
+/// Twice as many as a client pushes ahead.
+const MAX_UNPLANNED_EXTENTS: usize = 128;
+/// Each stored run that is planned holds a file descriptor.
+const MAX_STORED_RUNS: usize = 24;
+
+/// Consecutive blocks within one chunk.
+struct Run {
+    extent: Extent,
+    /// `None` if the blocks come from the exchange.
+    stored: Option<StoredRun>,
+}
+
+#[derive(Default)]
+struct State {
+    limits: Limits,
+    unplanned_extents: VecDeque<Extent>,
+    runs: VecDeque<Run>,
+    stored_run_count: usize,
+    /// The blocks of the missing runs that have not arrived, and those that are not yet sent.
+    missing_ids: VecDeque<BlockId>,
+    fetched_blocks: VecDeque<DeliveredBlock>,
+    /// Numbers of blocks from the start of the stream.
+    pushed_count: u64,
+    planned_count: u64,
+    sent_count: u64,
+    /// The part of `sent_count` that came from the exchange.
+    consumed_count: u64,
+}
+
+impl State {
+    fn count_due_blocks(&self) -> u64 {
+        self.limits.send_count.min(self.pushed_count).saturating_sub(self.sent_count)
+    }
+
+    fn get_read_ahead_count(&self) -> u64 {
+        self.limits.fetch_count.saturating_sub(self.sent_count).min(MAX_READ_AHEAD_BLOCKS)
+    }
+}
+
+struct Stream<'a> {
+    cache: &'a HostCache,
+    client: &'a Identity,
+    is_long: bool,
+    is_warming: bool,
+    fetch: BlockStream,
+    state: watch::Sender<State>,
+}
+
+/// Serves a stream of about `block_count` blocks until the client closes it.
+pub(super) async fn serve_stream(
+    cache: &HostCache,
+    client: &Identity,
+    block_count: u64,
+    is_warming: bool,
+    (reader, writer): (&mut BufReader<ReadHalf<'_>>, &mut WriteHalf<'_>),
+) -> io::Result<()> {
+    let locator = cache.host.create_locator();
+    let mut fetch = cache.exchange.open_stream(block_count, false, locator);
+    let events = fetch.take_events();
+    let is_long = Scheduler::is_long_stream(block_count);
+    let stream = Stream { cache, client, is_long, is_warming, fetch, state: Default::default() };
+    tokio::select! {
+        biased;
+        result = stream.receive_requests(reader) => result,
+        never = stream.plan_runs() => match never {},
+        Err(error) = stream.receive_blocks(events) => Err(error),
+        Err(error) = stream.send_runs(writer) => Err(error),
+    }
+}
+
+impl Stream<'_> {
+    fn update_state<T>(&self, update: impl FnOnce(&mut State) -> T) -> T {
+        let mut result = None;
+        self.state.send_modify(|state| result = Some(update(state)));
+        result.expect("send_modify calls its argument")
+    }
+
+    async fn wait_until(&self, is_ready: impl FnMut(&State) -> bool) {
+        let _ = self.state.subscribe().wait_for(is_ready).await;
+    }
+
+    /// Checks the client's own capability: the peer's credential would permit every blob.
+    fn authorize_extent(&self, extent: &Extent) -> io::Result<()> {
+        let Extent { capability, segment_id, .. } = extent;
+        let network = &self.cache.network;
+        (network.verify_capability(capability, self.client, segment_id.blob_id, Access::Read))
+            .map_err(io::Error::other)
+    }
+
+    fn advance_fetch(&self) {
+        let state = self.state.borrow();
+        if !state.missing_ids.is_empty() || state.consumed_count > 0 {
+            self.fetch.advance(state.consumed_count, state.get_read_ahead_count());
+        }
+    }
+
+    async fn receive_requests(&self, reader: &mut BufReader<ReadHalf<'_>>) -> io::Result<()> {
+        loop {
+            match read_frame(reader).await? {
+                Request::Push(extent)
+                    if is_valid_extent(&extent, self.cache.get_chunk_size())
+                        && self.state.borrow().unplanned_extents.len() < MAX_UNPLANNED_EXTENTS =>
+                {
+                    self.authorize_extent(&extent)?;
+                    self.update_state(|state| {
+                        state.pushed_count += extent.blocks.len() as u64;
+                        state.unplanned_extents.push_back(extent);
+                    });
+                }
+                Request::Advance(limits) => {
+                    self.update_state(|state| state.limits = limits);
+                    self.advance_fetch();
+                }
+                Request::Close => return Ok(()),
+                _ => return Err(io::Error::other("the request is invalid for an open stream")),
+            }
+        }
+    }
+
+    /// A run is classified as late as possible, because another stream may store it meanwhile.
+    async fn plan_runs(&self) -> Infallible {
+        loop {
+            self.wait_until(|state| !state.unplanned_extents.is_empty()).await;
+            let extent = self.update_state(|state| state.unplanned_extents.pop_front());
+            let extent = extent.expect("only this loop removes extents");
+            let mut start = extent.blocks.start;
+            while start < extent.blocks.end {
+                self.wait_until(|state| {
+                    state.planned_count < state.sent_count + state.get_read_ahead_count()
+                        && state.stored_run_count < MAX_STORED_RUNS
+                })
+                .await;
+                let run = self.plan_run(&extent, start).await;
+                start = run.extent.blocks.end;
+                self.queue_run(run);
+            }
+        }
+    }
+
+    /// Returns the longest run of `extent` that begins at the block `start`.
+    async fn plan_run(&self, extent: &Extent, start: u32) -> Run {
+        let chunk_size = self.cache.get_chunk_size();
+        let block_id = BlockId { blob_id: extent.segment_id.blob_id, index: start };
+        let leaves =
+            self.cache.store.lock_inventory().get_leaves(block_id.get_chunk_id(chunk_size));
+        let is_stored = |index: u32| leaves.contains(index % chunk_size.block_count());
+        let limit = (start + 1).next_multiple_of(chunk_size.block_count()).min(extent.blocks.end);
+        let end = (start..limit).find(|&index| is_stored(index) != is_stored(start));
+        let extent = slice_extent(extent, start..end.unwrap_or(limit), chunk_size);
+        if !is_stored(start) {
+            return Run { extent, stored: None };
+        }
+        let (chunk_id, leaves) = locate_leaves(&extent, chunk_size);
+        let offset = get_record_offset(leaves.start);
+        let range = offset..offset + count_record_bytes(&extent, &extent.blocks) as u64;
+        Run { stored: self.cache.open_run(chunk_id, range, self.is_warming).await, extent }
+    }
+
+    fn queue_run(&self, run: Run) {
+        let missing_extent = run.stored.is_none().then(|| run.extent.clone());
+        self.update_state(|state| {
+            let (blob_id, blocks) = (run.extent.segment_id.blob_id, run.extent.blocks.clone());
+            state.planned_count += blocks.len() as u64;
+            match run.stored {
+                Some(_) => state.stored_run_count += 1,
+                None => state.missing_ids.extend(blocks.map(|index| BlockId { blob_id, index })),
+            }
+            state.runs.push_back(run);
+        });
+        if let Some(extent) = missing_extent {
+            self.fetch.push_extent(extent);
+            self.advance_fetch();
+        }
+    }
+
+    async fn receive_blocks(
+        &self,
+        mut events: mpsc::UnboundedReceiver<StreamEvent>,
+    ) -> io::Result<Infallible> {
+        let chunk_size = self.cache.get_chunk_size();
+        loop {
+            let event = events.recv().await.ok_or(io::ErrorKind::BrokenPipe)?;
+            // Other sources may deliver after a denial, and otherwise the client times out.
+            let StreamEvent::Blocks(blocks) = event else { continue };
+            self.cache.downloaded.notify_one();
+            if self.is_long {
+                self.cache.host.record_download();
+            }
+            let blocks: Vec<_> = self.update_state(|state| {
+                state.missing_ids.drain(..blocks.len()).zip(blocks).collect()
+            });
+            let is_continued = |(left, _): &(BlockId, _), (right, _): &(BlockId, _)| {
+                left.index + 1 == right.index
+                    && left.get_chunk_id(chunk_size) == right.get_chunk_id(chunk_size)
+            };
+            let create_write = |run: &[(BlockId, DeliveredBlock)]| Write {
+                chunk_id: run[0].0.get_chunk_id(chunk_size),
+                first_leaf: run[0].0.get_leaf_index(chunk_size),
+                blocks: run.iter().map(|(_, delivered)| delivered.block.clone()).collect(),
+                is_warming: self.is_warming,
+            };
+            let writes: Vec<_> = blocks.chunk_by(is_continued).map(create_write).collect();
+            for write in writes {
+                self.cache.admit_blocks(write).await;
+            }
+            let blocks = blocks.into_iter().map(|(_, delivered)| delivered);
+            self.update_state(|state| state.fetched_blocks.extend(blocks));
+        }
+    }
+
+    /// Waits until a block is due and `is_ready` holds, with heartbeats in between.
+    async fn wait_until_sendable(
+        &self,
+        writer: &mut WriteHalf<'_>,
+        is_ready: impl Fn(&State) -> bool,
+    ) -> io::Result<()> {
+        timeout(IDLE_TIMEOUT, self.wait_until(|state| state.count_due_blocks() > 0)).await?;
+        while timeout(HEARTBEAT_INTERVAL, self.wait_until(&is_ready)).await.is_err() {
+            timeout(IDLE_TIMEOUT, write_frame(writer, &Reply::Heartbeat)).await??;
+        }
+        Ok(())
+    }
+
+    async fn send_runs(&self, writer: &mut WriteHalf<'_>) -> io::Result<Infallible> {
+        loop {
+            self.wait_until_sendable(writer, |state| !state.runs.is_empty()).await?;
+            let run = self.update_state(|state| state.runs.pop_front());
+            let mut run = run.expect("only this loop removes runs");
+            if let Some(stored) = &run.stored {
+                self.update_state(|state| state.stored_run_count -= 1);
+                // `sendfile` would block this thread on pages that were evicted since the planning.
+                if !is_resident(&stored.file, &stored.range) && !self.cache.load_run(stored).await {
+                    return Err(io::Error::other("a cache file is unreadable"));
+                }
+            }
+            while !run.extent.blocks.is_empty() {
+                let is_stored = run.stored.is_some();
+                let has_block = |state: &State| is_stored || !state.fetched_blocks.is_empty();
+                self.wait_until_sendable(writer, has_block).await?;
+                self.authorize_extent(&run.extent)?;
+                timeout(IDLE_TIMEOUT, self.send_batch(writer, &mut run)).await??;
+            }
+        }
+    }
+
+    /// Sends the first blocks of `run` and removes them from it.
+    async fn send_batch(&self, writer: &mut WriteHalf<'_>, run: &mut Run) -> io::Result<()> {
+        let (block_count, fetched) = self.update_state(|state| {
+            let due_count = state.count_due_blocks().min(MAX_BATCH_BLOCKS as u64) as usize;
+            let (mut count, mut fetched) = (due_count.min(run.extent.blocks.len()), Vec::new());
+            if run.stored.is_none() {
+                count = count.min(state.fetched_blocks.len());
+                fetched.extend(state.fetched_blocks.drain(..count));
+                state.consumed_count += count as u64;
+            }
+            state.sent_count += count as u64;
+            (count as u32, fetched)
+        });
+        let blocks = run.extent.blocks.start..run.extent.blocks.start + block_count;
+        run.extent.blocks.start = blocks.end;
+        self.advance_fetch();
+        let Some(stored) = &mut run.stored else {
+            return self.send_fetched_blocks(writer, &fetched).await;
+        };
+        self.cache.store.lock_inventory().record_hit(stored.chunk_id, block_count);
+        self.cache.counters.lock().hit_bytes += count_data_bytes(&run.extent, &blocks) as u64;
+        write_frame(writer, &Reply::Blocks(vec![Origin::Cache; blocks.len()])).await?;
+        let (socket, offset) = (writer.as_ref(), &mut stored.range.start);
+        let end = *offset + count_record_bytes(&run.extent, &blocks) as u64;
+        while let length @ 1.. = (end - *offset) as usize {
+            let send_file =
+                || Ok(rustix::fs::sendfile(socket, &*stored.file, Some(offset), length)?);
+            if socket.async_io(Interest::WRITABLE, send_file).await? == 0 {
+                return Err(io::Error::other("a cache file was truncated"));
+            }
+        }
+        Ok(())
+    }
+
+    async fn send_fetched_blocks(
+        &self,
+        writer: &mut WriteHalf<'_>,
+        blocks: &[DeliveredBlock],
+    ) -> io::Result<()> {
+        for DeliveredBlock { block, origin } in blocks {
+            let counters = &mut *self.cache.counters.lock();
+            let is_hit = *origin == Origin::Cache;
+            *(if is_hit { &mut counters.hit_bytes } else { &mut counters.miss_bytes }) +=
+                block.data.len() as u64;
+        }
+        let mut frame = Vec::new();
+        encode_frame(&Reply::Blocks(blocks.iter().map(|each| each.origin).collect()), &mut frame);
+        let headers: Vec<_> = blocks.iter().map(|each| encode_header(&each.block)).collect();
+        let mut slices = vec![IoSlice::new(&frame)];
+        for (header, delivered) in headers.iter().zip(blocks) {
+            slices.extend([IoSlice::new(header), IoSlice::new(&delivered.block.data)]);
+        }
+        let mut remaining = slices.as_mut_slice();
+        while !remaining.is_empty() {
+            let written_bytes = writer.write_vectored(remaining).await?;
+            IoSlice::advance_slices(&mut remaining, written_bytes);
+        }
+        Ok(())
+    }
+}
