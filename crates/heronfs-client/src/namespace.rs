@@ -3,7 +3,7 @@
 use futures::stream::{self, Stream, TryStreamExt};
 use heronfs_proto::index::{
     Attributes, Condition, Destination, Entry, IndexError, ListedEntry, ListedVersion,
-    MAX_PAGE_LENGTH, Mutation, Outcome, Page, Query, RemoveMode, Reply, VersionId,
+    MAX_PAGE_LENGTH, Mutation, Outcome, Page, Query, RemoveMode, Reply, RetiredEntry, VersionId,
 };
 use heronfs_proto::path::{RemotePath, VolumePath};
 
@@ -101,6 +101,23 @@ impl Client {
             let query = Query::ListVersions { path, is_recursive, start_after, limit };
             async move {
                 expect_reply!(client.query(&volume, query).await?, Reply::Versions(page) => page)
+            }
+        })
+    }
+
+    /// Lists the retained versions at and below `path`, then the removed directories.
+    pub fn list_retired_entries(
+        &self,
+        path: &RemotePath,
+    ) -> impl Stream<Item = Result<RetiredEntry>> + Send + Unpin + use<> {
+        let (client, path) = (self.clone(), path.clone());
+        flatten_pages(move |start_after| {
+            let (client, RemotePath { volume, path }) = (client.clone(), path.clone());
+            let query =
+                Query::ListRetiredEntries { path, start_after, limit: MAX_PAGE_LENGTH as u32 };
+            async move {
+                let reply = client.query(&volume, query).await?;
+                expect_reply!(reply, Reply::RetiredEntries(page) => page)
             }
         })
     }

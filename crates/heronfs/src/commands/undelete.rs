@@ -1,57 +1,191 @@
 //! `heronfs undelete`
 
+mod selection;
+
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::SystemTime;
 
+use anyhow::Context as _;
 use clap::Args;
-use futures::{StreamExt, stream};
-use heronfs_client::{Error, WriteOptions};
-use heronfs_proto::index::{Condition, IndexError, ListedVersion, UnixTime};
+use futures::{StreamExt, TryStreamExt, stream};
+use heronfs_client::{Client, Error, WriteOptions};
+use heronfs_proto::index::{Attributes, Condition, Entry, IndexError, RetiredEntry, UnixTime};
 use heronfs_proto::path::RemotePath;
+use serde_json::json;
+use time::OffsetDateTime;
+use time::format_description::well_known::Rfc3339;
 
-use super::restore::{build_nothing_retained_error, find_last_versions};
+use self::selection::{existed_at, find_sequence_start, is_removal};
+use super::restore::build_nothing_retained_error;
 use crate::context::Context;
+use crate::output::{describe_entry, escape_text, print_message};
 use crate::transfer::{ItemOutcome, TransferSummary};
 use crate::units::TimeSpan;
 
-const MAX_CONCURRENT_RESTORES: usize = 64;
+const MAX_CONCURRENT_REQUESTS: usize = 64;
 
 #[derive(Args)]
 pub struct Arguments {
     /// A removed file or directory, as /VOLUME/path
     remote: RemotePath,
-    /// Restore every removed file below REMOTE; existing files are kept
+    /// Restore the tree as it was before the last sequence of removals in it; existing files are kept
     #[arg(short, long, short_alias = 'R')]
     recursive: bool,
-    /// Restore only what was removed within this time, such as 1h
-    #[arg(long, value_name = "DURATION")]
+    /// Restore what existed at this time, such as 2027-01-08T14:30:00Z, or this long ago, such as 2h
+    #[arg(long, value_name = "TIME", value_parser = parse_time)]
+    at: Option<UnixTime>,
+    /// Restore everything that was removed within this time, such as 1h, temporary files included
+    #[arg(long, value_name = "DURATION", conflicts_with = "at")]
     within: Option<TimeSpan>,
+    /// List what would be restored, and change nothing
+    #[arg(long)]
+    dry_run: bool,
+}
+
+fn subtract_from_now(span: TimeSpan) -> UnixTime {
+    (SystemTime::now() - span.0).into()
+}
+
+fn parse_time(text: &str) -> Result<UnixTime, String> {
+    let time = OffsetDateTime::parse(text, &Rfc3339).map(|time| SystemTime::from(time).into());
+    time.or_else(|_| text.parse().map(subtract_from_now)).map_err(|_| {
+        "expected a time with its zone, like 2027-01-08T14:30:00Z, or a duration, like 2h"
+            .to_owned()
+    })
+}
+
+/// Formats `time` without rounding, so that `--at` selects the same state with it.
+fn format_exact_time(time: UnixTime) -> String {
+    humantime::format_rfc3339_nanos(time.max(UnixTime(0)).into()).to_string()
+}
+
+/// Removes the last sequence from `removals`, and returns the last instant before it with it.
+fn take_last_sequence(removals: &mut Vec<RetiredEntry>) -> Option<(UnixTime, Vec<RetiredEntry>)> {
+    let sequence = removals.split_off(find_sequence_start(removals));
+    Some((UnixTime(sequence.first()?.retirement.time.0 - 1), sequence))
+}
+
+/// Returns the time of the state to restore and its entries, or `None` if there are none.
+fn select_entries(
+    mut history: Vec<RetiredEntry>,
+    arguments: &Arguments,
+) -> Option<(UnixTime, BTreeMap<RemotePath, Entry>)> {
+    let Arguments { remote, recursive, at, within, .. } = arguments;
+    history.retain(|retired| {
+        (*recursive || retired.retirement.path == remote.path && !retired.entry.is_directory())
+            && at.map_or(is_removal(retired), |time| existed_at(retired, time))
+    });
+    history.sort_by_key(|retired| retired.retirement.time);
+    let (time, candidates) = match (*at, within.map(subtract_from_now)) {
+        (Some(time), _) => (time, history),
+        (_, Some(time)) => {
+            let recent = history.into_iter().rev().take_while(|item| item.retirement.time >= time);
+            (time, recent.collect())
+        }
+        _ => {
+            let sequence = take_last_sequence(&mut history)?;
+            if *recursive && let Some((time, earlier)) = take_last_sequence(&mut history) {
+                print_message(format_args!(
+                    "{} earlier removals are not undone; the state before them is --at {}",
+                    earlier.len(),
+                    format_exact_time(time)
+                ));
+            }
+            sequence
+        }
+    };
+    let mut entries = BTreeMap::new();
+    for RetiredEntry { entry, retirement } in candidates {
+        entries.entry(remote.with_path(retirement.path)).or_insert(entry);
+    }
+    (!entries.is_empty()).then_some((time, entries))
 }
 
 pub async fn run(arguments: Arguments, context: &Context) -> anyhow::Result<()> {
-    let Arguments { remote, recursive, within } = arguments;
-    let client = context.connect().await?;
-    let earliest = within.map_or(UnixTime(i64::MIN), |span| (SystemTime::now() - span.0).into());
-    let mut last_versions = find_last_versions(&client, &remote, recursive).await?;
-    last_versions.retain(|_, version| version.retired >= Some(earliest));
-    let restore_version = async |path: &RemotePath, version: &ListedVersion| {
-        let options = WriteOptions { condition: Condition::Absent, ..WriteOptions::default() };
-        client.copy(path, Some(version.entry.version), path, options).await
-    };
-    match last_versions.first_key_value() {
-        None => return Err(build_nothing_retained_error(&remote)),
-        Some((path, version)) if !recursive => {
-            return context.print_entry(path, &restore_version(path, version).await?);
-        }
-        Some(_) => {}
+    let (client, remote) = (context.connect().await?, &arguments.remote);
+    let history = client.list_retired_entries(remote).try_collect().await?;
+    let (time, mut entries) =
+        select_entries(history, &arguments).ok_or_else(|| build_nothing_retained_error(remote))?;
+    if !arguments.recursive && !arguments.dry_run {
+        return context
+            .print_entry(remote, &restore_entry(&client, remote, &entries[remote]).await?);
     }
-    let results =
-        stream::iter(&last_versions).map(async |(path, version)| {
-            match restore_version(path, version).await {
+    let time = format_exact_time(time);
+    if !context.is_json {
+        let verb = if arguments.dry_run { "Would restore" } else { "Restoring" };
+        context.print_record(&(), escape_text(&format!("{verb} {remote} as of {time}")))?;
+    }
+    let skipped_count = remove_existing_entries(&client, &mut entries).await?;
+    if arguments.dry_run {
+        let mut output = context.open_output();
+        for (path, entry) in &entries {
+            let mut record = describe_entry(path, entry);
+            record["time"] = time.as_str().into();
+            output.write_record(&record, escape_text(&path.to_string()))?;
+        }
+        return Ok(output.finish()?);
+    }
+    let mut summary = restore_tree(&client, &entries).await?;
+    summary.add_all(stream::repeat(ItemOutcome::Skipped).take(skipped_count).map(Ok)).await?;
+    summary.report_with_fields(context, json!({"time": time}))
+}
+
+/// Removes the entries whose path exists, and returns how many of them are files or links.
+async fn remove_existing_entries(
+    client: &Client,
+    entries: &mut BTreeMap<RemotePath, Entry>,
+) -> Result<usize, Error> {
+    let mut lookups = stream::iter(std::mem::take(entries))
+        .map(async |(path, entry)| (client.stat(&path).await, path, entry))
+        .buffer_unordered(MAX_CONCURRENT_REQUESTS);
+    let mut file_count = 0;
+    while let Some((result, path, entry)) = lookups.next().await {
+        match result {
+            Ok(_) => file_count += usize::from(!entry.is_directory()),
+            Err(Error::Index(IndexError::NotFound(_))) => drop(entries.insert(path, entry)),
+            Err(error) => return Err(error),
+        }
+    }
+    Ok(file_count)
+}
+
+/// Restores the deepest entries first, because a new child changes its directory's modification time.
+async fn restore_tree(
+    client: &Client,
+    entries: &BTreeMap<RemotePath, Entry>,
+) -> anyhow::Result<TransferSummary> {
+    let parents = BTreeSet::from_iter(entries.keys().filter_map(|path| path.path.parent()));
+    let mut levels = BTreeMap::<usize, Vec<_>>::new();
+    for (path, entry) in entries {
+        if !(entry.is_implicit() && parents.contains(&path.path)) {
+            levels.entry(path.path.names().count()).or_default().push((path, entry));
+        }
+    }
+    let mut summary = TransferSummary::default();
+    for level in levels.into_values().rev() {
+        let results = stream::iter(level).map(async |(path, entry)| {
+            match restore_entry(client, path, entry).await {
                 Err(Error::Index(IndexError::AlreadyExists(_))) => Ok(ItemOutcome::Skipped),
-                result => Ok(ItemOutcome::from_entry(&result?)),
+                result => Ok(ItemOutcome::from_entry(
+                    &result.with_context(|| format!("cannot restore {path}"))?,
+                )),
             }
         });
-    TransferSummary::collect(results.buffer_unordered(MAX_CONCURRENT_RESTORES))
-        .await?
-        .report(context)
+        summary.add_all(results.buffer_unordered(MAX_CONCURRENT_REQUESTS)).await?;
+    }
+    Ok(summary)
+}
+
+async fn restore_entry(client: &Client, path: &RemotePath, entry: &Entry) -> Result<Entry, Error> {
+    if entry.is_directory() {
+        let attributes = Attributes {
+            mode: Some(entry.mode),
+            modified: Some(entry.modified),
+            metadata: Some(entry.metadata.clone()),
+        };
+        client.create_directory(path, WriteOptions { attributes, ..WriteOptions::default() }).await
+    } else {
+        let options = WriteOptions { condition: Condition::Absent, ..WriteOptions::default() };
+        client.copy(path, Some(entry.version), path, options).await
+    }
 }

@@ -5,7 +5,7 @@ use std::io;
 use futures::{Stream, StreamExt};
 use heronfs_client::{Error, ErrorKind};
 use heronfs_proto::index::Entry;
-use serde_json::json;
+use serde_json::{Value, json};
 
 use crate::context::Context;
 use crate::exit::print_error;
@@ -79,14 +79,18 @@ impl TransferSummary {
 
     /// Prints the totals, and fails if any entry did.
     pub fn report(self, context: &Context) -> anyhow::Result<()> {
+        self.report_with_fields(context, json!({}))
+    }
+
+    /// Like [`Self::report`], but the JSON output also has the fields of `record`.
+    pub fn report_with_fields(self, context: &Context, mut record: Value) -> anyhow::Result<()> {
         let Self { written_count, written_bytes, skipped_count, failed_count, held_error } = self;
+        record["written_count"] = written_count.into();
+        record["written_bytes"] = written_bytes.into();
+        record["skipped_count"] = skipped_count.into();
+        record["failed_count"] = failed_count.into();
         context.print_record(
-            &json!({
-                "written_count": written_count,
-                "written_bytes": written_bytes,
-                "skipped_count": skipped_count,
-                "failed_count": failed_count,
-            }),
+            &record,
             format_args!(
                 "{written_count} files written ({}), {skipped_count} skipped, {failed_count} failed",
                 Size(written_bytes)

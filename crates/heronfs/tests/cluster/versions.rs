@@ -45,6 +45,38 @@ fn undelete_restores_last_versions_and_keeps_newer_files() {
     cluster.assert_content("/data/tree/c", b"newer");
 }
 
+fn list_paths(cluster: &TestCluster, arguments: &[&str]) -> Vec<String> {
+    let records =
+        cluster.run(&[arguments, &["-r", "--json", "/data/run"]].concat()).expect_json_lines();
+    let paths = records.iter().map(|record| record["path"].as_str().unwrap());
+    paths.map(|path| path.trim_start_matches("/data/").to_owned()).collect()
+}
+
+#[test]
+fn undelete_restores_the_tree_before_its_last_removals_or_at_a_time() {
+    let cluster = TestCluster::start(3);
+    cluster.put("/data/run/draft", b"wrong");
+    cluster.put("/data/run/journal", b"journal");
+    let earlier = humantime::format_rfc3339_nanos(std::time::SystemTime::now()).to_string();
+    cluster.put("/data/run/draft", b"right");
+    cluster.run(&["mv", "/data/run/draft", "/data/run/final"]).expect_success();
+    cluster.run(&["mkdir", "/data/run/empty"]).expect_success();
+    cluster.run(&["rm", "/data/run/journal"]).expect_success();
+    cluster.run(&["rm", "-r", "/data/run"]).expect_success();
+
+    assert_eq!(
+        list_paths(&cluster, &["undelete", "--dry-run", "--at", &earlier]),
+        ["run", "run/draft", "run/journal"]
+    );
+    cluster.run(&["ls", "/data/run"]).expect_failure(3, "not found");
+    let summary = cluster.run(&["undelete", "-r", "--json", "/data/run"]).expect_json();
+    assert_eq!(list_paths(&cluster, &["ls"]), ["run/empty", "run/final"]);
+    cluster.assert_content("/data/run/final", b"right");
+    let time = summary["time"].as_str().unwrap();
+    assert!(list_paths(&cluster, &["undelete", "--dry-run", "--at", time]).is_empty());
+    cluster.run(&["undelete", "/data/run", "--at", "2027-01-08 14:30"]).expect_failure(2, "zone");
+}
+
 #[test]
 fn last_version_is_the_one_removed_last_also_if_an_older_file_was_renamed_to_its_path() {
     let cluster = TestCluster::start(3);

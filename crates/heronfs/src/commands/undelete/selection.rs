@@ -1,0 +1,115 @@
+//! Decides which retired entries `undelete -r` restores.
+
+use std::time::Duration;
+
+use heronfs_proto::index::{RetiredEntry, RetirementCause, UnixTime};
+
+/// A pause of this length always ends a sequence of removals.
+const MAX_PAUSE: Duration = Duration::from_secs(10);
+/// A pause of this length separates a sequence from the cleanup of a program that wrote just before,
+/// if it is [`CLEANUP_PAUSE_FACTOR`] times longer than that cleanup and than any later pause.
+const MIN_CLEANUP_PAUSE: Duration = Duration::from_secs(1);
+const CLEANUP_PAUSE_FACTOR: u32 = 4;
+
+/// Returns whether `retired` was removed, not replaced.
+pub fn is_removal(retired: &RetiredEntry) -> bool {
+    retired.retirement.cause != RetirementCause::Replacement
+}
+
+/// Returns whether `retired` was part of the tree at `time`.
+pub fn existed_at(retired: &RetiredEntry, time: UnixTime) -> bool {
+    retired.entry.created <= time && time < retired.retirement.time
+}
+
+fn measure_interval(start: UnixTime, end: UnixTime) -> Duration {
+    Duration::from_nanos(end.0.abs_diff(start.0))
+}
+
+/// Returns the index at which the last sequence of `removals` starts. They are sorted by time.
+pub fn find_sequence_start(removals: &[RetiredEntry]) -> usize {
+    // The last commit of an entry in the sequence. An earlier state of the tree would lack it.
+    let mut last_write = UnixTime(i64::MIN);
+    let mut longest_pause = Duration::ZERO;
+    for index in (1..removals.len()).rev() {
+        let (previous, current) = (&removals[index - 1].retirement, &removals[index].retirement);
+        // A later time is from a leader with a wrong clock.
+        if removals[index].entry.created <= current.time {
+            last_write = last_write.max(removals[index].entry.created);
+        }
+        if let RetirementCause::RecursiveRemoval(node_id) = current.cause {
+            if previous.cause == current.cause {
+                continue;
+            }
+            let top = removals[index..].iter().find(|removal| removal.entry.node_id() == node_id);
+            if top.is_some_and(|top| previous.path.strip_prefix(&top.retirement.path).is_some()) {
+                return index;
+            }
+        }
+        let pause = measure_interval(previous.time, current.time);
+        let cleanup = measure_interval(last_write, previous.time);
+        let pause_limit = cleanup.max(longest_pause) * CLEANUP_PAUSE_FACTOR;
+        if last_write > previous.time || pause >= pause_limit.clamp(MIN_CLEANUP_PAUSE, MAX_PAUSE) {
+            return index;
+        }
+        longest_pause = longest_pause.max(pause);
+    }
+    0
+}
+
+#[cfg(test)]
+mod tests {
+    use heronfs_proto::index::{Entry, EntryKind, NodeId, Retirement, VersionId};
+
+    use super::*;
+
+    /// `times` are those of the commit and of the removal of each entry, in milliseconds.
+    fn build_removals(times: &[(i64, i64)]) -> Vec<RetiredEntry> {
+        let build_removal =
+            |(&(created_ms, removed_ms), number): (&(i64, i64), u64)| RetiredEntry {
+                entry: Entry {
+                    version: VersionId(number),
+                    kind: EntryKind::File,
+                    size: 0,
+                    mode: 0,
+                    modified: UnixTime(0),
+                    created: UnixTime(created_ms * 1_000_000),
+                    blobs: Vec::new(),
+                    blake3: None,
+                    etag: None,
+                    metadata: Default::default(),
+                    history: Default::default(),
+                },
+                retirement: Retirement {
+                    path: format!("tree/{number}").parse().unwrap(),
+                    time: UnixTime(removed_ms * 1_000_000),
+                    cause: RetirementCause::Removal,
+                },
+            };
+        times.iter().zip(0..).map(build_removal).collect()
+    }
+
+    #[test]
+    fn sequence_starts_after_a_long_pause_a_write_or_a_cleanup() {
+        for (case, times, expected_start) in [
+            ("slow removal", [(0, 60_000), (0, 69_000), (0, 69_010)], 0),
+            ("slow removal of new files", [(0, 10), (0, 2010), (0, 4010)], 0),
+            ("long pause", [(0, 60_000), (0, 70_000), (0, 70_010)], 1),
+            ("write in between", [(0, 100), (110, 120), (0, 130)], 1),
+            ("journal of the last transaction", [(0, 110), (100, 1200), (0, 1210)], 1),
+            ("commit time in the future", [(0, 100), (900_000, 110), (0, 120)], 0),
+        ] {
+            assert_eq!(find_sequence_start(&build_removals(&times)), expected_start, "{case}");
+        }
+    }
+
+    #[test]
+    fn recursive_removal_is_one_sequence_without_earlier_removals_in_its_tree() {
+        let mut removals = build_removals(&[(0, 10), (0, 20), (0, 3_600_000)]);
+        for removal in &mut removals[1..] {
+            removal.retirement.cause = RetirementCause::RecursiveRemoval(NodeId(2));
+        }
+        assert_eq!(find_sequence_start(&removals), 0);
+        removals[2].retirement.path = "tree".parse().unwrap();
+        assert_eq!(find_sequence_start(&removals), 1);
+    }
+}
