@@ -105,15 +105,18 @@ async fn splice_reuses_a_base_only_if_its_copies_are_confirmed() {
     let mut base = client.put(&path, &content[..], WriteOptions::default()).await.unwrap();
     let unchanged_ranges = [0..70_000, 70_004..900_000];
     let splice = client.prepare_splice(&base, &unchanged_ranges, 900_002).await.unwrap();
-    assert_eq!(splice.upload_ranges, [70_000..70_004, 900_000..900_002]);
+    assert_eq!(splice.upload_ranges, [65_536..131_072, 900_000..900_002]);
     let mut upload = client.start_upload(&path.volume, 0);
-    upload.write(b"abcdef").await.unwrap();
+    content[70_000..70_004].copy_from_slice(b"abcd");
+    content.extend(b"ef");
+    upload.write(&[&content[65_536..131_072], b"ef"].concat()).await.unwrap();
     let mut stored = upload.finish().await.unwrap();
     stored.set_splice(splice);
     let entry = client.commit(&path, stored, WriteOptions::default()).await.unwrap();
-    assert_eq!((entry.blobs[0], entry.blobs[1].length, entry.blake3), (base.blobs[0], 6, None));
-    content[70_000..70_004].copy_from_slice(b"abcd");
-    content.extend(b"ef");
+    assert_eq!(
+        (entry.blobs[0], entry.blobs[1].length, entry.blake3),
+        (base.blobs[0], 65_538, None)
+    );
     for source in ["holders", "cache"] {
         assert!(read_file(&client, &path).await == content, "from the {source}");
     }
@@ -202,4 +205,21 @@ async fn held_file_stays_readable_after_its_removal_without_retention() {
     tokio::time::sleep(heronfs_client::LEASE_DURATION).await;
     assert_eq!(held_file.read_at(0, 100).await.unwrap(), "content");
     assert_eq!(file.read_at(0, 100).await.unwrap_err().kind(), ErrorKind::Stale);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn file_that_changes_during_its_upload_is_refused_even_if_its_mtime_is_restored() {
+    let cluster = EmbeddedCluster::start().await;
+    let (client, volume) = (cluster.create_client(), "data".parse().unwrap());
+    let file = tempfile::tempfile().unwrap();
+    file.set_len(16 << 20).unwrap();
+    let modified = file.metadata().unwrap().modified().unwrap();
+    let upload = client.start_upload(&volume, 0).finish_with_file(file.try_clone().unwrap());
+    let mut upload = std::pin::pin!(upload);
+    assert!(futures::poll!(&mut upload).is_pending());
+    // The kernel's file timestamps advance once in a timer tick.
+    tokio::time::sleep(Duration::from_millis(30)).await;
+    std::os::unix::fs::FileExt::write_at(&file, b"changed", 0).unwrap();
+    file.set_modified(modified).unwrap();
+    assert!(upload.await.err().unwrap().to_string().contains("changed while it was read"));
 }

@@ -211,6 +211,28 @@ fn failed_transfers_are_repeated_until_the_timeout() {
 }
 
 #[test]
+fn upload_waits_for_missing_peers_but_not_for_full_ones() {
+    for (swarm_size, expected_seconds) in [(2, TIMEOUT.as_secs()), (6, 2)] {
+        let answer_without_space = |target: Target, request: &Request| {
+            let peer_count = match request {
+                Request::Locate(Subject::Swarm(_)) | Request::Resolve(Subject::Swarm(_)) => {
+                    swarm_size
+                }
+                Request::Locate(_) | Request::Resolve(_) => 2,
+                _ => return answer_call(target, request),
+            };
+            let responder = build_contact(target.address.port());
+            let answer = Some(Answer::Peers(list_contacts(0..peer_count)));
+            Some(Ok(Response::Location(Location { responder, nearest: Vec::new(), answer })))
+        };
+        let mut driver = ScriptedDriver::default();
+        let outcome = run_upload(&mut driver, (1, Duration::ZERO), answer_without_space, |_| true);
+        let seconds = (driver.now - BootTime::ZERO).as_secs();
+        assert_eq!((outcome.unwrap_err().exit_code(), seconds), (4, expected_seconds));
+    }
+}
+
+#[test]
 fn idle_input_keeps_the_blob_alive_and_notices_its_expiry() {
     let input = (1, Duration::from_secs(3600));
     let mut driver = ScriptedDriver::default();

@@ -9,6 +9,7 @@ use heronfs_proto::index::{
     BlobManifest, ChunkHashes, IndexError, IndexRequest, IndexResponse, MAX_HASH_COUNT,
     UPLOAD_KEEP_ALIVE_INTERVAL, UploadRequest,
 };
+use heronfs_proto::transfer::UploadFailure;
 use heronfs_proto::{BootTime, Capability, ChunkId, Contact, Hash, MIN_COPIES, SegmentId};
 use heronfs_routing::{
     CallId, CallSet, IndexCall, Lookup, Output, Procedure, Router, RoutingError,
@@ -20,6 +21,8 @@ use crate::{Error, Result};
 
 /// The delay before a segment whose placement failed is placed again.
 const PLACEMENT_RETRY_DELAY: Duration = Duration::from_millis(200);
+/// An upload fails once a swarm has lacked space for this long, in which stale views are refreshed.
+const FULL_SWARM_TIMEOUT: Duration = Duration::from_secs(2);
 
 /// An instruction to send one chunk. Its result goes to [`BlobUpload::handle_transfer_result`].
 #[derive(Clone, Debug)]
@@ -47,6 +50,17 @@ pub struct StoredBlob {
 enum Placement {
     Scheduled(BootTime),
     Locating(Box<Lookup>),
+    /// The placement was too short. The size of the swarm tells full peers from missing ones.
+    CountingSwarm(Box<Lookup>),
+}
+
+impl Placement {
+    fn get_lookup_mut(&mut self) -> Option<&mut Lookup> {
+        match self {
+            Self::Scheduled(_) => None,
+            Self::Locating(lookup) | Self::CountingSwarm(lookup) => Some(lookup),
+        }
+    }
 }
 
 /// Has every chunk of a blob stored on at least 3 peers. It never sees the bytes.
@@ -83,6 +97,8 @@ pub struct BlobUpload {
     /// The most recent failure, unless a chunk has been stored since.
     last_error: Option<String>,
     progress_at: BootTime,
+    /// Since when every failure has been a lack of space.
+    full_since: Option<BootTime>,
 }
 
 impl BlobUpload {
@@ -114,6 +130,7 @@ impl BlobUpload {
             hash_append: None,
             last_error: None,
             progress_at: now,
+            full_since: None,
         }
     }
 
@@ -166,7 +183,7 @@ impl BlobUpload {
                 copies.chunks |= chunk_id.bit();
                 copies.holders.extend(holders);
                 self.unstored_chunk_count -= 1;
-                self.last_error = None;
+                (self.last_error, self.full_since) = (None, None);
                 self.progress_at = now;
             }
             // The grant may have been removed and given again, so the index decides.
@@ -178,7 +195,11 @@ impl BlobUpload {
                 self.finish(Err(Error::Denied(error.to_string())))
             }
             Err(error) => {
-                self.last_error = Some(error.to_string());
+                let is_full = matches!(
+                    error,
+                    UploadError::TooFewHolders { failure: Some(UploadFailure::NoSpace), .. }
+                );
+                self.record_failure(now, error.to_string(), is_full);
                 self.candidates.remove(&chunk_id.segment_id());
                 self.queue_chunk(chunk_id, now + PLACEMENT_RETRY_DELAY);
             }
@@ -192,6 +213,11 @@ impl BlobUpload {
         if self.last_error.is_none() && self.placements.is_empty() {
             self.progress_at = self.progress_at.max(received_at);
         }
+    }
+
+    fn record_failure(&mut self, now: BootTime, cause: String, is_full: bool) {
+        self.last_error = Some(cause);
+        self.full_since = is_full.then(|| self.full_since.unwrap_or(now));
     }
 
     /// Queues the transfer of `chunk_id`, or schedules the placement of its segment at `place_at`.
@@ -215,21 +241,31 @@ impl BlobUpload {
                     Lookup::with_answer_count(now, &self.router, subject, timeout, answer_count);
                 *placement = Placement::Locating(Box::new(lookup));
             }
-            if let Placement::Locating(lookup) = placement {
-                outcomes.extend(self.calls.drain_child(&mut **lookup).map(|end| (segment_id, end)));
+            if let Some(lookup) = placement.get_lookup_mut() {
+                outcomes.extend(self.calls.drain_child(lookup).map(|end| (segment_id, end)));
             }
         }
         for (segment_id, outcome) in outcomes {
-            self.placements.remove(&segment_id);
-            match outcome {
-                Ok(Answer::Peers(peers)) if peers.len() >= MIN_COPIES.into() => {
-                    self.candidates.insert(segment_id, peers.into());
-                }
-                Ok(_) => {
+            let is_swarm =
+                matches!(self.placements.remove(&segment_id), Some(Placement::CountingSwarm(_)));
+            let enough_peers = outcome.map(|answer| match answer {
+                Answer::Peers(peers) if peers.len() >= MIN_COPIES.into() => Some(peers),
+                _ => None,
+            });
+            match enough_peers {
+                Ok(peers) if is_swarm => {
                     let cause = format!("fewer than {MIN_COPIES} live peers have free space");
-                    self.last_error = Some(cause);
+                    self.record_failure(now, cause, peers.is_some());
                 }
-                Err(error) => self.last_error = Some(error.to_string()),
+                Ok(Some(peers)) => drop(self.candidates.insert(segment_id, peers.into())),
+                Ok(None) => {
+                    let subject = Subject::Swarm(segment_id.ring_key());
+                    let mut lookup = Lookup::new(now, &self.router, subject, self.timeout);
+                    if self.calls.drain_child(&mut lookup).is_none() {
+                        self.placements.insert(segment_id, Placement::CountingSwarm(lookup.into()));
+                    }
+                }
+                Err(error) => self.record_failure(now, error.to_string(), false),
             }
             let waiting = self.unplaced_chunks.extract_if(.., |id| id.segment_id() == segment_id);
             for chunk_id in waiting.collect::<Vec<_>>() {
@@ -303,10 +339,10 @@ impl BlobUpload {
             self.finish(Err(error));
         } else if self.get_stall_deadline().is_some_and(|deadline| deadline <= now) {
             let cause = self.last_error.take().unwrap_or("no peer answered".to_owned());
-            let timeout = self.timeout;
-            self.finish(Err(Error::Unavailable(format!(
-                "no chunk was stored in {timeout:?}: {cause}"
-            ))));
+            self.finish(Err(Error::Unavailable(match self.full_since {
+                Some(_) => format!("the cluster is full: {cause}"),
+                None => format!("no chunk was stored in {:?}: {cause}", self.timeout),
+            })));
         } else if self.is_input_complete
             && self.unstored_chunk_count == 0
             && self.hash_append.is_none()
@@ -318,15 +354,17 @@ impl BlobUpload {
     }
 
     fn get_stall_deadline(&self) -> Option<BootTime> {
-        (self.unstored_chunk_count > 0).then(|| self.progress_at + self.timeout)
+        let full_deadline = self.full_since.map(|time| time + FULL_SWARM_TIMEOUT);
+        let deadline = full_deadline.into_iter().chain([self.progress_at + self.timeout]).min();
+        deadline.filter(|_| self.unstored_chunk_count > 0)
     }
 
     fn finish(&mut self, outcome: Result<StoredBlob>) {
-        for placement in std::mem::take(&mut self.placements).into_values() {
-            if let Placement::Locating(mut lookup) = placement {
-                lookup.abort();
-                self.calls.drain_child(&mut *lookup);
-            }
+        for lookup in
+            std::mem::take(&mut self.placements).values_mut().filter_map(Placement::get_lookup_mut)
+        {
+            lookup.abort();
+            self.calls.drain_child(lookup);
         }
         for mut call in [self.keep_alive.take(), self.hash_append.take()].into_iter().flatten() {
             call.abort();
@@ -354,10 +392,8 @@ impl Procedure for BlobUpload {
         call_id: CallId,
         result: Result<Response, CallError>,
     ) {
-        for placement in self.placements.values_mut() {
-            if let Placement::Locating(lookup) = placement {
-                lookup.handle_response(now, call_id, result.clone());
-            }
+        for lookup in self.placements.values_mut().filter_map(Placement::get_lookup_mut) {
+            lookup.handle_response(now, call_id, result.clone());
         }
         for call in self.keep_alive.iter_mut().chain(&mut self.hash_append) {
             call.handle_response(now, call_id, result.clone());
@@ -366,10 +402,8 @@ impl Procedure for BlobUpload {
     }
 
     fn handle_timeout(&mut self, now: BootTime) {
-        for placement in self.placements.values_mut() {
-            if let Placement::Locating(lookup) = placement {
-                lookup.handle_timeout(now);
-            }
+        for lookup in self.placements.values_mut().filter_map(Placement::get_lookup_mut) {
+            lookup.handle_timeout(now);
         }
         for call in self.keep_alive.iter_mut().chain(&mut self.hash_append) {
             call.handle_timeout(now);
@@ -380,7 +414,7 @@ impl Procedure for BlobUpload {
     fn poll_timeout(&self) -> Option<BootTime> {
         let placements = self.placements.values().map(|placement| match placement {
             Placement::Scheduled(start_at) => Some(*start_at),
-            Placement::Locating(lookup) => lookup.poll_timeout(),
+            Placement::Locating(lookup) | Placement::CountingSwarm(lookup) => lookup.poll_timeout(),
         });
         let calls = self.keep_alive.iter().chain(&self.hash_append).map(IndexCall::poll_timeout);
         let own = [Some(self.keep_alive_at), self.get_stall_deadline()];

@@ -26,14 +26,17 @@ pub(super) struct SplicePlan {
 
 impl SplicePlan {
     /// Plans a file of `length` bytes that equals its base in the sorted `unchanged_ranges`.
-    /// Returns `None` if nothing is worth reusing.
+    /// Returns `None` if nothing is worth reusing. `is_readable` tells whether the caller can upload
+    /// an unchanged range again.
     pub fn new(
         (blob_lengths, layout): (&[u64], &Layout),
         unchanged_ranges: &[Range<u64>],
         length: u64,
+        is_readable: impl Fn(&Range<u64>) -> bool,
     ) -> Option<Self> {
         let mut reused: Vec<_> =
             unchanged_ranges.iter().flat_map(|range| layout.iter_slices(range.clone())).collect();
+        trim_partly_used_blocks(&mut reused, blob_lengths, is_readable);
         let max_slice_count =
             (length / MIN_MEAN_SLICE_BYTES).clamp(1, MAX_SLICES_PER_VERSION as u64) as usize;
         let mut min_slice_bytes = 1;
@@ -67,6 +70,44 @@ impl SplicePlan {
     }
 }
 
+/// Removes the bytes whose block also contains bytes that the file does not use. A capability covers
+/// whole blocks, so a reader of the file could otherwise fetch what the edit overwrote.
+fn trim_partly_used_blocks(
+    reused: &mut Vec<(u64, BlobSlice)>,
+    blob_lengths: &[u64],
+    is_readable: impl Fn(&Range<u64>) -> bool,
+) {
+    const BLOCK_LENGTH: u64 = BLOCK_BYTES as u64;
+    reused.sort_unstable_by_key(|(_, slice)| (slice.blob_index, slice.offset));
+    let runs = reused.chunk_by_mut(|(_, left), (_, right)| {
+        (left.blob_index, left.offset + left.length) == (right.blob_index, right.offset)
+    });
+    for run in runs {
+        let (first, last) = (run[0].1, run[run.len() - 1].1);
+        let run_start = first.offset.next_multiple_of(BLOCK_LENGTH);
+        let run_end = match last.offset + last.length {
+            end if end == blob_lengths[last.blob_index] => end,
+            end => end - end % BLOCK_LENGTH,
+        };
+        for (file_offset, slice) in run {
+            let head_bytes = run_start.saturating_sub(slice.offset).min(slice.length);
+            if is_readable(&(*file_offset..*file_offset + head_bytes)) {
+                *file_offset += head_bytes;
+                slice.offset += head_bytes;
+                slice.length -= head_bytes;
+            }
+            let tail_bytes =
+                (slice.offset + slice.length).saturating_sub(run_end).min(slice.length);
+            let file_end = *file_offset + slice.length;
+            if is_readable(&(file_end - tail_bytes..file_end)) {
+                slice.length -= tail_bytes;
+            }
+        }
+    }
+    reused.retain(|(_, slice)| slice.length > 0);
+    reused.sort_unstable_by_key(|&(file_offset, _)| file_offset);
+}
+
 /// Removes the slices of each blob that is mostly unused or small. A merge takes the blobs below
 /// twice the size of the new one, so sizes grow geometrically and a byte is rarely uploaded again.
 fn discard_small_blobs(reused: &mut Vec<(u64, BlobSlice)>, blob_lengths: &[u64], length: u64) {
@@ -91,6 +132,8 @@ fn discard_small_blobs(reused: &mut Vec<(u64, BlobSlice)>, blob_lengths: &[u64],
 
 #[cfg(test)]
 mod tests {
+    use std::collections::BTreeSet;
+
     use rand::{RngExt, SeedableRng};
     use rand_chacha::ChaCha8Rng;
 
@@ -109,8 +152,10 @@ mod tests {
         /// Commits an edit, checks the plan, and returns the number of uploaded bytes.
         fn commit_edit(&mut self, unchanged_ranges: &[Range<u64>], length: u64) -> u64 {
             let layout = Layout::from_slices(self.slices.clone());
-            let plan = SplicePlan::new((&self.blob_lengths, &layout), unchanged_ranges, length)
-                .unwrap_or_else(|| SplicePlan::fill_gaps(&[], self.blob_lengths.len(), length));
+            let plan =
+                SplicePlan::new((&self.blob_lengths, &layout), unchanged_ranges, length, |_| true)
+                    .unwrap_or_else(|| SplicePlan::fill_gaps(&[], self.blob_lengths.len(), length));
+            assert_no_block_has_overwritten_bytes(&plan, &layout, unchanged_ranges);
             let (mut ranges, mut uploaded_bytes) = (plan.upload_ranges.iter(), 0);
             let mut used_bytes = BTreeMap::<usize, u64>::new();
             for (offset, slice) in Layout::from_slices(plan.slices.clone()).iter_slices(0..u64::MAX)
@@ -139,9 +184,32 @@ mod tests {
         }
     }
 
+    fn assert_no_block_has_overwritten_bytes(
+        plan: &SplicePlan,
+        base: &Layout,
+        unchanged_ranges: &[Range<u64>],
+    ) {
+        let list_edge_blocks = |slice: BlobSlice| {
+            [slice.offset, slice.offset + slice.length - 1]
+                .map(|offset| (slice.blob_index, offset / BLOCK_BYTES as u64))
+        };
+        let used_blocks =
+            BTreeSet::from_iter(plan.slices.iter().copied().flat_map(list_edge_blocks));
+        let starts = [0].into_iter().chain(unchanged_ranges.iter().map(|range| range.end));
+        let ends = unchanged_ranges.iter().map(|range| range.start).chain([u64::MAX]);
+        for (_, slice) in starts.zip(ends).flat_map(|(start, end)| base.iter_slices(start..end)) {
+            assert!(
+                list_edge_blocks(slice).iter().all(|block| !used_blocks.contains(block)),
+                "{slice:?}"
+            );
+        }
+    }
+
     #[test]
-    fn header_edit_uploads_only_its_bytes_unless_the_file_is_small() {
-        for (length, expected_bytes) in [(4096 * MIB, 96), (MIN_REUSED_BYTES, MIN_REUSED_BYTES)] {
+    fn header_edit_uploads_only_its_block_unless_the_file_is_small() {
+        for (length, expected_bytes) in
+            [(4096 * MIB, BLOCK_BYTES as u64), (MIN_REUSED_BYTES, MIN_REUSED_BYTES)]
+        {
             let mut file = EditedFile::default();
             file.commit_edit(&[], length);
             assert_eq!(file.commit_edit(&[0..8, 104..length], length), expected_bytes);

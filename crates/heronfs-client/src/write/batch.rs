@@ -9,6 +9,7 @@ use futures::{FutureExt, Stream, StreamExt, stream};
 use heronfs_proto::codec::encode;
 use heronfs_proto::index::{Entry, MAX_BATCH_LENGTH, MAX_REQUEST_BYTES, Mutation};
 use heronfs_proto::path::RemotePath;
+use rustix::process::{Resource, getrlimit};
 use tokio_util::task::AbortOnDropHandle;
 
 use super::StoredContent;
@@ -16,8 +17,12 @@ use super::commit::extract_entry;
 use super::upload::join_task;
 use crate::{Client, Error, Result, WriteOptions};
 
-/// The bound on concurrent uploads, and so on open files.
-const MAX_CONCURRENT_ITEMS: usize = 256;
+/// The bound on concurrent uploads.
+const MAX_CONCURRENT_ITEMS: u64 = 256;
+/// The descriptors left for control connections and the rest of the process.
+const RESERVED_DESCRIPTOR_COUNT: u64 = 96;
+/// An upload has its file open, and may open connections to holders.
+const DESCRIPTORS_PER_ITEM: u64 = 4;
 /// Leaves room for the envelope of a request.
 const MAX_BATCH_BYTES: usize = MAX_REQUEST_BYTES - (4 << 10);
 
@@ -52,6 +57,13 @@ struct PreparedItem {
     content: StoredContent,
 }
 
+/// Returns the number of concurrent uploads that the limit on open files allows.
+fn compute_concurrency() -> usize {
+    let limit = getrlimit(Resource::Nofile).current.unwrap_or(u64::MAX);
+    let item_count = limit.saturating_sub(RESERVED_DESCRIPTOR_COUNT) / DESCRIPTORS_PER_ITEM;
+    item_count.clamp(1, MAX_CONCURRENT_ITEMS) as usize
+}
+
 impl Client {
     /// Writes `items` concurrently, and yields each path with its result in order of completion.
     ///
@@ -72,7 +84,7 @@ impl Client {
         });
         // The queue lets further uploads start while a commit is in flight.
         let (sender, queue) = mpsc::channel(MAX_BATCH_LENGTH);
-        let uploading = prepared.buffer_unordered(MAX_CONCURRENT_ITEMS).map(Ok).forward(sender);
+        let uploading = prepared.buffer_unordered(compute_concurrency()).map(Ok).forward(sender);
         let batches = queue.ready_chunks(MAX_BATCH_LENGTH);
         let results = batches.then(move |batch| committing_client.clone().commit_items(batch));
         let no_results = uploading.map(|_| Vec::new()).into_stream();
@@ -85,7 +97,13 @@ impl Client {
             PutSource::File(local_path) => {
                 let wrap_error =
                     |cause| Error::from_io(format!("cannot open {local_path:?}"), cause);
-                self.store_file(&path.volume, File::open(local_path).map_err(wrap_error)?).await?
+                let file = File::open(local_path).map_err(wrap_error)?;
+                self.store_file(&path.volume, file).await.map_err(|error| match error {
+                    Error::Io { cause, .. } => {
+                        Error::Io { context: format!("cannot read {local_path:?}"), cause }
+                    }
+                    error => error,
+                })?
             }
             PutSource::Bytes(data) => {
                 let mut upload = self.start_upload(&path.volume, data.len() as u64);

@@ -1,7 +1,8 @@
 //! The streaming writer of one file's content.
 
-use std::fs::File;
-use std::io::{Read, Seek};
+use std::fs::{File, Metadata};
+use std::io::{self, Read, Seek};
+use std::os::unix::fs::MetadataExt;
 use std::sync::Arc;
 
 use bytes::{BufMut, Bytes};
@@ -73,6 +74,14 @@ fn validate_length(chunk_size: ChunkSize, length: u64) -> Result<()> {
     Ok(())
 }
 
+/// The `ctime` reveals a writer that restores the `mtime`, but a new or removed link changes it too.
+fn has_changed(before: &Metadata, after: &Metadata) -> bool {
+    let get_content_state = |file: &Metadata| (file.len(), file.mtime(), file.mtime_nsec());
+    let get_ctime = |file: &Metadata| (file.ctime(), file.ctime_nsec());
+    get_content_state(before) != get_content_state(after)
+        || before.nlink() == after.nlink() && get_ctime(before) != get_ctime(after)
+}
+
 impl Upload {
     /// Appends `data`. After an error or a cancelled call, the upload must be dropped.
     pub async fn write(&mut self, mut data: &[u8]) -> Result<()> {
@@ -102,6 +111,8 @@ impl Upload {
 
     /// Appends the rest of `file`, which may be a pipe, and finishes. Unlike [`Self::write_from`],
     /// it reads straight into the chunks, and only once the window has room for them.
+    ///
+    /// It fails if a regular file changes meanwhile, because the content would mix two states.
     pub async fn finish_with_file(mut self, mut file: File) -> Result<StoredContent> {
         let wrap_error = |cause| Error::from_io("cannot read the input", cause);
         let metadata = file.metadata().map_err(wrap_error)?;
@@ -134,6 +145,11 @@ impl Upload {
             if is_last {
                 break;
             }
+        }
+        if metadata.is_file() && has_changed(&metadata, &file.metadata().map_err(wrap_error)?) {
+            return Err(wrap_error(io::Error::other(
+                "it changed while it was read; nothing was stored",
+            )));
         }
         self.finish().await
     }

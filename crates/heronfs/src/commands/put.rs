@@ -77,11 +77,6 @@ async fn put_file(client: &Client, arguments: Arguments, context: &Context) -> a
         );
     }
     let attributes = metadata.as_ref().map(read_attributes);
-    if let Some(before) = metadata {
-        let after = file.metadata()?;
-        let is_unchanged = (before.len(), before.modified()?) == (after.len(), after.modified()?);
-        ensure!(is_unchanged, "{} changed while it was read; nothing was stored", local.display());
-    }
     let condition = if if_absent {
         Condition::Absent
     } else {
