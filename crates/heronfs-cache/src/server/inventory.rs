@@ -1,5 +1,6 @@
 //! Which blocks the cache has, and which chunks it evicts. This does no I/O.
 
+use std::collections::BTreeSet;
 use std::ops::Range;
 
 use heronfs_proto::{BLOCK_BYTES, ChunkId};
@@ -145,8 +146,9 @@ impl Inventory {
     }
 
     /// Returns the chunks that were evicted since the previous call.
-    pub fn take_evicted_chunks(&mut self) -> Vec<ChunkId> {
-        self.evicted_ids.try_iter().collect()
+    pub fn take_evicted_chunks(&mut self) -> BTreeSet<ChunkId> {
+        // The library also reports the previous value of a replaced entry.
+        self.evicted_ids.try_iter().filter(|&chunk_id| !self.contains_chunk(chunk_id)).collect()
     }
 }
 
