@@ -19,10 +19,13 @@ tests:
       - {series: 'up{job="heronfs",instance="b"}', values: "0x40"}
       - {series: 'heronfs_used_bytes{instance="a"}', values: "80x40"}
       - {series: 'heronfs_capacity_bytes{instance="a"}', values: "100x40"}
-      - {series: 'heronfs_neighbors{instance="a"}', values: "0x40"}
+      - {series: 'heronfs_fault{instance="a",kind="isolated"}', values: "1x40"}
+      - {series: 'heronfs_fault{instance="a",kind="disk_failed"}', values: "1x40"}
+      - {series: 'heronfs_fault{instance="a",kind="index_failed"}', values: "1x40"}
+      - {series: 'heronfs_unreachable_peers{instance="a"}', values: "1x40"}
       - {series: 'heronfs_corrupt_chunks_total{instance="a"}', values: "0x20 1x20"}
       - {series: 'heronfs_credential_expiry_timestamp_seconds{instance="a"}', values: "86400x40"}
     promql_expr_test:
       - expr: count(ALERTS{alertstate="firing"})
         eval_time: 40m
-        exp_samples: [{labels: "{}", value: 8}]
+        exp_samples: [{labels: "{}", value: 11}]

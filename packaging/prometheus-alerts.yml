@@ -33,7 +33,7 @@ groups:
           summary: "Only {{ $value | humanizePercentage }} of the peers answer."
 
       - alert: HeronfsClusterNearlyFull
-        # Peers stop background pulls at 85%.
+        # Peers stop background pulls at 85%, and uploads at 90%.
         expr: sum(heronfs_used_bytes) / sum(heronfs_capacity_bytes) > 0.75
         for: 30m
         labels: {severity: warning}
@@ -41,11 +41,33 @@ groups:
           summary: "The online peers are {{ $value | humanizePercentage }} full."
 
       - alert: HeronfsPeerIsolated
-        expr: heronfs_neighbors == 0
+        expr: heronfs_fault{kind="isolated"} == 1
         for: 10m
         labels: {severity: warning}
         annotations:
-          summary: "{{ $labels.instance }} has no neighbors. Check its seeds, firewall and credential."
+          summary: "{{ $labels.instance }} cannot join the ring. Check its seeds, firewall and credential."
+
+      - alert: HeronfsPeerUnreachable
+        # A neighbor reports it too, because the firewall may also block the scrape.
+        expr: sum(heronfs_unreachable_peers) > 0 or sum(heronfs_fault{kind="unreachable"}) > 0
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $value }} peers accept no connections. heronfs status names them."
+
+      - alert: HeronfsDiskFailed
+        expr: heronfs_fault{kind="disk_failed"} == 1
+        for: 2m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.instance }} cannot write to its data directory. Check its disk."
+
+      - alert: HeronfsIndexFailed
+        expr: heronfs_fault{kind="index_failed"} == 1
+        for: 2m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.instance }} cannot use its index database. Check its log and its disk."
 
       - alert: HeronfsCorruptChunks
         expr: increase(heronfs_corrupt_chunks_total[1h]) > 0

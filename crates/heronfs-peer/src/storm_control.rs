@@ -35,6 +35,12 @@ const IDLE_SHARE: f64 = 0.1;
 /// On an idle link the budget of this period is granted at once. The burst runs at link rate,
 /// which is how the capacity is measured although the ceiling is below it.
 const BURST_PERIOD: Duration = Duration::from_millis(200);
+/// On a link that is not idle, a *probe* grants the capacity of this period beyond the budget. The
+/// foreground traffic may be steady and far below the real capacity, which only a burst reveals.
+const PROBE_DURATION: Duration = Duration::from_millis(50);
+/// The interval between probes. One that raises the capacity by [`PROBE_GAIN`] is repeated at once.
+const PROBE_INTERVAL: Duration = Duration::from_secs(15);
+const PROBE_GAIN: f64 = 1.15;
 /// The time constant of the rate of a class, which the lower classes give up. It spans two bursts.
 const GRANT_DECAY: Duration = Duration::from_millis(400);
 /// `link_busy` is set above the first share of foreground traffic and cleared below the second.
@@ -104,6 +110,13 @@ impl ClassState {
 
 #[derive(Clone, Copy, Debug, Default)]
 struct DirectionState {
+    /// The highest recent rate.
+    capacity: f64,
+    /// The bytes of the last probe that were not granted yet. They do not expire, because the other
+    /// end of a pull may limit its rate until it probes too.
+    probe_bytes: f64,
+    /// The time of the last probe, and the capacity before it.
+    last_probe: Option<(BootTime, f64)>,
     foreground_rate: f64,
     /// The pull payload since the last sample.
     pulled_bytes: f64,
@@ -112,10 +125,26 @@ struct DirectionState {
     classes: [ClassState; 3],
 }
 
+impl DirectionState {
+    /// Returns whether a probe grants `byte_count` bytes.
+    fn take_probe_bytes(&mut self, now: BootTime, byte_count: usize) -> bool {
+        let is_due = self.last_probe.is_none_or(|(time, capacity)| {
+            let has_grown = self.capacity > PROBE_GAIN * capacity;
+            now - time >= if has_grown { BURST_PERIOD } else { PROBE_INTERVAL }
+        });
+        if is_due {
+            self.last_probe = Some((now, self.capacity));
+            self.probe_bytes = self.capacity * PROBE_DURATION.as_secs_f64();
+        }
+        let is_granted = self.probe_bytes > 0.0;
+        self.probe_bytes = (self.probe_bytes - byte_count as f64).max(0.0);
+        is_granted
+    }
+}
+
 /// The repair budget of one host link. Rates are in bytes per second.
 #[derive(Clone, Debug)]
 pub struct StormControl {
-    capacity: f64,
     directions: [DirectionState; 2],
     last_sample: Option<(BootTime, LinkCounters)>,
     next_sample_time: BootTime,
@@ -124,9 +153,8 @@ pub struct StormControl {
 
 impl Default for StormControl {
     fn default() -> Self {
-        let directions = Default::default();
+        let directions = [DirectionState { capacity: MIN_CAPACITY, ..Default::default() }; 2];
         Self {
-            capacity: MIN_CAPACITY,
             directions,
             last_sample: None,
             next_sample_time: BootTime::ZERO,
@@ -142,7 +170,12 @@ fn decay(value: f64, elapsed: Duration, time_constant: Duration) -> f64 {
 impl StormControl {
     /// Returns the highest rate that the link has recently shown in either direction.
     pub fn capacity(&self) -> f64 {
-        self.capacity
+        self.get_capacity(Direction::Send).max(self.get_capacity(Direction::Receive))
+    }
+
+    /// Returns the highest rate that the link has recently shown in `direction`.
+    pub fn get_capacity(&self, direction: Direction) -> f64 {
+        self.directions[direction as usize].capacity
     }
 
     /// Returns whether foreground traffic uses much of the link in either direction.
@@ -173,10 +206,10 @@ impl StormControl {
             return;
         };
         let elapsed = now - last_time;
-        self.capacity = decay(self.capacity, elapsed, CAPACITY_DECAY).max(MIN_CAPACITY);
         for (index, state) in self.directions.iter_mut().enumerate() {
             let total_bytes = counters[index].saturating_sub(last_counters[index]) as f64;
-            self.capacity = self.capacity.max(total_bytes / elapsed.as_secs_f64());
+            let min_capacity = MIN_CAPACITY.max(total_bytes / elapsed.as_secs_f64());
+            state.capacity = decay(state.capacity, elapsed, CAPACITY_DECAY).max(min_capacity);
             // Pull bytes are recorded when requested, so the counters may show them a sample later.
             let expected_bytes = state.unmatched_bytes
                 + pulled_bytes[index] * WIRE_OVERHEAD
@@ -187,13 +220,15 @@ impl StormControl {
             state.foreground_rate =
                 decay(state.foreground_rate, elapsed, FOREGROUND_DECAY).max(rate);
         }
-        let rates = self.directions.map(|state| state.foreground_rate);
         let threshold = if self.is_link_busy { BUSY_SHARES.1 } else { BUSY_SHARES.0 };
-        self.is_link_busy = rates[0].max(rates[1]) > threshold * self.capacity;
+        // A direction that no repair has probed would be busy with any steady stream.
+        let busy_rate = threshold * self.capacity();
+        self.is_link_busy = self.directions.iter().any(|state| state.foreground_rate > busy_rate);
     }
 
     fn is_idle(&self, direction: Direction) -> bool {
-        self.directions[direction as usize].foreground_rate < IDLE_SHARE * self.capacity
+        self.directions[direction as usize].foreground_rate
+            < IDLE_SHARE * self.get_capacity(direction)
     }
 
     /// Returns the current rate limit of `class`.
@@ -210,8 +245,8 @@ impl StormControl {
         let higher_rate: f64 = higher_classes.map(|higher| higher.get_granted_rate(now)).sum();
         let foreground_rate = if self.is_idle(direction) { 0.0 } else { state.foreground_rate };
         let yielded_rate = YIELD_FACTORS[direction as usize] * (foreground_rate + higher_rate);
-        let spare_rate = ceiling * self.capacity - yielded_rate;
-        (floor * self.capacity).max(spare_rate)
+        let spare_rate = ceiling * state.capacity - yielded_rate;
+        (floor * state.capacity).max(spare_rate)
     }
 
     /// Grants `byte_count` bytes of pull payload, or returns the delay before the next attempt.
@@ -227,6 +262,10 @@ impl StormControl {
         // A burst fills the link's queue, which delays the requests of a reader in the other direction.
         let is_idle = self.is_idle(Direction::Send) && self.is_idle(Direction::Receive);
         let state = &mut self.directions[direction as usize];
+        if is_idle {
+            // Each burst is a probe.
+            (state.last_probe, state.probe_bytes) = (Some((now, state.capacity)), 0.0);
+        }
         let class_state = &mut state.classes[class as usize];
         let period = if is_idle { BURST_PERIOD } else { Duration::from_millis(2) };
         let elapsed = now - class_state.last_refill;
@@ -236,12 +275,14 @@ impl StormControl {
         }
         let max_budget = (rate * period.as_secs_f64() * 1.25).max(BLOCK_BYTES as f64);
         class_state.budget = class_state.budget.min(max_budget);
-        if class_state.budget <= 0.0 {
-            let refill_delay = (class_state.last_refill + period) - now;
-            let debt_delay = Duration::from_secs_f64(-class_state.budget / rate);
-            return Err(refill_delay.max(debt_delay).min(SAMPLE_INTERVAL));
+        let ClassState { budget, last_refill, .. } = *class_state;
+        if budget > 0.0 {
+            class_state.budget -= byte_count as f64;
+        } else if is_idle || !state.take_probe_bytes(now, byte_count) {
+            let refill_delay = (last_refill + period) - now;
+            let deficit_delay = Duration::from_secs_f64(-budget / rate);
+            return Err(refill_delay.max(deficit_delay).min(SAMPLE_INTERVAL));
         }
-        class_state.budget -= byte_count as f64;
         state.pulled_bytes += byte_count as f64;
         self.record_request(now, direction, class, byte_count as f64);
         Ok(())
@@ -325,6 +366,61 @@ mod tests {
         assert_share(link.control.capacity() / LINK_RATE, 0.95, 1.05);
         assert_share(link.run(10, false, &[Repair])[0], 0.8, 0.87);
         assert!(!link.control.is_link_busy());
+    }
+
+    /// Returns the rate of repair between two hosts on 1 Gbit/s links, each of which also carries
+    /// `stream_rate` in both directions, in the 10 s after the first 30 s.
+    fn measure_repair_beside_stream(stream_rate: f64) -> f64 {
+        const GIGABIT_RATE: f64 = 125e6;
+        let (mut source, mut receiver) = (StormControl::default(), StormControl::default());
+        let (mut now, mut requested_count) = (BootTime::ZERO, 0);
+        let (mut queued_bytes, mut sent_bytes, mut early_bytes) = (0.0, 0.0, 0.0);
+        for step in 1..=40_000 {
+            now += STEP;
+            let stream_bytes = stream_rate * (STEP * step).as_secs_f64();
+            let counters = [(stream_bytes + sent_bytes) as u64, stream_bytes as u64];
+            if source.needs_sample(now) {
+                source.handle_sample(now, counters);
+                receiver.handle_sample(now, [counters[1], counters[0]]);
+            }
+            while requested_count < 4
+                && receiver.request_bytes(now, Direction::Receive, Repair, BLOCK_BYTES).is_ok()
+            {
+                requested_count += 1;
+            }
+            while requested_count > 0
+                && queued_bytes < 4.0 * BLOCK_BYTES as f64
+                && source.request_bytes(now, Direction::Send, Repair, BLOCK_BYTES).is_ok()
+            {
+                requested_count -= 1;
+                queued_bytes += BLOCK_BYTES as f64 * WIRE_OVERHEAD;
+            }
+            let step_bytes = queued_bytes.min((GIGABIT_RATE - stream_rate) * STEP.as_secs_f64());
+            (queued_bytes, sent_bytes) = (queued_bytes - step_bytes, sent_bytes + step_bytes);
+            early_bytes = if step <= 30_000 { sent_bytes } else { early_bytes };
+        }
+        assert!(!source.is_link_busy() && !receiver.is_link_busy(), "stream of {stream_rate}");
+        (sent_bytes - early_bytes) / 10.0
+    }
+
+    #[test]
+    fn repair_beside_a_steady_stream_finds_the_capacity() {
+        for megabits in [5.0, 15.0, 50.0, 200.0] {
+            let stream_share = megabits / 1000.0;
+            let share = measure_repair_beside_stream(megabits * 125e3) / 125e6;
+            assert_share(share, 0.75 - 1.5 * stream_share, 0.92);
+        }
+    }
+
+    #[test]
+    fn repair_yields_on_a_full_uplink_that_is_slower_than_the_downlink() {
+        let mut control = StormControl::default();
+        let mut now = BootTime::ZERO;
+        for counters in [[0, 0], [0, 125_000_000], [12_500_000, 125_000_000]] {
+            now += Duration::from_secs(1);
+            control.handle_sample(now, counters);
+        }
+        assert_share(control.get_rate_limit(now, Direction::Send, Repair) / 12.5e6, 0.039, 0.041);
     }
 
     #[test]

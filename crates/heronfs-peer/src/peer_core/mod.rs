@@ -168,7 +168,10 @@ impl PeerCore {
                     self.report_peer_down(contact.peer_id);
                 }
             }
-            PeerInput::Index(output) => self.handle_index_output(now, output),
+            PeerInput::Index(output) => {
+                self.handle_index_output(now, output);
+                self.set_fault(PeerFault::IndexFailed, self.index.status.failure.clone());
+            }
             PeerInput::UploadFinished(chunk_id, length) => {
                 self.active_upload_count = self.active_upload_count.saturating_sub(1);
                 self.counters.uploaded_chunk_count += u64::from(length.is_some());
