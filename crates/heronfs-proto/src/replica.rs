@@ -22,7 +22,7 @@ pub struct ReplicaMessage {
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum ReplicaBody {
     /// Requests the receiver's segments in `range`: a snapshot, then deltas. A known `stream_id`
-    /// only changes the range of that stream.
+    /// only changes the range of that stream. Each request gets one page of the snapshot.
     Subscribe {
         /// A random value.
         stream_id: u64,
@@ -45,6 +45,8 @@ pub enum ReplicaBody {
     Witness(WitnessReply),
     /// Tells a witness that the sender has dropped its copy for a move, which starts the refill.
     Moved(SegmentId),
+    /// Follows a page of the snapshot of this stream: repeat [`Self::Subscribe`] for the next one.
+    MorePages(u64),
 }
 
 /// One message of a gossip stream.

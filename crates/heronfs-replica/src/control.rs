@@ -36,6 +36,10 @@ const MAX_JOIN_DURATION: Duration = Duration::from_secs(5);
 const NEWS_DELAY: Duration = Duration::from_millis(20);
 /// A leaving peer stays for this long, to hear of other holders that leave at the same time.
 const MIN_LEAVE_DURATION: Duration = Duration::from_millis(200);
+/// Work that no message bounds is done for this many segments at a time, and at this interval, so
+/// that the thread also serves probes and Raft.
+const BATCH_SEGMENT_COUNT: usize = 1024;
+const BATCH_INTERVAL: Duration = Duration::from_millis(8);
 
 /// Bitmap gossip and replica control for one peer.
 ///
@@ -66,6 +70,7 @@ pub struct ReplicaControl {
     pub(crate) segments_at_risk: FixedBitSet,
     /// The earliest time at which a leaving local peer may exit.
     pub(crate) exit_time: Option<BootTime>,
+    next_batch_time: BootTime,
     local_class: PeerClass,
     /// Set while `member_range` lags behind the view. No segment is evaluated meanwhile.
     view_deadline: Deadline,
@@ -105,6 +110,7 @@ impl ReplicaControl {
             waiting_segments: FixedBitSet::new(),
             segments_at_risk: FixedBitSet::new(),
             exit_time: None,
+            next_batch_time: now,
             local_class: PeerClass::HasRoom,
             view_deadline: Deadline(Some(now)),
             news_deadline: Deadline::default(),
@@ -125,6 +131,7 @@ impl ReplicaControl {
             control.handle_ring_event(now, view, RingEvent::Up(peer.clone()));
         }
         control.handle_local_change(now, view);
+        // This evaluates the whole inventory, so that the first snapshots are complete.
         control.handle_timeout(now, view);
         control
     }
@@ -173,21 +180,17 @@ impl ReplicaControl {
             self.update_ranges(now, view);
         }
         if self.news_deadline.take_if_due(now) {
-            self.table.mark_set_dirty(&self.waiting_segments);
+            self.table.defer_set(&self.waiting_segments);
         }
         self.exit_deadline.take_if_due(now);
         if self.pulls.probe_deadline.take_if_due(now) {
             self.probe_sources(now);
         }
-        self.table.handle_timeout(now);
         self.expire_drops(now);
         if self.eviction.deadline.take_if_due(now) {
             self.evict_copies(now, view);
         }
         self.start_guest_round(now);
-        if self.reclaim.next_sweep_time <= now {
-            self.start_sweep(now, view);
-        }
         self.run_pending_work(now, view);
         self.publisher.handle_timeout(now, view.local(), &mut self.outbox);
         self.update_next_timeout();
@@ -209,13 +212,12 @@ impl ReplicaControl {
             self.news_deadline.0,
             self.exit_deadline.0,
             self.pulls.probe_deadline.0,
-            self.table.poll_timeout(),
+            self.get_batch_deadline().filter(|_| self.view_deadline.0.is_none()),
             self.subscriber.poll_timeout().filter(|_| self.view_deadline.0.is_none()),
             Some(self.publisher.poll_timeout()),
             self.drops.poll_timeout(),
             self.eviction.deadline.0,
             self.guest.poll_timeout(),
-            Some(self.reclaim.next_sweep_time),
         ];
         self.next_timeout = deadlines.into_iter().flatten().min();
     }
@@ -249,15 +251,38 @@ impl ReplicaControl {
         if self.view_deadline.0.is_some() {
             return;
         }
-        self.subscriber.handle_timeout(now, &mut self.table, &mut self.outbox);
+        self.subscriber.handle_timeout(now, &mut self.outbox);
         if self.subscriber.take_news() && !self.waiting_segments.is_clear() {
             self.news_deadline.schedule(now + NEWS_DELAY);
+        }
+        if self.get_batch_deadline().is_some_and(|deadline| deadline <= now) {
+            self.run_batch(now, view);
         }
         self.evaluate_dirty_segments(now, view);
         self.start_drops(now, view);
         self.evaluate_dirty_segments(now, view);
         self.start_pulls(now, view);
+        self.publisher.flush_if_full(now, &mut self.outbox);
         self.reclaim.start_requests(&mut self.outbox);
+    }
+
+    fn get_batch_deadline(&self) -> Option<BootTime> {
+        let purge_time = self.subscriber.has_obsolete_records().then_some(BootTime::ZERO);
+        let times = [purge_time, self.table.poll_timeout(), Some(self.reclaim.next_sweep_time)];
+        times.into_iter().flatten().min().map(|time| time.max(self.next_batch_time))
+    }
+
+    /// Does one step of the work that grows with the number of segments.
+    fn run_batch(&mut self, now: BootTime, view: &View) {
+        let mut remaining_count = BATCH_SEGMENT_COUNT;
+        remaining_count -= self.subscriber.purge_records(now, &mut self.table, remaining_count);
+        remaining_count -= self.table.take_batch(now, remaining_count);
+        if self.reclaim.next_sweep_time <= now {
+            remaining_count -= self.continue_sweep(now, view, remaining_count);
+        }
+        if remaining_count == 0 {
+            self.next_batch_time = now + BATCH_INTERVAL;
+        }
     }
 
     fn evaluate_dirty_segments(&mut self, now: BootTime, view: &View) {
@@ -282,7 +307,7 @@ impl ReplicaControl {
                 self.publisher.remove_neighbor(now, peer.peer_id());
                 let is_live = matches!(reason, DownReason::Displaced | DownReason::Detached)
                     && !peer.unreachable;
-                self.subscriber.remove_neighbor(now, peer.peer_id(), is_live, &mut self.table);
+                self.subscriber.remove_neighbor(now, peer.peer_id(), is_live);
             }
             RingEvent::Changed(peer) => {
                 self.publisher.set_contact(peer.contact);
@@ -308,7 +333,7 @@ impl ReplicaControl {
         let range = get_local_range(view, SWARM_PEERS_PER_SIDE);
         let previous = std::mem::replace(&mut self.member_range, range);
         for keys in [range.subtract(Some(previous)), previous.subtract(Some(range))].concat() {
-            self.table.mark_keys_dirty(keys);
+            self.table.defer_keys(keys);
         }
         self.subscriber.update_range(now, view);
     }
@@ -334,12 +359,12 @@ impl ReplicaControl {
             return;
         }
         if self.is_detached {
-            self.subscriber.remove_all_links(now, &mut self.table);
+            self.subscriber.remove_all_links();
         } else if was_detached {
             view.list_neighbors().for_each(|peer| self.subscribe_to_neighbor(now, peer.clone()));
         }
         self.exit_deadline = Deadline(self.exit_time);
-        self.table.mark_keys_dirty(RingKey(0)..=RingKey(u64::MAX));
+        self.table.defer_keys(RingKey(0)..=RingKey(u64::MAX));
         self.publisher.refresh_registrations(now);
     }
 
@@ -369,6 +394,9 @@ impl ReplicaControl {
                 self.subscriber.handle_update(now, sender_id, update, &mut self.table)
             }
             ReplicaBody::Digest(digest) => self.subscriber.handle_digest(now, sender_id, digest),
+            ReplicaBody::MorePages(stream_id) => {
+                self.subscriber.request_next_page(now, sender_id, stream_id)
+            }
             ReplicaBody::Register(_) => {}
             ReplicaBody::Filled(segment_id) => self.set_filling(segment_id, false),
             ReplicaBody::Moved(segment_id) => self.set_filling(segment_id, true),

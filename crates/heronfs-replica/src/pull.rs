@@ -161,11 +161,9 @@ impl ReplicaControl {
             let state = &segment.activity().pull;
             let (_, waiting) =
                 state.select_waiting().expect("a queued segment has a waiting chunk");
-            let free_sources = segment.records.iter().filter(|record| {
-                let peer_id = self.subscriber.get_link(record.link_index).peer.peer_id();
-                !self.pulls.is_saturated(peer_id, class)
-            });
-            let chunks = waiting & free_sources.fold(0, |chunks, record| chunks | record.held);
+            let free_sources = (self.subscriber.list_records(segment))
+                .filter(|(_, link)| !self.pulls.is_saturated(link.peer.peer_id(), class));
+            let chunks = waiting & free_sources.fold(0, |chunks, (record, _)| chunks | record.held);
             if chunks != 0 {
                 return Some((entry, chunks));
             }
@@ -216,9 +214,9 @@ impl ReplicaControl {
         bit: ChunkBitmap,
         class: TrafficClass,
     ) -> Vec<Contact> {
-        let records = self.table[index].records.iter().filter(|record| record.held & bit != 0);
-        let mut peers: Vec<_> =
-            records.map(|record| &self.subscriber.get_link(record.link_index).peer).collect();
+        let mut peers: Vec<_> = (self.subscriber.list_records(&self.table[index]))
+            .filter_map(|(record, link)| (record.held & bit != 0).then_some(&link.peer))
+            .collect();
         peers.sort_by_cached_key(|peer| {
             let pulls = self.pulls.list_active(peer.peer_id());
             let is_congested = class != TrafficClass::Background

@@ -2,6 +2,7 @@
 
 use heronfs_proto::admin::{MAX_SEGMENTS_AT_RISK, SegmentAtRisk};
 use heronfs_proto::control::Holder;
+use heronfs_proto::replica::KeyRange;
 use heronfs_proto::ring::PeerInfo;
 use heronfs_proto::{BootTime, ChunkBitmap, Contact, MIN_COPIES, SegmentId};
 use heronfs_ring::View;
@@ -30,8 +31,8 @@ impl ReplicaControl {
             && (swarm.is_some() || segment.held != 0 && !view.local().detached)
         {
             add_holder(view.local(), segment.held);
-            for record in &segment.records {
-                add_holder(&self.subscriber.get_link(record.link_index).peer, record.held);
+            for (record, link) in self.subscriber.list_records(segment) {
+                add_holder(&link.peer, record.held);
             }
         }
         holders.sort_by_key(|holder| view.is_suspected(holder.contact.peer_id));
@@ -51,24 +52,28 @@ impl ReplicaControl {
     /// Returns whether a leaving peer may exit: every chunk that it holds has enough other copies,
     /// or no peer could take one.
     pub fn is_safe_to_exit(&self, now: BootTime) -> bool {
-        self.exit_time.is_some_and(|time| time <= now) && self.segments_at_risk.is_clear()
+        self.exit_time.is_some_and(|time| time <= now)
+            && !self.table.has_backlog()
+            && !self.subscriber.has_obsolete_records()
+            && self.segments_at_risk.is_clear()
     }
 
     /// Returns the number of segments in memory, which determines the memory in use.
     pub fn count_known_segments(&self) -> usize {
-        self.table.list_segments().count()
+        self.table.count_segments()
     }
 
-    /// Counts copies for a status report. This visits every known segment.
+    /// Counts copies for a status report. This visits the segments that it covers.
     pub fn summarize_copies(&self, view: &View) -> CopySummary {
         let mut summary = CopySummary::default();
-        let is_nearest = |key| {
-            let nearest = view.get_swarm(key).and_then(|swarm| swarm.list_members().next());
-            nearest.is_some_and(|peer| peer.peer_id() == view.local().peer_id())
+        let is_nearest = |_: &_| !view.local().detached;
+        let nearest_keys = KeyRange {
+            after: view.get_predecessor_id().ring_key(),
+            last: view.local().peer_id().ring_key(),
         };
-        for segment in
-            self.table.list_segments().filter(|segment| !segment.is_dead && is_nearest(segment.key))
-        {
+        let intervals = nearest_keys.subtract(None).into_iter().filter(is_nearest);
+        let segments = intervals.flat_map(|keys| self.table.list_segments_at(keys));
+        for segment in segments.filter(|segment| !segment.is_dead) {
             let census = self.take_census(self.start_time, view, segment);
             for (count, total) in (0..=MAX_COUNT).zip(&mut summary.copy_histogram) {
                 let chunks = census.select_below(count + 1) & census.counts.select_at_least(count);

@@ -36,6 +36,9 @@ pub(crate) struct Reclaim {
     requested: BTreeSet<SegmentId>,
     request_count: usize,
     pub next_sweep_time: BootTime,
+    /// The next index that the running sweep visits, and the segments that it has selected.
+    sweep_cursor: SegmentIndex,
+    swept_ids: BTreeSet<SegmentId>,
     /// The first sweep has a time within the interval, which is unknown at the start.
     is_phase_drawn: bool,
 }
@@ -48,6 +51,8 @@ impl Reclaim {
             requested: BTreeSet::new(),
             request_count: 0,
             next_sweep_time: now + MIN_SWEEP_INTERVAL,
+            sweep_cursor: 0,
+            swept_ids: BTreeSet::new(),
             is_phase_drawn: false,
         }
     }
@@ -83,10 +88,26 @@ impl Reclaim {
 }
 
 impl ReplicaControl {
-    /// Queues a check of each segment for which the local peer is responsible.
-    pub(crate) fn start_sweep(&mut self, now: BootTime, view: &View) {
-        let segments = self.table.list_segments().filter(|segment| self.is_checker(view, segment));
-        let segment_ids: BTreeSet<_> = segments.map(|segment| segment.id).collect();
+    /// Visits at most `max_count` further segments, and returns their number. After the last one it
+    /// queues a check of those for which the local peer is responsible.
+    pub(crate) fn continue_sweep(&mut self, now: BootTime, view: &View, max_count: usize) -> usize {
+        let start = self.reclaim.sweep_cursor;
+        let end = self.table.get_end_index().min(start + max_count);
+        for segment in (start..end).filter_map(|index| self.table.get_segment(index)) {
+            if self.is_checker(view, segment) {
+                self.reclaim.swept_ids.insert(segment.id);
+            }
+        }
+        self.reclaim.sweep_cursor = end;
+        if end == self.table.get_end_index() {
+            self.reclaim.sweep_cursor = 0;
+            self.finish_sweep(now, view);
+        }
+        end - start
+    }
+
+    fn finish_sweep(&mut self, now: BootTime, view: &View) {
+        let segment_ids = std::mem::take(&mut self.reclaim.swept_ids);
         let scale =
             |interval: Duration, count: usize| interval.saturating_mul(count.min(1 << 16) as u32);
         let distant_peer_count = view.estimate_peer_count().saturating_sub(CONNECTED_PEER_COUNT);
@@ -106,12 +127,12 @@ impl ReplicaControl {
     /// One holder asks for the whole swarm. A guest receives no gossip, so it asks for itself.
     fn is_checker(&self, view: &View, segment: &Segment) -> bool {
         let local_hash = compute_rendezvous_hash(segment.key, view.local().peer_id());
-        let mut holders = segment.records.iter().filter(|record| record.held != 0);
+        let mut holders =
+            self.subscriber.list_records(segment).filter(|(record, _)| record.held != 0);
         segment.held != 0
             && (!self.is_member(segment.key)
-                || holders.all(|record| {
-                    let peer_id = self.subscriber.get_link(record.link_index).peer.peer_id();
-                    compute_rendezvous_hash(segment.key, peer_id) > local_hash
+                || holders.all(|(_, link)| {
+                    compute_rendezvous_hash(segment.key, link.peer.peer_id()) > local_hash
                 }))
     }
 

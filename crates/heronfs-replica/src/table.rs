@@ -22,15 +22,24 @@ pub(crate) struct SegmentTable {
     by_id: HashTable<u32>,
     by_key: BTreeSet<(RingKey, SegmentIndex)>,
     deadlines: BTreeSet<(BootTime, SegmentIndex)>,
-    /// The segments that need an evaluation, as a stack and as a set.
+    /// The segments that the current input has changed, as a stack and as a set.
     dirty_stack: Vec<u32>,
     dirty_set: FixedBitSet,
+    /// The segments that a change of a peer or of the view affects. There can be any number, so
+    /// they are evaluated in batches, in cyclic order from `backlog_cursor`.
+    backlog: FixedBitSet,
+    backlog_cursor: SegmentIndex,
+    has_backlog: bool,
 }
 
 fn hash_segment_id(segment_id: SegmentId) -> u64 {
     let BlobId { volume_id, epoch, sequence } = segment_id.blob_id;
     let words = [epoch, sequence, segment_id.index.into()];
     words.into_iter().fold(volume_id.0 as u64, |hash, word| mix_hash(hash ^ word))
+}
+
+fn convert_to_entries(keys: RangeInclusive<RingKey>) -> RangeInclusive<(RingKey, SegmentIndex)> {
+    (*keys.start(), 0)..=(*keys.end(), SegmentIndex::MAX)
 }
 
 impl SegmentTable {
@@ -61,13 +70,23 @@ impl SegmentTable {
         self.by_key.remove(&(segment.key, index));
     }
 
-    pub fn list_segments(&self) -> impl Iterator<Item = &Segment> {
-        self.segments.iter().map(|(_, segment)| segment)
+    pub fn count_segments(&self) -> usize {
+        self.segments.len()
+    }
+
+    /// Returns the segment at `index`, or `None` if that index is not in use.
+    pub fn get_segment(&self, index: SegmentIndex) -> Option<&Segment> {
+        self.segments.get(index)
+    }
+
+    /// Returns an upper bound on the indexes in use.
+    pub fn get_end_index(&self) -> SegmentIndex {
+        self.segments.capacity()
     }
 
     /// Returns the index of every segment, in cyclic order from `start`, which may be any value.
     pub fn list_indexes_from(&self, start: u32) -> impl Iterator<Item = SegmentIndex> {
-        let end = self.segments.capacity();
+        let end = self.get_end_index();
         let start = start as usize % end.max(1);
         (start..end).chain(0..start).filter(|&index| self.segments.contains(index))
     }
@@ -79,14 +98,25 @@ impl SegmentTable {
         }
     }
 
-    pub fn mark_set_dirty(&mut self, indexes: &FixedBitSet) {
-        indexes.ones().for_each(|index| self.mark_dirty(index));
+    /// Adds `indexes` to the backlog.
+    pub fn defer_set(&mut self, indexes: &FixedBitSet) {
+        self.backlog.union_with(indexes);
+        self.has_backlog |= !indexes.is_clear();
     }
 
-    pub fn mark_keys_dirty(&mut self, keys: RangeInclusive<RingKey>) {
-        let entries = self.by_key.range((*keys.start(), 0)..=(*keys.end(), SegmentIndex::MAX));
-        let indexes: Vec<_> = entries.map(|entry| entry.1).collect();
-        indexes.into_iter().for_each(|index| self.mark_dirty(index));
+    /// Adds the segments at `keys` to the backlog.
+    pub fn defer_keys(&mut self, keys: RangeInclusive<RingKey>) {
+        for (_, index) in self.by_key.range(convert_to_entries(keys)) {
+            self.backlog.grow_and_insert(*index);
+            self.has_backlog = true;
+        }
+    }
+
+    pub fn list_segments_at(
+        &self,
+        keys: RangeInclusive<RingKey>,
+    ) -> impl Iterator<Item = &Segment> {
+        self.by_key.range(convert_to_entries(keys)).map(|&(_, index)| &self[index])
     }
 
     /// Returns the next segment to evaluate.
@@ -110,16 +140,40 @@ impl SegmentTable {
         }
     }
 
-    /// Queues the evaluation of each segment whose deadline is at or before `now`.
-    pub fn handle_timeout(&mut self, now: BootTime) {
-        while let Some(&(_, index)) = self.deadlines.first().filter(|entry| entry.0 <= now) {
+    /// Marks at most `max_count` segments dirty: those whose deadline is at or before `now`, then
+    /// those of the backlog. Returns their number.
+    pub fn take_batch(&mut self, now: BootTime, max_count: usize) -> usize {
+        let max_due_count = if self.has_backlog { max_count / 2 } else { max_count };
+        let mut due_count = 0;
+        while due_count < max_due_count
+            && let Some(&(_, index)) = self.deadlines.first().filter(|entry| entry.0 <= now)
+        {
             self.set_deadline(index, Deadline::default());
             self.mark_dirty(index);
+            due_count += 1;
         }
+        if !self.has_backlog {
+            return due_count;
+        }
+        let cycle = (self.backlog_cursor..self.backlog.len()).chain(0..self.backlog_cursor);
+        let members = cycle.filter(|&index| self.backlog.contains(index));
+        let indexes: Vec<_> = members.take(max_count - due_count).collect();
+        for &index in &indexes {
+            self.backlog.remove(index);
+            self.backlog_cursor = index + 1;
+            self.mark_dirty(index);
+        }
+        self.has_backlog = !self.backlog.is_clear();
+        due_count + indexes.len()
     }
 
+    pub fn has_backlog(&self) -> bool {
+        self.has_backlog
+    }
+
+    /// Returns the time from which [`Self::take_batch`] has work.
     pub fn poll_timeout(&self) -> Option<BootTime> {
-        self.deadlines.first().map(|entry| entry.0)
+        self.has_backlog.then_some(BootTime::ZERO).or(self.deadlines.first().map(|entry| entry.0))
     }
 }
 

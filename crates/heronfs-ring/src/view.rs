@@ -138,6 +138,11 @@ impl View {
         contacts.min_by_key(|contact| key.distance_to(contact.peer_id.ring_key()))
     }
 
+    /// Returns the nearest peer counterclockwise, or the local peer if it has no neighbor.
+    pub fn get_predecessor_id(&self) -> PeerId {
+        self.get_adjacent_ids()[0]
+    }
+
     /// Returns the predecessor and the successor. Both are the local peer if it has no neighbor.
     pub(crate) fn get_adjacent_ids(&self) -> [PeerId; 2] {
         [-1, 1].map(|offset| self.near_ids[self.get_index_at_offset(offset)])

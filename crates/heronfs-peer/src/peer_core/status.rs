@@ -35,7 +35,7 @@ pub(super) fn describe_clone(counted: Contact, ignored: Contact) -> String {
 }
 
 impl PeerCore {
-    /// Returns this peer's own view. This visits every known segment.
+    /// Returns this peer's own view.
     pub fn get_status(&self, now: BootTime) -> PeerStatus {
         let view = self.view();
         let copies = self.replica.summarize_copies(view);

@@ -15,6 +15,8 @@ use crate::outbox::Outbox;
 
 /// An update has at most this many segments, which is under 100 KiB.
 const MAX_SEGMENTS_PER_UPDATE: usize = 1024;
+/// A page of a snapshot has about this many. One page from each neighbor takes a few milliseconds.
+const SEGMENTS_PER_PAGE: usize = 256;
 /// A guest registers with at most this many peers. Further swarms wait until earlier moves finish.
 const MAX_STREAM_COUNT: usize = 4096;
 /// A change waits this long for others to join its batch.
@@ -52,9 +54,51 @@ struct Stream {
     is_neighbor: bool,
     /// The local peer registers as a guest with this peer, which it last found at this time.
     host_found_at: Option<BootTime>,
-    subscription: Option<(KeyRange, StreamDigest)>,
+    subscription: Option<Subscription>,
     /// The time of the last update, unless a digest has followed it.
     unconfirmed_since: Option<BootTime>,
+}
+
+#[derive(Clone, Copy, Debug)]
+struct Subscription {
+    digest: StreamDigest,
+    range: KeyRange,
+    /// Present while a snapshot is incomplete: the keys from this one upward still belong to the
+    /// stream according to its previous range, if it had one.
+    next_page: Option<(RingKey, Option<KeyRange>)>,
+}
+
+impl Subscription {
+    fn contains(&self, key: RingKey) -> bool {
+        match self.next_page {
+            Some((first_key, previous_range)) if key >= first_key => {
+                previous_range.is_some_and(|range| range.contains(key))
+            }
+            _ => self.range.contains(key),
+        }
+    }
+
+    /// Returns the next segments that enter or leave the range, in key order.
+    fn take_page(&mut self, states: &StateMap) -> Vec<Change> {
+        let Some((first_key, previous_range)) = self.next_page.take() else { return Vec::new() };
+        let mut intervals = self.range.subtract(previous_range);
+        intervals.extend(previous_range.iter().flat_map(|range| range.subtract(Some(self.range))));
+        intervals.sort_unstable_by_key(|keys| *keys.start());
+        let remaining =
+            intervals.into_iter().map(|keys| first_key.max(*keys.start())..=*keys.end());
+        let (mut page, empty) = (Vec::<Change>::new(), SegmentState::default());
+        for (&entry @ (key, _), &state) in list_states(states, remaining) {
+            if page.len() >= SEGMENTS_PER_PAGE && page.last().is_some_and(|last| last.key != key) {
+                self.next_page = Some((key, previous_range));
+                break;
+            }
+            page.push(match self.range.contains(key) {
+                true => Change::new(entry, empty, state),
+                false => Change::new(entry, state, empty),
+            });
+        }
+        page
+    }
 }
 
 impl Stream {
@@ -70,7 +114,7 @@ impl Stream {
 
     fn send_digest(&mut self, outbox: &mut Outbox) {
         self.unconfirmed_since = None;
-        outbox.send(self.contact, ReplicaBody::Digest(self.subscription.map(|(_, digest)| digest)));
+        outbox.send(self.contact, ReplicaBody::Digest(self.subscription.map(|it| it.digest)));
     }
 
     fn send_registration(&mut self, local: &Arc<PeerInfo>, outbox: &mut Outbox) {
@@ -85,7 +129,7 @@ impl Stream {
         coverage: Option<KeyRange>,
         outbox: &mut Outbox,
     ) {
-        let Some((_, digest)) = &mut self.subscription else { return };
+        let Some(Subscription { digest, .. }) = &mut self.subscription else { return };
         let mut changes = changes.peekable();
         let mut is_finished = changes.peek().is_none() && coverage.is_none();
         while !is_finished {
@@ -209,6 +253,13 @@ impl Publisher {
         });
     }
 
+    /// Sends the queued changes if they fill an update, which bounds the work of one flush.
+    pub fn flush_if_full(&mut self, now: BootTime, outbox: &mut Outbox) {
+        if self.changes.len() >= MAX_SEGMENTS_PER_UPDATE {
+            self.flush(now, outbox);
+        }
+    }
+
     /// Sends the queued changes.
     pub fn flush(&mut self, now: BootTime, outbox: &mut Outbox) {
         self.batch_deadline = Deadline::default();
@@ -225,8 +276,8 @@ impl Publisher {
         };
         let changes: Vec<_> = std::mem::take(&mut self.changes).into_iter().map(publish).collect();
         for stream in self.streams.values_mut() {
-            if let Some((range, _)) = stream.subscription {
-                let changes = changes.iter().filter(|change| range.contains(change.key));
+            if let Some(subscription) = stream.subscription {
+                let changes = changes.iter().filter(|change| subscription.contains(change.key));
                 stream.send_changes(now, changes.copied(), None, outbox);
             }
         }
@@ -234,7 +285,8 @@ impl Publisher {
         self.tick_deadline.schedule(now + TICK_INTERVAL);
     }
 
-    /// Sends the segments that enter the subscriber's range, and removes those that leave it.
+    /// Sends one page of the segments that enter or leave the subscriber's range. An incomplete
+    /// snapshot is finished before its range changes again.
     pub fn handle_subscribe(
         &mut self,
         now: BootTime,
@@ -245,17 +297,21 @@ impl Publisher {
     ) {
         self.flush(now, outbox);
         let Some(stream) = self.streams.get_mut(&peer_id) else { return };
-        let previous = stream.subscription.filter(|(_, digest)| digest.stream_id == stream_id);
+        let previous = stream.subscription.filter(|it| it.digest.stream_id == stream_id);
         let new_digest = StreamDigest { stream_id, update_count: 0, checksum: 0 };
-        stream.subscription = Some((range, previous.map_or(new_digest, |(_, digest)| digest)));
-        let previous_range = previous.map(|(range, _)| range);
-        let removed_keys = previous_range.map(|previous| previous.subtract(Some(range)));
-        let empty = SegmentState::default();
-        let additions = list_states(&self.published, range.subtract(previous_range))
-            .map(|(&entry, &state)| Change::new(entry, empty, state));
-        let removals = list_states(&self.published, removed_keys.unwrap_or_default())
-            .map(|(&entry, &state)| Change::new(entry, state, empty));
-        stream.send_changes(now, additions.chain(removals), Some(range), outbox);
+        let mut subscription =
+            previous.filter(|it| it.next_page.is_some()).unwrap_or(Subscription {
+                digest: previous.map_or(new_digest, |it| it.digest),
+                range,
+                next_page: Some((RingKey(0), previous.map(|it| it.range))),
+            });
+        let page = subscription.take_page(&self.published);
+        let coverage = subscription.next_page.is_none().then_some(subscription.range);
+        stream.subscription = Some(subscription);
+        stream.send_changes(now, page.into_iter(), coverage, outbox);
+        if coverage.is_none() {
+            outbox.send(stream.contact, ReplicaBody::MorePages(stream_id));
+        }
         // The subscriber repeats its request until the reply arrives, so this needs no digest.
         stream.unconfirmed_since = stream.unconfirmed_since.filter(|_| previous.is_some());
     }
@@ -294,10 +350,10 @@ impl Publisher {
 
 fn list_states(
     states: &StateMap,
-    intervals: Vec<RangeInclusive<RingKey>>,
+    intervals: impl Iterator<Item = RangeInclusive<RingKey>>,
 ) -> impl Iterator<Item = (&(RingKey, SegmentId), &SegmentState)> {
     let blob_id = BlobId { volume_id: VolumeId(0), epoch: 0, sequence: 0 };
-    intervals.into_iter().flat_map(move |keys| {
+    intervals.flat_map(move |keys| {
         let entries = states.range((*keys.start(), SegmentId { blob_id, index: 0 })..);
         entries.take_while(move |((key, _), _)| key <= keys.end())
     })

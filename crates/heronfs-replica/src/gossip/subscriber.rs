@@ -17,6 +17,7 @@ use super::{GUEST_LEASE, compute_checksum, get_local_range};
 use crate::backoff::{Backoff, Deadline};
 use crate::outbox::Outbox;
 use crate::plan::rank::PeerClass;
+use crate::segment::{Record, Segment};
 use crate::table::{SegmentIndex, SegmentTable, set_membership};
 
 /// Further guests are ignored until a lease ends.
@@ -41,6 +42,8 @@ pub(crate) struct Subscriber {
     indexes: BTreeMap<PeerId, usize>,
     /// The links whose coverage differs from `range`.
     pending: BTreeSet<usize>,
+    /// The links whose stale records are obsolete, because the snapshot or the link has ended.
+    purging: BTreeSet<usize>,
     range: KeyRange,
     deadline: Deadline,
     /// No subscription is sent before this time.
@@ -53,6 +56,8 @@ pub(crate) struct Subscriber {
 #[derive(Debug)]
 pub(crate) struct Link {
     pub peer: Arc<PeerInfo>,
+    /// The peer is gone. Its records are ignored until they are purged.
+    is_removed: bool,
     /// Absent for a neighbor, whose liveness the ring decides.
     lease_deadline: Option<BootTime>,
     received: StreamDigest,
@@ -101,13 +106,6 @@ impl Link {
         self.claim_count += usize::from(state.pulling != 0);
         self.claim_count -= usize::from(previous.pulling != 0);
     }
-
-    fn remove_stale_records(&mut self, now: BootTime, link_index: usize, table: &mut SegmentTable) {
-        for index in self.stale_segments.clone().ones() {
-            self.set_record(now, link_index, table, index, SegmentState::default());
-        }
-        self.stale_segments = FixedBitSet::new();
-    }
 }
 
 impl Subscriber {
@@ -116,6 +114,7 @@ impl Subscriber {
             links: Slab::new(),
             indexes: BTreeMap::new(),
             pending: BTreeSet::new(),
+            purging: BTreeSet::new(),
             range: KeyRange::ALL,
             deadline: Deadline::default(),
             resume_time: BootTime::ZERO,
@@ -124,8 +123,44 @@ impl Subscriber {
         }
     }
 
-    pub fn get_link(&self, link_index: LinkIndex) -> &Link {
-        &self.links[usize::from(link_index)]
+    /// Returns the records of `segment`, each with its link.
+    pub fn list_records<'a>(
+        &'a self,
+        segment: &Segment,
+    ) -> impl Iterator<Item = (Record, &'a Link)> {
+        let records = segment.records.iter();
+        let entries = records.map(|&record| (record, &self.links[usize::from(record.link_index)]));
+        entries.filter(|(_, link)| !link.is_removed)
+    }
+
+    pub fn has_obsolete_records(&self) -> bool {
+        !self.purging.is_empty()
+    }
+
+    /// Removes at most `max_count` obsolete records, and returns their number.
+    pub fn purge_records(
+        &mut self,
+        now: BootTime,
+        table: &mut SegmentTable,
+        max_count: usize,
+    ) -> usize {
+        let mut purged_count = 0;
+        while let Some(&link_index) = self.purging.first() {
+            let link = &mut self.links[link_index];
+            for index in Vec::from_iter(link.stale_segments.ones().take(max_count - purged_count)) {
+                link.set_record(now, link_index, table, index, SegmentState::default());
+                purged_count += 1;
+            }
+            if !link.stale_segments.is_clear() {
+                break;
+            }
+            link.stale_segments = FixedBitSet::new();
+            if link.is_removed {
+                self.links.remove(link_index);
+            }
+            self.purging.remove(&link_index);
+        }
+        purged_count
     }
 
     pub fn find_link(&self, peer_id: PeerId) -> Option<&Link> {
@@ -161,7 +196,7 @@ impl Subscriber {
             None => self.links.len() < MAX_LINK_COUNT,
         };
         if is_accepted && peer.unreachable {
-            self.remove_neighbor(now, peer.peer_id(), false, table);
+            self.remove_neighbor(now, peer.peer_id(), false);
         } else if is_accepted {
             self.set_peer(now, peer, Some(now + GUEST_LEASE), table);
             self.deadline.schedule(now + GUEST_LEASE);
@@ -179,6 +214,7 @@ impl Subscriber {
             let peer_id = peer.peer_id();
             let link_index = self.links.insert(Link {
                 peer,
+                is_removed: false,
                 lease_deadline,
                 received: StreamDigest { stream_id: 0, update_count: 0, checksum: 0 },
                 coverage: None,
@@ -196,7 +232,7 @@ impl Subscriber {
         link.lease_deadline = lease_deadline;
         let previous = std::mem::replace(&mut link.peer, peer);
         if PeerClass::from(&*previous) != PeerClass::from(&*link.peer) {
-            table.mark_set_dirty(&link.segments);
+            table.defer_set(&link.segments);
             self.has_news = true;
         }
         if previous.incarnation != link.peer.incarnation {
@@ -207,13 +243,7 @@ impl Subscriber {
 
     /// Removes a neighbor. One that `is_live` keeps its records for as long as a guest would, which
     /// gives it time to register.
-    pub fn remove_neighbor(
-        &mut self,
-        now: BootTime,
-        peer_id: PeerId,
-        is_live: bool,
-        table: &mut SegmentTable,
-    ) {
+    pub fn remove_neighbor(&mut self, now: BootTime, peer_id: PeerId, is_live: bool) {
         let Some(&link_index) = self.indexes.get(&peer_id) else { return };
         let has_capacity = self.links.len() < MAX_LINK_COUNT;
         let link = &mut self.links[link_index];
@@ -222,20 +252,20 @@ impl Subscriber {
             link.snapshot_deadline = Deadline::default();
             self.deadline.schedule(now + GUEST_LEASE);
         } else {
-            self.remove_link(now, link_index, table);
+            self.remove_link(link_index);
         }
     }
 
-    pub fn remove_all_links(&mut self, now: BootTime, table: &mut SegmentTable) {
+    pub fn remove_all_links(&mut self) {
         while let Some((_, &link_index)) = self.indexes.first_key_value() {
-            self.remove_link(now, link_index, table);
+            self.remove_link(link_index);
         }
     }
 
-    fn remove_link(&mut self, now: BootTime, link_index: usize, table: &mut SegmentTable) {
-        let mut link = self.links.remove(link_index);
-        link.stale_segments = link.segments.clone();
-        link.remove_stale_records(now, link_index, table);
+    fn remove_link(&mut self, link_index: usize) {
+        let link = &mut self.links[link_index];
+        (link.is_removed, link.stale_segments) = (true, link.segments.clone());
+        self.purging.insert(link_index);
         self.indexes.remove(&link.peer.peer_id());
         self.pending.remove(&link_index);
         self.has_news = true;
@@ -247,6 +277,7 @@ impl Subscriber {
         link.received = StreamDigest { stream_id: self.rng.random(), update_count: 0, checksum: 0 };
         link.stale_segments = link.segments.clone();
         link.coverage = None;
+        self.purging.remove(&link_index);
         self.schedule_subscribe(now, link_index);
     }
 
@@ -300,7 +331,7 @@ impl Subscriber {
         }
         if update.coverage.is_some() {
             link.coverage = update.coverage;
-            link.remove_stale_records(now, link_index, table);
+            self.purging.insert(link_index);
             self.has_news = true;
             if update.coverage == Some(self.range) {
                 link.subscribe_backoff = Backoff::default();
@@ -308,6 +339,17 @@ impl Subscriber {
             } else {
                 self.schedule_subscribe(now, link_index);
             }
+        }
+    }
+
+    /// Asking for each page in turn bounds the updates that wait for this peer.
+    pub fn request_next_page(&mut self, now: BootTime, sender_id: PeerId, stream_id: u64) {
+        let Some(&link_index) = self.indexes.get(&sender_id) else { return };
+        let link = &mut self.links[link_index];
+        if stream_id == link.received.stream_id {
+            link.subscribe_backoff = Backoff::default();
+            link.snapshot_deadline.0 = link.snapshot_deadline.0.map(|_| now + SNAPSHOT_TIMEOUT);
+            self.schedule_subscribe(now, link_index);
         }
     }
 
@@ -331,7 +373,7 @@ impl Subscriber {
     }
 
     /// Sends the subscriptions that are due, and ends the leases that are.
-    pub fn handle_timeout(&mut self, now: BootTime, table: &mut SegmentTable, outbox: &mut Outbox) {
+    pub fn handle_timeout(&mut self, now: BootTime, outbox: &mut Outbox) {
         if now < self.resume_time || !self.deadline.take_if_due(now) {
             return;
         }
@@ -340,7 +382,7 @@ impl Subscriber {
         let expired: Vec<_> =
             leases.filter(|&(_, time)| !self.deadline.wait_until(now, time)).collect();
         for (link_index, _) in expired {
-            self.remove_link(now, link_index, table);
+            self.remove_link(link_index);
         }
         for &link_index in &self.pending {
             let link = &mut self.links[link_index];

@@ -52,8 +52,7 @@ impl<'a> Census<'a> {
         local_state: SegmentState,
         subscriber: &'a Subscriber,
     ) -> Self {
-        let remote_replicas = segment.records.iter().map(|record| {
-            let link = subscriber.get_link(record.link_index);
+        let remote_replicas = subscriber.list_records(segment).map(|(record, link)| {
             let progress_deadline = Some(link.progress_deadline);
             Replica { peer: &link.peer, state: record.get_state(), progress_deadline }
         });

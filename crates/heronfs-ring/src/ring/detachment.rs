@@ -77,7 +77,7 @@ impl Ring {
             self.remove_neighbor(now, peer_id, DownReason::Detached);
         }
         self.discovery.remove_lost_peer(peer_id);
-        let [predecessor_id, _] = self.view.get_adjacent_ids();
+        let predecessor_id = self.view.get_predecessor_id();
         let get_offset = |id: PeerId| id.0.wrapping_sub(predecessor_id.0).wrapping_sub(1);
         if get_offset(peer_id) < get_offset(local_id)
             && self.detached_peers.len() < MAX_NEIGHBOR_COUNT
