@@ -71,7 +71,7 @@ def test_copy_outlasts_the_read_timeout_and_reports_a_late_error(s3_endpoint, tm
             )
 
 
-@pytest.mark.parametrize("change", ["restore", "put", "replace"])
+@pytest.mark.parametrize("change", ["restore", "put", "replace", "rename", "rename_parent"])
 def test_date_conditions_notice_a_change_to_older_content(s3, cluster, prefix, tmp_path, change):
     root, key, local = f"/{BUCKET}/{prefix}", f"{prefix}/current/page", tmp_path / "page"
     local.write_bytes(b"old")

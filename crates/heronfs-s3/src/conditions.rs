@@ -1,15 +1,16 @@
 //! Conditional requests, as RFC 9110 section 13 orders them.
 
+use futures::future::try_join_all;
 use futures::{StreamExt, TryStreamExt};
 use heronfs_client::Client;
 use heronfs_proto::index::{Condition, Entry, MAX_PAGE_LENGTH, UnixTime};
-use heronfs_proto::path::RemotePath;
+use heronfs_proto::path::{RemotePath, VolumePath};
 use hyper::HeaderMap;
 use hyper::header::ETAG;
 use s3s::dto::{ETag, ETagCondition};
 use s3s::{S3Result, s3_error};
 
-use crate::error::convert_error;
+use crate::error::{convert_error, is_missing_object};
 use crate::guard::get_header;
 use crate::object::{ObjectKey, get_etag, truncate_to_second};
 
@@ -51,19 +52,30 @@ async fn compare_date(
 ) -> heronfs_client::Result<DateComparison> {
     let is_later = |time| truncate_to_second(time) > date;
     let has_date = |entry: &Entry| truncate_to_second(entry.modified) == date;
-    if is_later(entry.modified) || !has_date(entry) && is_later(entry.created) {
+    if is_later(entry.modified)
+        || !has_date(entry) && is_later(find_change_time(client, path, entry).await?)
+    {
         return Ok(DateComparison::Modified);
     }
     let versions: Vec<_> =
         client.list_versions(path, false).take(MAX_PAGE_LENGTH).try_collect().await?;
-    let others = || versions.iter().filter(|other| get_etag(&other.entry) != get_etag(entry));
-    Ok(if !has_date(entry) && others().any(|other| other.retired.is_some_and(is_later)) {
-        DateComparison::Modified
-    } else if versions.len() == MAX_PAGE_LENGTH || others().any(|other| has_date(&other.entry)) {
-        DateComparison::Ambiguous
-    } else {
-        DateComparison::Unmodified
-    })
+    let is_ambiguous = versions.len() == MAX_PAGE_LENGTH
+        || versions.iter().any(|it| has_date(&it.entry) && get_etag(&it.entry) != get_etag(entry));
+    Ok(if is_ambiguous { DateComparison::Ambiguous } else { DateComparison::Unmodified })
+}
+
+/// Returns the time of the last commit or rename of `entry` or of a directory above it.
+async fn find_change_time(
+    client: &Client,
+    path: &RemotePath,
+    entry: &Entry,
+) -> heronfs_client::Result<UnixTime> {
+    let parents = std::iter::successors(path.path.parent(), VolumePath::parent);
+    let parents = Vec::from_iter(parents.filter(|it| !it.is_root()).map(|it| path.with_path(it)));
+    match try_join_all(parents.iter().map(|parent| client.stat(parent))).await {
+        Err(error) if is_missing_object(&error) => Ok(UnixTime::now()),
+        result => Ok(result?.iter().map(Entry::changed).fold(entry.changed(), UnixTime::max)),
+    }
 }
 
 /// The result of the conditions on the object that a request reads.

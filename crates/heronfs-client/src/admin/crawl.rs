@@ -38,7 +38,10 @@ impl RingCrawl {
 
     /// Returns the zone of each peer. That of an unreachable peer comes from its neighbors.
     pub fn get_peer_zones(&self) -> BTreeMap<PeerId, &str> {
-        let neighbors = self.peers.iter().flat_map(|status| &status.neighbors);
+        let neighbors = self
+            .peers
+            .iter()
+            .flat_map(|status| status.neighbors.iter().chain(&status.detached_peers));
         let mut zones = BTreeMap::new();
         for summary in neighbors.chain(self.peers.iter().map(|status| &status.summary)) {
             zones.insert(summary.contact.peer_id, summary.zone.as_str());
