@@ -101,11 +101,13 @@ class Cluster:
 
 
 @contextmanager
-def start_cluster(directory: Path, peer_count: int = 6, **variables: str) -> Iterator[Cluster]:
-    """`variables` are added to the environment of the peers."""
-    environment = {"PATH": os.environ["PATH"], "HOME": str(directory)}
+def start_cluster(
+    directory: Path, peer_count: int = 6, *options: object, **variables: str
+) -> Iterator[Cluster]:
+    """`options` are those of `heronfs dev`. `variables` are added to its environment."""
+    environment = {"PATH": os.environ["PATH"], "HOME": str(directory), "TMPDIR": str(directory)}
     cluster = Cluster(directory, environment)
-    options = ("--json", "--peers", peer_count, "--directory", directory)
+    options = ("--json", "--peers", peer_count, "--directory", directory, *options)
     with cluster.start("dev", *options, **variables) as process:
         read_ready_record(process)
         words = shlex.split((directory / "env").read_text(), comments=True)

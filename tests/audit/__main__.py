@@ -7,6 +7,8 @@ from pathlib import Path
 
 from audit.check import load_history, print_report
 from audit.cluster import start_cluster
+from audit.mount_check import print_mount_report
+from audit.mount_history import record_mount_history
 from audit.record import record_history
 from audit.scenarios import run_scenarios
 
@@ -22,7 +24,7 @@ def enter_private_namespaces() -> None:
 
 def main() -> int:
     parser = argparse.ArgumentParser(description=__doc__)
-    parser.add_argument("command", choices=["run", "check", "scenarios"])
+    parser.add_argument("command", choices=["run", "check", "scenarios", "mounts"])
     parser.add_argument("directory", type=Path, help="a new directory, which is kept")
     parser.add_argument("--program", type=Path, default="../target/release/heronfs")
     parser.add_argument("--seed", type=int, default=0)
@@ -37,6 +39,10 @@ def main() -> int:
         enter_private_namespaces()
     if options.command == "scenarios":
         return int(run_scenarios(program, directory, options.peers, options.filter) > 0)
+    if options.command == "mounts":
+        with start_cluster(program, directory, options.peers, options.chunk_bytes) as cluster:
+            record_mount_history(cluster, options.seed, options.duration_s)
+        return int(print_mount_report(directory) > 0)
     if options.command == "run":
         limit = ["--bandwidth-limit", options.bandwidth_limit] if options.bandwidth_limit else []
         with start_cluster(

@@ -124,12 +124,19 @@ class Cluster:
         self.peers[index].wait()
 
     def start_mount(
-        self, name: str, credential: str = "admin", group_id: int | None = None
+        self,
+        name: str,
+        credential: str = "admin",
+        group_id: int | None = None,
+        options: Iterable[object] = (),
     ) -> Path:
         mount_point = self.directory / name
         mount_point.mkdir()
         self.daemons[name] = self.start_process(
-            name, "mount", "--allow-other", mount_point, credential=credential, group_id=group_id
+            name,
+            *("mount", "--allow-other", *options, mount_point),
+            credential=credential,
+            group_id=group_id,
         )
         assert wait_until(mount_point.is_mount, 60), f"{mount_point} is not mounted"
         return mount_point

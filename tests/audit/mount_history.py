@@ -1,0 +1,98 @@
+"""Records the history of jobs on two mounts while peers and mounts fail."""
+
+import json
+import multiprocessing
+import random
+import subprocess
+import time
+from collections.abc import Iterator
+from contextlib import contextmanager
+from pathlib import Path
+
+from audit.cluster import COMMAND_TIMEOUT_S, FIRST_GROUP_ID, Cluster
+from audit.faults import cut_connections
+from audit.mount_jobs import JOB_NAMES, Job, rotate_directories
+from local_cluster import pause_processes
+
+MOUNT_GROUP_IDS = {"first-mount": FIRST_GROUP_ID - 1, "second-mount": FIRST_GROUP_ID - 2}
+FAULT_KINDS = ["kill_peers", "kill_all", "pause_peers", "pause_mount", "cut_mount", "kill_mount"]
+# Some faults outlast it, so that commits fail or have an unknown outcome.
+MOUNT_TIMEOUT_S = 4
+FAULT_DURATIONS_S = [0.3, 1, 1, 2, 5, 12]
+# This share of the run, at its start, has no fault.
+FAULT_FREE_SHARE = 0.2
+
+
+def start_mount(cluster: Cluster, name: str) -> Path:
+    options = ("--timeout", MOUNT_TIMEOUT_S)
+    return cluster.start_mount(name, group_id=MOUNT_GROUP_IDS[name], options=options)
+
+
+@contextmanager
+def inject_fault(cluster: Cluster, kind: str, generator: random.Random) -> Iterator[None]:
+    all_indexes = list(range(cluster.peer_count))
+    indexes = all_indexes if kind == "kill_all" else generator.sample(all_indexes, 2)
+    mount = generator.choice(list(MOUNT_GROUP_IDS))
+    match kind:
+        case "kill_peers" | "kill_all":
+            for index in indexes:
+                cluster.stop_peer(index)
+            yield
+            for index in indexes:
+                cluster.start_peer(index)
+        case "pause_peers":
+            with pause_processes([cluster.peers[index].pid for index in indexes]):
+                yield
+        case "pause_mount":
+            with pause_processes([cluster.daemons[mount].pid]):
+                yield
+        case "cut_mount":
+            with cut_connections([([MOUNT_GROUP_IDS[mount]], all_indexes)]):
+                yield
+        case "kill_mount":
+            cluster.daemons[mount].kill()
+            cluster.daemons[mount].wait()
+            yield
+            subprocess.run(["umount", "--lazy", cluster.directory / mount], capture_output=True)
+            (cluster.directory / mount).rmdir()
+            start_mount(cluster, mount)
+
+
+def run_faults(cluster: Cluster, generator: random.Random, duration_s: float) -> None:
+    """Inject every kind of fault once, and repeat that until `duration_s` has passed."""
+    deadline = time.monotonic() + duration_s
+    with (cluster.directory / "faults.jsonl").open("w") as log:
+        while time.monotonic() < deadline:
+            for kind in generator.sample(FAULT_KINDS, len(FAULT_KINDS)):
+                start = time.monotonic()
+                with inject_fault(cluster, kind, generator):
+                    time.sleep(
+                        min(generator.choice(FAULT_DURATIONS_S), duration_s / len(FAULT_KINDS))
+                    )
+                print(json.dumps({"kind": kind, "start": start, "end": time.monotonic()}), file=log)
+                time.sleep(generator.uniform(0.5, 2))
+
+
+def record_mount_history(cluster: Cluster, seed: int, duration_s: float) -> None:
+    """Write the logs of jobs and faults, and the `final` tree, to the cluster's directory."""
+    volumes = [start_mount(cluster, name) / "data" for name in MOUNT_GROUP_IDS]
+    context = multiprocessing.get_context("fork")
+    stop = context.Event()
+    processes = [context.Process(target=rotate_directories, args=(volumes, seed, stop))]
+    for index, name in enumerate(JOB_NAMES):
+        generator = random.Random(f"{seed} {name}")
+        job = Job(name, volumes[index % 2], cluster.directory / f"{name}.jsonl", generator)
+        processes.append(context.Process(target=job.run_operations, args=(stop,)))
+    for process in processes:
+        process.daemon = True
+        process.start()
+    time.sleep(duration_s * FAULT_FREE_SHARE)
+    run_faults(cluster, random.Random(seed), duration_s * (1 - FAULT_FREE_SHARE))
+    stop.set()
+    for process in processes:
+        process.join(COMMAND_TIMEOUT_S)
+        assert process.exitcode == 0, f"a job has the exit code {process.exitcode}"
+    # What was acknowledged must not depend on the mounts.
+    for daemon in cluster.daemons.values():
+        daemon.kill()
+    cluster.run_checked("get", "-r", "/data", cluster.directory / "final")
