@@ -122,7 +122,7 @@ pub fn list_requests() -> Vec<Request> {
     ];
     let others = [Request::ConfirmCopies(vec![segment_id]), Request::GetStatus];
     let index_requests =
-        list_index_requests().into_iter().map(|request| Request::Index { group, request });
+        list_index_requests().into_iter().map(|request| Request::Index { group, request, timeout: std::time::Duration::from_secs(30) });
     let lookups =
         [Request::Locate, Request::Resolve, Request::Forward].map(|kind| subjects.map(kind));
     lookups.into_iter().flatten().chain(others).chain(index_requests).collect()

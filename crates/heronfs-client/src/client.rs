@@ -5,21 +5,20 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use heronfs_exchange::Exchange;
-use heronfs_net::{ControlPool, Credential, Network};
+use heronfs_net::{CallDriver, ControlPool, Credential, Network};
 use heronfs_proto::codec::encode;
 use heronfs_proto::control::{Answer, CallError, Request, Response, Subject, Target};
 use heronfs_proto::index::{IndexRequest, Mutation, Outcome, Query, Reply, check_request_size};
 use heronfs_proto::{BootTime, ClusterParameters, SegmentId};
 use heronfs_routing::{Group, IndexCall, Lookup, Router, RoutingError};
 use tokio::runtime::Handle;
-use tokio_util::task::TaskTracker;
+use tokio_util::task::{AbortOnDropHandle, TaskTracker};
 
-use crate::driver::CallDriver;
 use crate::error::expect_reply;
 use crate::progress::Progress;
 use crate::sequence::{MutateCall, SegmentCopies};
 use crate::write::WriteState;
-use crate::{ClientConfig, Error, ProgressSnapshot, Result};
+use crate::{ClientConfig, Error, ProgressSnapshot, Result, SeedResolver};
 
 /// How long [`Client::close`] waits for cleanup. The index also cleans up by itself, later.
 const CLOSE_TIMEOUT: Duration = Duration::from_millis(250);
@@ -41,6 +40,7 @@ struct SharedState {
     write_state: WriteState,
     runtime: Handle,
     cleanup_tasks: TaskTracker,
+    _seed_task: Option<AbortOnDropHandle<()>>,
 }
 
 impl Client {
@@ -49,11 +49,35 @@ impl Client {
         if config.seeds.is_empty() {
             return Err(Error::InvalidArgument("at least one seed is required".to_owned()));
         }
+        Self::create(credential, config, None)
+    }
+
+    /// Like [`Self::new`], for a client that runs for long. `resolver` replaces `config.seeds`, and
+    /// keeps them current. While it has resolved no name, operations wait as for an outage.
+    pub fn with_seed_resolver(
+        credential: &Credential,
+        config: ClientConfig,
+        resolver: SeedResolver,
+    ) -> Result<Self> {
+        let config = ClientConfig { seeds: resolver.list_addresses(), ..config };
+        Self::create(credential, config, Some(resolver))
+    }
+
+    fn create(
+        credential: &Credential,
+        config: ClientConfig,
+        resolver: Option<SeedResolver>,
+    ) -> Result<Self> {
+        let router = Router::with_rotation(config.seeds.clone(), rand::random::<u32>() as usize);
+        router.enable_query_relay();
         let network = Network::new(credential).map_err(|error| Error::Denied(error.to_string()))?;
         let timeout = config.timeout;
         let (pool, _) = ControlPool::new(network.clone());
         let shared = SharedState {
-            router: Router::with_rotation(config.seeds.clone(), rand::random::<u32>() as usize),
+            _seed_task: resolver.map(|resolver| {
+                AbortOnDropHandle::new(tokio::spawn(resolver.update_router(router.clone())))
+            }),
+            router,
             progress: Progress::default(),
             exchange: crate::read::create_exchange(pool.clone(), &config),
             pool,
@@ -210,7 +234,7 @@ impl Client {
     }
 
     pub(crate) fn create_call_driver(&self) -> CallDriver<'_> {
-        CallDriver::new(&self.shared.pool)
+        CallDriver::new(&self.shared.pool, self.router())
     }
 
     /// Runs `cleanup` in the background. This works on any thread.

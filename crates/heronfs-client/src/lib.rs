@@ -56,11 +56,11 @@
 mod admin;
 mod client;
 mod config;
-mod driver;
 mod error;
 mod namespace;
 mod progress;
 mod read;
+mod seeds;
 pub mod sequence;
 mod write;
 
@@ -77,5 +77,6 @@ pub use heronfs_routing::Group;
 pub use namespace::WriteOptions;
 pub use progress::ProgressSnapshot;
 pub use read::{File, LEASE_DURATION, Lease, OpenOptions, ReadStream};
+pub use seeds::SeedResolver;
 pub use sequence::Splice;
 pub use write::{PutItem, PutSource, StoredContent, Upload};

@@ -1,9 +1,10 @@
 //! The requests that a voter has accepted from clients, until it answers them.
 //!
 //! A query is answered from the local state, once that covers a read index from the leader. Any
-//! other request is forwarded. Both are sent again when the leader changes.
+//! other request is forwarded. Both are sent again when the leader changes. The cost of a pass
+//! does not depend on the number of waiting queries.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
 
 use heronfs_proto::consensus::{GroupResponse, MessageBody};
@@ -11,7 +12,7 @@ use heronfs_proto::control::Response;
 use heronfs_proto::index::{
     BlobStatus, Consistency, IndexError, IndexRequest, IndexResponse, Query, Reply,
 };
-use heronfs_proto::{BootTime, Identity};
+use heronfs_proto::{BootTime, Contact, Identity};
 
 use crate::ReplyToken;
 use crate::context::{Context, Host};
@@ -27,7 +28,12 @@ const FORWARD_RETRY_INTERVAL: Duration = Duration::from_secs(2);
 /// The same after that member has answered that it is not the leader.
 const REJECTED_RETRY_INTERVAL: Duration = Duration::from_millis(100);
 /// The largest number of pending requests in one group. A request beyond it is refused.
-const MAX_PENDING_COUNT: usize = 8192;
+const MAX_PENDING_COUNT: usize = 16_384;
+/// A pass answers at most this many queries, so that Raft messages are handled in between.
+const MAX_ANSWERS_PER_PASS: usize = 256;
+/// Later queries wait for the next read index request, which bounds the leader's load. With two, a
+/// query rarely waits, and one lost message stalls nothing.
+const MAX_UNANSWERED_READ_REQUESTS: usize = 2;
 
 /// Where and in what form a request is answered.
 #[derive(Clone, Copy, Debug)]
@@ -52,57 +58,58 @@ impl Caller {
 }
 
 #[derive(Debug)]
-enum Progress {
-    /// Answered locally once the applied index reaches the read index.
-    Read { read_index: Option<u64> },
-    /// Forwarded to the leader. `open_count` attempts may have entered the log.
-    Forward { term: u64, next_attempt: BootTime, open_count: u32 },
-}
-
-impl Progress {
-    fn begin_forward(now: BootTime) -> Self {
-        Self::Forward { term: 0, next_attempt: now, open_count: 0 }
-    }
-}
-
-#[derive(Debug)]
 struct PendingRequest {
     caller: Caller,
     identity: Identity,
     request: IndexRequest,
+    /// Increases with the time of arrival, as `deadline` does.
+    token: u64,
     deadline: BootTime,
-    progress: Progress,
+    /// The attempts to forward it that may have entered the log.
+    open_count: u32,
 }
 
 impl PendingRequest {
     fn fail(self, host: &mut Host, reason: &str) {
         let is_write = !matches!(self.request, IndexRequest::Query { .. });
-        let error = match self.progress {
-            Progress::Forward { open_count: 0, .. } if is_write => {
-                IndexError::Refused(reason.to_owned())
-            }
+        let error = match self.open_count {
+            0 if is_write => IndexError::Refused(reason.to_owned()),
             _ => IndexError::Unavailable(reason.to_owned()),
         };
         self.caller.reply(host, error.into());
     }
 }
 
+#[derive(Debug)]
+struct ForwardedRequest {
+    pending: PendingRequest,
+    /// The term of the latest attempt.
+    term: u64,
+    next_attempt: BootTime,
+}
+
 /// The pending requests of one group.
 #[derive(Debug, Default)]
 pub(crate) struct Requests {
-    /// By token. Tokens increase with the time of arrival.
-    pending: BTreeMap<u64, PendingRequest>,
-    last_token: u64,
-    /// The term and the token of the latest read index request.
-    last_read_request: (u64, u64),
+    /// The queries that any applied state may answer, oldest first.
+    tentative_reads: VecDeque<PendingRequest>,
+    /// The queries that need a read index, oldest first.
+    reads: VecDeque<PendingRequest>,
+    /// Maps a token to a read index that was requested after every read up to it had arrived.
+    read_indexes: BTreeMap<u64, u64>,
+    /// The tokens of the read index requests of `read_request_term` that have no reply.
+    unanswered_tokens: Vec<u64>,
+    read_request_term: u64,
     next_read_retry: BootTime,
+    /// By token.
+    forwarded: BTreeMap<u64, ForwardedRequest>,
+    last_token: u64,
 }
 
 impl Requests {
     /// Returns whether a request is pending that the local state cannot answer at once.
     pub(crate) fn needs_leader(&self) -> bool {
-        let mut progresses = self.pending.values().map(|pending| &pending.progress);
-        progresses.any(|progress| !matches!(progress, Progress::Read { read_index: Some(0) }))
+        !self.reads.is_empty() || !self.forwarded.is_empty()
     }
 
     /// Accepts a request. `is_current` permits a tentative answer from the local state.
@@ -114,52 +121,47 @@ impl Requests {
         request: IndexRequest,
         is_current: bool,
     ) {
-        let forward = Progress::begin_forward(host.now);
-        let progress = match &request {
-            // Every holder polls this, and the usual answer permits nothing. `answer_reads` forwards
-            // the request if a blob is dead.
-            IndexRequest::Query {
-                query: Query::GetBlobStatuses(_),
-                consistency: Consistency::Tentative,
-            } if is_current => Progress::Read { read_index: Some(0) },
-            // This answer permits a deletion, so the leader gives it only from a state that is on
-            // enough peers.
-            IndexRequest::Query { query: Query::GetBlobStatuses(_), .. } => forward,
-            // This answer tells a client that a mutation can be acknowledged now. A majority of a
-            // group of 3 serves reads, but cannot do that.
-            IndexRequest::Query {
-                query: Query::GetSequence,
-                consistency: Consistency::Linearizable,
-            } => forward,
-            IndexRequest::Query { consistency, .. } => {
-                let is_tentative = is_current && *consistency == Consistency::Tentative;
-                Progress::Read { read_index: is_tentative.then_some(0) }
-            }
-            _ => forward,
-        };
-        let deadline = host.now + REQUEST_TIMEOUT;
-        let pending = PendingRequest { caller, identity, request, deadline, progress };
-        if self.pending.len() >= MAX_PENDING_COUNT {
+        self.last_token += 1;
+        let (token, deadline) = (self.last_token, host.now + REQUEST_TIMEOUT);
+        let pending = PendingRequest { caller, identity, request, token, deadline, open_count: 0 };
+        if self.tentative_reads.len() + self.reads.len() + self.forwarded.len() >= MAX_PENDING_COUNT
+        {
             return pending
                 .fail(host, &format!("the voter has {MAX_PENDING_COUNT} pending requests"));
         }
-        self.last_token += 1;
-        self.pending.insert(self.last_token, pending);
+        let IndexRequest::Query { query, consistency } = &pending.request else {
+            return self.forward_request(pending);
+        };
+        match (query, consistency) {
+            // `answer_reads` forwards a `GetBlobStatuses` if a blob is dead.
+            (_, Consistency::Tentative) if is_current => self.tentative_reads.push_back(pending),
+            // This answer permits a deletion, so the leader gives it only from a state that is on
+            // enough peers.
+            (Query::GetBlobStatuses(_), _) => self.forward_request(pending),
+            // This answer tells a client that a mutation can be acknowledged now. A majority of a
+            // group of 3 serves reads, but cannot do that.
+            (Query::GetSequence, Consistency::Linearizable) => self.forward_request(pending),
+            _ => self.reads.push_back(pending),
+        }
+    }
+
+    fn forward_request(&mut self, pending: PendingRequest) {
+        let forwarded = ForwardedRequest { pending, term: 0, next_attempt: BootTime::ZERO };
+        self.forwarded.insert(forwarded.pending.token, forwarded);
     }
 
     pub(crate) fn fail_all(&mut self, host: &mut Host, reason: &str) {
-        for pending in std::mem::take(&mut self.pending).into_values() {
+        let forwarded = std::mem::take(&mut self.forwarded).into_values();
+        let reads = self.tentative_reads.drain(..).chain(self.reads.drain(..));
+        for pending in reads.chain(forwarded.map(|forwarded| forwarded.pending)) {
             pending.fail(host, reason);
         }
     }
 
     /// Applies a read index that was requested after every read up to `token` had arrived.
     pub(crate) fn handle_read_index(&mut self, token: u64, index: u64) {
-        for (_, pending) in self.pending.range_mut(..=token) {
-            if let Progress::Read { read_index } = &mut pending.progress {
-                read_index.get_or_insert(index);
-            }
-        }
+        self.unanswered_tokens.retain(|&unanswered_token| unanswered_token > token);
+        self.read_indexes.entry(token.min(self.last_token)).or_insert(index);
     }
 
     pub(crate) fn handle_forward_reply(
@@ -168,100 +170,156 @@ impl Requests {
         token: u64,
         response: IndexResponse,
     ) {
-        let Some(mut pending) = self.pending.remove(&token) else { return };
-        match (&mut pending.progress, &response.result) {
-            (Progress::Forward { open_count, next_attempt, .. }, Err(IndexError::NotVoter)) => {
+        let Some(mut forwarded) = self.forwarded.remove(&token) else { return };
+        let open_count = &mut forwarded.pending.open_count;
+        match &response.result {
+            Err(IndexError::NotVoter) => {
                 *open_count = open_count.saturating_sub(1);
-                *next_attempt = host.now + REJECTED_RETRY_INTERVAL;
-                self.pending.insert(token, pending);
+                forwarded.next_attempt = host.now + REJECTED_RETRY_INTERVAL;
+                self.forwarded.insert(token, forwarded);
             }
-            (Progress::Forward { open_count, .. }, Err(IndexError::Refused(reason))) => {
+            Err(IndexError::Refused(reason)) => {
                 *open_count = open_count.saturating_sub(1);
-                pending.fail(host, reason);
+                forwarded.pending.fail(host, reason);
             }
-            _ => pending.caller.reply(host, response),
+            _ => forwarded.pending.caller.reply(host, response),
         }
     }
 
+    /// Answers, forwards and expires the requests that are due.
     pub(crate) fn advance(
         &mut self,
         context: &mut Context,
         instance: Option<&Instance>,
     ) -> StorageResult {
-        if let Some(instance) = instance.filter(|_| !self.pending.is_empty()) {
+        if let Some(instance) = instance {
             self.answer_reads(context, instance)?;
-            self.send_to_leader(context, instance);
+            if let Some(leader) = instance.get_leader(context.now) {
+                self.send_forwarded_requests(context, leader, instance.node.raft.term);
+                self.request_read_index(context, leader, instance.node.raft.term);
+            }
         }
-        while let Some(entry) = self.pending.first_entry()
-            && context.is_due(entry.get().deadline)
-        {
-            let reason = format!("no quorum of voters answered within {REQUEST_TIMEOUT:?}");
-            entry.remove().fail(context.host, &reason);
-        }
+        self.expire_requests(context);
+        let first_token = self.reads.front().map_or(u64::MAX, |pending| pending.token);
+        self.read_indexes.retain(|&token, _| token >= first_token);
         Ok(())
+    }
+
+    fn expire_requests(&mut self, context: &mut Context) {
+        let fail_request = |pending: PendingRequest, host: &mut Host| {
+            pending.fail(host, &format!("no quorum of voters answered within {REQUEST_TIMEOUT:?}"));
+        };
+        for reads in [&mut self.tentative_reads, &mut self.reads] {
+            while let Some(pending) = reads.pop_front_if(|pending| context.is_due(pending.deadline))
+            {
+                fail_request(pending, context.host);
+            }
+            if reads.is_empty() {
+                reads.shrink_to(MAX_ANSWERS_PER_PASS);
+            }
+        }
+        while let Some(entry) = self.forwarded.first_entry()
+            && context.is_due(entry.get().pending.deadline)
+        {
+            fail_request(entry.remove().pending, context.host);
+        }
+    }
+
+    /// Removes the next query that the state at `applied_index` may answer.
+    fn pop_ready_read(&mut self, applied_index: u64) -> Option<PendingRequest> {
+        let is_ready = |pending: &mut PendingRequest| {
+            let read_index = self.read_indexes.range(pending.token..).next();
+            read_index.is_some_and(|(_, &index)| index <= applied_index)
+        };
+        self.reads.pop_front_if(is_ready).or_else(|| self.tentative_reads.pop_front())
     }
 
     fn answer_reads(&mut self, context: &mut Context, instance: &Instance) -> StorageResult {
         let store = instance.node.store();
-        let is_ready = |pending: &PendingRequest| {
-            matches!(pending.progress, Progress::Read { read_index: Some(index) }
-                if store.has_log() && index <= store.record().applied.index)
-        };
-        let ready = self.pending.iter().filter(|(_, pending)| is_ready(pending));
-        let tokens: Vec<_> = ready.map(|(token, _)| *token).collect();
-        if tokens.is_empty() {
+        if !store.has_log() {
             return Ok(());
         }
-        let (transaction, namespace) = (context.host.database.begin_read()?, store.get_namespace());
-        for token in tokens {
-            let pending = self.pending.get_mut(&token).expect("a ready request is pending");
-            if let IndexRequest::Query { query, .. } = &pending.request {
-                let response = namespace.query(&transaction, &pending.identity, query)?;
-                // A voter that is cut off must not postpone the reclaim of the caller's blobs.
-                if let Ok(Reply::BlobStatuses(statuses)) = &response.result
-                    && (statuses.contains(&BlobStatus::Dead)
-                        || instance.get_leader(context.now).is_none())
-                {
-                    pending.progress = Progress::begin_forward(context.now);
-                    // The next pass starts to measure the leader's silence.
-                    context.wake_at(context.now);
-                    continue;
-                }
+        let ready_reads = std::iter::from_fn(|| self.pop_ready_read(store.record().applied.index));
+        let ready_reads: Vec<_> = ready_reads.take(MAX_ANSWERS_PER_PASS).collect();
+        match ready_reads.len() {
+            0 => return Ok(()),
+            MAX_ANSWERS_PER_PASS => context.wake_at(context.now),
+            _ => {}
+        }
+        let responses = match run_queries(context, instance, &ready_reads) {
+            Ok(responses) => responses,
+            Err(error) => {
+                // The group shuts down, and `fail_all` answers them.
+                self.reads.extend(ready_reads);
+                return Err(error);
+            }
+        };
+        for (pending, response) in ready_reads.into_iter().zip(responses) {
+            // A voter that is cut off must not postpone the reclaim of the caller's blobs.
+            if let Ok(Reply::BlobStatuses(statuses)) = &response.result
+                && (statuses.contains(&BlobStatus::Dead)
+                    || instance.get_leader(context.now).is_none())
+            {
+                self.forward_request(pending);
+                // The next pass starts to measure the leader's silence.
+                context.wake_at(context.now);
+            } else {
                 pending.caller.reply(context.host, response);
             }
-            self.pending.remove(&token);
         }
         Ok(())
     }
 
-    fn send_to_leader(&mut self, context: &mut Context, instance: &Instance) {
-        let Some(leader) = instance.get_leader(context.now) else { return };
-        let current_term = instance.node.raft.term;
-        let mut last_read_token = None;
-        for (&token, pending) in &mut self.pending {
-            match &mut pending.progress {
-                Progress::Read { read_index: None } => last_read_token = Some(token),
-                Progress::Read { .. } => {}
-                Progress::Forward { term, next_attempt, open_count } => {
-                    if std::mem::replace(term, current_term) != current_term {
-                        *next_attempt = context.now;
-                    }
-                    if context.poll_interval(next_attempt, FORWARD_RETRY_INTERVAL) {
-                        *open_count += 1;
-                        let (identity, request) =
-                            (pending.identity.clone(), pending.request.clone());
-                        context.send(leader, MessageBody::Forward { token, identity, request });
-                    }
-                }
+    fn send_forwarded_requests(&mut self, context: &mut Context, leader: Contact, term: u64) {
+        for (&token, forwarded) in &mut self.forwarded {
+            if std::mem::replace(&mut forwarded.term, term) != term {
+                forwarded.next_attempt = context.now;
+            }
+            if context.poll_interval(&mut forwarded.next_attempt, FORWARD_RETRY_INTERVAL) {
+                let pending = &mut forwarded.pending;
+                pending.open_count += 1;
+                let (identity, request) = (pending.identity.clone(), pending.request.clone());
+                context.send(leader, MessageBody::Forward { token, identity, request });
             }
         }
-        let Some(token) = last_read_token else { return };
-        if (current_term, token) > self.last_read_request {
-            self.next_read_retry = context.now;
+    }
+
+    fn request_read_index(&mut self, context: &mut Context, leader: Contact, term: u64) {
+        let last_token = self.reads.back().map(|pending| pending.token);
+        let Some(token) =
+            last_token.filter(|token| self.read_indexes.range(token..).next().is_none())
+        else {
+            return self.unanswered_tokens.clear();
+        };
+        if std::mem::replace(&mut self.read_request_term, term) != term
+            || self.next_read_retry <= context.now
+        {
+            self.unanswered_tokens.clear();
         }
-        if context.poll_interval(&mut self.next_read_retry, READ_RETRY_INTERVAL) {
-            self.last_read_request = (current_term, token);
+        if self.unanswered_tokens.len() < MAX_UNANSWERED_READ_REQUESTS
+            && !self.unanswered_tokens.contains(&token)
+        {
+            self.unanswered_tokens.push(token);
+            self.next_read_retry = context.now + READ_RETRY_INTERVAL;
             context.send(leader, MessageBody::ReadIndexRequest { token });
         }
+        context.wake_at(self.next_read_retry);
     }
+}
+
+/// Answers `reads`, which are queries, from the applied state in one transaction.
+fn run_queries(
+    context: &mut Context,
+    instance: &Instance,
+    reads: &[PendingRequest],
+) -> StorageResult<Vec<IndexResponse>> {
+    let transaction = context.host.database.begin_read()?;
+    let namespace = instance.node.store().get_namespace();
+    let run_query = |pending: &PendingRequest| match &pending.request {
+        IndexRequest::Query { query, .. } => {
+            namespace.query(&transaction, &pending.identity, query)
+        }
+        _ => unreachable!("only a query is queued as a read"),
+    };
+    reads.iter().map(run_query).collect()
 }

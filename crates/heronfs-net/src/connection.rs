@@ -34,16 +34,20 @@ pub enum ConnectionKind {
     Transfer,
     /// Block requests to a sharing reader, or to the cache of a peer.
     Share,
+    /// Like `Control`, for the calls of clients and the queries that a peer relays for them.
+    Client,
 }
 
 impl ConnectionKind {
-    pub(crate) const ALL: [Self; 4] = [Self::Control, Self::Read, Self::Transfer, Self::Share];
+    pub(crate) const ALL: [Self; 5] =
+        [Self::Control, Self::Read, Self::Transfer, Self::Share, Self::Client];
 
     pub(crate) fn to_alpn(self) -> Vec<u8> {
         let name = match self {
             Self::Control => "control",
             Self::Read => "read",
             Self::Transfer => "transfer",
+            Self::Client => "client",
             Self::Share => "share",
         };
         format!("heronfs/{PROTOCOL_VERSION}/{name}").into_bytes()

@@ -5,6 +5,7 @@
 //! and calls over the control connections.
 
 mod authority;
+mod call_driver;
 mod capability;
 mod certificate;
 mod connection;
@@ -26,6 +27,7 @@ pub use authority::{
     ADMIN_NAME, DEFAULT_VALIDITY, FLEET_NAME, MAX_CREDENTIAL_NAME_BYTES, NewCluster,
     create_cluster, validate_credential_name,
 };
+pub use call_driver::CallDriver;
 pub use capability::{CAPABILITY_LIFETIME, CapabilityError};
 pub use connection::{
     Connection, ConnectionKind, ConnectionReader, ConnectionWriter, FrameError, MAX_FRAME_BYTES,
@@ -37,7 +39,7 @@ pub use listener::{
 };
 pub use network::{CONNECT_TIMEOUT, ConnectError, HANDSHAKE_TIMEOUT, Network};
 pub use pool::{
-    ControlEvent, ControlPool, MAX_CALLS_PER_CONNECTION, MAX_CONTROL_MESSAGE_BYTES,
+    CallWindows, ControlEvent, ControlPool, MAX_CALLS_PER_CONNECTION, MAX_CONTROL_MESSAGE_BYTES,
     MAX_REASSEMBLY_BYTES, MAX_USER_MESSAGE_BYTES, Responder,
 };
 pub use revocation_exchange::RevocationExchange;

@@ -8,21 +8,36 @@ use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
 
 use heronfs_proto::Role;
+use parking_lot::Mutex;
+use tokio::io::Interest;
 use tokio::net::{TcpListener, TcpSocket, TcpStream};
 use tokio::sync::{Semaphore, mpsc};
-use tokio::time::sleep;
+use tokio::time::{Instant, sleep, timeout};
 use tokio_util::task::AbortOnDropHandle;
 
-use crate::connection::Connection;
-use crate::network::Network;
+use crate::connection::{Connection, ConnectionKind};
+use crate::network::{HANDSHAKE_TIMEOUT, Network};
 
-/// Beyond this many unfinished handshakes the oldest is closed, so that hosts which connect and
-/// send nothing cannot exclude others.
-pub const MAX_PENDING_HANDSHAKES: usize = 512;
-/// The limit on accepted connections of users. Further ones are refused after the handshake.
-pub const MAX_CLIENT_CONNECTIONS: usize = 4096;
+/// At this many unfinished handshakes, further connections wait in the kernel's backlog.
+pub const MAX_PENDING_HANDSHAKES: usize = 2048;
+/// The limit on accepted connections of users, once for calls and once for chunk data. Further ones
+/// are refused after the handshake.
+pub const MAX_CLIENT_CONNECTIONS: usize = 12_288;
 /// The separate limit for peers and administrators, which users therefore cannot exclude.
 pub const MAX_PEER_CONNECTIONS: usize = 8192;
+
+/// At [`MAX_PENDING_HANDSHAKES`], a handshake that has waited this long for the remote host is
+/// closed, so that hosts which connect and send nothing cannot exclude others.
+const STALLED_HANDSHAKE_AGE: Duration = Duration::from_secs(1);
+/// At that limit, stalled and finished handshakes are searched for at this interval.
+const HANDSHAKE_SEARCH_INTERVAL: Duration = Duration::from_millis(10);
+/// The handshakes that start in one round of the runtime's scheduler. Between two rounds, started
+/// handshakes and open connections are served, so new arrivals delay them by about 2 ms.
+const HANDSHAKES_PER_ROUND: usize = 16;
+/// A `ClientHello` of this program is shorter.
+const CLIENT_HELLO_PEEK_BYTES: usize = 512;
+/// The end of the ALPN name of [`ConnectionKind::Control`].
+const CONTROL_PROTOCOL_SUFFIX: &[u8] = b"/control";
 
 const LISTEN_BACKLOG: u32 = 4096;
 const ACCEPTED_QUEUE_LENGTH: usize = 64;
@@ -39,9 +54,17 @@ pub struct Listener {
 struct Acceptor {
     network: Network,
     connections: mpsc::Sender<Connection>,
-    client_permits: Arc<Semaphore>,
+    handshake_starts: Semaphore,
+    user_call_permits: Arc<Semaphore>,
+    user_data_permits: Arc<Semaphore>,
     peer_permits: Arc<Semaphore>,
     has_reported_limit: AtomicBool,
+}
+
+struct PendingHandshake {
+    task: AbortOnDropHandle<()>,
+    /// Since when it waits for the remote host; `None` while it waits for this one.
+    waiting_since: Arc<Mutex<Option<Instant>>>,
 }
 
 impl Listener {
@@ -55,7 +78,9 @@ impl Listener {
         let acceptor = Arc::new(Acceptor {
             network,
             connections: sender,
-            client_permits: Arc::new(Semaphore::new(MAX_CLIENT_CONNECTIONS)),
+            handshake_starts: Semaphore::new(HANDSHAKES_PER_ROUND),
+            user_call_permits: Arc::new(Semaphore::new(MAX_CLIENT_CONNECTIONS)),
+            user_data_permits: Arc::new(Semaphore::new(MAX_CLIENT_CONNECTIONS)),
             peer_permits: Arc::new(Semaphore::new(MAX_PEER_CONNECTIONS)),
             has_reported_limit: AtomicBool::new(false),
         });
@@ -79,23 +104,43 @@ impl Listener {
     }
 }
 
+/// Returns once fewer than [`MAX_PENDING_HANDSHAKES`] are in `handshakes`.
+async fn wait_for_capacity(handshakes: &mut VecDeque<PendingHandshake>) {
+    while handshakes.pop_front_if(|handshake| handshake.task.is_finished()).is_some() {}
+    while handshakes.len() >= MAX_PENDING_HANDSHAKES {
+        handshakes.retain(|handshake| !handshake.task.is_finished());
+        if handshakes.len() < MAX_PENDING_HANDSHAKES {
+            return;
+        }
+        let is_stalled = |handshake: &PendingHandshake| {
+            handshake
+                .waiting_since
+                .lock()
+                .is_some_and(|time| time.elapsed() > STALLED_HANDSHAKE_AGE)
+        };
+        match handshakes.iter().position(is_stalled) {
+            Some(index) => drop(handshakes.remove(index)),
+            None => sleep(HANDSHAKE_SEARCH_INTERVAL).await,
+        }
+    }
+}
+
 impl Acceptor {
     async fn accept_sockets(self: Arc<Self>, listener: TcpListener) {
-        let mut handshakes = VecDeque::<AbortOnDropHandle<()>>::new();
+        let mut handshakes = VecDeque::new();
         loop {
-            let result = listener.accept().await;
-            handshakes.retain(|handshake| !handshake.is_finished());
-            if handshakes.len() >= MAX_PENDING_HANDSHAKES {
-                handshakes.pop_front();
-            }
-            match result {
+            match listener.accept().await {
                 Ok((socket, address)) => {
-                    let acceptor = self.clone();
-                    handshakes.push_back(AbortOnDropHandle::new(tokio::spawn(async move {
-                        if let Err(error) = acceptor.authenticate_socket(socket, address).await {
+                    wait_for_capacity(&mut handshakes).await;
+                    let waiting_since = Arc::new(Mutex::new(Some(Instant::now())));
+                    let (acceptor, shared_time) = (self.clone(), waiting_since.clone());
+                    let task = AbortOnDropHandle::new(tokio::spawn(async move {
+                        let result = acceptor.authenticate_socket(socket, address, &shared_time);
+                        if let Err(error) = result.await {
                             tracing::debug!(%address, %error, "refused a connection");
                         }
-                    })));
+                    }));
+                    handshakes.push_back(PendingHandshake { task, waiting_since });
                 }
                 Err(error) => {
                     tracing::warn!(%error, "cannot accept a connection");
@@ -106,12 +151,45 @@ impl Acceptor {
         }
     }
 
-    async fn authenticate_socket(&self, socket: TcpStream, address: SocketAddr) -> io::Result<()> {
+    /// Waits for the `ClientHello` and then for this socket's turn, before any cryptography.
+    async fn admit_handshake(
+        &self,
+        socket: &TcpStream,
+        waiting_since: &Mutex<Option<Instant>>,
+    ) -> io::Result<()> {
+        let mut hello = [0; CLIENT_HELLO_PEEK_BYTES];
+        let length = timeout(HANDSHAKE_TIMEOUT, socket.peek(&mut hello)).await??;
+        // The ALPN name is not authenticated, and decides only the order.
+        let mut substrings = hello[..length].windows(CONTROL_PROTOCOL_SUFFIX.len());
+        if substrings.any(|bytes| bytes == CONTROL_PROTOCOL_SUFFIX) {
+            return Ok(());
+        }
+        *waiting_since.lock() = None;
+        let _permit = self.handshake_starts.acquire().await;
+        tokio::task::yield_now().await;
+        *waiting_since.lock() = Some(Instant::now());
+        match socket.ready(Interest::READABLE).await?.is_read_closed() {
+            true => Err(io::ErrorKind::UnexpectedEof.into()),
+            false => Ok(()),
+        }
+    }
+
+    async fn authenticate_socket(
+        &self,
+        socket: TcpStream,
+        address: SocketAddr,
+        waiting_since: &Mutex<Option<Instant>>,
+    ) -> io::Result<()> {
+        self.admit_handshake(&socket, waiting_since).await?;
         let address = SocketAddr::new(address.ip().to_canonical(), address.port());
-        let mut connection = self.network.accept_socket(socket, address).await?;
-        let role = connection.remote_identity().role;
-        let (permits, limit, subject) = match role {
-            Role::User => (&self.client_permits, MAX_CLIENT_CONNECTIONS, "users"),
+        // Boxed, so that a socket which waits for its turn does not hold the TLS state.
+        let mut connection = Box::pin(self.network.accept_socket(socket, address)).await?;
+        let (permits, limit, subject) = match (connection.remote_identity().role, connection.kind())
+        {
+            (Role::User, ConnectionKind::Control | ConnectionKind::Client) => {
+                (&self.user_call_permits, MAX_CLIENT_CONNECTIONS, "users")
+            }
+            (Role::User, _) => (&self.user_data_permits, MAX_CLIENT_CONNECTIONS, "users"),
             _ => (&self.peer_permits, MAX_PEER_CONNECTIONS, "peers and administrators"),
         };
         let Ok(permit) = permits.clone().try_acquire_owned() else {

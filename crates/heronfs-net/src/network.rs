@@ -143,8 +143,19 @@ impl Network {
         target: Target,
         kind: ConnectionKind,
     ) -> Result<Connection, ConnectError> {
+        self.connect_observed(target, kind, || ()).await
+    }
+
+    /// Like [`Self::connect`], and calls `on_tcp_connected` before the TLS handshake. The remote
+    /// host is on by then, even if its peer is too busy to answer.
+    pub async fn connect_observed(
+        &self,
+        target: Target,
+        kind: ConnectionKind,
+        on_tcp_connected: impl FnOnce(),
+    ) -> Result<Connection, ConnectError> {
         let address = target.address;
-        let connection = self.connect_to_any_role(address, kind).await?;
+        let connection = self.connect_to_any_role(address, kind, on_tcp_connected).await?;
         let Identity { key_id: actual_id, role, .. } = *connection.remote_identity();
         match target.peer_id {
             _ if role != Role::Peer => Err(ConnectError::NotPeer { address, role }),
@@ -157,18 +168,20 @@ impl Network {
 
     /// Opens a `Share` connection to a sharing reader, which may have any role.
     pub async fn connect_to_reader(&self, address: SocketAddr) -> Result<Connection, ConnectError> {
-        self.connect_to_any_role(address, ConnectionKind::Share).await
+        self.connect_to_any_role(address, ConnectionKind::Share, || ()).await
     }
 
     async fn connect_to_any_role(
         &self,
         address: SocketAddr,
         kind: ConnectionKind,
+        on_tcp_connected: impl FnOnce(),
     ) -> Result<Connection, ConnectError> {
         // Boxed, because the TLS state would add kilobytes to the future of every caller.
         let connect = Box::pin(async {
             let socket =
                 prepare_socket(timeout(CONNECT_TIMEOUT, TcpStream::connect(address)).await??)?;
+            on_tcp_connected();
             let config = self.0.client_config.clone();
             let handshake = connect_tls(config, socket, address.ip(), kind.to_alpn());
             let handshake = timeout(HANDSHAKE_TIMEOUT, handshake).await??;

@@ -1,5 +1,6 @@
 //! The pool of control connections: one-way peer messages and multiplexed calls.
 
+mod call_window;
 mod driver;
 mod link;
 mod wire;
@@ -17,12 +18,13 @@ use tokio::runtime::Handle;
 use tokio::sync::{Semaphore, mpsc};
 use tokio_util::sync::{CancellationToken, DropGuard};
 
+pub use self::call_window::CallWindows;
 use self::driver::LinkDriver;
 use self::link::Link;
 pub use self::link::{MAX_CALLS_PER_CONNECTION, Responder};
 use self::wire::Frame;
 pub use self::wire::{MAX_CONTROL_MESSAGE_BYTES, MAX_REASSEMBLY_BYTES, MAX_USER_MESSAGE_BYTES};
-use crate::connection::Connection;
+use crate::connection::{Connection, ConnectionKind};
 use crate::network::Network;
 
 /// While this many events are unread, the pool stops reading its sockets.
@@ -72,6 +74,8 @@ pub struct ControlPool {
 
 struct PoolState {
     network: Network,
+    /// The kind of the connections that the pool dials.
+    kind: ConnectionKind,
     runtime: Handle,
     shutdown: CancellationToken,
     events: mpsc::Sender<ControlEvent>,
@@ -88,11 +92,24 @@ impl ControlPool {
     /// Creates an empty pool on the current tokio runtime; its methods then work on any thread.
     /// A peer must keep reading the events. A client drops the receiver.
     pub fn new(network: Network) -> (Self, mpsc::Receiver<ControlEvent>) {
+        let is_peer = network.identity().role == Role::Peer;
+        Self::with_kind(
+            network,
+            if is_peer { ConnectionKind::Control } else { ConnectionKind::Client },
+        )
+    }
+
+    /// Like [`Self::new`], for a pool that dials connections of `kind`: `Control` or `Client`.
+    pub fn with_kind(
+        network: Network,
+        kind: ConnectionKind,
+    ) -> (Self, mpsc::Receiver<ControlEvent>) {
         let (events, receiver) = mpsc::channel(EVENT_QUEUE_LENGTH);
         let shutdown = CancellationToken::new();
         let shutdown_guard = Arc::new(shutdown.clone().drop_guard());
         let state = Arc::new(PoolState {
             network,
+            kind,
             runtime: Handle::current(),
             shutdown,
             events,
@@ -117,7 +134,7 @@ impl ControlPool {
         *self.state.advertised_address.lock() = Some(address);
     }
 
-    /// Serves an accepted connection of kind `Control`.
+    /// Serves an accepted connection of kind `Control` or `Client`.
     pub fn adopt(&self, connection: Connection) {
         let link = Link::new(false);
         let driver = LinkDriver { pool: self.state.clone(), link: link.clone() };
@@ -141,9 +158,14 @@ impl ControlPool {
         request: Request,
     ) -> Result<Response, CallError> {
         let call_id = self.state.next_call_id.fetch_add(1, Ordering::Relaxed);
-        let frame = (Frame::Request { call_id, request }.encode())
-            .map_err(|error| CallError::Unreachable(error.to_string()))?;
-        self.get_or_dial(target.into()).call(call_id, frame).await
+        self.get_or_dial(target.into()).call(call_id, request).await
+    }
+
+    /// Returns whether the host at `address` has accepted a TCP connection that is still open.
+    pub fn is_connected(&self, address: SocketAddr) -> bool {
+        (self.state.lock_links().range(Target::from(address)..))
+            .take_while(|(target, _)| target.address == address)
+            .any(|(_, link)| link.lock_state().is_connected)
     }
 
     /// Starts to dial `target` unless a connection exists, so that a later call need not wait.

@@ -7,10 +7,10 @@ use serde::{Deserialize, Serialize};
 
 use crate::admin::{PeerStatus, RetireProgress, ScrubProgress};
 use crate::consensus::{ConsensusMessage, GroupRequest, GroupResponse};
-use crate::index::{IndexRequest, IndexResponse};
+use crate::index::{Consistency, IndexRequest, IndexResponse, Query};
 use crate::replica::ReplicaMessage;
 use crate::ring::RingMessage;
-use crate::{ChunkBitmap, Contact, PeerId, Revocations, RingKey, SegmentId};
+use crate::{ChunkBitmap, Contact, Identity, PeerId, Revocations, RingKey, SegmentId};
 
 /// A one-way message between peers. Delivery is at most once. Messages to one peer stay in order
 /// unless the connection is replaced, which can also lose any number of them without notice.
@@ -72,6 +72,8 @@ pub enum Request {
         group: RingKey,
         /// The request.
         request: IndexRequest,
+        /// The time for which the caller still waits. The peer does no work for it afterwards.
+        timeout: Duration,
     },
     /// Asks which chunks of these segments the peer itself stores, verified, fsynced and not
     /// marked for a drop. A leaving peer reports none. The reply is [`Response::Copies`].
@@ -104,6 +106,49 @@ pub enum Request {
     /// A client on the peer's host runs a long read, so uploads should use another holder. It
     /// repeats this every [`ANNOUNCE_INTERVAL`]. The reply is [`Response::LinkUse`].
     AnnounceRead,
+    /// Asks any peer to send a query to a voter, with the caller's rights. The reply is
+    /// [`Response::Relayed`].
+    RelayQuery(GroupQuery),
+    /// The query of a [`Self::RelayQuery`], sent to a voter. For peers. The reply is
+    /// [`Response::Index`].
+    DelegatedQuery {
+        /// The client that the peer has authenticated.
+        caller: Identity,
+        /// The query.
+        query: GroupQuery,
+    },
+}
+
+impl Request {
+    /// Returns the time for which the caller waits, if the request states one.
+    pub fn get_timeout_mut(&mut self) -> Option<&mut Duration> {
+        match self {
+            Self::Index { timeout, .. } => Some(timeout),
+            Self::RelayQuery(query) | Self::DelegatedQuery { query, .. } => {
+                Some(&mut query.timeout)
+            }
+            _ => None,
+        }
+    }
+}
+
+/// A read of an index group.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct GroupQuery {
+    /// The key of the group.
+    pub group: RingKey,
+    /// What to read.
+    pub query: Query,
+    /// Which state may answer.
+    pub consistency: Consistency,
+    /// The time for which the caller still waits.
+    pub timeout: Duration,
+}
+
+impl From<GroupQuery> for IndexRequest {
+    fn from(GroupQuery { query, consistency, .. }: GroupQuery) -> Self {
+        Self::Query { query, consistency }
+    }
 }
 
 /// The reply to a [`Request`].
@@ -132,6 +177,13 @@ pub enum Response {
     Revocations(Revocations),
     /// The reply to [`Request::AnnounceRead`].
     LinkUse(LinkUse),
+    /// The reply to [`Request::RelayQuery`].
+    Relayed {
+        /// The answer of the group's state machine.
+        response: IndexResponse,
+        /// The voters, the leader first, for the caller to ask if the relay fails later.
+        voters: Vec<Contact>,
+    },
 }
 
 /// The interval of a reader's [`Request::AnnounceRead`].

@@ -2,18 +2,21 @@
 
 use std::time::Duration;
 
-use heronfs_proto::control::{Answer, CallError, Request, Response, Subject};
+use heronfs_proto::control::{Answer, CallError, GroupQuery, Request, Response, Subject, Target};
 use heronfs_proto::index::{Consistency, IndexError, IndexRequest, IndexResponse, Query, Reply};
-use heronfs_proto::{BootTime, Contact, RingKey};
+use heronfs_proto::{BootTime, Contact, Identity, RingKey};
 
-use crate::router::{Health, LatencyClass, MAX_HEDGE_DELAY};
+use crate::hedging::{DelayCause, HedgeTimer, MAX_HEDGE_DELAY, RELAY_DELAY_FACTOR};
+use crate::router::CallClass;
 use crate::{CallId, CallSet, Group, Lookup, Output, PendingCall, Procedure, Router, RoutingError};
 
 /// A silent call is cancelled after this long, so that the voter is dialed again. A voter holds
 /// a request for up to 5 s during an election.
 const CALL_TIMEOUT: Duration = Duration::from_secs(6);
-/// The status of blobs is polled over a new connection, and each hedge opens two more.
+/// The status of blobs is polled over a new connection, and each hedge opens another.
 const MIN_POLL_HEDGE_DELAY: Duration = Duration::from_millis(100);
+/// Without a voter after this long, the root group is asked whether the volume exists.
+const EXISTENCE_CHECK_DELAY: Duration = Duration::from_millis(500);
 /// During an outage, the interval between lookups of the voters grows to this.
 const MAX_LOOKUP_INTERVAL: Duration = Duration::from_secs(2);
 
@@ -29,10 +32,15 @@ pub struct IndexCall {
     key: RingKey,
     request: IndexRequest,
     calls: CallSet<Result<IndexResponse, RoutingError>>,
-    /// The voters not yet asked in this round, the presumed leader first.
-    unasked_voters: Vec<Contact>,
-    /// The voters that failed since the last hedge. They are not asked again before the next one.
-    failed_voters: Vec<Contact>,
+    class: CallClass,
+    /// The client for which a peer relays the query.
+    caller: Option<Identity>,
+    /// The voters not yet asked in this round. A target without a peer ID is a relay.
+    unasked_targets: Vec<Target>,
+    /// The targets that failed since the last hedge. They are not asked again before the next one.
+    failed_targets: Vec<Target>,
+    /// A voter refused and the retry budget is empty, so nothing is sent before the next hedge.
+    is_backing_off: bool,
     lookup: Option<Lookup>,
     next_lookup_at: BootTime,
     existence_check: Option<Box<IndexCall>>,
@@ -42,8 +50,7 @@ pub struct IndexCall {
     last_error: Option<String>,
     /// The latest reason that a voter gave, which says more than a failed connection to another.
     last_refusal: Option<String>,
-    hedge_delay: Duration,
-    hedge_at: BootTime,
+    hedge_timer: HedgeTimer,
     started_at: BootTime,
     deadline: BootTime,
 }
@@ -57,22 +64,41 @@ impl IndexCall {
         request: IndexRequest,
         timeout: Duration,
     ) -> Self {
-        let key = group.ring_key();
-        let mut hedge_delay = router.get_hedge_delay(get_latency_class(&request));
-        let mut unasked_voters = router.list_voters(key);
-        // Every peer of the cluster polls this, and a follower can usually answer it alone.
+        Self::start(now, router, group, request, timeout, None)
+    }
+
+    /// Starts a peer's call that is authorized as `caller`, the client that it has authenticated.
+    /// It fails as soon as a lookup finds no voter, because only the client can find out why.
+    pub fn for_caller(now: BootTime, router: &Router, caller: Identity, query: GroupQuery) -> Self {
+        let (group, timeout) = (Group::Key(query.group), query.timeout);
+        Self::start(now, router, group, query.into(), timeout, Some(caller))
+    }
+
+    fn start(
+        now: BootTime,
+        router: &Router,
+        group: Group,
+        request: IndexRequest,
+        timeout: Duration,
+        caller: Option<Identity>,
+    ) -> Self {
+        let (key, class) = (group.ring_key(), get_call_class(&request));
+        let mut hedge_timer = HedgeTimer::new(now, router, class, key);
         if matches!(request, IndexRequest::Query { query: Query::GetBlobStatuses(_), .. }) {
-            router.order_followers_first(&mut unasked_voters);
-            hedge_delay = hedge_delay.max(MIN_POLL_HEDGE_DELAY);
+            hedge_timer.delay = hedge_timer.delay.max(MIN_POLL_HEDGE_DELAY);
         }
+        let unasked_targets = router.lock_state().choose_index_targets(now, key, class);
         let mut call = Self {
             router: router.clone(),
             group,
             key,
             request,
             calls: CallSet::new(router),
-            unasked_voters,
-            failed_voters: Vec::new(),
+            class,
+            caller,
+            unasked_targets,
+            failed_targets: Vec::new(),
+            is_backing_off: false,
             lookup: None,
             next_lookup_at: now,
             existence_check: None,
@@ -80,28 +106,27 @@ impl IndexCall {
             delivery_count: 0,
             last_error: None,
             last_refusal: None,
-            hedge_delay,
-            hedge_at: now + hedge_delay,
+            hedge_timer,
             started_at: now,
             deadline: now + timeout,
         };
-        // A client that has used the group before dials the leader, which saves later requests
-        // the forwarding hop.
-        call.ask_voter(now, |health| health.max(Health::Unknown));
-        call.advance(now);
+        if !call.unasked_targets.is_empty() {
+            call.ask_target(now, 0);
+        }
+        call.advance_children(now);
         call
     }
 
     /// Cancels the pending calls and finishes with [`RoutingError::Unavailable`].
     pub fn abort(&mut self) {
-        let obstacle = match (self.last_refusal.as_ref().or(self.last_error.as_ref()), &self.lookup)
+        let failure = match (self.last_refusal.as_ref().or(self.last_error.as_ref()), &self.lookup)
         {
             (Some(error), _) => error.clone(),
             (None, _) if self.delivery_count > 0 => "no voter answered".to_owned(),
-            (None, Some(lookup)) => lookup.describe_obstacle(),
+            (None, Some(lookup)) => lookup.describe_failure(),
             (None, None) => "no voter was found".to_owned(),
         };
-        let cause = format!("{}: {obstacle}", self.group);
+        let cause = format!("{}: {failure}", self.group);
         let may_be_delivered = self.delivery_count > 0;
         self.finish(Err(RoutingError::Unavailable { cause, may_be_delivered }));
     }
@@ -118,40 +143,54 @@ impl IndexCall {
         self.calls.finish(outcome);
     }
 
-    /// Asks the first unasked voter whose `rank` is lowest, and returns its health.
-    fn ask_voter(&mut self, now: BootTime, rank: impl Fn(Health) -> Health) -> Option<Health> {
-        let healths =
-            self.unasked_voters.iter().map(|&voter| self.router.get_health(now, voter.into()));
-        let (index, health) = healths.enumerate().min_by_key(|&(_, health)| rank(health))?;
-        let voter = self.unasked_voters.remove(index);
-        let request = Request::Index { group: self.key, request: self.request.clone() };
-        self.calls.start_call(now, voter.into(), request);
+    /// Sends the request to `unasked_targets[index]`.
+    fn ask_target(&mut self, now: BootTime, index: usize) {
+        let target = self.unasked_targets.remove(index);
+        let (group, timeout, is_relay) = (self.key, self.deadline - now, target.peer_id.is_none());
+        let request = match (self.request.clone(), self.caller.clone()) {
+            (IndexRequest::Query { query, consistency }, caller)
+                if is_relay || caller.is_some() =>
+            {
+                let query = GroupQuery { group, query, consistency, timeout };
+                match caller {
+                    Some(caller) => Request::DelegatedQuery { caller, query },
+                    None => Request::RelayQuery(query),
+                }
+            }
+            (request, _) => Request::Index { group, request, timeout },
+        };
+        if self.calls.iter_pending().next().is_none() {
+            let delay = self.hedge_timer.delay * if is_relay { RELAY_DELAY_FACTOR } else { 1 };
+            self.hedge_timer.due_at = now + delay.min(MAX_HEDGE_DELAY);
+        }
+        self.calls.start_call(now, target, request);
         self.delivery_count += 1;
-        self.hedge_at = now + self.hedge_delay;
-        Some(health)
     }
 
-    /// Asks the healthiest voter, and a second one unless the first is known to be alive.
-    fn ask_next_voters(&mut self, now: BootTime) {
-        if self.ask_voter(now, |health| health).is_some_and(|health| health != Health::Responsive) {
-            self.ask_voter(now, |health| health);
+    fn ask_healthiest_target(&mut self, now: BootTime) {
+        let healths =
+            self.unasked_targets.iter().map(|&target| self.router.get_health(now, target));
+        if let Some((index, _)) = healths.enumerate().min_by_key(|&(_, health)| health) {
+            self.ask_target(now, index);
         }
     }
 
     /// Makes those of `voters` that are neither pending nor just failed the next to be asked.
     fn queue_voters(&mut self, mut voters: Vec<Contact>) {
-        voters.retain(|&voter| {
-            !self.failed_voters.contains(&voter)
-                && self.calls.iter_pending().all(|call| call.target != voter.into())
+        self.router.lock_state().order_followers_first(&mut voters);
+        let mut targets = Vec::from_iter(voters.into_iter().map(Target::from));
+        targets.retain(|target| {
+            !self.failed_targets.contains(target)
+                && self.calls.iter_pending().all(|call| call.target != *target)
         });
-        self.unasked_voters.retain(|voter| !voters.contains(voter));
-        self.unasked_voters.splice(..0, voters);
+        self.unasked_targets.retain(|target| !targets.contains(target));
+        self.unasked_targets.splice(..0, targets);
     }
 
     fn start_lookup(&mut self, now: BootTime) {
         if self.lookup.is_none() && self.next_lookup_at <= now {
             let backoff = ((now - self.started_at) / 4).min(MAX_LOOKUP_INTERVAL);
-            self.next_lookup_at = now + backoff.max(self.hedge_delay);
+            self.next_lookup_at = now + backoff.max(self.hedge_timer.delay);
             // One peer's list may be what failed, so a retry merges the lists of several.
             let answer_count = if self.last_error.is_some() { 3 } else { 1 };
             let (subject, timeout) = (Subject::Voters(self.key), self.deadline - now);
@@ -172,13 +211,16 @@ impl IndexCall {
 
     fn handle_lookup_outcome(&mut self, now: BootTime, outcome: Result<Answer, RoutingError>) {
         match outcome {
-            Ok(Answer::Peers(mut voters)) if !voters.is_empty() => {
+            Ok(Answer::Peers(voters)) if !voters.is_empty() => {
                 self.router.set_voters(now, self.key, voters.clone());
-                if self.delivery_count == 0 && self.last_error.is_none() {
-                    self.router.order_followers_first(&mut voters);
-                }
+                let is_voter_pending = (self.calls.iter_pending())
+                    .any(|call| voters.iter().any(|&voter| call.target == voter.into()));
                 self.queue_voters(voters);
+                if !is_voter_pending && !self.is_backing_off {
+                    self.ask_healthiest_target(now);
+                }
             }
+            Ok(_) if self.caller.is_some() && self.delivery_count == 0 => self.abort(),
             Ok(_) => {
                 let hint = match self.group {
                     Group::Root => "; a new cluster needs `heronfs bootstrap`",
@@ -223,8 +265,8 @@ impl IndexCall {
     }
 
     /// Collects the outcomes of the children, and keeps a voter or a lookup busy.
-    fn advance(&mut self, now: BootTime) {
-        if self.calls.iter_pending().next().is_none() && self.unasked_voters.is_empty() {
+    fn advance_children(&mut self, now: BootTime) {
+        if self.is_idle() && self.unasked_targets.is_empty() {
             self.start_lookup(now);
         }
         if let Some(outcome) = self.lookup.as_mut().and_then(|child| self.calls.drain_child(child))
@@ -243,59 +285,98 @@ impl IndexCall {
         }
         if self.deadline <= now {
             self.abort();
-        } else if self.calls.iter_pending().next().is_none() {
-            self.ask_next_voters(now);
+        } else if self.is_idle() {
+            self.ask_healthiest_target(now);
         }
     }
 
+    fn is_idle(&self) -> bool {
+        !self.is_backing_off && self.calls.iter_pending().next().is_none()
+    }
+
     fn handle_answer(&mut self, now: BootTime, call: PendingCall, response: IndexResponse) {
-        self.router.record_reply(now, call.target);
-        self.router.record_latency(get_latency_class(&self.request), now - call.started_at);
         for overtaken in self.calls.iter_pending() {
-            if overtaken.started_at < call.started_at {
+            let cause = self.router.classify_delay(now, overtaken, self.class, self.key);
+            if overtaken.started_at < call.started_at && cause != DelayCause::Queued {
                 self.router.record_failure(now, overtaken.target);
             }
         }
-        let is_tentative =
-            matches!(self.request, IndexRequest::Query { consistency: Consistency::Tentative, .. });
-        if response.sequence > 0 && !is_tentative {
+        self.router.record_answer(now, call, self.class, self.key);
+        if response.sequence > 0 && self.class != CallClass::TentativeIndexRead {
             self.router.record_sequence(now, self.key, response.sequence);
         }
         self.finish(Ok(response));
     }
 
-    fn handle_voter_failure(&mut self, now: BootTime, call: PendingCall, cause: String) {
-        self.router.record_failure(now, call.target);
-        self.last_error = Some(format!("voter {}: {cause}", call.target.address));
-        let address = call.target.address;
-        self.failed_voters.extend(call.target.peer_id.map(|peer_id| Contact { peer_id, address }));
-        self.ask_voter(now, |health| health);
+    /// A running peer that cannot serve the request may be overloaded, like every other voter, so
+    /// after a refusal the immediate retry needs a token.
+    fn handle_target_failure(
+        &mut self,
+        now: BootTime,
+        target: Target,
+        cause: String,
+        is_refusal: bool,
+    ) {
+        self.failed_targets.push(target);
+        if target.peer_id.is_some() {
+            self.last_error = Some(format!("voter {}: {cause}", target.address));
+        }
+        self.is_backing_off = is_refusal && !self.router.try_take_token(now, self.class);
+        if self.is_backing_off {
+            self.hedge_timer.due_at = now + self.router.add_jitter(self.hedge_timer.delay);
+        } else {
+            self.router.record_failure(now, target);
+            self.ask_healthiest_target(now);
+        }
     }
 
-    fn hedge(&mut self, now: BootTime) {
-        for call in self.calls.cancel_calls(|call| now - call.started_at >= CALL_TIMEOUT) {
-            self.router.record_failure(now, call.target);
-        }
-        self.failed_voters.clear();
-        if self.unasked_voters.is_empty() || self.calls.iter_pending().count() > 1 {
+    /// Continues without relays. A lookup and the voters themselves tell why the query fails.
+    fn abandon_relays(&mut self, now: BootTime) {
+        self.delivery_count -= 1;
+        self.unasked_targets.retain(|target| target.peer_id.is_some());
+        if self.unasked_targets.is_empty() {
             self.start_lookup(now);
         }
-        if self.unasked_voters.is_empty() {
+        self.advance_children(now);
+    }
+
+    fn hedge_calls(&mut self, now: BootTime) {
+        let is_timed_out = |call: &PendingCall| {
+            now - call.started_at >= CALL_TIMEOUT
+                && self.router.classify_delay(now, call, self.class, self.key) != DelayCause::Queued
+        };
+        for call in self.calls.cancel_calls(is_timed_out) {
+            self.router.record_failure(now, call.target);
+        }
+        let hedge_count = self.hedge_timer.poll_hedge_count(now, self.calls.iter_pending());
+        if hedge_count == 0 {
+            return;
+        }
+        self.is_backing_off = false;
+        self.failed_targets.clear();
+        let pending_voters = self.calls.iter_pending().filter(|call| call.target.peer_id.is_some());
+        if pending_voters.count() > 1 || self.unasked_targets.is_empty() {
+            self.start_lookup(now);
+        }
+        if self.unasked_targets.is_empty() {
             self.queue_voters(self.router.list_voters(self.key));
         }
-        if self.delivery_count == 0 && now - self.started_at >= MAX_HEDGE_DELAY {
+        if self.delivery_count == 0 && now - self.started_at >= EXISTENCE_CHECK_DELAY {
             self.start_existence_check(now);
         }
-        self.hedge_delay = (self.hedge_delay * 3 / 2).min(MAX_HEDGE_DELAY);
-        self.hedge_at = now + self.hedge_delay;
-        self.ask_next_voters(now);
+        for _ in 0..hedge_count {
+            self.ask_healthiest_target(now);
+        }
     }
 }
 
-fn get_latency_class(request: &IndexRequest) -> LatencyClass {
+fn get_call_class(request: &IndexRequest) -> CallClass {
     match request {
-        IndexRequest::Query { .. } => LatencyClass::IndexRead,
-        _ => LatencyClass::IndexWrite,
+        IndexRequest::Query { consistency: Consistency::Tentative, .. } => {
+            CallClass::TentativeIndexRead
+        }
+        IndexRequest::Query { .. } => CallClass::IndexRead,
+        _ => CallClass::IndexWrite,
     }
 }
 
@@ -318,9 +399,20 @@ impl Procedure for IndexCall {
             if let Some(lookup) = &mut self.lookup {
                 lookup.handle_response(now, call_id, result);
             }
-            return self.advance(now);
+            return self.advance_children(now);
+        };
+        let is_refusal = match &result {
+            Ok(Response::Index(response)) => response.result != Err(IndexError::NotVoter),
+            result => matches!(result, Ok(Response::Failed(_))),
         };
         let cause = match result {
+            Ok(Response::Relayed { response, voters }) => {
+                self.router.set_voters(now, self.key, voters);
+                return self.handle_answer(now, call, response);
+            }
+            Ok(_) | Err(CallError::Rejected(_)) if call.target.peer_id.is_none() => {
+                return self.abandon_relays(now);
+            }
             Ok(Response::Index(response)) => match response.result {
                 Err(error @ IndexError::Unavailable(_)) => {
                     self.last_refusal.insert(error.to_string()).clone()
@@ -350,8 +442,8 @@ impl Procedure for IndexCall {
             }
         };
         if !self.calls.is_finished() {
-            self.handle_voter_failure(now, call, cause);
-            self.advance(now);
+            self.handle_target_failure(now, call.target, cause, is_refusal);
+            self.advance_children(now);
         }
     }
 
@@ -365,15 +457,15 @@ impl Procedure for IndexCall {
         if let Some(existence_check) = &mut self.existence_check {
             existence_check.handle_timeout(now);
         }
-        if self.hedge_at <= now && now < self.deadline {
-            self.hedge(now);
+        if self.hedge_timer.due_at <= now && now < self.deadline {
+            self.hedge_calls(now);
         }
-        self.advance(now);
+        self.advance_children(now);
     }
 
     fn poll_timeout(&self) -> Option<BootTime> {
         let deadlines = [
-            (!self.calls.is_finished()).then_some(self.hedge_at.min(self.deadline)),
+            (!self.calls.is_finished()).then_some(self.hedge_timer.due_at.min(self.deadline)),
             self.lookup.as_ref().and_then(Lookup::poll_timeout),
             self.existence_check.as_deref().and_then(Self::poll_timeout),
         ];

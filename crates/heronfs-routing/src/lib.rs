@@ -6,6 +6,7 @@
 //! client's lookup with a [`Relay`].
 
 mod group;
+mod hedging;
 mod index_call;
 mod lookup;
 mod procedure;
@@ -13,6 +14,7 @@ mod relay;
 mod router;
 #[cfg(feature = "testing")]
 pub mod testing;
+mod voter_choice;
 
 pub use group::Group;
 pub use index_call::IndexCall;

@@ -1,25 +1,24 @@
 //! The hedged search for the peers that are responsible for a key.
 //!
-//! A client first lets two peers relay the lookup. If they are slow or find nothing, it searches
-//! iteratively, as a peer does from the start, except in its index calls.
+//! A client first lets one peer relay the lookup, and hedges with further relays. If they find
+//! nothing, it searches iteratively, as a peer does from the start, except in its index calls.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::net::SocketAddr;
 use std::time::Duration;
 
 use heronfs_proto::control::{Answer, CallError, Location, Request, Response, Subject, Target};
 use heronfs_proto::{BootTime, Contact, PeerId, RingKey};
 
-use crate::router::{Health, LatencyClass, MAX_HEDGE_DELAY};
+use crate::hedging::{HedgeTimer, MAX_HEDGE_DELAY, RELAY_DELAY_FACTOR};
+use crate::router::{CallClass, Health};
 use crate::{CallId, CallSet, Output, Procedure, Router, RoutingError};
 
 /// The number of nearest candidates that are asked at once. With a fifth of the peers silent, all
 /// three are silent in under 1% of the steps.
 const PARALLEL_CALL_COUNT: usize = 3;
-/// The number of peers that a client asks to relay the lookup.
-const RELAY_COUNT: usize = 2;
-/// A relayed lookup has several hops, so its first hedge comes this many times later.
-const RELAY_DELAY_FACTOR: u32 = 2;
+/// The number of connected peers that a client asks to relay the lookup, before further seeds.
+const CONNECTED_RELAY_COUNT: usize = 2;
 /// The number of seeds that are asked at the start of a round and at each hedge.
 const SEED_BATCH_SIZE: usize = 8;
 /// A round ends once this many of the nearest candidates have replied: the size of a swarm.
@@ -56,16 +55,17 @@ pub struct Lookup {
     /// Ordered by distance to `key`.
     candidates: BTreeMap<(u64, Target), Progress>,
     unasked_seeds: Vec<SocketAddr>,
+    /// The next relay last.
+    unasked_relays: Vec<Target>,
     required_answer_count: usize,
     /// The answers so far by responder, empty ones included.
     answers: Vec<(PeerId, Answer)>,
-    /// Only the first relays have been asked, and no round has started.
+    /// Only relays have been asked, and no round has started.
     is_relaying: bool,
     has_reply: bool,
     rejection: Option<String>,
     last_error: Option<String>,
-    hedge_delay: Duration,
-    hedge_at: BootTime,
+    hedge_timer: HedgeTimer,
     straggler_deadline: Option<BootTime>,
     deadline: BootTime,
 }
@@ -106,7 +106,6 @@ impl Lookup {
         answer_count: usize,
         may_relay: bool,
     ) -> Self {
-        let hedge_delay = router.get_hedge_delay(LatencyClass::Locate);
         let mut lookup = Self {
             router: router.clone(),
             subject,
@@ -114,19 +113,19 @@ impl Lookup {
             calls: CallSet::new(router),
             candidates: BTreeMap::new(),
             unasked_seeds: Vec::new(),
+            unasked_relays: Vec::new(),
             required_answer_count: answer_count,
             answers: Vec::new(),
             is_relaying: false,
             has_reply: false,
             rejection: None,
             last_error: None,
-            hedge_delay,
-            hedge_at: now + hedge_delay,
+            hedge_timer: HedgeTimer::new(now, router, CallClass::Locate, subject.ring_key()),
             straggler_deadline: None,
             deadline: now + timeout,
         };
         if may_relay && (router.get_local_relay().is_some() || !router.list_seeds().is_empty()) {
-            lookup.ask_relays(now);
+            lookup.start_relaying(now);
         } else {
             lookup.start_round(now);
         }
@@ -135,12 +134,12 @@ impl Lookup {
 
     /// Cancels the pending calls and finishes with [`RoutingError::Unavailable`].
     pub fn abort(&mut self) {
-        let cause = self.describe_obstacle();
+        let cause = self.describe_failure();
         self.calls.finish(Err(RoutingError::Unavailable { cause, may_be_delivered: false }));
     }
 
     /// Describes why there is no answer yet.
-    pub(crate) fn describe_obstacle(&self) -> String {
+    pub(crate) fn describe_failure(&self) -> String {
         match &self.last_error {
             _ if self.has_reply => format!("no peer near ring key {:016x} answered", self.key.0),
             Some(error) => format!("no seed or known peer answered ({error})"),
@@ -148,22 +147,37 @@ impl Lookup {
         }
     }
 
-    /// Asks the local peer, or else peers that are already connected, or else seeds.
-    fn ask_relays(&mut self, now: BootTime) {
-        let connected = match self.router.get_local_relay() {
-            Some(local) => vec![local],
-            None => self.router.list_responsive(now, self.key, RELAY_COUNT),
-        };
-        let mut targets = Vec::from_iter(connected.into_iter().map(Target::from));
-        if targets.is_empty() {
-            targets
-                .extend(self.router.list_seeds().into_iter().map(Target::from).take(RELAY_COUNT));
-        }
-        for target in targets {
-            self.calls.start_call(now, target, Request::Resolve(self.subject));
+    /// Orders the relays, those that need no handshake first, and asks the first one. If that is a
+    /// seed which may be off, it asks a second one too.
+    fn start_relaying(&mut self, now: BootTime) {
+        let mut relay_count = 1;
+        if let Some(local) = self.router.get_local_relay() {
+            self.unasked_relays.push(local.into());
+        } else {
+            let connected = self.router.list_responsive(now, self.key, CONNECTED_RELAY_COUNT);
+            let state = self.router.lock_state();
+            relay_count += usize::from(connected.is_empty() && !state.has_live_entry());
+            let relays = (state.entry_address.into_iter().map(Target::from))
+                .chain(connected.into_iter().map(Target::from))
+                .chain(state.list_entry_addresses().into_iter().map(Target::from));
+            let mut addresses = BTreeSet::new();
+            self.unasked_relays.extend(relays.filter(|relay| addresses.insert(relay.address)));
+            self.unasked_relays.reverse();
         }
         self.is_relaying = true;
-        self.hedge_at = now + (self.hedge_delay * RELAY_DELAY_FACTOR).min(MAX_HEDGE_DELAY);
+        self.ask_relays(now, relay_count);
+        let delay = (self.hedge_timer.delay * RELAY_DELAY_FACTOR).min(MAX_HEDGE_DELAY);
+        self.hedge_timer.due_at = now + delay;
+    }
+
+    /// Asks up to `relay_count` further relays, or starts the iterative search if none is left.
+    fn ask_relays(&mut self, now: BootTime, relay_count: usize) {
+        if self.unasked_relays.is_empty() {
+            return self.start_round(now);
+        }
+        for relay in std::iter::from_fn(|| self.unasked_relays.pop()).take(relay_count) {
+            self.calls.start_call(now, relay, Request::Resolve(self.subject));
+        }
     }
 
     fn start_round(&mut self, now: BootTime) {
@@ -257,7 +271,9 @@ impl Lookup {
         self.set_progress(target, Progress::Failed);
         self.last_error = Some(format!("{}: {error}", target.address));
         // Only a seed's rejection counts: another peer may have taken over a contact's address.
-        if let (CallError::Rejected(cause), None) = (error, target.peer_id) {
+        if let (CallError::Rejected(cause), None) = (error, target.peer_id)
+            && self.router.list_seeds().contains(&target.address)
+        {
             self.rejection = Some(format!("{}: {cause}", target.address));
             self.straggler_deadline.get_or_insert(now + STRAGGLER_TIMEOUT);
         }
@@ -294,26 +310,30 @@ impl Lookup {
         }
     }
 
-    /// Treats every pending call as stalled and asks more peers, in a new round if none are left.
-    fn hedge(&mut self, now: BootTime) {
+    /// If a hedge is due and permitted, treats every pending call as stalled and asks more peers, in
+    /// a new round if none are left.
+    fn hedge_calls(&mut self, now: BootTime) {
         for call in self.calls.cancel_calls(|call| now - call.started_at >= CALL_TIMEOUT) {
             self.router.record_failure(now, call.target);
             self.set_progress(call.target, Progress::Failed);
         }
-        let is_stalled = |started_at| now - started_at >= self.hedge_delay / 2;
+        let stall_age = self.hedge_timer.delay / 2;
+        let hedge_count = self.hedge_timer.poll_hedge_count(now, self.calls.iter_pending());
+        if hedge_count == 0 {
+            return;
+        }
+        let is_stalled = |started_at| now - started_at >= stall_age;
         let stalled = self.calls.iter_pending().filter(|call| is_stalled(call.started_at));
         for target in stalled.map(|call| call.target).collect::<Vec<_>>() {
             self.set_progress(target, Progress::Stalled);
         }
         if self.is_relaying {
-            self.start_round(now);
+            self.ask_relays(now, hedge_count);
         } else if self.ask_candidates(now) || !self.unasked_seeds.is_empty() {
             self.ask_seeds(now);
         } else if self.answers.is_empty() {
             self.start_round(now);
         }
-        self.hedge_delay = (self.hedge_delay * 3 / 2).min(MAX_HEDGE_DELAY);
-        self.hedge_at = now + self.hedge_delay;
     }
 }
 
@@ -329,7 +349,7 @@ impl Procedure for Lookup {
         let Some(call) = self.calls.complete_call(call_id) else { return };
         match result {
             Ok(Response::Location(location)) => {
-                self.router.record_latency(LatencyClass::Locate, now - call.started_at);
+                self.router.record_answer(now, call, CallClass::Locate, self.key);
                 self.set_progress(call.target, Progress::Replied);
                 self.handle_location(now, location);
             }
@@ -342,7 +362,9 @@ impl Procedure for Lookup {
             }
             Err(error) => self.handle_failure(now, call.target, &error),
         }
-        if self.is_relaying && self.answers.iter().all(|(_, answer)| answer.is_empty()) {
+        if self.is_relaying && !self.has_reply {
+            self.ask_relays(now, 1);
+        } else if self.is_relaying && self.answers.iter().all(|(_, answer)| answer.is_empty()) {
             self.start_round(now);
         }
         self.advance(now);
@@ -352,15 +374,15 @@ impl Procedure for Lookup {
         if self.calls.is_finished() {
             return;
         }
-        if self.hedge_at <= now && now < self.deadline {
-            self.hedge(now);
+        if self.hedge_timer.due_at <= now && now < self.deadline {
+            self.hedge_calls(now);
         }
         self.advance(now);
     }
 
     fn poll_timeout(&self) -> Option<BootTime> {
         let deadline = self.deadline.min(self.straggler_deadline.unwrap_or(self.deadline));
-        (!self.calls.is_finished()).then_some(deadline.min(self.hedge_at))
+        (!self.calls.is_finished()).then_some(deadline.min(self.hedge_timer.due_at))
     }
 
     fn poll_output(&mut self) -> Option<Output<Self::Outcome>> {

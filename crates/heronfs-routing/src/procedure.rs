@@ -14,6 +14,7 @@ pub struct CallId(pub u64);
 
 /// An instruction to the driver of a [`Procedure`].
 #[derive(Clone, Debug, PartialEq, Eq)]
+#[allow(clippy::large_enum_variant, reason = "the large variant is the frequent one")]
 pub enum Output<T> {
     /// Send `request` to `target`, and pass the result to [`Procedure::handle_response`].
     Call {

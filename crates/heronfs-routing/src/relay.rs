@@ -9,13 +9,14 @@ use std::time::Duration;
 use heronfs_proto::control::{CallError, Location, Request, Response, Subject};
 use heronfs_proto::{BootTime, Contact};
 
-use crate::router::MIN_HEDGE_DELAY;
+use crate::hedging::MIN_HEDGE_DELAY;
 use crate::{CallId, CallSet, Output, Procedure, Router};
 
 /// The neighbors that are asked for a [`Request::Resolve`] at the start, and again at each hedge.
 const PARALLEL_CALL_COUNT: usize = 2;
-/// After this long the caller gets the nearest peers so far, and continues by itself.
-const RELAY_TIMEOUT: Duration = Duration::from_millis(100);
+/// After this long the caller gets the nearest peers so far, and continues by itself. That costs it
+/// many handshakes, so a ring that is merely slow must not reach this timeout.
+const RELAY_TIMEOUT: Duration = Duration::from_secs(1);
 
 /// The request that a [`Relay`] answers.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -39,6 +40,7 @@ pub struct Relay {
     /// The nearest contact first.
     unsent_calls: Vec<(Contact, Request)>,
     calls: CallSet<Location>,
+    hedge_delay: Duration,
     hedge_at: BootTime,
     deadline: BootTime,
 }
@@ -63,7 +65,15 @@ impl Relay {
         let contacts = location.nearest.iter().copied().filter(is_nearer);
         let unsent_calls = contacts.zip(requests).take(call_count).collect();
         let (calls, deadline) = (CallSet::new(router), now + RELAY_TIMEOUT);
-        let mut relay = Self { subject, location, unsent_calls, calls, hedge_at: now, deadline };
+        let mut relay = Self {
+            subject,
+            location,
+            unsent_calls,
+            calls,
+            hedge_delay: MIN_HEDGE_DELAY,
+            hedge_at: now,
+            deadline,
+        };
         relay.handle_timeout(now);
         relay
     }
@@ -113,7 +123,8 @@ impl Procedure for Relay {
                 self.calls.start_call(now, contact.into(), request);
             }
             self.hedge_at =
-                if self.unsent_calls.is_empty() { self.deadline } else { now + MIN_HEDGE_DELAY };
+                if self.unsent_calls.is_empty() { self.deadline } else { now + self.hedge_delay };
+            self.hedge_delay *= 3;
         }
         self.finish_if_settled(now);
     }

@@ -1,6 +1,6 @@
 //! The bounded cache of contacts, voters and latencies that procedures share.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::net::SocketAddr;
 use std::sync::Arc;
 use std::time::Duration;
@@ -8,8 +8,12 @@ use std::time::Duration;
 use heronfs_proto::control::Target;
 use heronfs_proto::{BootTime, Contact, PeerId, RingKey};
 use parking_lot::{Mutex, MutexGuard};
+use rand::{RngExt, SeedableRng};
+use rand_chacha::ChaCha8Rng;
 
-use crate::CallId;
+use crate::hedging::{DelayCause, MAX_HEDGE_DELAY, MIN_HEDGE_DELAY, RetryBudget};
+use crate::voter_choice::IndexUsage;
+use crate::{CallId, PendingCall};
 
 /// Among 4,000 peers, the nearest of this many contacts is usually in a key's swarm.
 const MAX_CONTACT_COUNT: usize = 256;
@@ -17,21 +21,20 @@ const MAX_CONTACT_COUNT: usize = 256;
 const MAX_GROUP_COUNT: usize = 256;
 /// A reply or a failure determines a contact's [`Health`] for this long.
 const HEALTH_LIFETIME: Duration = Duration::from_secs(20);
-/// A few LAN round trips, including a TCP and a TLS handshake.
-pub(crate) const MIN_HEDGE_DELAY: Duration = Duration::from_millis(10);
-/// The bound on the delay before another peer is asked.
-pub(crate) const MAX_HEDGE_DELAY: Duration = Duration::from_millis(500);
 /// A call is hedged after this multiple of the smoothed latency of its class.
 const HEDGE_LATENCY_FACTOR: u32 = 3;
 
-/// Calls whose latencies are comparable.
-#[derive(Clone, Copy, Debug)]
-pub(crate) enum LatencyClass {
+/// Calls whose latencies are comparable, and which share a [`RetryBudget`].
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) enum CallClass {
     Locate,
+    TentativeIndexRead,
     IndexRead,
     /// Includes an fsync on a quorum of voters.
     IndexWrite,
 }
+
+const CLASS_COUNT: usize = 4;
 
 /// What recent calls say about a contact, best first.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -48,6 +51,10 @@ struct CachedContact {
     address: SocketAddr,
     health: Health,
     updated_at: BootTime,
+    /// The key and the time of its last answer in each [`CallClass`].
+    last_answers: [Option<(RingKey, BootTime)>; CLASS_COUNT],
+    /// The smoothed latency of its linearizable reads.
+    read_latency: Option<Duration>,
 }
 
 impl CachedContact {
@@ -57,17 +64,30 @@ impl CachedContact {
 }
 
 #[derive(Debug, Default)]
-struct State {
+pub(crate) struct State {
     seeds: Vec<SocketAddr>,
+    /// Where the peer on a client's host listens, if there is one. It is asked before the seeds.
+    host_peer_address: Option<SocketAddr>,
+    /// The seed or host peer that replied last, unless it has failed since.
+    pub(crate) entry_address: Option<SocketAddr>,
     /// The peer that runs the procedures, if it relays its own lookups.
     local_relay: Option<Contact>,
+    /// Whether a seed may relay the first index queries.
+    pub(crate) relays_queries: bool,
     contacts: BTreeMap<PeerId, CachedContact>,
+    /// The targets of late calls whose hosts have accepted the TCP connection.
+    connected_addresses: BTreeSet<SocketAddr>,
     voters: BTreeMap<RingKey, (BootTime, Vec<Contact>)>,
     sequences: BTreeMap<RingKey, (BootTime, u64)>,
-    latencies: [Option<Duration>; 3],
+    latencies: [Option<Duration>; CLASS_COUNT],
+    budgets: [RetryBudget; CLASS_COUNT],
+    pub(crate) index_usage: IndexUsage,
     call_count: u64,
-    /// Selects among equal peers.
-    rotation: usize,
+    /// A call has failed, and no peer has replied since.
+    is_failing: bool,
+    /// Selects among equal peers, and seeds `random`.
+    pub(crate) rotation: usize,
+    random: Option<Box<ChaCha8Rng>>,
 }
 
 /// The seeds, and what earlier procedures have learned. Clones share one cache.
@@ -82,12 +102,26 @@ impl Router {
         Self(Arc::new(Mutex::new(State { seeds, ..State::default() })))
     }
 
-    /// Like [`Self::new`]. Clients with different values of `rotation` start at different seeds and
-    /// voters, so that a crowd does not queue its handshakes at the same ones. The first seed, often
-    /// the peer on the client's host, stays first.
-    pub fn with_rotation(mut seeds: Vec<SocketAddr>, rotation: usize) -> Self {
-        rotate_after_first(&mut seeds, rotation);
+    /// Like [`Self::new`]. Routers with different values of `rotation` start at different seeds and
+    /// voters, which spreads their load.
+    pub fn with_rotation(seeds: Vec<SocketAddr>, rotation: usize) -> Self {
         Self(Arc::new(Mutex::new(State { seeds, rotation, ..State::default() })))
+    }
+
+    /// Lets the host's peer or a seed relay the first index queries, so that a short-lived client
+    /// needs one control connection.
+    pub fn enable_query_relay(&self) {
+        self.lock_state().relays_queries = true;
+    }
+
+    /// Replaces the seeds.
+    pub fn set_seeds(&self, seeds: Vec<SocketAddr>) {
+        self.lock_state().seeds = seeds;
+    }
+
+    /// Sets the address of the peer on this host, which is asked before the seeds.
+    pub fn set_host_peer(&self, address: SocketAddr) {
+        self.lock_state().host_peer_address = Some(address);
     }
 
     /// Creates a router whose lookups the peer `local` relays over its connections to its neighbors.
@@ -101,17 +135,7 @@ impl Router {
         self.lock_state().local_relay
     }
 
-    /// Reorders `voters`, the leader first, for a caller that has no connection to them. Any voter
-    /// serves it, and every call of the group waits while the leader is busy with handshakes.
-    pub(crate) fn order_followers_first(&self, voters: &mut [Contact]) {
-        let rotation = self.lock_state().rotation;
-        if rotation != 0 && !voters.is_empty() {
-            rotate_after_first(voters, rotation);
-            voters.rotate_left(1);
-        }
-    }
-
-    fn lock_state(&self) -> MutexGuard<'_, State> {
+    pub(crate) fn lock_state(&self) -> MutexGuard<'_, State> {
         self.0.lock()
     }
 
@@ -133,7 +157,7 @@ impl Router {
 
     /// Returns the cached voters of `group`, the presumed leader first.
     pub fn list_voters(&self, group: RingKey) -> Vec<Contact> {
-        self.lock_state().voters.get(&group).map(|(_, voters)| voters.clone()).unwrap_or_default()
+        self.lock_state().list_voters(group)
     }
 
     /// Replaces the cached voters of `group`.
@@ -167,17 +191,77 @@ impl Router {
         self.get_health(now, target) == Health::Suspect
     }
 
+    /// Returns whether a call has failed since both the last reply and the last call of this method.
+    pub fn take_failure_flag(&self) -> bool {
+        std::mem::take(&mut self.lock_state().is_failing)
+    }
+
     fn set_health(&self, now: BootTime, target: Target, health: Health) {
-        if let Some(peer_id) = target.peer_id {
-            let contact = Contact { peer_id, address: target.address };
-            self.lock_state().insert_contact(now, contact, health);
+        let (mut state, address) = (self.lock_state(), target.address);
+        state.is_failing = health == Health::Suspect;
+        match target.peer_id {
+            Some(peer_id) => state.insert_contact(now, Contact { peer_id, address }, health),
+            None if health == Health::Responsive => state.entry_address = Some(address),
+            None => {}
         }
+        state.entry_address.take_if(|entry| *entry == address && health == Health::Suspect);
     }
 
     pub(crate) fn get_health(&self, now: BootTime, target: Target) -> Health {
+        self.lock_state().get_health(now, target)
+    }
+
+    /// Records whether the host at `address` has accepted the TCP connection of a pending call.
+    /// A driver reports this before each timeout.
+    pub fn set_connected(&self, address: SocketAddr, is_connected: bool) {
+        let addresses = &mut self.lock_state().connected_addresses;
+        if !is_connected {
+            addresses.remove(&address);
+        } else if addresses.insert(address) && addresses.len() > MAX_CONTACT_COUNT {
+            *addresses = BTreeSet::from([address]);
+        }
+    }
+
+    /// Returns why `call`, which is of `class` and concerns `key`, has no answer yet.
+    pub(crate) fn classify_delay(
+        &self,
+        now: BootTime,
+        call: &PendingCall,
+        class: CallClass,
+        key: RingKey,
+    ) -> DelayCause {
+        let max_answer_age = self.get_hedge_delay(class);
         let state = self.lock_state();
-        let cached = target.peer_id.and_then(|peer_id| state.contacts.get(&peer_id));
-        cached.map_or(Health::Unknown, |cached| cached.get_health(now))
+        let cached = state.get_contact(call.target);
+        let last_answer = cached.and_then(|cached| cached.last_answers[class as usize]);
+        match cached.map(|cached| (cached.get_health(now), cached.updated_at)) {
+            Some((Health::Suspect, failed_at)) if failed_at > call.started_at => {
+                DelayCause::Unreachable
+            }
+            _ if last_answer.is_some_and(|(answered_key, answered_at)| {
+                answered_key == key
+                    && answered_at > call.started_at
+                    && now - answered_at < max_answer_age
+            }) =>
+            {
+                DelayCause::Queued
+            }
+            Some((Health::Responsive, _)) => DelayCause::Unknown,
+            _ if state.connected_addresses.contains(&call.target.address) => DelayCause::Unknown,
+            _ => DelayCause::Unreachable,
+        }
+    }
+
+    pub(crate) fn try_take_token(&self, now: BootTime, class: CallClass) -> bool {
+        self.lock_state().budgets[class as usize].try_take_token(now)
+    }
+
+    /// Returns a random duration from half of `delay` to `delay`.
+    pub fn add_jitter(&self, delay: Duration) -> Duration {
+        let State { random, rotation, .. } = &mut *self.lock_state();
+        let random =
+            random.get_or_insert_with(|| ChaCha8Rng::seed_from_u64(*rotation as u64).into());
+        random.random_range(delay / 2..=delay)
     }
 
     /// Returns up to `count` cached contacts on each side of `key`.
@@ -205,23 +289,46 @@ impl Router {
         contacts
     }
 
-    pub(crate) fn record_latency(&self, class: LatencyClass, sample: Duration) {
+    /// Records that `call`, which is of `class` and concerns `key`, was answered at `now`.
+    pub(crate) fn record_answer(
+        &self,
+        now: BootTime,
+        call: PendingCall,
+        class: CallClass,
+        key: RingKey,
+    ) {
+        self.record_reply(now, call.target);
         // The cap keeps one election or outage from disabling hedging for many calls.
-        let sample = sample.min(MAX_HEDGE_DELAY);
-        let latency = &mut self.lock_state().latencies[class as usize];
-        *latency = Some(latency.map_or(sample, |smoothed| (smoothed * 7 + sample) / 8));
+        let sample = (now - call.started_at).min(MAX_HEDGE_DELAY / 2);
+        let add_sample = |latency: &mut Option<Duration>, weight: u32| {
+            *latency = Some(latency.map_or(sample, |mean| (mean * (weight - 1) + sample) / weight));
+        };
+        let state = &mut *self.lock_state();
+        add_sample(&mut state.latencies[class as usize], 8);
+        state.budgets[class as usize].record_answer();
+        let Some(cached) = call.target.peer_id.and_then(|id| state.contacts.get_mut(&id)) else {
+            return;
+        };
+        cached.last_answers[class as usize] = Some((key, now));
+        if class == CallClass::IndexRead {
+            add_sample(&mut cached.read_latency, 2);
+            let leader = state.voters.get(&key).and_then(|(_, voters)| voters.first());
+            if leader.is_some_and(|&leader| call.target == leader.into()) {
+                state.index_usage.leader_read_deadline = now;
+            }
+        }
     }
 
     /// Returns the time after which a read of an index is late, judging by the recent ones.
     pub fn get_index_read_hedge_delay(&self) -> Duration {
-        self.get_hedge_delay(LatencyClass::IndexRead)
+        self.get_hedge_delay(CallClass::IndexRead)
     }
 
-    pub(crate) fn get_hedge_delay(&self, class: LatencyClass) -> Duration {
+    pub(crate) fn get_hedge_delay(&self, class: CallClass) -> Duration {
         let latencies = self.lock_state().latencies;
         let latency = latencies[class as usize].unwrap_or(match class {
-            LatencyClass::IndexWrite => MIN_HEDGE_DELAY,
-            LatencyClass::Locate | LatencyClass::IndexRead => Duration::ZERO,
+            CallClass::IndexWrite => MIN_HEDGE_DELAY,
+            _ => Duration::ZERO,
         });
         (latency * HEDGE_LATENCY_FACTOR).clamp(MIN_HEDGE_DELAY, MAX_HEDGE_DELAY)
     }
@@ -234,9 +341,44 @@ impl Router {
 }
 
 impl State {
+    /// Returns the addresses at which to enter the cluster, in order and without duplicates.
+    pub(crate) fn list_entry_addresses(&self) -> Vec<SocketAddr> {
+        let (before, after) = self.seeds.split_at(self.rotation % self.seeds.len().max(1));
+        let preferred = self.entry_address.iter().chain(&self.host_peer_address);
+        let mut listed = BTreeSet::new();
+        preferred.chain(after).chain(before).copied().filter(|&seed| listed.insert(seed)).collect()
+    }
+
+    pub(crate) fn has_live_entry(&self) -> bool {
+        self.entry_address.or(self.host_peer_address).is_some()
+    }
+
+    pub(crate) fn list_voters(&self, group: RingKey) -> Vec<Contact> {
+        self.voters.get(&group).map(|(_, voters)| voters.clone()).unwrap_or_default()
+    }
+
+    fn get_contact(&self, target: Target) -> Option<&CachedContact> {
+        self.contacts.get(&target.peer_id?)
+    }
+
+    pub(crate) fn get_health(&self, now: BootTime, target: Target) -> Health {
+        self.get_contact(target).map_or(Health::Unknown, |cached| cached.get_health(now))
+    }
+
+    pub(crate) fn get_read_latency(&self, voter: Contact) -> Option<Duration> {
+        self.get_contact(voter.into())?.read_latency
+    }
+
     /// Inserts or replaces `contact`. At the bound, evicts the least healthy, then the oldest.
     fn insert_contact(&mut self, now: BootTime, contact: Contact, health: Health) {
-        let cached = CachedContact { address: contact.address, health, updated_at: now };
+        let previous = self.contacts.get(&contact.peer_id);
+        let cached = CachedContact {
+            address: contact.address,
+            health,
+            updated_at: now,
+            last_answers: previous.map(|cached| cached.last_answers).unwrap_or_default(),
+            read_latency: previous.and_then(|cached| cached.read_latency),
+        };
         self.contacts.insert(contact.peer_id, cached);
         if self.contacts.len() > MAX_CONTACT_COUNT {
             let others = self.contacts.iter().filter(|(peer_id, _)| **peer_id != contact.peer_id);
@@ -246,12 +388,6 @@ impl State {
                 self.contacts.remove(&peer_id);
             }
         }
-    }
-}
-
-fn rotate_after_first<T>(items: &mut [T], rotation: usize) {
-    if let [_, rest @ ..] = items {
-        rest.rotate_left(rotation % rest.len().max(1));
     }
 }
 

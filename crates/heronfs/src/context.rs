@@ -8,7 +8,7 @@ use std::time::{Duration, SystemTime};
 
 use futures::future::select_ok;
 use futures::{FutureExt, TryFutureExt};
-use heronfs_client::{Client, ClientConfig, DEFAULT_TIMEOUT, Sharing};
+use heronfs_client::{Client, ClientConfig, DEFAULT_TIMEOUT, SeedResolver, Sharing};
 use heronfs_net::Credential;
 use heronfs_proto::index::Entry;
 use heronfs_proto::path::RemotePath;
@@ -17,11 +17,17 @@ use serde::Serialize;
 use crate::configuration::{GlobalArguments, Settings};
 use crate::exit::UsageError;
 use crate::output::{Output, OutputError, describe_entry, print_message};
-use crate::seeds::resolve_seeds;
 use crate::units::HostPort;
 
 /// Operations get this share of `--timeout`, so that the process has exited when it has passed.
 const OPERATION_TIMEOUT_SHARE: f64 = 0.95;
+/// A mount or a gateway waits this long for the name server before it starts without seeds.
+const DAEMON_RESOLVE_TIMEOUT: Duration = Duration::from_secs(2);
+
+fn create_seed_resolver(seeds: &[HostPort]) -> anyhow::Result<SeedResolver> {
+    anyhow::ensure!(!seeds.is_empty(), UsageError::for_missing("--seed", "HERONFS_SEEDS"));
+    Ok(SeedResolver::new(seeds.iter().map(|HostPort(name)| name.clone())))
+}
 
 /// The common options, after the environment and the configuration file are applied.
 pub struct Context {
@@ -97,9 +103,26 @@ impl Context {
         credential: &Credential,
         seeds: &[HostPort],
     ) -> anyhow::Result<Client> {
+        let mut resolver = create_seed_resolver(seeds)?;
+        resolver.resolve_names(self.get_timeout()).await?;
+        Ok(Client::with_seed_resolver(credential, self.build_client_config(), resolver)?)
+    }
+
+    /// Creates the client of a mount or a gateway, which starts also if no seed name resolves yet.
+    pub async fn connect_daemon(&self, credential: &Credential) -> anyhow::Result<Client> {
+        let mut resolver = create_seed_resolver(&self.settings.seeds)?;
+        if let Err(error) = resolver.resolve_names(DAEMON_RESOLVE_TIMEOUT).await {
+            tracing::warn!(%error, "starting without a seed; the names are resolved again");
+        }
+        let client = Client::with_seed_resolver(credential, self.build_client_config(), resolver)?;
+        self.client.get_or_init(|| client.clone());
+        Ok(client)
+    }
+
+    fn build_client_config(&self) -> ClientConfig {
         let settings = &self.settings;
         let is_sharing = settings.no_share != Some(true);
-        let config = ClientConfig {
+        ClientConfig {
             zone: settings.zone.clone().unwrap_or_default().0,
             cache_directory: settings.cache_dir.clone(),
             sharing: if is_sharing {
@@ -108,9 +131,8 @@ impl Context {
                 Sharing::Disabled
             },
             timeout: self.get_timeout().mul_f64(OPERATION_TIMEOUT_SHARE),
-            ..ClientConfig::new(resolve_seeds(seeds, self.get_timeout()).await?)
-        };
-        Ok(Client::new(credential, config)?)
+            ..ClientConfig::new(Vec::new())
+        }
     }
 
     /// Opens standard output for many records.

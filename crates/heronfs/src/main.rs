@@ -8,7 +8,6 @@ mod logging;
 mod output;
 mod progress;
 mod remote_target;
-mod seeds;
 mod signals;
 mod systemd;
 mod toml_file;

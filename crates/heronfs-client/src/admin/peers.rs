@@ -21,7 +21,11 @@ impl Client {
 
     /// Returns the view of the first seed that answers.
     pub async fn get_seed_status(&self) -> Result<PeerStatus> {
-        let calls = self.config().seeds.iter().map(|&seed| self.get_peer_status(seed).boxed());
+        let seeds = self.router().list_seeds();
+        if seeds.is_empty() {
+            return Err(Error::Unavailable("no seed name is resolved".to_owned()));
+        }
+        let calls = seeds.into_iter().map(|seed| self.get_peer_status(seed).boxed());
         Ok(select_ok(calls).await?.0)
     }
 

@@ -87,6 +87,16 @@ impl File {
         &self.version.entry
     }
 
+    /// Returns when the present lease ends.
+    pub fn lease_expiry(&self) -> BootTime {
+        self.version.state.lock().lease.expiry()
+    }
+
+    /// Returns a clone that has a read-ahead of its own.
+    pub fn duplicate(&self) -> Self {
+        Self { read_ahead: Arc::default(), ..self.clone() }
+    }
+
     /// Reads `range`, shortened to the end of the file, as one read: it finishes even if the
     /// version is replaced meanwhile, as long as the index retains it.
     pub fn read_range(&self, range: Range<u64>) -> ReadStream {

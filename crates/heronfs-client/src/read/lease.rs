@@ -29,6 +29,11 @@ impl Lease {
         (now - self.requested_at < LEASE_DURATION).then_some(self.status)
     }
 
+    /// Returns when the lease ends.
+    pub fn expiry(&self) -> BootTime {
+        self.requested_at + LEASE_DURATION
+    }
+
     /// Returns whether a reader should renew the lease.
     pub fn is_renewal_due(&self, now: BootTime) -> bool {
         now - self.requested_at >= RENEWAL_AGE

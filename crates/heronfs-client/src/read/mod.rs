@@ -174,7 +174,7 @@ impl Client {
 }
 
 pub(crate) fn create_exchange(pool: ControlPool, config: &ClientConfig) -> Exchange {
-    let seed = *config.seeds.first().expect("a client has a seed");
+    let seed = config.seeds.first().copied().unwrap_or((Ipv4Addr::UNSPECIFIED, 0).into());
     let any_interface = match seed {
         SocketAddr::V6(_) => SocketAddr::from((Ipv6Addr::UNSPECIFIED, 0)),
         SocketAddr::V4(_) => SocketAddr::from((Ipv4Addr::UNSPECIFIED, 0)),

@@ -14,7 +14,7 @@ use tokio::time::{Instant, MissedTickBehavior, interval_at, timeout};
 use super::link::{Link, Responder};
 use super::wire::{Frame, FrameReader};
 use super::{ControlEvent, PoolState};
-use crate::connection::{Connection, ConnectionKind, ConnectionReader, ConnectionWriter};
+use crate::connection::{Connection, ConnectionReader, ConnectionWriter};
 use crate::tls::describe_rejection;
 
 /// The kernel closes a connection whose data stays unacknowledged for this long. The next message
@@ -38,7 +38,8 @@ pub(super) struct LinkDriver {
 
 impl LinkDriver {
     pub async fn dial_and_serve(self, target: Target) {
-        match self.pool.network.connect(target, ConnectionKind::Control).await {
+        let on_tcp_connected = || self.link.lock_state().is_connected = true;
+        match self.pool.network.connect_observed(target, self.pool.kind, on_tcp_connected).await {
             Ok(connection) => {
                 let peer_id = connection.remote_identity().key_id;
                 let contact = Contact { peer_id, address: target.address };
@@ -145,8 +146,10 @@ impl LinkDriver {
                     let cause = format!("unexpected peer message from role {:?}", remote.role);
                     return Err(io::Error::new(io::ErrorKind::InvalidData, cause));
                 }
-                Frame::Request { call_id, request } => {
-                    let Some(responder) = Responder::new(self.link.clone(), call_id) else {
+                Frame::Request { call_id, mut request } => {
+                    let timeout = request.get_timeout_mut().copied();
+                    let Some(responder) = Responder::new(self.link.clone(), call_id, timeout)
+                    else {
                         continue;
                     };
                     let identity = remote.clone();

@@ -4,11 +4,13 @@ use std::collections::HashMap;
 use std::sync::Arc;
 use std::time::Duration;
 
-use heronfs_proto::control::{CallError, Response};
+use heronfs_proto::BootTime;
+use heronfs_proto::control::{CallError, Request, Response};
 use parking_lot::{Mutex, MutexGuard};
 use tokio::sync::{Notify, oneshot};
 use tokio::time::Instant;
 
+use super::call_window::CallWindows;
 use super::wire::{EncodedFrame, Frame, SendError, SendQueue};
 
 /// The limit on unanswered requests from one connection. Further calls fail at once.
@@ -28,6 +30,9 @@ pub(super) struct LinkState {
     pub send_queue: SendQueue,
     pub last_sent: Instant,
     pub last_received: Option<Instant>,
+    /// The TCP handshake is complete.
+    pub is_connected: bool,
+    windows: CallWindows,
     outbound_calls: HashMap<u64, oneshot::Sender<CallResult>>,
     inbound_call_count: usize,
     failure: Option<CallError>,
@@ -50,6 +55,8 @@ impl Link {
             send_queue: SendQueue::default(),
             last_sent: now,
             last_received: None,
+            is_connected: !is_dialed,
+            windows: CallWindows::default(),
             outbound_calls: HashMap::new(),
             inbound_call_count: 0,
             failure: None,
@@ -71,24 +78,44 @@ impl Link {
         Ok(())
     }
 
-    /// Sends `request`, the encoded frame of call `call_id`, and waits for the response.
-    pub async fn call(&self, call_id: u64, request: EncodedFrame) -> CallResult {
+    /// Sends `request` once its window has a free slot, and waits for the response.
+    pub async fn call(&self, call_id: u64, request: Request) -> CallResult {
         let (sender, receiver) = oneshot::channel();
-        {
+        let admitted_request = {
             let mut state = self.lock_state();
             if let Some(failure) = &state.failure {
                 return Err(failure.clone());
             }
             state.outbound_calls.insert(call_id, sender);
-        }
+            state.windows.admit_call(BootTime::now(), call_id, request)
+        };
         let _registration = CallRegistration { link: self, call_id };
-        self.queue_frame(request).map_err(|error| CallError::Unreachable(error.to_string()))?;
+        if let Some(Err(error)) =
+            admitted_request.map(|request| self.send_request(call_id, request))
+        {
+            self.complete_call(call_id, Err(error));
+        }
         receiver.await.expect("a registered call is completed before its sender is dropped")
     }
 
-    pub fn complete_call(&self, call_id: u64, result: CallResult) {
-        if let Some(sender) = self.lock_state().outbound_calls.remove(&call_id) {
-            let _ = sender.send(result);
+    fn send_request(&self, call_id: u64, request: Request) -> Result<(), CallError> {
+        (Frame::Request { call_id, request }.encode())
+            .and_then(|frame| self.queue_frame(frame))
+            .map_err(|error| CallError::Unreachable(error.to_string()))
+    }
+
+    /// Passes `result` to the caller, and sends the call that takes its slot.
+    pub fn complete_call(&self, mut call_id: u64, mut result: CallResult) {
+        loop {
+            let mut state = self.lock_state();
+            if let Some(sender) = state.outbound_calls.remove(&call_id) {
+                let _ = sender.send(result);
+            }
+            let next_call = state.windows.complete_call(BootTime::now(), call_id);
+            drop(state);
+            let Some((next_call_id, request)) = next_call else { return };
+            let Err(error) = self.send_request(next_call_id, request) else { return };
+            (call_id, result) = (next_call_id, Err(error));
         }
     }
 
@@ -96,6 +123,7 @@ impl Link {
     pub fn fail_calls(&self, error: &CallError) {
         let mut state = self.lock_state();
         state.send_queue = SendQueue::default();
+        state.windows = CallWindows::default();
         state.failure.get_or_insert_with(|| error.clone());
         for (_, sender) in state.outbound_calls.drain() {
             let _ = sender.send(Err(error.clone()));
@@ -111,7 +139,10 @@ struct CallRegistration<'a> {
 
 impl Drop for CallRegistration<'_> {
     fn drop(&mut self) {
-        self.link.lock_state().outbound_calls.remove(&self.call_id);
+        let mut state = self.link.lock_state();
+        if state.outbound_calls.remove(&self.call_id).is_some() {
+            state.windows.cancel_call(self.call_id);
+        }
     }
 }
 
@@ -119,13 +150,15 @@ impl Drop for CallRegistration<'_> {
 pub struct Responder {
     link: Arc<Link>,
     call_id: u64,
+    /// When the caller stops waiting, at the latest.
+    deadline: Option<BootTime>,
     /// The reason to send in place of a response; `None` once the response is queued.
     abandon_cause: Option<String>,
 }
 
 impl Responder {
     /// Returns `None`, and fails the call, if the connection has too many unanswered requests.
-    pub(super) fn new(link: Arc<Link>, call_id: u64) -> Option<Self> {
+    pub(super) fn new(link: Arc<Link>, call_id: u64, timeout: Option<Duration>) -> Option<Self> {
         let mut state = link.lock_state();
         state.inbound_call_count += 1;
         let is_admitted = state.inbound_call_count <= MAX_CALLS_PER_CONNECTION;
@@ -134,7 +167,14 @@ impl Responder {
             true => "the peer dropped the request".to_owned(),
             false => format!("more than {MAX_CALLS_PER_CONNECTION} requests are unanswered"),
         };
-        is_admitted.then_some(Self { link, call_id, abandon_cause: Some(cause) })
+        let deadline = timeout.map(|timeout| BootTime::now() + timeout);
+        is_admitted.then_some(Self { link, call_id, deadline, abandon_cause: Some(cause) })
+    }
+
+    /// Returns whether the request's timeout has passed or its connection has ended.
+    pub fn is_expired(&self) -> bool {
+        self.deadline.is_some_and(|deadline| deadline <= BootTime::now())
+            || self.link.lock_state().failure.is_some()
     }
 
     /// Queues `response`. Never blocks.

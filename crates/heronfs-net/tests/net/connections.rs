@@ -1,10 +1,9 @@
 use std::time::Duration;
 
 use heronfs_net::{
-    ConnectError, ConnectionKind, ControlPool, FrameError, MAX_FRAME_BYTES, MAX_PENDING_HANDSHAKES,
-    Network,
+    ConnectError, ConnectionKind, FrameError, MAX_CLIENT_CONNECTIONS, MAX_FRAME_BYTES,
+    MAX_PENDING_HANDSHAKES, Network,
 };
-use heronfs_proto::control::Request;
 use heronfs_proto::control::Target;
 use heronfs_proto::{PeerId, Revocations, Role};
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
@@ -155,17 +154,16 @@ async fn users_at_their_connection_limit_do_not_exclude_peers() {
     let (peer, user) = (cluster.create_peer(), cluster.create_user("analyst"));
     let mut listener = peer.listen(ANY_PORT).unwrap();
     let mut accepted = Vec::new();
-    for _ in 0..heronfs_net::MAX_CLIENT_CONNECTIONS {
+    for _ in 0..MAX_CLIENT_CONNECTIONS {
         accepted.push(connect_pair(&user, &mut listener).await.1);
     }
     let mut surplus = user.connect_to_reader(listener.local_address()).await.unwrap();
     let read_error = await_with_timeout(surplus.read_frame::<u8>()).await.unwrap_err();
-    let (pool, _) = ControlPool::new(user.clone());
-    let call = pool.call(listener.local_address(), Request::GetStatus);
-    for message in [read_error.to_string(), await_with_timeout(call).await.unwrap_err().to_string()]
-    {
-        assert!(message.contains("the limit of 4096 connections of users"), "{message}");
-    }
+    let expected = format!("the limit of {MAX_CLIENT_CONNECTIONS} connections of users");
+    assert!(read_error.to_string().contains(&expected), "{read_error}");
+    // The calls of users have a limit of their own.
+    let _caller = user.connect(listener.local_address().into(), ConnectionKind::Client).await;
+    assert_eq!(await_with_timeout(listener.accept()).await.kind(), ConnectionKind::Client);
     connect_pair(&peer, &mut listener).await;
     accepted.pop();
     connect_pair(&user, &mut listener).await;

@@ -59,18 +59,38 @@ impl BulkServers {
     }
 }
 
-/// Keeps control connections on the current runtime, and moves the others to `bulk_runtime`.
+/// The pools that serve calls.
+pub(super) struct ControlPools {
+    /// For peers. It runs on `control_runtime`.
+    pub peers: ControlPool,
+    pub control_runtime: Handle,
+    /// For clients. It runs on the runtime of the listener.
+    pub clients: ControlPool,
+}
+
+/// Keeps the calls of clients on the current runtime, and moves the other connections.
 pub(super) async fn accept_connections(
     mut listener: Listener,
-    pool: ControlPool,
+    pools: ControlPools,
     servers: Arc<BulkServers>,
     bulk_runtime: Handle,
 ) {
     loop {
-        let connection = listener.accept().await;
-        if connection.kind() == ConnectionKind::Control {
-            pool.adopt(connection);
-            continue;
+        let mut connection = listener.accept().await;
+        match (connection.kind(), connection.remote_identity().role) {
+            (ConnectionKind::Control, Role::Peer) => {
+                let _context = pools.control_runtime.enter();
+                match connection.reregister() {
+                    Ok(()) => pools.peers.adopt(connection),
+                    Err(error) => tracing::warn!(%error, "cannot serve a peer's connection"),
+                }
+                continue;
+            }
+            (ConnectionKind::Control | ConnectionKind::Client, _) => {
+                pools.clients.adopt(connection);
+                continue;
+            }
+            _ => {}
         }
         let (servers, address) = (servers.clone(), connection.remote_address());
         bulk_runtime.spawn(async move {

@@ -8,7 +8,6 @@ use heronfs_index::{FileStorage, IndexConfig, IndexInput};
 use heronfs_net::{ControlEvent, ControlPool, Responder, RevocationExchange, find_source_ip};
 use heronfs_proto::consensus::GroupResponse;
 use heronfs_proto::control::{Request, Response, Target};
-use heronfs_proto::index::IndexError;
 use heronfs_proto::{BootTime, ChunkId, Identity};
 use heronfs_ring::ConnectionFailure;
 use heronfs_routing::CallId;
@@ -18,9 +17,11 @@ use tokio_util::sync::CancellationToken;
 use tokio_util::task::AbortOnDropHandle;
 
 use super::PeerError;
+use super::client_service::sign_capability;
 use super::data_plane::{CoreCommand, DataPlane};
 use super::dial_back::dial_back;
 use super::disk_monitor::check_copies;
+use super::index_queue::build_refusal;
 use super::index_thread::{IndexSettings, IndexThread};
 use super::pull::Pull;
 use super::scrub::run_requested_scrub;
@@ -34,6 +35,8 @@ use crate::{PeerCore, PeerInput, PeerOutput, RequestToken};
 const DISTANT_IDLE_TIMEOUT: Duration = Duration::from_secs(4);
 /// Such connections are searched for at this interval.
 const IDLE_SEARCH_INTERVAL: Duration = Duration::from_secs(2);
+/// After running for this long, the loop lets the tasks of the connections read and write.
+const MAX_RUN_DURATION: Duration = Duration::from_millis(2);
 
 /// The receiver of a reply.
 enum Caller {
@@ -90,10 +93,12 @@ impl ControlLoop {
     pub(super) async fn run(
         mut self,
         mut events: mpsc::Receiver<ControlEvent>,
+        mut client_events: mpsc::Receiver<ControlEvent>,
         mut commands: mpsc::Receiver<CoreCommand>,
     ) -> Result<Option<IndexThread>, PeerError> {
         let mut timer = Timer::new(&Handle::current()).map_err(PeerError::Runtime)?;
         let mut next_idle_search_at = BootTime::ZERO;
+        let (mut woken_at, mut run_duration) = (BootTime::now(), Duration::ZERO);
         loop {
             while let Some(output) = self.core.poll_output() {
                 self.perform_output(output)?;
@@ -106,11 +111,24 @@ impl ControlLoop {
                 next_idle_search_at = now + IDLE_SEARCH_INTERVAL;
                 self.close_distant_connections();
             }
+            run_duration += now - woken_at;
+            if run_duration >= MAX_RUN_DURATION {
+                run_duration = Duration::ZERO;
+                tokio::task::yield_now().await;
+            }
             let deadline = self.core.poll_timeout().unwrap_or(next_idle_search_at);
-            tokio::select! {
-                Some(event) = events.recv() => self.handle_event(event),
-                Some(command) = commands.recv() => self.handle_command(command),
-                () = timer.sleep_until(deadline) => {}
+            // The queues are polled in random order, so a backlog of clients does not delay a peer.
+            let (event, command) = tokio::select! {
+                Some(event) = events.recv() => (Some(event), None),
+                Some(event) = client_events.recv() => (Some(event), None),
+                Some(command) = commands.recv() => (None, Some(command)),
+                () = timer.sleep_until(deadline) => (None, None),
+            };
+            woken_at = BootTime::now();
+            if let Some(event) = event {
+                self.handle_event(event);
+            } else if let Some(command) = command {
+                self.handle_command(command);
             }
             if deadline <= BootTime::now() {
                 self.core.handle_timeout(BootTime::now());
@@ -238,11 +256,7 @@ impl ControlLoop {
     fn complete_response(&self, caller: &Identity, response: &mut Response) {
         let network = &self.plane.network;
         match response {
-            Response::Index(response) => {
-                if let Some((capability, terms)) = response.get_capability_mut() {
-                    *capability = network.issue_capability(caller, &terms);
-                }
-            }
+            Response::Index(response) => sign_capability(network, caller, response),
             Response::Status(status) => {
                 status.credential_name = network.identity().name.clone();
                 status.warnings.extend(network.credential().get_expiry_warning(SystemTime::now()));
@@ -277,26 +291,26 @@ impl ControlLoop {
                     scrub_period: self.index_settings.scrub_period,
                 };
                 let storage = FileStorage::new(self.index_settings.path.clone());
-                let thread = IndexThread::spawn(config, storage, self.plane.core.clone());
+                let thread = IndexThread::spawn(
+                    config,
+                    storage,
+                    self.plane.core.clone(),
+                    self.index_settings.client_queue.clone(),
+                );
                 self.index_thread.insert(thread.map_err(PeerError::Runtime)?)
             }
         };
-        let token = match input {
-            IndexInput::Request { token, .. } | IndexInput::GroupRequest { token, .. } => {
-                Some(token)
+        let cause = "the peer's index queue is full";
+        match thread.send_input(input) {
+            Some(IndexInput::Request { token, request, .. }) => {
+                let response = Response::Index(build_refusal(&request, cause).into());
+                self.send_reply(RequestToken(token), response);
             }
-            _ => None,
-        };
-        let is_group_request = matches!(input, IndexInput::GroupRequest { .. });
-        if !thread.send_input(input)
-            && let Some(token) = token
-        {
-            let cause = "the peer's index queue is full".to_owned();
-            let response = match is_group_request {
-                true => Response::Group(GroupResponse::Unavailable(cause)),
-                false => Response::Index(IndexError::Refused(cause).into()),
-            };
-            self.send_reply(RequestToken(token), response);
+            Some(IndexInput::GroupRequest { token, .. }) => {
+                let response = Response::Group(GroupResponse::Unavailable(cause.to_owned()));
+                self.send_reply(RequestToken(token), response);
+            }
+            _ => {}
         }
         Ok(())
     }

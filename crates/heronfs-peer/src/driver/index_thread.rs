@@ -11,9 +11,10 @@ use heronfs_index::{FileStorage, IndexConfig, IndexInput, IndexService};
 use heronfs_proto::BootTime;
 
 use super::data_plane::{CoreCommand, CoreHandle};
+use super::index_queue::ClientQueue;
 use crate::PeerInput;
 
-/// Calls are refused while this many inputs are queued.
+/// The calls of peers are refused while this many inputs are queued.
 const MAX_QUEUED_REQUESTS: usize = 2048;
 /// Messages and hints are dropped while this many inputs are queued. The bound is higher, so that
 /// callers cannot starve Raft.
@@ -25,10 +26,12 @@ const MAX_BATCH_LENGTH: usize = 1024;
 pub(super) struct IndexSettings {
     pub path: PathBuf,
     pub scrub_period: Duration,
+    pub client_queue: Arc<ClientQueue>,
 }
 
 pub(super) struct IndexThread {
-    inputs: mpsc::Sender<IndexInput>,
+    /// Other threads have weak references, so that dropping this one ends the thread.
+    inputs: Arc<mpsc::Sender<IndexInput>>,
     queue_length: Arc<AtomicUsize>,
     thread: JoinHandle<()>,
 }
@@ -38,19 +41,27 @@ impl IndexThread {
         config: IndexConfig,
         storage: FileStorage,
         core: CoreHandle,
+        client_queue: Arc<ClientQueue>,
     ) -> io::Result<Self> {
         let (inputs, receiver) = mpsc::channel();
         let queue_length = Arc::new(AtomicUsize::new(0));
+        let inputs = Arc::new(inputs);
+        let (weak_inputs, shared_length) = (Arc::downgrade(&inputs), queue_length.clone());
+        client_queue.set_input_sender(move |input| {
+            shared_length.fetch_add(1, Ordering::Relaxed);
+            // It is lost only if the peer is exiting.
+            let _ = weak_inputs.upgrade().is_some_and(|inputs| inputs.send(input).is_ok());
+        });
         let shared_length = queue_length.clone();
         let thread = std::thread::Builder::new().name("index".to_owned()).spawn(move || {
             let service = IndexService::new(config, Box::new(storage));
-            run_service(service, &receiver, &shared_length, &core);
+            run_service(service, &receiver, &shared_length, &core, &client_queue);
         })?;
         Ok(Self { inputs, queue_length, thread })
     }
 
-    /// Queues `input`. Returns `false` if it was discarded because the queue is full.
-    pub(super) fn send_input(&self, input: IndexInput) -> bool {
+    /// Queues `input`. Returns it if the queue is full.
+    pub(super) fn send_input(&self, input: IndexInput) -> Option<IndexInput> {
         let limit = match input {
             IndexInput::Request { .. } | IndexInput::GroupRequest { .. } => MAX_QUEUED_REQUESTS,
             IndexInput::Message { .. } | IndexInput::PeerDown(_) | IndexInput::Peers { .. } => {
@@ -60,10 +71,10 @@ impl IndexThread {
             _ => usize::MAX,
         };
         if self.queue_length.load(Ordering::Relaxed) >= limit {
-            return false;
+            return Some(input);
         }
         self.queue_length.fetch_add(1, Ordering::Relaxed);
-        self.inputs.send(input).is_ok()
+        self.inputs.send(input).err().map(|error| error.0)
     }
 
     /// Closes the database, so that the next start needs no repair. Drop the core's queue first.
@@ -80,6 +91,7 @@ fn run_service(
     inputs: &mpsc::Receiver<IndexInput>,
     queue_length: &AtomicUsize,
     core: &CoreHandle,
+    client_queue: &ClientQueue,
 ) {
     loop {
         let delay = service.poll_timeout().map_or(Duration::MAX, |at| at - BootTime::now());
@@ -89,6 +101,7 @@ fn run_service(
         };
         for input in first_input.into_iter().chain(inputs.try_iter()).take(MAX_BATCH_LENGTH) {
             queue_length.fetch_sub(1, Ordering::Relaxed);
+            client_queue.release_slot(&input);
             service.handle_input(BootTime::now(), SystemTime::now().into(), input);
         }
         let now = BootTime::now();
@@ -96,7 +109,9 @@ fn run_service(
             service.handle_timeout(now, SystemTime::now().into());
         }
         while let Some(output) = service.poll_output() {
-            if core.0.blocking_send(CoreCommand::Input(PeerInput::Index(output))).is_err() {
+            if let Some(output) = client_queue.route_output(output)
+                && core.0.blocking_send(CoreCommand::Input(PeerInput::Index(output))).is_err()
+            {
                 return;
             }
         }

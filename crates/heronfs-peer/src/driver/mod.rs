@@ -2,11 +2,13 @@
 //!
 //! | threads | work |
 //! |---|---|
-//! | the caller's | The core, control connections and handshakes. It never blocks. |
+//! | the caller's | The core and the control connections of peers. It never blocks. |
+//! | 1 client thread | Inbound handshakes, and the calls of clients. |
 //! | 2 bulk workers | TLS and hashing for reads, uploads and pulls. |
 //! | 1 index thread, on voters only | The `IndexService` and its fsyncs. |
 //! | blocking threads, while in use | Chunk I/O, at normal or low priority. |
 
+mod client_service;
 mod connections;
 mod control_loop;
 mod data_plane;
@@ -15,6 +17,7 @@ mod disk;
 mod disk_monitor;
 mod host;
 mod host_monitor;
+mod index_queue;
 mod index_thread;
 mod limiter;
 mod memory;
@@ -32,18 +35,20 @@ use std::net::SocketAddr;
 use std::sync::Arc;
 use std::time::Duration;
 
-use heronfs_net::{ControlPool, CredentialError, RevocationExchange};
+use heronfs_net::{ConnectionKind, ControlPool, CredentialError, RevocationExchange};
 use heronfs_proto::Contact;
 use heronfs_store::StoreError;
 use tokio::runtime::{Builder, Handle};
 use tokio::signal::unix::{SignalKind, signal};
 use tokio::sync::mpsc;
 
-use self::connections::{BulkServers, accept_connections};
+use self::client_service::ClientService;
+use self::connections::{BulkServers, ControlPools, accept_connections};
 use self::control_loop::ControlLoop;
 use self::data_plane::{CoreHandle, DataPlane};
 use self::disk::{Disk, THREAD_KEEP_ALIVE, build_background_runtime};
 use self::host_monitor::HostMonitor;
+use self::index_queue::ClientQueue;
 use self::index_thread::IndexThread;
 use self::limiter::Limiter;
 use self::startup::Resources;
@@ -59,6 +64,8 @@ const MAX_DISK_THREAD_COUNT: usize = 16;
 const MAX_CHECK_THREAD_COUNT: usize = 4;
 /// The commands that other threads may queue for the core. At the bound they wait.
 const COMMAND_QUEUE_LENGTH: usize = 1024;
+/// The calls of clients that may wait for the core. At the bound, their connections are not read.
+const CLIENT_EVENT_QUEUE_LENGTH: usize = 256;
 /// The time that the last messages get to leave their queues.
 const EXIT_FLUSH_DELAY: Duration = Duration::from_millis(30);
 /// The time that running disk operations get at exit. An unfinished one is harmless.
@@ -123,10 +130,15 @@ fn run_threads(
         .enable_all()
         .build()
         .map_err(PeerError::Runtime)?;
-    let bulk = bulk_runtime.handle().clone();
+    let client_runtime =
+        Builder::new_multi_thread().thread_name("clients").worker_threads(1).enable_all().build();
+    let client_runtime = client_runtime.map_err(PeerError::Runtime)?;
+    let (bulk, clients) = (bulk_runtime.handle().clone(), client_runtime.handle().clone());
     let disk = Disk::new(store.clone(), bulk.clone(), background_runtime.handle().clone());
 
-    let result = control_runtime.block_on(run_peer(config, resources, disk, bulk, on_ready));
+    let result =
+        control_runtime.block_on(run_peer(config, resources, disk, bulk, clients, on_ready));
+    drop(client_runtime);
     drop(control_runtime);
     bulk_runtime.shutdown_timeout(DISK_SHUTDOWN_TIMEOUT);
     background_runtime.shutdown_timeout(DISK_SHUTDOWN_TIMEOUT);
@@ -145,11 +157,15 @@ async fn run_peer(
     resources: Resources,
     disk: Disk,
     bulk: Handle,
+    clients: Handle,
     on_ready: impl FnOnce(Contact),
 ) -> Result<Option<IndexThread>, PeerError> {
     let (network, state) = (resources.network.clone(), resources.state.clone());
     let address = config.listen_address;
+    let client_context = clients.enter();
     let listener = network.listen(address).map_err(|cause| PeerError::Listen { address, cause })?;
+    let (client_pool, requests) = ControlPool::with_kind(network.clone(), ConnectionKind::Client);
+    drop(client_context);
     let bound_address = listener.local_address();
     let seeds = host::resolve_seeds(&config.seeds, true);
     let host_state = resources.measure_host(&config, bound_address, &seeds);
@@ -177,14 +193,25 @@ async fn run_peer(
     let revocations = RevocationExchange::open(pool.clone(), &config.data_directory);
     tokio::spawn(exchange_revocations(revocations.clone(), plane.core.clone()));
     forward_signals(&plane.core).map_err(PeerError::Runtime)?;
-    tokio::spawn(accept_connections(listener, pool.clone(), servers, bulk.clone()));
     bulk.spawn(state.clone().run(disk, plane.core.clone()));
     bulk.spawn(disk_monitor::monitor_disk(plane.clone()));
+    let (client_queue, index_replies) = ClientQueue::new();
+    let (client_event_sender, client_events) = mpsc::channel(CLIENT_EVENT_QUEUE_LENGTH);
+    let service = ClientService::new(client_pool.clone(), client_queue.clone(), bound_address);
+    clients.spawn(service.clone().dispatch_requests(requests, client_event_sender));
+    clients.spawn(service.send_replies(index_replies));
+    let pools = ControlPools {
+        peers: pool.clone(),
+        control_runtime: Handle::current(),
+        clients: client_pool,
+    };
+    clients.spawn(accept_connections(listener, pools, servers, bulk.clone()));
     bulk.spawn(memory::run_memory_release());
     bulk.spawn(scrub::run_background_scrub(plane.clone(), state.clone(), config.scrub_period));
     let index_settings = index_thread::IndexSettings {
         path: resources.index_path,
         scrub_period: config.scrub_period,
+        client_queue,
     };
     let config = Arc::new(config);
     let monitor = HostMonitor { config, plane: plane.clone(), state: state.clone(), bound_address };
@@ -194,7 +221,7 @@ async fn run_peer(
     on_ready(contact);
     let control_loop =
         ControlLoop::new(core, pool, revocations, plane, state, bulk, index_settings);
-    let index_thread = control_loop.run(events, commands).await?;
+    let index_thread = control_loop.run(events, client_events, commands).await?;
     tokio::time::sleep(EXIT_FLUSH_DELAY).await;
     Ok(index_thread)
 }

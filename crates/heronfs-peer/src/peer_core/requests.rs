@@ -19,6 +19,8 @@ fn requires_admin(request: &Request) -> bool {
         | Request::Resolve(_)
         | Request::Forward(_)
         | Request::Index { .. }
+        | Request::RelayQuery(_)
+        | Request::DelegatedQuery { .. }
         | Request::ConfirmCopies(_)
         | Request::GetStatus
         | Request::AnnounceRead
@@ -62,7 +64,7 @@ impl PeerCore {
             Request::Index { .. } if !self.index.is_started => {
                 Response::Index(IndexError::NotVoter.into())
             }
-            Request::Index { group, request } => {
+            Request::Index { group, request, .. } => {
                 let token = token.0;
                 return self.send_to_index(IndexInput::Request { token, identity, group, request });
             }
@@ -81,6 +83,9 @@ impl PeerCore {
                 ))
             }
             Request::ConfirmCopies(segment_ids) => return self.check_copies(token, segment_ids),
+            Request::RelayQuery(_) | Request::DelegatedQuery { .. } => {
+                Response::Failed("queries are relayed only on a client connection".to_owned())
+            }
             Request::GetStatus => Response::Status(Box::new(self.get_status(now))),
             Request::StartScrub => Response::Scrub(self.start_scrub()),
             Request::GetScrubProgress => Response::Scrub(self.get_scrub_progress()),

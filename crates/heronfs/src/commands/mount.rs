@@ -37,7 +37,7 @@ pub struct Arguments {
 
 pub async fn run(arguments: Arguments, context: &Context) -> anyhow::Result<()> {
     let mut signals = StopSignals::install()?;
-    let client = context.connect().await?;
+    let client = context.connect_daemon(&context.load_credential()?).await?;
     let spool_directory = client.config().cache_directory.clone();
     let spool_directory = spool_directory.or_else(|| env::var_os("TMPDIR").map(PathBuf::from));
     let options = MountOptions {

@@ -94,8 +94,7 @@ pub async fn run(arguments: Arguments, context: &Context) -> anyhow::Result<()> 
     };
     let mut accounts = Vec::new();
     for KeyPair { access_key, secret_key, credential } in pairs {
-        let client =
-            context.connect_with(&Credential::load(&credential)?, &context.settings.seeds).await?;
+        let client = context.connect_daemon(&Credential::load(&credential)?).await?;
         accounts.push(Account { access_key, secret_key, client });
     }
     let tls_paths = arguments.tls_certificate.zip(arguments.tls_key);

@@ -1,0 +1,97 @@
+//! The order in which an index call asks relays and voters.
+
+use std::time::Duration;
+
+use heronfs_proto::control::Target;
+use heronfs_proto::{BootTime, Contact, RingKey};
+
+use crate::router::{CallClass, Health, State};
+
+/// A client's first calls avoid handshakes. It dials the voter of its choice after this many.
+const SHORT_CLIENT_CALL_COUNT: u64 = 32;
+/// One in this many reads goes to the slower of the leader and the follower, to measure it again.
+/// It is prime, so that no periodic sequence of calls skips every probe.
+const PROBE_INTERVAL_CALLS: u64 = 31;
+/// A client that calls less often than this gains too little from a connection to the leader.
+const FREQUENT_CALL_INTERVAL: Duration = Duration::from_millis(250);
+/// A read that the leader has not answered stops counting as pending after this long.
+const LEADER_READ_TIMEOUT: Duration = Duration::from_secs(1);
+
+/// The history of a router's index calls.
+#[derive(Debug, Default)]
+pub(crate) struct IndexUsage {
+    call_count: u64,
+    last_call_at: BootTime,
+    /// The consecutive calls that followed their predecessor within [`FREQUENT_CALL_INTERVAL`].
+    frequent_call_count: u64,
+    /// Until this time a read is pending at a leader, and further ones go to a follower.
+    pub(crate) leader_read_deadline: BootTime,
+}
+
+impl State {
+    /// Counts a new call to `group`, and returns its targets in order. A target without a peer ID
+    /// is a seed that relays the query.
+    pub(crate) fn choose_index_targets(
+        &mut self,
+        now: BootTime,
+        group: RingKey,
+        class: CallClass,
+    ) -> Vec<Target> {
+        let usage = &mut self.index_usage;
+        let interval = now - std::mem::replace(&mut usage.last_call_at, now);
+        usage.call_count += 1;
+        usage.frequent_call_count =
+            if interval < FREQUENT_CALL_INTERVAL { usage.frequent_call_count + 1 } else { 0 };
+        let is_short_client = usage.call_count <= SHORT_CLIENT_CALL_COUNT;
+
+        let mut voters = self.list_voters(group);
+        self.order_followers_first(&mut voters);
+        if is_short_client {
+            voters.sort_by_key(|&voter| self.get_health(now, voter.into()));
+        } else {
+            if self.should_ask_leader(now, class, &voters) {
+                voters.rotate_right(1);
+            }
+            voters.sort_by_key(|&voter| self.get_health(now, voter.into()) == Health::Suspect);
+        }
+        let has_connected_voter = (voters.first())
+            .is_some_and(|&voter| self.get_health(now, voter.into()) == Health::Responsive);
+        let uses_relay = self.relays_queries
+            && is_short_client
+            && class != CallClass::IndexWrite
+            && !has_connected_voter;
+        let relays = match uses_relay {
+            true if voters.is_empty() => self.list_entry_addresses(),
+            true => Vec::from_iter(self.entry_address),
+            false => Vec::new(),
+        };
+        relays.into_iter().map(Target::from).chain(voters.into_iter().map(Target::from)).collect()
+    }
+
+    /// Moves the leader from the start of `voters` to the end, and this router's follower first.
+    pub(crate) fn order_followers_first(&self, voters: &mut [Contact]) {
+        if let [_, followers @ ..] = voters {
+            followers.rotate_left(self.rotation % followers.len().max(1));
+            voters.rotate_left(1);
+        }
+    }
+
+    /// The leader saves a write the forwarding hop. It saves a read one round trip, but every read
+    /// of the group depends on it, so a client sends it one at a time, and only while it is faster.
+    fn should_ask_leader(&mut self, now: BootTime, class: CallClass, voters: &[Contact]) -> bool {
+        let &[follower, .., leader] = voters else { return false };
+        if class != CallClass::IndexRead {
+            return class == CallClass::IndexWrite;
+        }
+        let is_faster = self.get_read_latency(leader) < self.get_read_latency(follower);
+        let usage = &mut self.index_usage;
+        let is_probe = usage.frequent_call_count.is_multiple_of(PROBE_INTERVAL_CALLS);
+        let should_ask = usage.frequent_call_count > SHORT_CLIENT_CALL_COUNT
+            && usage.leader_read_deadline <= now
+            && is_faster != is_probe;
+        if should_ask {
+            usage.leader_read_deadline = now + LEADER_READ_TIMEOUT;
+        }
+        should_ask
+    }
+}
