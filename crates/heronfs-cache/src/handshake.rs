@@ -112,12 +112,6 @@ pub(crate) async fn authenticate_client(
     Ok(client)
 }
 
-/// Returns the peer of this cluster that has a cache on this host.
-pub async fn find_local_peer(network: &Network) -> Option<Contact> {
-    let mut socket = connect_socket(network).and_then(UnixStream::from_std).ok()?;
-    authenticate_peer(network, &mut socket).await.ok()
-}
-
 #[cfg(test)]
 mod tests {
     use super::*;

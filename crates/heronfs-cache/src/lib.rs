@@ -13,6 +13,6 @@ mod record;
 mod server;
 
 pub use client::{CacheError, CachedExchange, CachedStream, SourceStatistics};
-pub use handshake::{find_local_peer, get_host_id};
+pub use handshake::get_host_id;
 pub use protocol::CacheStatus;
 pub use server::{CacheConfig, DiskAccess, Host, HostCache};

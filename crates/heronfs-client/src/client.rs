@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
-use heronfs_exchange::Exchange;
+use heronfs_cache::CachedExchange;
 use heronfs_net::{CallDriver, ControlPool, Credential, Network};
 use heronfs_proto::codec::encode;
 use heronfs_proto::control::{Answer, CallError, Request, Response, Subject, Target};
@@ -36,7 +36,7 @@ struct SharedState {
     pool: ControlPool,
     router: Router,
     progress: Progress,
-    exchange: Exchange,
+    exchange: CachedExchange,
     write_state: WriteState,
     runtime: Handle,
     cleanup_tasks: TaskTracker,
@@ -225,7 +225,7 @@ impl Client {
         &self.shared.progress
     }
 
-    pub(crate) fn exchange(&self) -> &Exchange {
+    pub(crate) fn exchange(&self) -> &CachedExchange {
         &self.shared.exchange
     }
 

@@ -23,8 +23,11 @@ pub struct ClientConfig {
     pub seeds: Vec<SocketAddr>,
     /// The zone of this host; empty if it has none.
     pub zone: String,
-    /// The directory for the spool files of a mount. Blocks are cached in memory only.
+    /// The directory for the spool files of a mount, and for its cache on a host without a peer.
     pub cache_directory: Option<PathBuf>,
+    /// The size of a cache that [`crate::Client::open_private_cache`] opens. With 0, reads do not
+    /// use the cache of the peer on this host either.
+    pub cache_size: Option<u64>,
     /// Whether reads share blocks.
     pub sharing: Sharing,
     /// An operation fails as unavailable after this long without progress.
@@ -38,6 +41,7 @@ impl ClientConfig {
             seeds,
             zone: String::new(),
             cache_directory: None,
+            cache_size: None,
             sharing: Sharing::Enabled(None),
             timeout: DEFAULT_TIMEOUT,
         }

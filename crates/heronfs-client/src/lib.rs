@@ -68,6 +68,8 @@ pub use admin::{FileHealth, FsckSummary, MemberStatus, RecoveryOutcome, RingCraw
 pub use client::Client;
 pub use config::{ClientConfig, DEFAULT_TIMEOUT, Sharing};
 pub use error::{Error, ErrorKind, Result};
+pub use heronfs_cache::{CacheStatus, SourceStatistics};
+pub use heronfs_exchange::Origin;
 pub use heronfs_net::Credential;
 pub use heronfs_proto::index::{
     Attributes, Condition, Entry, EntryKind, NodeId, RemoveMode, VersionId,
@@ -76,7 +78,7 @@ pub use heronfs_proto::path::{Name, RemotePath};
 pub use heronfs_routing::Group;
 pub use namespace::WriteOptions;
 pub use progress::ProgressSnapshot;
-pub use read::{File, LEASE_DURATION, Lease, OpenOptions, ReadStream};
+pub use read::{File, LEASE_DURATION, Lease, OpenOptions, PrivateCache, ReadStream};
 pub use seeds::SeedResolver;
 pub use sequence::Splice;
 pub use write::{PutItem, PutSource, StoredContent, Upload};

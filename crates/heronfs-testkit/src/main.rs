@@ -52,6 +52,9 @@ struct RunArguments {
     /// Also cut the network, in a private network namespace; needs root, unshare, ip and nft
     #[arg(long)]
     partitions: bool,
+    /// Read through the cache of a peer, and also pause, kill and corrupt that
+    #[arg(long)]
+    cache: bool,
 }
 
 fn main() -> Result<ExitCode> {
@@ -81,6 +84,7 @@ fn record_and_save(arguments: RunArguments) -> Result<History> {
         mount_client_count: arguments.mount_clients,
         s3_client_count: arguments.s3_clients,
         has_partitions: arguments.partitions,
+        has_cache: arguments.cache,
         ..RunOptions::new(path::absolute(program)?, path::absolute(arguments.directory)?)
     };
     let history = record_history(&options)?;

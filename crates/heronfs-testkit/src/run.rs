@@ -22,6 +22,8 @@ use crate::faults::{FIRST_GROUP_ID, FaultInjector};
 pub(crate) const CHUNK_BYTES: u64 = 128 << 10;
 /// Short enough that reclaim runs during the faults, and longer than any read.
 const RETENTION: &str = "90s";
+/// Small enough that the cache evicts during a run.
+const CACHE_ARGUMENT: &str = "--cache-size=64MiB";
 const POLL_INTERVAL: Duration = Duration::from_millis(50);
 
 /// The settings of [`record_history`].
@@ -43,6 +45,8 @@ pub struct RunOptions {
     pub s3_client_count: usize,
     /// Whether to change nftables rules. The process must have its own network namespace.
     pub has_partitions: bool,
+    /// Whether the clients read through the cache of a peer, which the faults then favor.
+    pub has_cache: bool,
     /// No fault starts after this time.
     pub duration: Duration,
     /// The longest time for which a fault lasts.
@@ -63,6 +67,7 @@ impl RunOptions {
             mount_client_count: 0,
             s3_client_count: 0,
             has_partitions: false,
+            has_cache: false,
             duration: Duration::from_secs(60),
             max_fault_duration: Duration::from_secs(45),
             stable_duration: Duration::from_secs(20),
@@ -152,6 +157,7 @@ fn start_cluster(options: &RunOptions) -> Result<LocalCluster> {
         ClusterOptions::new(options.program.clone(), directory, options.peer_count);
     cluster_options.parameters.chunk_size = ChunkSize::try_from(CHUNK_BYTES)?;
     cluster_options.first_group_id = options.has_partitions.then_some(FIRST_GROUP_ID);
+    cluster_options.peer_arguments.extend(options.has_cache.then(|| CACHE_ARGUMENT.to_owned()));
     let cluster = LocalCluster::start(cluster_options)?;
     let output =
         cluster.build_client_command().args(["volume", "retention", VOLUME, RETENTION]).output()?;

@@ -12,7 +12,7 @@ use crate::commands::PeerSettings;
 use crate::exit::UsageError;
 use crate::logging::LogFilter;
 use crate::toml_file::{load_toml_file, resolve_path};
-use crate::units::{HostPort, TimeSpan, Zone};
+use crate::units::{HostPort, Size, TimeSpan, Zone};
 
 const SYSTEM_CONFIGURATION_PATH: &str = "/etc/heronfs/config.toml";
 
@@ -43,10 +43,14 @@ pub struct Settings {
     /// Building or other failure domain of this machine
     #[arg(long, global = true, env = "HERONFS_ZONE", value_name = "NAME")]
     pub zone: Option<Zone>,
-    /// Directory of a mount's spool files; nothing is cached on disk [default: $TMPDIR, /var/tmp]
+    /// Directory of a mount's spool files, and of its cache without a peer [default: $TMPDIR, /var/tmp]
     #[arg(long, global = true, env = "HERONFS_CACHE_DIR", value_name = "DIR")]
     #[serde(alias = "cache_dir")]
     pub cache_dir: Option<PathBuf>,
+    /// Most disk space for this host's cache; 0 turns it off [default: 10% of the disk, at most 50GiB]
+    #[arg(long, global = true, env = "HERONFS_CACHE_SIZE", value_name = "SIZE")]
+    #[serde(alias = "cache_size")]
+    pub cache_size: Option<Size>,
     /// Fail after this long without progress [default: 30s]
     #[arg(long, global = true, env = "HERONFS_TIMEOUT", value_name = "DURATION")]
     pub timeout: Option<TimeSpan>,
@@ -79,6 +83,7 @@ impl GlobalArguments {
             seeds: if arguments.seeds.is_empty() { file.seeds } else { arguments.seeds },
             zone: arguments.zone.or(file.zone),
             cache_dir: arguments.cache_dir.or(file.cache_dir),
+            cache_size: arguments.cache_size.or(file.cache_size),
             timeout: arguments.timeout.or(file.timeout),
             share_listen: arguments.share_listen.or(file.share_listen),
             no_share: arguments.no_share.or(file.no_share),

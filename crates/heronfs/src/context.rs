@@ -125,6 +125,7 @@ impl Context {
         ClientConfig {
             zone: settings.zone.clone().unwrap_or_default().0,
             cache_directory: settings.cache_dir.clone(),
+            cache_size: settings.cache_size.map(|size| size.0),
             sharing: if is_sharing {
                 Sharing::Enabled(settings.share_listen)
             } else {

@@ -6,7 +6,7 @@ use std::sync::{Arc, Weak};
 use std::time::Duration;
 
 use heronfs_net::Network;
-use heronfs_proto::BootTime;
+use heronfs_proto::{BootTime, Contact};
 use parking_lot::Mutex;
 use tokio::net::UnixStream;
 
@@ -22,6 +22,8 @@ const RETRY_DELAY: Duration = Duration::from_secs(5);
 
 pub(super) struct Connection {
     pub socket: UnixStream,
+    /// `None` for a private cache.
+    pub peer: Option<Contact>,
     /// The time of the latest reply.
     pub used_at: BootTime,
 }
@@ -73,20 +75,20 @@ impl Connector {
     }
 
     pub async fn finish_dial(&self, dial: Dial) -> io::Result<Connection> {
-        let socket = match dial {
+        let (socket, peer) = match dial {
             Dial::Idle(connection) => return Ok(connection),
             Dial::Peer(socket) => {
                 let mut socket = UnixStream::from_std(socket)?;
-                authenticate_peer(&self.network, &mut socket).await?;
-                socket
+                let peer = authenticate_peer(&self.network, &mut socket).await;
+                (socket, Some(peer.inspect_err(|error| self.report_failure(error))?))
             }
             Dial::Private(cache) => {
                 let (socket, server_socket) = UnixStream::pair()?;
                 tokio::spawn(cache.serve_client(server_socket, self.network.identity().clone()));
-                socket
+                (socket, None)
             }
         };
-        Ok(Connection { socket, used_at: BootTime::now() })
+        Ok(Connection { socket, peer, used_at: BootTime::now() })
     }
 
     /// Keeps `connection`, on which no stream is open and no reply is pending.

@@ -14,7 +14,7 @@ use std::time::Duration;
 
 use heronfs_exchange::{Exchange, Locator, Origin};
 use heronfs_net::Network;
-use heronfs_proto::{BlobId, Capability, ChunkSize};
+use heronfs_proto::{BlobId, Capability, ChunkSize, Contact};
 use parking_lot::Mutex;
 use tokio::runtime::Handle;
 
@@ -84,6 +84,15 @@ impl CachedExchange {
         locator: Locator,
     ) -> CachedStream {
         CachedStream::open(self.0.clone(), block_count, is_prefetch, locator)
+    }
+
+    /// Returns the peer whose cache this host has, and keeps the connection for the next stream.
+    pub async fn find_local_peer(&self) -> Option<Contact> {
+        let connector = &self.0.connector;
+        let connection = connector.finish_dial(connector.dial().ok()?).await.ok()?;
+        let peer = connection.peer;
+        connector.release_connection(connection);
+        peer
     }
 
     /// Uses `cache`, which runs in this process, whenever the host has no peer.

@@ -61,8 +61,8 @@ pub trait Host: Send + Sync + 'static {
     /// Returns those of `blob_ids`, which are of one volume, that can no longer be read.
     fn list_dead_blobs(&self, blob_ids: Vec<BlobId>) -> BoxFuture<'_, Vec<BlobId>>;
 
-    /// Returns the time between two checks for dead blobs.
-    fn get_sweep_interval(&self) -> BoxFuture<'_, Duration>;
+    /// Returns the time between two checks of `blob_count` blobs for dead ones.
+    fn get_sweep_interval(&self, blob_count: u32) -> BoxFuture<'_, Duration>;
 
     /// Runs `job` on a thread that may block, when it is its turn at the disk.
     fn run_disk_job(&self, _: DiskAccess, job: Box<dyn FnOnce() + Send>) -> BoxFuture<'_, ()> {
@@ -193,13 +193,15 @@ impl HostCache {
     }
 
     async fn remove_dead_blobs(&self) {
+        let mut blob_count = 0;
         loop {
             // The random factor keeps hosts that start together from asking together.
-            let interval = self.host.get_sweep_interval().await.max(MIN_SWEEP_INTERVAL);
+            let interval = self.host.get_sweep_interval(blob_count).await.max(MIN_SWEEP_INTERVAL);
             sleep(interval.mul_f64(rand::random_range(0.5..1.0))).await;
             let blob_ids: BTreeSet<_> =
                 self.store.lock_inventory().iter_chunks().map(|(id, _)| id.blob_id).collect();
             let (blob_ids, mut dead_ids) = (Vec::from_iter(blob_ids), BTreeSet::new());
+            blob_count = blob_ids.len() as u32;
             for volume in blob_ids.chunk_by(|left, right| left.volume_id == right.volume_id) {
                 for page in volume.chunks(MAX_PAGE_LENGTH) {
                     dead_ids.extend(self.host.list_dead_blobs(page.to_vec()).await);

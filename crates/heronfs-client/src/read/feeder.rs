@@ -5,7 +5,8 @@ use std::ops::Range;
 use std::sync::Arc;
 
 use futures::FutureExt;
-use heronfs_exchange::{BlockStream, Extent, Locator};
+use heronfs_cache::CachedStream;
+use heronfs_exchange::{Extent, Locator};
 use heronfs_proto::control::{Answer, Subject};
 use heronfs_proto::index::BlobExtent;
 use heronfs_proto::{BLOCK_BYTES, CHUNKS_PER_SEGMENT, SegmentId};
@@ -31,7 +32,7 @@ struct PushedExtent {
 
 pub(super) struct Feeder {
     pub version: Arc<PinnedVersion>,
-    pub blocks: BlockStream,
+    pub blocks: CachedStream,
     /// The bytes of the file that are not yet pushed.
     unpushed: Range<u64>,
     pushed: VecDeque<PushedExtent>,
@@ -129,7 +130,7 @@ impl Feeder {
     }
 }
 
-fn create_locator(client: Client) -> Locator {
+pub(super) fn create_locator(client: Client) -> Locator {
     Arc::new(move |segment_id, is_retry| {
         let client = client.clone();
         async move {

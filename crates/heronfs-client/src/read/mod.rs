@@ -1,6 +1,7 @@
 //! Opens a version of a file and reads it through the block exchange, under a lease.
 
 mod access_pattern;
+mod cache;
 mod feeder;
 mod file;
 mod lease;
@@ -13,12 +14,14 @@ use std::ops::Range;
 use std::pin::pin;
 use std::time::Duration;
 
+use heronfs_cache::CachedExchange;
 use heronfs_exchange::{Exchange, ExchangeConfig};
 use heronfs_net::ControlPool;
 use heronfs_proto::BootTime;
 use heronfs_proto::index::{Consistency, Entry, IndexRequest, NodeId, Query, Reply, VersionId};
 use heronfs_proto::path::RemotePath;
 
+pub use self::cache::PrivateCache;
 pub use self::file::File;
 pub use self::lease::{LEASE_DURATION, Lease};
 use self::read_ahead::Prefetch;
@@ -173,7 +176,7 @@ impl Client {
     }
 }
 
-pub(crate) fn create_exchange(pool: ControlPool, config: &ClientConfig) -> Exchange {
+pub(crate) fn create_exchange(pool: ControlPool, config: &ClientConfig) -> CachedExchange {
     let seed = config.seeds.first().copied().unwrap_or((Ipv4Addr::UNSPECIFIED, 0).into());
     let any_interface = match seed {
         SocketAddr::V6(_) => SocketAddr::from((Ipv6Addr::UNSPECIFIED, 0)),
@@ -183,5 +186,8 @@ pub(crate) fn create_exchange(pool: ControlPool, config: &ClientConfig) -> Excha
         Sharing::Disabled => None,
         Sharing::Enabled(address) => Some(address.unwrap_or(any_interface)),
     };
-    Exchange::new(pool, ExchangeConfig { zone: config.zone.clone(), share_address, seed })
+    let network = pool.network().clone();
+    let exchange =
+        Exchange::new(pool, ExchangeConfig { zone: config.zone.clone(), share_address, seed });
+    CachedExchange::new(exchange, network, config.cache_size != Some(0), config.timeout)
 }

@@ -4,6 +4,7 @@ use std::fs::{self, File};
 use std::os::unix::fs::FileExt;
 use std::path::PathBuf;
 use std::process::Command;
+use std::time::SystemTime;
 
 use anyhow::{Result, ensure};
 use heronfs_local::LocalPeer;
@@ -35,11 +36,25 @@ pub(super) fn restore_backup(peer: &LocalPeer) -> Result<()> {
     Ok(fs::rename(get_backup_path(peer), peer.data_directory())?)
 }
 
-/// Flips a bit in, truncates or removes about half of the chunks of the running `peer`.
+/// Returns when the cache of `peer` last gained or lost a file. The clients use the latest one.
+pub(super) fn get_cache_change_time(peer: &LocalPeer) -> Option<SystemTime> {
+    list_cache_files(peer).next()?;
+    peer.data_directory().join("cache").metadata().ok()?.modified().ok()
+}
+
+/// Returns the path and the length of each file in the cache of `peer` that is not empty.
+fn list_cache_files(peer: &LocalPeer) -> impl Iterator<Item = (PathBuf, u64)> {
+    let entries = fs::read_dir(peer.data_directory().join("cache")).into_iter().flatten().flatten();
+    let files = entries.filter_map(|entry| Some((entry.path(), entry.metadata().ok()?.len())));
+    files.filter(|(_, length)| *length > 0)
+}
+
+/// Flips a bit in, truncates or removes about half of the chunks and cache files of the running `peer`.
 pub(super) fn corrupt_chunks(peer: &LocalPeer, random: &mut impl Rng) -> Result<()> {
-    for chunk in peer.list_chunks()? {
-        let offset = random.random_range(..u64::from(chunk.length));
-        let Ok(file) = File::options().read(true).write(true).open(&chunk.path) else {
+    let chunks = peer.list_chunks()?.into_iter().map(|chunk| (chunk.path, chunk.length.into()));
+    for (path, length) in chunks.chain(list_cache_files(peer)) {
+        let offset = random.random_range(..length);
+        let Ok(file) = File::options().read(true).write(true).open(&path) else {
             // The peer has reclaimed the chunk.
             continue;
         };
@@ -50,7 +65,7 @@ pub(super) fn corrupt_chunks(peer: &LocalPeer, random: &mut impl Rng) -> Result<
                 file.write_all_at(&[byte[0] ^ 1], offset)?;
             }
             3 => file.set_len(offset)?,
-            4 => drop(fs::remove_file(&chunk.path)),
+            4 => drop(fs::remove_file(&path)),
             _ => {}
         }
     }

@@ -91,6 +91,11 @@ impl FaultInjector<'_> {
                 (group["leader"] != address, !is_voter)
             });
         }
+        if self.options.has_cache && self.random.random() {
+            let position =
+                (0..peers.len()).max_by_key(|&it| disk::get_cache_change_time(&peers[indexes[it]]));
+            indexes.swap(0, position.expect("there are peers"));
+        }
         let keeps_disks = matches!(kind, FaultKind::Kill | FaultKind::Pause | FaultKind::Partition);
         let max_count = if kind == FaultKind::Partition { peers.len() / 2 } else { peers.len() };
         let outage_count = self.random.random_range(1..=max_count);

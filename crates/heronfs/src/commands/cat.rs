@@ -10,6 +10,7 @@ use heronfs_client::OpenOptions;
 use heronfs_proto::index::VersionId;
 use heronfs_proto::path::RemotePath;
 
+use super::cache::StatisticsOption;
 use crate::context::Context;
 use crate::output::OutputError;
 use crate::progress::TransferProgress;
@@ -32,6 +33,8 @@ pub struct Arguments {
     /// Read this current or retained version
     #[arg(long, value_name = "V")]
     version: Option<VersionId>,
+    #[command(flatten)]
+    statistics: StatisticsOption,
 }
 
 impl Arguments {
@@ -42,10 +45,11 @@ impl Arguments {
 }
 
 pub async fn run(arguments: Arguments, context: &Context) -> anyhow::Result<()> {
-    let Arguments { remote, offset: Size(offset), length, version } = arguments;
+    let Arguments { remote, offset: Size(offset), length, version, statistics } = arguments;
     let range = offset..length.map_or(u64::MAX, |length| offset.saturating_add(length.0));
     let client = context.connect().await?;
     client.expect_single_pass();
+    let _report = statistics.start_report(&client, context);
     // `Stdout` would search every block for a line end.
     let mut output = File::from(io::stdout().as_fd().try_clone_to_owned()?);
     // This fails unless the output is a pipe, and the default size still works.

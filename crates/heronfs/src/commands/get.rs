@@ -8,6 +8,7 @@ use heronfs_client::Client;
 use heronfs_proto::index::{Entry, VersionId};
 use heronfs_proto::path::RemotePath;
 
+use super::cache::StatisticsOption;
 use crate::context::Context;
 use crate::exit::UsageError;
 use crate::progress::TransferProgress;
@@ -29,13 +30,16 @@ pub struct Arguments {
     /// Download this current or retained version of a file
     #[arg(long, value_name = "V", conflicts_with = "recursive")]
     version: Option<VersionId>,
+    #[command(flatten)]
+    statistics: StatisticsOption,
 }
 
 pub async fn run(arguments: Arguments, context: &Context) -> anyhow::Result<()> {
-    let Arguments { remote, local, recursive, version } = arguments;
+    let Arguments { remote, local, recursive, version, statistics } = arguments;
     ensure!(local != Path::new("-"), UsageError("use cat to write to standard output".into()));
     let client = context.connect().await?;
     client.expect_single_pass();
+    let _report = statistics.start_report(&client, context);
     let entry = client.stat_version(&remote, version).await?;
     if recursive && entry.is_directory() {
         return run_until_stopped(download_tree(&client, &remote, &entry, &local))

@@ -1,6 +1,7 @@
 //! The subcommands. Each module has its clap arguments and a `run` function.
 
 mod bootstrap;
+mod cache;
 mod cat;
 mod cp;
 mod credential;
@@ -93,6 +94,9 @@ pub enum Command {
     Restore(restore::Arguments),
     /// Restore a removed file or tree from its last versions
     Undelete(undelete::Arguments),
+    /// Fill, inspect or empty this host's cache
+    #[command(subcommand)]
+    Cache(cache::Command),
     /// Serve the volumes as S3 buckets, in the foreground
     S3(s3::Arguments),
     /// Mount the volumes with FUSE, in the foreground
@@ -172,6 +176,7 @@ impl Command {
             Self::Versions(arguments) => versions::run(arguments, context).await,
             Self::Restore(arguments) => restore::run(arguments, context).await,
             Self::Undelete(arguments) => undelete::run(arguments, context).await,
+            Self::Cache(command) => cache::run(command, context).await,
             Self::S3(arguments) => s3::run(arguments, context).await,
             Self::Mount(arguments) => mount::run(arguments, context).await,
             Self::Status(arguments) => status::run(arguments, context).await,
