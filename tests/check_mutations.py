@@ -41,16 +41,16 @@ MUTATIONS = [
     ),
     Mutation(
         "index-fsync",
-        "heronfs-index/src/store.rs",
-        r"Durability::Immediate(, \|transaction\| \{\s+if is_truncation)",
-        r"Durability::None\1",
+        "heronfs-index/src/instance.rs",
+        r"durable_index = self\.node\.store\(\)\.durability\.log_index",
+        "durable_index = u64::MAX",
         ("heronfs-sim", "heronfs-index"),
     ),
     Mutation(
         "seal-fsync",
-        "heronfs-index/src/store.rs",
-        r"(self\.record\.promised = generation;\s+database\.write\(Durability::)Immediate",
-        r"\1None",
+        "heronfs-index/src/group/lifecycle.rs",
+        r"if self\.store\(\)\.durability\.is_complete\(\)",
+        "if true",
         ("heronfs-sim", "heronfs-index"),
     ),
     Mutation(

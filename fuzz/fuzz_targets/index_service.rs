@@ -110,7 +110,13 @@ impl Harness {
             let Some((output, sender)) =
                 peers.find_map(|((service, _), index)| Some((service.poll_output()?, index)))
             else {
-                return;
+                let mut peers = self.peers.iter_mut().zip(0..);
+                let job =
+                    peers.find_map(|((service, _), peer)| Some((service.poll_disk_job()?, peer)));
+                let Some((job, peer)) = job else { return };
+                job.run();
+                self.deliver_input(peer, IndexInput::DiskJobFinished(Duration::ZERO));
+                continue;
             };
             match output {
                 IndexOutput::Send { to, message } => {

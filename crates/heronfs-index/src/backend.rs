@@ -3,14 +3,20 @@
 mod checksummed;
 mod file;
 mod memory;
+mod reserve;
+mod write_behind;
 
 use std::io;
 use std::ops::Range;
 
-pub(crate) use checksummed::ChecksummedBackend;
+pub(crate) use checksummed::{ChecksummedBackend, is_read_error};
 pub use file::FileStorage;
+use heronfs_proto::consensus::AcceptedWrites;
 pub use memory::MemoryStorage;
 use redb::StorageBackend;
+pub(crate) use write_behind::WriteBehindBackend;
+
+const PAGE_BYTES: usize = 4096;
 
 /// The location of one peer's index database.
 pub trait IndexStorage: Send {
@@ -24,6 +30,28 @@ pub trait IndexStorage: Send {
 
 /// The open file of an index database.
 pub trait IndexFile: StorageBackend {
-    /// Makes the next read of `byte_range` come from the disk, if the file has a cache.
-    fn evict_cached_bytes(&self, _byte_range: Range<u64>) {}
+    /// Makes the next read of `byte_range` come from the disk, unless it awaits an fsync.
+    fn evict_cached_bytes(&self, byte_range: Range<u64>) -> io::Result<()>;
+    /// Sets disk space aside for later writes, and returns those for which there is enough.
+    fn reserve_space(&self) -> io::Result<AcceptedWrites>;
+}
+
+pub(crate) fn is_out_of_space(error: &io::Error) -> bool {
+    matches!(error.kind(), io::ErrorKind::StorageFull | io::ErrorKind::QuotaExceeded)
+}
+
+/// Splits `length` bytes at `offset` into (page number, range in the page, range in the buffer).
+fn split_into_pages(
+    offset: u64,
+    length: usize,
+) -> impl Iterator<Item = (u64, Range<usize>, Range<usize>)> {
+    let mut done = 0;
+    std::iter::from_fn(move || {
+        let position = offset + done as u64;
+        let start = position as usize % PAGE_BYTES;
+        let count = (PAGE_BYTES - start).min(length - done);
+        done += count;
+        (count > 0)
+            .then(|| (position / PAGE_BYTES as u64, start..start + count, done - count..done))
+    })
 }

@@ -5,7 +5,7 @@ use std::ops::Range;
 use std::time::Duration;
 
 use heronfs_proto::consensus::{
-    Availability, ConsensusMessage, GroupResponse, MemberId, MessageBody,
+    Availability, ConsensusMessage, DiskState, GroupResponse, MemberId, MessageBody,
 };
 use heronfs_proto::control::Response;
 use heronfs_proto::index::UnixTime;
@@ -13,7 +13,8 @@ use heronfs_proto::{BootTime, Contact, PeerId, VolumeId};
 use rand::{RngExt, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 
-use crate::database::Database;
+use crate::database::{Database, SyncNumber};
+use crate::disk_job::DiskScheduler;
 use crate::{IndexConfig, IndexOutput, IndexStorage, ReplyToken};
 
 /// The state that all groups of a peer share.
@@ -23,6 +24,7 @@ pub(crate) struct Host {
     pub(crate) wall_time: UnixTime,
     pub(crate) availability: Availability,
     pub(crate) database: Database,
+    pub(crate) disk: DiskScheduler,
     pub(crate) random: ChaCha8Rng,
     pub(crate) outputs: VecDeque<IndexOutput>,
     /// Messages from this peer to itself.
@@ -37,6 +39,7 @@ impl Host {
             wall_time: UnixTime(0),
             availability: Availability::Available,
             database: Database::new(storage),
+            disk: DiskScheduler::default(),
             random: ChaCha8Rng::seed_from_u64(config.seed),
             outputs: VecDeque::new(),
             loopback: VecDeque::new(),
@@ -61,13 +64,14 @@ impl Host {
 pub(crate) struct Sender {
     pub(crate) member_id: MemberId,
     pub(crate) contact: Contact,
+    pub(crate) disk: DiskState,
     pub(crate) availability: Availability,
 }
 
 /// The [`Host`] as seen by one group during one call.
 ///
 /// Timers are level-triggered: each pass over a group registers every deadline that it still has,
-/// through [`Self::is_due`] or [`Self::wake_at`].
+/// through [`Self::is_due`] or [`Self::wake_at`]. The same holds for [`Self::is_synced`].
 pub(crate) struct Context<'a> {
     pub(crate) host: &'a mut Host,
     pub(crate) now: BootTime,
@@ -76,12 +80,14 @@ pub(crate) struct Context<'a> {
     pub(crate) member_id: MemberId,
     /// The earliest deadline that was registered.
     pub(crate) next_deadline: Option<BootTime>,
+    /// Whether the group must advance again after the next sync.
+    pub(crate) awaits_sync: bool,
 }
 
 impl<'a> Context<'a> {
     pub(crate) fn new(host: &'a mut Host, group_id: VolumeId, member_id: MemberId) -> Self {
         let (now, local) = (host.now, host.config.local);
-        Self { host, now, local, group_id, member_id, next_deadline: None }
+        Self { host, now, local, group_id, member_id, next_deadline: None, awaits_sync: false }
     }
 
     pub(crate) fn send(&mut self, to: Contact, body: MessageBody) {
@@ -90,6 +96,7 @@ impl<'a> Context<'a> {
             sender_id: self.member_id,
             sender_address: self.local.address,
             availability: self.host.availability,
+            disk: self.get_disk_state(),
             body: Box::new(body),
         };
         if to.peer_id == self.local.peer_id {
@@ -97,6 +104,17 @@ impl<'a> Context<'a> {
         } else {
             self.host.outputs.push_back(IndexOutput::Send { to, message });
         }
+    }
+
+    pub(crate) fn get_disk_state(&self) -> DiskState {
+        self.host.disk.get_state(self.now)
+    }
+
+    /// Returns whether the sync `sync_number` has finished, and registers the wait if not.
+    pub(crate) fn is_synced(&mut self, sync_number: SyncNumber) -> bool {
+        let is_synced = self.host.database.is_synced(sync_number);
+        self.awaits_sync |= !is_synced;
+        is_synced
     }
 
     pub(crate) fn find_peers(&mut self) {

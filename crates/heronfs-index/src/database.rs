@@ -1,6 +1,9 @@
 //! The one redb database that all groups of a peer share.
+//!
+//! A commit is visible at once, and never waits for the disk. Numbered syncs make all earlier
+//! commits durable, so the groups share each fsync.
 
-use std::cell::OnceCell;
+use std::cell::{Cell, OnceCell};
 use std::io::ErrorKind;
 
 use heronfs_namespace::StorageError;
@@ -10,10 +13,15 @@ use redb::{
 };
 
 use crate::IndexStorage;
-use crate::backend::ChecksummedBackend;
+use crate::backend::{ChecksummedBackend, WriteBehindBackend, is_read_error};
 
 /// The limit of redb's page cache. Other pages come from the kernel's cache.
 const CACHE_BYTES: usize = 1 << 20;
+/// With this many pages in memory, a sync starts although nothing waits for one.
+const MAX_UNSYNCED_PAGE_COUNT: usize = 256;
+
+/// Identifies one sync of the database. Later syncs have greater numbers.
+pub(crate) type SyncNumber = u64;
 
 pub(crate) type StorageResult<T = ()> = Result<T, StorageError>;
 
@@ -37,17 +45,32 @@ pub(crate) fn is_corruption(error: &StorageError) -> bool {
     }
 }
 
+/// Returns whether `error` is the failure of a read from the file.
+pub(crate) fn is_unreadable(error: &StorageError) -> bool {
+    matches!(error, StorageError::Database(redb::Error::Io(error)) if is_read_error(error))
+}
+
 /// A database that is opened, or created, on first use.
 pub(crate) struct Database {
     pub(crate) storage: Box<dyn IndexStorage>,
-    handle: OnceCell<(redb::Database, ChecksummedBackend)>,
+    handle: OnceCell<(redb::Database, WriteBehindBackend)>,
+    is_sync_requested: Cell<bool>,
+    last_started_sync: SyncNumber,
+    last_finished_sync: SyncNumber,
     /// Whether a group's state was deleted since the last compaction.
     pub(crate) is_compaction_due: bool,
 }
 
 impl Database {
     pub(crate) fn new(storage: Box<dyn IndexStorage>) -> Self {
-        Self { storage, handle: OnceCell::new(), is_compaction_due: false }
+        Self {
+            storage,
+            handle: OnceCell::new(),
+            is_sync_requested: Cell::new(false),
+            last_started_sync: 0,
+            last_finished_sync: 0,
+            is_compaction_due: false,
+        }
     }
 
     fn get_handle(&self) -> StorageResult<&redb::Database> {
@@ -56,24 +79,34 @@ impl Database {
         }
         let mut builder = Builder::new();
         builder.set_cache_size(CACHE_BYTES).set_check_integrity_on_open(true);
-        let backend = ChecksummedBackend::new(self.storage.open().map_err(convert_error)?);
+        let file = ChecksummedBackend::new(self.storage.open().map_err(convert_error)?);
+        file.reload_cache().map_err(convert_error)?;
+        let backend = WriteBehindBackend::new(file).map_err(convert_error)?;
         let handle = builder.create_with_backend(backend.clone()).map_err(convert_error)?;
+        // A peer that cannot write must not start incarnations.
+        backend.flush().map_err(convert_error)?;
         Ok(&self.handle.get_or_init(|| (handle, backend)).0)
     }
 
     /// Returns the file of the database if that is open.
-    pub(crate) fn get_backend(&self) -> Option<&ChecksummedBackend> {
+    pub(crate) fn get_backend(&self) -> Option<&WriteBehindBackend> {
         self.handle.get().map(|(_, backend)| backend)
     }
 
     /// Closes the database. The next use opens it again and checks its integrity.
     pub(crate) fn close(&mut self) {
-        self.handle.take();
+        let Some((handle, backend)) = self.handle.take() else { return };
+        drop(handle);
+        if let Err(error) = backend.flush() {
+            tracing::debug!(%error, "the index database was not closed cleanly");
+        }
+        backend.stop_flushes();
     }
 
     /// Returns free pages to the file system. No transaction may be open.
     pub(crate) fn compact(&mut self) -> StorageResult {
         self.is_compaction_due = false;
+        self.request_sync();
         let Some((handle, _)) = self.handle.get_mut() else { return Ok(()) };
         handle.compact(CompactionMode::Balanced).map(drop).map_err(convert_error)
     }
@@ -82,17 +115,52 @@ impl Database {
         self.get_handle()?.begin_read().map_err(convert_error)
     }
 
-    /// Runs `update` in a transaction, and commits it unless `update` fails.
+    /// Runs `update` in a transaction, and commits it unless `update` fails. The commit is not
+    /// durable until the next sync.
     pub(crate) fn write<T>(
         &self,
-        durability: Durability,
         update: impl FnOnce(&WriteTransaction) -> StorageResult<T>,
     ) -> StorageResult<T> {
         let mut transaction = self.get_handle()?.begin_write().map_err(convert_error)?;
-        transaction.set_durability(durability).map_err(convert_error)?;
+        transaction.set_durability(Durability::None).map_err(convert_error)?;
         let value = update(&transaction)?;
         transaction.commit().map_err(convert_error)?;
         Ok(value)
+    }
+
+    /// Returns the number of a sync that will make all commits so far durable.
+    pub(crate) fn request_sync(&self) -> SyncNumber {
+        self.is_sync_requested.set(true);
+        self.last_started_sync + 1
+    }
+
+    pub(crate) fn is_synced(&self, sync_number: SyncNumber) -> bool {
+        sync_number <= self.last_finished_sync
+    }
+
+    pub(crate) fn needs_sync(&self) -> bool {
+        self.is_sync_requested.get()
+            || self
+                .get_backend()
+                .is_some_and(|it| it.count_queued_pages() >= MAX_UNSYNCED_PAGE_COUNT)
+    }
+
+    /// Queues the writes of a sync in the backend, which the caller then flushes.
+    pub(crate) fn begin_sync(&mut self) -> StorageResult {
+        self.is_sync_requested.set(false);
+        self.last_started_sync += 1;
+        self.get_handle()?.begin_write().map_err(convert_error)?.commit().map_err(convert_error)
+    }
+
+    /// Records the success of a flush that started after the latest [`Self::begin_sync`].
+    pub(crate) fn finish_sync(&mut self) {
+        self.last_finished_sync = self.last_started_sync;
+    }
+}
+
+impl Drop for Database {
+    fn drop(&mut self) {
+        self.close();
     }
 }
 

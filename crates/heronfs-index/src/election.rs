@@ -154,7 +154,7 @@ impl LeaderMonitor {
         {
             context.send(leader, MessageBody::Ping);
         }
-        if !node.configuration.is_voter(context.member_id) || !node.has_configuration_entry() {
+        if !node.configuration.is_voter(context.member_id) || !node.can_campaign() {
             return;
         }
         let is_other = |id: MemberId| id != context.member_id && Some(id) != self.leader_id;

@@ -15,7 +15,8 @@ use heronfs_proto::index::{IndexError, IndexRequest};
 use heronfs_proto::ring::PeerInfo;
 use heronfs_proto::{BootTime, Contact, Identity, PeerId, VolumeId};
 
-use crate::context::{Context, Host};
+use self::administration::PendingReservation;
+use crate::context::{Context, Host, Sender};
 use crate::database::StorageResult;
 use crate::instance::Instance;
 use crate::recovery::Recovery;
@@ -48,6 +49,9 @@ pub(crate) struct Group {
     requests: Requests,
     /// The proposer to which this incarnation made its latest promise.
     sealed_by: Option<MemberId>,
+    /// The `Seal` whose answer waits for a sync: its sender, and whether it is a confirmation.
+    unanswered_seal: Option<(Sender, bool)>,
+    reservations: Vec<PendingReservation>,
     has_no_replacement: bool,
     /// The last status that was output.
     hosting: Option<HostedGroup>,
@@ -67,6 +71,8 @@ impl Group {
             recovery: None,
             requests: Requests::default(),
             sealed_by: None,
+            unanswered_seal: None,
+            reservations: Vec::new(),
             has_no_replacement: false,
             hosting: None,
         }
@@ -75,6 +81,7 @@ impl Group {
     /// Answers everything that is pending, before the group is dropped.
     pub(crate) fn shut_down(&mut self, host: &mut Host, reason: &str) {
         self.requests.fail_all(host, reason);
+        self.reservations.drain(..).for_each(|reservation| reservation.send_failure(host, reason));
         if let Some(recovery) = self.recovery.take() {
             recovery.finish(host, GroupResponse::Unavailable(reason.to_owned()));
         }
@@ -185,17 +192,16 @@ impl Group {
         }
     }
 
-    /// Returns whether entries wait for [`Self::persist`].
-    pub(crate) fn has_unstable_entries(&self) -> bool {
-        self.instance.as_ref().is_some_and(|instance| instance.node.has_unstable_entries())
+    fn poll_syncs(&mut self, context: &mut Context) {
+        let store = self.instance.as_mut().map_or(&mut self.idle_store, |it| it.node.store_mut());
+        store.durability.poll_syncs(context);
     }
 
-    pub(crate) fn persist(&mut self, context: &mut Context) -> StorageResult {
-        self.instance.as_mut().map_or(Ok(()), |instance| instance.persist(context))
-    }
-
-    /// Does all work that is due, except [`Self::persist`], and registers the next deadline.
+    /// Does all work that is due, and registers the next deadline.
     pub(crate) fn advance(&mut self, context: &mut Context) -> StorageResult {
+        self.poll_syncs(context);
+        self.answer_reservations(context);
+        self.send_promise(context);
         let needs_leader = self.requests.needs_leader() || self.is_handover_pending;
         if let Some(instance) = &mut self.instance {
             let lateness = self.deadline.map_or(Duration::ZERO, |deadline| context.now - deadline);
@@ -208,6 +214,8 @@ impl Group {
         self.requests.advance(context, self.instance.as_ref())?;
         self.advance_recovery(context)?;
         self.update_hosting(context);
+        // This pass may have requested a sync.
+        self.poll_syncs(context);
         Ok(())
     }
 

@@ -8,6 +8,7 @@ use heronfs_proto::consensus::{
 use heronfs_proto::{BootTime, Contact, PeerId};
 use raft::eraftpb::MessageType;
 
+use crate::acknowledgement::Acknowledgements;
 use crate::context::{Context, Sender};
 use crate::database::StorageResult;
 use crate::election::LeaderMonitor;
@@ -32,6 +33,7 @@ pub(crate) struct Instance {
     /// Present while the node is the leader.
     pub(crate) leader: Option<Box<Leader>>,
     pub(crate) snapshot_receiver: SnapshotReceiver,
+    acknowledgements: Acknowledgements,
     last_append: BootTime,
 }
 
@@ -47,6 +49,7 @@ impl Instance {
             monitor: LeaderMonitor::new(context.now),
             leader: None,
             snapshot_receiver: SnapshotReceiver::default(),
+            acknowledgements: Acknowledgements::default(),
             last_append: context.now,
         })
     }
@@ -101,7 +104,10 @@ impl Instance {
             }
             return;
         }
-        if kind == RaftMessageKind::TimeoutNow && !self.node.has_configuration_entry() {
+        if (kind == RaftMessageKind::TimeoutNow && !self.node.can_campaign())
+            || (matches!(kind, RaftMessageKind::PreVote | RaftMessageKind::Vote)
+                && !self.node.can_vote())
+        {
             return;
         }
         self.node.remember_contact(sender.member_id, sender.contact);
@@ -140,8 +146,10 @@ impl Instance {
         }
     }
 
-    /// Does the work that needs no fsync. `needs_leader` says that this member waits for the leader.
+    /// Does the work that is due. `needs_leader` says that this member waits for the leader.
     pub(crate) fn advance(&mut self, context: &mut Context, needs_leader: bool) -> StorageResult {
+        self.store_entries(context)?;
+        self.node.update_own_progress();
         self.apply_committed_entries(context)?;
         match &mut self.leader {
             Some(leader) => leader.advance(context, &mut self.node)?,
@@ -153,26 +161,20 @@ impl Instance {
             let required_index = self.get_required_index(context.now);
             self.node.store_mut().compact_idle_log(&context.host.database, required_index)?;
         }
-        // A leader writes its log in parallel with its followers.
-        if self.leader.is_some() || !self.node.has_unstable_entries() {
-            self.send_messages(context)?;
-        }
-        Ok(())
+        self.store_entries(context)?;
+        self.send_messages(context)
     }
 
-    /// Fsyncs new entries, and sends the messages that depend on them.
-    pub(crate) fn persist(&mut self, context: &mut Context) -> StorageResult {
+    fn store_entries(&mut self, context: &mut Context) -> StorageResult {
+        if self.node.raft.raft_log.unstable_entries().is_empty() {
+            return Ok(());
+        }
         self.last_append = context.now;
-        self.node.persist(&context.host.database, self.get_required_index(context.now))?;
-        self.send_messages(context)
+        self.node.store_entries(&context.host.database, self.get_required_index(context.now))
     }
 
     fn get_required_index(&self, now: BootTime) -> u64 {
         self.leader.as_ref().map_or(u64::MAX, |leader| leader.get_required_index(now, &self.node))
-    }
-
-    fn get_applicable_index(&self) -> u64 {
-        self.node.raft.raft_log.committed.min(self.node.raft.raft_log.persisted)
     }
 
     fn apply_committed_entries(&mut self, context: &mut Context) -> StorageResult {
@@ -183,7 +185,7 @@ impl Instance {
                 self.node.store().log().get_entry(*index).map_or(0, |entry| entry.data.len());
             is_within_limit
         };
-        let indexes = self.node.get_applied_index() + 1..=self.get_applicable_index();
+        let indexes = self.node.get_applied_index() + 1..=self.node.raft.raft_log.committed;
         let Some(last_index) = indexes.take(MAX_APPLY_COUNT).take_while(is_within_limit).last()
         else {
             return Ok(());
@@ -204,7 +206,7 @@ impl Instance {
             }
         }
         self.node.raft.commit_apply(last_index);
-        if last_index < self.get_applicable_index() {
+        if last_index < self.node.raft.raft_log.committed {
             // Not in this round of outputs: queued inputs come first.
             context.wake_at(context.now);
         }
@@ -212,7 +214,10 @@ impl Instance {
     }
 
     fn send_messages(&mut self, context: &mut Context) -> StorageResult {
-        for message in std::mem::take(&mut self.node.raft.msgs) {
+        let mut messages = std::mem::take(&mut self.node.raft.msgs);
+        let durable_index = self.node.store().durability.log_index;
+        self.acknowledgements.limit_messages(&mut messages, self.node.raft.term, durable_index);
+        for message in messages {
             let member_id = MemberId(message.to);
             let Some(contact) = self.node.get_contact(member_id) else { continue };
             match (message.msg_type, &mut self.leader) {

@@ -49,6 +49,8 @@ pub enum IndexInput {
     SetAddress(std::net::SocketAddr),
     /// Verifies every page of the database now, and asks for [`IndexOutput::ScrubFinished`].
     StartScrub,
+    /// [`crate::DiskJob::run`] has returned, after this long. This input must not be dropped.
+    DiskJobFinished(Duration),
 }
 
 /// An output of the service.

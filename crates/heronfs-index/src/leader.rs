@@ -1,6 +1,7 @@
 //! The duties of a leader during one term.
 
 mod candidates;
+mod disk_space;
 mod followers;
 mod membership;
 mod proposals;

@@ -1,11 +1,13 @@
 //! Sans-IO index groups: Raft, voter replacement and recovery.
 //!
 //! [`IndexService`] runs every group that has a member on one peer. It has no sockets and reads no
-//! clock. Storage is synchronous, through an [`IndexStorage`].
+//! clock. It reads its [`IndexStorage`] directly, and leaves writes and fsyncs to a [`DiskJob`].
 
+mod acknowledgement;
 mod backend;
 mod context;
 mod database;
+mod disk_job;
 mod election;
 mod group;
 mod instance;
@@ -21,6 +23,7 @@ mod snapshot;
 mod store;
 
 pub use backend::{FileStorage, IndexFile, IndexStorage, MemoryStorage};
+pub use disk_job::DiskJob;
 pub use interface::*;
 pub use recovery::quorum::{QuorumReply, TOLERATED_DISK_COUNT, has_recovery_quorum};
 pub use service::IndexService;

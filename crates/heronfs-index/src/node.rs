@@ -2,6 +2,9 @@
 //!
 //! The crate's own timers are never ticked: `election` and `leader` decide when to campaign and
 //! when to send heartbeats. Its term and vote stay in memory, because a node is never resumed.
+//!
+//! The crate regards an entry as persisted once it is in the [`Store`], so that a member applies
+//! it without waiting for its own disk. Only durable entries are acknowledged or count for a commit.
 
 use std::collections::BTreeMap;
 
@@ -148,9 +151,18 @@ impl Node {
         self.raft.prs().get(member_id.0).map_or(0, |progress| progress.matched)
     }
 
-    /// Returns whether the log contains the configuration in effect. A voter may campaign only
-    /// then, so that every leader of a generation has the log that founded it.
-    pub(crate) fn has_configuration_entry(&self) -> bool {
+    /// Returns whether the seal at this generation is durable.
+    pub(crate) fn can_vote(&self) -> bool {
+        self.store().durability.seal_sync.is_none()
+    }
+
+    /// A voter campaigns only if its log contains the configuration in effect, so that every leader
+    /// of a generation has the log that founded it.
+    pub(crate) fn can_campaign(&self) -> bool {
+        self.can_vote() && self.has_configuration_entry()
+    }
+
+    fn has_configuration_entry(&self) -> bool {
         let LogPosition { term, index } = self.configuration.position;
         let log = self.store().log();
         log.get_term(index).map_or(log.get_compacted_position().term >= term, |found| found == term)
@@ -200,19 +212,31 @@ impl Node {
         self.raft.bcast_append();
     }
 
-    pub(crate) fn has_unstable_entries(&self) -> bool {
-        !self.raft.raft_log.unstable_entries().is_empty()
+    /// Counts the durable entries of the leader's own log for commits.
+    pub(crate) fn update_own_progress(&mut self) {
+        let (own_id, durable_index) = (self.raft.id, self.store().durability.log_index);
+        if self.is_leader()
+            && let Some(progress) = self.raft.mut_prs().get_mut(own_id)
+            && std::mem::replace(&mut progress.matched, durable_index) < durable_index
+            && self.raft.maybe_commit()
+        {
+            self.raft.bcast_append();
+        }
     }
 
-    /// Fsyncs the entries that Raft has appended. See [`Store::append`] for `required_index`.
-    pub(crate) fn persist(&mut self, database: &Database, required_index: u64) -> StorageResult {
+    /// Stores the entries that Raft has appended. See [`Store::append`] for `required_index`.
+    pub(crate) fn store_entries(
+        &mut self,
+        database: &Database,
+        required_index: u64,
+    ) -> StorageResult {
         let unstable = self.raft.raft_log.unstable_entries();
         let (Some(first), Some(last)) = (unstable.first(), unstable.last()) else { return Ok(()) };
         let (first_index, last_index, last_term) = (first.index, last.index, last.term);
         let entries = unstable.iter().map(from_raft_entry).collect();
         self.store_mut().append(database, first_index, entries, required_index)?;
         self.raft.raft_log.stable_entries(last_index, last_term);
-        self.raft.on_persist_entries(last_index, last_term);
+        self.raft.raft_log.maybe_persist(last_index, last_term);
         Ok(())
     }
 

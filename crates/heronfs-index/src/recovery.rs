@@ -15,7 +15,7 @@ use heronfs_proto::{BootTime, Contact, PeerId};
 use rand::RngExt;
 use rand::seq::IteratorRandom;
 
-use self::attempt::{ATTEMPT_TIMEOUT, Attempt, AttemptStatus};
+use self::attempt::{Attempt, AttemptStatus, get_attempt_timeout};
 use self::quorum::{QuorumReply, TOLERATED_DISK_COUNT, has_recovery_quorum};
 use crate::ReplyToken;
 use crate::context::{Context, Host, Sender};
@@ -70,6 +70,8 @@ pub(crate) struct Recovery {
     reports: BTreeMap<PeerId, Report>,
     quorum_since: Option<BootTime>,
     earliest_attempt: BootTime,
+    /// When another proposer last sealed this peer.
+    last_seal: Option<BootTime>,
     attempt: Option<Attempt>,
     /// A pending request to force the recovery, and when its polling ends.
     forced: Option<(ReplyToken, BootTime)>,
@@ -86,6 +88,7 @@ impl Recovery {
             reports: BTreeMap::new(),
             quorum_since: None,
             earliest_attempt: now + delay,
+            last_seal: None,
             attempt: None,
             forced: None,
         }
@@ -98,7 +101,7 @@ impl Recovery {
         }
     }
 
-    pub(crate) fn force(&mut self, host: &mut Host, token: ReplyToken) {
+    pub(crate) fn start_forced_poll(&mut self, host: &mut Host, token: ReplyToken) {
         if self.forced.is_some() {
             let reason = "a forced recovery is in progress".to_owned();
             return host.reply_to_group_request(token, GroupResponse::Unavailable(reason));
@@ -126,7 +129,11 @@ impl Recovery {
         state.leader.iter().for_each(|leader| self.add_hint(now, *leader, true));
         state.successors.iter().for_each(|successor| self.add_hint(now, *successor, false));
         let peer_id = sender.contact.peer_id;
-        if self.reports.get(&peer_id).is_none_or(|report| report.sender != sender) {
+        if self
+            .reports
+            .get(&peer_id)
+            .is_none_or(|report| report.sender.member_id != sender.member_id)
+        {
             // A new incarnation may complete a quorum, for which the other reports must be fresh.
             self.next_poll = self.next_poll.min(now + POLL_INTERVAL.start / 4);
         }
@@ -148,7 +155,15 @@ impl Recovery {
 
     /// Gives another peer's attempt time to finish.
     pub(crate) fn defer_attempts(&mut self, now: BootTime) {
-        (self.earliest_attempt, self.quorum_since) = (now + ATTEMPT_TIMEOUT / 2, None);
+        (self.last_seal, self.quorum_since) = (Some(now), None);
+    }
+
+    /// Returns the fsync latency of the slowest disk among this peer and the polled ones.
+    fn get_sync_latency(&self, context: &Context) -> Duration {
+        let disks = self.reports.values().map(|report| report.sender.disk);
+        disks.fold(context.get_disk_state().get_sync_latency(), |max, disk| {
+            max.max(disk.get_sync_latency())
+        })
     }
 
     /// `own_state` describes `store`, which has a log. It names a leader only if that is this peer.
@@ -164,6 +179,7 @@ impl Recovery {
             let own = Sender {
                 member_id: context.member_id,
                 contact: context.local,
+                disk: context.get_disk_state(),
                 availability: context.host.availability,
             };
             self.reports.insert(
@@ -173,8 +189,9 @@ impl Recovery {
             self.attempt =
                 self.consider_attempt(context, configuration, store.log().get_last_position());
         }
+        let sync_latency = self.get_sync_latency(context);
         let attempt = self.attempt.as_mut()?;
-        match attempt.advance(context, store) {
+        match attempt.advance(context, store, sync_latency) {
             AttemptStatus::Running => None,
             AttemptStatus::Failed => {
                 self.earliest_attempt = self.earliest_attempt.max(context.draw_deadline(BACKOFF));
@@ -277,6 +294,8 @@ impl Recovery {
             let start = *self.quorum_since.get_or_insert(now) + delay;
             self.next_poll = self.next_poll.min(now + POLL_INTERVAL.start);
             context.wake_at(self.next_poll);
+            let deferral = get_attempt_timeout(self.get_sync_latency(context)) / 2;
+            let start = self.last_seal.map_or(start, |time| start.max(time + deferral));
             if !context.is_due(start.max(self.earliest_attempt)) {
                 return None;
             }

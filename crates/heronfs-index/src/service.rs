@@ -14,11 +14,11 @@ use heronfs_proto::index::{IndexError, UnixTime};
 use heronfs_proto::{BootTime, Contact, Identity, PeerId, RingKey, Role, VolumeId};
 
 use crate::context::{Context, Host, Sender};
-use crate::database::{StorageResult, is_corruption};
+use crate::database::{StorageResult, is_corruption, is_unreadable};
 use crate::group::Group;
 use crate::scrub::Scrub;
 use crate::store::Store;
-use crate::{IndexConfig, IndexInput, IndexOutput, IndexStatus, IndexStorage, ReplyToken};
+use crate::{DiskJob, IndexConfig, IndexInput, IndexOutput, IndexStatus, IndexStorage, ReplyToken};
 
 /// The largest number of groups in which the peer is no member, or no longer one. Beyond it the
 /// least recently used one is forgotten, which a recovery counts like an empty disk.
@@ -27,6 +27,8 @@ const MAX_INACTIVE_GROUP_COUNT: usize = 512;
 const REOPEN_DELAY: Range<Duration> = Duration::from_millis(500)..Duration::from_secs(16);
 /// The delay is reset after this long without an error.
 const REOPEN_DELAY_RESET: Duration = Duration::from_secs(60);
+/// The database is discarded when this many consecutive errors are failed reads.
+const MAX_READ_ERROR_COUNT: u32 = 3;
 
 /// Every index group of one peer.
 pub struct IndexService {
@@ -34,13 +36,15 @@ pub struct IndexService {
     groups: BTreeMap<RingKey, Group>,
     /// The groups that have had an input or a timeout since they last advanced.
     dirty_keys: BTreeSet<RingKey>,
-    /// The groups that have entries to fsync.
-    unstable_keys: BTreeSet<RingKey>,
+    /// The groups that wait for a sync of the database.
+    unsynced_keys: BTreeSet<RingKey>,
     deadlines: BTreeSet<(BootTime, RingKey)>,
     /// Present until the groups are loaded: at the start, and after a storage error.
     load_deadline: Option<BootTime>,
     /// The time of the latest storage error, and the delay that followed it.
     last_error: Option<(BootTime, Duration)>,
+    /// The number of consecutive recent errors that were failed reads.
+    read_error_count: u32,
     /// Why the database is closed, until it is loaded again.
     failure: Option<String>,
     /// The last status that was output.
@@ -56,10 +60,11 @@ impl IndexService {
             host: Host::new(config, storage),
             groups: BTreeMap::new(),
             dirty_keys: BTreeSet::new(),
-            unstable_keys: BTreeSet::new(),
+            unsynced_keys: BTreeSet::new(),
             deadlines: BTreeSet::new(),
             load_deadline: Some(BootTime::ZERO),
             last_error: None,
+            read_error_count: 0,
             failure: None,
             status: None,
             is_handing_over: false,
@@ -112,6 +117,7 @@ impl IndexService {
                 self.host.config.local.address = address;
                 self.load_deadline.get_or_insert(now);
             }
+            IndexInput::DiskJobFinished(duration) => self.finish_disk_job(duration),
             IndexInput::StartScrub => self.scrub.request_pass(now),
             IndexInput::SetAvailability(availability) => {
                 (self.host.availability, self.status) = (availability, None);
@@ -126,19 +132,38 @@ impl IndexService {
         self.set_time(now, wall_time);
         let due = self.deadlines.iter().take_while(|(deadline, _)| *deadline <= now);
         self.dirty_keys.extend(due.map(|(_, key)| *key));
-        if let Err(error) = self.scrub.advance(&mut self.host) {
-            // The page may be free. The integrity check of the next open decides on a discard.
-            tracing::error!(%error, "the scrub found a damaged page; the index will be checked");
-            self.scrub.finish_pass(&mut self.host, IndexCondition::Corrupt);
-            self.close_storage("the index storage of the voter is damaged");
+    }
+
+    /// Returns the job to run on another thread. Call after [`Self::poll_output`] returns `None`.
+    pub fn poll_disk_job(&mut self) -> Option<DiskJob> {
+        self.host.disk.new_job.take()
+    }
+
+    fn start_disk_job(&mut self) -> StorageResult {
+        if !self.host.disk.is_idle() {
+            return Ok(());
+        }
+        let scrub_offset = self.scrub.start_step(&mut self.host);
+        self.host.disk.start_job(self.host.now, &mut self.host.database, scrub_offset)
+    }
+
+    fn finish_disk_job(&mut self, duration: Duration) {
+        match self.host.disk.finish_job(self.host.now, &mut self.host.database, duration) {
+            Ok(None) => self.dirty_keys.append(&mut self.unsynced_keys),
+            Ok(Some(result)) => {
+                if let Err(error) = self.scrub.finish_step(&mut self.host, result) {
+                    // The page may be free. The integrity check of the next open decides.
+                    tracing::error!(%error, "the scrub found a damaged page; checking the index");
+                    self.scrub.finish_pass(&mut self.host, IndexCondition::Corrupt);
+                    self.close_storage("the index storage of the voter is damaged");
+                }
+            }
+            Err(error) => self.handle_storage_error(&error),
         }
     }
 
-    /// Returns the next output. Call until `None`, and act on each output before the next call,
-    /// which may block in an fsync.
+    /// Returns the next output. Call until `None`.
     pub fn poll_output(&mut self) -> Option<IndexOutput> {
-        // An idle follower has no other timeout, so this cannot wait for one.
-        self.scrub.schedule_pass(&self.host);
         loop {
             if let Some(output) = self.host.outputs.pop_front() {
                 return Some(output);
@@ -146,8 +171,6 @@ impl IndexService {
                 self.handle_message(self.host.config.local.peer_id, message);
             } else if let Some(key) = self.dirty_keys.pop_first() {
                 self.advance_group(key);
-            } else if let Some(key) = self.unstable_keys.pop_first() {
-                self.update_group(key, Group::persist);
             } else if self.is_handing_over
                 && !self.groups.values().any(|group| group.is_handover_pending)
             {
@@ -160,7 +183,9 @@ impl IndexService {
                 if let Err(error) = self.host.database.compact() {
                     self.handle_storage_error(&error);
                 }
-            } else {
+            } else if let Err(error) = self.start_disk_job() {
+                self.handle_storage_error(&error);
+            } else if self.host.outputs.is_empty() {
                 return self.poll_status().map(IndexOutput::Status);
             }
         }
@@ -171,14 +196,20 @@ impl IndexService {
         let active_groups = self.groups.values().filter(|group| !group.is_inactive());
         let group_count = self.load_deadline.is_none().then(|| active_groups.count() as u64);
         let is_retired = self.host.availability == Availability::Retiring && group_count == Some(0);
-        let status = IndexStatus { group_count, failure: self.failure.clone(), is_retired };
+        let disk_failure = self.host.disk.describe_failure(self.host.now);
+        let reported_failure = self.status.as_ref().and_then(|status| status.failure.as_deref());
+        if let Some(failure) = disk_failure.filter(|_| disk_failure != reported_failure) {
+            tracing::error!("{failure}");
+        }
+        let failure = self.failure.as_deref().or(disk_failure).map(str::to_owned);
+        let status = IndexStatus { group_count, failure, is_retired };
         (self.status.as_ref() != Some(&status)).then(|| self.status.insert(status).clone())
     }
 
     /// Returns the next deadline for [`Self::handle_timeout`]. It can be in the past.
     pub fn poll_timeout(&self) -> Option<BootTime> {
         let deadline = self.load_deadline.or(self.deadlines.first().map(|(time, _)| *time));
-        deadline.into_iter().chain(self.scrub.deadline).min()
+        deadline.into_iter().chain(self.host.disk.get_deadline(self.scrub.deadline)).min()
     }
 
     fn set_time(&mut self, now: BootTime, wall_time: UnixTime) {
@@ -222,8 +253,9 @@ impl IndexService {
             inactive.clone().min_by_key(|(_, group)| (group.store().is_stored(), group.last_input));
         if inactive.count() >= MAX_INACTIVE_GROUP_COUNT
             && let Some((&key, _)) = oldest
-            && let Some(group) = self.groups.remove(&key)
+            && let Some(mut group) = self.groups.remove(&key)
         {
+            group.shut_down(&mut self.host, "the peer has too many inactive groups");
             if let Some(deadline) = group.deadline {
                 self.deadlines.remove(&(deadline, key));
             }
@@ -267,13 +299,14 @@ impl IndexService {
             self.deadlines.remove(&(previous, key));
         }
         self.deadlines.extend(group.deadline.map(|deadline| (deadline, key)));
-        if group.has_unstable_entries() {
-            self.unstable_keys.insert(key);
+        if context.awaits_sync {
+            self.unsynced_keys.insert(key);
         }
     }
 
     fn handle_message(&mut self, peer_id: PeerId, message: ConsensusMessage) {
-        let ConsensusMessage { group_id, sender_id, sender_address, availability, body } = message;
+        let ConsensusMessage { group_id, sender_id, sender_address, availability, disk, body } =
+            message;
         // A peer without state answers these, so that the sender learns its member ID.
         if matches!(
             *body,
@@ -286,7 +319,7 @@ impl IndexService {
             self.create_group(group_id);
         }
         let contact = Contact { peer_id, address: sender_address };
-        let sender = Sender { member_id: sender_id, contact, availability };
+        let sender = Sender { member_id: sender_id, contact, disk, availability };
         self.update_group(group_id.ring_key(), |group, context| {
             if group.id == group_id { group.handle_message(context, sender, *body) } else { Ok(()) }
         });
@@ -325,6 +358,7 @@ impl IndexService {
         self.deadlines.clear();
         self.host.loopback.clear();
         self.host.database.close();
+        self.host.disk = Default::default();
     }
 
     /// Ends every incarnation, and returns the delay after which the database is opened again.
@@ -344,10 +378,12 @@ impl IndexService {
 
     fn handle_storage_error(&mut self, error: &StorageError) {
         let delay = self.close_storage(&format!("the index storage of the voter failed: {error}"));
-        let condition =
-            if is_corruption(error) { IndexCondition::Corrupt } else { IndexCondition::Failed };
+        let earlier_count = if delay == REOPEN_DELAY.start { 0 } else { self.read_error_count };
+        self.read_error_count = if is_unreadable(error) { earlier_count + 1 } else { 0 };
+        let is_corrupt = is_corruption(error) || self.read_error_count >= MAX_READ_ERROR_COUNT;
+        let condition = if is_corrupt { IndexCondition::Corrupt } else { IndexCondition::Failed };
         self.scrub.finish_pass(&mut self.host, condition);
-        if !is_corruption(error) {
+        if !is_corrupt {
             tracing::error!(%error, ?delay, "the index storage failed; it will be opened again");
         } else if let Err(discard_error) = self.host.database.storage.discard() {
             tracing::error!(%error, %discard_error, "cannot discard the corrupt index storage");

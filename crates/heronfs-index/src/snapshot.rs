@@ -11,18 +11,18 @@ use heronfs_proto::consensus::{MemberId, MessageBody, SnapshotMetadata, Snapshot
 use heronfs_proto::{BootTime, Contact};
 use raft::eraftpb::{Message, MessageType};
 use rand::RngExt;
-use redb::{Durability, ReadTransaction};
+use redb::ReadTransaction;
 
 use crate::context::{Context, Sender};
-use crate::database::StorageResult;
+use crate::database::{StorageResult, SyncNumber};
 use crate::node::{Node, build_snapshot};
 
 /// The approximate size of a page.
 const PAGE_BYTES: usize = 128 << 10;
 /// The largest number of unacknowledged pages.
 const WINDOW_PAGE_COUNT: usize = 8;
-/// The receiver fsyncs at this interval, which bounds the length of each fsync.
-const SYNC_PAGE_COUNT: u64 = 64;
+/// The receiver acknowledges no page while more than this many are not yet on its disk.
+const MAX_UNSYNCED_PAGE_COUNT: usize = 64;
 /// Unacknowledged pages are sent again after this long without progress.
 const RETRANSMIT_INTERVAL: Duration = Duration::from_secs(1);
 /// Either end gives up after this long without progress.
@@ -128,6 +128,10 @@ struct Import {
 #[derive(Debug, Default)]
 pub(crate) struct SnapshotReceiver {
     import: Option<Import>,
+    /// The sync of each imported page that is not yet durable.
+    page_syncs: VecDeque<SyncNumber>,
+    /// The latest acknowledgement, until it is sent.
+    unsent_ack: Option<(Contact, MessageBody)>,
 }
 
 impl SnapshotReceiver {
@@ -145,9 +149,8 @@ impl SnapshotReceiver {
         if sequence == next_sequence {
             next_sequence += 1;
             let namespace = node.store().get_spare_namespace();
-            let is_sync = next_sequence.is_multiple_of(SYNC_PAGE_COUNT);
-            let durability = if is_sync { Durability::Immediate } else { Durability::None };
-            context.host.database.write(durability, |transaction| {
+            self.page_syncs.push_back(context.host.database.request_sync());
+            context.host.database.write(|transaction| {
                 if sequence == 0 {
                     namespace.delete(transaction)?;
                 }
@@ -158,22 +161,28 @@ impl SnapshotReceiver {
                 install_snapshot(context, node, sender.member_id, metadata)?;
             }
         }
-        context.send(sender.contact, MessageBody::SnapshotAck { transfer_id, next_sequence });
+        self.unsent_ack =
+            Some((sender.contact, MessageBody::SnapshotAck { transfer_id, next_sequence }));
         Ok(())
     }
 
-    /// Deletes an import that was abandoned or that Raft did not need.
+    /// Sends the acknowledgement, and deletes an import that was abandoned or that Raft did not need.
     pub(crate) fn advance(&mut self, context: &mut Context, node: &Node) -> StorageResult {
+        while self.page_syncs.pop_front_if(|sync_number| context.is_synced(*sync_number)).is_some()
+        {
+        }
+        if self.page_syncs.len() <= MAX_UNSYNCED_PAGE_COUNT
+            && let Some((leader, ack)) = self.unsent_ack.take()
+        {
+            context.send(leader, ack);
+        }
         if self
             .import
             .take_if(|import| context.is_due(import.last_progress + PROGRESS_TIMEOUT))
             .is_some()
         {
             let namespace = node.store().get_spare_namespace();
-            context
-                .host
-                .database
-                .write(Durability::None, |transaction| namespace.delete(transaction))?;
+            context.host.database.write(|transaction| namespace.delete(transaction))?;
         }
         Ok(())
     }

@@ -3,6 +3,7 @@
 //! A method that fails leaves the value inconsistent with the disk. The service then drops every
 //! group and loads it again as a new incarnation.
 
+mod durability;
 mod log;
 pub(crate) mod tables;
 
@@ -13,11 +14,12 @@ use heronfs_proto::consensus::{
 };
 use heronfs_proto::index::IndexResponse;
 use heronfs_proto::{RingKey, VolumeId};
-use redb::{Durability, WriteTransaction};
+use redb::WriteTransaction;
 use serde::{Deserialize, Serialize};
 
+use self::durability::Durability;
 use self::log::{IDLE_RETAINED_BYTES, Log, RETAINED_BYTES};
-use crate::database::{Database, StorageResult};
+use crate::database::{Database, StorageResult, SyncNumber};
 
 /// Everything durable about a group except its log entries and its state machine.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -50,6 +52,7 @@ pub(crate) struct Store {
     last_configuration: Option<Configuration>,
     /// Whether the database has a record of the group.
     is_stored: bool,
+    pub(crate) durability: Durability,
 }
 
 impl Store {
@@ -63,7 +66,13 @@ impl Store {
             compacted: LogPosition::default(),
             slot: 0,
         };
-        Self { record, log: Log::default(), last_configuration: None, is_stored: false }
+        Self {
+            record,
+            log: Log::default(),
+            last_configuration: None,
+            is_stored: false,
+            durability: Durability::default(),
+        }
     }
 
     /// Loads every group in `database`.
@@ -77,7 +86,9 @@ impl Store {
             if log.get_term(record.applied.index) != Some(record.applied.term) {
                 return Err(StorageError::Inconsistent("the log lacks the applied entry"));
             }
-            let mut store = Self { record, log, last_configuration: None, is_stored: true };
+            let durability = Durability::new(log.get_last_position().index);
+            let mut store =
+                Self { record, log, last_configuration: None, is_stored: true, durability };
             store.update_last_configuration()?;
             Ok(store)
         };
@@ -144,7 +155,13 @@ impl Store {
         tables::write_record(transaction, &self.record)
     }
 
-    /// Raises the seal to `generation`, durably.
+    fn request_sync(&mut self, database: &Database) -> SyncNumber {
+        let sync_number = database.request_sync();
+        self.durability.record_request(sync_number, self.log.get_last_position().index);
+        sync_number
+    }
+
+    /// Raises the seal to `generation`.
     pub(crate) fn record_promise(
         &mut self,
         database: &Database,
@@ -154,10 +171,11 @@ impl Store {
             return Ok(());
         }
         self.record.promised = generation;
-        database.write(Durability::Immediate, |transaction| self.write_record(transaction))
+        self.durability.seal_sync = Some(self.request_sync(database));
+        database.write(|transaction| self.write_record(transaction))
     }
 
-    /// Durably replaces the entries from `first_index` on, and compacts the log. Entries after
+    /// Replaces the entries from `first_index` on, and compacts the log. Entries after
     /// `required_index` are retained for a member that is catching up.
     pub(crate) fn append(
         &mut self,
@@ -169,7 +187,7 @@ impl Store {
         let key = self.get_key();
         let is_truncation = first_index <= self.log.get_last_position().index;
         let has_configuration = entries.iter().any(|entry| entry.is_configuration);
-        database.write(Durability::Immediate, |transaction| {
+        database.write(|transaction| {
             if is_truncation {
                 tables::delete_entries(transaction, key, first_index..=u64::MAX)?;
             }
@@ -180,6 +198,8 @@ impl Store {
             }
             Ok(())
         })?;
+        self.durability.truncate_log(first_index - 1);
+        self.request_sync(database);
         if is_truncation || has_configuration { self.update_last_configuration() } else { Ok(()) }
     }
 
@@ -192,7 +212,8 @@ impl Store {
         if !self.log.compact(self.record.applied.index, required_index, IDLE_RETAINED_BYTES) {
             return Ok(());
         }
-        database.write(Durability::Immediate, |transaction| self.write_compaction(transaction))
+        database.request_sync();
+        database.write(|transaction| self.write_compaction(transaction))
     }
 
     fn write_compaction(&mut self, transaction: &WriteTransaction) -> StorageResult {
@@ -201,14 +222,14 @@ impl Store {
         self.write_record(transaction)
     }
 
-    /// Applies the committed entries up to `last_index`, without an fsync: the log is durable.
+    /// Applies the committed entries up to `last_index`. A restart can repeat this, so it needs no sync.
     pub(crate) fn apply(
         &mut self,
         database: &Database,
         last_index: u64,
     ) -> StorageResult<Vec<Applied>> {
         let namespace = self.get_namespace();
-        database.write(Durability::None, |transaction| {
+        database.write(|transaction| {
             let mut results = Vec::new();
             for index in self.record.applied.index + 1..=last_index {
                 let entry = self.log.get_entry(index).expect("a committed entry is in the log");
@@ -230,6 +251,7 @@ impl Store {
     /// Deletes the log and the state machine in use, and makes the spare slot current.
     fn reset(
         &mut self,
+        database: &Database,
         transaction: &WriteTransaction,
         position: LogPosition,
         configuration: Option<Configuration>,
@@ -241,6 +263,8 @@ impl Store {
         (self.record.applied, self.record.compacted) = (position, position);
         self.record.configuration = configuration;
         self.log = Log::new(position);
+        self.durability.truncate_log(0);
+        self.request_sync(database);
         self.update_last_configuration()?;
         self.write_record(transaction)
     }
@@ -252,10 +276,10 @@ impl Store {
         genesis: &Genesis,
         configuration: Configuration,
     ) -> StorageResult {
-        database.write(Durability::Immediate, |transaction| {
+        database.write(|transaction| {
             if tables::take_reservation(transaction, self.record.group_id)? {
                 self.get_spare_namespace().initialize(transaction, genesis)?;
-                self.reset(transaction, configuration.position, Some(configuration))?;
+                self.reset(database, transaction, configuration.position, Some(configuration))?;
             }
             Ok(())
         })
@@ -267,8 +291,8 @@ impl Store {
         database: &Database,
         metadata: SnapshotMetadata,
     ) -> StorageResult {
-        database.write(Durability::Immediate, |transaction| {
-            self.reset(transaction, metadata.position, Some(metadata.configuration))
+        database.write(|transaction| {
+            self.reset(database, transaction, metadata.position, Some(metadata.configuration))
         })
     }
 
@@ -278,15 +302,15 @@ impl Store {
         database: &Database,
         removal: Option<Configuration>,
     ) -> StorageResult {
-        database.write(Durability::Immediate, |transaction| {
+        database.write(|transaction| {
             self.get_spare_namespace().delete(transaction)?;
-            self.reset(transaction, LogPosition::default(), removal)
+            self.reset(database, transaction, LogPosition::default(), removal)
         })
     }
 
     /// Deletes the record of a group that has no log.
     pub(crate) fn delete_record(&self, database: &Database) -> StorageResult {
-        database.write(Durability::None, |transaction| {
+        database.write(|transaction| {
             self.get_spare_namespace().delete(transaction)?;
             tables::delete_record(transaction, self.get_key())
         })

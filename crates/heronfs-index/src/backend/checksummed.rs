@@ -8,32 +8,58 @@
 use std::io;
 use std::sync::Arc;
 
+use heronfs_proto::consensus::AcceptedWrites;
 use parking_lot::{Mutex, MutexGuard};
 use redb::{BackendError, StorageBackend};
 
-use super::IndexFile;
+use super::{IndexFile, PAGE_BYTES};
 
-const PAGE_BYTES: usize = 4096;
+/// The size of the reads that load the file into the kernel's cache.
+const PREFETCH_BYTES: usize = 256 << 10;
+
+/// A failure of a read, which btrfs and ZFS report for a wrong checksum, and a disk for a bad sector.
+#[derive(Debug, thiserror::Error)]
+#[error("cannot read the index file: {0}")]
+struct ReadError(io::Error);
+
+pub(crate) fn is_read_error(error: &io::Error) -> bool {
+    error.get_ref().is_some_and(|cause| cause.is::<ReadError>())
+}
 
 /// Fails the read of a page that differs from what it was, with `InvalidData`. Clones refer to the
 /// same file.
 #[derive(Clone, Debug)]
 pub(crate) struct ChecksummedBackend {
     file: Arc<dyn IndexFile>,
-    checksums: Arc<Mutex<Checksums>>,
-}
-
-#[derive(Debug, Default)]
-struct Checksums {
     /// By page number.
-    pages: Vec<Option<u32>>,
-    /// The length and the checksum of the header, which is smaller than a page.
-    header: Option<(usize, u32)>,
+    checksums: Arc<Mutex<Vec<Option<u32>>>>,
 }
 
 impl ChecksummedBackend {
     pub(crate) fn new(file: Box<dyn IndexFile>) -> Self {
         Self { file: file.into(), checksums: Arc::default() }
+    }
+
+    /// Makes the kernel's cache equal to the disk. A killed process leaves pages that are not yet
+    /// written, and a failed fsync leaves pages that never will be.
+    pub(crate) fn reload_cache(&self) -> io::Result<()> {
+        let length = self.len()?;
+        if length > 0 {
+            self.file.sync_data()?;
+            self.file.evict_cached_bytes(0..length)?;
+        }
+        // redb's integrity check reads in tree order, which would cost a seek for each page.
+        for offset in (0..length).step_by(PREFETCH_BYTES) {
+            // An unreadable page matters only if that check reads it.
+            let _ = self
+                .file
+                .read(offset, &mut vec![0; PREFETCH_BYTES.min((length - offset) as usize)]);
+        }
+        Ok(())
+    }
+
+    pub(crate) fn reserve_space(&self) -> io::Result<AcceptedWrites> {
+        self.file.reserve_space()
     }
 
     /// Reads up to `byte_count` bytes at `offset` from the disk, and verifies them. Both values are
@@ -42,17 +68,17 @@ impl ChecksummedBackend {
         let length = self.len()?;
         let end_offset = length.clamp(offset, offset + byte_count);
         if end_offset > offset {
-            self.file.evict_cached_bytes(offset..end_offset);
+            self.file.evict_cached_bytes(offset..end_offset)?;
             self.read(offset, &mut vec![0; (end_offset - offset) as usize])?;
         }
         Ok((end_offset < length).then_some(end_offset))
     }
 
     /// Returns the checksums, extended to cover the bytes before `end_offset`.
-    fn lock_checksums(&self, end_offset: usize) -> MutexGuard<'_, Checksums> {
+    fn lock_checksums(&self, end_offset: usize) -> MutexGuard<'_, Vec<Option<u32>>> {
         let mut checksums = self.checksums.lock();
-        let page_count = end_offset.div_ceil(PAGE_BYTES).max(checksums.pages.len());
-        checksums.pages.resize(page_count, None);
+        let page_count = end_offset.div_ceil(PAGE_BYTES).max(checksums.len());
+        checksums.resize(page_count, None);
         checksums
     }
 }
@@ -75,15 +101,11 @@ impl StorageBackend for ChecksummedBackend {
     }
 
     fn read(&self, offset: u64, out: &mut [u8]) -> Result<(), BackendError> {
-        self.file.read(offset, out)?;
+        let result = self.file.read(offset, out).map_err(io::Error::from);
+        result.map_err(|error| io::Error::new(error.kind(), ReadError(error)))?;
         let mut checksums = self.lock_checksums(offset as usize + out.len());
-        if let Some((length, checksum)) = checksums.header.filter(|_| offset == 0)
-            && out.get(..length).is_some_and(|header| crc32fast::hash(header) != checksum)
-        {
-            return Err(describe_change(0));
-        }
         for (page_number, checksum) in hash_pages(offset as usize, out) {
-            if *checksums.pages[page_number].get_or_insert(checksum) != checksum {
+            if *checksums[page_number].get_or_insert(checksum) != checksum {
                 return Err(describe_change(page_number));
             }
         }
@@ -91,7 +113,7 @@ impl StorageBackend for ChecksummedBackend {
     }
 
     fn set_len(&self, length: u64) -> Result<(), BackendError> {
-        self.lock_checksums(0).pages.truncate(length as usize / PAGE_BYTES);
+        self.lock_checksums(0).truncate(length as usize / PAGE_BYTES);
         self.file.set_len(length)
     }
 
@@ -101,15 +123,13 @@ impl StorageBackend for ChecksummedBackend {
 
     fn write(&self, offset: u64, data: &[u8]) -> Result<(), BackendError> {
         let (offset, end_offset) = (offset as usize, offset as usize + data.len());
-        let mut checksums = self.lock_checksums(end_offset);
-        checksums.pages[offset / PAGE_BYTES..end_offset.div_ceil(PAGE_BYTES)].fill(None);
-        checksums.header.take_if(|_| offset < PAGE_BYTES);
+        let page_numbers = offset / PAGE_BYTES..end_offset.div_ceil(PAGE_BYTES);
+        self.lock_checksums(end_offset)[page_numbers].fill(None);
+        // The write can block, and reads on another thread need the lock.
         self.file.write(offset as u64, data)?;
-        if offset == 0 && data.len() < PAGE_BYTES {
-            checksums.header = Some((data.len(), crc32fast::hash(data)));
-        }
+        let mut checksums = self.lock_checksums(end_offset);
         for (page_number, checksum) in hash_pages(offset, data) {
-            checksums.pages[page_number] = Some(checksum);
+            checksums[page_number] = Some(checksum);
         }
         Ok(())
     }

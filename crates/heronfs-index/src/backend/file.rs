@@ -5,17 +5,18 @@ use std::io;
 use std::num::NonZeroU64;
 use std::ops::Range;
 use std::os::unix::fs::{FileExt, OpenOptionsExt};
-use std::path::PathBuf;
-use std::sync::atomic::{AtomicU64, Ordering};
+use std::path::{Path, PathBuf};
 
+use heronfs_proto::consensus::AcceptedWrites;
 use redb::{BackendError, StorageBackend};
 use rustix::fs::{Advice, FallocateFlags, fadvise, fallocate};
 
-use super::{IndexFile, IndexStorage};
+use super::reserve::{Reserve, STEP_BYTES};
+use super::{IndexFile, IndexStorage, is_out_of_space};
 
-/// The space that stays allocated past the last written byte, so that the index continues to accept
-/// writes, deletes among them, when other data has filled the disk.
-const RESERVED_BYTES: u64 = 8 << 20;
+pub(super) fn open_private_file(path: &Path) -> io::Result<File> {
+    OpenOptions::new().mode(0o600).read(true).write(true).create(true).truncate(false).open(path)
+}
 
 /// A database file. The caller holds the lock on the data directory.
 #[derive(Clone, Debug)]
@@ -37,13 +38,12 @@ impl IndexStorage for FileStorage {
     }
 
     fn open(&self) -> io::Result<Box<dyn IndexFile>> {
-        let mut options = OpenOptions::new();
-        options.mode(0o600);
-        let file = options.read(true).write(true).create(true).truncate(false).open(&self.path)?;
+        let file = open_private_file(&self.path)?;
         if let Some(directory) = self.path.parent().filter(|path| !path.as_os_str().is_empty()) {
             File::open(directory)?.sync_all()?;
         }
-        Ok(Box::new(PreallocatedFile { file, reserved_end: AtomicU64::new(0) }))
+        let reserve = Reserve { path: self.path.with_extension("reserve") };
+        Ok(Box::new(DatabaseFile { file, reserve }))
     }
 
     /// Keeps the latest corrupt file beside the database, for diagnosis.
@@ -53,21 +53,23 @@ impl IndexStorage for FileStorage {
 }
 
 #[derive(Debug)]
-struct PreallocatedFile {
+struct DatabaseFile {
     file: File,
-    /// The end of the range that `fallocate` was last asked for.
-    reserved_end: AtomicU64,
+    reserve: Reserve,
 }
 
-impl IndexFile for PreallocatedFile {
-    fn evict_cached_bytes(&self, byte_range: Range<u64>) {
+impl IndexFile for DatabaseFile {
+    fn evict_cached_bytes(&self, byte_range: Range<u64>) -> io::Result<()> {
         let length = NonZeroU64::new(byte_range.end - byte_range.start);
-        // The advice is optional: a file system that rejects it still returns the right bytes.
-        let _ = fadvise(&self.file, byte_range.start, length, Advice::DontNeed);
+        Ok(fadvise(&self.file, byte_range.start, length, Advice::DontNeed)?)
+    }
+
+    fn reserve_space(&self) -> io::Result<AcceptedWrites> {
+        self.reserve.resize_for(&self.file)
     }
 }
 
-impl StorageBackend for PreallocatedFile {
+impl StorageBackend for DatabaseFile {
     fn len(&self) -> Result<u64, BackendError> {
         Ok(self.file.metadata()?.len())
     }
@@ -77,24 +79,28 @@ impl StorageBackend for PreallocatedFile {
     }
 
     fn set_len(&self, length: u64) -> Result<(), BackendError> {
-        if length < self.len()? {
-            // Truncation releases the reserve.
-            self.reserved_end.store(0, Ordering::Relaxed);
-        }
         Ok(self.file.set_len(length)?)
     }
 
     fn sync_data(&self) -> Result<(), BackendError> {
-        Ok(self.file.sync_data()?)
+        let result = self.file.sync_data();
+        if result.as_ref().is_err_and(is_out_of_space) {
+            // The error stands, because the caller must repeat its writes.
+            self.reserve.release_step()?;
+        }
+        Ok(result?)
     }
 
     fn write(&self, offset: u64, data: &[u8]) -> Result<(), BackendError> {
-        if offset + RESERVED_BYTES > self.reserved_end.load(Ordering::Relaxed) {
-            // Best effort: the disk may be full, or the file system may not support it.
-            let length = RESERVED_BYTES + RESERVED_BYTES / 4;
-            let _ = fallocate(&self.file, FallocateFlags::KEEP_SIZE, offset, length);
-            self.reserved_end.store(offset + length, Ordering::Relaxed);
+        loop {
+            match self.file.write_all_at(data, offset) {
+                Err(error) if is_out_of_space(&error) && self.reserve.release_step()? => {
+                    // Best effort: claims part of the space before another program fills it.
+                    let _ =
+                        fallocate(&self.file, FallocateFlags::KEEP_SIZE, offset, STEP_BYTES / 2);
+                }
+                result => return Ok(result?),
+            }
         }
-        Ok(self.file.write_all_at(data, offset)?)
     }
 }

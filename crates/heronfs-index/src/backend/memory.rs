@@ -1,16 +1,16 @@
 //! The index database on a simulated disk.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::io;
 use std::ops::Range;
 use std::sync::Arc;
 
+use heronfs_proto::consensus::AcceptedWrites;
 use parking_lot::{Mutex, MutexGuard};
 use redb::{BackendError, StorageBackend};
+use rustix::io::Errno;
 
-use super::{IndexFile, IndexStorage};
-
-const PAGE_BYTES: usize = 4096;
+use super::{IndexFile, IndexStorage, PAGE_BYTES, split_into_pages};
 
 /// A sparse file whose clones share unchanged pages.
 #[derive(Clone, Debug, Default)]
@@ -19,10 +19,28 @@ struct Image {
     pages: BTreeMap<u64, Arc<[u8; PAGE_BYTES]>>,
 }
 
-#[derive(Debug, Default)]
+impl Image {
+    fn copy_pages(&mut self, source: &Self, page_numbers: impl IntoIterator<Item = u64>) {
+        for page_number in page_numbers {
+            match source.pages.get(&page_number) {
+                Some(page) => self.pages.insert(page_number, page.clone()),
+                None => self.pages.remove(&page_number),
+            };
+        }
+    }
+}
+
+#[derive(Clone, Debug, Default)]
 struct Disk {
+    /// The content as the page cache has it.
     current: Image,
     synced: Image,
+    /// The numbers of the pages that the next fsync writes.
+    dirty_pages: BTreeSet<u64>,
+    accepted_writes: AcceptedWrites,
+    fails_next_sync: bool,
+    /// The number of further reads that fail.
+    failing_read_count: u64,
     is_full: bool,
     /// Handles that were opened before the latest power loss fail.
     power_loss_count: u64,
@@ -42,6 +60,7 @@ impl MemoryStorage {
     pub fn lose_power(&self) {
         let mut disk = self.lock();
         disk.current = disk.synced.clone();
+        disk.dirty_pages.clear();
         disk.power_loss_count += 1;
     }
 
@@ -57,14 +76,28 @@ impl MemoryStorage {
 
     /// Returns an independent disk in the same state, as a process that is killed now leaves it.
     pub fn copy_written(&self) -> Self {
-        let disk = self.lock();
-        let (current, synced) = (disk.current.clone(), disk.synced.clone());
-        Self(Arc::new(Mutex::new(Disk { current, synced, ..*disk })))
+        Self(Arc::new(Mutex::new(self.lock().clone())))
     }
 
     /// Makes every write fail with `StorageFull` while `is_full`.
     pub fn set_full(&self, is_full: bool) {
         self.lock().is_full = is_full;
+    }
+
+    /// Sets the writes for which the disk reports free space.
+    pub fn set_accepted_writes(&self, accepted_writes: AcceptedWrites) {
+        self.lock().accepted_writes = accepted_writes;
+    }
+
+    /// Makes the next fsync fail with `EIO`. As in Linux, its pages stay readable in the cache,
+    /// and no later fsync writes them.
+    pub fn fail_next_sync(&self) {
+        self.lock().fails_next_sync = true;
+    }
+
+    /// Makes the next `read_count` reads fail with `EIO`, unless the file is discarded.
+    pub fn fail_reads(&self, read_count: u64) {
+        self.lock().failing_read_count = read_count;
     }
 
     /// Flips one bit, which `random` selects, in the pages that were ever written.
@@ -102,7 +135,7 @@ impl IndexStorage for MemoryStorage {
 
     fn discard(&self) -> io::Result<()> {
         let mut disk = self.lock();
-        (disk.current, disk.synced) = Default::default();
+        (disk.current, disk.synced, disk.failing_read_count) = Default::default();
         Ok(())
     }
 }
@@ -123,23 +156,18 @@ impl Handle {
     }
 }
 
-/// Splits `length` bytes at `offset` into (page number, range in the page, range in the buffer).
-fn split_into_pages(
-    offset: u64,
-    length: usize,
-) -> impl Iterator<Item = (u64, Range<usize>, Range<usize>)> {
-    let mut done = 0;
-    std::iter::from_fn(move || {
-        let position = offset + done as u64;
-        let start = position as usize % PAGE_BYTES;
-        let count = (PAGE_BYTES - start).min(length - done);
-        done += count;
-        (count > 0)
-            .then(|| (position / PAGE_BYTES as u64, start..start + count, done - count..done))
-    })
-}
+impl IndexFile for Handle {
+    fn evict_cached_bytes(&self, byte_range: Range<u64>) -> io::Result<()> {
+        let Disk { current, synced, dirty_pages, .. } = &mut *self.lock()?;
+        let page_numbers = byte_range.start / PAGE_BYTES as u64..byte_range.end / PAGE_BYTES as u64;
+        current.copy_pages(synced, page_numbers.filter(|number| !dirty_pages.contains(number)));
+        Ok(())
+    }
 
-impl IndexFile for Handle {}
+    fn reserve_space(&self) -> io::Result<AcceptedWrites> {
+        Ok(self.lock()?.accepted_writes)
+    }
+}
 
 impl StorageBackend for Handle {
     fn len(&self) -> Result<u64, BackendError> {
@@ -147,7 +175,11 @@ impl StorageBackend for Handle {
     }
 
     fn read(&self, offset: u64, out: &mut [u8]) -> Result<(), BackendError> {
-        let image = &self.lock()?.current;
+        let Disk { current: image, failing_read_count, .. } = &mut *self.lock()?;
+        if let Some(remaining_count) = failing_read_count.checked_sub(1) {
+            *failing_read_count = remaining_count;
+            return Err(io::Error::from(Errno::IO).into());
+        }
         if offset.saturating_add(out.len() as u64) > image.length {
             return Err(io::Error::from(io::ErrorKind::UnexpectedEof).into());
         }
@@ -161,15 +193,20 @@ impl StorageBackend for Handle {
     }
 
     fn set_len(&self, length: u64) -> Result<(), BackendError> {
-        let image = &mut self.lock()?.current;
-        image.length = length;
-        image.pages.split_off(&length.div_ceil(PAGE_BYTES as u64));
+        let Disk { current, dirty_pages, .. } = &mut *self.lock()?;
+        current.length = length;
+        dirty_pages.extend(current.pages.split_off(&length.div_ceil(PAGE_BYTES as u64)).keys());
         Ok(())
     }
 
     fn sync_data(&self) -> Result<(), BackendError> {
-        let mut disk = self.lock()?;
-        disk.synced = disk.current.clone();
+        let disk = &mut *self.lock()?;
+        let page_numbers = std::mem::take(&mut disk.dirty_pages);
+        if std::mem::take(&mut disk.fails_next_sync) {
+            return Err(io::Error::from(Errno::IO).into());
+        }
+        disk.synced.length = disk.current.length;
+        disk.synced.copy_pages(&disk.current, page_numbers);
         disk.sync_count += 1;
         Ok(())
     }
@@ -180,6 +217,7 @@ impl StorageBackend for Handle {
             return Err(io::Error::from(io::ErrorKind::StorageFull).into());
         }
         for (number, in_page, in_buffer) in split_into_pages(offset, data.len()) {
+            disk.dirty_pages.insert(number);
             let page =
                 disk.current.pages.entry(number).or_insert_with(|| Arc::new([0; PAGE_BYTES]));
             Arc::make_mut(page)[in_page].copy_from_slice(&data[in_buffer]);

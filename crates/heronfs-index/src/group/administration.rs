@@ -10,12 +10,11 @@ use heronfs_proto::consensus::{
 };
 use heronfs_proto::index::{IndexRequest, Query};
 use heronfs_proto::{BootTime, Identity, RingKey};
-use redb::Durability;
 
 use super::Group;
 use crate::ReplyToken;
-use crate::context::Context;
-use crate::database::StorageResult;
+use crate::context::{Context, Host};
+use crate::database::{StorageResult, SyncNumber};
 use crate::instance::Instance;
 use crate::leader::get_three_voters;
 use crate::recovery::Recovery;
@@ -26,8 +25,35 @@ use crate::store::tables::update_reservations;
 const GENESIS_POSITION: LogPosition = LogPosition { term: 1, index: 1 };
 /// The largest number of unused reservations on one peer. The oldest is discarded.
 const MAX_RESERVATION_COUNT: usize = 256;
+/// A reservation fails if it is not durable after this long.
+const RESERVATION_TIMEOUT: Duration = Duration::from_secs(5);
+
+/// A `Reserve` request whose answer waits for a sync.
+pub(super) struct PendingReservation {
+    token: ReplyToken,
+    sync_number: SyncNumber,
+    deadline: BootTime,
+}
+
+impl PendingReservation {
+    pub(super) fn send_failure(self, host: &mut Host, reason: &str) {
+        host.reply_to_group_request(self.token, GroupResponse::Unavailable(reason.to_owned()));
+    }
+}
 
 impl Group {
+    pub(super) fn answer_reservations(&mut self, context: &mut Context) {
+        for reservation in std::mem::take(&mut self.reservations) {
+            if context.is_synced(reservation.sync_number) {
+                context.host.reply_to_group_request(reservation.token, GroupResponse::Reserved);
+            } else if context.is_due(reservation.deadline) {
+                reservation.send_failure(context.host, "the disk of the index is full or too slow");
+            } else {
+                self.reservations.push(reservation);
+            }
+        }
+    }
+
     pub(super) fn get_recovery(&mut self, now: BootTime) -> &mut Recovery {
         self.recovery.get_or_insert_with(|| Recovery::new(now, Duration::ZERO))
     }
@@ -49,7 +75,7 @@ impl Group {
                 GroupResponse::Unavailable("the peer is retiring".to_owned())
             }
             GroupRequest::Reserve(volume_id) => {
-                context.host.database.write(Durability::Immediate, |transaction| {
+                context.host.database.write(|transaction| {
                     update_reservations(transaction, |reservations| {
                         reservations.retain(|reserved_id| *reserved_id != volume_id);
                         reservations.push(volume_id);
@@ -57,7 +83,10 @@ impl Group {
                             .drain(..reservations.len().saturating_sub(MAX_RESERVATION_COUNT));
                     })
                 })?;
-                GroupResponse::Reserved
+                let sync_number = context.host.database.request_sync();
+                let deadline = context.now + RESERVATION_TIMEOUT;
+                self.reservations.push(PendingReservation { token, sync_number, deadline });
+                return Ok(None);
             }
             GroupRequest::Found(record) => {
                 return self.found_group(context, token, identity, record);
@@ -95,7 +124,7 @@ impl Group {
                 _ => return Some(GroupResponse::NotRequired),
             }
         }
-        self.get_recovery(now).force(context.host, token);
+        self.get_recovery(now).start_forced_poll(context.host, token);
         None
     }
 

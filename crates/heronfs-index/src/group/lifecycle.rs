@@ -130,14 +130,27 @@ impl Group {
                 self.get_recovery(context.now).defer_attempts(context.now);
             }
         }
-        if generation == self.store().record().promised && self.sealed_by == Some(sender.member_id)
-        {
-            let state = self.describe_state(context.now);
-            context.send(sender.contact, MessageBody::Promise { is_confirmation, state });
-        } else {
+        let is_accepted = generation == self.store().record().promised
+            && self.sealed_by == Some(sender.member_id);
+        if is_accepted {
+            self.unanswered_seal = Some((sender, is_confirmation));
+        }
+        // While the promise waits for the disk, this tells the proposer how slow that is.
+        if !is_accepted || !self.store().durability.is_complete() {
             self.send_state(context, sender);
         }
         Ok(())
+    }
+
+    /// Answers an accepted `Seal` once the state is durable, if that is still the latest promise.
+    pub(super) fn send_promise(&mut self, context: &mut Context) {
+        if self.store().durability.is_complete()
+            && let Some((proposer, is_confirmation)) = self.unanswered_seal.take()
+            && self.sealed_by == Some(proposer.member_id)
+        {
+            let state = self.describe_state(context.now);
+            context.send(proposer.contact, MessageBody::Promise { is_confirmation, state });
+        }
     }
 
     /// Appends the first configuration of the decided generation, and leads its first term.

@@ -6,7 +6,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
-use heronfs_proto::consensus::{Availability, MIN_VOTER_COUNT, MemberId};
+use heronfs_proto::consensus::{Availability, DiskState, MIN_VOTER_COUNT, MemberId};
 use heronfs_proto::{BootTime, PeerId};
 
 use super::three_voters::covers_sets_of_three;
@@ -36,6 +36,7 @@ struct Follower {
     next_heartbeat: Option<BootTime>,
     acknowledged_round: u64,
     availability: Availability,
+    disk: DiskState,
     is_hinted_down: bool,
 }
 
@@ -73,6 +74,7 @@ impl Followers {
                 next_heartbeat: Some(now),
                 acknowledged_round: 0,
                 availability: Availability::Available,
+                disk: DiskState::default(),
                 is_hinted_down: false,
             });
         }
@@ -94,6 +96,7 @@ impl Followers {
             follower.next_heartbeat.take_if(|deadline| *deadline > now);
             follower.acknowledged_round = follower.acknowledged_round.max(round);
             (follower.availability, follower.is_hinted_down) = (sender.availability, false);
+            follower.disk = sender.disk;
         }
     }
 
@@ -169,6 +172,10 @@ impl Followers {
 
     pub(super) fn get_availability(&self, context: &Context, member_id: MemberId) -> Availability {
         self.members.get(&member_id).map_or(context.host.availability, |member| member.availability)
+    }
+
+    pub(super) fn get_disk_state(&self, context: &Context, member_id: MemberId) -> DiskState {
+        self.members.get(&member_id).map_or_else(|| context.get_disk_state(), |member| member.disk)
     }
 
     pub(super) fn has_lost_quorum(&self, context: &Context, node: &Node) -> bool {

@@ -274,7 +274,7 @@ impl Membership {
         let mut learners = current.learners.clone();
         let mut new_offers = Vec::new();
         for (peer_id, offer) in std::mem::take(&mut self.offers) {
-            let Sender { member_id, contact, availability } = offer.sender;
+            let Sender { member_id, contact, availability, .. } = offer.sender;
             let mut predecessors =
                 current.list_members().filter(|(_, member)| member.peer_id == peer_id).peekable();
             if predecessors.peek().is_none() {

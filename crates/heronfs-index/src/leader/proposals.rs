@@ -8,6 +8,7 @@ use heronfs_proto::consensus::{MIN_VOTER_COUNT, MessageBody};
 use heronfs_proto::index::{IndexError, IndexRequest, IndexResponse};
 use heronfs_proto::{BootTime, Identity};
 
+use super::disk_space::{describe_shortage, get_accepted_writes};
 use super::followers::{Followers, has_enough_peers, is_write_quorum};
 use super::three_voters::find_blocking_voter;
 use crate::context::{Context, Sender};
@@ -137,10 +138,6 @@ impl Proposals {
     }
 
     fn answer_reads(&mut self, context: &mut Context, node: &Node, followers: &mut Followers) {
-        for (_, barrier) in self.reads.iter_mut().rev().take_while(|(_, barrier)| barrier.is_none())
-        {
-            *barrier = Some(Barrier::new(context.now, node, followers));
-        }
         while let Some(&(Origin { sender, token }, Some(barrier))) = self.reads.front() {
             if !node.configuration.has_quorum(|id| followers.has_answered(id, barrier.round)) {
                 return followers.retry_round(context, barrier.round);
@@ -148,6 +145,12 @@ impl Proposals {
             let (member_id, index) = (sender.member_id, barrier.commit_index);
             context.send(sender.contact, MessageBody::ReadIndexReply { member_id, token, index });
             self.reads.pop_front();
+        }
+        // One round is in flight at a time. The reads that arrived during it share the next.
+        if !self.reads.is_empty() {
+            let barrier = Barrier::new(context.now, node, followers);
+            self.reads.iter_mut().for_each(|read| read.1 = Some(barrier));
+            self.answer_reads(context, node, followers);
         }
     }
 
@@ -168,13 +171,20 @@ impl Proposals {
         let is_recently_confirmed = node.configuration.voters.len()
             >= MIN_VOTER_COUNT_WITHOUT_ROUND
             && is_write_quorum(node, |id| followers.is_heard_within(now, id, RECENT_RESPONSE_AGE));
+        let accepted_writes = get_accepted_writes(context, node, followers);
         for mut queued in std::mem::take(&mut self.queued) {
             let is_confirmed = queued.barrier.is_some_and(|barrier| {
                 applied_index >= barrier.commit_index
                     && is_write_quorum(node, |id| followers.has_answered(id, barrier.round))
             });
-            let has_capacity =
-                node.raft.raft_log.last_index() - applied_index < MAX_UNAPPLIED_COUNT;
+            // The responses to its round tell whether the disks are still full.
+            let shortage = describe_shortage(&queued.request, accepted_writes);
+            if let Some(reason) = shortage.filter(|_| is_confirmed) {
+                queued.origin.reply(context, IndexError::Refused(reason.to_owned()).into());
+                continue;
+            }
+            let has_capacity = shortage.is_none()
+                && node.raft.raft_log.last_index() - applied_index < MAX_UNAPPLIED_COUNT;
             // A refusal or the result of a query is a read, so it needs a round of its own.
             let (index, response) = match &queued.request {
                 IndexRequest::Query { query, .. } if is_confirmed => (

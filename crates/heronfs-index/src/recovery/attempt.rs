@@ -5,6 +5,7 @@
 //! first promise with its disk, and both would count it.
 
 use std::collections::BTreeMap;
+use std::ops::Range;
 use std::time::Duration;
 
 use heronfs_proto::consensus::{Generation, MemberState, MessageBody};
@@ -16,10 +17,16 @@ use crate::store::Store;
 
 /// The interval between repeats of an unanswered request.
 const RETRY_INTERVAL: Duration = Duration::from_millis(250);
-/// How long the first round waits for the other polled peers once it has a quorum.
-const STRAGGLER_TIMEOUT: Duration = Duration::from_millis(200);
-/// An attempt is abandoned after this long.
-pub(super) const ATTEMPT_TIMEOUT: Duration = Duration::from_secs(3);
+/// How long the first round waits for the other polled peers once it has a quorum. The timeout
+/// grows through this range with the fsync latency.
+const STRAGGLER_TIMEOUT: Range<Duration> = Duration::from_millis(200)..Duration::from_secs(1);
+/// The same for the time after which an attempt is abandoned.
+const ATTEMPT_TIMEOUT: Range<Duration> = Duration::from_secs(3)..Duration::from_secs(30);
+
+/// A promise waits for the running fsync and for its own, and each may take twice `sync_latency`.
+pub(super) fn get_attempt_timeout(sync_latency: Duration) -> Duration {
+    (ATTEMPT_TIMEOUT.start + 4 * sync_latency).min(ATTEMPT_TIMEOUT.end)
+}
 
 /// The state of an [`Attempt`].
 pub(super) enum AttemptStatus {
@@ -41,7 +48,7 @@ pub(super) struct Attempt {
     confirmations: Option<BTreeMap<PeerId, QuorumReply>>,
     quorum_since: Option<BootTime>,
     next_retry: BootTime,
-    deadline: BootTime,
+    start: BootTime,
 }
 
 impl Attempt {
@@ -59,7 +66,7 @@ impl Attempt {
             confirmations: None,
             quorum_since: None,
             next_retry: now,
-            deadline: now + ATTEMPT_TIMEOUT,
+            start: now,
         }
     }
 
@@ -81,11 +88,17 @@ impl Attempt {
         replies.insert(contact.peer_id, reply);
     }
 
-    pub(super) fn advance(&mut self, context: &mut Context, store: &Store) -> AttemptStatus {
+    pub(super) fn advance(
+        &mut self,
+        context: &mut Context,
+        store: &Store,
+        sync_latency: Duration,
+    ) -> AttemptStatus {
+        let timeout = get_attempt_timeout(sync_latency);
         let Some(configuration) = store.get_last_configuration() else {
             return AttemptStatus::Failed;
         };
-        if context.is_due(self.deadline) || store.record().promised > self.generation {
+        if context.is_due(self.start + timeout) || store.record().promised > self.generation {
             return AttemptStatus::Failed;
         }
         let replies = self.confirmations.as_ref().unwrap_or(&self.promises);
@@ -101,8 +114,11 @@ impl Attempt {
         if has_quorum && self.confirmations.is_some() {
             return AttemptStatus::Decided(std::mem::take(&mut self.promises));
         }
-        let straggler_timeout =
-            if self.is_forced { ATTEMPT_TIMEOUT / 2 } else { STRAGGLER_TIMEOUT };
+        let straggler_timeout = if self.is_forced {
+            timeout / 2
+        } else {
+            (STRAGGLER_TIMEOUT.start + sync_latency).min(STRAGGLER_TIMEOUT.end)
+        };
         if has_quorum
             && (replies.len() == self.recipients.len()
                 || context

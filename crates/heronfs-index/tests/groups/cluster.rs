@@ -6,8 +6,8 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use heronfs_index::{
-    HostedGroup, IndexConfig, IndexInput, IndexOutput, IndexService, IndexStatus, MemoryStorage,
-    ReplyToken,
+    DiskJob, HostedGroup, IndexConfig, IndexInput, IndexOutput, IndexService, IndexStatus,
+    MemoryStorage, ReplyToken,
 };
 use heronfs_proto::admin::IndexCondition;
 use heronfs_proto::consensus::MessageBody;
@@ -43,6 +43,10 @@ pub struct Peer {
     pub is_handover_complete: bool,
     pub index_condition: Option<IndexCondition>,
     pub status: IndexStatus,
+    /// The range of the durations of its disk jobs.
+    pub disk_latency: (Duration, Duration),
+    /// The job that takes effect when its `DiskJobFinished` is delivered.
+    disk_job: Option<DiskJob>,
     service: Option<IndexService>,
     stopped_at: BootTime,
     paused_until: BootTime,
@@ -113,6 +117,8 @@ impl Cluster {
             is_handover_complete: false,
             index_condition: None,
             status: IndexStatus::default(),
+            disk_latency: Default::default(),
+            disk_job: None,
             service: None,
             stopped_at: BootTime::ZERO,
             paused_until: BootTime::ZERO,
@@ -297,7 +303,10 @@ impl Cluster {
         self.now = self.now.max(time);
         let wall_time =
             UnixTime((self.now - BootTime::ZERO + self.wall_clock_offset).as_nanos() as i64);
-        let Some(service) = &mut self.peers[peer].service else { return };
+        let Peer { service: Some(service), disk_job, .. } = &mut self.peers[peer] else { return };
+        if matches!(input, Some(IndexInput::DiskJobFinished(_))) {
+            disk_job.take().expect("a job is running").run();
+        }
         match input {
             Some(input) => service.handle_input(self.now, wall_time, input),
             None => service.handle_timeout(self.now, wall_time),
@@ -308,9 +317,14 @@ impl Cluster {
         {
             return;
         }
-        for output in std::iter::from_fn(|| service.poll_output()).collect::<Vec<_>>() {
-            self.handle_output(peer, output);
+        let outputs: Vec<_> = std::iter::from_fn(|| service.poll_output()).collect();
+        if let Some(job) = service.poll_disk_job() {
+            *disk_job = Some(job);
+            let (min, max) = self.peers[peer].disk_latency;
+            let duration = if min == max { min } else { self.random.random_range(min..max) };
+            self.enqueue(self.now + duration, peer, IndexInput::DiskJobFinished(duration));
         }
+        outputs.into_iter().for_each(|output| self.handle_output(peer, output));
     }
 
     /// Runs until `condition` holds, and returns `false` if it does not within `timeout`.

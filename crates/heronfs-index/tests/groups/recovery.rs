@@ -162,6 +162,7 @@ fn sealed_peers_ignore_a_delayed_join_of_the_old_generation() {
             sender_id,
             sender_address: leader.address,
             availability: Availability::Available,
+            disk: Default::default(),
             body: Box::new(body),
         };
         cluster.inject(peer, IndexInput::Message { sender: leader.peer_id, message });

@@ -129,6 +129,7 @@ fn delayed_heartbeat_responses_do_not_confirm_a_read_on_a_deposed_leader() {
             sender_id,
             sender_address: contact.address,
             availability: Default::default(),
+            disk: Default::default(),
             body: Box::new(body),
         };
         cluster.inject(leader, IndexInput::Message { sender: contact.peer_id, message });

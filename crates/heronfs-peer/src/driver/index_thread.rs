@@ -1,13 +1,13 @@
-//! Runs the `IndexService` on a thread of its own, so that its fsyncs delay nothing else.
+//! Runs the `IndexService` on a thread of its own, and its disk jobs on another.
 
 use std::io;
 use std::path::PathBuf;
 use std::sync::atomic::{AtomicUsize, Ordering};
 use std::sync::{Arc, mpsc};
 use std::thread::JoinHandle;
-use std::time::{Duration, SystemTime};
+use std::time::{Duration, Instant, SystemTime};
 
-use heronfs_index::{FileStorage, IndexConfig, IndexInput, IndexService};
+use heronfs_index::{DiskJob, FileStorage, IndexConfig, IndexInput, IndexService};
 use heronfs_proto::BootTime;
 
 use super::data_plane::{CoreCommand, CoreHandle};
@@ -19,7 +19,7 @@ const MAX_QUEUED_REQUESTS: usize = 2048;
 /// Messages and hints are dropped while this many inputs are queued. The bound is higher, so that
 /// callers cannot starve Raft.
 const MAX_QUEUED_MESSAGES: usize = 8192;
-/// The number of inputs that share one fsync at most.
+/// The number of inputs that share one pass over the groups at most.
 const MAX_BATCH_LENGTH: usize = 1024;
 
 /// What the service is configured with, apart from what the core knows.
@@ -47,15 +47,17 @@ impl IndexThread {
         let queue_length = Arc::new(AtomicUsize::new(0));
         let inputs = Arc::new(inputs);
         let (weak_inputs, shared_length) = (Arc::downgrade(&inputs), queue_length.clone());
-        client_queue.set_input_sender(move |input| {
+        let send_input = move |input| {
             shared_length.fetch_add(1, Ordering::Relaxed);
             // It is lost only if the peer is exiting.
             let _ = weak_inputs.upgrade().is_some_and(|inputs| inputs.send(input).is_ok());
-        });
+        };
+        let disk_jobs = spawn_disk_thread(send_input.clone())?;
+        client_queue.set_input_sender(send_input);
         let shared_length = queue_length.clone();
         let thread = std::thread::Builder::new().name("index".to_owned()).spawn(move || {
             let service = IndexService::new(config, Box::new(storage));
-            run_service(service, &receiver, &shared_length, &core, &client_queue);
+            run_service(service, &receiver, &shared_length, &disk_jobs, &core, &client_queue);
         })?;
         Ok(Self { inputs, queue_length, thread })
     }
@@ -86,10 +88,25 @@ impl IndexThread {
     }
 }
 
+fn spawn_disk_thread(
+    send_input: impl Fn(IndexInput) + Send + 'static,
+) -> io::Result<mpsc::Sender<DiskJob>> {
+    let (sender, jobs) = mpsc::channel::<DiskJob>();
+    std::thread::Builder::new().name("index-disk".to_owned()).spawn(move || {
+        for job in jobs {
+            let start = Instant::now();
+            job.run();
+            send_input(IndexInput::DiskJobFinished(start.elapsed()));
+        }
+    })?;
+    Ok(sender)
+}
+
 fn run_service(
     mut service: IndexService,
     inputs: &mpsc::Receiver<IndexInput>,
     queue_length: &AtomicUsize,
+    disk_jobs: &mpsc::Sender<DiskJob>,
     core: &CoreHandle,
     client_queue: &ClientQueue,
 ) {
@@ -114,6 +131,9 @@ fn run_service(
             {
                 return;
             }
+        }
+        if let Some(job) = service.poll_disk_job() {
+            disk_jobs.send(job).expect("the disk thread runs until its sender is dropped");
         }
     }
 }

@@ -1,6 +1,7 @@
 //! The one-way messages of Raft, forwarding, snapshots and recovery.
 
 use std::net::SocketAddr;
+use std::time::Duration;
 
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
@@ -20,8 +21,38 @@ pub struct ConsensusMessage {
     pub sender_address: SocketAddr,
     /// Whether the sender can remain a member.
     pub availability: Availability,
+    /// The disk that stores the sender's index.
+    pub disk: DiskState,
     /// The content.
     pub body: Box<MessageBody>,
+}
+
+/// The speed and the free space of the disk that stores a peer's index.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct DiskState {
+    /// The typical duration of a recent fsync, rounded up to at least 1; 0 if there was none.
+    pub sync_latency_ms: u32,
+    /// The writes that it can store.
+    pub accepted_writes: AcceptedWrites,
+}
+
+impl DiskState {
+    /// Returns `sync_latency_ms` as a duration.
+    pub fn get_sync_latency(self) -> Duration {
+        Duration::from_millis(self.sync_latency_ms.into())
+    }
+}
+
+/// The client writes that a disk can store. Each variant includes the earlier ones.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub enum AcceptedWrites {
+    /// The disk is full or does not respond.
+    None,
+    /// The space that is left is kept for removals.
+    Removals,
+    /// There is enough space.
+    #[default]
+    All,
 }
 
 /// Whether a peer accepts index roles.

@@ -1,11 +1,12 @@
 //! The thread that runs a peer's `IndexService`.
 //!
-//! Any `poll_output` call may block in an fsync, so time can pass, and the process can end,
+//! Any `poll_output` call may block in a read, so time can pass, and the process can end,
 //! between any two outputs.
 
 use std::collections::BTreeMap;
+use std::time::Duration;
 
-use heronfs_index::{HostedGroup, IndexConfig, IndexInput, IndexOutput, IndexService};
+use heronfs_index::{DiskJob, HostedGroup, IndexConfig, IndexInput, IndexOutput, IndexService};
 use heronfs_peer::PeerInput;
 use heronfs_proto::control::Response;
 use heronfs_proto::index::{BlobStatus, IndexRequest, IndexResponse, Query, Reply};
@@ -23,6 +24,8 @@ pub(super) struct IndexThread {
     service: Option<Box<IndexService>>,
     inputs: Vec<IndexInput>,
     timer: Timer,
+    /// The running job, its start and its end, at which it takes effect.
+    disk_job: Option<(DiskJob, Duration, Duration)>,
     /// An [`LocalEvent::IndexStep`] is queued.
     is_scheduled: bool,
     /// The service has outputs that were not polled.
@@ -98,16 +101,24 @@ impl Simulation {
                 return self.schedule_disk_event(host_id, LocalEvent::IndexStep);
             }
         }
+        let service = self.get_process(host_id).index.service.as_mut();
+        if let Some(job) = service.and_then(|service| service.poll_disk_job()) {
+            let end = self.now + self.draw_duration(self.config.disk_latency.clone());
+            self.get_process(host_id).index.disk_job = Some((job, self.now, end));
+        }
         let thread = &mut self.get_process(host_id).index;
         (thread.is_draining, thread.is_scheduled) = (false, false);
         if !thread.inputs.is_empty() {
             return self.wake_index_thread(host_id);
         }
-        let Some(deadline) = thread.service.as_ref().and_then(|service| service.poll_timeout())
+        let deadline = thread.service.as_ref().and_then(|service| service.poll_timeout());
+        let job_end = thread.disk_job.as_ref().map(|(_, _, end)| *end);
+        let time =
+            deadline.map(|deadline| self.hosts[host_id.0].convert_deadline(self.now, deadline));
+        let Some(time) = time.into_iter().chain(job_end).min().map(|time| time.max(self.now))
         else {
             return;
         };
-        let time = self.hosts[host_id.0].convert_deadline(self.now, deadline);
         if self.get_process(host_id).index.timer.arm(time) {
             self.schedule_local(time, host_id, LocalEvent::IndexTimeout);
         }
@@ -131,6 +142,10 @@ impl Simulation {
             };
             Box::new(IndexService::new(config, Box::new(host.disk.content.index.clone())))
         });
+        if let Some((job, start, end)) = thread.disk_job.take_if(|(_, _, end)| *end <= self.now) {
+            job.run();
+            service.handle_input(now, wall_time, IndexInput::DiskJobFinished(end - start));
+        }
         for input in thread.inputs.drain(..) {
             service.handle_input(now, wall_time, input);
         }

@@ -1,0 +1,78 @@
+//! Disk space that is set aside for the index, in case other data fills the file system.
+//!
+//! The space is in a file of its own, because on a copy-on-write file system an overwrite needs
+//! free space too, and cannot use blocks that are preallocated in the database file.
+
+use std::fs::File;
+use std::io;
+use std::path::PathBuf;
+
+use heronfs_proto::consensus::AcceptedWrites;
+use rustix::fs::{FallocateFlags, fallocate, fstatvfs};
+
+use super::file::open_private_file;
+
+/// The reserve is allocated and released in steps of this size. btrfs frees only whole extents.
+pub(super) const STEP_BYTES: u64 = 1 << 20;
+/// The target size is this plus the size of the database. A removal retains its file's version,
+/// so the removal of all files adds about as many records as there were.
+const BASE_BYTES: u64 = 12 << 20;
+/// The last part is kept for elections, recoveries and the expiry of retained versions.
+const MIN_BYTES: u64 = 4 << 20;
+/// The reserve grows only into free space beyond this, so that it does not take back a release.
+const MIN_FREE_BYTES: u64 = 4 << 20;
+
+/// The file that holds the space.
+#[derive(Debug)]
+pub(super) struct Reserve {
+    pub(super) path: PathBuf,
+}
+
+impl Reserve {
+    /// Gives one step back to the file system. Returns `false` if the reserve is empty.
+    pub(super) fn release_step(&self) -> io::Result<bool> {
+        let file = open_private_file(&self.path)?;
+        let length = file.metadata()?.len();
+        file.set_len(length.saturating_sub(STEP_BYTES))?;
+        file.sync_all()?;
+        Ok(length > 0)
+    }
+
+    /// Resizes the reserve for `database`, and returns the writes for which space is left.
+    pub(super) fn resize_for(&self, database: &File) -> io::Result<AcceptedWrites> {
+        let target_bytes =
+            BASE_BYTES + count_allocated_bytes(database)?.next_multiple_of(STEP_BYTES);
+        // Without a free inode, or without `fallocate`, only the free space counts.
+        let reserved_bytes = self.resize_file(target_bytes).unwrap_or(0);
+        Ok(match reserved_bytes + count_free_bytes(database)? {
+            usable_bytes if usable_bytes < MIN_BYTES => AcceptedWrites::None,
+            usable_bytes if usable_bytes < target_bytes / 2 => AcceptedWrites::Removals,
+            _ => AcceptedWrites::All,
+        })
+    }
+
+    /// Returns the size of the reserve, which is less than `target_bytes` if space is short.
+    fn resize_file(&self, target_bytes: u64) -> io::Result<u64> {
+        let file = open_private_file(&self.path)?;
+        let mut length = file.metadata()?.len();
+        if length > target_bytes + BASE_BYTES {
+            file.set_len(target_bytes)?;
+        }
+        while length < target_bytes
+            && count_free_bytes(&file)? >= MIN_FREE_BYTES + STEP_BYTES
+            && fallocate(&file, FallocateFlags::empty(), length, STEP_BYTES).is_ok()
+        {
+            length += STEP_BYTES;
+        }
+        count_allocated_bytes(&file)
+    }
+}
+
+fn count_allocated_bytes(file: &File) -> io::Result<u64> {
+    Ok(std::os::unix::fs::MetadataExt::blocks(&file.metadata()?) * 512)
+}
+
+fn count_free_bytes(file: &File) -> io::Result<u64> {
+    let statistics = fstatvfs(file)?;
+    Ok(statistics.f_bavail * statistics.f_frsize)
+}

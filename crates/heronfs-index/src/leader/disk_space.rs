@@ -1,0 +1,53 @@
+//! Refuses the writes for which too few voters have disk space, so that the group stays readable.
+
+use heronfs_proto::consensus::AcceptedWrites;
+use heronfs_proto::index::{IndexRequest, Mutation, UploadRequest};
+
+use super::followers::{Followers, is_write_quorum};
+use crate::context::Context;
+use crate::node::Node;
+
+/// Returns the writes that enough voters can store for an acknowledgement.
+pub(super) fn get_accepted_writes(
+    context: &Context,
+    node: &Node,
+    followers: &Followers,
+) -> AcceptedWrites {
+    let is_accepted = |writes: &AcceptedWrites| {
+        is_write_quorum(node, |id| followers.get_disk_state(context, id).accepted_writes >= *writes)
+    };
+    let levels = [AcceptedWrites::All, AcceptedWrites::Removals];
+    levels.into_iter().find(is_accepted).unwrap_or(AcceptedWrites::None)
+}
+
+/// Returns why `request` is not among `accepted_writes`, if it is not.
+pub(super) fn describe_shortage(
+    request: &IndexRequest,
+    accepted_writes: AcceptedWrites,
+) -> Option<&'static str> {
+    (get_required_level(request) > accepted_writes).then_some(match accepted_writes {
+        AcceptedWrites::None => "the disks of the index's voters are full or do not respond",
+        _ => "the disks of the index's voters are full, except for the space kept for removals",
+    })
+}
+
+fn get_required_level(request: &IndexRequest) -> AcceptedWrites {
+    let get_level = |mutation: &Mutation| match mutation {
+        // These are small, and they free chunks or take access away.
+        Mutation::SetRetention(_)
+        | Mutation::ReleaseSpace { .. }
+        | Mutation::ConfirmRecovery
+        | Mutation::Grant { .. }
+        | Mutation::Revoke { .. } => AcceptedWrites::None,
+        Mutation::Remove { .. } | Mutation::AbortMultipart { .. } => AcceptedWrites::Removals,
+        _ => AcceptedWrites::All,
+    };
+    match request {
+        IndexRequest::Query { .. } | IndexRequest::Abort(_) => AcceptedWrites::None,
+        IndexRequest::Upload(UploadRequest::Abandon(_)) => AcceptedWrites::Removals,
+        IndexRequest::Upload(_) => AcceptedWrites::All,
+        IndexRequest::Mutate { mutations, .. } => {
+            mutations.iter().map(get_level).max().unwrap_or_default()
+        }
+    }
+}
