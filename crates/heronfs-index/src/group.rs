@@ -20,6 +20,7 @@ use crate::context::{Context, Host, Sender};
 use crate::database::StorageResult;
 use crate::instance::Instance;
 use crate::recovery::Recovery;
+use crate::recovery::quorum::is_counted;
 use crate::requests::{Caller, Requests};
 use crate::store::Store;
 use crate::{HostedGroup, IndexOutput, ReplyToken};
@@ -155,7 +156,7 @@ impl Group {
                 let is_in_swarm = members.clone().any(|member| member.peer_id == contact.peer_id);
                 recovery.add_hint(context.now, contact, !is_in_swarm);
             }
-            for contact in members.filter(|contact| configuration.has_voter_on(contact.peer_id)) {
+            for contact in members.filter(|contact| is_counted(&configuration, *contact)) {
                 recovery.add_hint(context.now, contact, true);
             }
         }

@@ -25,5 +25,5 @@ mod store;
 pub use backend::{FileStorage, IndexFile, IndexStorage, MemoryStorage};
 pub use disk_job::DiskJob;
 pub use interface::*;
-pub use recovery::quorum::{QuorumReply, TOLERATED_DISK_COUNT, has_recovery_quorum};
+pub use recovery::quorum::{QuorumReply, TOLERATED_DISK_COUNT, has_recovery_quorum, match_replies};
 pub use service::IndexService;

@@ -16,7 +16,7 @@ use rand::RngExt;
 use rand::seq::IteratorRandom;
 
 use self::attempt::{Attempt, AttemptStatus, get_attempt_timeout};
-use self::quorum::{QuorumReply, TOLERATED_DISK_COUNT, has_recovery_quorum};
+use self::quorum::{QuorumReply, TOLERATED_DISK_COUNT, has_recovery_quorum, is_counted};
 use crate::ReplyToken;
 use crate::context::{Context, Host, Sender};
 use crate::store::Store;
@@ -158,12 +158,17 @@ impl Recovery {
         (self.last_seal, self.quorum_since) = (Some(now), None);
     }
 
-    /// Returns the fsync latency of the slowest disk among this peer and the polled ones.
-    fn get_sync_latency(&self, context: &Context) -> Duration {
-        let disks = self.reports.values().map(|report| report.sender.disk);
-        disks.fold(context.get_disk_state().get_sync_latency(), |max, disk| {
-            max.max(disk.get_sync_latency())
-        })
+    /// Returns the fsync latency of the slowest disk that a recovery of `configuration` needs.
+    fn get_sync_latency(&self, context: &Context, configuration: &Configuration) -> Duration {
+        let disks = configuration.voters.values().filter_map(|voter| {
+            let own_disk =
+                (voter.peer_id == context.local.peer_id).then(|| context.get_disk_state());
+            own_disk.or(self.reports.get(&voter.peer_id).map(|report| report.sender.disk))
+        });
+        let mut latencies: Vec<_> = disks.map(|disk| disk.get_sync_latency()).collect();
+        latencies.sort_unstable();
+        latencies.truncate(configuration.voters.len().div_ceil(2) + TOLERATED_DISK_COUNT);
+        latencies.pop().unwrap_or_default()
     }
 
     /// `own_state` describes `store`, which has a log. It names a leader only if that is this peer.
@@ -189,7 +194,7 @@ impl Recovery {
             self.attempt =
                 self.consider_attempt(context, configuration, store.log().get_last_position());
         }
-        let sync_latency = self.get_sync_latency(context);
+        let sync_latency = self.get_sync_latency(context, configuration);
         let attempt = self.attempt.as_mut()?;
         match attempt.advance(context, store, sync_latency) {
             AttemptStatus::Running => None,
@@ -274,7 +279,9 @@ impl Recovery {
             .collect();
         let is_possible = !has_other_leader
             && has_recovery_quorum(configuration, position, &replies, TOLERATED_DISK_COUNT);
-        replies.retain(|peer_id, _| *peer_id == local_id || configuration.has_voter_on(*peer_id));
+        replies.retain(|peer_id, reply| {
+            *peer_id == local_id || is_counted(configuration, reply.contact)
+        });
 
         let is_forced = !is_possible && self.forced.is_some_and(|(_, end)| context.is_due(end));
         if is_forced {
@@ -294,7 +301,7 @@ impl Recovery {
             let start = *self.quorum_since.get_or_insert(now) + delay;
             self.next_poll = self.next_poll.min(now + POLL_INTERVAL.start);
             context.wake_at(self.next_poll);
-            let deferral = get_attempt_timeout(self.get_sync_latency(context)) / 2;
+            let deferral = get_attempt_timeout(self.get_sync_latency(context, configuration)) / 2;
             let start = self.last_seal.map_or(start, |time| start.max(time + deferral));
             if !context.is_due(start.max(self.earliest_attempt)) {
                 return None;

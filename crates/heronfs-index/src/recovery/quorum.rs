@@ -2,7 +2,9 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use heronfs_proto::consensus::{Configuration, LogPosition, MIN_VOTER_COUNT, MemberId, Members};
+use heronfs_proto::consensus::{
+    Configuration, LogPosition, MIN_VOTER_COUNT, MemberId, Members, TARGET_VOTER_COUNT,
+};
 use heronfs_proto::{Contact, PeerId};
 
 /// The number of old or empty disks that a recovery tolerates.
@@ -19,9 +21,37 @@ pub struct QuorumReply {
     pub position: Option<LogPosition>,
 }
 
+/// Returns whether `contact` may answer for one of `voters`, as that voter with an empty disk.
+///
+/// A wiped peer returns with a new ID at its old address. A smaller group has every peer of its
+/// cluster, so a peer outside it is new. In a larger cluster, DHCP gives the address of a voter
+/// that is off to other peers, and each of those would count as one of the tolerated disks.
+fn is_substitute(voters: &Members, contact: Contact) -> bool {
+    voters.len() < TARGET_VOTER_COUNT
+        && voters.values().all(|voter| voter.peer_id != contact.peer_id)
+        && voters.values().any(|voter| voter.address == contact.address)
+}
+
+/// Returns the reply of each of `voters` that has one: its own, or else that of a substitute.
+pub fn match_replies(
+    voters: &Members,
+    replies: &BTreeMap<PeerId, QuorumReply>,
+) -> BTreeMap<MemberId, QuorumReply> {
+    let substitutes = replies.values().filter(|reply| is_substitute(voters, reply.contact));
+    let mut substitutes: BTreeMap<_, _> = substitutes
+        .map(|reply| (reply.contact.address, QuorumReply { position: None, ..*reply }))
+        .collect();
+    let match_voter = |(member_id, voter): (&MemberId, &Contact)| {
+        let own_reply = replies.get(&voter.peer_id).copied();
+        Some((*member_id, own_reply.or_else(|| substitutes.remove(&voter.address))?))
+    };
+    voters.iter().filter_map(match_voter).collect()
+}
+
 /// Returns whether `replies` prove that a log which ends at `position`, and whose last
 /// configuration is `configuration`, contains every committed entry.
 ///
+/// The quorum is a majority, and shares a voter with a current disk with every other majority.
 /// A voter that has restarted may have an old disk, so each one raises the quorum by one, up to
 /// `tolerated_disk_count`, which only the model check sets below [`TOLERATED_DISK_COUNT`].
 pub fn has_recovery_quorum(
@@ -31,15 +61,16 @@ pub fn has_recovery_quorum(
     tolerated_disk_count: usize,
 ) -> bool {
     let has_quorum = |voters: &Members| {
-        let replies = voters.values().filter_map(|contact| replies.get(&contact.peer_id));
-        let (stateless, stateful): (Vec<&QuorumReply>, _) =
-            replies.partition(|reply| reply.position.is_none());
+        let (stateless, stateful): (Vec<QuorumReply>, _) = match_replies(voters, replies)
+            .into_values()
+            .partition(|reply| reply.position.is_none());
         let counted: Vec<_> =
             stateful.into_iter().chain(stateless.into_iter().take(tolerated_disk_count)).collect();
         let restarted_count =
             counted.iter().filter(|reply| !voters.contains_key(&reply.member_id)).count();
-        let required_count = voters.len() / 2 + 1 + restarted_count.min(tolerated_disk_count);
-        counted.len() >= required_count.max(MIN_VOTER_COUNT).min(voters.len())
+        let required_count = voters.len().div_ceil(2) + restarted_count.min(tolerated_disk_count);
+        counted.len() > voters.len() / 2
+            && counted.len() >= required_count.max(MIN_VOTER_COUNT).min(voters.len())
     };
     // A forced recovery can leave one or two voters, all of whose disks may be old.
     let peer_ids: BTreeSet<_> = configuration.list_voters().map(|(_, it)| it.peer_id).collect();
@@ -48,20 +79,27 @@ pub fn has_recovery_quorum(
         && configuration.list_voter_sets().all(has_quorum)
 }
 
-/// Returns the first configuration of a new generation: the voters of `last` on the same peers,
-/// each as the incarnation in `promises` if it has one there.
+/// Returns the first configuration of a new generation: the voters of `last`, each replaced by
+/// the incarnation that has answered for it in `promises`, if one has.
 pub(crate) fn build_founding_configuration(
     last: &Configuration,
     position: LogPosition,
     promises: &BTreeMap<PeerId, QuorumReply>,
 ) -> Configuration {
     let update = |voters: &Members| {
+        let promises = match_replies(voters, promises);
         let update_voter = |(member_id, contact): (&MemberId, &Contact)| {
-            let promise = promises.get(&contact.peer_id);
+            let promise = promises.get(member_id);
             promise.map_or((*member_id, *contact), |reply| (reply.member_id, reply.contact))
         };
         voters.iter().map(update_voter).collect()
     };
     let (voters, outgoing_voters) = (update(&last.voters), update(&last.outgoing_voters));
     Configuration { position, voters, outgoing_voters, learners: Members::new() }
+}
+
+/// Returns whether a reply from `contact` can count in a recovery of `configuration`.
+pub(crate) fn is_counted(configuration: &Configuration, contact: Contact) -> bool {
+    configuration.has_voter_on(contact.peer_id)
+        || configuration.list_voter_sets().any(|voters| is_substitute(voters, contact))
 }

@@ -41,6 +41,10 @@ struct RecoveryModel {
     /// The number of peers whose disk may be rolled back or wiped, any number of times. The quorum
     /// rule tolerates as many.
     bad_disk_count: usize,
+    /// The number of those voters whose address a new peer has. The voter may still run elsewhere.
+    substitute_count: usize,
+    /// Bad disks beyond those that the quorum rule tolerates.
+    extra_disk_count: usize,
     max_generation: u8,
     max_write_count: u8,
     max_election_count: u8,
@@ -82,9 +86,20 @@ impl Model for RecoveryModel {
             learner_count: 0,
             has_lost_entry: false,
         };
-        state.start_term(0, 0, 1);
-        state.normalize();
-        vec![state]
+        for index in 0..self.substitute_count {
+            let shared_address = Some(index as u8);
+            state.peers[index] = Peer { shared_address, has_had_bad_disk: true, ..voter };
+            state.peers.push(Peer { shared_address, ..Peer::default() });
+        }
+        let start_leader = |leader| {
+            let mut state = state.clone();
+            state.start_term(leader, 0, 1);
+            state.normalize();
+            state
+        };
+        let mut states = vec![start_leader(0), start_leader(self.voter_count - 1)];
+        states.dedup();
+        states
     }
 
     fn actions(&self, state: &State, actions: &mut Vec<Action>) {
@@ -196,6 +211,42 @@ fn recovery_is_safe_with_replaced_peers_on_old_disks() {
     build_model_with_replacement(3, TOLERATED_DISK_COUNT).assert_safe();
     RecoveryModel { max_write_count: 0, ..build_model_with_replacement(4, TOLERATED_DISK_COUNT) }
         .assert_safe();
+}
+
+fn build_model_with_substitutes(voter_count: usize, substitute_count: usize) -> RecoveryModel {
+    RecoveryModel { substitute_count, ..build_model(voter_count, TOLERATED_DISK_COUNT) }
+}
+
+#[test]
+fn recovery_is_safe_if_substitutes_are_among_the_bad_disks() {
+    for voter_count in 3..=6 {
+        build_model_with_substitutes(voter_count, 1).assert_safe();
+        build_model_with_substitutes(voter_count, 2).assert_safe();
+    }
+    // A third bad disk, which is the old one of a voter that kept its ID.
+    let model = RecoveryModel { extra_disk_count: 1, ..build_model_with_substitutes(5, 2) };
+    assert!(model.find_violation().is_some());
+}
+
+#[test]
+#[ignore = "takes several minutes in a release build"]
+fn recovery_of_even_groups_and_with_substitutes_is_safe_within_larger_bounds() {
+    let add_recovery = |model| RecoveryModel { max_generation: 2, max_write_count: 0, ..model };
+    let models = [
+        add_recovery(build_model_with_substitutes(3, 2)),
+        add_recovery(build_model_with_substitutes(4, 1)),
+        add_recovery(build_model_with_substitutes(4, 2)),
+        RecoveryModel { max_learner_count: 1, ..build_model_with_substitutes(3, 1) },
+        RecoveryModel { max_election_count: 1, ..build_model_with_substitutes(4, 2) },
+        RecoveryModel { max_election_count: 1, ..build_model_with_two_recoveries(4, 1) },
+        build_model_with_replacement(4, 1),
+        build_model_with_two_recoveries(6, TOLERATED_DISK_COUNT),
+        build_model(8, TOLERATED_DISK_COUNT),
+        build_model_with_substitutes(7, 2),
+        build_model_with_substitutes(8, 2),
+        add_recovery(build_model_with_substitutes(5, 2)),
+    ];
+    models.into_iter().for_each(RecoveryModel::assert_safe);
 }
 
 #[test]

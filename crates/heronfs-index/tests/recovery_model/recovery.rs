@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 use std::net::SocketAddr;
 
-use heronfs_index::{QuorumReply, has_recovery_quorum};
+use heronfs_index::{QuorumReply, has_recovery_quorum, match_replies};
 use heronfs_proto::consensus::{Configuration, LogPosition, MemberId};
 use heronfs_proto::{Contact, PeerId};
 
@@ -15,11 +15,14 @@ use crate::{Defect, RecoveryModel, Successors};
 impl Peer {
     /// Starts a new incarnation on `disk`.
     pub fn restart(&mut self, disk: Disk) {
-        let Self { has_had_bad_disk, member_of, promises, acknowledgements, .. } = *self;
+        let Self {
+            has_had_bad_disk, shared_address, member_of, promises, acknowledgements, ..
+        } = *self;
         let promises = promises.map(|promise| Some(Promise { is_current: false, ..promise? }));
         *self = Self {
             disk,
             has_had_bad_disk,
+            shared_address,
             member_of,
             promises,
             acknowledgements,
@@ -51,7 +54,7 @@ impl RecoveryModel {
             _ => visit_restart(peer.disk, false),
         }
         let bad_disk_count = state.peers.iter().filter(|peer| peer.has_had_bad_disk).count();
-        if peer.has_had_bad_disk || bad_disk_count < self.bad_disk_count {
+        if peer.has_had_bad_disk || bad_disk_count < self.bad_disk_count + self.extra_disk_count {
             // Any log that is no better than the present one covers every backup.
             let logs = (0..state.entries.len() as u8).map(Some).chain([None]);
             for log in
@@ -84,7 +87,7 @@ impl RecoveryModel {
         let Some(generation) = state.peers[index].proposal else { return };
         let (log, sets) = (state.peers[index].disk.log, self.get_counted_sets(state, index));
         for (other, peer) in state.peers.iter().enumerate() {
-            if other == index || peer.member_of & sets == 0 {
+            if other == index || (peer.member_of & sets == 0 && peer.shared_address.is_none()) {
                 continue;
             }
             self.visit_incarnations(state, other, |state| {
@@ -132,34 +135,45 @@ impl RecoveryModel {
     /// A promise that can be confirmed could also be confirmed at any earlier time, so the round
     /// is equivalent to one atomic step at its start.
     fn has_quorum(&self, state: &State, generation: u8, sets: SetMask) -> bool {
-        let position = LogPosition::default();
-        let get_contact = |index: usize| Contact {
-            peer_id: PeerId(index as u128),
-            address: SocketAddr::from(([0; 4], 0)),
-        };
         let skips_confirmation =
             matches!(self.defect, Some(Defect::NoConfirmation | Defect::NoSeal));
         let tolerance = if self.defect == Some(Defect::NoMargin) { 0 } else { self.bad_disk_count };
         list_sets(sets).all(|set| {
-            let (mut configuration, mut replies) = (Configuration::default(), BTreeMap::new());
-            for (index, peer) in
-                state.peers.iter().enumerate().filter(|(_, peer)| peer.member_of & set != 0)
-            {
-                let (voter_id, contact) = (MemberId(index as u64), get_contact(index));
-                configuration.voters.insert(voter_id, contact);
-                if let Some(promise) = peer.promises[usize::from(generation)]
-                    && (skips_confirmation
-                        || (promise.is_current && peer.disk.promised == generation))
-                {
-                    let member_id =
-                        if promise.named & set != 0 { voter_id } else { MemberId(u64::MAX) };
-                    let position = promise.has_state.then_some(position);
-                    replies.insert(contact.peer_id, QuorumReply { member_id, contact, position });
-                }
-            }
-            has_recovery_quorum(&configuration, position, &replies, tolerance)
+            let (configuration, replies) =
+                describe_promises(state, generation, set, |peer, promise| {
+                    skips_confirmation || (promise.is_current && peer.disk.promised == generation)
+                });
+            has_recovery_quorum(&configuration, LogPosition::default(), &replies, tolerance)
         })
     }
+}
+
+/// Returns `set`, and the promises that satisfy `is_valid`, in the product's types. The ID of each
+/// peer and of each voter is its index.
+fn describe_promises(
+    state: &State,
+    generation: u8,
+    set: SetMask,
+    is_valid: impl Fn(&Peer, Promise) -> bool,
+) -> (Configuration, BTreeMap<PeerId, QuorumReply>) {
+    let (mut configuration, mut replies) = (Configuration::default(), BTreeMap::new());
+    for (index, peer) in state.peers.iter().enumerate() {
+        let port = peer.shared_address.map_or(index as u16, |number| u16::MAX - u16::from(number));
+        let contact =
+            Contact { peer_id: PeerId(index as u128), address: SocketAddr::from(([0; 4], port)) };
+        let voter_id = MemberId(index as u64);
+        if peer.member_of & set != 0 {
+            configuration.voters.insert(voter_id, contact);
+        }
+        if let Some(promise) = peer.promises[usize::from(generation)]
+            && is_valid(peer, promise)
+        {
+            let member_id = if promise.named & set != 0 { voter_id } else { MemberId(u64::MAX) };
+            let position = promise.has_state.then(LogPosition::default);
+            replies.insert(contact.peer_id, QuorumReply { member_id, contact, position });
+        }
+    }
+    (configuration, replies)
 }
 
 fn seal_log(peer: &mut Peer, generation: u8) {
@@ -172,7 +186,11 @@ fn found_generation(state: &mut State, proposer: usize, generation: u8, sets: Se
     for old_set in list_sets(sets) {
         let new_set = state.allocate_set();
         new_sets |= new_set;
-        for peer in state.peers.iter_mut().filter(|peer| peer.member_of & old_set != 0) {
+        let (configuration, replies) = describe_promises(state, generation, old_set, |_, _| true);
+        let replies = match_replies(&configuration.voters, &replies);
+        for (voter_id, voter) in configuration.voters {
+            let contact = replies.get(&voter_id).map_or(voter, |reply| reply.contact);
+            let peer = &mut state.peers[contact.peer_id.0 as usize];
             let promise = peer.promises[usize::from(generation)];
             let is_named = promise.map_or(peer.named & old_set != 0, |promise| promise.is_current);
             peer.member_of |= new_set;

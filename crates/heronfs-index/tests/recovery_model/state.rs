@@ -53,6 +53,8 @@ pub struct Promise {
 pub struct Peer {
     pub disk: Disk,
     pub has_had_bad_disk: bool,
+    /// Equal for a voter and the new peer that has taken its address.
+    pub shared_address: Option<u8>,
     /// The sets that contain any incarnation of the peer.
     pub member_of: SetMask,
     /// The sets that name its current incarnation.
