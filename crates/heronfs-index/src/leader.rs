@@ -5,7 +5,9 @@ mod disk_space;
 mod followers;
 mod membership;
 mod proposals;
+mod slow_disks;
 mod three_voters;
+mod transfer;
 
 use std::collections::BTreeMap;
 use std::time::Duration;

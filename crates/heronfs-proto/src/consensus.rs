@@ -3,7 +3,9 @@
 mod administration;
 mod configuration;
 mod message;
+mod placement;
 
 pub use administration::*;
 pub use configuration::*;
 pub use message::*;
+pub use placement::*;

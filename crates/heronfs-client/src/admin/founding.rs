@@ -1,7 +1,9 @@
 //! Bootstrap and volume creation. Each founds an index group exactly once.
 
+use std::hash::{BuildHasher, BuildHasherDefault, DefaultHasher};
 use std::io;
 use std::path::Path;
+use std::sync::Arc;
 use std::time::Duration;
 
 use futures::StreamExt;
@@ -9,12 +11,14 @@ use futures::future::join_all;
 use futures::stream::FuturesUnordered;
 use heronfs_net::write_private_file;
 use heronfs_proto::consensus::{
-    GenesisRecord, GroupRequest, GroupResponse, MIN_VOTER_COUNT, TARGET_VOTER_COUNT,
+    GenesisRecord, GroupRequest, GroupResponse, MIN_VOTER_COUNT, TARGET_VOTER_COUNT, VoterRank,
+    can_become_voter,
 };
 use heronfs_proto::control::{Answer, Request, Response, Subject};
 use heronfs_proto::index::{IndexError, Mutation, Outcome, Query, Reply, VolumeRecord};
 use heronfs_proto::path::Name;
-use heronfs_proto::{BootTime, Contact, RingKey, Role, VolumeId};
+use heronfs_proto::ring::PeerInfo;
+use heronfs_proto::{BootTime, Contact, Incarnation, RingKey, Role, VolumeId};
 use heronfs_routing::Group;
 use tokio::time::{sleep, timeout};
 
@@ -135,8 +139,7 @@ impl Client {
             if known_voters != Answer::Peers(Vec::new()) {
                 return Ok(None);
             }
-            let mut candidates = self.look_up_swarm(key).await?;
-            candidates.truncate(RESERVATION_COUNT);
+            let candidates = client.select_founders(key, self.look_up_swarm(key).await?).await;
             let reserve = |&peer| client.call_group_member(peer, GroupRequest::Reserve(volume_id));
             let responses = join_all(candidates.iter().map(reserve)).await;
             let mut voters = Vec::new();
@@ -159,6 +162,34 @@ impl Client {
             }
             sleep(POLL_INTERVAL).await;
         }
+    }
+
+    /// Returns up to [`RESERVATION_COUNT`] reachable peers among `contacts`, the best voters first.
+    async fn select_founders(&self, key: RingKey, contacts: Vec<Contact>) -> Vec<Contact> {
+        let describe_peer = |contact: Contact| async move {
+            let summary = self.get_peer_status(contact).await.ok()?.summary;
+            Some(Arc::new(PeerInfo {
+                zone: summary.zone,
+                host_id: BuildHasherDefault::<DefaultHasher>::new().hash_one(contact.address.ip()),
+                leaving: summary.is_leaving,
+                retiring: summary.is_retiring,
+                stability: if summary.is_stable { 100 } else { 0 },
+                ..PeerInfo::new(contact, Incarnation(0))
+            }))
+        };
+        let peers = join_all(contacts.into_iter().map(describe_peer)).await;
+        let swarm: Vec<_> = peers.into_iter().flatten().collect();
+        let (mut founders, mut founder_ids) = (Vec::new(), Vec::new());
+        while founders.len() < RESERVATION_COUNT
+            && let Some(best) = swarm
+                .iter()
+                .filter(|peer| can_become_voter(peer) && !founders.contains(&peer.contact))
+                .min_by_key(|peer| VoterRank::new(key, &swarm, &founder_ids, peer))
+        {
+            founders.push(best.contact);
+            founder_ids.push(best.peer_id());
+        }
+        founders
     }
 
     /// Sends `record` to all its voters until the group answers reads.

@@ -1,14 +1,14 @@
 //! The peers that could become voters: the swarm of the group's key.
 
-use std::cmp::Reverse;
 use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
-use heronfs_proto::consensus::Configuration;
+use heronfs_proto::consensus::{Configuration, TARGET_VOTER_COUNT, VoterRank, can_become_voter};
 use heronfs_proto::ring::PeerInfo;
 use heronfs_proto::{BootTime, Contact, PeerId};
 
+use super::slow_disks::SlowDisks;
 use crate::context::Context;
 
 /// The interval between refreshes of the swarm while the group needs a voter.
@@ -17,24 +17,31 @@ const URGENT_REFRESH_INTERVAL: Duration = Duration::from_secs(1);
 const REFRESH_INTERVAL: Duration = Duration::from_secs(5);
 /// A voter is a guest once every refresh for this long has lacked it.
 const GUEST_DELAY: Duration = Duration::from_secs(10);
-/// New voters come from this many peers on each side of the key, so that they stay in the swarm.
-const PLACEMENT_COUNT_PER_SIDE: usize = 8;
-/// Stabilities, in percent, rank equally within steps of this size.
-const STABILITY_STEP: u8 = 25;
+/// A voter is replaced by a better peer once every refresh for this long has found one.
+const IMPROVEMENT_DELAY: Duration = Duration::from_secs(20);
+
+/// A peer that would spread the group over more hosts or zones than a voter, or has a faster disk.
+#[derive(Clone, Copy, Debug)]
+struct Improvement {
+    voter_id: PeerId,
+    replacement_id: PeerId,
+    since: BootTime,
+}
 
 /// The leader's latest view of the swarm.
 #[derive(Debug, Default)]
 pub(super) struct Candidates {
-    /// In clockwise order from the key.
     swarm: Vec<Arc<PeerInfo>>,
     last_request: Option<BootTime>,
     last_update: BootTime,
     /// Since when each voter has been outside the swarm.
     outside_since: BTreeMap<PeerId, BootTime>,
+    improvement: Option<Improvement>,
+    pub(super) slow_disks: SlowDisks,
 }
 
 impl Candidates {
-    pub(super) fn refresh(&mut self, context: &mut Context, is_urgent: bool) {
+    pub(super) fn request_swarm(&mut self, context: &mut Context, is_urgent: bool) {
         let interval = if is_urgent { URGENT_REFRESH_INTERVAL } else { REFRESH_INTERVAL };
         let last_request = match self.last_request {
             Some(time) if context.now - time < interval => time,
@@ -48,22 +55,63 @@ impl Candidates {
         }
     }
 
-    pub(super) fn update(
+    pub(super) fn update_swarm(
         &mut self,
         context: &Context,
         configuration: &Configuration,
-        mut swarm: Vec<Arc<PeerInfo>>,
+        swarm: Vec<Arc<PeerInfo>>,
     ) {
         if swarm.is_empty() {
             return;
         }
-        let key = context.group_id.ring_key();
-        swarm.sort_by_key(|peer| key.clockwise_distance_to(peer.contact.peer_id.ring_key()));
         (self.swarm, self.last_update) = (swarm, context.now);
         let voter_ids = configuration.voters.values().map(|contact| contact.peer_id);
         let outside_ids = voter_ids.filter(|peer_id| self.get_peer(*peer_id).is_none());
         let get_start = |peer_id| self.outside_since.get(&peer_id).copied().unwrap_or(context.now);
         self.outside_since = outside_ids.map(|peer_id| (peer_id, get_start(peer_id))).collect();
+        self.improvement = self.find_improvement(context, configuration);
+    }
+
+    /// Returns the worst voter that has a better replacement, in a group that needs no other change.
+    fn find_improvement(
+        &self,
+        context: &Context,
+        configuration: &Configuration,
+    ) -> Option<Improvement> {
+        if configuration.voters.len() < TARGET_VOTER_COUNT || !self.outside_since.is_empty() {
+            return None;
+        }
+        let voter_ids: Vec<_> = configuration.voters.values().map(|voter| voter.peer_id).collect();
+        let improvements = voter_ids.iter().filter_map(|&voter_id| {
+            let rank = self.rank_peer(context, &voter_ids, self.get_peer(voter_id)?);
+            if rank.shared_counts == (0, 0) && !rank.is_slow {
+                return None;
+            }
+            let other_ids: Vec<_> =
+                voter_ids.iter().copied().filter(|id| *id != voter_id).collect();
+            let best = self.select_best(context, &other_ids, |id| !voter_ids.contains(&id))?;
+            let best_rank = self.rank_peer(context, &other_ids, best);
+            let is_better = best_rank.shared_counts < rank.shared_counts
+                || (rank.is_slow && !best_rank.is_slow && best_rank < rank);
+            is_better.then_some((rank, voter_id, best.peer_id()))
+        });
+        let (_, voter_id, replacement_id) = improvements.max()?;
+        let previous = self.improvement.filter(|previous| previous.voter_id == voter_id);
+        Some(Improvement {
+            voter_id,
+            replacement_id,
+            since: previous.map_or(context.now, |it| it.since),
+        })
+    }
+
+    fn get_due_improvement(&self) -> Option<Improvement> {
+        self.improvement.filter(|it| self.last_update - it.since >= IMPROVEMENT_DELAY)
+    }
+
+    /// Returns whether `peer_id` may replace a voter that works. Any other peer than the chosen one
+    /// might be no better, and would be replaced in turn.
+    pub(super) fn can_replace_live_voter(&self, peer_id: PeerId) -> bool {
+        self.get_due_improvement().is_none_or(|it| it.replacement_id == peer_id)
     }
 
     /// Returns whether the view is recent enough to conclude that no candidate exists.
@@ -81,34 +129,30 @@ impl Candidates {
         self.get_peer(contact.peer_id).is_some_and(|peer| peer.contact != contact)
     }
 
-    pub(super) fn is_guest(&self, peer_id: PeerId) -> bool {
-        self.outside_since
-            .get(&peer_id)
-            .is_some_and(|start| self.last_update - *start >= GUEST_DELAY)
+    /// Returns whether the voter on `peer_id` is outside the swarm, or has a better replacement.
+    pub(super) fn is_misplaced(&self, peer_id: PeerId) -> bool {
+        self.get_due_improvement().is_some_and(|it| it.voter_id == peer_id)
+            || self
+                .outside_since
+                .get(&peer_id)
+                .is_some_and(|start| self.last_update - *start >= GUEST_DELAY)
     }
 
-    /// Returns the best peer that satisfies `is_eligible`: on the host with the fewest of
-    /// `member_ids`, then the most stable, then in the zone with the fewest, then the nearest.
+    fn rank_peer(&self, context: &Context, member_ids: &[PeerId], peer: &PeerInfo) -> VoterRank {
+        let mut rank = VoterRank::new(context.group_id.ring_key(), &self.swarm, member_ids, peer);
+        rank.is_slow = self.slow_disks.is_slow(peer.peer_id());
+        rank
+    }
+
+    /// Returns the peer that satisfies `is_eligible` and best complements `member_ids`.
     pub(super) fn select_best(
         &self,
         context: &Context,
         member_ids: &[PeerId],
         is_eligible: impl Fn(PeerId) -> bool,
     ) -> Option<&Arc<PeerInfo>> {
-        let members: Vec<_> = member_ids.iter().filter_map(|id| self.get_peer(*id)).collect();
-        let far_ranks =
-            PLACEMENT_COUNT_PER_SIDE..self.swarm.len().saturating_sub(PLACEMENT_COUNT_PER_SIDE);
-        let placed = self.swarm.iter().enumerate().filter(|(rank, _)| !far_ranks.contains(rank));
-        let eligible = placed
-            .map(|(_, peer)| peer)
-            .filter(|peer| !peer.leaving && !peer.retiring && is_eligible(peer.contact.peer_id));
-        eligible.min_by_key(|peer| {
-            (
-                members.iter().filter(|member| member.host_id == peer.host_id).count(),
-                Reverse(peer.stability.min(99) / STABILITY_STEP),
-                members.iter().filter(|member| member.zone == peer.zone).count(),
-                context.group_id.ring_key().distance_to(peer.contact.peer_id.ring_key()),
-            )
-        })
+        let eligible =
+            self.swarm.iter().filter(|peer| can_become_voter(peer) && is_eligible(peer.peer_id()));
+        eligible.min_by_key(|peer| self.rank_peer(context, member_ids, peer))
     }
 }

@@ -13,11 +13,11 @@ use heronfs_proto::consensus::{
 };
 use heronfs_proto::ring::PeerInfo;
 use heronfs_proto::{BootTime, Contact, PeerId};
-use raft::eraftpb::MessageType;
 
 use super::candidates::Candidates;
 use super::followers::Followers;
 use super::three_voters::{can_begin_change, is_change_incomplete};
+use super::transfer::LeadershipTransfer;
 use crate::context::{Context, Sender};
 use crate::node::Node;
 
@@ -29,20 +29,19 @@ const INVITATION_INTERVAL: Duration = Duration::from_secs(3);
 const OFFER_TIMEOUT: Duration = Duration::from_secs(2);
 /// The largest number of offers that wait for the next change.
 const MAX_OFFER_COUNT: usize = 64;
-/// A leadership transfer is abandoned after this long, and not repeated for as long again.
-const TRANSFER_TIMEOUT: Duration = Duration::from_millis(500);
-/// A learner has caught up if it has what was committed about this long ago.
+/// A learner has caught up if it has what was committed this long ago, plus two of its fsyncs.
 const CATCH_UP_LAG: Duration = Duration::from_millis(250);
-/// The largest number of guests that are replaced at once.
-const MAX_GUEST_MOVE_COUNT: usize = 2;
+/// The largest number of misplaced voters that are replaced at once.
+const MAX_MOVE_COUNT: usize = 2;
 
 /// The condition of a member, the most urgent to replace first.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
-enum Health {
+pub(super) enum Health {
     Failed,
     Retiring,
     Leaving,
-    Guest,
+    /// It works, but is outside the swarm or has a better replacement.
+    Misplaced,
     Good,
 }
 
@@ -62,7 +61,7 @@ pub(crate) struct Membership {
     offers: BTreeMap<PeerId, Offer>,
     /// When each peer was last invited.
     invitations: BTreeMap<PeerId, BootTime>,
-    last_transfer: Option<BootTime>,
+    transfer: LeadershipTransfer,
     /// A recent commit index, and when it was sampled.
     catch_up_target: (u64, BootTime),
     /// The leaving voters that were told that they have no replacement.
@@ -70,10 +69,10 @@ pub(crate) struct Membership {
 }
 
 /// The members with their conditions, at one moment.
-struct Census(BTreeMap<MemberId, Health>);
+pub(super) struct MemberHealths(BTreeMap<MemberId, Health>);
 
-impl Census {
-    fn get_health(&self, member_id: MemberId) -> Health {
+impl MemberHealths {
+    pub(super) fn get_health(&self, member_id: MemberId) -> Health {
         self.0[&member_id]
     }
 }
@@ -89,7 +88,7 @@ impl Membership {
         node: &Node,
         swarm: Vec<Arc<PeerInfo>>,
     ) {
-        self.candidates.update(context, &node.configuration, swarm);
+        self.candidates.update_swarm(context, &node.configuration, swarm);
     }
 
     pub(super) fn is_invited(&self, peer_id: PeerId) -> bool {
@@ -122,13 +121,10 @@ impl Membership {
         followers: &mut Followers,
     ) {
         let now = context.now;
-        if node.raft.lead_transferee.is_some() {
-            if !self.last_transfer.is_none_or(|start| context.is_due(start + TRANSFER_TIMEOUT)) {
-                return;
-            }
-            node.raft.abort_leader_transfer();
-        }
-        if node.raft.has_pending_conf() || !node.raft.apply_to_current_term() {
+        if self.transfer.poll_pending(context, node)
+            || node.raft.has_pending_conf()
+            || !node.raft.apply_to_current_term()
+        {
             return;
         }
         self.offers.retain(|_, offer| {
@@ -136,11 +132,21 @@ impl Membership {
                 && node.configuration.get_contact(offer.sender.member_id).is_none()
         });
         self.invitations.retain(|_, time| now - *time < INVITATION_INTERVAL);
-        if now - self.catch_up_target.1 >= CATCH_UP_LAG {
+        let disks =
+            node.configuration.learners.keys().map(|id| followers.get_disk_state(context, *id));
+        let sync_latency = disks.map(|disk| disk.get_sync_latency()).min().unwrap_or_default();
+        if now - self.catch_up_target.1 >= CATCH_UP_LAG + 2 * sync_latency {
             self.catch_up_target = (node.raft.raft_log.committed, now);
         }
-        let census = self.take_census(context, node, followers);
-        if self.transfer_leadership(context, node, followers, &census) {
+        self.candidates.slow_disks.compare_voters(context, &node.configuration.voters, followers);
+        let healths = self.classify_members(context, node, followers);
+        if self.transfer.start_if_needed(
+            context,
+            node,
+            followers,
+            &healths,
+            &self.candidates.slow_disks,
+        ) {
             return;
         }
         let current = &node.configuration;
@@ -150,59 +156,35 @@ impl Membership {
             can_leave.then(|| Configuration { outgoing_voters: Members::new(), ..current.clone() })
         } else {
             let can_promote = can_begin_change(now, node, followers);
-            self.plan_promotion(context, node, &census, can_promote)
-                .or_else(|| self.plan_learners(context, current, followers, &census))
-                .or_else(|| self.plan_departures(context, current, &census, can_promote))
+            self.plan_promotion(context, node, &healths, can_promote)
+                .or_else(|| self.plan_learners(context, current, followers, &healths))
+                .or_else(|| self.plan_departures(context, current, &healths, can_promote))
         };
         if let Some(next) = next {
             node.propose_configuration(next);
         }
     }
 
-    fn take_census(&self, context: &Context, node: &Node, followers: &Followers) -> Census {
-        let classify = |member_id, contact: Contact| match followers
-            .get_availability(context, member_id)
-        {
-            _ if followers.is_failed(context.now, member_id) => Health::Failed,
-            Availability::Retiring => Health::Retiring,
-            Availability::Leaving => Health::Leaving,
-            Availability::Available if self.candidates.is_guest(contact.peer_id) => Health::Guest,
-            Availability::Available => Health::Good,
-        };
+    fn classify_members(
+        &self,
+        context: &Context,
+        node: &Node,
+        followers: &Followers,
+    ) -> MemberHealths {
+        let classify =
+            |member_id, contact: Contact| match followers.get_availability(context, member_id) {
+                _ if followers.is_failed(context.now, member_id) => Health::Failed,
+                Availability::Retiring => Health::Retiring,
+                Availability::Leaving => Health::Leaving,
+                Availability::Available if self.candidates.is_misplaced(contact.peer_id) => {
+                    Health::Misplaced
+                }
+                Availability::Available => Health::Good,
+            };
         let members = node.configuration.list_members();
-        Census(
+        MemberHealths(
             members.map(|(member_id, contact)| (member_id, classify(member_id, contact))).collect(),
         )
-    }
-
-    /// Hands the leadership to a better voter, because a leader cannot remove itself.
-    fn transfer_leadership(
-        &mut self,
-        context: &mut Context,
-        node: &mut Node,
-        followers: &Followers,
-        census: &Census,
-    ) -> bool {
-        let (now, voters) = (context.now, &node.configuration.voters);
-        let is_voter = voters.contains_key(&context.member_id);
-        let own_health =
-            if is_voter { census.get_health(context.member_id) } else { Health::Failed };
-        // A leader that is not a voter accepts any successor; one that departs needs one that stays.
-        let is_better = |health| health > own_health && (!is_voter || health >= Health::Guest);
-        let successor_id = voters
-            .keys()
-            .copied()
-            .filter(|id| is_better(census.get_health(*id)) && node.get_matched_index(*id) > 0)
-            .filter(|id| followers.is_responsive(now, *id))
-            .max_by_key(|id| (census.get_health(*id), node.get_matched_index(*id)));
-        let Some(successor_id) = successor_id else { return false };
-        if !self.last_transfer.is_none_or(|start| context.is_due(start + 2 * TRANSFER_TIMEOUT)) {
-            return false;
-        }
-        self.last_transfer = Some(now);
-        context.wake_at(now + TRANSFER_TIMEOUT);
-        node.step_local(MessageType::MsgTransferLeader, successor_id, false);
-        true
     }
 
     /// Swaps in the learners that have caught up, or else drops those that are no longer needed.
@@ -210,7 +192,7 @@ impl Membership {
         &self,
         context: &Context,
         node: &Node,
-        census: &Census,
+        healths: &MemberHealths,
         can_promote: bool,
     ) -> Option<Configuration> {
         let current = &node.configuration;
@@ -219,9 +201,9 @@ impl Membership {
         let mut unneeded_ids = Vec::new();
         for (&learner_id, &contact) in &current.learners {
             // A retiring voter that has restarted rejoins, because only a live voter can retire.
-            let health = census.get_health(learner_id);
+            let health = healths.get_health(learner_id);
             let is_rejoining = health == Health::Retiring && current.has_voter_on(contact.peer_id);
-            if health < Health::Guest && !is_rejoining {
+            if health < Health::Misplaced && !is_rejoining {
                 unneeded_ids.push(learner_id);
                 continue;
             }
@@ -230,18 +212,18 @@ impl Membership {
             }
             let is_full = next.voters.len() >= TARGET_VOTER_COUNT;
             let replaceable_ids = current.voters.iter().filter(|(id, voter)| {
-                let health = census.get_health(**id);
+                let health = healths.get_health(**id);
                 **id != context.member_id
                     && next.voters.contains_key(id)
                     && find_member_on(&current.learners, voter.peer_id).is_none()
                     && (voter.address == contact.address
-                        || health < Health::Guest
-                        || (health == Health::Guest && is_full))
+                        || health < Health::Misplaced
+                        || (health == Health::Misplaced && is_full))
             });
             // A voter whose address the learner has is gone, even if its timeout has not passed.
             let worst_id = replaceable_ids
                 .min_by_key(|(id, voter)| {
-                    (voter.address != contact.address, census.get_health(**id))
+                    (voter.address != contact.address, healths.get_health(**id))
                 })
                 .map(|(id, _)| *id);
             match find_member_on(&current.voters, contact.peer_id).or(worst_id) {
@@ -268,7 +250,7 @@ impl Membership {
         context: &mut Context,
         current: &Configuration,
         followers: &Followers,
-        census: &Census,
+        healths: &MemberHealths,
     ) -> Option<Configuration> {
         let now = context.now;
         let mut learners = current.learners.clone();
@@ -293,16 +275,17 @@ impl Membership {
         }
 
         let staying =
-            current.voters.iter().filter(|(id, _)| census.get_health(**id) >= Health::Guest);
+            current.voters.iter().filter(|(id, _)| healths.get_health(**id) >= Health::Misplaced);
         let mut peer_ids: Vec<_> =
             staying.chain(&learners).map(|(_, contact)| contact.peer_id).collect();
         peer_ids.sort_unstable();
         peer_ids.dedup();
-        let is_movable_guest =
-            |id: &&MemberId| **id != context.member_id && census.get_health(**id) == Health::Guest;
-        let guest_count = current.voters.keys().filter(is_movable_guest).count();
-        let target_count = TARGET_VOTER_COUNT + guest_count.min(MAX_GUEST_MOVE_COUNT);
-        self.candidates.refresh(context, peer_ids.len() < target_count);
+        let is_movable = |id: &&MemberId| {
+            **id != context.member_id && healths.get_health(**id) == Health::Misplaced
+        };
+        let misplaced_count = current.voters.keys().filter(is_movable).count();
+        let target_count = TARGET_VOTER_COUNT + misplaced_count.min(MAX_MOVE_COUNT);
+        self.candidates.request_swarm(context, peer_ids.len() < target_count);
 
         for Offer { sender, has_state, .. } in new_offers {
             let peer_id = sender.contact.peer_id;
@@ -317,12 +300,12 @@ impl Membership {
                 self.notify_if_removed(context, current, sender.contact);
             }
         }
-        self.invite(context, current, peer_ids, target_count);
+        self.invite_candidates(context, current, peer_ids, target_count);
         (learners != current.learners).then(|| Configuration { learners, ..current.clone() })
     }
 
     /// Invites candidates until `peer_ids` and the open invitations number `target_count`.
-    fn invite(
+    fn invite_candidates(
         &mut self,
         context: &mut Context,
         current: &Configuration,
@@ -341,6 +324,8 @@ impl Membership {
                         .list_voters()
                         .all(|(_, voter)| voter.peer_id != id || self.candidates.has_moved(voter))
                     && !self.invitations.contains_key(&id)
+                    && (peer_ids.len() < TARGET_VOTER_COUNT
+                        || self.candidates.can_replace_live_voter(id))
             };
             let Some(peer) = self.candidates.select_best(context, &peer_ids, is_eligible) else {
                 return;
@@ -357,31 +342,31 @@ impl Membership {
         &mut self,
         context: &mut Context,
         current: &Configuration,
-        census: &Census,
+        healths: &MemberHealths,
         can_promote: bool,
     ) -> Option<Configuration> {
         let now = context.now;
-        self.notified_ids.retain(|id| census.0.get(id) == Some(&Health::Leaving));
+        self.notified_ids.retain(|id| healths.0.get(id) == Some(&Health::Leaving));
         let is_inviting = self.invitations.values().any(|time| now - *time < INVITATION_TIMEOUT);
         let has_replacement = can_promote && !current.learners.is_empty();
         if has_replacement || is_inviting || !self.candidates.is_fresh(now) {
             return None;
         }
         for (member_id, contact) in &current.voters {
-            if census.get_health(*member_id) == Health::Leaving
+            if healths.get_health(*member_id) == Health::Leaving
                 && self.notified_ids.insert(*member_id)
             {
                 context.send(*contact, MessageBody::NoReplacement);
             }
         }
         let is_retiring = |id: &&MemberId| {
-            **id != context.member_id && census.get_health(**id) == Health::Retiring
+            **id != context.member_id && healths.get_health(**id) == Health::Retiring
         };
         let mut voters = current.voters.clone();
         voters.remove(current.voters.keys().find(is_retiring)?);
         let next =
             Configuration { voters, outgoing_voters: current.voters.clone(), ..current.clone() };
-        let is_live = |id| census.get_health(id) != Health::Failed;
+        let is_live = |id| healths.get_health(id) != Health::Failed;
         let live_count = next.voters.keys().filter(|id| is_live(**id)).count();
         (live_count >= MIN_VOTER_COUNT && next.has_quorum(is_live)).then_some(next)
     }

@@ -1,6 +1,7 @@
 //! Index groups in virtual time: real services on simulated disks and links.
 
 mod cluster;
+mod disk_errors;
 mod elections;
 mod founding;
 mod membership;
@@ -8,6 +9,8 @@ mod operations;
 mod random_faults;
 mod recovery;
 mod scrub;
+mod slow_disks;
 mod storage;
 mod three_voters;
+mod wiped_voters;
 mod writes;

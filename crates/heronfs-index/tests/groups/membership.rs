@@ -130,3 +130,18 @@ fn group_drifts_through_a_shutdown_of_all_its_founders() {
     cluster.wait_until_settled(9);
     assert_eq!(cluster.list_names(cluster.list_voters()[8]).len(), 9);
 }
+
+#[test]
+fn voters_that_share_a_zone_move_to_other_zones_and_then_stay() {
+    let mut cluster = Cluster::with_group(10, 9);
+    for index in 0..9 {
+        let peer = cluster.add_peer();
+        cluster.peers[peer].zone = (index % 3).to_string();
+    }
+    cluster.run_for(seconds(300));
+    let voters = cluster.list_voters();
+    assert_eq!(voters.iter().filter(|peer| cluster.peers[**peer].zone.is_empty()).count(), 3);
+    let report = cluster.get_report(voters[0]);
+    cluster.run_for(seconds(300));
+    assert_eq!(cluster.get_report(voters[0]), report);
+}

@@ -24,7 +24,7 @@ pub fn build_identity(role: Role) -> Identity {
     Identity { key_id: PeerId(1), role, name: "tester".to_owned() }
 }
 
-fn parse_path(name: &str) -> VolumePath {
+pub fn parse_path(name: &str) -> VolumePath {
     VolumePath::ROOT.join(name).unwrap()
 }
 

@@ -149,9 +149,13 @@ fn run_seed(seed: u64) -> usize {
     let peer_count = [3, 4, 5, 7, 9, 12, 16][seed as usize % 7];
     let mut cluster = Cluster::with_group(seed, peer_count);
     let (mut history, mut faults) = (History::default(), Faults::default());
+    let mut disk_random = cluster.random.clone();
     for _ in 0..PHASE_COUNT {
         cluster.latency.1 = milliseconds(*[1, 40, 150].choose(&mut cluster.random).unwrap());
         cluster.loss_probability = *[0.0, 0.0, 0.02, 0.1].choose(&mut cluster.random).unwrap();
+        for peer in &mut cluster.peers {
+            peer.disk_latency.1 = milliseconds(*[0, 0, 20, 500].choose(&mut disk_random).unwrap());
+        }
         let fault_probability = *[0.03, 0.1, 0.4].choose(&mut cluster.random).unwrap();
         for _ in 0..STEPS_PER_PHASE {
             if cluster.random.random_bool(fault_probability) {

@@ -1,0 +1,66 @@
+//! Voters whose data directory was wiped, so that they return with a new peer ID.
+
+use heronfs_index::MemoryStorage;
+
+use crate::cluster::{Cluster, seconds};
+
+/// Stops `peer` for good, and starts a new peer at its address.
+fn wipe_peer(cluster: &mut Cluster, peer: usize) {
+    cluster.power_off(peer);
+    let new_peer = cluster.add_peer();
+    cluster.peers[new_peer].contact.address = cluster.peers[peer].contact.address;
+    cluster.start(new_peer);
+}
+
+/// Writes "a" to as few voters as an acknowledgement needs, and returns the voters, those first.
+fn write_to_fewest_voters(cluster: &mut Cluster) -> Vec<usize> {
+    let voters = cluster.list_voters();
+    cluster.isolate(&voters[(voters.len() / 2 + 1).max(3)..]);
+    cluster.write(voters[0], "a").unwrap();
+    cluster.heal();
+    voters
+}
+
+#[test]
+fn groups_of_each_size_recover_with_two_wiped_voters() {
+    for peer_count in 3..=9 {
+        for (wiped_count, is_power_cut) in [(1, true), (2, true), (2, false)] {
+            let mut cluster = Cluster::with_group(peer_count as u64, peer_count);
+            let voters = write_to_fewest_voters(&mut cluster);
+            if is_power_cut {
+                cluster.restart_all(&voters);
+            }
+            voters[..wiped_count].iter().for_each(|peer| wipe_peer(&mut cluster, *peer));
+            assert!(cluster.wait_until_settled(peer_count) < seconds(15));
+            cluster.write(peer_count, "b").unwrap();
+            assert_eq!(cluster.read(peer_count, "a"), Ok(true));
+        }
+    }
+}
+
+#[test]
+fn three_empty_disks_are_no_quorum() {
+    for peer_count in [4, 5] {
+        let mut cluster = Cluster::with_group(1, peer_count);
+        let voters = write_to_fewest_voters(&mut cluster);
+        voters[..2].iter().for_each(|peer| wipe_peer(&mut cluster, *peer));
+        cluster.replace_disk(voters[2], MemoryStorage::default());
+        cluster.run_for(seconds(60));
+        assert_eq!(cluster.find_leader(), None);
+    }
+}
+
+#[test]
+fn recovery_after_a_power_cut_needs_the_documented_number_of_peers() {
+    for (peer_count, required_count) in [(3, 3), (4, 4), (5, 5), (6, 5), (7, 6), (8, 6), (9, 7)] {
+        let mut cluster = Cluster::with_group(2, peer_count);
+        let mut voters = write_to_fewest_voters(&mut cluster);
+        voters.reverse();
+        voters.iter().for_each(|peer| cluster.power_off(*peer));
+        cluster.restart_all(&voters[..required_count - 1]);
+        cluster.run_for(seconds(20));
+        assert_eq!(cluster.find_leader(), None, "{peer_count} voters");
+        cluster.start(voters[required_count - 1]);
+        assert_eq!(cluster.read(voters[0], "a"), Ok(true), "{peer_count} voters");
+    }
+}

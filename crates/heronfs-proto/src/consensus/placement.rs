@@ -1,0 +1,58 @@
+//! The order in which peers become voters, for the founders of a group and for its leader.
+
+use std::cmp::Reverse;
+use std::sync::Arc;
+
+use crate::ring::PeerInfo;
+use crate::{PeerId, RingKey};
+
+/// Voters preferably are among this many peers on each side of the key, so that they stay in its swarm.
+const CANDIDATE_COUNT_PER_SIDE: usize = 8;
+/// Stabilities, in percent, rank equally within steps of this size.
+const STABILITY_STEP: u8 = 25;
+
+/// How well a peer complements the other voters. The least rank is the best.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub struct VoterRank {
+    /// The number of other voters on its host, and in its zone beyond the first. A group of 9
+    /// recovers from a power cut without 2 voters.
+    pub shared_counts: (usize, usize),
+    /// It is so far from the key that a few joins would move it out of the swarm.
+    is_near_swarm_end: bool,
+    stability: Reverse<u8>,
+    /// Its disk is known to be slow or full.
+    pub is_slow: bool,
+    zone_voter_count: usize,
+    distance: u64,
+}
+
+impl VoterRank {
+    /// Ranks `peer` for the group `key`, whose swarm is `swarm` and whose voters are `voter_ids`.
+    pub fn new(
+        key: RingKey,
+        swarm: &[Arc<PeerInfo>],
+        voter_ids: &[PeerId],
+        peer: &PeerInfo,
+    ) -> Self {
+        let voters = swarm.iter().filter(|member| voter_ids.contains(&member.peer_id()));
+        let others = voters.filter(|voter| voter.peer_id() != peer.peer_id());
+        let host_voter_count = others.clone().filter(|voter| voter.host_id == peer.host_id).count();
+        let zone_voter_count = others.filter(|voter| voter.zone == peer.zone).count();
+        let get_offset = |peer: &PeerInfo| key.clockwise_distance_to(peer.peer_id().ring_key());
+        let index = swarm.iter().filter(|other| get_offset(other) < get_offset(peer)).count();
+        Self {
+            shared_counts: (host_voter_count, zone_voter_count.saturating_sub(1)),
+            is_near_swarm_end: index >= CANDIDATE_COUNT_PER_SIDE
+                && index + CANDIDATE_COUNT_PER_SIDE < swarm.len(),
+            stability: Reverse(peer.stability.min(99) / STABILITY_STEP),
+            is_slow: false,
+            zone_voter_count,
+            distance: key.distance_to(peer.peer_id().ring_key()),
+        }
+    }
+}
+
+/// Returns whether `peer` accepts a new role as a voter.
+pub fn can_become_voter(peer: &PeerInfo) -> bool {
+    peer.has_counted_copies() && !peer.retiring
+}
