@@ -1,12 +1,13 @@
 //! An authenticated byte stream.
 
 mod frame;
+pub(crate) mod refusal;
 
 use std::io::{self, IoSlice};
 use std::net::SocketAddr;
 use std::pin::Pin;
 use std::sync::Arc;
-use std::task::{Context, Poll};
+use std::task::{Context, Poll, ready};
 
 use heronfs_proto::Identity;
 use heronfs_proto::codec::PROTOCOL_VERSION;
@@ -18,10 +19,12 @@ use tokio::io::{AsyncRead, AsyncWrite, ReadBuf};
 use tokio::net::TcpStream;
 use tokio::sync::OwnedSemaphorePermit;
 
+pub(crate) use self::frame::describe_unsupported_request;
 pub use self::frame::{FrameError, MAX_FRAME_BYTES};
-use crate::revocation::{RevocationCheck, RevocationList};
+use crate::credential_check::CredentialCheck;
+use crate::revocation::RevocationList;
 use crate::tls::{Handshake, TlsStream};
-use crate::trust::parse_identity;
+use crate::trust::parse_identity_and_expiry;
 
 /// The protocol of a connection, chosen by ALPN together with the protocol version.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -56,7 +59,9 @@ impl ConnectionKind {
 
 struct SharedStream {
     stream: TlsStream,
-    revocation_check: RevocationCheck,
+    credential_check: CredentialCheck,
+    /// Whether the last write accepted only a prefix of its bytes.
+    is_write_partial: bool,
     /// Counts the connection against the listener's limit until both halves are dropped.
     permit: Option<OwnedSemaphorePermit>,
 }
@@ -68,7 +73,7 @@ impl SharedStream {
         output: &mut ReadBuf<'_>,
         is_exact: bool,
     ) -> Poll<io::Result<()>> {
-        self.revocation_check.verify_remote()?;
+        self.credential_check.verify_remote()?;
         self.stream.poll_read(context, output, is_exact)
     }
 }
@@ -83,7 +88,8 @@ impl AsyncRead for SharedStream {
     }
 }
 
-/// A mutually authenticated TLS connection. Its I/O fails once the remote credential is revoked.
+/// A mutually authenticated TLS connection. Its I/O fails once the remote credential is revoked
+/// or has expired.
 pub struct Connection {
     kind: ConnectionKind,
     remote_identity: Identity,
@@ -117,10 +123,16 @@ impl Connection {
             .ok_or_else(|| io::Error::other(rustls::Error::NoApplicationProtocol))?;
         let (leaf, intermediates) = (remote_chain.split_first())
             .ok_or_else(|| io::Error::other(rustls::Error::NoCertificatesPresented))?;
-        let remote_identity = parse_identity(leaf, intermediates)
+        let (remote_identity, expires_at) = parse_identity_and_expiry(leaf, intermediates)
             .map_err(|error| io::Error::other(rustls::Error::from(error)))?;
-        let revocation_check = RevocationCheck::new(revocations, remote_identity.name.clone());
-        let shared = Arc::new(Mutex::new(SharedStream { stream, revocation_check, permit: None }));
+        let credential_check =
+            CredentialCheck::new(revocations, remote_identity.name.clone(), expires_at);
+        let shared = Arc::new(Mutex::new(SharedStream {
+            stream,
+            credential_check,
+            is_write_partial: false,
+            permit: None,
+        }));
         let reader = ConnectionReader { shared: shared.clone(), partial_frame: Vec::new() };
         let writer = ConnectionWriter { shared };
         Ok(Self { kind, remote_identity, remote_address, reader, writer })
@@ -190,9 +202,10 @@ impl Connection {
 }
 
 impl ConnectionWriter {
-    /// Ends the connection because of a limit. The other end's next read fails with `cause`.
+    /// Ends the connection because of a limit. The other end's next read of a frame fails with
+    /// `cause`. The last write must have ended with a whole frame and its payload, if it completed.
     pub fn refuse(self, cause: &str) {
-        self.shared.lock().stream.send_refusal(cause);
+        self.shared.lock().send_refusal(cause);
     }
 
     /// Calls `function` with the TCP socket, to get or set options.
@@ -226,8 +239,10 @@ impl AsyncWrite for ConnectionWriter {
         slices: &[IoSlice<'_>],
     ) -> Poll<io::Result<usize>> {
         let mut shared = self.shared.lock();
-        shared.revocation_check.verify_remote()?;
-        shared.stream.poll_write(context, slices)
+        shared.credential_check.verify_remote()?;
+        let written_bytes = ready!(shared.stream.poll_write(context, slices))?;
+        shared.is_write_partial = written_bytes < slices.iter().map(|slice| slice.len()).sum();
+        Poll::Ready(Ok(written_bytes))
     }
 
     fn is_write_vectored(&self) -> bool {

@@ -10,6 +10,7 @@ mod capability;
 mod certificate;
 mod connection;
 mod credential;
+mod credential_check;
 mod descriptors;
 mod key_exchange;
 mod listener;

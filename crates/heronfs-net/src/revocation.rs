@@ -1,14 +1,11 @@
 //! The credentials and the grants that this process refuses.
 
 use std::collections::{BTreeMap, BTreeSet};
-use std::io;
-use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering};
 use std::time::Duration;
 
 use heronfs_proto::{Access, GrantRemoval, Revocations, VolumeId};
 use parking_lot::RwLock;
-use rustls::CertificateError;
 use rustls::pki_types::UnixTime;
 
 use crate::capability::CAPABILITY_LIFETIME;
@@ -52,6 +49,11 @@ impl RevocationList {
         has_grown
     }
 
+    /// Returns the number of revoked names, without taking a lock.
+    pub fn count_names(&self) -> usize {
+        self.name_count.load(Ordering::Acquire)
+    }
+
     pub fn contains(&self, name: &str) -> bool {
         self.names.read().contains(name)
     }
@@ -82,30 +84,5 @@ impl RevocationList {
             names,
             grant_removals: users.values().flat_map(BTreeMap::values).cloned().collect(),
         }
-    }
-}
-
-/// Fails the I/O of an open connection once the remote credential is revoked.
-#[derive(Clone)]
-pub(crate) struct RevocationCheck {
-    list: Arc<RevocationList>,
-    remote_name: String,
-    checked_name_count: usize,
-}
-
-impl RevocationCheck {
-    pub fn new(list: Arc<RevocationList>, remote_name: String) -> Self {
-        Self { list, remote_name, checked_name_count: 0 }
-    }
-
-    /// Costs one atomic load unless the list has grown since the last call.
-    pub fn verify_remote(&mut self) -> io::Result<()> {
-        let name_count = self.list.name_count.load(Ordering::Acquire);
-        if name_count != self.checked_name_count && self.list.contains(&self.remote_name) {
-            let error = rustls::Error::from(CertificateError::Revoked);
-            return Err(io::Error::new(io::ErrorKind::PermissionDenied, error));
-        }
-        self.checked_name_count = name_count;
-        Ok(())
     }
 }

@@ -2,6 +2,7 @@
 
 use std::collections::HashSet;
 use std::sync::Arc;
+use std::time::SystemTime;
 
 use heronfs_proto::{Identity, PeerId, Role};
 use parking_lot::Mutex;
@@ -79,6 +80,14 @@ pub(crate) fn parse_identity(
     leaf: &CertificateDer<'_>,
     intermediates: &[CertificateDer<'_>],
 ) -> Result<Identity, CertificateError> {
+    Ok(parse_identity_and_expiry(leaf, intermediates)?.0)
+}
+
+/// Like [`parse_identity`], and also returns when the certificate that the CA signed expires.
+pub(crate) fn parse_identity_and_expiry(
+    leaf: &CertificateDer<'_>,
+    intermediates: &[CertificateDer<'_>],
+) -> Result<(Identity, SystemTime), CertificateError> {
     let certificate = EndEntityCert::try_from(leaf).map_err(convert_error)?;
     let role =
         parse_role(certificate.valid_dns_names()).ok_or(CertificateError::NotValidForName)?;
@@ -90,7 +99,7 @@ pub(crate) fn parse_identity(
     let fields =
         CertificateFields::parse(named_certificate).ok_or(CertificateError::BadEncoding)?;
     let key_id = PeerId::from_public_key(&certificate.subject_public_key_info());
-    Ok(Identity { key_id, role, name: fields.common_name })
+    Ok((Identity { key_id, role, name: fields.common_name }, fields.expires_at))
 }
 
 fn convert_error(error: webpki::Error) -> CertificateError {

@@ -1,12 +1,20 @@
-//! The binary encoding of wire messages and disk records.
+//! The binary encodings of messages and of stored values.
 //!
-//! Fields have no tags. Within one version, a type may only gain enum variants at its end.
+//! - [`encode_message`]: a struct may gain fields with `#[serde(default)]` at its end, and an enum
+//!   may gain variants at its end.
+//! - [`encode`] and [`encode_record`]: fields have no tags or lengths, so a stored type may only
+//!   gain enum variants at its end, even if it is also part of a message.
+
+mod message;
 
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 
-/// The wire protocol version, negotiated in the TLS handshake.
-pub const PROTOCOL_VERSION: u8 = 4;
+pub(crate) use self::message::hash_bytes;
+pub use self::message::{decode_message, encode_message, encode_message_into, has_unknown_variant};
+
+/// The wire protocol version, negotiated in the TLS handshake. New fields and variants keep it.
+pub const PROTOCOL_VERSION: u8 = 5;
 /// The version of every record that this release writes. It reads all earlier versions too.
 pub const DISK_FORMAT_VERSION: u8 = 2;
 
@@ -18,6 +26,9 @@ pub enum DecodeError {
     /// The bytes do not match the type.
     #[error("malformed encoding: {0}")]
     Malformed(#[from] postcard::Error),
+    /// The bytes do not match the message type, or contain a variant of a later release.
+    #[error("cannot decode the message: {0}")]
+    MalformedMessage(#[from] postbag::Error),
     /// A complete value is followed by more bytes.
     #[error("{0} bytes follow the encoded value")]
     TrailingBytes(usize),
@@ -31,19 +42,20 @@ pub enum DecodeError {
     UnsupportedFormat(u8),
 }
 
-/// Appends the encoding of `value` to `buffer`.
+/// Appends the storage encoding of `value` to `buffer`.
 pub fn encode_into<T: Serialize + ?Sized>(value: &T, buffer: &mut Vec<u8>) {
-    postcard::to_io(value, buffer).expect("encoding into a Vec cannot fail");
+    *buffer = postcard::to_extend(value, std::mem::take(buffer))
+        .expect("encoding into a Vec cannot fail");
 }
 
-/// Encodes `value`.
+/// Returns the storage encoding of `value`.
 pub fn encode<T: Serialize + ?Sized>(value: &T) -> Vec<u8> {
     let mut buffer = Vec::new();
     encode_into(value, &mut buffer);
     buffer
 }
 
-/// Decodes a value that fills `bytes`.
+/// Decodes a stored value that fills `bytes`.
 pub fn decode<T: DeserializeOwned>(bytes: &[u8]) -> Result<T, DecodeError> {
     match postcard::take_from_bytes(bytes)? {
         (value, []) => Ok(value),

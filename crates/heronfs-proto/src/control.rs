@@ -204,12 +204,16 @@ pub enum CallError {
     /// No connection was established, so the request was not sent.
     #[error("cannot connect: {0}")]
     Unreachable(String),
-    /// One end refused the other's certificate, so the request was not processed.
-    #[error("credential rejected: {0}")]
+    /// One end refused the other's certificate or protocol version, so the request was not
+    /// processed.
+    #[error("{0}")]
     Rejected(String),
     /// The connection failed after the request may have been sent.
     #[error("connection lost: {0}")]
     Lost(String),
+    /// The peer's release does not know the request, so it was not processed.
+    #[error("unsupported request: {0}")]
+    Unsupported(String),
 }
 
 /// What a lookup searches for.

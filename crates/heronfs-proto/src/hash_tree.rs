@@ -13,7 +13,7 @@ use crate::{BLOCK_BYTES, ChunkSize};
 
 /// A node of the tree, or the BLAKE3 hash of a whole blob.
 #[derive(Clone, Copy, PartialEq, Eq, Hash, Serialize, Deserialize)]
-pub struct Hash(pub [u8; 32]);
+pub struct Hash(#[serde(with = "crate::codec::hash_bytes")] pub [u8; 32]);
 
 impl fmt::Display for Hash {
     fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {

@@ -70,8 +70,8 @@ pub enum RoutingError {
     /// The root group says that the volume does not exist.
     #[error("volume {0:?} does not exist")]
     VolumeNotFound(Name),
-    /// The seeds belong to another cluster, or refuse the credential.
-    #[error("credential rejected: {0}")]
+    /// The seeds belong to another cluster, or refuse the credential or the protocol version.
+    #[error("{0}")]
     Rejected(String),
     /// The caller's role may not make the request.
     #[error("{0}")]

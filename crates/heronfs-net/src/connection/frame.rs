@@ -9,7 +9,8 @@ use serde::Serialize;
 use serde::de::DeserializeOwned;
 use tokio::io::{AsyncWriteExt, ReadBuf};
 
-use super::{ConnectionReader, ConnectionWriter};
+use super::refusal::{REFUSAL_HEADER_BYTES, build_refusal_error, parse_refusal_header};
+use super::{Connection, ConnectionReader, ConnectionWriter};
 use crate::tls::describe_rejection;
 
 /// The longest encoded frame of a `Read` or `Transfer` connection. Payloads follow their frame
@@ -25,7 +26,7 @@ pub enum FrameError {
     #[error("the connection is closed")]
     Closed,
     /// One end refused the other's credential or protocol version.
-    #[error("credential rejected: {0}")]
+    #[error("{0}")]
     Rejected(String),
     /// The frame exceeds [`MAX_FRAME_BYTES`].
     #[error("frame has {0} bytes, but the limit is {MAX_FRAME_BYTES}")]
@@ -55,20 +56,54 @@ impl From<FrameError> for io::Error {
     }
 }
 
+impl Connection {
+    /// Reads the frame that selects the type of all later ones. Unlike [`Self::read_frame`], it
+    /// answers an unknown variant with a refusal.
+    pub async fn read_mode_frame<T: DeserializeOwned>(&mut self) -> Result<T, FrameError> {
+        let frame = self.reader.receive_frame().await?;
+        codec::decode_message(&frame[LENGTH_PREFIX_BYTES..]).map_err(|error| {
+            let cause = format!("unsupported request: {}", describe_unsupported_request());
+            self.writer.shared.lock().send_refusal(&cause);
+            error.into()
+        })
+    }
+}
+
+/// Returns the cause that this release gives for a request that it cannot decode.
+pub(crate) fn describe_unsupported_request() -> String {
+    format!("heronfs {} does not know this request; upgrade it", env!("CARGO_PKG_VERSION"))
+}
+
 impl ConnectionReader {
-    /// Reads one frame and nothing after it. This is cancel safe: the next call continues a
-    /// partly received frame.
+    /// Reads one frame and nothing after it. A frame whose variant `T` does not have is a hint of
+    /// a later release, and is skipped. This is cancel safe: the next call continues a partly
+    /// received frame.
     pub async fn read_frame<T: DeserializeOwned>(&mut self) -> Result<T, FrameError> {
+        loop {
+            let frame = self.receive_frame().await?;
+            let bytes = &frame[LENGTH_PREFIX_BYTES..];
+            match codec::decode_message(bytes) {
+                Err(_) if codec::has_unknown_variant::<T>(bytes) => {}
+                result => return Ok(result?),
+            }
+        }
+    }
+
+    /// Returns the next frame with its length prefix.
+    async fn receive_frame(&mut self) -> Result<Vec<u8>, FrameError> {
         self.fill_partial_frame(LENGTH_PREFIX_BYTES).await?;
+        if let Some(length) = parse_refusal_header(&self.partial_frame) {
+            self.fill_partial_frame(REFUSAL_HEADER_BYTES + length).await?;
+            return Err(build_refusal_error(&self.partial_frame[REFUSAL_HEADER_BYTES..]).into());
+        }
         let length = self.partial_frame.as_slice().get_u32() as usize;
         if length > MAX_FRAME_BYTES {
             let error = FrameError::TooLarge(length);
-            self.shared.lock().stream.send_refusal(&error.to_string());
+            self.shared.lock().send_refusal(&error.to_string());
             return Err(error);
         }
         self.fill_partial_frame(LENGTH_PREFIX_BYTES + length).await?;
-        let frame = std::mem::take(&mut self.partial_frame);
-        Ok(codec::decode(&frame[LENGTH_PREFIX_BYTES..])?)
+        Ok(std::mem::take(&mut self.partial_frame))
     }
 
     async fn fill_partial_frame(&mut self, length: usize) -> Result<(), FrameError> {
@@ -134,7 +169,7 @@ impl ConnectionWriter {
     pub fn encode_frame<T: Serialize>(value: &T, buffer: &mut Vec<u8>) -> Result<(), FrameError> {
         let start = buffer.len();
         buffer.put_u32(0);
-        codec::encode_into(value, buffer);
+        codec::encode_message_into(value, buffer);
         let length = buffer.len() - start - LENGTH_PREFIX_BYTES;
         if length > MAX_FRAME_BYTES {
             buffer.truncate(start);

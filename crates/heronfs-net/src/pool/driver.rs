@@ -12,9 +12,11 @@ use tokio::io::AsyncWriteExt;
 use tokio::time::{Instant, MissedTickBehavior, interval_at, timeout};
 
 use super::link::{Link, Responder};
-use super::wire::{Frame, FrameReader};
+use super::wire::{Frame, FrameReader, UnknownFrame};
 use super::{ControlEvent, PoolState};
-use crate::connection::{Connection, ConnectionReader, ConnectionWriter};
+use crate::connection::{
+    Connection, ConnectionReader, ConnectionWriter, describe_unsupported_request,
+};
 use crate::tls::describe_rejection;
 
 /// The kernel closes a connection whose data stays unacknowledged for this long. The next message
@@ -128,6 +130,13 @@ impl LinkDriver {
             FrameReader::new(reader, remote.role, self.pool.get_memory_budget(remote.role));
         while let Some(frame) = reader.read_frame().await? {
             self.link.lock_state().last_received = Some(Instant::now());
+            let frame = match frame {
+                Ok(frame) => frame,
+                Err(frame) => {
+                    self.handle_unknown_frame(frame, remote_address);
+                    continue;
+                }
+            };
             let event = match frame {
                 Frame::Hello { mut advertised_address } if is_peer && contact.is_none() => {
                     if advertised_address.ip().is_unspecified() {
@@ -159,6 +168,11 @@ impl LinkDriver {
                     self.link.complete_call(call_id, Ok(response));
                     continue;
                 }
+                Frame::Unsupported { call_id, cause } => {
+                    let error = CallError::Unsupported(format!("{remote_address}: {cause}"));
+                    self.link.complete_call(call_id, Err(error));
+                    continue;
+                }
                 Frame::Abandoned { call_id, cause } => {
                     let error = CallError::Lost(format!("{remote_address}: {cause}"));
                     self.link.complete_call(call_id, Err(error));
@@ -169,6 +183,24 @@ impl LinkDriver {
             let _ = self.pool.events.send(event).await;
         }
         Ok(())
+    }
+
+    /// Ends the call that `frame` belongs to, if any. The connection and its other calls continue.
+    fn handle_unknown_frame(&self, frame: UnknownFrame, remote_address: SocketAddr) {
+        match frame {
+            UnknownFrame::Request { call_id } => {
+                let reply = Frame::Unsupported { call_id, cause: describe_unsupported_request() };
+                // A full queue means that the caller is not reading.
+                let _ = reply.encode().and_then(|reply| self.link.queue_frame(reply));
+            }
+            UnknownFrame::Response { call_id } => {
+                let cause = format!(
+                    "{remote_address} sent a response of a later release; upgrade heronfs on this host"
+                );
+                self.link.complete_call(call_id, Err(CallError::Lost(cause)));
+            }
+            UnknownFrame::Hint => {}
+        }
     }
 
     async fn wait_until_idle(&self) {

@@ -15,6 +15,8 @@ use serde::{Deserialize, Serialize};
 use tokio::io::{AsyncRead, AsyncReadExt};
 use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 
+use crate::connection::refusal::{build_refusal_error, parse_refusal_header};
+
 /// The longest encoded message, request or response. The manifest of the largest blob has 8 MiB.
 pub const MAX_CONTROL_MESSAGE_BYTES: usize = 16 << 20;
 /// The largest message that a peer accepts from a user. A decoded list of short items is up to 24
@@ -40,6 +42,8 @@ const GOSSIP_STREAM: usize = 2;
 const SMALL_CALL_STREAM: usize = 3;
 const LARGE_CALL_STREAM: usize = 4;
 const STREAM_COUNT: usize = 5;
+/// A receiver accepts more streams than this release sends on, so that a later one can add some.
+const MAX_STREAM_COUNT: usize = 8;
 
 #[derive(Serialize, Deserialize)]
 pub(super) enum Frame {
@@ -61,6 +65,32 @@ pub(super) enum Frame {
         call_id: u64,
         cause: String,
     },
+    /// The receiver cannot decode the request of the call, and has not processed it.
+    Unsupported {
+        call_id: u64,
+        cause: String,
+    },
+}
+
+/// What is known of a [`Frame`] that this release cannot decode.
+pub(super) enum UnknownFrame {
+    Request {
+        call_id: u64,
+    },
+    Response {
+        call_id: u64,
+    },
+    /// A one-way message or a new kind of frame. Nobody waits for an answer to it.
+    Hint,
+}
+
+/// The variants of [`Frame`] that have a call, in the same positions, without their content.
+#[derive(Deserialize)]
+enum FrameHeader {
+    Hello,
+    Message,
+    Request { call_id: u64 },
+    Response { call_id: u64 },
 }
 
 /// A frame was not queued.
@@ -78,8 +108,19 @@ pub(super) struct EncodedFrame {
 }
 
 impl Frame {
+    fn decode(bytes: &[u8]) -> Result<Self, UnknownFrame> {
+        codec::decode_message(bytes).map_err(|error| {
+            tracing::debug!(%error, "received an unknown frame");
+            match codec::decode_message(bytes) {
+                Ok(FrameHeader::Request { call_id }) => UnknownFrame::Request { call_id },
+                Ok(FrameHeader::Response { call_id }) => UnknownFrame::Response { call_id },
+                _ => UnknownFrame::Hint,
+            }
+        })
+    }
+
     pub fn encode(&self) -> Result<EncodedFrame, SendError> {
-        let bytes = codec::encode(self);
+        let bytes = codec::encode_message(self);
         let stream_index = match self {
             _ if bytes.len() > MAX_CONTROL_MESSAGE_BYTES => {
                 return Err(SendError::TooLarge(bytes.len()));
@@ -152,7 +193,7 @@ impl SendQueue {
 /// Reassembles the frames of one connection.
 pub(super) struct FrameReader<R> {
     reader: R,
-    partial_frames: [PartialFrame; STREAM_COUNT],
+    partial_frames: [PartialFrame; MAX_STREAM_COUNT],
     /// One permit for each byte of the incomplete frames of all connections that share it.
     memory_budget: Arc<Semaphore>,
     max_message_bytes: usize,
@@ -175,7 +216,7 @@ impl<R: AsyncRead + Unpin> FrameReader<R> {
     }
 
     /// Returns the next complete frame, or `None` after an orderly close. Not cancel safe.
-    pub async fn read_frame(&mut self) -> io::Result<Option<Frame>> {
+    pub async fn read_frame(&mut self) -> io::Result<Option<Result<Frame, UnknownFrame>>> {
         let invalid = |cause: String| io::Error::new(io::ErrorKind::InvalidData, cause);
         let exceeded = |cause: String| io::Error::new(io::ErrorKind::QuotaExceeded, cause);
         loop {
@@ -184,6 +225,11 @@ impl<R: AsyncRead + Unpin> FrameReader<R> {
                 0 => return Ok(None),
                 read_bytes => self.reader.read_exact(&mut header[read_bytes..]).await?,
             };
+            if let Some(length) = parse_refusal_header(&header) {
+                let mut cause = vec![0; length];
+                self.reader.read_exact(&mut cause).await?;
+                return Err(build_refusal_error(&cause));
+            }
             let is_last = header[0] & LAST_FRAGMENT_FLAG != 0;
             let length = usize::from(u16::from_be_bytes([header[1], header[2]]));
             let partial = (self
@@ -209,8 +255,7 @@ impl<R: AsyncRead + Unpin> FrameReader<R> {
             partial.bytes.resize(start + length, 0);
             self.reader.read_exact(&mut partial.bytes[start..]).await?;
             if is_last {
-                let frame = codec::decode(&std::mem::take(partial).bytes);
-                return frame.map(Some).map_err(|error| invalid(error.to_string()));
+                return Ok(Some(Frame::decode(&std::mem::take(partial).bytes)));
             }
         }
     }

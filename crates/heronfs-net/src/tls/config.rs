@@ -99,7 +99,7 @@ pub fn describe_rejection(error: &io::Error) -> Option<String> {
         },
         _ => return None,
     };
-    Some(cause.to_owned())
+    Some(format!("credential rejected: {cause}"))
 }
 
 /// The methods that the two verifier traits have in common.

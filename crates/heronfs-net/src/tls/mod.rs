@@ -4,6 +4,7 @@
 
 mod config;
 mod handshake;
+mod post_handshake;
 mod receiver;
 mod record;
 mod sender;

@@ -28,7 +28,7 @@ pub(super) enum Record {
     Incomplete,
     /// Application data, which is in the output or waits for [`Receiver::copy_plaintext`].
     Data,
-    /// An alert or a handshake message.
+    /// An alert, a fragment of handshake messages, or data that is empty or not permitted.
     Control(ContentType, Vec<u8>),
 }
 
@@ -61,7 +61,11 @@ impl Receiver {
 
     /// Decrypts the next record, directly into `output` if that has enough initialized bytes.
     /// The plaintext of the previous record must be consumed.
-    pub fn decrypt_record(&mut self, output: &mut ReadBuf<'_>) -> Result<Record, Error> {
+    pub fn decrypt_record(
+        &mut self,
+        output: &mut ReadBuf<'_>,
+        is_data_permitted: bool,
+    ) -> Result<Record, Error> {
         let (start, encrypted) = (self.record_offset, &mut self.buffer[self.record_offset..]);
         let Some(length) = get_record_length(encrypted)? else { return Ok(Record::Incomplete) };
         let record = &mut encrypted[..length];
@@ -71,7 +75,8 @@ impl Receiver {
         let is_direct = HEADER_BYTES + unfilled.len() + TAG_BYTES >= length;
         let (content_type, content_bytes) =
             self.cipher.open_record(record, is_direct.then_some(&mut *unfilled))?;
-        if content_type != ContentType::ApplicationData {
+        if content_type != ContentType::ApplicationData || content_bytes == 0 || !is_data_permitted
+        {
             let plaintext = if is_direct { unfilled } else { &mut record[HEADER_BYTES..] };
             return Ok(Record::Control(content_type, plaintext[..content_bytes].to_vec()));
         }

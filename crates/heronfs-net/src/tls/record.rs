@@ -17,7 +17,6 @@ const MAX_CIPHERTEXT_BYTES: usize = MAX_CONTENT_BYTES + 256;
 
 /// A `KeyUpdate` message that does not request an update of the other direction.
 pub(super) const KEY_UPDATE: &[u8] = &[24, 0, 0, 1, 0];
-pub(super) const KEY_UPDATE_WITH_REQUEST: &[u8] = &[24, 0, 0, 1, 1];
 pub(super) const CLOSE_NOTIFY: &[u8] = &[1, 0];
 
 /// Returns the length of the first record of `bytes`, header included, if it is complete.

@@ -8,12 +8,15 @@ use bytes::Buf;
 use rustls::client::ClientConnectionData;
 use rustls::kernel::KernelConnection;
 use rustls::server::ServerConnectionData;
-use rustls::{AlertDescription, ContentType, Error, ExtractedSecrets};
+use rustls::{
+    AlertDescription, ContentType, Error, ExtractedSecrets, InvalidMessage, PeerMisbehaved,
+};
 use tokio::io::{AsyncWrite, ReadBuf};
 use tokio::net::TcpStream;
 
+use super::post_handshake::{HandshakeMessages, KeyUpdate};
 use super::receiver::{Receiver, Record};
-use super::record::{CLOSE_NOTIFY, KEY_UPDATE, KEY_UPDATE_WITH_REQUEST, RecordCipher};
+use super::record::{CLOSE_NOTIFY, KEY_UPDATE, RecordCipher};
 use super::sender::{Sender, SliceCursor};
 
 /// One write encrypts at most this much: four blocks with their frames.
@@ -21,8 +24,9 @@ const MAX_WRITE_BYTES: usize = 272 << 10;
 /// A key protects at most this many records. The limit of AES-GCM is 2^24.5 (RFC 8446, 5.5).
 const MAX_RECORDS_PER_KEY: u64 = 1 << 23;
 
-/// A fatal `access_denied` alert. heronfs appends the cause to it, as text.
-const REFUSAL_ALERT: &[u8] = &[2, 49];
+/// More consecutive records than this without application data end the connection.
+const MAX_RECORDS_WITHOUT_DATA: u32 = 32;
+const FATAL_ALERT_LEVEL: u8 = 2;
 
 /// The part of rustls that derives the next traffic keys.
 pub(super) enum KeySchedule {
@@ -49,13 +53,18 @@ impl KeySchedule {
 pub(crate) struct TlsStream {
     pub socket: TcpStream,
     key_schedule: KeySchedule,
-    sender: Sender,
+    pub(super) sender: Sender,
     receiver: Receiver,
     /// The sender's key is replaced before the record with this sequence number.
     pub(super) key_update_sequence: u64,
     /// `Ok` after the remote `close_notify`. No record is decrypted once it is set.
     receive_result: Option<Result<(), Error>>,
-    has_sent_close_notify: bool,
+    /// The records received since the last byte of application data.
+    dataless_record_count: u32,
+    handshake_messages: HandshakeMessages,
+    /// Whether a `close_notify` or a fatal alert was sent, or a fatal alert received. No record is
+    /// queued once it is set.
+    is_sending_closed: bool,
 }
 
 pub(super) fn convert_error(error: Error) -> io::Error {
@@ -63,6 +72,21 @@ pub(super) fn convert_error(error: Error) -> io::Error {
         Error::General(cause) => io::Error::new(io::ErrorKind::ConnectionAborted, cause),
         error => io::Error::new(io::ErrorKind::InvalidData, error),
     }
+}
+
+/// Returns the alert that reports `error` in a received record (RFC 8446, 6.2).
+fn select_fatal_alert(error: &Error) -> Option<[u8; 2]> {
+    let description = match error {
+        Error::AlertReceived(_) => return None,
+        Error::DecryptError => AlertDescription::BadRecordMac,
+        Error::PeerSentOversizedRecord => AlertDescription::RecordOverflow,
+        Error::InvalidMessage(InvalidMessage::InvalidKeyUpdate) => {
+            AlertDescription::IllegalParameter
+        }
+        Error::InvalidMessage(_) => AlertDescription::DecodeError,
+        _ => AlertDescription::UnexpectedMessage,
+    };
+    Some([FATAL_ALERT_LEVEL, description.into()])
 }
 
 impl TlsStream {
@@ -80,7 +104,9 @@ impl TlsStream {
             receiver: Receiver::new(RecordCipher::new(secrets.rx)?, received),
             key_update_sequence: MAX_RECORDS_PER_KEY,
             receive_result: None,
-            has_sent_close_notify: false,
+            dataless_record_count: 0,
+            handshake_messages: HandshakeMessages::default(),
+            is_sending_closed: false,
         })
     }
 
@@ -102,8 +128,12 @@ impl TlsStream {
             if let Some(result) = &self.receive_result {
                 return Poll::Ready(result.clone().map_err(convert_error));
             }
-            let result = match self.receiver.decrypt_record(output) {
-                Ok(Record::Data) => Ok(()),
+            let is_data_permitted = !self.handshake_messages.is_incomplete();
+            let result = match self.receiver.decrypt_record(output, is_data_permitted) {
+                Ok(Record::Data) => {
+                    self.dataless_record_count = 0;
+                    Ok(())
+                }
                 Ok(Record::Control(content_type, content)) => {
                     self.handle_control_record(content_type, &content)
                 }
@@ -122,33 +152,39 @@ impl TlsStream {
                 }
                 Err(error) => Err(error),
             };
-            if result.is_err() {
-                self.receive_result = Some(result);
+            if let Err(error) = result {
+                self.close_sending(select_fatal_alert(&error).as_ref().map(|alert| &alert[..]));
+                self.receive_result = Some(Err(error));
             }
         }
     }
 
-    /// A heronfs server sends no session tickets, so the only handshake message is `KeyUpdate`.
     fn handle_control_record(
         &mut self,
         content_type: ContentType,
         content: &[u8],
     ) -> Result<(), Error> {
+        self.dataless_record_count += 1;
+        if self.dataless_record_count > MAX_RECORDS_WITHOUT_DATA {
+            return Err(PeerMisbehaved::TooManyEmptyFragments.into());
+        }
         match (content_type, content) {
-            (ContentType::Handshake, KEY_UPDATE | KEY_UPDATE_WITH_REQUEST) => {
-                self.receiver.cipher = self.key_schedule.derive_receive_cipher()?;
-                if content == KEY_UPDATE_WITH_REQUEST {
-                    self.key_update_sequence = 0;
+            (ContentType::Handshake, [_, ..]) => {
+                let is_client = matches!(self.key_schedule, KeySchedule::Client(_));
+                let key_update = self.handshake_messages.parse_record(content, is_client)?;
+                if let Some(KeyUpdate { is_reply_requested }) = key_update {
+                    self.receiver.cipher = self.key_schedule.derive_receive_cipher()?;
+                    if is_reply_requested {
+                        self.key_update_sequence = 0;
+                    }
                 }
             }
+            (ContentType::ApplicationData, []) if !self.handshake_messages.is_incomplete() => {}
             (ContentType::Alert, &[_, code]) => match code.into() {
                 AlertDescription::CloseNotify => self.receive_result = Some(Ok(())),
+                AlertDescription::UserCanceled => {}
                 description => return Err(Error::AlertReceived(description)),
             },
-            (ContentType::Alert, _) if let Some(cause) = content.strip_prefix(REFUSAL_ALERT) => {
-                let cause = String::from_utf8_lossy(cause);
-                return Err(Error::General(format!("refused: {}", cause.escape_debug())));
-            }
             (got_type, _) => {
                 let expect_types = vec![ContentType::ApplicationData];
                 return Err(Error::InappropriateMessage { expect_types, got_type });
@@ -172,6 +208,12 @@ impl TlsStream {
         context: &mut Context<'_>,
         slices: &[IoSlice<'_>],
     ) -> Poll<io::Result<usize>> {
+        if self.is_sending_closed {
+            return Poll::Ready(Err(match &self.receive_result {
+                Some(Err(error)) => convert_error(error.clone()),
+                _ => io::ErrorKind::BrokenPipe.into(),
+            }));
+        }
         ready!(self.poll_flush(context))?;
         let mut content = SliceCursor::new(slices).take(MAX_WRITE_BYTES);
         let written_bytes = content.remaining();
@@ -186,19 +228,26 @@ impl TlsStream {
         self.sender.poll_flush(context, &mut self.socket)
     }
 
-    /// Makes the other end's reads fail with `cause`, which fits in one record. An alert is not
-    /// part of the byte stream, so it can interrupt a frame. It is lost if the socket is full.
-    pub fn send_refusal(&mut self, cause: &str) {
-        let content = [REFUSAL_ALERT, cause.as_bytes()].concat();
-        if self.sender.queue_record(ContentType::Alert, content.as_slice()).is_ok() {
+    /// Sends `content`, which fits in one record, and a `close_notify`. It does not wait, so both
+    /// are lost if the socket is full.
+    pub fn send_and_close(&mut self, content: &[u8]) {
+        if !self.is_sending_closed && self.queue_data_record(content).is_ok() {
+            self.close_sending(Some(CLOSE_NOTIFY));
+        }
+    }
+
+    /// Queues `alert` as the last record, and sends what the socket accepts at once.
+    fn close_sending(&mut self, alert: Option<&[u8]>) {
+        if !std::mem::replace(&mut self.is_sending_closed, true)
+            && let Some(alert) = alert
+            && self.sender.queue_record(ContentType::Alert, alert).is_ok()
+        {
             let _ = self.sender.send_unsent_bytes(&self.socket);
         }
     }
 
     pub fn poll_shutdown(&mut self, context: &mut Context<'_>) -> Poll<io::Result<()>> {
-        if !std::mem::replace(&mut self.has_sent_close_notify, true) {
-            self.sender.queue_record(ContentType::Alert, CLOSE_NOTIFY).map_err(convert_error)?;
-        }
+        self.close_sending(Some(CLOSE_NOTIFY));
         ready!(self.poll_flush(context))?;
         Pin::new(&mut self.socket).poll_shutdown(context)
     }

@@ -7,11 +7,12 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use heronfs_proto::ClusterParameters;
+use rustls::ContentType::{ApplicationData, Handshake};
 use rustls::crypto::aws_lc_rs::cipher_suite::TLS13_AES_128_GCM_SHA256;
 use rustls::{ClientConfig, ServerConfig};
 use tokio::io::{AsyncReadExt, AsyncWriteExt, ReadBuf};
 use tokio::net::{TcpListener, TcpStream};
-use tokio_rustls::{TlsConnector, client};
+use tokio_rustls::{TlsAcceptor, TlsConnector, client};
 
 use super::record::OVERHEAD_BYTES;
 use super::*;
@@ -44,6 +45,15 @@ async fn connect_rustls_client() -> (client::TlsStream<TcpStream>, TlsStream) {
         accept_tls(server_config, sockets.1),
     );
     (client.unwrap(), server.unwrap().stream)
+}
+
+async fn connect_client(config: ClientConfig, socket: TcpStream) -> TlsStream {
+    let (address, protocol) = (Ipv4Addr::LOCALHOST.into(), ConnectionKind::Read.to_alpn());
+    connect_tls(Arc::new(config), socket, address, protocol).await.unwrap().stream
+}
+
+async fn get_write_error(stream: &mut TlsStream) -> io::Error {
+    poll_fn(|context| stream.poll_write(context, &[IoSlice::new(b"data")])).await.unwrap_err()
 }
 
 /// Returns `length` bytes, or fewer after an orderly close.
@@ -167,5 +177,70 @@ async fn other_protocol_version_is_refused_with_advice() {
         connect_tls(Arc::new(client_config), sockets.0, address, protocol),
         accept_tls(server_config, sockets.1),
     );
-    assert!(describe_rejection(&client.err().unwrap()).unwrap().contains("protocol version"));
+    let cause = crate::FrameError::from(client.err().unwrap()).to_string();
+    assert!(cause.contains("protocol version") && !cause.contains("credential"), "{cause}");
+}
+
+#[tokio::test]
+async fn bad_record_is_answered_with_a_fatal_alert_and_fails_later_writes() {
+    let (mut client, mut server) = connect_rustls_client().await;
+    let mut record = encrypt_records(&mut client, b"data");
+    record[6] ^= 1;
+    client.get_mut().0.write_all(&record).await.unwrap();
+    read_bytes(&mut server, 4).await.unwrap_err();
+    assert_eq!(get_write_error(&mut server).await.kind(), io::ErrorKind::InvalidData);
+    let error = client.read(&mut [0]).await.unwrap_err().downcast::<rustls::Error>().unwrap();
+    assert_eq!(error, rustls::Error::AlertReceived(rustls::AlertDescription::BadRecordMac));
+}
+
+#[tokio::test]
+async fn last_content_is_application_data_for_rustls_and_no_write_follows_it() {
+    let (mut client, mut server) = connect_rustls_client().await;
+    server.send_and_close(b"cause");
+    assert_eq!(get_write_error(&mut server).await.kind(), io::ErrorKind::BrokenPipe);
+    let mut received = Vec::new();
+    client.read_to_end(&mut received).await.unwrap();
+    assert_eq!(received, b"cause");
+}
+
+#[tokio::test]
+async fn client_discards_the_session_tickets_of_a_rustls_server() {
+    let ((client_config, server_config), sockets) = (create_configs(), connect_sockets().await);
+    let mut server_config = Arc::unwrap_or_clone(server_config);
+    server_config.session_storage = rustls::server::ServerSessionMemoryCache::new(8);
+    server_config.send_tls13_tickets = 2;
+    let (mut client, server) = tokio::join!(
+        connect_client(client_config, sockets.0),
+        TlsAcceptor::from(Arc::new(server_config)).accept(sockets.1),
+    );
+    let mut server = server.unwrap();
+    server.get_mut().1.refresh_traffic_keys().unwrap();
+    server.write_all(b"data").await.and(server.flush().await).unwrap();
+    assert_eq!(read_bytes(&mut client, 4).await.unwrap(), b"data");
+    write_bytes(&mut client, &[7]).await;
+    assert_eq!(server.read_u8().await.unwrap(), 7);
+}
+
+#[tokio::test]
+async fn fragmented_ticket_and_a_bounded_number_of_empty_records_are_accepted() {
+    let (ticket_start, ticket_end) = ((Handshake, &[4, 0][..]), (Handshake, &[0, 2, 9, 9][..]));
+    let empty = (ApplicationData, &[][..]);
+    for (records, is_accepted) in [
+        (vec![ticket_start, ticket_end], true),
+        (vec![ticket_start], false),
+        (vec![empty; 32], true),
+        (vec![empty; 33], false),
+    ] {
+        let ((client_config, server_config), sockets) = (create_configs(), connect_sockets().await);
+        let (mut client, server) = tokio::join!(
+            connect_client(client_config, sockets.0),
+            accept_tls(server_config, sockets.1)
+        );
+        let mut server = server.unwrap().stream;
+        for &(content_type, content) in &records {
+            server.sender.queue_record(content_type, content).unwrap();
+        }
+        write_bytes(&mut server, b"data").await;
+        assert_eq!(read_bytes(&mut client, 4).await.is_ok(), is_accepted, "{records:?}");
+    }
 }

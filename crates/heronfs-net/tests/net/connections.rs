@@ -111,6 +111,25 @@ async fn revocation_ends_open_connections_and_refuses_new_ones() {
 }
 
 #[tokio::test]
+async fn expiry_ends_open_connections_of_users_and_of_peers() {
+    let cluster = Cluster::new();
+    let check_role = async |role| {
+        let credential = cluster.admin.issue_with_validity(role, "visitor", Duration::from_secs(4));
+        let visitor = Network::new(&credential.unwrap()).unwrap();
+        let mut listener = cluster.create_peer().listen(ANY_PORT).unwrap();
+        let (mut client, mut server) = connect_pair(&visitor, &mut listener).await;
+        client.write_frame(&1).await.unwrap();
+        assert_eq!(server.read_frame::<i32>().await.unwrap(), 1);
+        tokio::time::sleep(Duration::from_secs(5)).await;
+        client.write_frame(&2).await.unwrap();
+        let error = server.read_frame::<i32>().await.unwrap_err();
+        assert!(error.to_string().contains("has expired"), "{error}");
+        assert!(matches!(server.write_frame(&3).await, Err(FrameError::Rejected(_))));
+    };
+    tokio::join!(check_role(Role::User), check_role(Role::Peer));
+}
+
+#[tokio::test]
 async fn expired_credential_is_refused_with_the_cause() {
     let cluster = Cluster::new();
     let listener = cluster.create_peer().listen(ANY_PORT).unwrap();

@@ -104,7 +104,7 @@ async fn ring_message_overtakes_a_large_response() {
     let cluster = Cluster::new();
     let [mut caller, mut callee] = [(); 2].map(|()| TestPeer::start(cluster.create_peer()));
     let call = spawn_call(&caller.pool, callee.contact);
-    let response = Response::Failed("x".repeat(MAX_CONTROL_MESSAGE_BYTES - 100));
+    let response = Response::Failed("x".repeat(MAX_CONTROL_MESSAGE_BYTES - 1000));
     callee.receive_request().await.reply(response.clone());
     tokio::task::yield_now().await;
     callee.pool.send(caller.contact, callee.build_message(0));
@@ -268,7 +268,7 @@ async fn incomplete_messages_beyond_the_memory_limit_are_refused() {
             user.connect(peer.contact.into(), ConnectionKind::Control).await.unwrap();
         // After the refusal a write can fail, and the read names the cause.
         let _ = connection.write_all(&message).await.and(connection.flush().await);
-        replies.spawn(async move { connection.read_u8().await });
+        replies.spawn(async move { connection.read_frame::<u8>().await });
     }
     let error = await_with_timeout(replies.join_next()).await.unwrap().unwrap().unwrap_err();
     assert!(error.to_string().contains("incomplete messages exceed the limit"), "{error}");

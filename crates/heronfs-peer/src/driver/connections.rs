@@ -49,7 +49,7 @@ impl BulkServers {
             self.reads.clone().serve_connection(connection).await;
             return Ok(());
         }
-        match tokio::time::timeout(MODE_TIMEOUT, connection.read_frame()).await?? {
+        match tokio::time::timeout(MODE_TIMEOUT, connection.read_mode_frame()).await?? {
             TransferMode::Upload => self.uploads.serve_connection(connection).await,
             TransferMode::Pull if connection.remote_identity().role == Role::Peer => {
                 serve_pulls(&self.plane, connection).await

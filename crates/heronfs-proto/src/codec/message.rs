@@ -1,0 +1,146 @@
+//! The encoding of messages: the Slim format of postbag (`journal/wire-format.md`).
+//!
+//! Each struct and struct variant states its field count and its length. A decoder therefore skips
+//! the fields after those that it knows, and gives missing ones their `#[serde(default)]`.
+
+use std::cell::Cell;
+
+use postbag::cfg::{Slim, Version};
+use serde::Serialize;
+use serde::de::DeserializeOwned;
+
+use super::DecodeError;
+
+const FORMAT: Slim = Slim::new().with_version(Version::Postbag1).with_header(false);
+
+thread_local! {
+    /// Whether this thread is in [`encode_message_into`] or [`decode_message`]. serde has no other
+    /// way to tell a type which binary format it is used with.
+    static IS_MESSAGE_FORMAT: Cell<bool> = const { Cell::new(false) };
+}
+
+/// Sets [`IS_MESSAGE_FORMAT`] until it is dropped.
+struct MessageFormatGuard {
+    previous_value: bool,
+}
+
+impl MessageFormatGuard {
+    fn new() -> Self {
+        Self { previous_value: IS_MESSAGE_FORMAT.replace(true) }
+    }
+}
+
+impl Drop for MessageFormatGuard {
+    fn drop(&mut self) {
+        IS_MESSAGE_FORMAT.set(self.previous_value);
+    }
+}
+
+/// Appends the wire encoding of `message` to `buffer`.
+pub fn encode_message_into<T: Serialize + ?Sized>(message: &T, buffer: &mut Vec<u8>) {
+    let _guard = MessageFormatGuard::new();
+    postbag::serialize(FORMAT, buffer, message).expect("encoding into a Vec cannot fail");
+}
+
+/// Returns the wire encoding of `message`.
+pub fn encode_message<T: Serialize + ?Sized>(message: &T) -> Vec<u8> {
+    let mut buffer = Vec::new();
+    encode_message_into(message, &mut buffer);
+    buffer
+}
+
+/// Decodes a message of this or any other release. An unknown enum variant is an error.
+pub fn decode_message<T: DeserializeOwned>(bytes: &[u8]) -> Result<T, DecodeError> {
+    let _guard = MessageFormatGuard::new();
+    Ok(postbag::from_slice(FORMAT, bytes)?)
+}
+
+/// Returns whether `bytes` starts with the index of a variant that the enum `T` does not have.
+pub fn has_unknown_variant<T: DeserializeOwned>(bytes: &[u8]) -> bool {
+    // The index of a known variant, without its content, decodes or ends early.
+    decode_message::<u32>(bytes).is_ok_and(|variant_index| {
+        matches!(
+            decode_message::<T>(&encode_message(&variant_index)),
+            Err(DecodeError::MalformedMessage(postbag::Error::Custom(_)))
+        )
+    })
+}
+
+/// Encodes a hash as one byte string in a message, which is about 10 times as fast as 32 separate
+/// elements, and as a plain array in every other format.
+pub(crate) mod hash_bytes {
+    use bytes::Bytes;
+    use serde::de::Error;
+    use serde::{Deserialize, Deserializer, Serialize, Serializer};
+
+    use super::IS_MESSAGE_FORMAT;
+
+    pub fn serialize<S: Serializer>(hash: &[u8; 32], serializer: S) -> Result<S::Ok, S::Error> {
+        if IS_MESSAGE_FORMAT.get() {
+            serializer.serialize_bytes(hash)
+        } else {
+            hash.serialize(serializer)
+        }
+    }
+
+    pub fn deserialize<'de, D: Deserializer<'de>>(deserializer: D) -> Result<[u8; 32], D::Error> {
+        if !IS_MESSAGE_FORMAT.get() {
+            return Deserialize::deserialize(deserializer);
+        }
+        let bytes = Bytes::deserialize(deserializer)?;
+        (*bytes).try_into().map_err(|_| Error::invalid_length(bytes.len(), &"32 bytes"))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use serde::Deserialize;
+
+    use super::*;
+    use crate::Hash;
+    use crate::codec::encode;
+
+    #[derive(Debug, PartialEq, Serialize, Deserialize)]
+    enum Old {
+        Item { number: u32 },
+        List(Vec<Old>),
+    }
+
+    #[derive(Debug, PartialEq, Serialize, Deserialize)]
+    enum New {
+        Item {
+            number: u32,
+            #[serde(default)]
+            label: String,
+        },
+        List(Vec<New>),
+        Hint(u8),
+    }
+
+    #[test]
+    fn added_field_is_skipped_by_an_old_decoder_and_defaulted_by_a_new_one() {
+        let build_new = |label: &str| {
+            New::List([1, 2].map(|number| New::Item { number, label: label.into() }).into())
+        };
+        let old = Old::List([1, 2].map(|number| Old::Item { number }).into());
+        assert_eq!(decode_message::<Old>(&encode_message(&build_new("text"))).unwrap(), old);
+        assert_eq!(decode_message::<New>(&encode_message(&old)).unwrap(), build_new(""));
+    }
+
+    #[test]
+    fn only_the_outermost_variant_counts_as_unknown() {
+        assert!(has_unknown_variant::<Old>(&encode_message(&New::Hint(1))));
+        let nested = encode_message(&New::List(vec![New::Hint(1)]));
+        assert!(decode_message::<Old>(&nested).is_err() && !has_unknown_variant::<Old>(&nested));
+        assert!(!has_unknown_variant::<Old>(&[]));
+    }
+
+    #[test]
+    fn hash_has_a_length_prefix_in_a_message_only() {
+        let hash = Hash([7; 32]);
+        assert_eq!(encode_message(&hash), [&[32], hash.0.as_slice()].concat());
+        assert_eq!(decode_message::<Hash>(&encode_message(&hash)).unwrap(), hash);
+        assert!(decode_message::<Hash>(&[1, 7]).is_err());
+        assert_eq!(encode(&hash), hash.0);
+    }
+}
