@@ -4,6 +4,7 @@ mod audit;
 mod clients;
 mod counters;
 mod host;
+mod index_load;
 mod local_job;
 mod microbenchmarks;
 mod report;
@@ -16,7 +17,7 @@ use clap::Parser;
 
 /// Benchmarks of heronfs that run its real binary, check every byte and record every operation.
 ///
-/// `run` and `loopback` start their own cluster. The per-host subcommands use an existing one;
+/// `run`, `loopback` and `index` start their own cluster. The per-host subcommands use an existing one;
 /// each appends JSON lines to --output, and `report` merges those files.
 #[derive(Parser)]
 #[command(version)]
@@ -25,6 +26,12 @@ enum Command {
     Run(local_job::Arguments),
     /// Measure rate, CPU cost and latency on a cluster on this machine
     Loopback(microbenchmarks::Arguments),
+    /// Measure a volume's index under load, on a cluster on this machine
+    Index(index_load::Arguments),
+    /// Store the files that `index-load` opens
+    IndexPrepare(index_load::VolumeArguments),
+    /// Per host: open files from many clients, and print the completions of each second as JSON
+    IndexLoad(index_load::LoadArguments),
     /// Per host: store this host's share of the files, and record each acknowledgement durably
     #[command(visible_alias = "write-then-record")]
     Preload(clients::PreloadArguments),
@@ -52,6 +59,9 @@ fn main() -> ExitCode {
     let result = match Command::parse() {
         Command::Run(arguments) => local_job::run(arguments),
         Command::Loopback(arguments) => microbenchmarks::run(arguments),
+        Command::Index(arguments) => index_load::run_benchmark(arguments),
+        Command::IndexPrepare(arguments) => index_load::prepare_volume(arguments),
+        Command::IndexLoad(arguments) => index_load::generate_load(arguments),
         Command::Preload(arguments) => clients::preload_files(arguments),
         Command::Read(arguments) => clients::run_readers(arguments),
         Command::Write(arguments) => clients::run_writer(arguments),
