@@ -78,7 +78,7 @@ pub struct CacheStatus {
 }
 
 pub(crate) fn encode_frame(message: &impl Serialize, output: &mut Vec<u8>) {
-    let frame = codec::encode(message);
+    let frame = codec::encode_message(message);
     output.extend((frame.len() as u32).to_be_bytes());
     output.extend(frame);
 }
@@ -93,7 +93,7 @@ pub(crate) async fn read_frame<T: DeserializeOwned>(
     }
     let mut frame = vec![0; length];
     input.read_exact(&mut frame).await?;
-    codec::decode(&frame).map_err(io::Error::other)
+    codec::decode_message(&frame).map_err(io::Error::other)
 }
 
 pub(crate) async fn write_frame(

@@ -28,6 +28,11 @@ pub struct PeerConfig {
     /// The free space that the peer leaves to the owner of the disk. The default is 5% of the
     /// file system, at most 10 GiB.
     pub reserve_bytes: Option<u64>,
+    /// The most disk space for the host's cache; 0 turns it off. The default is a tenth of the file
+    /// system and at most 50 GiB, or 0 for a peer on loopback.
+    pub cache_size: Option<u64>,
+    /// Whether the cache serves other hosts.
+    pub is_sharing: bool,
     /// The largest rate of chunk traffic in each direction, in bytes per second.
     pub bandwidth_limit: Option<u64>,
     /// The address of the Prometheus endpoint, `/metrics`.
@@ -57,6 +62,8 @@ impl PeerConfig {
             zone: String::new(),
             capacity_bytes: None,
             reserve_bytes: None,
+            cache_size: None,
+            is_sharing: true,
             bandwidth_limit: None,
             metrics_address: None,
             leave_timeout: Duration::from_secs(25),

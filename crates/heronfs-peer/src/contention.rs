@@ -6,7 +6,6 @@ use heronfs_proto::BootTime;
 use heronfs_proto::transfer::{Contention, WriterId};
 use heronfs_transfer::BlockTraffic;
 
-use crate::local_readers::ANNOUNCEMENT_LIFETIME;
 use crate::storm_control::Direction;
 
 /// The minimum duration of a sample.
@@ -15,6 +14,8 @@ const SAMPLE_INTERVAL: Duration = Duration::from_millis(150);
 const MAX_SAMPLE_DURATION: Duration = Duration::from_secs(1);
 /// Without an upload, a sample ends after this long, so that an upload is told at its first block.
 const IDLE_SAMPLE_INTERVAL: Duration = Duration::from_millis(300);
+/// The cache's download is over when it has received no block for this long.
+const LOCAL_READ_LIFETIME: Duration = Duration::from_millis(500);
 
 /// The consecutive samples that must show contention. One is not enough: after a packet loss or a
 /// scheduling delay, the interface counts upload bytes before the peer reads them.
@@ -35,7 +36,7 @@ pub(crate) struct ContentionMeter {
     /// The consecutive samples in which the host received other traffic, in which it sent other
     /// traffic, and in which the first writer left no room for a later one.
     sample_counts: [u32; 3],
-    announced_read_until: BootTime,
+    local_read_until: BootTime,
 }
 
 #[derive(Debug, Default)]
@@ -89,7 +90,7 @@ impl ContentionMeter {
         let is_later_writer = first_writer_id.is_some_and(|id| id != traffic.writer_id);
         let [is_receiving, is_sending, is_occupied] =
             self.sample_counts.map(|count| count >= MIN_SAMPLE_COUNT);
-        if is_receiving || now < self.announced_read_until {
+        if is_receiving || now < self.local_read_until {
             return Some(Contention::Download);
         }
         (is_sending || (is_occupied && is_later_writer)).then_some(Contention::Upload)
@@ -102,9 +103,9 @@ impl ContentionMeter {
         }
     }
 
-    /// Records that a client on this host runs a long read.
+    /// Records that the cache has received blocks for a long read.
     pub(crate) fn record_local_read(&mut self, now: BootTime) {
-        self.announced_read_until = now + ANNOUNCEMENT_LIFETIME;
+        self.local_read_until = now + LOCAL_READ_LIFETIME;
     }
 
     fn is_sample_due(&self, now: BootTime, interval: Duration) -> bool {
@@ -200,13 +201,13 @@ mod tests {
     }
 
     #[test]
-    fn first_block_of_an_upload_is_told_of_a_read_that_is_announced_or_running() {
+    fn first_block_of_an_upload_is_told_of_a_read_of_the_cache_or_of_another_program() {
         let get_time = |millis| BootTime::ZERO + Duration::from_millis(millis);
         let traffic =
             BlockTraffic { writer_id: WriterId(0), received_bytes: 1, forwarded_bytes: 0 };
-        let record_first_block = |received_bytes_per_second: u64, announced_at: Option<u64>| {
+        let record_first_block = |received_bytes_per_second: u64, local_read_at: Option<u64>| {
             let mut meter = ContentionMeter::default();
-            announced_at.into_iter().for_each(|millis| meter.record_local_read(get_time(millis)));
+            local_read_at.into_iter().for_each(|millis| meter.record_local_read(get_time(millis)));
             for millis in [1000, 1500, 2000] {
                 let counters = [0, received_bytes_per_second * millis / 1000];
                 meter.record_idle_time(get_time(millis), counters, 100.0);

@@ -6,7 +6,6 @@
 mod config;
 mod contention;
 mod driver;
-mod local_readers;
 mod peer_core;
 pub mod storm_control;
 pub mod uptime;

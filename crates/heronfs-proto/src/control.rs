@@ -103,9 +103,6 @@ pub enum Request {
     Resolve(Subject),
     /// Like [`Self::Resolve`], but each peer forwards it to one neighbor only.
     Forward(Subject),
-    /// A client on the peer's host runs a long read, so uploads should use another holder. It
-    /// repeats this every [`ANNOUNCE_INTERVAL`]. The reply is [`Response::LinkUse`].
-    AnnounceRead,
     /// Asks any peer to send a query to a voter, with the caller's rights. The reply is
     /// [`Response::Relayed`].
     RelayQuery(GroupQuery),
@@ -175,8 +172,6 @@ pub enum Response {
     Group(GroupResponse),
     /// The revoked credentials and grants.
     Revocations(Revocations),
-    /// The reply to [`Request::AnnounceRead`].
-    LinkUse(LinkUse),
     /// The reply to [`Request::RelayQuery`].
     Relayed {
         /// The answer of the group's state machine.
@@ -184,18 +179,6 @@ pub enum Response {
         /// The voters, the leader first, for the caller to ask if the relay fails later.
         voters: Vec<Contact>,
     },
-}
-
-/// The interval of a reader's [`Request::AnnounceRead`].
-pub const ANNOUNCE_INTERVAL: Duration = Duration::from_millis(250);
-
-/// What a peer knows about its host's link.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
-pub struct LinkUse {
-    /// The highest rate that it has carried, in bytes per second; 0 if unknown.
-    pub capacity: u64,
-    /// The other processes that read through it.
-    pub other_reader_count: u32,
 }
 
 /// A call ended without a [`Response`].

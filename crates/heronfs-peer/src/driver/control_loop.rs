@@ -5,7 +5,7 @@ use std::sync::Arc;
 use std::time::{Duration, SystemTime};
 
 use heronfs_index::{FileStorage, IndexConfig, IndexInput};
-use heronfs_net::{ControlEvent, ControlPool, Responder, RevocationExchange, find_source_ip};
+use heronfs_net::{ControlEvent, ControlPool, Responder, RevocationExchange};
 use heronfs_proto::consensus::GroupResponse;
 use heronfs_proto::control::{Request, Response, Target};
 use heronfs_proto::{BootTime, ChunkId, Identity};
@@ -146,15 +146,6 @@ impl ControlLoop {
         let input = match event {
             ControlEvent::Message { sender, message } => {
                 PeerInput::Message(sender.peer_id, message)
-            }
-            ControlEvent::Request {
-                request: Request::AnnounceRead,
-                remote_address,
-                responder,
-                ..
-            } if find_source_ip(remote_address) == Some(remote_address.ip()) => {
-                let link_use = self.plane.limiter.record_local_read(remote_address);
-                return responder.reply(Response::LinkUse(link_use));
             }
             ControlEvent::Request { identity, request, responder, .. } => {
                 if let Some(response) = self.revocations.handle_request(&identity, &request) {

@@ -1,13 +1,12 @@
 //! Facts about the host: its addresses, its identity and its interface counters.
 
-use std::fs::{self, File};
+use std::fs::File;
 use std::io;
 use std::net::{IpAddr, SocketAddr, ToSocketAddrs};
-use std::os::unix::fs::{FileExt, MetadataExt};
+use std::os::unix::fs::FileExt;
 use std::time::{SystemTime, UNIX_EPOCH};
 
 use heronfs_net::find_source_ip;
-use heronfs_proto::RingKey;
 
 use crate::storm_control::LinkCounters;
 
@@ -17,14 +16,6 @@ const MAX_ADDRESSES_PER_SEED: usize = 8;
 /// Returns the seconds since the Unix epoch.
 pub(super) fn get_unix_seconds() -> u64 {
     SystemTime::now().duration_since(UNIX_EPOCH).unwrap_or_default().as_secs()
-}
-
-/// Returns a value that is equal for the peers of one running kernel and network namespace. The
-/// boot ID is used because cloned disk images share a machine ID.
-pub(super) fn get_host_id() -> Option<u64> {
-    let boot_id = fs::read("/proc/sys/kernel/random/boot_id").ok()?;
-    let namespace = fs::metadata("/proc/self/ns/net").ok()?.ino();
-    Some(RingKey::from_parts(&[&boot_id, &namespace.to_be_bytes()]).0)
 }
 
 /// Resolves the seeds, which can block. A name that does not resolve is skipped, and logged if

@@ -1,10 +1,8 @@
 //! Applies storm control and the optional bandwidth limit to transfers.
 
 use std::collections::BTreeSet;
-use std::net::SocketAddr;
 use std::time::Duration;
 
-use heronfs_proto::control::LinkUse;
 use heronfs_proto::transfer::{Contention, TrafficClass};
 use heronfs_proto::{BootTime, ChunkId};
 use heronfs_transfer::BlockTraffic;
@@ -13,7 +11,6 @@ use tokio::sync::Notify;
 
 use super::host::Interface;
 use crate::contention::ContentionMeter;
-use crate::local_readers::LocalReaders;
 use crate::storm_control::{Direction, PullPriority, StormControl};
 
 /// The bandwidth limit permits a burst of this duration.
@@ -34,7 +31,6 @@ struct LimiterState {
     /// `None` on loopback, where there is no link to protect.
     link: Option<(Interface, StormControl)>,
     contention: ContentionMeter,
-    local_readers: LocalReaders,
     /// The pulls that wait, by direction. The lowest ticket of a class goes first, so that chunks
     /// complete one after the other instead of all at the end.
     waiters: [BTreeSet<PullTicket>; 2],
@@ -116,14 +112,10 @@ impl Limiter {
         contention.record_upload(BootTime::now(), traffic, control.capacity(), read_counters)
     }
 
-    /// Records an announcement of the reader whose connection is from `address`, on this host.
-    pub(super) fn record_local_read(&self, address: SocketAddr) -> LinkUse {
-        let (now, mut state) = (BootTime::now(), self.state.lock());
-        state.contention.record_local_read(now);
-        LinkUse {
-            capacity: state.link.as_ref().map_or(0, |(_, control)| control.capacity() as u64),
-            other_reader_count: state.local_readers.record_announcement(now, address),
-        }
+    /// Records that the cache downloads for a long read, so that uploads use other holders.
+    #[expect(dead_code, reason = "the cache is not started yet")]
+    pub(super) fn record_local_read(&self) {
+        self.state.lock().contention.record_local_read(BootTime::now());
     }
 
     pub(super) fn issue_ticket(&self, class: TrafficClass, chunk_id: ChunkId) -> PullTicket {

@@ -14,7 +14,7 @@ use heronfs_ring::RingConfig;
 use heronfs_store::{Store, StoreOptions, create_private_directory};
 
 use super::PeerError;
-use super::host::{find_local_address, get_host_id, get_unix_seconds, resolve_advertised_name};
+use super::host::{find_local_address, get_unix_seconds, resolve_advertised_name};
 use super::state_file::StateWriter;
 use crate::{CoreConfig, HostState, MAX_ZONE_BYTES, PeerConfig, PeerCore};
 
@@ -99,7 +99,7 @@ impl Resources {
         let defaults = PeerInfo::new(contact, Incarnation(rand::random()));
         let local = PeerInfo {
             zone: config.zone.clone(),
-            host_id: get_host_id().unwrap_or(defaults.host_id),
+            host_id: heronfs_cache::get_host_id().unwrap_or(defaults.host_id),
             retiring: state.is_retiring,
             used_bytes: host.used_bytes,
             capacity_bytes: host.capacity_bytes,

@@ -23,7 +23,6 @@ fn requires_admin(request: &Request) -> bool {
         | Request::DelegatedQuery { .. }
         | Request::ConfirmCopies(_)
         | Request::GetStatus
-        | Request::AnnounceRead
         | Request::ListRevocations { .. }
         | Request::AddRevocations(_)
         | Request::Group(GroupRequest::GetStatus(_)) => false,
@@ -75,7 +74,6 @@ impl PeerCore {
             Request::ListRevocations { .. } | Request::AddRevocations(_) => {
                 Response::Failed("the transport answers requests about revocations".to_owned())
             }
-            Request::AnnounceRead => Response::LinkUse(Default::default()),
             Request::ConfirmCopies(segment_ids) if segment_ids.len() > MAX_CONFIRMED_SEGMENTS => {
                 Response::Failed(format!(
                     "the request names {} segments, the limit is {MAX_CONFIRMED_SEGMENTS}",

@@ -97,6 +97,8 @@ fn build_config(arguments: PeerSettings, context: &Context) -> Result<PeerConfig
         zone: context.settings.zone.clone().unwrap_or_default().0,
         capacity_bytes: select_size(arguments.capacity, file.capacity),
         reserve_bytes: select_size(arguments.reserve, file.reserve),
+        cache_size: context.settings.cache_size.map(|size| size.0),
+        is_sharing: context.settings.no_share != Some(true),
         bandwidth_limit: select_size(arguments.bandwidth_limit, file.bandwidth_limit),
         metrics_address: arguments.metrics_listen.or(file.metrics_listen),
         leave_timeout: select_span(
