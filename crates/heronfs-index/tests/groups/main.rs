@@ -6,6 +6,7 @@ mod elections;
 mod founding;
 mod membership;
 mod operations;
+mod overload;
 mod random_faults;
 mod recovery;
 mod scrub;
