@@ -167,6 +167,11 @@ def test_unsupported_request_is_refused_and_changes_nothing(s3, s3_endpoint, pre
     s3.create_bucket(Bucket=prefix, ObjectLockEnabledForBucket=False, ACL="private")
 
 
+def test_error_reaches_a_client_that_is_still_sending_its_body(s3_endpoint):
+    status, body = send_signed_request("PUT", f"{s3_endpoint}/missing/key", {}, bytes(64 << 20))
+    assert status == 404 and b"NoSuchBucket" in body
+
+
 def test_parameters_of_a_presigned_url_act_as_headers(s3, s3_endpoint, prefix):
     for expected_status, query in [
         (501, "x-amz-server-side-encryption=AES256"),

@@ -42,13 +42,14 @@ function markSections(survey, outdatedTime) {
   }
 }
 
-function renderRing({ now, ring, target_copies }, isCurrent) {
+function renderRing({ now, ring, files, target_copies }, isCurrent) {
   const { peers, history } = ring.report;
   const sample = history.at(-1);
   const outdatedTime = isCurrent ? null : ring.updated_at;
   const onlineCount = peers.filter(isOnline).length;
   const shortageCount = countChunksAtRisk(sample);
-  const shortageNote = `${formatCount(shortageCount)} below 3 copies${shortageCount ? ", uploads included" : ""}`;
+  let shortageNote = `${formatCount(shortageCount)} below 3 copies${shortageCount ? ", uploads included" : ""}`;
+  if (files.report.unreadable_file_count) shortageNote = "without the chunks that have no live copy";
   const capacity = formatBytes(sumField(peers, "capacity_bytes"));
   for (const [id, value, note] of [
     ["peer-count", formatCount(onlineCount), `${formatCount(peers.length - onlineCount)} offline`],

@@ -34,6 +34,8 @@ use crate::{Account, error, guard, request_body};
 const MAX_CONNECTION_COUNT: usize = 512;
 /// A connection is closed after this long without progress by the client.
 pub(crate) const IDLE_TIMEOUT: Duration = Duration::from_secs(60);
+/// Input is discarded for this long after the last response of a connection.
+const LINGER_TIMEOUT: Duration = Duration::from_secs(10);
 /// Requests in progress get this long to finish after a shutdown request.
 const SHUTDOWN_TIMEOUT: Duration = Duration::from_secs(10);
 /// The delay after `accept` fails, usually for lack of file descriptors.
@@ -132,16 +134,22 @@ impl Server {
         }
     }
 
-    async fn serve_socket(&self, stream: TcpStream) -> Result<(), s3s::StdError> {
+    async fn serve_socket(&self, mut stream: TcpStream) -> Result<(), s3s::StdError> {
         let socket = SockRef::from(&stream);
         socket.set_tcp_nodelay(true)?;
         socket.set_tcp_keepalive(&TcpKeepalive::new().with_time(IDLE_TIMEOUT))?;
         match &self.tls_acceptor {
             Some(acceptor) => {
-                self.serve_http(timeout(IDLE_TIMEOUT, acceptor.accept(stream)).await??).await
+                self.serve_http(timeout(IDLE_TIMEOUT, acceptor.accept(&mut stream)).await??).await?
             }
-            None => self.serve_http(stream).await,
+            None => self.serve_http(&mut stream).await?,
         }
+        // A close with unread input resets the connection. A client that is still sending the body
+        // of a refused request would then never read the error.
+        let mut sink = tokio::io::sink();
+        let drain = timeout(LINGER_TIMEOUT, tokio::io::copy(&mut stream, &mut sink));
+        self.shutdown.run_until_cancelled(drain).await;
+        Ok(())
     }
 
     async fn serve_http(
