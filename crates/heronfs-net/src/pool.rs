@@ -14,6 +14,7 @@ use std::time::Duration;
 use heronfs_proto::control::{CallError, PeerMessage, Request, Response, Target};
 use heronfs_proto::{Contact, Identity, Role};
 use parking_lot::{Mutex, MutexGuard};
+use rustix::process::{Resource, getrlimit};
 use tokio::runtime::Handle;
 use tokio::sync::{Semaphore, mpsc};
 use tokio_util::sync::{CancellationToken, DropGuard};
@@ -123,6 +124,12 @@ impl ControlPool {
         (Self { state, _shutdown_guard: shutdown_guard }, receiver)
     }
 
+    /// Returns the number of connections above which a client's pool closes idle ones. It is a
+    /// quarter of the limit on open files, which leaves the rest to transfers and local files.
+    pub fn get_connection_limit() -> usize {
+        getrlimit(Resource::Nofile).current.map_or(usize::MAX, |limit| limit as usize / 4).max(1)
+    }
+
     /// Returns the network that the pool dials with.
     pub fn network(&self) -> &Network {
         &self.state.network
@@ -181,10 +188,7 @@ impl ControlPool {
         is_retained: impl Fn(Target) -> bool,
     ) {
         self.state.lock_links().retain(|target, link| {
-            let state = link.lock_state();
-            // A link that has received nothing may still be in its handshake.
-            let is_idle = state.last_received.is_some() && state.is_idle_for(idle_period);
-            let is_closed = is_idle && link.is_dialed && !is_retained(*target);
+            let is_closed = link.is_closable(idle_period) && !is_retained(*target);
             if is_closed {
                 link.close_requested.notify_one();
             }
@@ -213,6 +217,9 @@ impl ControlPool {
         {
             return link.clone();
         }
+        if self.state.kind == ConnectionKind::Client {
+            close_oldest_idle_links(&mut links, Self::get_connection_limit() - 1);
+        }
         let link = Link::new(true);
         let address = *self.state.advertised_address.lock();
         if let Some(advertised_address) = address {
@@ -236,6 +243,18 @@ impl ControlPool {
                 link.fail_calls(&CallError::Lost("the pool is closed".to_owned()));
             }
         });
+    }
+}
+
+/// Closes idle links, the least recently used first, until at most `max_count` of `links` remain.
+fn close_oldest_idle_links(links: &mut BTreeMap<Target, Arc<Link>>, max_count: usize) {
+    while links.len() > max_count
+        && let Some((&target, link)) = (links.iter())
+            .filter(|(_, link)| link.is_closable(Duration::ZERO))
+            .min_by_key(|(_, link)| link.lock_state().last_sent)
+    {
+        link.close_requested.notify_one();
+        links.remove(&target);
     }
 }
 

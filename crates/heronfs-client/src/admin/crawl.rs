@@ -5,6 +5,7 @@ use std::time::Duration;
 
 use futures::StreamExt;
 use futures::stream::FuturesUnordered;
+use heronfs_net::ControlPool;
 use heronfs_proto::admin::PeerStatus;
 use heronfs_proto::{Contact, PeerId, RingKey};
 
@@ -79,10 +80,11 @@ impl Client {
     ) -> Result<RingCrawl> {
         let mut unasked = self.look_up_swarm(RingKey(0)).await?;
         let mut known_ids: BTreeSet<_> = unasked.iter().map(|contact| contact.peer_id).collect();
+        let concurrency = MAX_CONCURRENT_CALLS.min(ControlPool::get_connection_limit());
         let mut calls = FuturesUnordered::new();
         let mut crawl = RingCrawl::default();
         while crawl.peers.len() < peer_limit {
-            while calls.len() < MAX_CONCURRENT_CALLS
+            while calls.len() < concurrency
                 && let Some(contact) = unasked.pop()
             {
                 let is_silent = silent_peers.contains(&contact);

@@ -5,6 +5,7 @@ use std::sync::Arc;
 
 use futures::future::{Either, join_all, ready};
 use futures::{Stream, StreamExt, TryStreamExt, stream};
+use heronfs_net::ControlPool;
 use heronfs_proto::admin::COPY_HISTOGRAM_BUCKETS;
 use heronfs_proto::control::{Answer, Request, Response, Subject};
 use heronfs_proto::index::{Entry, ListedEntry};
@@ -19,6 +20,8 @@ use crate::{Client, Error, ErrorKind, Result};
 
 const MAX_CONCURRENT_FILES: usize = 32;
 const MAX_CONCURRENT_SEGMENTS_PER_FILE: usize = 4;
+/// The check of a segment calls its 6 holders at once.
+const CONNECTIONS_PER_FILE: usize = 6 * MAX_CONCURRENT_SEGMENTS_PER_FILE;
 /// The views of this many swarm members are merged, so that one stale view hides no holder.
 const ANSWER_COUNT: usize = 3;
 
@@ -128,7 +131,9 @@ impl Client {
         let checks = files.map_ok(move |listed| {
             checker.clone().check_file(root.with_path(listed.path), listed.entry)
         });
-        Box::pin(checks.try_buffered(MAX_CONCURRENT_FILES).try_filter_map(|file| ready(Ok(file))))
+        let concurrency = (ControlPool::get_connection_limit() / CONNECTIONS_PER_FILE)
+            .clamp(1, MAX_CONCURRENT_FILES);
+        Box::pin(checks.try_buffered(concurrency).try_filter_map(|file| ready(Ok(file))))
     }
 }
 

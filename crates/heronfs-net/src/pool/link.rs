@@ -69,6 +69,13 @@ impl Link {
         self.state.lock()
     }
 
+    /// Returns whether this end dialed the link, and has not used it for `idle_period`.
+    pub fn is_closable(&self, idle_period: Duration) -> bool {
+        let state = self.lock_state();
+        // A link that has received nothing may still be in its handshake.
+        self.is_dialed && state.last_received.is_some() && state.is_idle_for(idle_period)
+    }
+
     pub fn queue_frame(&self, frame: EncodedFrame) -> Result<(), SendError> {
         let mut state = self.lock_state();
         state.last_sent = Instant::now();

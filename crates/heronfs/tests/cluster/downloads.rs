@@ -41,8 +41,8 @@ fn get_writes_through_a_link_to_a_descriptor_or_a_file() {
 }
 
 #[test]
-fn recursive_get_stays_within_a_low_limit_on_open_files() {
-    let cluster = TestCluster::start(6);
+fn commands_work_with_fewer_descriptors_than_peers() {
+    let cluster = TestCluster::start(70);
     for index in 0..300 {
         let directory = cluster.get_local_path(format!("source/{}", index % 20));
         fs::create_dir_all(&directory).unwrap();
@@ -51,6 +51,9 @@ fn recursive_get_stays_within_a_low_limit_on_open_files() {
     cluster.run(&["put", "-r", "source", "/data/tree"]).expect_success();
     run_script(
         &cluster,
-        r#"ulimit -n 64; "$0" get -r /data/tree new/copy; diff -r source new/copy"#,
+        r#"ulimit -n 192; "$0" get -r /data/tree new/copy; diff -r source new/copy"#,
     );
+    let output = run_script(&cluster, r#"ulimit -n 64; "$0" peers; "$0" fsck"#);
+    let text = String::from_utf8(output).unwrap();
+    assert!(text.contains("70 peers answered") && text.contains("\n0 files below 3"), "{text}");
 }
