@@ -18,3 +18,24 @@ said "Checking the files" in place of the files at risk. Its duration was not me
 
 Other users of a workstation can reach a loopback port. A token for the whole page was the alternative;
 only file names need one, so the bare address still shows the rest.
+
+## Unknown is not healthy
+
+The page changed only when a survey failed, and a survey failed after the client's 30 s timeout. Each result now has an age,
+and the page treats one above 3.5 s as unknown. A check of the files is too slow for that rule, so it is valid until a crawl sees
+a peer stop, restart, withdraw a chunk or gain a warning. The histogram counts uploads in progress, so it only starts a check, or
+warns after 30 s without an upload.
+
+| measured once in Chromium, 8 peers, loaded machine | the page changes after |
+|---|---|
+| All peers paused | 3.8 s |
+| All peers killed | 3.3 s; every total is unknown after 4.3 s |
+| All chunk files deleted | 2.5 s; "1 file unreadable" after 3.5 s |
+
+One unreachable peer would make each crawl last 3 s and the figures alternate with "unknown". A peer that missed a crawl
+therefore gets 0.5 s in the next. With 4,000 stub peers, 30 of them silent, the peer count stayed current for the 18 s observed.
+With constant churn and a long check, the headline is often gray. That was not measured on a large cluster.
+
+A client kept each control connection for 60 s. With `ulimit -n 64` and 200 peers, the crawl reached 51 and `fsck` counted 2 or 3
+copies of chunks that had 6. Limiting the concurrency does not help with that. The pool now closes its oldest idle connections, and
+both commands are right on 400 peers under the same limit.

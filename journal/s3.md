@@ -55,3 +55,34 @@ open now prefetches on any voter's answer. `night.toml` then gave 1.04; `dusk.to
 
 A client skips its quorum probe within 1 s of any reply, so a delete just after the loss of 2 of 3 peers reached a voter and
 had an unknown outcome. The endpoint now probes before every mutation without content, for one more round trip.
+
+## Headers that `s3s` parses wrongly
+
+`s3s` decodes `+` in the copy source as itself, applies AWS's bucket name rules to it, and answers 400 to ETag lists,
+`Expires: 0` and several ranges, all before an operation runs. The signature covers those headers.
+
+| option | result |
+|---|---|
+| Rewrite the headers before `s3s` | Breaks the signature. Not built. |
+| Verify signatures here | A second implementation of SigV4 and aws-chunked. Not built. |
+| A newer `s3s` | Needs a newer compiler. |
+| One service that authenticates and routes every request to a second, which sees five headers | Chosen. The second pass parses the path and the query again; its cost was not measured. |
+
+The same stage starts the response of a long copy. Measured with limited peers: a copy of 84 s succeeds within boto3's 60 s
+read timeout. The response starts only once data flows, so an unavailable source still gets a 503.
+
+## Ignored requests
+
+A list of refused headers missed the object lock of CreateBucket. Comparing botocore's service model with the router of `s3s`
+showed worse: an unknown subresource falls through to the plain operation, so `PUT ?renameObject` and `PUT ?encryption`
+replace the object, and `DELETE ?annotation` deletes it. Each operation now lists what it accepts.
+
+## `If-Modified-Since`
+
+`LastModified` is the file's modification time, which `restore`, `put` and `mv` move backward.
+
+| option | cost |
+|---|---|
+| Report the commit time, as S3 does | Breaks the documented meaning, and a rename still moves it backward. |
+| 304 only for the exact date | A client that sends its own clock's time never gets 304. |
+| Accept the exact date, and compare any other with the change times of the file and its parents | Chosen. One `stat` for each parent and one listing of versions, for requests with a date and no ETag. |
