@@ -15,6 +15,7 @@ from pathlib import Path
 from harness.adapter import Adapter, load_adapter_class, wait_until
 from harness.cli import ADAPTER_DIRECTORY, exit_on_signal
 from harness.cluster import TERMINATION_SIGNALS, create_cluster
+from harness.disks import limit_disks
 from harness.faults import FaultInjector
 from harness.host import Host
 from harness.roofline import measure_rate, measure_roofline, send_until_closed
@@ -189,6 +190,7 @@ def main() -> int:
     parser.add_argument("--system", default="heronfs")
     parser.add_argument("--binary", type=Path, help="executable of the system")
     parser.add_argument("--link-mbit", type=float, default=200)
+    parser.add_argument("--disk-rate", type=int, default=0, help="IOPS and MiB/s of each disk")
     parser.add_argument("--size-mib", type=int, default=512)
     parser.add_argument("--peer-count", type=int, default=16)
     parser.add_argument("--writer-count", type=int, default=4, help="for put-concurrent")
@@ -200,14 +202,21 @@ def main() -> int:
     adapter_class = load_adapter_class(ADAPTER_DIRECTORY / f"{arguments.system}.py")
     adapter = adapter_class(arguments.binary and arguments.binary.resolve())
     version = adapter.check_installation()
-    spec = ClusterSpec(arguments.peer_count, arguments.link_mbit)
+    spec = ClusterSpec(
+        arguments.peer_count,
+        arguments.link_mbit,
+        disk_iops=arguments.disk_rate,
+        disk_mib_s=arguments.disk_rate,
+    )
     dataset = (SizeClass(1, arguments.size_mib, arguments.size_mib),)
     clients = ReaderSpec(arguments.writer_count if arguments.scenario == "put-concurrent" else 1)
     workload = Workload("transfers", 1, TIMEOUT_S, spec, dataset, clients, WriterSpec(), ())
     with create_cluster(
         workload, adapter.infrastructure_host_count, arguments.state_dir, arguments.log_dir
     ) as adapter.cluster:
-        result = SCENARIOS[arguments.scenario](Trial(adapter, arguments.size_mib))
+        trial = Trial(adapter, arguments.size_mib)
+        with limit_disks(adapter.cluster):
+            result = SCENARIOS[arguments.scenario](trial)
     figures = {key: round(value, 3) for key, value in result.items()}
     print(json.dumps({"scenario": arguments.scenario, "system": version, **figures}))
     return 0
