@@ -77,3 +77,8 @@ impl Block {
 pub(crate) fn to_wrapping_micros(time: BootTime) -> u32 {
     (time - BootTime::ZERO).as_micros() as u32
 }
+
+/// Returns `duration` in microseconds, at most `u32::MAX`.
+pub(crate) fn to_saturated_micros(duration: std::time::Duration) -> u32 {
+    duration.as_micros().try_into().unwrap_or(u32::MAX)
+}

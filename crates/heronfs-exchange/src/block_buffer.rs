@@ -43,7 +43,7 @@ impl BlockBuffer {
 
 /// Returns the pages of the free buffers to the kernel.
 #[expect(unsafe_code, reason = "no safe wrapper of MADV_DONTNEED exists")]
-pub(crate) fn release_free_buffers() {
+pub fn release_free_buffers() {
     for slot in FREE_SLOTS.lock().iter_mut() {
         let advice = rustix::mm::Advice::LinuxDontNeed;
         // SAFETY: the slot is borrowed exclusively, and the call only sets its bytes to zero.

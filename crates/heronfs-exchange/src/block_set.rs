@@ -36,15 +36,26 @@ impl BlockSet {
     }
 
     /// Adds `indexes` to the set if `is_member`, and otherwise removes them.
-    pub fn set_range(&mut self, mut indexes: Range<u32>, is_member: bool) {
-        while !indexes.is_empty() {
-            let (word_index, first_bit) = (indexes.start / u64::BITS, indexes.start % u64::BITS);
-            let bit_count = (u64::BITS - first_bit).min(indexes.end - indexes.start);
-            let mask = u64::MAX >> (u64::BITS - bit_count) << first_bit;
-            let word = self.get_word(word_index);
+    pub fn set_range(&mut self, indexes: Range<u32>, is_member: bool) {
+        for word_index in indexes.start / u64::BITS..indexes.end.div_ceil(u64::BITS) {
+            let (word, mask) = (self.get_word(word_index), get_range_word(&indexes, word_index));
             self.set_word(word_index, if is_member { word | mask } else { word & !mask });
-            indexes.start += bit_count;
         }
+    }
+
+    /// Returns how many of `indexes` are in the set.
+    pub fn count_range(&self, indexes: &Range<u32>) -> u32 {
+        (indexes.start / u64::BITS..indexes.end.div_ceil(u64::BITS))
+            .map(|index| (self.get_word(index) & get_range_word(indexes, index)).count_ones())
+            .sum()
+    }
+
+    /// Removes the members that `other` lacks.
+    pub fn intersect(&mut self, other: &Self) {
+        self.words.retain_mut(|(word_index, word)| {
+            *word &= other.get_word(*word_index);
+            *word != 0
+        });
     }
 
     pub fn insert(&mut self, index: u32) {
@@ -63,6 +74,13 @@ impl BlockSet {
     pub fn iter_words(&self) -> impl Iterator<Item = (u32, u64)> + '_ {
         self.words.iter().copied()
     }
+}
+
+/// Returns the word at `word_index` of the bitmap of `indexes`.
+pub(crate) fn get_range_word(indexes: &Range<u32>, word_index: u32) -> u64 {
+    let get_bits_from =
+        |index: u32| u64::MAX.unbounded_shl(index.saturating_sub(word_index * u64::BITS));
+    get_bits_from(indexes.start) & !get_bits_from(indexes.end)
 }
 
 /// Returns the indexes of the bits that are set in `words`, in order.

@@ -118,6 +118,9 @@ impl Exchange {
         }
 
         let stream_id = state.scheduler.open_stream(block_count);
+        if !is_prefetch {
+            state.scheduler.request_batch(BootTime::now(), stream_id);
+        }
         state.streams.insert(stream_id, ((!is_prefetch).then_some(sender), locator));
         BlockStream { shared: self.shared.clone(), stream_id, events }
     }
@@ -187,12 +190,12 @@ impl SharedExchange {
     }
 
     /// Gives the scheduler an input and carries out the actions that result.
-    pub(crate) fn update_scheduler(
+    pub(crate) fn update_scheduler<T>(
         self: &Arc<Self>,
-        update: impl FnOnce(&mut Scheduler, BootTime),
-    ) {
+        update: impl FnOnce(&mut Scheduler, BootTime) -> T,
+    ) -> T {
         let state = &mut *self.state.lock();
-        update(&mut state.scheduler, BootTime::now());
+        let result = update(&mut state.scheduler, BootTime::now());
         while let Some(output) = state.scheduler.poll_output() {
             self.apply_output(state, output);
         }
@@ -202,6 +205,7 @@ impl SharedExchange {
             state.timer_deadline = Some(deadline);
             self.timer_wakeup.notify_one();
         }
+        result
     }
 
     /// Tells the streams that use the holder `source_id` that it refused them.
@@ -295,6 +299,10 @@ impl BlockStream {
 
     /// Returns the next event, or `None` for a prefetch. This is cancel safe.
     pub async fn receive_event(&mut self) -> Option<StreamEvent> {
+        if self.events.is_empty() {
+            self.shared
+                .update_scheduler(|scheduler, now| scheduler.request_batch(now, self.stream_id));
+        }
         self.events.recv().await
     }
 }

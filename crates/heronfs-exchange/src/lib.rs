@@ -10,7 +10,6 @@ mod block_buffer;
 mod block_set;
 mod cache;
 mod exchange;
-mod holder;
 #[expect(missing_docs, reason = "exported only for the simulator")]
 mod scheduler;
 mod server;
@@ -20,8 +19,12 @@ mod subscription;
 mod tracker;
 
 pub use block::{Block, BlockId, DeliveredBlock, Origin};
+pub use block_buffer::release_free_buffers;
 pub use exchange::{BlockStream, Exchange, ExchangeConfig, Locator, StreamEvent};
-pub use holder::{BlockServer, ChunkSource, OpenChunk};
 pub use scheduler::{Extent, MAX_READ_AHEAD_BLOCKS};
+pub use server::*;
+pub use source_connection::receive_block;
+pub use subscription::Bitmap;
+pub use tracker::Admission;
 // The simulator drives the scheduler itself.
 pub use scheduler::{Output, ReceivedBlock, Scheduler, SourceId, StreamId};

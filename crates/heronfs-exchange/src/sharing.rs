@@ -3,17 +3,18 @@
 use std::io;
 use std::net::SocketAddr;
 use std::sync::{Arc, Weak};
+use std::task::Poll;
 
 use heronfs_net::{ConnectionKind, RevocationFollower};
-use heronfs_proto::BlobId;
-use heronfs_proto::read::SharingReader;
+use heronfs_proto::read::{MissingCause, SharingReader};
+use heronfs_proto::{BlobId, BootTime, ChunkSize};
 use tokio::task::JoinSet;
 use tokio_util::task::AbortOnDropHandle;
 
 use crate::block::{Block, BlockId};
 use crate::exchange::SharedExchange;
 use crate::scheduler::Scheduler;
-use crate::server::{BlockProvider, Uplink, serve_connection};
+use crate::server::{Backend, BlockProvider, Uplink, serve_connection};
 use crate::subscription::Bitmap;
 
 /// A reader serves at most this many others, and refuses further connections.
@@ -30,14 +31,14 @@ pub(crate) fn start_sharing(
     let revocations = RevocationFollower::start(exchange.pool.clone());
     let task = exchange.spawn_task(async move {
         let mut sessions = JoinSet::new();
-        let uplink = Arc::new(Uplink::default());
+        let uplink = Uplink::default();
         loop {
             let connection = listener.accept().await;
             while sessions.try_join_next().is_some() {}
             if sessions.len() >= MAX_SERVED_READERS {
                 connection.refuse(&format!("the limit of {MAX_SERVED_READERS} readers is reached"));
             } else if connection.kind() == ConnectionKind::Share {
-                let (network, provider) = (network.clone(), CacheProvider(weak_exchange.clone()));
+                let (network, provider) = (network.clone(), CacheBackend(weak_exchange.clone()));
                 let uplink = uplink.clone();
                 let session =
                     async move { serve_connection(&network, &uplink, connection, provider).await };
@@ -48,27 +49,34 @@ pub(crate) fn start_sharing(
     Ok((bound_address, task))
 }
 
-struct CacheProvider(Weak<SharedExchange>);
+struct CacheBackend(Weak<SharedExchange>);
 
-impl BlockProvider for CacheProvider {
-    fn read_block(&mut self, block_id: BlockId) -> Option<Block> {
-        self.0
-            .upgrade()?
-            .inspect_scheduler(|scheduler| scheduler.cache().get_block(block_id).cloned())
+impl Backend for CacheBackend {
+    fn with_provider<T>(&mut self, operation: impl FnOnce(&mut dyn BlockProvider) -> T) -> T {
+        match self.0.upgrade() {
+            Some(exchange) => exchange.update_scheduler(|scheduler, _| operation(scheduler)),
+            // The exchange has been dropped, which also aborts this task.
+            None => operation(&mut Scheduler::new(ChunkSize::DEFAULT, String::new(), 0)),
+        }
+    }
+}
+
+impl BlockProvider for Scheduler {
+    fn read_block(&mut self, _: BootTime, block_id: BlockId) -> Poll<Result<Block, MissingCause>> {
+        Poll::Ready(self.cache().get_block(block_id).cloned().ok_or(MissingCause::Absent))
     }
 
-    fn join_blob(&mut self, blob_id: BlobId, reader: Option<SharingReader>) -> Vec<SharingReader> {
-        if let (Some(exchange), Some(reader)) = (self.0.upgrade(), reader) {
-            exchange.update_scheduler(|scheduler, now| {
-                scheduler.handle_readers(now, blob_id, vec![reader], true)
-            });
-        }
+    fn join_blob(
+        &mut self,
+        now: BootTime,
+        blob_id: BlobId,
+        reader: Option<SharingReader>,
+    ) -> Vec<SharingReader> {
+        self.handle_readers(now, blob_id, Vec::from_iter(reader), true);
         Vec::new()
     }
 
     fn read_bitmap(&self, blob_id: BlobId, first_word_index: u32) -> Bitmap {
-        let read_words =
-            |scheduler: &Scheduler| scheduler.cache().read_bitmap(blob_id, first_word_index);
-        self.0.upgrade().map(|exchange| exchange.inspect_scheduler(read_words)).unwrap_or_default()
+        self.cache().read_bitmap(blob_id, first_word_index)
     }
 }

@@ -2,6 +2,7 @@
 //! so a fast read uses several cores.
 
 use std::convert::Infallible;
+use std::io;
 use std::sync::Weak;
 
 use heronfs_net::{
@@ -14,7 +15,6 @@ use heronfs_proto::{BLOCK_BYTES, BootTime, ChunkSize};
 use tokio::io::AsyncWriteExt;
 use tokio::sync::mpsc::UnboundedReceiver;
 
-use crate::block::{Block, BlockId, to_wrapping_micros};
 use crate::block_buffer::BlockBuffer;
 use crate::exchange::SharedExchange;
 use crate::scheduler::{ReceivedBlock, Scheduler, SourceId};
@@ -27,8 +27,8 @@ enum SourceError {
     Frame(#[from] FrameError),
     #[error("{0}")]
     Denied(String),
-    #[error("block has {0} bytes, expected 1 to {BLOCK_BYTES}")]
-    InvalidLength(u32),
+    #[error(transparent)]
+    Io(#[from] io::Error),
 }
 
 struct SourceConnection {
@@ -70,8 +70,9 @@ impl SourceConnection {
         target: Target,
         messages: UnboundedReceiver<ReaderMessage>,
     ) -> Result<Infallible, SourceError> {
+        let on_reachable = || self.update_scheduler(|it, _| it.handle_reachable(self.source_id));
         let connection = match target.peer_id {
-            Some(_) => network.connect(target, ConnectionKind::Read).await?,
+            Some(_) => network.connect_observed(target, ConnectionKind::Read, on_reachable).await?,
             None => network.connect_to_reader(target.address).await?,
         };
         tracing::debug!(address = %target.address, "source connected");
@@ -100,78 +101,43 @@ impl SourceConnection {
         loop {
             match reader.read_frame().await? {
                 SourceMessage::Block(header) => {
-                    let received = self.receive_block(&mut reader, header).await?;
+                    let received = receive_block(&mut reader, self.chunk_size, header).await?;
                     self.update_scheduler(|scheduler, now| {
                         scheduler.handle_block(now, source_id, received)
                     });
                 }
-                SourceMessage::Missing { blob_id, block_index: index, cause } => {
-                    self.update_scheduler(|scheduler, now| {
-                        scheduler.handle_missing_block(
-                            now,
-                            source_id,
-                            BlockId { blob_id, index },
-                            cause,
-                        );
-                    });
-                }
-                SourceMessage::Readers { blob_id, readers } => {
-                    self.update_scheduler(|scheduler, now| {
-                        scheduler.handle_readers(now, blob_id, readers, false)
-                    });
-                }
-                SourceMessage::Have { blob_id, words } => {
-                    self.update_scheduler(|scheduler, now| {
-                        scheduler.handle_bitmap(now, source_id, blob_id, &words)
-                    });
-                }
-                SourceMessage::SlotGranted(blob_id) => {
-                    self.update_scheduler(|scheduler, _| scheduler.handle_slot(source_id, blob_id));
-                }
                 SourceMessage::Denied(cause) => return Err(SourceError::Denied(cause)),
+                message => self.update_scheduler(|scheduler, now| {
+                    scheduler.handle_message(now, source_id, message)
+                }),
             }
         }
     }
+}
 
-    async fn receive_block(
-        &self,
-        reader: &mut ConnectionReader,
-        header: BlockHeader,
-    ) -> Result<ReceivedBlock, SourceError> {
-        let BlockHeader {
-            blob_id,
-            block_index,
-            length,
-            leaf_count,
-            proof,
-            sent_at_micros,
-            requested_at_micros,
-            backlog,
-        } = header;
-        let one_way_micros = to_wrapping_micros(BootTime::now()).wrapping_sub(sent_at_micros);
-        if !(1..=BLOCK_BYTES).contains(&(length as usize)) {
-            return Err(SourceError::InvalidLength(length));
-        }
-        let data = if length as usize == BLOCK_BYTES {
-            let mut buffer = BlockBuffer::allocate().map_err(FrameError::Io)?;
+/// Reads the payload that follows `header`, and evaluates its proof.
+pub async fn receive_block(
+    reader: &mut ConnectionReader,
+    chunk_size: ChunkSize,
+    header: BlockHeader,
+) -> io::Result<ReceivedBlock> {
+    let (header_received_at, length) = (BootTime::now(), header.length as usize);
+    let data = match length {
+        BLOCK_BYTES => {
+            let mut buffer = BlockBuffer::allocate()?;
             reader.read_payload_into(buffer.as_mut()).await?;
             buffer.freeze()
-        } else {
-            reader.read_payload(length as usize).await?
-        };
-        let block_id = BlockId { blob_id, index: block_index };
-        let block_hash = hash_block(block_index.into(), &data);
-        let leaf_index = block_id.get_leaf_index(self.chunk_size);
-        let chunk_hash = evaluate_proof(block_hash, leaf_index, leaf_count, &proof);
-        Ok(ReceivedBlock {
-            block_id,
-            block: Block { data, leaf_count, proof },
-            chunk_hash,
-            one_way_micros,
-            requested_at_micros,
-            backlog,
-        })
-    }
+        }
+        1..BLOCK_BYTES => reader.read_payload(length).await?,
+        _ => {
+            let message = format!("block has {length} bytes, expected 1 to {BLOCK_BYTES}");
+            return Err(io::Error::new(io::ErrorKind::InvalidData, message));
+        }
+    };
+    let block_hash = hash_block(header.block_index.into(), &data);
+    let leaf_index = header.block_index % chunk_size.block_count();
+    let chunk_hash = evaluate_proof(block_hash, leaf_index, header.leaf_count, &header.proof);
+    Ok(ReceivedBlock { header, header_received_at, data, block_hash, chunk_hash })
 }
 
 async fn send_messages(

@@ -13,7 +13,7 @@ pub(crate) const ADVERTISE_INTERVAL: Duration = Duration::from_millis(64);
 const MIN_NEW_BLOCKS: u32 = 32;
 const MAX_WITHHELD_INTERVALS: u32 = 3;
 /// The words of a subscription.
-pub(crate) type Bitmap = [u64; ADVERTISED_WORD_COUNT as usize];
+pub type Bitmap = [u64; ADVERTISED_WORD_COUNT as usize];
 
 #[derive(Default)]
 pub(crate) struct Subscription {

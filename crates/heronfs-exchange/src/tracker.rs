@@ -20,10 +20,12 @@ const SLOT_IDLE_REQUESTS: u32 = 40;
 
 /// The answer to a request for blocks.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub(crate) enum Admission {
+pub enum Admission {
+    /// It is served.
     Served,
     /// It is served in a new slot, which the reader should release.
     SlotGranted,
+    /// The reader should ask other readers, and retry later.
     Refused,
 }
 

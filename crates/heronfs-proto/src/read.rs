@@ -1,13 +1,16 @@
 //! The block exchange between a reader and a source: a holder or another reader.
 //!
 //! Blocks are numbered from the start of their blob. Every requested block gets exactly one reply,
-//! [`SourceMessage::Block`] or [`SourceMessage::Missing`].
+//! [`SourceMessage::Block`] or [`SourceMessage::Missing`]. A source sends blocks only from memory,
+//! so a reader first sends [`ReaderMessage::Load`] to one holder of each chunk.
 
 use std::net::SocketAddr;
 use std::ops::Range;
+use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 
+use crate::transfer::TrafficClass;
 use crate::{BlobId, Capability, Hash};
 
 /// The most blocks that one connection may have requested and not yet received.
@@ -79,6 +82,29 @@ pub enum ReaderMessage {
     /// Returns the slot of [`SourceMessage::SlotGranted`] once every request is complete. The holder
     /// cannot see when its blocks have left the network's queues.
     Release(BlobId),
+    /// Asks a holder to read blocks from its disk, and to reserve them in memory until it has sent
+    /// them. It replies with [`SourceMessage::Buffer`].
+    Load(LoadRequest),
+    /// Ends the reservation of an earlier [`Self::Load`], and withdraws its queued disk read.
+    Unload {
+        /// The blob.
+        blob_id: BlobId,
+        /// The blocks of the [`LoadRequest`].
+        blocks: Range<u32>,
+    },
+}
+
+/// The parameters of [`ReaderMessage::Load`].
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct LoadRequest {
+    /// The blob.
+    pub blob_id: BlobId,
+    /// Blocks of one chunk.
+    pub blocks: Range<u32>,
+    /// The time until the reader has no other blocks to request. It sets the read's deadline.
+    pub slack_micros: u32,
+    /// The class of a pull, or `None` for a user's read. It is ignored unless a peer sends it.
+    pub class: Option<TrafficClass>,
 }
 
 /// A message from a source to a reader.
@@ -113,6 +139,55 @@ pub enum SourceMessage {
     Denied(String),
     /// The reader now occupies one of the few slots in which a holder serves a crowd of the blob.
     SlotGranted(BlobId),
+    /// The new state of blocks in a holder's memory. It goes to the readers that have reserved them
+    /// or have joined the blob.
+    Buffer {
+        /// The blob.
+        blob_id: BlobId,
+        /// Blocks of one chunk. The range can extend past the end of the blob.
+        blocks: Range<u32>,
+        /// Their state.
+        state: BufferState,
+    },
+    /// The queues of a holder. It is repeated every [`HEARTBEAT_INTERVAL`] while the reader waits.
+    Status(HolderStatus),
+}
+
+/// A holder that delays a reply, for its disk or its rate limit, shows this often that it is alive.
+pub const HEARTBEAT_INTERVAL: Duration = Duration::from_millis(500);
+
+/// The state of blocks in a holder's memory.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum BufferState {
+    /// They wait for the disk.
+    Queued {
+        /// The expected time until they are loaded.
+        delay_micros: u32,
+    },
+    /// They can be requested.
+    Loaded {
+        /// The hash that is stored with the chunk, against which a pull verifies the blocks.
+        chunk_hash: Hash,
+        /// The length of the whole chunk.
+        chunk_length: u32,
+    },
+    /// They are no longer in memory. The receiver had no reservation.
+    Evicted,
+    /// The receiver's reservation is refused or has expired, because memory is limited.
+    Refused,
+    /// The holder has no readable copy of the chunk.
+    Absent,
+}
+
+/// The work that a holder has accepted, from which readers choose the holder of each chunk.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct HolderStatus {
+    /// The time that its disk needs for the queued reads.
+    pub queue_micros: u32,
+    /// The time that its disk needs for one chunk, including the time that it leaves to its owner.
+    pub chunk_micros: u32,
+    /// The number of blocks that users have reserved and that it has not yet sent.
+    pub reserved_count: u32,
 }
 
 /// Why a requested block is not sent.
@@ -124,6 +199,8 @@ pub enum MissingCause {
     Cancelled,
     /// The holder is serving enough readers of the blob. They will have the block soon.
     Busy,
+    /// The holder does not have the block in memory.
+    NotLoaded,
 }
 
 /// Describes a block and proves that it belongs to its chunk.

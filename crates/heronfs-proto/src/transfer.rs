@@ -1,6 +1,6 @@
-//! Whole-chunk transfers: uploads, forwarding between holders, and repair pulls.
+//! Uploads of whole chunks, and their forwarding between holders.
 //!
-//! The dialer's first frame is a [`TransferMode`], which fixes the frames that follow.
+//! The dialer sends [`UploadFrame`]s and receives [`UploadReply`]s.
 
 use serde::{Deserialize, Serialize};
 
@@ -8,15 +8,6 @@ use crate::{Capability, ChunkId, Contact, Hash, PeerId};
 
 /// The largest number of holders in [`ChunkHeader::downstream`].
 pub const MAX_CHAIN_LENGTH: usize = 8;
-
-/// The first frame of a transfer connection.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub enum TransferMode {
-    /// The dialer sends [`UploadFrame`]s and receives [`UploadReply`]s.
-    Upload,
-    /// The dialer, a peer, sends [`PullRequest`]s and receives [`PullReply`]s.
-    Pull,
-}
 
 /// Identifies one chunk upload on one connection. The blocks of several uploads interleave.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
@@ -156,28 +147,4 @@ pub enum TrafficClass {
     Repair,
     /// The chunk is below its target, or is being moved.
     Background,
-}
-
-/// A frame from a peer that pulls chunks, one at a time.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub enum PullRequest {
-    /// Selects a chunk. The reply is [`PullReply::Opened`] or [`PullReply::Missing`].
-    Open(ChunkId, TrafficClass),
-    /// Requests the block at this index of the selected chunk, so the receiver sets the rate.
-    Block(u32),
-    /// A block did not match its hash. The source re-hashes the selected chunk.
-    ReportCorruption,
-}
-
-/// A frame from the source of a pull.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub enum PullReply {
-    /// The source has the chunk.
-    Opened(ChunkDigest),
-    /// The source has no readable copy.
-    Missing,
-    /// A requested block. The given number of payload bytes follow the frame.
-    Block(u32),
-    /// The source is alive, but its rate limit delays the next block.
-    Throttled,
 }

@@ -11,7 +11,7 @@ use crate::files::read_optional_file;
 use crate::layout::{
     CHUNK_DIRECTORY, FORMAT_FILE, check_format, format_chunk_name, scan_chunk_directory,
 };
-use crate::{ChunkFile, StoreError};
+use crate::{BlockRead, ChunkFile, StoreError};
 
 /// A complete chunk file in a data directory.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -27,7 +27,7 @@ pub struct StoredChunk {
 impl StoredChunk {
     /// Re-hashes the chunk. Returns [`StoreError::NotFound`] if it was deleted meanwhile.
     pub fn verify(&self) -> Result<(), StoreError> {
-        ChunkFile::open(self.path.clone(), self.chunk_id, self.length)?.verify()
+        BlockRead::open(self.path.clone(), self.chunk_id, self.length, 0..u32::MAX)?.verify_chunk()
     }
 }
 

@@ -17,6 +17,8 @@ mod inspect;
 mod inventory;
 mod layout;
 mod metadata_log;
+mod read_buffer;
+mod reader;
 mod store;
 mod writer;
 
@@ -24,4 +26,5 @@ pub use chunk_file::ChunkFile;
 pub use error::StoreError;
 pub use files::{create_private_directory, write_file_atomically};
 pub use inspect::{StoredChunk, inspect};
+pub use reader::BlockRead;
 pub use store::{Store, StoreOptions, Usage};

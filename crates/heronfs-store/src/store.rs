@@ -192,7 +192,7 @@ impl Store {
 
     /// Re-hashes a chunk from the disk. A corrupt chunk stays until the caller deletes it.
     pub fn verify_chunk(&self, chunk_id: ChunkId) -> Result<(), StoreError> {
-        self.open_chunk(chunk_id)?.verify()
+        self.prepare_read(chunk_id, 0..u32::MAX)?.verify_chunk()
     }
 
     /// Deletes a chunk, and returns whether it was stored. It leaves the inventory even if the

@@ -9,8 +9,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use heronfs_net::{ConnectionKind, ConnectionReader, ConnectionWriter, Network};
 use heronfs_proto::transfer::{
-    Bypass, ChunkHeader, HolderEvent, MAX_CHAIN_LENGTH, StreamId, TransferMode, UploadFrame,
-    UploadReply,
+    Bypass, ChunkHeader, HolderEvent, MAX_CHAIN_LENGTH, StreamId, UploadFrame, UploadReply,
 };
 use heronfs_proto::{BootTime, Contact};
 use parking_lot::Mutex;
@@ -244,7 +243,6 @@ impl Hop {
         mut writer: ConnectionWriter,
         sent_bytes: &AtomicUsize,
     ) -> io::Result<()> {
-        writer.write_frame(&TransferMode::Upload).await?;
         loop {
             let pieces = self.state.lock().take_frames()?;
             if pieces.is_empty() {

@@ -192,7 +192,7 @@ impl<S: ChunkSink> UploadServer<S> {
         Self { local_id, chunk_size, sink, pool, buffer_budget, block_buffers }
     }
 
-    /// Serves `connection`, whose first frame was `TransferMode::Upload`, until it fails or closes.
+    /// Serves `connection` until it fails or closes.
     pub async fn serve_connection(&self, connection: Connection) -> io::Result<()> {
         let sender = connection.remote_identity().clone();
         let (reader, writer) = connection.into_split();

@@ -8,7 +8,7 @@ use bytes::Bytes;
 use futures::{StreamExt, TryStreamExt, stream};
 use heronfs_net::{Network, NewCluster, create_cluster};
 use heronfs_proto::hash_tree::hash_blocks;
-use heronfs_proto::transfer::{ChunkDigest, ChunkHeader, Contention, TransferMode, UploadFailure};
+use heronfs_proto::transfer::{ChunkDigest, ChunkHeader, Contention, UploadFailure};
 use heronfs_proto::{
     BLOCK_BYTES, BlobId, ChunkId, ChunkSize, ClusterParameters, Contact, Identity, Role, VolumeId,
 };
@@ -112,7 +112,7 @@ fn start_holder(cluster: &NewCluster, behavior: Behavior) -> TestHolder {
     let task = tokio::spawn(async move {
         let mut sessions = JoinSet::new();
         loop {
-            let mut connection = tokio::select! {
+            let connection = tokio::select! {
                 connection = listener.accept() => connection,
                 () = shared_sink.crash.notified() => return,
             };
@@ -122,7 +122,6 @@ fn start_holder(cluster: &NewCluster, behavior: Behavior) -> TestHolder {
                 if behavior == Behavior::Silent {
                     std::future::pending::<()>().await;
                 }
-                assert_eq!(connection.read_frame::<TransferMode>().await?, TransferMode::Upload);
                 server.serve_connection(connection).await
             });
         }

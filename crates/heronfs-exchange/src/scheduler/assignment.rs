@@ -14,7 +14,7 @@ use super::stream::{Fetch, StreamId};
 use crate::block::BlockId;
 use crate::block_set::iter_indexes;
 
-/// The cost factor of a scarce source for a block that a reader in this zone has too.
+/// The cost factor of a source of fixed bandwidth for a block that a reader in this zone has too.
 const SHARED_BLOCK_PENALTY: f64 = 2.0;
 /// A source in another zone costs this many target delays more. A factor instead would multiply
 /// its congestion too, and keep a reader at a saturated source of its own zone.
@@ -25,9 +25,9 @@ const LOCAL_SOURCE_FACTOR: f64 = 0.02;
 const LATER_EXTENT_PENALTY: f64 = 2.0;
 /// The number of extents of a stream that compete for a request.
 const MAX_COMPETING_EXTENTS: usize = 4;
-/// A scarce source gets a random block among this many for each reader at the same position, so
+/// Such a source gets a random block among this many for each reader at the same position, so
 /// that the readers fetch different blocks and then exchange them.
-const SPREAD_BLOCKS_PER_RIVAL: usize = 24;
+const SPREAD_BLOCKS_PER_READER: usize = 24;
 const MAX_SPREAD_BLOCKS: usize = 384;
 
 #[derive(Debug)]
@@ -120,7 +120,7 @@ impl Scheduler {
                 unrequested.iter().map(|&(index, word)| (index, word & available.get_word(index)));
             let Some(earliest) = iter_indexes(words).next() else { continue };
             let mut first_blocks = Vec::new();
-            if is_scarce(&self.sources[&source_id]) {
+            if self.sources[&source_id].has_fixed_bandwidth() {
                 let unshared: &Vec<u32> =
                     unshared.get_or_insert_with(|| self.list_unshared_blocks(blob, &unrequested));
                 first_blocks.extend(unshared.iter().filter(|&&index| available.contains(index)));
@@ -140,18 +140,20 @@ impl Scheduler {
 
     /// Returns the sources of `blob` that can take a request, the cheapest first.
     pub(super) fn rank_sources(&self, now: BootTime, blob: &Blob) -> Vec<(SourceId, f64)> {
-        let zone_seconds = OTHER_ZONE_TARGET_COUNT * self.window.get_target_seconds();
         let mut ranking: Vec<_> = (blob.links.keys())
             .map(|&source_id| (source_id, &self.sources[&source_id]))
             .filter(|(_, source)| source.count_free_slots(now) > 0)
             .map(|(source_id, source)| {
-                let cost = source
-                    .estimate_cost(now, if source.is_other_zone { zone_seconds } else { 0.0 });
+                let cost = source.estimate_cost(now, self.get_zone_cost(source));
                 (source_id, if source.is_local { cost * LOCAL_SOURCE_FACTOR } else { cost })
             })
             .collect();
         ranking.sort_by(|left, right| left.1.total_cmp(&right.1));
         ranking
+    }
+
+    pub(super) fn get_zone_cost(&self, source: &Source) -> f64 {
+        f64::from(source.is_other_zone) * OTHER_ZONE_TARGET_COUNT * self.window.get_target_seconds()
     }
 
     /// Returns those of the first blocks of `unrequested` that no reader in this zone has.
@@ -160,16 +162,16 @@ impl Scheduler {
         let readers: Vec<_> = readers.filter(|(source, _)| !source.is_holder()).collect();
         let (last_word_index, _) = unrequested[unrequested.len() - 1];
         // A reader that has the end of the read-ahead is far ahead, and competes for nothing.
-        let rival_count = readers
+        let competing_reader_count = readers
             .iter()
             .filter(|(_, link)| link.available.get_word(last_word_index) != u64::MAX)
             .count();
-        let spread = (1 + rival_count * SPREAD_BLOCKS_PER_RIVAL).min(MAX_SPREAD_BLOCKS);
+        let spread = (1 + competing_reader_count * SPREAD_BLOCKS_PER_READER).min(MAX_SPREAD_BLOCKS);
         let mut shared_word = (u32::MAX, 0);
         let is_unshared = |&index: &u32| {
             let word_index = index / u64::BITS;
             if shared_word.0 != word_index {
-                let nearby = readers.iter().filter(|(source, _)| !is_scarce(source));
+                let nearby = readers.iter().filter(|(source, _)| !source.has_fixed_bandwidth());
                 let words = nearby.map(|(_, link)| link.available.get_word(word_index));
                 shared_word = (word_index, words.fold(0, |union, word| union | word));
             }
@@ -200,9 +202,4 @@ impl Scheduler {
         blob.requested.set_range(blocks.clone(), true);
         self.send_message(source_id, blob_id, ReaderMessage::Get { blob_id, blocks });
     }
-}
-
-/// Returns whether the source's bandwidth does not grow with the number of readers in this zone.
-fn is_scarce(source: &Source) -> bool {
-    source.is_holder() || source.is_other_zone
 }

@@ -1,17 +1,24 @@
 //! What the scheduler knows of one blob: its holders, and which source has which block.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
+use std::ops::Range;
 
 use heronfs_proto::control::Holder;
 use heronfs_proto::{BootTime, Capability};
 
 use super::source::SourceId;
+use super::stream::StreamId;
 use crate::block_set::BlockSet;
 
 /// The use of one source for one blob.
 #[derive(Debug)]
 pub(super) struct Link {
+    /// The blocks that the source has in memory, which can be requested.
     pub available: BlockSet,
+    /// The blocks that a holder has on its disk.
+    pub stored: BlockSet,
+    /// The blocks that a holder has in memory or in its disk queue.
+    pub buffered: BlockSet,
     /// Whether `Open` was sent with the current capability.
     pub is_open: bool,
     pub is_joined: bool,
@@ -25,6 +32,8 @@ impl Link {
     pub fn new(now: BootTime) -> Self {
         Self {
             available: BlockSet::default(),
+            stored: BlockSet::default(),
+            buffered: BlockSet::default(),
             is_open: false,
             is_joined: false,
             has_slot: false,
@@ -61,6 +70,18 @@ impl Segment {
     }
 }
 
+/// Blocks of one chunk that are reserved at one holder.
+#[derive(Debug)]
+pub(super) struct Load {
+    pub source_id: SourceId,
+    pub blocks: Range<u32>,
+    pub is_loaded: bool,
+    /// When the holder's next reply is expected, unless `is_loaded`.
+    pub ready_at: BootTime,
+    /// The blocks that have not come from this holder. At 0 it ends the reservation by itself.
+    pub unreceived_count: u32,
+}
+
 #[derive(Debug, Default)]
 pub(super) struct Blob {
     pub capability: Capability,
@@ -72,4 +93,21 @@ pub(super) struct Blob {
     pub requested: BlockSet,
     /// The position that sharing readers were last given, once the blob's swarm is joined.
     pub subscribed_position: Option<u32>,
+    /// The streams that have read the blob. Closed ones are removed with the unused state.
+    pub stream_ids: BTreeSet<StreamId>,
+    pub loads: Vec<Load>,
+    /// The blocks of `loads` that have not arrived.
+    pub assigned: BlockSet,
+}
+
+impl Blob {
+    /// Buffers can overlap, so the eviction of one does not affect the blocks reserved in another.
+    /// A block that the holder has failed to deliver stays unavailable.
+    pub fn reconcile_available_blocks(&mut self, source_id: SourceId) {
+        let link = self.links.get_mut(&source_id).expect("the caller found the link");
+        for load in self.loads.iter().filter(|it| it.source_id == source_id && it.is_loaded) {
+            link.available.set_range(load.blocks.clone(), true);
+        }
+        link.available.intersect(&link.stored);
+    }
 }

@@ -1,10 +1,11 @@
-//! Works around slow and dead sources in three steps, each as late as it is free to be.
+//! Works around slow and dead sources in three steps.
 //!
 //! 1. An overdue request leaves the window, so the link stays full with other blocks.
 //! 2. It is repeated elsewhere when it has stalled for long, or sooner if nothing else is left to
 //!    request. A duplicate that arrives costs link time, so this waits while other work exists.
 //! 3. A source that stays silent is disconnected.
 
+use std::collections::BTreeSet;
 use std::time::Duration;
 
 use heronfs_proto::BootTime;
@@ -23,6 +24,8 @@ const LATE_MARGIN: Duration = Duration::from_millis(10);
 const STALL_MARGIN: Duration = Duration::from_millis(250);
 const SILENCE_TIMEOUT: Duration = Duration::from_secs(5);
 const CONNECT_TIMEOUT: Duration = Duration::from_secs(4);
+/// A new connection to a host that is merely busy would only add to its handshakes.
+const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(20);
 
 impl Scheduler {
     pub(super) fn mark_overdue_requests(&mut self, now: BootTime) {
@@ -107,10 +110,20 @@ impl Scheduler {
 
     pub(super) fn drop_silent_sources(&mut self, now: BootTime) {
         let silence_timeout = SILENCE_TIMEOUT + self.window.typical_latency() * 4;
+        let loads = self.loading_blob_ids.iter().filter_map(|id| self.blobs.get(id));
+        let unanswered_ids: BTreeSet<_> = (loads.flat_map(|blob| &blob.loads))
+            .filter(|load| !load.is_loaded && now - load.ready_at > silence_timeout)
+            .map(|load| load.source_id)
+            .collect();
         let silent_ids: Vec<_> = (self.sources.iter())
-            .filter(|(_, source)| match source.is_connected {
-                true => source.get_silence(now) > silence_timeout,
-                false => now - source.active_at > CONNECT_TIMEOUT,
+            .filter(|(id, source)| match (source.is_connected, source.is_reachable) {
+                (true, _) => {
+                    now - source.heard_at > silence_timeout
+                        && (source.get_silence(now) > silence_timeout
+                            || unanswered_ids.contains(id))
+                }
+                (false, true) => now - source.active_at > HANDSHAKE_TIMEOUT,
+                (false, false) => now - source.active_at > CONNECT_TIMEOUT,
             })
             .map(|(&source_id, _)| source_id)
             .collect();

@@ -4,19 +4,23 @@ use std::collections::BTreeSet;
 use std::time::Duration;
 
 use heronfs_proto::control::{Holder, Target};
-use heronfs_proto::read::{ADVERTISED_WORD_COUNT, ReaderMessage, SharingReader};
+use heronfs_proto::read::{
+    ADVERTISED_WORD_COUNT, HEARTBEAT_INTERVAL, ReaderMessage, SharingReader,
+};
 use heronfs_proto::{BlobId, BootTime, CHUNKS_PER_SEGMENT, SegmentId};
 use rand::seq::SliceRandom;
 
-use super::blob::Link;
+use super::blob::{Link, Load};
 use super::source::{Source, SourceId};
 use super::stream::StreamId;
 use super::{Output, Scheduler};
+use crate::block_set::iter_indexes;
 
-/// A short read dials this many holders, because each handshake costs more than its blocks.
-const SHORT_READ_HOLDER_COUNT: usize = 2;
-/// A short read that has not finished by then dials the other holders too.
-const SHORT_READ_DELAY: Duration = Duration::from_millis(15);
+/// A short read dials one holder, because a handshake costs more than its blocks. It dials one more
+/// after this long, and after each further such interval while no holder's host has answered.
+const SHORT_READ_DELAY: Duration = Duration::from_millis(20);
+/// A holder that answers is only busy. More holders, or a new lookup, are tried after this long.
+const BUSY_HOLDER_DELAY: Duration = Duration::from_secs(2);
 /// A segment without progress is looked up again after this, doubled for each further lookup.
 const LOOKUP_RETRY_DELAY: Duration = Duration::from_millis(100);
 const MAX_LOOKUP_RETRY_DOUBLINGS: u32 = 4;
@@ -71,7 +75,7 @@ impl Scheduler {
         for stream_id in self.streams.iter().filter_map(reads_segment).collect::<Vec<_>>() {
             self.maintain_links(now, stream_id);
         }
-        self.assign_requests(now);
+        self.assign_work(now);
     }
 
     /// Adds the readers that a holder referred, or one that dialed this reader if `is_inbound`.
@@ -109,18 +113,25 @@ impl Scheduler {
         }
     }
 
+    /// Records that the source's host has accepted the TCP connection.
+    pub fn handle_reachable(&mut self, source_id: SourceId) {
+        if let Some(source) = self.sources.get_mut(&source_id) {
+            source.is_reachable = true;
+        }
+    }
+
     /// `is_local` says that the source is on this host while others are not.
     pub fn handle_connected(&mut self, now: BootTime, source_id: SourceId, is_local: bool) {
         if let Some(source) = self.sources.get_mut(&source_id) {
             source.mark_connected(now);
             source.is_local = is_local;
-            self.assign_requests(now);
+            self.assign_work(now);
         }
     }
 
     pub fn handle_disconnected(&mut self, now: BootTime, source_id: SourceId) {
         self.fail_source(now, source_id);
-        self.assign_requests(now);
+        self.assign_work(now);
     }
 
     /// Returns the streams that read a blob which is linked to the holder `source_id`.
@@ -142,20 +153,41 @@ impl Scheduler {
         let stream = &self.streams[&stream_id];
         let is_long = stream.is_long;
         let fetches: Vec<_> = (stream.fetches.iter())
-            .map(|fetch| (fetch.extent.segment_id, fetch.cursor, !fetch.needed.is_empty()))
+            .map(|fetch| (fetch.extent.segment_id, iter_indexes(fetch.needed.iter_words()).next()))
             .collect();
         let mut previous_blob_id = None;
-        for (index, (segment_id, cursor, has_needs)) in fetches.into_iter().enumerate() {
-            let blob_id = segment_id.blob_id;
-            if has_needs {
-                self.locate_segment(now, stream_id, segment_id, index == 0);
-                self.dial_holders(now, segment_id, is_long);
-            }
-            if is_long && has_needs && previous_blob_id.replace(blob_id) != Some(blob_id) {
-                self.update_position(blob_id, cursor);
+        for (index, (segment_id, first_index)) in fetches.into_iter().enumerate() {
+            let (blob_id, Some(first_index)) = (segment_id.blob_id, first_index) else { continue };
+            let has_live_holder = self.has_live_holder(now, blob_id, first_index);
+            self.locate_segment(now, stream_id, segment_id, index == 0, has_live_holder);
+            let age = now - self.blobs[&blob_id].segments[&segment_id.index].located_at;
+            let holder_count = match (is_long, has_live_holder && age >= SHORT_READ_DELAY) {
+                (true, _) => usize::MAX,
+                (false, true) => {
+                    2 + (1.0 + age.div_duration_f64(BUSY_HOLDER_DELAY)).log2() as usize
+                }
+                (false, false) => 1 + age.div_duration_f64(SHORT_READ_DELAY) as usize,
+            };
+            self.dial_holders(now, segment_id, first_index, holder_count);
+            if is_long && previous_blob_id.replace(blob_id) != Some(blob_id) {
+                self.update_position(blob_id, first_index);
                 self.join_swarm(blob_id);
             }
         }
+    }
+
+    /// Returns whether a holder that stores the block at `index` seems to be running.
+    fn has_live_holder(&self, now: BootTime, blob_id: BlobId, index: u32) -> bool {
+        let blob = &self.blobs[&blob_id];
+        let mut holder_ids = blob.links.iter().filter(|(_, link)| link.stored.contains(index));
+        holder_ids.any(|(&source_id, _)| {
+            let source = &self.sources[&source_id];
+            let mut loads = blob.loads.iter().filter(|load| load.source_id == source_id);
+            let is_unanswered = |load: &Load| {
+                !load.is_loaded && now - load.ready_at.max(source.heard_at) > 2 * HEARTBEAT_INTERVAL
+            };
+            source.is_reachable && !source.is_late() && !loads.any(is_unanswered)
+        })
     }
 
     /// Starts a lookup if the segment has no known holder, or blocks the stream without progress.
@@ -165,12 +197,15 @@ impl Scheduler {
         stream_id: StreamId,
         id: SegmentId,
         is_first: bool,
+        has_live_holder: bool,
     ) {
         let blob = self.blobs.get_mut(&id.blob_id).expect("a fetch keeps its blob");
         let segment = blob.segments.get_mut(&id.index).expect("a fetch keeps its segment");
         let is_retry = segment.lookup_count > 0 || !segment.holders.is_empty();
         let doublings = segment.lookup_count.saturating_sub(1).min(MAX_LOOKUP_RETRY_DOUBLINGS);
         let retry_delay = LOOKUP_RETRY_DELAY * (1 << doublings) + self.window.typical_latency() * 2;
+        let retry_delay =
+            retry_delay + BUSY_HOLDER_DELAY * (u32::from(has_live_holder) << doublings);
         let may_retry =
             (is_first || segment.holders.is_empty()) && now - segment.progress_at > retry_delay;
         if !segment.is_locating && (!is_retry || may_retry) {
@@ -180,17 +215,23 @@ impl Scheduler {
         }
     }
 
-    fn dial_holders(&mut self, now: BootTime, segment_id: SegmentId, is_long: bool) {
+    /// Links holders until `holder_count` of them store the block at `block_index`.
+    fn dial_holders(
+        &mut self,
+        now: BootTime,
+        segment_id: SegmentId,
+        block_index: u32,
+        holder_count: usize,
+    ) {
         let blob = &self.blobs[&segment_id.blob_id];
         let segment = &blob.segments[&segment_id.index];
         let get_source_id = |holder: &Holder| self.source_ids.get(&holder.contact.into());
         let is_unlinked =
             |holder: &&Holder| get_source_id(holder).is_none_or(|id| !blob.links.contains_key(id));
         let unlinked: Vec<_> = segment.holders.iter().filter(is_unlinked).cloned().collect();
-        let mut linked_count = segment.holders.len() - unlinked.len();
-        let uses_all = is_long || now - segment.located_at > SHORT_READ_DELAY;
         for holder in unlinked {
-            if (uses_all || linked_count < SHORT_READ_HOLDER_COUNT)
+            let links = self.blobs[&segment_id.blob_id].links.values();
+            if links.filter(|link| link.stored.contains(block_index)).count() < holder_count
                 && let Some(source_id) =
                     self.find_or_dial_source(now, holder.contact.into(), &holder.zone)
             {
@@ -205,7 +246,6 @@ impl Scheduler {
                 for (index, other) in held {
                     self.link_holder(now, source_id, SegmentId { index, ..segment_id }, &other);
                 }
-                linked_count += 1;
             }
         }
     }
@@ -223,7 +263,7 @@ impl Scheduler {
         for bit in 0..CHUNKS_PER_SEGMENT {
             let start = (segment_id.index * CHUNKS_PER_SEGMENT + bit) * chunk_blocks;
             let blocks = start..(start + chunk_blocks).min(blob.block_count);
-            link.available.set_range(blocks, holder.held >> bit & 1 == 1);
+            link.stored.set_range(blocks, holder.held >> bit & 1 == 1);
         }
     }
 
@@ -247,17 +287,17 @@ impl Scheduler {
         Some(source_id)
     }
 
-    /// Moves the range of blocks that sharing readers advertise, once `cursor` has moved enough.
-    fn update_position(&mut self, blob_id: BlobId, cursor: u32) {
+    /// Moves the range of blocks that sharing readers advertise, once `first_index` has moved enough.
+    fn update_position(&mut self, blob_id: BlobId, first_index: u32) {
         // Several streams may read one blob; the subscription follows the earliest.
         let fetches = self
             .streams
             .values()
             .filter(|stream| stream.is_long)
             .flat_map(|stream| &stream.fetches);
-        let needy = fetches
-            .filter(|fetch| fetch.extent.segment_id.blob_id == blob_id && !fetch.needed.is_empty());
-        let position = needy.map(|fetch| fetch.cursor).min().unwrap_or(cursor);
+        let position = (fetches.filter(|fetch| fetch.extent.segment_id.blob_id == blob_id))
+            .filter_map(|fetch| iter_indexes(fetch.needed.iter_words()).next())
+            .fold(first_index, u32::min);
         let blob = self.blobs.get_mut(&blob_id).expect("a fetch keeps its blob");
         if blob
             .subscribed_position
@@ -304,6 +344,7 @@ impl Scheduler {
     fn remove_link(&mut self, blob_id: BlobId, source_id: SourceId) {
         if self.blobs.get_mut(&blob_id).and_then(|blob| blob.links.remove(&source_id)).is_some() {
             self.outputs.push_back(Output::Send(source_id, ReaderMessage::Close(blob_id)));
+            self.end_loads(blob_id, |_, load| load.source_id == source_id);
         }
     }
 
@@ -319,6 +360,9 @@ impl Scheduler {
         for blob in self.blobs.values_mut() {
             blob.links.remove(&source_id);
         }
+        for blob_id in self.loading_blob_ids.clone() {
+            self.end_loads(blob_id, |_, load| load.source_id == source_id);
+        }
         source.requests.into_iter().for_each(|request| self.release_request(request));
         self.outputs.push_back(Output::Disconnect(source_id));
         Some(source.target)
@@ -326,13 +370,15 @@ impl Scheduler {
 
     pub(super) fn has_excess_state(&self) -> bool {
         let fetch_count: usize = self.streams.values().map(|stream| stream.fetches.len()).sum();
-        self.blobs.len() > fetch_count + MAX_UNUSED_BLOBS
+        self.blobs.len() > fetch_count + self.idle_fetch_count + MAX_UNUSED_BLOBS
     }
 
     pub(super) fn expire_unused_state(&mut self, now: BootTime) {
         let get_timeout = |is_excess| if is_excess { Duration::ZERO } else { UNUSED_STATE_TIMEOUT };
+        self.idle_fetch_count = self.idle_streams.values().map(|it| it.fetches.len()).sum();
         let segment_timeout = get_timeout(self.has_excess_state());
-        for fetch in self.streams.values().flat_map(|stream| &stream.fetches) {
+        let streams = self.streams.values().chain(self.idle_streams.values());
+        for fetch in streams.flat_map(|stream| &stream.fetches) {
             let SegmentId { blob_id, index } = fetch.extent.segment_id;
             let blob = self.blobs.get_mut(&blob_id).expect("a fetch keeps its blob");
             blob.segments.get_mut(&index).expect("a fetch keeps its segment").used_at = now;
@@ -341,6 +387,8 @@ impl Scheduler {
         let mut linked_ids = BTreeSet::new();
         for (&blob_id, blob) in &mut self.blobs {
             blob.segments.retain(|_, segment| now - segment.used_at <= segment_timeout);
+            (blob.stream_ids)
+                .retain(|id| self.streams.contains_key(id) || self.idle_streams.contains_key(id));
             for &source_id in blob.links.keys() {
                 let target = self.sources[&source_id].target;
                 let mut holders = blob.segments.values().flat_map(|segment| &segment.holders);

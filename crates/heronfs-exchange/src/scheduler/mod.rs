@@ -4,7 +4,9 @@ mod assignment;
 mod blob;
 mod hedging;
 mod links;
+mod loads;
 mod rate_floor;
+mod read_ahead;
 mod replies;
 mod source;
 mod stream;
@@ -12,7 +14,7 @@ mod stream;
 mod tests;
 mod window;
 
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::time::Duration;
 
 use heronfs_proto::control::Target;
@@ -22,6 +24,8 @@ use rand::SeedableRng;
 use rand_chacha::ChaCha8Rng;
 
 use self::blob::{Blob, Segment};
+pub use self::read_ahead::MAX_READ_AHEAD_BLOCKS;
+use self::read_ahead::ReadAheadShares;
 pub use self::replies::ReceivedBlock;
 use self::source::Source;
 pub use self::source::SourceId;
@@ -32,12 +36,6 @@ use self::window::Window;
 use crate::block::DeliveredBlock;
 use crate::cache::BlockCache;
 
-/// A stream fetches at most this far ahead of its consumer: 64 MiB. That hides an index election
-/// or a stalled block for 2.8 s at 200 Mbit/s, and leaves a swarm room to spread its requests.
-pub const MAX_READ_AHEAD_BLOCKS: u64 = 1024;
-/// Long streams share this much read-ahead, so that the cache can hold all of it.
-const TOTAL_READ_AHEAD_BLOCKS: u64 = 1536;
-const MIN_READ_AHEAD_BLOCKS: u64 = 16;
 /// A stream of this many blocks (4 MiB) joins the reader swarm and uses every holder at once.
 const LONG_STREAM_BLOCKS: u64 = 64;
 const BUSY_TICK: Duration = Duration::from_millis(10);
@@ -70,7 +68,14 @@ pub struct Scheduler {
     rng: ChaCha8Rng,
     cache: BlockCache,
     streams: BTreeMap<StreamId, Stream>,
+    /// The streams that need no block now. They are apart, so that they cost a block nothing.
+    idle_streams: BTreeMap<StreamId, Stream>,
+    /// Their extents, as of the latest expiry of unused state.
+    idle_fetch_count: usize,
+    shares: ReadAheadShares,
     blobs: BTreeMap<BlobId, Blob>,
+    /// The blobs that may have loads.
+    loading_blob_ids: BTreeSet<BlobId>,
     sources: BTreeMap<SourceId, Source>,
     source_ids: BTreeMap<Target, SourceId>,
     /// The targets that failed, and when each may be tried again.
@@ -94,7 +99,11 @@ impl Scheduler {
             rng: ChaCha8Rng::seed_from_u64(seed),
             cache: BlockCache::default(),
             streams: BTreeMap::new(),
+            idle_streams: BTreeMap::new(),
+            idle_fetch_count: 0,
+            shares: ReadAheadShares::default(),
             blobs: BTreeMap::new(),
+            loading_blob_ids: BTreeSet::new(),
             sources: BTreeMap::new(),
             source_ids: BTreeMap::new(),
             retry_times: BTreeMap::new(),
@@ -137,20 +146,29 @@ impl Scheduler {
     /// Creates a stream that will have about `block_count` blocks.
     pub fn open_stream(&mut self, block_count: u64) -> StreamId {
         let stream_id = self.allocate_id();
-        self.streams.insert(stream_id, Stream::new(Self::is_long_stream(block_count)));
+        let is_long = Self::is_long_stream(block_count);
+        if is_long {
+            self.shares.add_long_stream();
+        }
+        self.idle_streams.insert(stream_id, Stream::new(is_long));
         stream_id
     }
 
     /// Requests that are pending for the stream still complete.
     pub fn close_stream(&mut self, stream_id: StreamId) {
         self.streams.remove(&stream_id);
+        self.idle_streams.remove(&stream_id);
     }
 
     /// Appends `extent` to a stream.
     pub fn push_extent(&mut self, now: BootTime, stream_id: StreamId, extent: Extent) {
-        let Some(stream) = self.streams.get_mut(&stream_id) else { return };
+        if self.activate_stream(stream_id).is_none() {
+            return;
+        }
+        let stream = self.streams.get_mut(&stream_id).expect("the stream is active");
         let segment_id = extent.segment_id;
         let blob = self.blobs.entry(segment_id.blob_id).or_default();
+        blob.stream_ids.insert(stream_id);
         blob.block_count = extent.blob_length.div_ceil(BLOCK_BYTES as u64) as u32;
         let segment = blob.segments.entry(segment_id.index).or_insert_with(|| Segment::new(now));
         (segment.used_at, segment.located_at, segment.progress_at) = (now, now, now);
@@ -160,22 +178,16 @@ impl Scheduler {
         self.refresh_stream(now, stream_id);
     }
 
-    /// Lets a stream fetch up to `read_ahead_count` blocks beyond its first `consumed_count`.
-    pub fn advance_stream(
-        &mut self,
-        now: BootTime,
-        stream_id: StreamId,
-        consumed_count: u64,
-        read_ahead_count: u64,
-    ) {
-        let is_active = |stream: &&Stream| stream.is_long && !stream.fetches.is_empty();
-        let active_count = self.streams.values().filter(is_active).count().max(1) as u64;
-        let share = (TOTAL_READ_AHEAD_BLOCKS / active_count)
-            .clamp(MIN_READ_AHEAD_BLOCKS, MAX_READ_AHEAD_BLOCKS);
-        let Some(stream) = self.streams.get_mut(&stream_id) else { return };
-        stream.allowed_count =
-            stream.allowed_count.max(consumed_count + read_ahead_count.min(share));
-        self.refresh_stream(now, stream_id);
+    /// Asks for one [`Output::Deliver`]. After the first call, the stream gets none without asking,
+    /// so the blocks of a stalled consumer stay where they can be discarded.
+    pub fn request_batch(&mut self, now: BootTime, stream_id: StreamId) {
+        let Some(stream) = self.activate_stream(stream_id) else { return };
+        stream.request_batch();
+        if stream.count_undelivered_blocks() == 0 && !stream.fetches.is_empty() {
+            self.refresh_stream(now, stream_id);
+        } else {
+            self.deliver_blocks(now, stream_id);
+        }
     }
 
     /// Replaces the capability of a blob that is being read.
@@ -201,17 +213,20 @@ impl Scheduler {
             self.deliver_blocks(now, stream_id);
             self.maintain_links(now, stream_id);
         }
+        self.divide_read_ahead(now);
+        self.idle_streams.extend(self.streams.extract_if(.., |_, stream| stream.is_idle()));
         if now - self.expired_at >= IDLE_TICK || self.has_excess_state() {
             self.expired_at = now;
             self.expire_unused_state(now);
         }
+        self.maintain_loads(now);
+        self.assign_loads(now);
         self.hedge_stalled_requests(now);
         self.assign_requests(now);
     }
 
     pub fn poll_timeout(&self) -> Option<BootTime> {
-        let mut fetches = self.streams.values().flat_map(|stream| &stream.fetches);
-        if self.window_request_count > 0 || fetches.any(|fetch| !fetch.needed.is_empty()) {
+        if self.window_request_count > 0 || !self.streams.is_empty() {
             Some(self.ticked_at + BUSY_TICK)
         } else {
             (!self.blobs.is_empty() || !self.sources.is_empty()).then(|| self.ticked_at + IDLE_TICK)
@@ -237,17 +252,27 @@ impl Scheduler {
         self.next_id
     }
 
+    fn activate_stream(&mut self, stream_id: StreamId) -> Option<&mut Stream> {
+        self.streams.extend(self.idle_streams.remove_entry(&stream_id));
+        self.streams.get_mut(&stream_id)
+    }
+
     fn refresh_stream(&mut self, now: BootTime, stream_id: StreamId) {
         let stream = self.streams.get_mut(&stream_id).expect("the caller found the stream");
         stream.admit_blocks(&self.cache);
         self.deliver_blocks(now, stream_id);
         self.maintain_links(now, stream_id);
+        self.assign_work(now);
+    }
+
+    fn assign_work(&mut self, now: BootTime) {
+        self.assign_loads(now);
         self.assign_requests(now);
     }
 
     fn deliver_blocks(&mut self, now: BootTime, stream_id: StreamId) {
         let stream = self.streams.get_mut(&stream_id).expect("the caller found the stream");
-        while let Some(batch) = stream.poll_batch(now) {
+        while let Some(batch) = stream.poll_batch(now, self.shares.get_batch_length()) {
             self.outputs.push_back(Output::Deliver(stream_id, batch));
         }
     }

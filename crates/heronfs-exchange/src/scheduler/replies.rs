@@ -1,6 +1,10 @@
 //! Applies what sources send: blocks, refusals and bitmaps.
 
-use heronfs_proto::read::{ADVERTISED_WORD_COUNT, MAX_QUEUED_BLOCKS, MissingCause, ReaderMessage};
+use bytes::Bytes;
+use heronfs_proto::read::{
+    ADVERTISED_WORD_COUNT, BlockHeader, MAX_QUEUED_BLOCKS, MissingCause, ReaderMessage,
+    SourceMessage,
+};
 use heronfs_proto::{BlobId, BootTime, Hash};
 use rand::RngExt;
 use std::ops::Range;
@@ -9,7 +13,7 @@ use std::time::Duration;
 use super::blob::Link;
 use super::source::{PendingRequest, SourceId};
 use super::{Output, Scheduler};
-use crate::block::{Block, BlockId, DeliveredBlock, Origin};
+use crate::block::{Block, BlockId, DeliveredBlock, Origin, to_wrapping_micros};
 
 /// A holder that refused a request is not asked again for a random multiple of the window's target
 /// delay in this range: 300 ms on average at 200 Mbit/s.
@@ -18,30 +22,55 @@ const BUSY_DELAY_FACTORS: Range<f64> = 15.0..45.0;
 /// A block that is hashed but not yet compared with the index.
 #[derive(Debug)]
 pub struct ReceivedBlock {
-    pub block_id: BlockId,
-    pub block: Block,
+    pub header: BlockHeader,
+    pub header_received_at: BootTime,
+    pub data: Bytes,
+    pub block_hash: Hash,
     /// The hash that the block and its proof give for the chunk; `None` if the proof is malformed.
     pub chunk_hash: Option<Hash>,
-    /// The reader's clock at the header's arrival minus the source's at its departure, modulo 2^32.
-    pub one_way_micros: u32,
-    /// The source's clock when it read the request.
-    pub requested_at_micros: u32,
-    pub backlog: u32,
 }
 
 impl Scheduler {
+    /// Applies any message but a block or a denial.
+    pub fn handle_message(&mut self, now: BootTime, source_id: SourceId, message: SourceMessage) {
+        let Some(source) = self.sources.get_mut(&source_id) else { return };
+        source.heard_at = now;
+        match message {
+            SourceMessage::Missing { blob_id, block_index: index, cause } => {
+                self.handle_missing_block(now, source_id, BlockId { blob_id, index }, cause);
+            }
+            SourceMessage::Readers { blob_id, readers } => {
+                self.handle_readers(now, blob_id, readers, false);
+            }
+            SourceMessage::Have { blob_id, words } => {
+                self.handle_bitmap(now, source_id, blob_id, &words);
+            }
+            SourceMessage::SlotGranted(blob_id) => self.handle_slot(source_id, blob_id),
+            SourceMessage::Buffer { blob_id, blocks, state } => {
+                self.handle_buffer(now, source_id, blob_id, blocks, state);
+                self.assign_work(now);
+            }
+            SourceMessage::Status(status) => {
+                let is_first = source.status.replace(status).is_none();
+                if is_first {
+                    self.assign_work(now);
+                }
+            }
+            _ => {}
+        }
+    }
+
     pub fn handle_block(&mut self, now: BootTime, source_id: SourceId, received: ReceivedBlock) {
-        let ReceivedBlock {
-            block_id,
-            block,
-            chunk_hash,
-            one_way_micros,
-            requested_at_micros,
-            backlog,
-        } = received;
+        let ReceivedBlock { header, header_received_at, data, chunk_hash, .. } = received;
+        let BlockHeader { blob_id, leaf_count, proof, requested_at_micros, backlog, .. } = header;
+        let block_id = BlockId { blob_id, index: header.block_index };
+        let block = Block { data, leaf_count, proof };
+        let one_way_micros =
+            to_wrapping_micros(header_received_at).wrapping_sub(header.sent_at_micros);
         let is_window_full = !self.window.has_capacity(self.window_request_count);
         let Some(request) = self.complete_request(source_id, block_id) else { return };
         let source = self.sources.get_mut(&source_id).expect("the source had the request");
+        source.heard_at = now;
         let latency = now - request.sent_at;
         let queue_delay = source.record_block(now, latency, one_way_micros);
         let backlog = self.window.get_block_time() * backlog.min(MAX_QUEUED_BLOCKS as u32);
@@ -65,7 +94,7 @@ impl Scheduler {
         self.release_slot(source_id, block_id.blob_id);
     }
 
-    pub fn handle_missing_block(
+    fn handle_missing_block(
         &mut self,
         now: BootTime,
         source_id: SourceId,
@@ -74,6 +103,7 @@ impl Scheduler {
     ) {
         match self.complete_request(source_id, block_id).map(|_| cause) {
             Some(MissingCause::Absent) => self.withdraw_block(source_id, block_id),
+            Some(MissingCause::NotLoaded) => self.forget_loaded_block(source_id, block_id),
             Some(MissingCause::Busy) => {
                 let source = self.sources.get_mut(&source_id).expect("the source had the request");
                 source.busy_until = now
@@ -88,7 +118,7 @@ impl Scheduler {
         self.release_slot(source_id, block_id.blob_id);
     }
 
-    pub fn handle_bitmap(
+    fn handle_bitmap(
         &mut self,
         now: BootTime,
         source_id: SourceId,
@@ -109,13 +139,13 @@ impl Scheduler {
     }
 
     /// Records that a holder has granted a slot.
-    pub fn handle_slot(&mut self, source_id: SourceId, blob_id: BlobId) {
+    fn handle_slot(&mut self, source_id: SourceId, blob_id: BlobId) {
         if let Some(link) = self.find_link(source_id, blob_id) {
             link.has_slot = true;
         }
     }
 
-    /// Returns the slot at a holder, if that owes no more blocks of the blob.
+    /// Returns the slot at a holder, if it has no pending request for the blob.
     fn release_slot(&mut self, source_id: SourceId, blob_id: BlobId) {
         let Some(source) = self.sources.get(&source_id) else { return };
         if source.requests.iter().all(|request| request.block_id.blob_id != blob_id)
@@ -175,11 +205,14 @@ impl Scheduler {
         let delivered = DeliveredBlock { block, origin: create_origin(source.target.address) };
         for (&stream_id, stream) in &mut self.streams {
             stream.accept_block(block_id, &delivered);
-            while let Some(batch) = stream.poll_batch(now) {
+            while let Some(batch) = stream.poll_batch(now, self.shares.get_batch_length()) {
                 self.outputs.push_back(Output::Deliver(stream_id, batch));
             }
         }
         self.cache.insert_block(block_id, delivered.block);
+        if self.record_loaded_block(source_id, block_id) {
+            self.assign_loads(now);
+        }
     }
 
     fn reject_block(&mut self, source_id: SourceId, block_id: BlockId) {
@@ -198,6 +231,20 @@ impl Scheduler {
     fn withdraw_block(&mut self, source_id: SourceId, block_id: BlockId) {
         if let Some(link) = self.find_link(source_id, block_id.blob_id) {
             link.available.remove(block_id.index);
+            link.stored.remove(block_id.index);
         }
+        self.end_loads(block_id.blob_id, |_, load| {
+            load.source_id == source_id && load.blocks.contains(&block_id.index)
+        });
+    }
+
+    /// A load that is still pending stays: its blocks were requested ahead of the disk.
+    fn forget_loaded_block(&mut self, source_id: SourceId, block_id: BlockId) {
+        if let Some(link) = self.find_link(source_id, block_id.blob_id) {
+            link.available.remove(block_id.index);
+        }
+        self.end_loads(block_id.blob_id, |_, load| {
+            load.source_id == source_id && load.is_loaded && load.blocks.contains(&block_id.index)
+        });
     }
 }

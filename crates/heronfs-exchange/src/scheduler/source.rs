@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use heronfs_proto::BootTime;
 use heronfs_proto::control::Target;
-use heronfs_proto::read::MAX_QUEUED_BLOCKS;
+use heronfs_proto::read::{HolderStatus, MAX_QUEUED_BLOCKS};
 
 use crate::block::{BlockId, to_wrapping_micros};
 
@@ -45,7 +45,14 @@ pub(super) struct Source {
     pub is_other_zone: bool,
     /// It is on this host, so its blocks cross no link.
     pub is_local: bool,
+    /// Its host has accepted the TCP connection, so it is not powered off.
+    pub is_reachable: bool,
     pub is_connected: bool,
+    /// What a holder has last reported of its queues.
+    pub status: Option<HolderStatus>,
+    pub refuses_loads_until: BootTime,
+    /// The time of its latest message of any kind.
+    pub heard_at: BootTime,
     /// In the order of sending.
     pub requests: VecDeque<PendingRequest>,
     /// The time of the latest block, or of the start or end of connecting.
@@ -65,7 +72,11 @@ impl Source {
             target,
             is_other_zone,
             is_local: false,
+            is_reachable: false,
             is_connected: false,
+            status: None,
+            refuses_loads_until: BootTime::ZERO,
+            heard_at: now,
             requests: VecDeque::new(),
             active_at: now,
             busy_until: BootTime::ZERO,
@@ -78,6 +89,26 @@ impl Source {
 
     pub fn is_holder(&self) -> bool {
         self.target.peer_id.is_some()
+    }
+
+    /// Returns whether its bandwidth does not grow with the number of readers in this zone.
+    pub fn has_fixed_bandwidth(&self) -> bool {
+        self.is_holder() || self.is_other_zone
+    }
+
+    pub fn is_late(&self) -> bool {
+        self.requests.front().is_some_and(|request| request.is_overdue)
+    }
+
+    /// Returns the expected time from a request to its block.
+    pub fn estimate_latency_seconds(&self, now: BootTime) -> f64 {
+        let age = self.requests.front().map_or(0.0, |oldest| (now - oldest.sent_at).as_secs_f64());
+        age.max(self.latency_seconds * self.get_idle_decay(now))
+    }
+
+    fn get_idle_decay(&self, now: BootTime) -> f64 {
+        let half_lives = (now - self.active_at).as_secs_f64() / IDLE_HALF_LIFE_SECONDS;
+        if self.requests.is_empty() { (-half_lives).exp2() } else { 1.0 }
     }
 
     /// Returns `<kind><delivered blocks>/<pending requests>/<latency ms>/<silence ms>`.
@@ -101,32 +132,24 @@ impl Source {
     /// Records the end of the handshake, which took two round trips.
     pub fn mark_connected(&mut self, now: BootTime) {
         self.latency_seconds = (now - self.active_at).as_secs_f64();
-        (self.is_connected, self.active_at) = (true, now);
+        (self.is_reachable, self.is_connected) = (true, true);
+        (self.active_at, self.heard_at) = (now, now);
     }
 
     /// Returns how many more blocks may be requested now.
     pub fn count_free_slots(&self, now: BootTime) -> usize {
-        let is_late = self.requests.front().is_some_and(|request| request.is_overdue);
-        if !self.is_connected || is_late || now < self.busy_until {
+        if !self.is_connected || self.is_late() || now < self.busy_until {
             return 0;
         }
         let limit = (INITIAL_REQUEST_LIMIT + self.delivered_count).min(MAX_QUEUED_BLOCKS / 2);
         limit.saturating_sub(self.requests.len())
     }
 
-    /// Returns the price of one more request: latency times queue length. A busy uplink raises it
+    /// Returns the cost of one more request: latency times queue length. A busy uplink raises it
     /// for every reader, so those that have another source move there.
     pub fn estimate_cost(&self, now: BootTime, extra_seconds: f64) -> f64 {
-        let surcharge = self.backlog_seconds * BACKLOG_FACTOR;
-        let latency_seconds = match self.requests.front() {
-            Some(oldest) => {
-                self.latency_seconds.max((now - oldest.sent_at).as_secs_f64()) + surcharge
-            }
-            None => {
-                let half_lives = (now - self.active_at).as_secs_f64() / IDLE_HALF_LIFE_SECONDS;
-                (self.latency_seconds + surcharge) * (-half_lives).exp2()
-            }
-        };
+        let backlog_cost = self.backlog_seconds * BACKLOG_FACTOR * self.get_idle_decay(now);
+        let latency_seconds = self.estimate_latency_seconds(now) + backlog_cost;
         (latency_seconds + BASE_COST_SECONDS + extra_seconds) * (self.requests.len() + 1) as f64
     }
 

@@ -4,15 +4,17 @@ use std::collections::{BTreeMap, VecDeque};
 use std::ops::Range;
 use std::time::Duration;
 
-use heronfs_proto::{BLOCK_BYTES, BootTime, Capability, ChunkSize, Hash, SegmentId};
+use heronfs_proto::{BLOCK_BYTES, BlobId, BootTime, Capability, ChunkSize, Hash, SegmentId};
 use serde::{Deserialize, Serialize};
 
+use super::blob::Blob;
+use super::read_ahead::MIN_READ_AHEAD_BLOCKS;
 use crate::block::{BlockId, DeliveredBlock, Origin};
-use crate::block_set::BlockSet;
+use crate::block_set::{BlockSet, get_range_word, iter_indexes};
 use crate::cache::BlockCache;
 
 /// The consumer gets up to 1 MiB at a time, because each wake-up costs as much as a block.
-const BATCH_BLOCKS: usize = 16;
+pub(super) const BATCH_BLOCKS: usize = 16;
 const MAX_BATCH_DELAY: Duration = Duration::from_millis(50);
 
 /// Identifies a stream.
@@ -53,6 +55,35 @@ impl Fetch {
             && self.extent.blocks.contains(&block_id.index)
     }
 
+    /// Returns a word of the bitmap of the blocks that are needed now or once they are admitted.
+    pub fn get_unreceived_word(&self, word_index: u32) -> u64 {
+        self.needed.get_word(word_index)
+            | get_range_word(&(self.limit..self.extent.blocks.end), word_index)
+    }
+
+    /// Returns the span of the needed blocks that `assigned` lacks, in the first chunk from `start`
+    /// that has any.
+    pub fn find_unassigned_blocks(
+        &self,
+        assigned: &BlockSet,
+        start: u32,
+        chunk_size: ChunkSize,
+    ) -> Option<Range<u32>> {
+        let mut indexes = iter_indexes(self.needed.iter_words().map(|(index, word)| {
+            (index, word & !assigned.get_word(index) & get_range_word(&(start..u32::MAX), index))
+        }));
+        let first = indexes.next()?;
+        let chunk_end = (first + 1).next_multiple_of(chunk_size.block_count());
+        Some(first..indexes.take_while(|&index| index < chunk_end).last().unwrap_or(first) + 1)
+    }
+
+    /// Returns the end of a range that ends at `end`, with the rest of its chunk if that has yet to
+    /// be admitted.
+    pub fn extend_to_chunk_end(&self, end: u32, chunk_size: ChunkSize) -> u32 {
+        let chunk_end = end.next_multiple_of(chunk_size.block_count()).min(self.extent.blocks.end);
+        if end == self.limit { chunk_end } else { end }
+    }
+
     /// Returns whether a block of the extent has the right length and its chunk's hash.
     pub fn verify_block(
         &self,
@@ -78,7 +109,15 @@ pub(super) struct Stream {
     /// Whether the read is long enough to gain from other readers.
     pub is_long: bool,
     /// How many blocks, from the start of the stream, may be fetched.
-    pub allowed_count: u64,
+    allowed_count: u64,
+    consumed_count: u64,
+    /// The read-ahead that the consumer has asked for.
+    read_ahead_count: u64,
+    consumed_at: BootTime,
+    /// The value of `consumed_count` when the read-ahead was last discarded.
+    discarded_at_count: Option<u64>,
+    /// Whether the consumer waits for a batch. With `None`, it gets every batch at once.
+    pub is_batch_requested: Option<bool>,
     admitted_count: u64,
     /// The blocks that are next in order and wait for their batch to fill.
     batch: Vec<DeliveredBlock>,
@@ -103,6 +142,75 @@ impl Stream {
         }
         let (needed, ready) = Default::default();
         self.fetches.push_back(Fetch { extent, cursor: start, limit: start, needed, ready });
+    }
+
+    /// Lets the stream fetch up to `read_ahead_count` blocks ahead, and at most `share`.
+    pub fn record_consumption(
+        &mut self,
+        now: BootTime,
+        consumed_count: u64,
+        read_ahead_count: u64,
+        share: u64,
+    ) {
+        (self.consumed_at, self.consumed_count) = (now, consumed_count);
+        self.read_ahead_count = read_ahead_count;
+        // A discarded read-ahead grows with the consumed blocks, so no more than those are wasted.
+        let regrown_count = (self.discarded_at_count)
+            .map_or(share, |count| MIN_READ_AHEAD_BLOCKS + consumed_count.saturating_sub(count));
+        let allowed_count = consumed_count + read_ahead_count.min(share).min(regrown_count);
+        self.allowed_count = self.allowed_count.max(allowed_count);
+    }
+
+    /// Returns whether the consumer is expected to read each chunk to its end.
+    pub fn is_sequential(&self, chunk_size: ChunkSize) -> bool {
+        self.read_ahead_count >= chunk_size.block_count().into()
+    }
+
+    /// Returns whether no block is in transit or waits for the timer of its batch.
+    pub fn is_idle(&self) -> bool {
+        self.batch.is_empty() && self.fetches.iter().all(|fetch| fetch.needed.is_empty())
+    }
+
+    /// Returns for how long the consumer has neither taken blocks nor had to wait for one.
+    pub fn get_idle_time(&self, now: BootTime) -> Duration {
+        match self.is_batch_requested.unwrap_or_else(|| !self.is_idle()) {
+            true => Duration::ZERO,
+            false => now - self.consumed_at.max(self.delivered_at.unwrap_or_default()),
+        }
+    }
+
+    pub fn count_undelivered_blocks(&self) -> u64 {
+        self.fetches.iter().map(|fetch| u64::from(fetch.limit - fetch.cursor)).sum()
+    }
+
+    pub fn count_assigned_blocks(&self, blobs: &BTreeMap<BlobId, Blob>) -> u32 {
+        let count_in_fetch = |fetch: &Fetch| {
+            let words = blobs[&fetch.extent.segment_id.blob_id].assigned.iter_words();
+            words
+                .map(|(index, word)| (word & fetch.needed.get_word(index)).count_ones())
+                .sum::<u32>()
+        };
+        self.fetches.iter().map(count_in_fetch).sum()
+    }
+
+    /// Forgets the admitted blocks that are not delivered. They are fetched again when needed.
+    pub fn discard_read_ahead(&mut self) {
+        self.admitted_count -= self.count_undelivered_blocks();
+        self.allowed_count = self.admitted_count;
+        self.discarded_at_count = Some(self.consumed_count);
+        for fetch in &mut self.fetches {
+            fetch.limit = fetch.cursor;
+            (fetch.needed, fetch.ready) = Default::default();
+        }
+    }
+
+    /// Records that the consumer waits, which it must not do for blocks that were discarded.
+    pub fn request_batch(&mut self) {
+        self.is_batch_requested = Some(true);
+        let delivered_count = self.admitted_count - self.count_undelivered_blocks();
+        let requested_count = self.consumed_count + self.read_ahead_count;
+        let min_count = requested_count.min(delivered_count + MIN_READ_AHEAD_BLOCKS);
+        self.allowed_count = self.allowed_count.max(min_count);
     }
 
     /// Admits blocks up to `allowed_count`, and takes those that `cache` has from there.
@@ -137,17 +245,21 @@ impl Stream {
 
     /// Returns the next blocks in order, once they are worth waking the consumer for: a full batch,
     /// the first or the last blocks, or those that have waited long enough.
-    pub fn poll_batch(&mut self, now: BootTime) -> Option<Vec<DeliveredBlock>> {
-        while self.batch.len() < BATCH_BLOCKS
+    pub fn poll_batch(&mut self, now: BootTime, length: usize) -> Option<Vec<DeliveredBlock>> {
+        if self.is_batch_requested == Some(false) {
+            return None;
+        }
+        while self.batch.len() < length
             && let Some(data) = self.pop_block()
         {
             self.batch.push(data);
         }
-        let is_due = self.batch.len() == BATCH_BLOCKS
+        let is_due = self.batch.len() >= length
             || self.delivered_at.is_none_or(|time| now - time >= MAX_BATCH_DELAY)
             || self.fetches.iter().all(|fetch| fetch.needed.is_empty());
         (is_due && !self.batch.is_empty()).then(|| {
             self.delivered_at = Some(now);
+            self.is_batch_requested = self.is_batch_requested.and(Some(false));
             std::mem::take(&mut self.batch)
         })
     }

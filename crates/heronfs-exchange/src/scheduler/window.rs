@@ -95,6 +95,12 @@ impl Window {
         self.latency / self.block_count() as u32
     }
 
+    /// Returns the time that the link needs for one block.
+    pub fn get_block_seconds(&self) -> f64 {
+        let rate = self.blocks_per_second.max(self.floor.get_target_rate());
+        if rate > 0.0 { rate.recip() } else { self.get_block_time().as_secs_f64() }
+    }
+
     /// Returns the queueing delay at which the window settles.
     pub fn get_target_seconds(&self) -> f64 {
         let (min_seconds, max_seconds) = TARGET_QUEUE_SECONDS;

@@ -2,21 +2,15 @@
 
 use std::io;
 use std::sync::Arc;
-use std::time::Duration;
 
 use heronfs_exchange::BlockServer;
 use heronfs_net::{Connection, ConnectionKind, ControlPool, Listener};
 use heronfs_proto::Role;
-use heronfs_proto::transfer::TransferMode;
 use heronfs_transfer::UploadServer;
 use tokio::runtime::Handle;
 
 use super::data_plane::DataPlane;
-use super::pull_source::serve_pulls;
 use super::reads::StoredChunks;
-
-/// A transfer connection must send its mode within this time.
-const MODE_TIMEOUT: Duration = Duration::from_secs(10);
 
 /// The servers of the connections that carry chunk data.
 pub(super) struct BulkServers {
@@ -49,13 +43,7 @@ impl BulkServers {
             self.reads.clone().serve_connection(connection).await;
             return Ok(());
         }
-        match tokio::time::timeout(MODE_TIMEOUT, connection.read_mode_frame()).await?? {
-            TransferMode::Upload => self.uploads.serve_connection(connection).await,
-            TransferMode::Pull if connection.remote_identity().role == Role::Peer => {
-                serve_pulls(&self.plane, connection).await
-            }
-            TransferMode::Pull => Err(io::Error::other("only a peer may pull chunks")),
-        }
+        self.uploads.serve_connection(connection).await
     }
 }
 

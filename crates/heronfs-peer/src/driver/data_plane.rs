@@ -2,11 +2,13 @@
 
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
+use std::time::Duration;
 
 use bytes::Bytes;
+use heronfs_exchange::{DiskClass, DiskJob};
 use heronfs_net::Network;
 use heronfs_proto::hash_tree::merge_hashes;
-use heronfs_proto::transfer::{ChunkDigest, ChunkHeader, Contention, UploadFailure};
+use heronfs_proto::transfer::{ChunkDigest, ChunkHeader, Contention, TrafficClass, UploadFailure};
 use heronfs_proto::{BootTime, ChunkBitmap, ChunkId, Identity, SegmentId};
 use heronfs_replica::VerifyId;
 use heronfs_store::{Store, StoreError};
@@ -18,6 +20,10 @@ use super::limiter::Limiter;
 use super::pull::PullConnections;
 use crate::storm_control::Direction;
 use crate::{PeerCore, PeerInput};
+
+/// A witness confirms the chunks that it has re-hashed by then. A slow disk could not finish a
+/// segment before the dropper's timeout of 10 s, and would repeat the work for ever.
+const VERIFY_TIME_LIMIT: Duration = Duration::from_secs(6);
 
 /// Work for the control thread, which owns the [`PeerCore`].
 #[expect(clippy::large_enum_variant, reason = "the large variant is the frequent one")]
@@ -62,7 +68,7 @@ impl DataPlane {
     /// Stores verified `blocks`, and returns after the fsync.
     pub(super) async fn write_chunk(
         &self,
-        priority: Priority,
+        class: DiskClass,
         chunk_id: ChunkId,
         digest: &ChunkDigest,
         blocks: Vec<Bytes>,
@@ -76,7 +82,8 @@ impl DataPlane {
             }
             store.write_verified_chunk(chunk_id, &blocks, block_hashes).map(|()| true)
         };
-        match self.disk.run_blocking(priority, write).await {
+        let job = DiskJob { class, byte_count: digest.length.into(), is_write: true };
+        match self.disk.run_queued(job, write).await {
             Ok(true) => Ok(()),
             Ok(false) => Err(UploadFailure::Invalid),
             Err(StoreError::Full { .. }) => Err(UploadFailure::NoSpace),
@@ -90,11 +97,7 @@ impl DataPlane {
     }
 
     /// Re-hashes a chunk from the disk, and withdraws it if it is corrupt or its file is missing.
-    pub(super) async fn verify_chunk(
-        &self,
-        priority: Priority,
-        chunk_id: ChunkId,
-    ) -> VerifyOutcome {
+    pub(super) async fn verify_chunk(&self, class: DiskClass, chunk_id: ChunkId) -> VerifyOutcome {
         let verify = move |store: &Store| {
             let result = store.verify_chunk(chunk_id);
             let outcome = classify_check(store, chunk_id, &result);
@@ -107,7 +110,9 @@ impl DataPlane {
             }
             outcome
         };
-        let outcome = self.disk.run_blocking(priority, verify).await;
+        let byte_count = self.disk.store().get_chunk_length(chunk_id).unwrap_or(0).into();
+        let job = DiskJob { class, byte_count, is_write: false };
+        let outcome = self.disk.run_queued(job, verify).await;
         if outcome == VerifyOutcome::Lost {
             self.core.send_input(PeerInput::ChunkLost(chunk_id)).await;
         }
@@ -120,9 +125,10 @@ impl DataPlane {
         segment_id: SegmentId,
         chunks: ChunkBitmap,
     ) {
-        let mut intact = 0;
-        for chunk_id in segment_id.list_chunks(chunks) {
-            if self.verify_chunk(Priority::Background, chunk_id).await == VerifyOutcome::Intact {
+        let (mut intact, deadline) = (0, BootTime::now() + VERIFY_TIME_LIMIT);
+        let class = DiskClass::Replication(TrafficClass::Repair);
+        for chunk_id in segment_id.list_chunks(chunks).take_while(|_| BootTime::now() < deadline) {
+            if self.verify_chunk(class, chunk_id).await == VerifyOutcome::Intact {
                 intact |= chunk_id.bit();
             }
         }
@@ -193,7 +199,7 @@ impl ChunkSink for DataPlane {
         let begin_upload = move |core: &mut PeerCore| core.begin_upload(BootTime::now(), chunk_id);
         self.core.access_core(begin_upload).await.unwrap_or(Err(UploadFailure::Leaving))?;
         let result = match blocks.await {
-            Some(blocks) => self.write_chunk(Priority::Foreground, chunk_id, digest, blocks).await,
+            Some(blocks) => self.write_chunk(DiskClass::Upload, chunk_id, digest, blocks).await,
             None => Err(UploadFailure::Unreachable),
         };
         // The writer's `ConfirmCopies` must find the chunk, so wait until the core has applied this.

@@ -1,19 +1,30 @@
-//! Runs store operations on blocking threads, at normal or at low priority.
+//! Runs store operations on blocking threads, in the order that the [`DiskQueue`] gives.
 
+use std::collections::BTreeMap;
+use std::fs::File;
 use std::io;
+use std::os::unix::fs::{FileExt, MetadataExt};
+use std::path::Path;
+use std::sync::Arc;
 use std::time::Duration;
 
+use heronfs_exchange::{DeviceCounters, DiskClass, DiskJob, DiskQueue, DiskStatus, DiskTicket};
+use heronfs_proto::BootTime;
+use heronfs_proto::transfer::TrafficClass;
 use heronfs_store::Store;
+use parking_lot::Mutex;
 use tokio::runtime::{Builder, Handle, Runtime};
+use tokio::sync::oneshot;
 
 /// A blocking thread exits after this long without work, so an idle peer has none.
 pub(super) const THREAD_KEEP_ALIVE: Duration = Duration::from_secs(1);
 const MAX_BACKGROUND_THREAD_COUNT: usize = 2;
-/// The kernel derives the I/O priority from this too: level 6, where 4 is normal and 7 the lowest.
 /// A higher value lets a busy host starve the re-hash that a witness must finish in 10 s.
 const BACKGROUND_NICENESS: i32 = 10;
+/// The unit of the lengths in a block device's `stat` file.
+const SECTOR_BYTES: u64 = 512;
 
-/// The CPU and I/O priority of a store operation.
+/// The CPU priority of a store operation.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(super) enum Priority {
     /// A user or a repair waits for it.
@@ -22,12 +33,37 @@ pub(super) enum Priority {
     Background,
 }
 
-/// The store and the threads that may block on it.
+/// The store, the queue of its disk, and the threads that may block on it.
 #[derive(Clone)]
 pub(super) struct Disk {
     store: Store,
     foreground: Handle,
     background: Handle,
+    state: Arc<Mutex<QueueState>>,
+}
+
+#[derive(Default)]
+struct QueueState {
+    queue: DiskQueue,
+    waiters: BTreeMap<DiskTicket, oneshot::Sender<()>>,
+    /// The `stat` file of the block device. A file system such as tmpfs has none.
+    statistics: Option<File>,
+    has_timer: bool,
+}
+
+/// A job's position in the queue, or its use of the disk. Dropping it ends either.
+struct Turn {
+    disk: Disk,
+    ticket: DiskTicket,
+}
+
+impl Drop for Turn {
+    fn drop(&mut self) {
+        self.disk.update_queue(|state, now| {
+            state.waiters.remove(&self.ticket);
+            state.queue.finish_job(now, self.ticket);
+        });
+    }
 }
 
 /// Builds a runtime that is used only for its blocking threads. They need a pool of their own,
@@ -46,9 +82,33 @@ pub(super) fn build_background_runtime() -> io::Result<Runtime> {
         .build()
 }
 
+fn open_device_statistics(directory: &Path) -> io::Result<File> {
+    let device = directory.metadata()?.dev();
+    let (major, minor) = (rustix::fs::major(device), rustix::fs::minor(device));
+    File::open(format!("/sys/dev/block/{major}:{minor}/stat"))
+}
+
+fn read_device_counters(statistics: &File) -> Option<DeviceCounters> {
+    let mut buffer = [0; 512];
+    let length = statistics.read_at(&mut buffer, 0).ok()?;
+    let fields = str::from_utf8(&buffer[..length]).ok()?.split_whitespace();
+    let fields: Vec<u64> = fields.map_while(|field| field.parse().ok()).collect();
+    let &[read_count, _, read_sectors, _, write_count, _, written_sectors] =
+        fields.first_chunk()?;
+    let byte_count = (read_sectors + written_sectors) * SECTOR_BYTES;
+    Some(DeviceCounters { request_count: read_count + write_count, byte_count })
+}
+
 impl Disk {
-    pub(super) fn new(store: Store, foreground: Handle, background: Handle) -> Self {
-        Self { store, foreground, background }
+    pub(super) fn new(
+        store: Store,
+        data_directory: &Path,
+        foreground: Handle,
+        background: Handle,
+    ) -> Self {
+        let statistics = open_device_statistics(data_directory).ok();
+        let state = Arc::new(Mutex::new(QueueState { statistics, ..QueueState::default() }));
+        Self { store, foreground, background, state }
     }
 
     /// Returns the store, for the methods that answer from memory.
@@ -56,7 +116,46 @@ impl Disk {
         &self.store
     }
 
-    /// Runs `operation`. It completes even if the future is dropped.
+    /// Returns the delays of a read that is submitted at `now`.
+    pub(super) fn get_status(
+        &self,
+        now: BootTime,
+        class: DiskClass,
+        byte_count: u64,
+    ) -> DiskStatus {
+        self.state.lock().queue.get_status(now, class, byte_count)
+    }
+
+    /// Updates the estimate of what other programs do with the disk, and starts the due jobs.
+    pub(super) fn sample_device(&self) {
+        self.update_queue(|_, _| ());
+    }
+
+    /// Runs `operation` in the turn of `job`. Dropping the future withdraws a job that still waits.
+    pub(super) async fn run_queued<T: Send + 'static>(
+        &self,
+        job: DiskJob,
+        operation: impl FnOnce(&Store) -> T + Send + 'static,
+    ) -> T {
+        let (sender, start) = oneshot::channel();
+        let ticket = self.update_queue(|state, now| {
+            let ticket = state.queue.submit_job(now, job);
+            state.waiters.insert(ticket, sender);
+            ticket
+        });
+        let turn = Turn { disk: self.clone(), ticket };
+        start.await.expect("the sender is removed only to start the job, or by `turn`");
+        let priority = match job.class {
+            DiskClass::Idle | DiskClass::Replication(TrafficClass::Background) if job.is_write => {
+                Priority::Background
+            }
+            // Users' reads wait for every other read, so none of them may wait for a busy CPU.
+            _ => Priority::Foreground,
+        };
+        self.run_blocking(priority, move |store| (operation(store), drop(turn)).0).await
+    }
+
+    /// Runs a short `operation` without queueing. It completes even if the future is dropped.
     pub(super) async fn run_blocking<T: Send + 'static>(
         &self,
         priority: Priority,
@@ -73,5 +172,27 @@ impl Disk {
             // The runtime is shutting down, and drops the calling task next.
             Err(_) => std::future::pending().await,
         }
+    }
+
+    fn update_queue<T>(&self, update: impl FnOnce(&mut QueueState, BootTime) -> T) -> T {
+        let (state, now) = (&mut *self.state.lock(), BootTime::now());
+        if let Some(counters) = state.statistics.as_ref().and_then(read_device_counters) {
+            state.queue.record_counters(now, counters);
+        }
+        let result = update(state, now);
+        while let Some(ticket) = state.queue.poll_start(now) {
+            state.waiters.remove(&ticket).map(|waiter| waiter.send(()));
+        }
+        if let Some(deadline) = state.queue.poll_timeout(now)
+            && !std::mem::replace(&mut state.has_timer, true)
+        {
+            let disk = self.clone();
+            self.foreground.spawn(async move {
+                tokio::time::sleep(deadline - now).await;
+                disk.state.lock().has_timer = false;
+                disk.sample_device();
+            });
+        }
+        result
     }
 }

@@ -53,6 +53,7 @@ impl HostMonitor {
         loop {
             timer.sleep_until(BootTime::now() + MEASUREMENT_INTERVAL).await;
             self.plane.pull_connections.close_expired();
+            self.plane.disk.sample_device();
             let previous = host;
             let running_seconds = started_at.elapsed().as_secs() - recorded_seconds;
             if running_seconds >= ADDRESS_INTERVAL.as_secs() {

@@ -23,7 +23,6 @@ mod limiter;
 mod memory;
 mod metrics;
 mod pull;
-mod pull_source;
 mod reads;
 mod scrub;
 mod startup;
@@ -134,7 +133,12 @@ fn run_threads(
         Builder::new_multi_thread().thread_name("clients").worker_threads(1).enable_all().build();
     let client_runtime = client_runtime.map_err(PeerError::Runtime)?;
     let (bulk, clients) = (bulk_runtime.handle().clone(), client_runtime.handle().clone());
-    let disk = Disk::new(store.clone(), bulk.clone(), background_runtime.handle().clone());
+    let disk = Disk::new(
+        store.clone(),
+        &config.data_directory,
+        bulk.clone(),
+        background_runtime.handle().clone(),
+    );
 
     let result =
         control_runtime.block_on(run_peer(config, resources, disk, bulk, clients, on_ready));

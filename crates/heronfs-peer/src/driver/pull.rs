@@ -1,4 +1,4 @@
-//! The receiving end of a pull.
+//! The receiving end of a pull: a reader of one chunk, with a class and a rate limit.
 
 use std::collections::VecDeque;
 use std::io;
@@ -6,27 +6,33 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
+use heronfs_exchange::{DiskClass, ReceivedBlock, receive_block};
 use heronfs_net::{ConnectionKind, ConnectionReader, ConnectionWriter, FrameError};
-use heronfs_proto::transfer::{ChunkDigest, PullReply, PullRequest, TrafficClass, TransferMode};
-use heronfs_proto::{BLOCK_BYTES, BootTime, ChunkId, Contact};
+use heronfs_proto::read::{
+    BufferState, HEARTBEAT_INTERVAL, LoadRequest, MissingCause, ReaderMessage, SourceMessage,
+};
+use heronfs_proto::transfer::{ChunkDigest, TrafficClass};
+use heronfs_proto::{BLOCK_BYTES, BootTime, Capability, ChunkId, Contact, Hash};
 use heronfs_replica::MAX_ACTIVE_PULL_COUNT;
-use heronfs_transfer::{BlockVerifier, read_block};
 use parking_lot::Mutex;
-use tokio::sync::Semaphore;
+use tokio::sync::watch;
 use tokio::time::timeout;
 use tokio_util::sync::CancellationToken;
 
 use super::data_plane::DataPlane;
-use super::disk::Priority;
 use super::limiter::PullTicket;
 use crate::PeerInput;
 use crate::storm_control::Direction;
 
-/// A source that owes a reply and is silent for this long has failed.
+/// A source that has a pending request and is silent for this long has failed.
 const SOURCE_TIMEOUT: Duration = Duration::from_secs(3);
+/// The next source is tried first if this one needs longer to read the chunk from its disk.
+const MAX_DISK_DELAY: Duration = Duration::from_secs(3);
+/// A source whose disk has not delivered the chunk in this time has failed.
+const DISK_TIMEOUT: Duration = Duration::from_secs(60);
 /// The blocks that one pull may have requested and not received. It bounds the queue that a
-/// reader finds on the link before storm control reacts.
-const PULL_WINDOW_BLOCKS: usize = 4;
+/// reader finds on the link before the rate limit reacts.
+const PULL_WINDOW_BLOCKS: u32 = 4;
 /// A connection is reused for this long, which is less than the source keeps it.
 const REUSE_TIMEOUT: Duration = Duration::from_secs(2);
 
@@ -58,14 +64,37 @@ impl PullConnections {
     }
 }
 
+/// The first blocks of a chunk, whose proofs all give the same hash.
+#[derive(Default)]
+struct VerifiedPrefix {
+    /// The chunk's hash and its number of blocks.
+    chunk: Option<(Hash, u32)>,
+    blocks: Vec<Bytes>,
+    block_hashes: Vec<Hash>,
+}
+
+impl VerifiedPrefix {
+    /// Returns false if `received` contradicts the earlier blocks or the source's stored hash.
+    fn push_block(&mut self, received: ReceivedBlock) -> bool {
+        let ReceivedBlock { header, data, block_hash, chunk_hash, .. } = received;
+        let is_last = self.blocks.len() as u32 + 1 == header.leaf_count;
+        let is_valid = chunk_hash.map(|hash| (hash, header.leaf_count)) == self.chunk
+            && (is_last || data.len() == BLOCK_BYTES);
+        if is_valid {
+            self.blocks.push(data);
+            self.block_hashes.push(block_hash);
+        }
+        is_valid
+    }
+}
+
 /// One chunk's pull. Verified blocks are kept when it moves to another source.
 pub(super) struct Pull {
     plane: Arc<DataPlane>,
     chunk_id: ChunkId,
     class: TrafficClass,
     ticket: PullTicket,
-    verifier: Option<BlockVerifier>,
-    blocks: Vec<Bytes>,
+    prefix: VerifiedPrefix,
 }
 
 #[derive(Debug, thiserror::Error)]
@@ -74,12 +103,12 @@ enum PullError {
     Io(#[from] io::Error),
     #[error(transparent)]
     Frame(#[from] FrameError),
-    #[error("no reply within {SOURCE_TIMEOUT:?}")]
+    #[error("no reply in time")]
     Timeout(#[from] tokio::time::error::Elapsed),
     #[error("the source has no readable copy")]
     Missing,
-    #[error("the source's rate limit delays the chunk")]
-    Throttled,
+    #[error("the source's disk, memory or rate limit delays the chunk")]
+    Busy,
     #[error("the source's copy does not match its hashes")]
     Corrupt,
 }
@@ -87,42 +116,44 @@ enum PullError {
 impl Pull {
     pub(super) fn new(plane: Arc<DataPlane>, chunk_id: ChunkId, class: TrafficClass) -> Self {
         let ticket = plane.limiter.issue_ticket(class, chunk_id);
-        Self { plane, chunk_id, class, ticket, verifier: None, blocks: Vec::new() }
+        Self { plane, chunk_id, class, ticket, prefix: VerifiedPrefix::default() }
     }
 
     /// Fetches and stores the chunk, then reports `PullFinished`. Once the chunk is being written,
     /// `cancellation` has no effect, so the report always matches the disk.
     pub(super) async fn run(mut self, sources: Vec<Contact>, cancellation: CancellationToken) {
         let mut stored_length = None;
-        if let Some(Some(digest)) =
-            cancellation.run_until_cancelled(self.fetch_chunk(sources)).await
-        {
-            let priority = match self.class {
-                TrafficClass::Background => Priority::Background,
-                TrafficClass::LastCopy | TrafficClass::Repair => Priority::Foreground,
-            };
-            let result =
-                self.plane.write_chunk(priority, self.chunk_id, &digest, self.blocks).await;
-            stored_length = result.ok().map(|()| digest.length);
+        if cancellation.run_until_cancelled(self.fetch_chunk(sources)).await == Some(true) {
+            let VerifiedPrefix { blocks, block_hashes, .. } = self.prefix;
+            let length = blocks.iter().map(|block| block.len() as u32).sum();
+            let (class, digest) =
+                (DiskClass::Replication(self.class), ChunkDigest { length, block_hashes });
+            let result = self.plane.write_chunk(class, self.chunk_id, &digest, blocks).await;
+            stored_length = result.ok().map(|()| length);
         }
         self.plane.core.send_input(PeerInput::PullFinished(self.chunk_id, stored_length)).await;
     }
 
-    /// Tries each source in order. Those that were throttled get a second attempt, which waits.
-    async fn fetch_chunk(&mut self, sources: Vec<Contact>) -> Option<ChunkDigest> {
+    /// Tries each source in order. Those that were busy get a second attempt, which waits.
+    async fn fetch_chunk(&mut self, sources: Vec<Contact>) -> bool {
         let mut attempts: VecDeque<_> = sources.into_iter().map(|source| (source, true)).collect();
         while let Some((source, is_first_attempt)) = attempts.pop_front() {
             let may_switch_source = is_first_attempt && !attempts.is_empty();
             match self.fetch_from_source(source, may_switch_source).await {
-                Ok(()) => return self.verifier.take().map(BlockVerifier::into_digest),
-                Err(PullError::Throttled) => attempts.push_back((source, false)),
+                Ok(()) => return true,
+                Err(PullError::Busy) if is_first_attempt => attempts.push_back((source, false)),
                 Err(error) => {
                     let (chunk_id, source) = (self.chunk_id, source.address);
                     tracing::debug!(%chunk_id, %source, %error, "pull from a source failed");
                 }
             }
         }
-        None
+        false
+    }
+
+    /// Returns the index in the blob of the block at `leaf_index`.
+    fn get_block_index(&self, leaf_index: usize) -> u32 {
+        self.chunk_id.index * self.plane.disk.store().chunk_size().block_count() + leaf_index as u32
     }
 
     async fn fetch_from_source(
@@ -130,73 +161,98 @@ impl Pull {
         source: Contact,
         may_switch_source: bool,
     ) -> Result<(), PullError> {
-        let (mut connection, digest) = timeout(SOURCE_TIMEOUT, self.open_chunk(source)).await??;
-        if self.verifier.as_ref().is_none_or(|verifier| *verifier.digest() != digest) {
-            self.blocks.clear();
-            self.verifier =
-                BlockVerifier::new(self.plane.disk.store().chunk_size(), self.chunk_id, digest);
+        // The source keeps the chunk in memory, so it is not asked before this pull's turn.
+        self.plane.limiter.wait_for_pull(Direction::Receive, self.ticket, 0).await;
+        let mut connection = timeout(SOURCE_TIMEOUT, self.request_load(source)).await??;
+        let chunk = timeout(DISK_TIMEOUT, wait_for_load(&mut connection.0, may_switch_source));
+        let (chunk_hash, length) = chunk.await??;
+        let chunk = (chunk_hash, length.div_ceil(BLOCK_BYTES as u32));
+        if self.prefix.chunk.replace(chunk).is_some_and(|earlier| earlier != chunk) {
+            self.prefix = VerifiedPrefix::default();
+            return Err(PullError::Busy);
         }
-        let result = self.fetch_blocks(&mut connection, may_switch_source).await;
+        let result = self.fetch_blocks(&mut connection, length, may_switch_source).await;
+        let (blob_id, (reader, writer)) = (self.chunk_id.blob_id, &mut connection);
         match result {
-            Ok(()) => self.plane.pull_connections.release_connection(source, connection),
-            Err(PullError::Corrupt) => {
-                timeout(SOURCE_TIMEOUT, report_corruption(connection)).await??;
+            Ok(()) if writer.write_frame(&ReaderMessage::Close(blob_id)).await.is_ok() => {
+                self.plane.pull_connections.release_connection(source, connection);
             }
-            Err(_) => {}
+            Err(PullError::Corrupt) => {
+                let block_index = self.get_block_index(self.prefix.blocks.len());
+                writer.write_frame(&ReaderMessage::ReportCorrupt { blob_id, block_index }).await?;
+                // Closing with unread blocks could reset the connection before the report is read.
+                timeout(SOURCE_TIMEOUT, wait_for_close(reader, writer)).await??;
+            }
+            _ => {}
         }
         result
     }
 
-    async fn open_chunk(
-        &self,
-        source: Contact,
-    ) -> Result<(PullConnection, ChunkDigest), PullError> {
-        let (mut reader, mut writer) = match self.plane.pull_connections.take_connection(source) {
+    async fn request_load(&self, source: Contact) -> Result<PullConnection, PullError> {
+        let (reader, mut writer) = match self.plane.pull_connections.take_connection(source) {
             Some(connection) => connection,
             None => {
-                let connecting =
-                    self.plane.network.connect(source.into(), ConnectionKind::Transfer);
-                let (reader, mut writer) = connecting.await.map_err(io::Error::other)?.into_split();
-                writer.write_frame(&TransferMode::Pull).await?;
-                (reader, writer)
+                let connecting = self.plane.network.connect(source.into(), ConnectionKind::Read);
+                connecting.await.map_err(io::Error::other)?.into_split()
             }
         };
-        writer.write_frame(&PullRequest::Open(self.chunk_id, self.class)).await?;
-        match reader.read_frame().await? {
-            PullReply::Opened(digest) => Ok(((reader, writer), digest)),
-            _ => Err(PullError::Missing),
-        }
+        let (blob_id, capability) = (self.chunk_id.blob_id, Capability::default());
+        let leaf_count = self.plane.disk.store().chunk_size().block_count() as usize;
+        let blocks =
+            self.get_block_index(self.prefix.blocks.len())..self.get_block_index(leaf_count);
+        let request = LoadRequest { blob_id, blocks, slack_micros: 0, class: Some(self.class) };
+        writer.write_frame(&ReaderMessage::Open { blob_id, capability }).await?;
+        writer.write_frame(&ReaderMessage::Load(request)).await?;
+        Ok((reader, writer))
     }
 
     async fn fetch_blocks(
         &mut self,
         (reader, writer): &mut PullConnection,
+        length: u32,
         may_switch_source: bool,
     ) -> Result<(), PullError> {
-        let verifier = self.verifier.as_mut().ok_or(PullError::Corrupt)?;
-        let length = verifier.digest().length as usize;
-        let leaf_indexes = self.blocks.len()..verifier.digest().block_hashes.len();
-        let (free_slots, requested_blocks) =
-            (Semaphore::new(PULL_WINDOW_BLOCKS), Semaphore::new(0));
+        let (blob_id, first_index) = (self.chunk_id.blob_id, self.get_block_index(0));
+        let leaves = self.prefix.blocks.len() as u32..length.div_ceil(BLOCK_BYTES as u32);
+        let (requested, mut requested_end) = watch::channel(leaves.start);
+        let (received, mut received_end) = watch::channel(leaves.start);
         let request_blocks = async {
-            for leaf_index in leaf_indexes {
-                free_slots.acquire().await.map_err(io::Error::other)?.forget();
-                let byte_count = (length - leaf_index * BLOCK_BYTES).min(BLOCK_BYTES);
+            for leaf in leaves.clone() {
+                drop(received_end.wait_for(|&end| leaf < end + PULL_WINDOW_BLOCKS).await);
+                let byte_count = (length as usize - leaf as usize * BLOCK_BYTES).min(BLOCK_BYTES);
                 self.plane.limiter.wait_for_pull(Direction::Receive, self.ticket, byte_count).await;
-                writer.write_frame(&PullRequest::Block(leaf_index as u32)).await?;
-                requested_blocks.add_permits(1);
+                let blocks = first_index + leaf..first_index + leaf + 1;
+                writer.write_frame(&ReaderMessage::Get { blob_id, blocks }).await?;
+                requested.send_replace(leaf + 1);
             }
             Ok(())
         };
         let receive_blocks = async {
-            while verifier.count_remaining_blocks() > 0 {
-                requested_blocks.acquire().await.map_err(io::Error::other)?.forget();
-                let block = receive_block(reader, may_switch_source).await?;
-                if !verifier.verify_next(&block) {
+            let chunk_size = self.plane.disk.store().chunk_size();
+            for leaf in leaves.clone() {
+                drop(requested_end.wait_for(|&end| leaf < end).await);
+                let requested_at = BootTime::now();
+                let header = loop {
+                    match timeout(SOURCE_TIMEOUT, reader.read_frame()).await?? {
+                        SourceMessage::Block(header) => break header,
+                        SourceMessage::Missing { cause: MissingCause::NotLoaded, .. } => {
+                            return Err(PullError::Busy);
+                        }
+                        SourceMessage::Missing { .. } => return Err(PullError::Missing),
+                        _ if may_switch_source
+                            && BootTime::now() - requested_at >= HEARTBEAT_INTERVAL / 2 =>
+                        {
+                            return Err(PullError::Busy);
+                        }
+                        _ => {}
+                    }
+                };
+                let is_expected = header.block_index == first_index + leaf;
+                let block = timeout(SOURCE_TIMEOUT, receive_block(reader, chunk_size, header));
+                if !(is_expected && self.prefix.push_block(block.await??)) {
                     return Err(PullError::Corrupt);
                 }
-                self.blocks.push(block);
-                free_slots.add_permits(1);
+                received.send_replace(leaf + 1);
             }
             Ok(())
         };
@@ -204,25 +260,35 @@ impl Pull {
     }
 }
 
-async fn receive_block(
+/// Returns the hash and the length of the chunk once the source has it in memory.
+async fn wait_for_load(
     reader: &mut ConnectionReader,
     may_switch_source: bool,
-) -> Result<Bytes, PullError> {
+) -> Result<(Hash, u32), PullError> {
+    let switch_at = BootTime::now() + MAX_DISK_DELAY;
     loop {
-        match timeout(SOURCE_TIMEOUT, reader.read_frame()).await?? {
-            PullReply::Block(length) => {
-                return Ok(timeout(SOURCE_TIMEOUT, read_block(reader, length)).await??);
-            }
-            PullReply::Throttled if may_switch_source => return Err(PullError::Throttled),
-            PullReply::Throttled => {}
-            PullReply::Missing | PullReply::Opened(_) => return Err(PullError::Missing),
+        let delay = match timeout(SOURCE_TIMEOUT, reader.read_frame()).await?? {
+            SourceMessage::Buffer { state, .. } => match state {
+                BufferState::Loaded { chunk_hash, chunk_length } => {
+                    return Ok((chunk_hash, chunk_length));
+                }
+                BufferState::Queued { delay_micros } => Duration::from_micros(delay_micros.into()),
+                BufferState::Absent => return Err(PullError::Missing),
+                _ => return Err(PullError::Busy),
+            },
+            _ => Duration::ZERO,
+        };
+        if may_switch_source && BootTime::now() + delay > switch_at {
+            return Err(PullError::Busy);
         }
     }
 }
 
-/// Waits for the source to close, because closing first could reset the unread report.
-async fn report_corruption((mut reader, mut writer): PullConnection) -> io::Result<()> {
-    writer.write_frame(&PullRequest::ReportCorruption).await?;
-    let _ = tokio::io::copy(&mut reader, &mut tokio::io::sink()).await;
+async fn wait_for_close(
+    reader: &mut ConnectionReader,
+    writer: &mut ConnectionWriter,
+) -> io::Result<()> {
+    tokio::io::AsyncWriteExt::shutdown(writer).await?;
+    let _ = tokio::io::copy(reader, &mut tokio::io::sink()).await;
     Ok(())
 }

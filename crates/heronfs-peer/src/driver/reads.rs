@@ -1,14 +1,19 @@
-//! Gives the block server access to the store, and re-hashes the chunks that readers distrust.
+//! Gives the block server access to the store, and re-hashes the chunks that readers report.
 
 use std::collections::BTreeSet;
+use std::ops::ControlFlow;
 use std::sync::Arc;
+use std::time::Duration;
 
-use heronfs_exchange::{ChunkSource, OpenChunk};
-use heronfs_proto::ChunkId;
+use heronfs_exchange::{ChunkSource, DiskClass, DiskJob, DiskRead, DiskStatus, LoadedBlocks};
+use heronfs_proto::transfer::TrafficClass;
+use heronfs_proto::{BootTime, ChunkId};
+use heronfs_store::Store;
 use parking_lot::Mutex;
 
 use super::data_plane::DataPlane;
 use super::disk::Priority;
+use super::limiter::PullTicket;
 use crate::storm_control::Direction;
 
 /// Further reports are ignored while this many re-hashes run. The next read repeats them.
@@ -26,13 +31,37 @@ impl StoredChunks {
 }
 
 impl ChunkSource for StoredChunks {
-    fn open_chunk(&self, chunk_id: ChunkId) -> Option<OpenChunk> {
-        let store = self.plane.disk.store();
-        store.get_chunk_length(chunk_id)?;
-        let chunk =
-            store.open_chunk(chunk_id).inspect_err(|_| self.report_suspect_chunk(chunk_id)).ok()?;
-        let (length, block_hashes) = (chunk.length(), chunk.block_hashes().to_vec());
-        Some(OpenChunk { file: chunk.into_file(), length, block_hashes })
+    type PullTicket = PullTicket;
+
+    async fn read_blocks(
+        &self,
+        read: DiskRead,
+        on_queued: impl FnOnce(Duration) + Send,
+    ) -> Option<LoadedBlocks> {
+        let (disk, chunk_id) = (&self.plane.disk, read.id.chunk_id);
+        let chunk_length = disk.store().get_chunk_length(chunk_id)?;
+        let read_cached = move |store: &Store| match store.prepare_read(chunk_id, read.leaves) {
+            Ok(file) if file.is_cached() => ControlFlow::Break(file.read_blocks()),
+            Ok(file) => ControlFlow::Continue(file),
+            Err(error) => ControlFlow::Break(Err(error)),
+        };
+        let result = match disk.run_blocking(Priority::Foreground, read_cached).await {
+            ControlFlow::Break(result) => result,
+            ControlFlow::Continue(file) => {
+                let (class, byte_count) = (read.class, file.byte_count());
+                on_queued(disk.get_status(BootTime::now(), class, byte_count).get_total_delay());
+                let job = DiskJob { class, byte_count, is_write: false };
+                disk.run_queued(job, move |_| file.read_blocks()).await
+            }
+        };
+        let (data, block_hashes) =
+            result.inspect_err(|_| self.report_suspect_chunk(chunk_id)).ok()?;
+        Some(LoadedBlocks::new(data, chunk_length, block_hashes))
+    }
+
+    fn get_disk_status(&self, now: BootTime) -> DiskStatus {
+        let disk = &self.plane.disk;
+        disk.get_status(now, DiskClass::Reader(Duration::MAX), disk.store().chunk_size().bytes())
     }
 
     fn report_suspect_chunk(&self, chunk_id: ChunkId) {
@@ -40,13 +69,21 @@ impl ChunkSource for StoredChunks {
         if suspect_ids.len() < MAX_SUSPECT_COUNT && suspect_ids.insert(chunk_id) {
             let (plane, suspect_ids) = (self.plane.clone(), self.suspect_ids.clone());
             tokio::spawn(async move {
-                plane.verify_chunk(Priority::Background, chunk_id).await;
+                plane.verify_chunk(DiskClass::Replication(TrafficClass::Repair), chunk_id).await;
                 suspect_ids.lock().remove(&chunk_id);
             });
         }
     }
 
-    async fn wait_for_bandwidth(&self, byte_count: usize) {
-        self.plane.limiter.wait_for_bandwidth(Direction::Send, byte_count).await;
+    fn issue_pull_ticket(&self, class: TrafficClass, chunk_id: ChunkId) -> PullTicket {
+        self.plane.limiter.issue_ticket(class, chunk_id)
+    }
+
+    async fn wait_for_bandwidth(&self, ticket: Option<PullTicket>, byte_count: usize) {
+        let limiter = &self.plane.limiter;
+        match ticket {
+            Some(ticket) => limiter.wait_for_pull(Direction::Send, ticket, byte_count).await,
+            None => limiter.wait_for_bandwidth(Direction::Send, byte_count).await,
+        }
     }
 }

@@ -3,12 +3,12 @@
 use std::sync::Arc;
 use std::time::Duration;
 
+use heronfs_exchange::DiskClass;
 use heronfs_proto::ChunkId;
 use heronfs_proto::admin::ScrubProgress;
 use heronfs_store::Store;
 
 use super::data_plane::{DataPlane, VerifyOutcome};
-use super::disk::Priority;
 use super::state_file::StateWriter;
 use crate::PeerInput;
 
@@ -31,7 +31,7 @@ pub(super) async fn run_requested_scrub(plane: Arc<DataPlane>) {
     let mut progress = ScrubProgress { total_chunk_count, is_running: true, ..Default::default() };
     for chunk_id in chunk_ids {
         plane.core.send_input(PeerInput::ScrubProgress(progress)).await;
-        let outcome = plane.verify_chunk(Priority::Background, chunk_id).await;
+        let outcome = plane.verify_chunk(DiskClass::Idle, chunk_id).await;
         progress.checked_chunk_count += 1;
         progress.corrupt_chunk_count += u64::from(outcome == VerifyOutcome::Lost);
     }
@@ -60,7 +60,7 @@ pub(super) async fn run_background_scrub(
         }
         for chunk_id in batch {
             tokio::time::sleep(delay).await;
-            plane.verify_chunk(Priority::Background, chunk_id).await;
+            plane.verify_chunk(DiskClass::Idle, chunk_id).await;
             state.update_state(|state| state.scrub_cursor = Some(chunk_id));
         }
     }

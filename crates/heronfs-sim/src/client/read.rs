@@ -9,10 +9,12 @@ use std::ops::Range;
 use bytes::Bytes;
 use heronfs_client::{Error, Result};
 use heronfs_exchange::{
-    Block, BlockId, Extent, MAX_READ_AHEAD_BLOCKS, Output, ReceivedBlock, Scheduler, SourceId,
+    BlockId, Extent, MAX_READ_AHEAD_BLOCKS, Output, ReceivedBlock, Scheduler, SourceId,
 };
 use heronfs_proto::control::{Answer, Subject, Target};
-use heronfs_proto::read::{MissingCause, ReaderMessage};
+use heronfs_proto::read::{
+    BlockHeader, BufferState, LoadRequest, MissingCause, ReaderMessage, SourceMessage,
+};
 use heronfs_proto::{BLOCK_BYTES, BlobId, BootTime, Capability, ChunkId, SegmentId};
 use heronfs_routing::{Lookup, Procedure};
 use rand::RngExt;
@@ -82,6 +84,17 @@ impl Reader<'_> {
                     io.start_transfer(target, CallRequest::ReportCorrupt(chunk_id));
                 }
             }
+            Output::Send(source_id, ReaderMessage::Join { .. }) => {
+                let status = SourceMessage::Status(Default::default());
+                self.scheduler.handle_message(io.now(), source_id, status);
+            }
+            Output::Send(source_id, ReaderMessage::Load(LoadRequest { blob_id, blocks, .. })) => {
+                let chunk_id = BlockId { blob_id, index: blocks.start }.get_chunk_id(chunk_size);
+                let (chunk_hash, chunk_length) = (derive_hash(chunk_id), chunk_size.bytes() as u32);
+                let state = BufferState::Loaded { chunk_hash, chunk_length };
+                let reply = SourceMessage::Buffer { blob_id, blocks, state };
+                self.scheduler.handle_message(io.now(), source_id, reply);
+            }
             // A holder answers at once, so a cancellation is always too late.
             Output::Send(..) => {}
             Output::Locate { segment_id, is_retry, .. } => {
@@ -130,25 +143,32 @@ impl Reader<'_> {
                 let chunk_size = self.io.parameters.chunk_size;
                 let marker =
                     if is_intact { block_id.index % CONTENT_PERIOD } else { CONTENT_PERIOD };
-                let block = Block {
-                    data: build_data(marker),
+                let header = BlockHeader {
+                    blob_id: block_id.blob_id,
+                    block_index: block_id.index,
+                    length: BLOCK_BYTES as u32,
                     leaf_count: chunk_size.block_count(),
                     proof: Vec::new(),
+                    sent_at_micros: (now - BootTime::ZERO).as_micros() as u32,
+                    requested_at_micros: 0,
+                    backlog: 0,
                 };
                 let mut chunk_hash = derive_hash(block_id.get_chunk_id(chunk_size));
                 chunk_hash.0[0] ^= u8::from(!is_intact);
                 let received = ReceivedBlock {
-                    block_id,
-                    block,
+                    header,
+                    header_received_at: now,
+                    data: build_data(marker),
+                    block_hash: chunk_hash,
                     chunk_hash: Some(chunk_hash),
-                    one_way_micros: 0,
-                    requested_at_micros: 0,
-                    backlog: 0,
                 };
                 self.scheduler.handle_block(now, source_id, received);
             }
             (Some(block_id), CallReply::Absent) => {
-                self.scheduler.handle_missing_block(now, source_id, block_id, MissingCause::Absent)
+                let BlockId { blob_id, index: block_index } = block_id;
+                let reply =
+                    SourceMessage::Missing { blob_id, block_index, cause: MissingCause::Absent };
+                self.scheduler.handle_message(now, source_id, reply)
             }
             _ => {
                 self.targets.remove(&source_id);

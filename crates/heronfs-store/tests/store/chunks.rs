@@ -21,12 +21,12 @@ fn chunks_round_trip_at_block_boundaries_with_any_write_size() {
             let block_hashes = hash_blocks(store.chunk_size(), 70, &data);
             store.write_verified_chunk(chunk_id, &pieces, block_hashes).unwrap();
 
-            let chunk = store.open_chunk(chunk_id).unwrap();
-            let mut actual = vec![0; chunk.length() as usize];
-            chunk.read_at(&mut actual, 0).unwrap();
+            let read =
+                |leaves| store.prepare_read(chunk_id, leaves).unwrap().read_blocks().unwrap();
+            let (actual, actual_hashes) = read(0..u32::MAX);
             assert!(actual == data, "length {length}, write_bytes {write_bytes}");
-            assert_eq!(chunk.block_hashes(), hash_blocks(store.chunk_size(), 70, &data));
-            assert!(chunk.read_at(&mut [0], chunk.length()).is_err());
+            assert_eq!(actual_hashes, hash_blocks(store.chunk_size(), 70, &data));
+            assert!(read(actual_hashes.len() as u32..u32::MAX).0.is_empty());
             store.verify_chunk(chunk_id).unwrap();
         }
     }
@@ -151,5 +151,33 @@ fn only_the_owner_can_access_the_data() {
     for path in paths {
         let mode = fs::metadata(&path).unwrap().permissions().mode();
         assert_eq!(mode & 0o077, 0, "{} has mode {mode:o}", path.display());
+    }
+}
+
+#[test]
+fn ranges_of_a_large_chunk_are_the_same_from_the_disk_and_from_the_page_cache() {
+    let (directory, chunk_size) = (tempdir().unwrap(), ChunkSize::DEFAULT);
+    let options = StoreOptions { chunk_size, capacity_bytes: None };
+    let (store, chunk_id) = (Store::open(directory.path(), options).unwrap(), build_chunk_id(3));
+    for length in [(4 << 20) - 1, 4 << 20, (2 << 20) + 5] {
+        let data = generate_data(length);
+        let block_hashes = hash_blocks(chunk_size, 3, &data);
+        store.write_verified_chunk(chunk_id, &[&data], block_hashes.clone()).unwrap();
+        let file = fs::File::open(&inspect(directory.path()).unwrap()[0].path).unwrap();
+        for is_cold in [false, true] {
+            for leaves in [0..64, 0..1, 5..30, 20..64, 32..33] {
+                if is_cold {
+                    rustix::fs::fadvise(&file, 0, None, rustix::fs::Advice::DontNeed).unwrap();
+                }
+                let [start, end] =
+                    [leaves.start, leaves.end].map(|leaf| length.min(leaf as usize * BLOCK_BYTES));
+                let read = store.prepare_read(chunk_id, leaves).unwrap();
+                assert!(is_cold || read.is_cached());
+                let (actual, actual_hashes) = read.read_blocks().unwrap();
+                assert!(actual == data[start..end], "{start}..{end} of {length}, cold: {is_cold}");
+                assert_eq!(actual_hashes, block_hashes);
+            }
+        }
+        store.verify_chunk(chunk_id).unwrap();
     }
 }

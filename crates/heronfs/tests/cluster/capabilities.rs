@@ -7,11 +7,11 @@ use std::time::Instant;
 
 use heronfs_client::sequence::Allocation;
 use heronfs_client::{Client, ClientConfig};
-use heronfs_net::{Connection, Credential, FrameError, Network};
+use heronfs_net::{ConnectError, Connection, ConnectionKind, Credential, FrameError, Network};
 use heronfs_proto::hash_tree::hash_block;
 use heronfs_proto::index::{IndexRequest, Opened, Query, Reply, UploadRequest};
 use heronfs_proto::path::{Name, RemotePath};
-use heronfs_proto::read::{ReaderMessage, SourceMessage};
+use heronfs_proto::read::{LoadRequest, ReaderMessage, SourceMessage};
 use heronfs_proto::{BLOCK_BYTES, BlobId, BootTime, Capability, ChunkId, RingKey};
 use heronfs_transfer::{Chain, OutgoingChunk, UploadError, Uploader};
 
@@ -112,7 +112,13 @@ impl BlockClient {
 
     fn connect(&self, credential: &Credential, source: SocketAddr) -> Result<Connection, String> {
         let network = Network::new(credential).unwrap();
-        self.runtime.block_on(network.connect_to_reader(source)).map_err(|error| error.to_string())
+        let connecting = async {
+            match network.connect(source.into(), ConnectionKind::Read).await {
+                Err(ConnectError::NotPeer { .. }) => network.connect_to_reader(source).await,
+                result => result,
+            }
+        };
+        self.runtime.block_on(connecting).map_err(|error| error.to_string())
     }
 
     /// Requests the first block. The error is the cause of the refusal.
@@ -124,9 +130,14 @@ impl BlockClient {
         let (blob_id, capability) = (self.blob_id, capability.clone());
         let reply = self.runtime.block_on(async {
             connection.write_frame(&ReaderMessage::Open { blob_id, capability }).await?;
-            // After a refusal this write can fail, and the read names the cause.
+            // After a refusal these writes can fail, and the read names the cause.
+            let request = LoadRequest { blob_id, blocks: 0..1, slack_micros: 0, class: None };
+            let _ = connection.write_frame(&ReaderMessage::Load(request)).await;
             let _ = connection.write_frame(&ReaderMessage::Get { blob_id, blocks: 0..1 }).await;
-            let reply = connection.read_frame().await?;
+            let mut reply = connection.read_frame().await?;
+            while matches!(reply, SourceMessage::Status(_) | SourceMessage::Buffer { .. }) {
+                reply = connection.read_frame().await?;
+            }
             if let SourceMessage::Block(header) = &reply {
                 let mut payload = vec![0; header.length as usize];
                 tokio::io::AsyncReadExt::read_exact(connection, &mut payload).await?;

@@ -5,11 +5,11 @@ use std::net::SocketAddr;
 use bytes::Bytes;
 use heronfs_proto::control::Holder;
 use heronfs_proto::hash_tree::{ChunkTree, evaluate_proof, hash_block, hash_blocks};
-use heronfs_proto::read::MissingCause;
+use heronfs_proto::read::{BufferState, LoadRequest, MissingCause, SourceMessage};
 use heronfs_proto::{Contact, PeerId, VolumeId};
 
 use super::super::*;
-use crate::block::{Block, BlockId, to_wrapping_micros};
+use crate::block::{Block, BlockId};
 
 const BLOB_ID: BlobId = BlobId { volume_id: VolumeId(1), epoch: 1, sequence: 1 };
 const SEGMENT_ID: SegmentId = SegmentId { blob_id: BLOB_ID, index: 0 };
@@ -119,6 +119,17 @@ impl Scenario {
             Output::Send(source_id, ReaderMessage::Get { blocks, .. }) => {
                 self.queue.extend(blocks.map(|index| (source_id, index, now)));
             }
+            Output::Send(source_id, _) if self.is_silent(source_id) => {}
+            Output::Send(source_id, ReaderMessage::Join { .. }) => {
+                let status = SourceMessage::Status(Default::default());
+                self.scheduler.handle_message(now, source_id, status);
+            }
+            Output::Send(source_id, ReaderMessage::Load(LoadRequest { blob_id, blocks, .. })) => {
+                let chunk_hash = self.trees[blocks.start as usize / 64].chunk_hash();
+                let state = BufferState::Loaded { chunk_hash, chunk_length: 4 << 20 };
+                let reply = SourceMessage::Buffer { blob_id, blocks, state };
+                self.scheduler.handle_message(now, source_id, reply);
+            }
             Output::Send(_, ReaderMessage::ReportCorrupt { .. }) => self.report_count += 1,
             Output::Deliver(_, batch) => {
                 self.output.extend(batch.iter().flat_map(|each| &each.block.data))
@@ -133,36 +144,23 @@ impl Scenario {
         let mut data = self.content[start..CONTENT_BYTES.min(start + BLOCK_BYTES)].to_vec();
         match self.get_behavior(source_id) {
             Behavior::Empty => {
-                return self.scheduler.handle_missing_block(
-                    now,
-                    source_id,
-                    block_id,
-                    MissingCause::Absent,
-                );
+                let (blob_id, cause) = (BLOB_ID, MissingCause::Absent);
+                let reply = SourceMessage::Missing { blob_id, block_index: index, cause };
+                return self.scheduler.handle_message(now, source_id, reply);
             }
             Behavior::Corrupt => data[7] ^= 1,
             _ => {}
         }
         let (leaf_index, leaf_count) = (index % 64, 64);
         let proof = self.trees[index as usize / 64].build_proof(leaf_index);
-        let chunk_hash =
-            evaluate_proof(hash_block(index.into(), &data), leaf_index, leaf_count, &proof);
+        let block_hash = hash_block(index.into(), &data);
+        let chunk_hash = evaluate_proof(block_hash, leaf_index, leaf_count, &proof);
         let block = Block { data: data.into(), leaf_count, proof };
-        let one_way_micros = (now - sent_at).as_micros() as u32;
-        let requested_at_micros = to_wrapping_micros(sent_at);
+        let (header, data) = block.into_frame(block_id, sent_at, sent_at, 0);
         self.sent_block_count += 1;
-        self.scheduler.handle_block(
-            now,
-            source_id,
-            ReceivedBlock {
-                block_id,
-                block,
-                chunk_hash,
-                one_way_micros,
-                requested_at_micros,
-                backlog: 0,
-            },
-        );
+        let received =
+            ReceivedBlock { header, header_received_at: now, data, block_hash, chunk_hash };
+        self.scheduler.handle_block(now, source_id, received);
     }
 
     /// Runs until the read is complete or `step_limit` steps have passed.

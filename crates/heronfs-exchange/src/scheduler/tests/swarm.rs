@@ -61,16 +61,33 @@ impl Crowd {
 
 /// Closed-loop readers with Zipf popularity, while a fifth of the hosts power off.
 #[derive(Clone, Copy)]
-struct Night {
+struct MassShutdown {
     host_count: usize,
     reader_count: usize,
     zone_count: usize,
     file_count: usize,
     min_block_count: u32,
     reads_per_reader: u32,
+    /// The readers take the files in turn instead, so that no two read the same one.
+    is_round_robin: bool,
+    /// The owners of this many hosts saturate their disks. If there are any, one disk stalls.
+    busy_disk_count: usize,
 }
 
-impl Night {
+impl MassShutdown {
+    /// The testbed's workload `disks`.
+    const DISKS: Self = Self {
+        host_count: 60,
+        reader_count: 30,
+        zone_count: 1,
+        file_count: 120,
+        min_block_count: 1536,
+        reads_per_reader: 6,
+        is_round_robin: true,
+        busy_disk_count: 0,
+    };
+    const OWNERS: Self = Self { reader_count: 15, busy_disk_count: 12, ..Self::DISKS };
+
     fn run_reads(self, profile: Profile, seed: u64) -> (Model, Vec<f64>) {
         let mut model = Model::new(profile, self.host_count, self.zone_count, seed);
         let off_hosts =
@@ -93,11 +110,19 @@ impl Night {
                     .collect();
             model.files.push(ModelFile { block_count, holder_hosts });
         }
+        for host in (0..self.host_count).sample(&mut model.rng, self.busy_disk_count) {
+            model.start_owner_load(host);
+        }
+        if self.busy_disk_count > 0 {
+            model.stall_disk(0, read_time, Duration::from_secs(5));
+        }
+        let mut next_indexes = (0..self.file_count).cycle();
         let ranks = Vec::from_iter(0..self.file_count);
-        let start_read = |model: &mut Model, host: usize, max_delay: Duration| {
+        let mut start_read = |model: &mut Model, host: usize, max_delay: Duration| {
             let rank = ranks.choose_weighted(&mut model.rng, |&rank| 1.0 / (rank + 1) as f64);
             let delay = max_delay.mul_f64(model.rng.random());
-            model.start_read(host, *rank.unwrap(), delay);
+            let file_index = next_indexes.next().filter(|_| self.is_round_robin);
+            model.start_read(host, file_index.unwrap_or(*rank.unwrap()), delay);
         };
         (0..self.reader_count).for_each(|host| start_read(&mut model, host, read_time));
         let finish_and_restart = |_| {
@@ -113,6 +138,15 @@ impl Night {
 
 fn find_worst(slowdowns: Vec<f64>) -> f64 {
     slowdowns.into_iter().fold(0.0, f64::max)
+}
+
+fn get_disk_ratio(model: &Model) -> f64 {
+    model.disk_block_count as f64 / model.delivered_block_count as f64
+}
+
+/// Returns the average number of disks that served their owners.
+fn count_owner_disks(model: &Model) -> f64 {
+    model.owner_disk_time.div_duration_f64(model.get_elapsed_time())
 }
 
 #[test]
@@ -154,33 +188,40 @@ fn report_slowdowns() {
             return;
         }
         let (mut slowdowns, mut crossing_count) = (Vec::new(), 0);
+        let (mut disk_ratio, mut owner_count) = (0.0, 0.0);
         for (model, run_slowdowns) in (0..seed_count).map(run) {
             slowdowns.extend(run_slowdowns);
             crossing_count += model.cross_zone_block_count;
+            disk_ratio += get_disk_ratio(&model) / seed_count as f64;
+            owner_count += count_owner_disks(&model) / seed_count as f64;
         }
         slowdowns.sort_by(f64::total_cmp);
         let [p50, p99] = [50, 99].map(|percent| slowdowns[slowdowns.len() * percent / 100]);
         let crossing_count = crossing_count / slowdowns.len() as u64;
         println!(
-            "{name}: p50 {p50:.3}, p99 {p99:.3}, {crossing_count} blocks of a read cross zones"
+            "{name}: p50 {p50:.3}, p99 {p99:.3}, {disk_ratio:.2} disk bytes per byte, \
+             {crossing_count} blocks of a read cross zones, owners get {owner_count:.1} disks"
         );
     };
     let flash = Crowd { block_count: 4096, ..Crowd::FLASH };
-    let dusk = Night {
+    let short_reads = MassShutdown {
         host_count: 100,
         reader_count: 28,
         zone_count: 1,
         file_count: 16,
         min_block_count: 700,
         reads_per_reader: 8,
+        is_round_robin: false,
+        busy_disk_count: 0,
     };
-    let campus = Night {
+    let campus = MassShutdown {
         host_count: 300,
         reader_count: 90,
         zone_count: 7,
         file_count: 2,
         min_block_count: 12_000,
         reads_per_reader: 2,
+        ..short_reads
     };
     for (links, profile) in [
         ("short", Profile::SHORT_QUEUES),
@@ -205,9 +246,26 @@ fn report_slowdowns() {
         let zone_profile = Profile { zone_link_count: 1, ..profile };
         let zones = Crowd { zone_count: 4, ..flash };
         report(format!("{links}/zones"), 2, &|seed| zones.run_reads(zone_profile, seed));
-        report(format!("{links}/dusk"), 4, &|seed| dusk.run_reads(profile, seed));
-        let full = Night { host_count: 50, reader_count: 36, file_count: 24, ..dusk };
+        report(format!("{links}/brief"), 4, &|seed| short_reads.run_reads(profile, seed));
+        let full = MassShutdown { host_count: 50, reader_count: 36, file_count: 24, ..short_reads };
         report(format!("{links}/full"), 4, &|seed| full.run_reads(profile, seed));
+        for (disks, factor) in [("cold", 0.76), ("slow", 1.2)] {
+            let profile = profile.with_disks(factor);
+            let every_host = MassShutdown { reader_count: 48, ..MassShutdown::DISKS };
+            for (name, shutdown) in [
+                ("half", MassShutdown::DISKS),
+                ("owners", MassShutdown::OWNERS),
+                ("all", every_host),
+            ] {
+                let run = |seed| shutdown.run_reads(profile, seed);
+                report(format!("{links}/{disks}-{name}"), 3, &run);
+            }
+            for (name, crowd) in [("flash", flash), ("spread", Crowd::STAGGERED)] {
+                report(format!("{links}/{disks}-{name}"), 1, &|seed| {
+                    crowd.run_reads(profile, seed)
+                });
+            }
+        }
         report(format!("{links}/campus"), 1, &|seed| campus.run_reads(profile, seed));
     }
 }

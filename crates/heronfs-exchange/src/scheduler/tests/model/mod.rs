@@ -1,10 +1,11 @@
 //! Many schedulers on modelled hosts and links, in virtual time.
 
+mod holder;
 mod network;
 mod reader;
 mod source;
 
-use std::collections::{BTreeMap, BinaryHeap, VecDeque};
+use std::collections::{BinaryHeap, VecDeque};
 use std::net::SocketAddr;
 use std::time::Duration;
 
@@ -12,13 +13,15 @@ use heronfs_proto::{BlobId, BootTime, VolumeId};
 use rand::SeedableRng;
 use rand_chacha::ChaCha8Rng;
 
+use self::holder::Peer;
 pub use self::network::Profile;
 use self::network::{Host, Link};
 use self::reader::Reader;
 use self::source::Connection;
-use crate::tracker::ReaderTracker;
 
 pub const SEGMENT_BLOCKS: u32 = 4096;
+
+const START_OFFSET: Duration = Duration::from_secs(1);
 
 pub struct ModelFile {
     pub block_count: u32,
@@ -44,13 +47,16 @@ pub struct Model {
     /// The blocks that holders sent, and those that crossed between zones.
     pub holder_block_count: u64,
     pub cross_zone_block_count: u64,
+    /// The blocks that holders read, and those that consumers got.
+    pub disk_block_count: u64,
+    pub delivered_block_count: u64,
+    /// The time for which disks served their owners.
+    pub owner_disk_time: Duration,
     profile: Profile,
     hosts: Vec<Host>,
     /// The uplink and the downlink of each zone.
     zones: Vec<[Link; 2]>,
-    trackers: BTreeMap<usize, ReaderTracker>,
-    /// The queued blocks of each source, by host and reader.
-    backlogs: BTreeMap<(usize, Option<usize>), usize>,
+    peers: Vec<Peer>,
     readers: Vec<Option<Reader>>,
     connections: Vec<Connection>,
     agenda: BinaryHeap<Event>,
@@ -63,22 +69,28 @@ impl Model {
         let mut rng = ChaCha8Rng::seed_from_u64(seed);
         let hosts = (0..host_count).map(|index| Host::new(&profile, index % zone_count, &mut rng));
         Self {
-            now: BootTime::ZERO + Duration::from_secs(1),
+            now: BootTime::ZERO + START_OFFSET,
             hosts: hosts.collect(),
             rng,
             files: Vec::new(),
             holder_block_count: 0,
             cross_zone_block_count: 0,
+            disk_block_count: 0,
+            delivered_block_count: 0,
+            owner_disk_time: Duration::ZERO,
             profile,
             zones: vec![Default::default(); zone_count],
-            trackers: BTreeMap::new(),
-            backlogs: BTreeMap::new(),
+            peers: (0..host_count).map(|_| Peer::default()).collect(),
             readers: Vec::new(),
             connections: Vec::new(),
             agenda: BinaryHeap::new(),
             event_count: 0,
             finished: VecDeque::new(),
         }
+    }
+
+    pub fn get_elapsed_time(&self) -> Duration {
+        self.now - (BootTime::ZERO + START_OFFSET)
     }
 
     pub fn finish_next_read(&mut self) -> FinishedRead {

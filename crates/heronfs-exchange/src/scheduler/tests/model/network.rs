@@ -31,6 +31,8 @@ pub struct Profile {
     pub max_stall: Duration,
     /// Whether each reader learns the capacity of its link from a peer on its host.
     pub has_local_peers: bool,
+    /// The time that a disk needs for one chunk. With zero, every chunk is in the page cache.
+    pub disk_time: Duration,
 }
 
 impl Profile {
@@ -45,6 +47,7 @@ impl Profile {
         packets_per_socket: 2,
         max_stall: Duration::from_millis(1),
         has_local_peers: false,
+        disk_time: Duration::ZERO,
     };
     /// 200 Mbit/s behind a tunnel: a sender does not see its uplink's queue, and its core is busy.
     pub const DEEP_QUEUES: Self = Self {
@@ -68,6 +71,16 @@ impl Profile {
         queue_limit: Duration::from_millis(5),
         ..Self::SHORT_QUEUES
     };
+
+    /// Returns the profile with cold disks that need `factor` times the link's time for a chunk.
+    pub fn with_disks(self, factor: f64) -> Self {
+        Self { disk_time: self.block_time.mul_f64(64.0 * factor), ..self }
+    }
+
+    /// A quarter of a chunk's time is the seek.
+    pub fn get_disk_time(&self, byte_count: u64) -> Duration {
+        self.disk_time.mul_f64(0.25 + 0.75 * byte_count as f64 / f64::from(4 << 20))
+    }
 }
 
 #[derive(Clone, Copy, Default)]

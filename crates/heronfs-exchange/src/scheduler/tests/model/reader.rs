@@ -9,6 +9,7 @@ use rand::RngExt;
 use super::source::CHUNK_HASH;
 use super::{FinishedRead, Model, SEGMENT_BLOCKS, get_address, get_blob_id};
 use crate::scheduler::*;
+use crate::server::Uplink;
 
 /// The consumer takes 1 GB/s.
 const CONSUME_TIME: Duration = Duration::from_micros(65);
@@ -21,6 +22,9 @@ pub(super) struct Reader {
     pub host: usize,
     pub file_index: usize,
     pub scheduler: Scheduler,
+    pub uplink: Uplink,
+    /// The connections of other readers to this one.
+    pub served_indexes: Vec<usize>,
     started_at: BootTime,
     consumed_count: u64,
     consumed_at: BootTime,
@@ -41,6 +45,8 @@ impl Model {
                 host,
                 file_index,
                 scheduler,
+                uplink: Uplink::default(),
+                served_indexes: Vec::new(),
                 started_at: model.now,
                 consumed_count: 0,
                 consumed_at: model.now,
@@ -118,6 +124,7 @@ impl Model {
                 self.close_connection(index);
             }
             Output::Deliver(stream_id, batch) => {
+                self.delivered_block_count += batch.len() as u64;
                 reader.consumed_count += batch.len() as u64;
                 reader.consumed_at =
                     reader.consumed_at.max(self.now) + CONSUME_TIME * batch.len() as u32;
@@ -157,6 +164,6 @@ impl Model {
         let slowdown = (reader.consumed_at - reader.started_at).div_duration_f64(link_time);
         self.finished.push_back(FinishedRead { host: reader.host, slowdown });
         reader.connections.into_values().for_each(|index| self.close_connection(index));
-        self.close_served_connections(id);
+        reader.served_indexes.into_iter().for_each(|index| self.close_served_connection(index));
     }
 }

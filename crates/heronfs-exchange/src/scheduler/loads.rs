@@ -1,0 +1,332 @@
+//! Assigns each chunk to one holder, which reads it from its disk while the link carries others.
+//!
+//! Blocks are requested only from memory, so the window and its delays never include a disk. A
+//! chunk gets a second holder only if that one is expected to be much earlier, with its disk time
+//! counted twice. Under overload every disk has a queue, so no chunk is read twice.
+
+use std::ops::Range;
+use std::time::Duration;
+
+use heronfs_proto::read::{BufferState, LoadRequest, ReaderMessage};
+use heronfs_proto::{BlobId, BootTime};
+
+use super::Scheduler;
+use super::blob::{Blob, Load};
+use super::source::SourceId;
+use crate::block::{BlockId, to_saturated_micros};
+use crate::block_set::{BlockSet, iter_indexes};
+
+/// This many blocks of a blob are assigned at a time. More would be assigned with older knowledge
+/// of the holders' queues, and take more of their memory.
+const MAX_ASSIGNED_BLOCKS: u32 = 256;
+/// A holder gets no further load of a blob while this many blocks of it wait for its disk.
+const MAX_PENDING_BLOCKS: usize = 48;
+/// The blocks of a load up to this length are requested without waiting for its reply.
+const MAX_PIPELINED_BLOCKS: usize = 16;
+/// The weight of disk time in the cost of a holder, because a read also delays other readers.
+const DISK_TIME_WEIGHT: f64 = 2.0;
+/// A second holder must be expected to save at least this much.
+const HEDGE_MARGIN_SECONDS: f64 = 0.01;
+/// A holder whose memory is full gets no load for this long.
+const REFUSAL_DELAY: Duration = Duration::from_millis(200);
+
+impl Scheduler {
+    /// Assigns the next chunks of every stream.
+    pub(super) fn assign_loads(&mut self, now: BootTime) {
+        let fetches = self.streams.iter().flat_map(|(&stream_id, stream)| {
+            let fetches = stream.fetches.iter().enumerate();
+            fetches
+                .filter(|(_, it)| !it.needed.is_empty())
+                .map(move |(index, _)| (stream_id, index))
+        });
+        for (stream_id, fetch_index) in Vec::from_iter(fetches) {
+            let mut start = 0;
+            loop {
+                let stream = &self.streams[&stream_id];
+                let fetch = &stream.fetches[fetch_index];
+                let blob_id = fetch.extent.segment_id.blob_id;
+                let blob = &self.blobs[&blob_id];
+                if stream.count_assigned_blocks(&self.blobs) >= MAX_ASSIGNED_BLOCKS {
+                    break;
+                }
+                let Some(mut blocks) =
+                    fetch.find_unassigned_blocks(&blob.assigned, start, self.chunk_size)
+                else {
+                    break;
+                };
+                if stream.is_sequential(self.chunk_size) {
+                    blocks.end = fetch.extend_to_chunk_end(blocks.end, self.chunk_size);
+                }
+                start = blocks.end;
+                let Some((source_id, _)) = self.choose_holder(now, blob, &blocks) else { continue };
+                let is_shared =
+                    self.collect_shared_blocks(blob).count_range(&blocks) as usize == blocks.len();
+                if !self.can_load_now(blob, source_id, &blocks) {
+                    if is_shared { continue } else { break }
+                }
+                if !is_shared || self.is_holder_idle(source_id) {
+                    self.start_load(now, source_id, blob_id, blocks);
+                }
+            }
+        }
+    }
+
+    /// A holder gets one disk read of a blob at a time. The next is assigned when that has ended,
+    /// with newer knowledge, and under overload each reader gets an equal part of each disk.
+    fn can_load_now(&self, blob: &Blob, source_id: SourceId, blocks: &Range<u32>) -> bool {
+        let pending = blob.loads.iter().filter(|it| it.source_id == source_id && !it.is_loaded);
+        let pending_count: usize = pending.map(|load| load.blocks.len()).sum();
+        let is_informed = self.sources[&source_id].status.is_some()
+            || blob.loads.is_empty()
+            || blob.subscribed_position.is_none();
+        blob.links[&source_id].buffered.contains(blocks.start)
+            || (is_informed && pending_count < MAX_PENDING_BLOCKS)
+    }
+
+    fn is_holder_idle(&self, source_id: SourceId) -> bool {
+        self.sources[&source_id].status.is_some_and(|status| {
+            status.queue_micros == 0 && status.reserved_count < self.chunk_size.block_count()
+        })
+    }
+
+    /// Returns the blocks that the responsive readers of this zone have.
+    fn collect_shared_blocks(&self, blob: &Blob) -> BlockSet {
+        let mut shared = BlockSet::default();
+        for (source_id, link) in &blob.links {
+            let source = &self.sources[source_id];
+            if !source.has_fixed_bandwidth() && !source.is_late() {
+                for (index, word) in link.available.iter_words() {
+                    shared.set_word(index, word | shared.get_word(index));
+                }
+            }
+        }
+        shared
+    }
+
+    /// Returns the holder that can deliver `blocks` at the lowest cost in seconds, among those that
+    /// have no load of them.
+    fn choose_holder(
+        &self,
+        now: BootTime,
+        blob: &Blob,
+        blocks: &Range<u32>,
+    ) -> Option<(SourceId, f64)> {
+        let block_seconds = self.window.get_block_seconds();
+        let candidates = blob.links.iter().filter_map(|(&source_id, link)| {
+            let source = &self.sources[&source_id];
+            let loads = blob.loads.iter().filter(|load| load.source_id == source_id);
+            if !source.is_connected
+                || now < source.refuses_loads_until
+                || !link.stored.contains(blocks.start)
+                || loads.clone().any(|load| load.blocks.contains(&blocks.start))
+            {
+                return None;
+            }
+            let status = source.status.unwrap_or_default();
+            let chunk_fraction = blocks.len() as f64 / f64::from(self.chunk_size.block_count());
+            let disk_micros = if link.available.contains(blocks.start) {
+                0.0
+            } else if link.buffered.contains(blocks.start) {
+                f64::from(status.queue_micros) / 2.0
+            } else {
+                let read_micros = f64::from(status.chunk_micros) * chunk_fraction.max(0.25);
+                (f64::from(status.queue_micros) + read_micros) * DISK_TIME_WEIGHT
+            };
+            let lateness = loads.filter(|load| !load.is_loaded).map(|load| now - load.ready_at);
+            let silence = lateness.fold(source.get_silence(now), Duration::max);
+            let network_seconds = if source.is_local {
+                0.0
+            } else {
+                f64::from(status.reserved_count) * block_seconds / 2.0
+                    + self.estimate_transfer_seconds(now, source_id, blocks.len() as u32) / 2.0
+                    + self.get_zone_cost(source) * 2.0
+            };
+            Some((source_id, disk_micros / 1e6 + network_seconds + silence.as_secs_f64()))
+        });
+        candidates.min_by(|left, right| left.1.total_cmp(&right.1))
+    }
+
+    /// Returns the time that a source needs for `block_count` blocks if it gets the whole window.
+    fn estimate_transfer_seconds(&self, now: BootTime, id: SourceId, block_count: u32) -> f64 {
+        let latency_seconds = self.sources[&id].estimate_latency_seconds(now);
+        let round_count = (f64::from(block_count) / self.window.block_count() as f64).max(1.0);
+        (latency_seconds * round_count)
+            .max(f64::from(block_count) * self.window.get_block_seconds())
+    }
+
+    /// Returns the time for which the loaded blocks of responsive holders fill the link.
+    fn estimate_slack_seconds(&self, blob: &Blob, excluded: &Range<u32>) -> f64 {
+        let loads = blob.loads.iter().filter(|load| {
+            load.is_loaded
+                && !self.sources[&load.source_id].is_late()
+                && !load.blocks.contains(&excluded.start)
+        });
+        let block_count: u32 = loads.map(|load| blob.assigned.count_range(&load.blocks)).sum();
+        f64::from(block_count) * self.window.get_block_seconds()
+    }
+
+    fn start_load(&mut self, now: BootTime, id: SourceId, blob_id: BlobId, blocks: Range<u32>) {
+        let slack = self.estimate_slack_seconds(&self.blobs[&blob_id], &blocks);
+        let slack_micros = to_saturated_micros(Duration::from_secs_f64(slack));
+        let blob = self.blobs.get_mut(&blob_id).expect("the caller found the blob");
+        let link = blob.links.get_mut(&id).expect("the caller found the link");
+        let end = blocks.clone().find(|&index| !link.stored.contains(index));
+        let blocks = blocks.start..end.unwrap_or(blocks.end);
+        let is_loaded = link.available.count_range(&blocks) as usize == blocks.len();
+        if blocks.len() <= MAX_PIPELINED_BLOCKS {
+            link.available.set_range(blocks.clone(), true);
+        }
+        let (unreceived_count, mut ready_at) = (blocks.len() as u32, now);
+        if let Some(status) = &mut self.sources.get_mut(&id).expect("a link has a source").status {
+            status.reserved_count = status.reserved_count.saturating_add(unreceived_count);
+            ready_at += self.window.typical_latency() / 2;
+        }
+        blob.assigned.set_range(blocks.clone(), true);
+        blob.loads.push(Load {
+            source_id: id,
+            blocks: blocks.clone(),
+            is_loaded,
+            ready_at,
+            unreceived_count,
+        });
+        self.loading_blob_ids.insert(blob_id);
+        let request = LoadRequest { blob_id, blocks, slack_micros, class: None };
+        self.send_message(id, blob_id, ReaderMessage::Load(request));
+    }
+
+    /// Ends the loads that no stream needs, and gives a second holder to those that are late.
+    pub(super) fn maintain_loads(&mut self, now: BootTime) {
+        for blob_id in Vec::from_iter(self.loading_blob_ids.iter().copied()) {
+            let Some(blob) = self.blobs.get_mut(&blob_id).filter(|it| !it.loads.is_empty()) else {
+                self.loading_blob_ids.remove(&blob_id);
+                continue;
+            };
+            let streams = (blob.stream_ids.iter())
+                .filter_map(|id| self.streams.get(id).or_else(|| self.idle_streams.get(id)));
+            let fetches: Vec<_> = (streams.flat_map(|stream| &stream.fetches))
+                .filter(|fetch| fetch.extent.segment_id.blob_id == blob_id)
+                .collect();
+            let mut needed = BlockSet::default();
+            for (index, word) in Vec::from_iter(blob.assigned.iter_words()) {
+                let unreceived = fetches.iter().map(|fetch| fetch.get_unreceived_word(index));
+                blob.assigned.set_word(index, word & unreceived.fold(0, |all, word| all | word));
+                let admitted = fetches.iter().map(|fetch| fetch.needed.get_word(index));
+                needed.set_word(index, word & admitted.fold(0, |all, word| all | word));
+            }
+            self.end_loads(blob_id, |blob, load| blob.assigned.count_range(&load.blocks) == 0);
+            self.hedge_loads(now, blob_id, needed);
+        }
+    }
+
+    fn hedge_loads(&mut self, now: BootTime, blob_id: BlobId, mut needed: BlockSet) {
+        for (index, word) in self.collect_shared_blocks(&self.blobs[&blob_id]).iter_words() {
+            needed.set_word(index, needed.get_word(index) & !word);
+        }
+        loop {
+            let Some(first) = iter_indexes(needed.iter_words()).next() else { return };
+            let blob = &self.blobs[&blob_id];
+            let loads = blob.loads.iter().filter(|load| load.blocks.contains(&first));
+            let end = loads.clone().map(|load| load.blocks.end).min().unwrap_or(first + 1);
+            let (blocks, block_count) = (first..end, needed.count_range(&(first..end)));
+            needed.set_range(blocks.clone(), false);
+            let estimate_seconds = |load: &Load| {
+                // A load that has overrun its estimate is expected to need twice as long again.
+                let delay = (load.ready_at - now).max((now - load.ready_at) * 2);
+                self.estimate_transfer_seconds(now, load.source_id, block_count)
+                    + if load.is_loaded { 0.0 } else { delay.as_secs_f64() }
+            };
+            let idle_seconds = loads.map(estimate_seconds).fold(f64::INFINITY, f64::min)
+                - self.estimate_slack_seconds(blob, &blocks) / 2.0
+                - HEDGE_MARGIN_SECONDS;
+            if idle_seconds > 0.0
+                && let Some((source_id, cost)) = self.choose_holder(now, blob, &blocks)
+                && cost < idle_seconds
+            {
+                self.start_load(now, source_id, blob_id, blocks);
+            }
+        }
+    }
+
+    /// Applies [`heronfs_proto::read::SourceMessage::Buffer`].
+    pub(super) fn handle_buffer(
+        &mut self,
+        now: BootTime,
+        source_id: SourceId,
+        blob_id: BlobId,
+        blocks: Range<u32>,
+        state: BufferState,
+    ) {
+        let Some(blob) = self.blobs.get_mut(&blob_id) else { return };
+        let Some(link) = blob.links.get_mut(&source_id) else { return };
+        if blocks.len() > self.chunk_size.block_count() as usize {
+            return;
+        }
+        let is_covered =
+            |load: &Load| blocks.start <= load.blocks.start && load.blocks.end <= blocks.end;
+        let is_own = |load: &Load| load.source_id == source_id && is_covered(load);
+        let is_buffered = matches!(state, BufferState::Queued { .. } | BufferState::Loaded { .. });
+        link.buffered.set_range(blocks.clone(), is_buffered);
+        link.available.set_range(blocks.clone(), matches!(state, BufferState::Loaded { .. }));
+        match state {
+            BufferState::Queued { delay_micros } => {
+                for load in blob.loads.iter_mut().filter(|load| is_own(load) && !load.is_loaded) {
+                    load.ready_at = now + Duration::from_micros(delay_micros.into());
+                }
+            }
+            BufferState::Loaded { .. } => {
+                let own_loads = blob.loads.iter_mut().filter(|load| is_own(load));
+                if own_loads.map(|load| load.is_loaded = true).count() > 0 {
+                    self.end_loads(blob_id, |_, load| !load.is_loaded && is_covered(load));
+                }
+            }
+            BufferState::Evicted => {}
+            BufferState::Refused | BufferState::Absent => {
+                if state == BufferState::Absent {
+                    link.stored.set_range(blocks.clone(), false);
+                } else if let Some(source) = self.sources.get_mut(&source_id) {
+                    source.refuses_loads_until = now + REFUSAL_DELAY;
+                }
+                self.end_loads(blob_id, |_, load| is_own(load));
+            }
+        }
+        self.blobs.get_mut(&blob_id).expect("found above").reconcile_available_blocks(source_id);
+    }
+
+    /// Records a verified block, and returns whether that ended a load.
+    pub(super) fn record_loaded_block(&mut self, source_id: SourceId, block_id: BlockId) -> bool {
+        let blob = self.blobs.get_mut(&block_id.blob_id).expect("a fetch keeps its blob");
+        blob.assigned.remove(block_id.index);
+        for load in blob.loads.iter_mut().filter(|load| load.source_id == source_id) {
+            let received_count = u32::from(load.blocks.contains(&block_id.index));
+            load.unreceived_count = load.unreceived_count.saturating_sub(received_count);
+        }
+        self.end_loads(block_id.blob_id, |blob, load| {
+            load.blocks.contains(&block_id.index) && blob.assigned.count_range(&load.blocks) == 0
+        })
+    }
+
+    /// Removes the matching loads, so that their blocks can be assigned again. Returns whether
+    /// there were any.
+    pub(super) fn end_loads(
+        &mut self,
+        blob_id: BlobId,
+        is_ended: impl Fn(&Blob, &Load) -> bool,
+    ) -> bool {
+        let Some(blob) = self.blobs.get_mut(&blob_id) else { return false };
+        if !blob.loads.iter().any(|load| is_ended(blob, load)) {
+            return false;
+        }
+        let ended: Vec<_>;
+        (ended, blob.loads) =
+            std::mem::take(&mut blob.loads).into_iter().partition(|load| is_ended(blob, load));
+        let mut covered = BlockSet::default();
+        blob.loads.iter().for_each(|load| covered.set_range(load.blocks.clone(), true));
+        blob.assigned.intersect(&covered);
+        for Load { source_id, blocks, unreceived_count, .. } in ended {
+            if unreceived_count > 0 {
+                self.send_message(source_id, blob_id, ReaderMessage::Unload { blob_id, blocks });
+            }
+        }
+        true
+    }
+}

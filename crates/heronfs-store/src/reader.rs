@@ -1,0 +1,160 @@
+//! Reads blocks of a chunk with as few disk requests as possible.
+
+use std::fs::File;
+use std::io;
+use std::ops::Range;
+use std::os::unix::fs::FileExt;
+use std::path::PathBuf;
+
+use bytes::Bytes;
+use heronfs_proto::codec::decode_record;
+use heronfs_proto::hash_tree::hash_blocks;
+use heronfs_proto::{BLOCK_BYTES, ChunkId, Hash};
+use memmap2::MmapOptions;
+use rustix::fs::{Advice, OFlags, fadvise, fcntl_setfl};
+
+use crate::chunk_file::{Trailer, open_chunk_file};
+use crate::error::IoContext;
+use crate::read_buffer::ReadBuffer;
+use crate::{ChunkFile, Store, StoreError};
+
+/// A read of this length bypasses the page cache, whose read-ahead would split it into more
+/// requests, and whose memory is the owner's.
+const MIN_DIRECT_BYTES: usize = 1 << 20;
+/// The trailer is read together with the blocks if at most this many bytes are between them.
+const MAX_GAP_BYTES: usize = 256 << 10;
+/// A multiple of the logical block size of every disk.
+const DIRECT_ALIGNMENT: usize = 4096;
+
+/// An open chunk file, and the blocks to read from it.
+#[derive(Debug)]
+pub struct BlockRead {
+    file: File,
+    path: PathBuf,
+    chunk_id: ChunkId,
+    chunk_length: u32,
+    /// The offsets of the blocks.
+    data: Range<usize>,
+    /// The end of the read, which is past `data` if it includes the trailer.
+    end: usize,
+}
+
+impl Store {
+    /// Opens a durable chunk for the blocks at `leaves`, which may extend past its end.
+    pub fn prepare_read(
+        &self,
+        chunk_id: ChunkId,
+        leaves: Range<u32>,
+    ) -> Result<BlockRead, StoreError> {
+        let length = self.get_chunk_length(chunk_id).ok_or(StoreError::NotFound(chunk_id))?;
+        BlockRead::open(self.get_chunk_path(chunk_id, length), chunk_id, length, leaves)
+    }
+}
+
+impl BlockRead {
+    pub(crate) fn open(
+        path: PathBuf,
+        chunk_id: ChunkId,
+        chunk_length: u32,
+        leaves: Range<u32>,
+    ) -> Result<Self, StoreError> {
+        let (file, length) = (open_chunk_file(&path, chunk_id)?, chunk_length as usize);
+        let get_offset = |leaf_index: u32| length.min(leaf_index as usize * BLOCK_BYTES);
+        let data = get_offset(leaves.start)..get_offset(leaves.end);
+        let has_trailer = length - data.end <= MAX_GAP_BYTES;
+        let end =
+            if has_trailer { length + Trailer::get_max_bytes(chunk_length) } else { data.end };
+        Ok(Self { file, path, chunk_id, chunk_length, data, end })
+    }
+
+    /// Returns the total length of the blocks.
+    pub fn byte_count(&self) -> u64 {
+        self.data.len() as u64
+    }
+
+    /// Returns whether the page cache has the blocks. It starts no I/O.
+    #[expect(unsafe_code, reason = "no safe wrapper of mincore exists")]
+    pub fn is_cached(&self) -> bool {
+        let (offset, length) = (self.data.start as u64, self.data.len().max(1));
+        let Ok(mapping) =
+            MmapOptions::new().offset(offset).len(length).map_raw_read_only(&self.file)
+        else {
+            return false;
+        };
+        let mut flags = vec![0; length.div_ceil(rustix::param::page_size())];
+        // SAFETY: the mapping has `length` bytes, and `flags` has one byte for each of its pages.
+        let result =
+            unsafe { libc::mincore(mapping.as_mut_ptr().cast(), length, flags.as_mut_ptr()) };
+        result == 0 && flags.iter().all(|flag| flag & 1 == 1)
+    }
+
+    /// Returns the blocks, unverified, and the hashes of all blocks of the chunk.
+    pub fn read_blocks(&self) -> Result<(Bytes, Vec<Hash>), StoreError> {
+        let (data, trailer) = self.read_with_trailer(false)?;
+        Ok((data, trailer.block_hashes))
+    }
+
+    /// Re-hashes a whole chunk as the disk has it, whatever the page cache has.
+    pub(crate) fn verify_chunk(&self) -> Result<(), StoreError> {
+        let (data, trailer) = self.read_with_trailer(true)?;
+        let hashes = hash_blocks(trailer.chunk_size, self.chunk_id.index, &data);
+        match hashes.iter().zip(&trailer.block_hashes).position(|(left, right)| left != right) {
+            Some(index) => Err(self.build_error(format!("block {index} does not match its hash"))),
+            None => Ok(()),
+        }
+    }
+
+    fn read_with_trailer(&self, needs_disk: bool) -> Result<(Bytes, Trailer), StoreError> {
+        let bytes = self.read_span(needs_disk).with_context("read", &self.path)?;
+        let record = bytes.get(self.chunk_length as usize - self.data.start..).unwrap_or_default();
+        let trailer = match decode_record::<Trailer>(record) {
+            Ok(trailer) if trailer.matches_chunk(self.chunk_id, self.chunk_length) => trailer,
+            // The span does not include the trailer, or this names what is wrong with it.
+            _ => ChunkFile::open(self.path.clone(), self.chunk_id, self.chunk_length)?.trailer,
+        };
+        if bytes.len() < self.data.len() {
+            return Err(self.build_error("its file is truncated".to_owned()));
+        }
+        Ok((bytes.slice(..self.data.len()), trailer))
+    }
+
+    fn read_span(&self, needs_disk: bool) -> io::Result<Bytes> {
+        let length = (self.end - self.data.start).next_multiple_of(DIRECT_ALIGNMENT);
+        let is_long = length >= MIN_DIRECT_BYTES;
+        // A file system that refuses the flag or the advice still returns the right bytes.
+        let is_direct = is_long
+            && (needs_disk || !self.is_cached())
+            && fcntl_setfl(&self.file, OFlags::DIRECT).is_ok();
+        if needs_disk && !is_direct {
+            let _ = fadvise(&self.file, 0, None, Advice::DontNeed);
+        }
+        if is_long {
+            let capacity = self.chunk_length.next_power_of_two() as usize + BLOCK_BYTES;
+            self.fill_buffer(ReadBuffer::allocate(capacity)?, length)
+        } else {
+            let _ = fadvise(&self.file, 0, None, Advice::Random);
+            self.fill_buffer(vec![0; length], length)
+        }
+    }
+
+    /// Reads up to `length` bytes. It returns fewer than the blocks have only at the file's end.
+    fn fill_buffer(
+        &self,
+        mut buffer: impl AsRef<[u8]> + AsMut<[u8]> + Send + 'static,
+        length: usize,
+    ) -> io::Result<Bytes> {
+        let mut read_bytes = 0;
+        while read_bytes < self.data.len() {
+            let offset = (self.data.start + read_bytes) as u64;
+            match self.file.read_at(&mut buffer.as_mut()[read_bytes..length], offset)? {
+                0 => break,
+                byte_count => read_bytes += byte_count,
+            }
+        }
+        Ok(Bytes::from_owner(buffer).slice(..read_bytes))
+    }
+
+    fn build_error(&self, cause: String) -> StoreError {
+        StoreError::Corrupt { chunk_id: self.chunk_id, cause }
+    }
+}
