@@ -15,8 +15,9 @@ use redb::{
 use crate::IndexStorage;
 use crate::backend::{ChecksummedBackend, WriteBehindBackend, is_read_error};
 
-/// The limit of redb's page cache. Other pages come from the kernel's cache.
-const CACHE_BYTES: usize = 1 << 20;
+/// The limit of redb's page cache. Chunk reads displace the file from the kernel's cache, and a
+/// miss then blocks all groups behind them (`journal/index-disks.md`).
+const CACHE_BYTES: usize = 32 << 20;
 /// With this many pages in memory, a sync starts although nothing waits for one.
 const MAX_UNSYNCED_PAGE_COUNT: usize = 256;
 
