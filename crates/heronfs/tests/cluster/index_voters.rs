@@ -187,3 +187,32 @@ fn requested_and_background_scrubs_rebuild_a_corrupt_index() {
         cluster.assert_content("/data/needle", b"content");
     }
 }
+
+#[test]
+fn six_voters_recover_from_a_power_cut_in_which_two_data_directories_were_wiped() {
+    let cluster = TestCluster::start(6);
+    cluster.put("/data/file", b"content");
+    wait_for_voters(&cluster, 6);
+    let all_peers = Vec::from_iter(0..6);
+    cluster.kill_peers(&all_peers);
+    cluster.peers()[4..].iter().for_each(|peer| peer.wipe().unwrap());
+    cluster.restart_peers(&all_peers).unwrap();
+    cluster.assert_content("/data/file", b"content");
+    wait_for_voters(&cluster, 6);
+}
+
+#[test]
+fn founders_of_each_volume_are_spread_evenly_over_the_zones() {
+    let cluster = TestCluster::start_with(15, |options| options.zone_count = 3);
+    for volume in (0..8).map(|index| format!("volume{index}")) {
+        cluster.run(&["volume", "create", &volume]).expect_success();
+        let voters = cluster.run(&["volume", "voters", &volume, "--json"]).expect_json_lines();
+        let mut counts_by_zone = [0; 3];
+        for (index, peer) in cluster.peers().iter().enumerate() {
+            let address = peer.address().to_string();
+            counts_by_zone[index % 3] +=
+                voters.iter().filter(|it| it["address"] == address).count();
+        }
+        assert_eq!(counts_by_zone, [3; 3], "{volume}");
+    }
+}
