@@ -34,10 +34,11 @@ from audit.upload_faults import (
     check_loss_of_holders_before_commit,
     check_return_of_absent_peers,
 )
+from write_cluster_archive import build_content
 
 MIB = 1 << 20
 ACCESS_BOUND_S = 60
-FORMAT_1_ARCHIVE = Path(__file__).parents[2] / "crates/heronfs/tests/fixtures/format-1.tar.gz"
+FORMAT_2_ARCHIVE = Path(__file__).parents[2] / "crates/heronfs/tests/fixtures/format-2.tar.gz"
 
 
 def check_grant_removal(cluster: Cluster) -> None:
@@ -245,16 +246,22 @@ def check_upgrade(cluster: Cluster) -> None:
             cluster.stop_peer(index)
             cluster.start_peer(index)
         time.sleep(delay_s)
-    content = b"format 1\n" * 10_000
+    content = build_content("third", 90_000)
     assert cluster.run_checked("cat", "/data/directory/file", "--timeout=120s") == content
-    assert len(cluster.query_records("versions", "/data/directory/file")) == 2
+    assert len(cluster.query_records("versions", "/data/directory/file")) == 3
     volume = cluster.start_mount("mount") / "data"
     subprocess.run(["cp", volume / "directory/file", volume / "copy"], check=True)
     cluster.run_checked("cp", "/data/directory/file", "/data/second-copy")
     with (volume / "directory/file").open("ab") as file:
         file.write(b"tail")
     assert cluster.run_checked("cat", "/data/directory/file") == content + b"tail"
-    cluster.run_checked("volume", "retention", "data", "0s")
+    cluster.start_s3()
+    (upload_id,) = re.findall(r"<UploadId>(.+?)<", send_s3_request("/data?uploads=").decode())
+    send_s3_request(f"/data/incomplete?uploadId={upload_id}", "-XDELETE")
+    for volume_name in ("data", "private"):
+        cluster.run_checked("volume", "retention", volume_name, "0s")
+    cluster.run_checked("rm", "/private/file")
+    cluster.run_checked("rm", "-r", "/data/moved")
     cluster.run_checked("rm", "-r", "/data/directory")
     cluster.run_checked("rm", "/data/copy")
     wait_for_reclaim(cluster)
@@ -291,9 +298,9 @@ def run_scenarios(program: Path, root: Path, peer_count: int, name_filter: str) 
         directory, is_upgrade = root / scenario.__name__, scenario is check_upgrade
         directory.mkdir(parents=True)
         if is_upgrade:
-            subprocess.run(["tar", "-xzf", FORMAT_1_ARCHIVE, "-C", directory], check=True)
+            subprocess.run(["tar", "-xzf", FORMAT_2_ARCHIVE, "-C", directory], check=True)
         with start_cluster(
-            program, directory, 3 if is_upgrade else peer_count, 64 << 10
+            program, directory, *((5, 4 << 20) if is_upgrade else (peer_count, 64 << 10))
         ) as cluster:
             try:
                 if not is_upgrade:

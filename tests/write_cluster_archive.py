@@ -1,0 +1,118 @@
+#!/usr/bin/env python3
+"""Write an archive of a crashed cluster, which every later release must open whole.
+
+Usage: HERONFS_BINARY=RELEASED_BINARY tests/write_cluster_archive.py ARCHIVE
+
+The archive has the `peers` directory and `expected.json`, a list of commands with their output.
+`crates/heronfs/tests/cluster/upgrades.rs` repeats those commands.
+"""
+
+import json
+import os
+import signal
+import subprocess
+import sys
+import tempfile
+from pathlib import Path
+
+import boto3
+
+from local_cluster import ACCESS_KEY, SECRET_KEY, Cluster, start_cluster
+
+PEER_COUNT = 5
+MIN_PART_BYTES = 5 << 20
+
+
+def build_content(label: str, length: int) -> bytes:
+    """Return text that compresses well and differs in each 4 KiB page."""
+    pages = (f"{label} {index}".ljust(4095) + "\n" for index in range(length // 4096 + 1))
+    return "".join(pages).encode()[:length]
+
+
+def write_with_commands(cluster: Cluster) -> None:
+    for label in ("first", "second", "third"):
+        cluster.run("put", "-", "/data/directory/file", input=build_content(label, 90_000))
+    cluster.run("put", "-", "/data/empty")
+    cluster.run("put", "-", "/data/removed/file", input=b"removed")
+    cluster.run("rm", "-r", "/data/removed")
+    cluster.run("volume", "create", "private")
+    cluster.run("put", "-", "/private/file", input=b"private")
+    cluster.run("volume", "grant", "data", "analyst", "--access", "read")
+    cluster.run("volume", "grant", "private", "analyst", "--access", "write")
+    cluster.run("volume", "grant", "private", "analyst", "--access", "none")
+    cluster.run("volume", "quota", "data", "1GB")
+    cluster.run("volume", "retention", "data", "30d")
+    cluster.run("credential", "revoke", "former")
+
+
+def write_with_mount(cluster: Cluster) -> None:
+    volume = cluster.directory / "mount/data"
+    cluster.run("put", "-", "/data/edited", input=build_content("edited", 9 << 20))
+    with cluster.start_mount(volume.parent):
+        with (volume / "edited").open("r+b") as file:
+            file.seek(5_000_000)
+            file.write(b"overwritten")
+        with (volume / "edited").open("ab") as file:
+            file.write(b"appended")
+        (volume / "edited").chmod(0o750)
+        (volume / "link").symlink_to("directory/file")
+        (volume / "empty-directory").mkdir()
+
+
+def write_with_s3(cluster: Cluster) -> None:
+    with cluster.start_s3() as url:
+        keys = {"aws_access_key_id": ACCESS_KEY, "aws_secret_access_key": SECRET_KEY}
+        s3 = boto3.client("s3", endpoint_url=url, region_name="us-east-1", **keys)
+        for key, lengths in {"s3/multipart": [MIN_PART_BYTES, 1000], "incomplete": [1000]}.items():
+            upload = {"Bucket": "data", "Key": key}
+            created = s3.create_multipart_upload(**upload, Metadata={"sample": "17"})
+            upload["UploadId"] = created["UploadId"]
+            parts = []
+            for number, length in enumerate(lengths, 1):
+                content = build_content(f"part {number}", length)
+                etag = s3.upload_part(**upload, PartNumber=number, Body=content)["ETag"]
+                parts.append({"PartNumber": number, "ETag": etag})
+            if key != "incomplete":
+                s3.complete_multipart_upload(**upload, MultipartUpload={"Parts": parts})
+
+
+def record_outputs(cluster: Cluster) -> list[dict]:
+    outputs = []
+
+    def record_output(*arguments: str) -> list[str]:
+        output = cluster.run(*arguments).stdout.decode()
+        outputs.append({"arguments": arguments, "output": output})
+        return output.splitlines()
+
+    record_output("volume", "list", "--json")
+    paths = ["/data/removed/file"]
+    for volume in ("/data", "/private"):
+        entries = map(json.loads, record_output("ls", "-R", "--json", volume))
+        paths += [entry["path"] for entry in entries if entry["type"] == "file"]
+    for path in paths:
+        for entry in map(json.loads, record_output("versions", "--json", path)):
+            record_output("cat", path, "--version", str(entry["version"]))
+    return outputs
+
+
+def write_archive(archive_path: Path, directory: Path) -> None:
+    with start_cluster(directory, PEER_COUNT) as cluster:
+        lagging_id, *other_ids = cluster.list_peer_process_ids()
+        write_with_commands(cluster)
+        # This voter must receive the later entries from the logs of the others.
+        os.kill(lagging_id, signal.SIGKILL)
+        write_with_mount(cluster)
+        write_with_s3(cluster)
+        cluster.run("cp", "/data/directory/file", "/data/source/copy")
+        # No fsync follows its application, so after the kill it is in the logs only.
+        cluster.run("mv", "/data/source", "/data/moved")
+        (directory / "expected.json").write_text(json.dumps(record_outputs(cluster)))
+        for process_id in other_ids:
+            os.kill(process_id, signal.SIGKILL)
+    members = ["--exclude=log", "--exclude=pid", "peers", "expected.json"]
+    subprocess.run(["tar", "-czf", archive_path, "-C", directory, *members], check=True)
+
+
+if __name__ == "__main__":
+    with tempfile.TemporaryDirectory() as temporary_directory:
+        write_archive(Path(sys.argv[1]), Path(temporary_directory))
