@@ -127,7 +127,7 @@ fn classify_index_error(error: &IndexError) -> ErrorKind {
         AlreadyExists(_) | NotADirectory(_) | IsADirectory(_) | IsASymlink(_) | NotEmpty(_) => {
             ErrorKind::Conflict
         }
-        MoveIntoItself(_) | VersionMismatch { .. } => ErrorKind::Conflict,
+        MoveIntoItself(_) | VersionMismatch { .. } | VolumeNotEmpty { .. } => ErrorKind::Conflict,
         AccessDenied { .. } | RoleDenied(_) => ErrorKind::PermissionDenied,
         QuotaExceeded { .. } => ErrorKind::QuotaExceeded,
         InvalidPart(_) | InvalidPath(_) | InvalidRequest(_) | LimitExceeded { .. } => {

@@ -32,6 +32,7 @@ impl<T: Table> State<T> {
     }
 
     pub fn check_access(&self, identity: &Identity, required: Access) -> Result<()> {
+        self.check_open()?;
         let volume = self.get_volume()?.name;
         if self.get_access(identity)? < required {
             let (name, volume) = (identity.name.clone(), volume.clone());
@@ -48,9 +49,12 @@ impl<T: Table> State<T> {
     pub fn authorize_query(&self, identity: &Identity, query: &Query) -> Result<()> {
         match query {
             Query::GetSequence => Ok(()),
-            Query::GetVolume(_) | Query::ListVolumes { .. } | Query::ListRevocations => {
-                self.check_root_group()
-            }
+            Query::GetVolume(_)
+            | Query::ListVolumesWithUnknownUsers
+            | Query::GetDeletedVolume(_)
+            | Query::GetLastDeletedVolume(_)
+            | Query::ListVolumes { .. }
+            | Query::ListRevocations => self.check_root_group(),
             Query::GetBlobStatuses(_) => check_role(identity, &[Role::Admin, Role::Peer]),
             _ => self.check_access(identity, Access::Read),
         }
@@ -60,6 +64,8 @@ impl<T: Table> State<T> {
         match mutation {
             Mutation::CreateVolume { .. }
             | Mutation::MarkVolumeFounded { .. }
+            | Mutation::SetVolumeUsers { .. }
+            | Mutation::DeleteVolume { .. }
             | Mutation::Revoke { .. } => {
                 self.check_root_group()?;
                 check_role(identity, &[Role::Admin])
@@ -67,10 +73,12 @@ impl<T: Table> State<T> {
             Mutation::Grant { .. }
             | Mutation::SetQuota(_)
             | Mutation::SetRetention(_)
+            | Mutation::ContinueAfter(_)
             | Mutation::ConfirmRecovery => {
-                self.get_volume()?;
+                self.check_open()?;
                 check_role(identity, &[Role::Admin])
             }
+            Mutation::CloseVolume(_) => check_role(identity, &[Role::Admin]),
             Mutation::ReleaseSpace { .. } => check_role(identity, &[Role::Admin, Role::Peer]),
             _ => self.check_access(identity, Access::Write),
         }
@@ -99,6 +107,7 @@ impl<T: Table> State<T> {
             Role::Peer | Role::User => Vec::new(),
         };
         Ok(VolumeInfo {
+            name: self.get_volume()?.name.clone(),
             volume_id: self.get_volume()?.volume_id,
             epoch: self.header.epoch,
             is_reclaim_suspended: self.header.is_reclaim_suspended,

@@ -25,6 +25,16 @@ impl<T: Table> State<T> {
         Ok(self.get(&keys::blob(blob_id))?)
     }
 
+    /// Returns the length and the reference count of a blob that a version or a part refers to.
+    pub fn get_live_blob(&self, blob_id: BlobId) -> Result<(u64, u64), StorageError> {
+        match self.get_required(&keys::blob(blob_id))? {
+            BlobRecord::Live { length, reference_count } => Ok((length, reference_count)),
+            BlobRecord::Pending(_) => {
+                Err(StorageError::Inconsistent("a version refers to a pending blob"))
+            }
+        }
+    }
+
     fn find_pending_blob(&self, owner: PeerId, blob_id: BlobId) -> Result<Option<PendingBlob>> {
         Ok(match self.find_blob(blob_id)? {
             Some(BlobRecord::Pending(pending)) if pending.owner == owner => Some(pending),
@@ -227,21 +237,13 @@ impl WritableState<'_> {
         Ok(extents)
     }
 
-    /// Returns the length and the reference count of a blob that a version or a part refers to.
-    fn get_live_blob(&self, blob_id: BlobId) -> Result<(u64, u64), StorageError> {
-        match self.get_required(&keys::blob(blob_id))? {
-            BlobRecord::Live { length, reference_count } => Ok((length, reference_count)),
-            BlobRecord::Pending(_) => {
-                Err(StorageError::Inconsistent("a version refers to a pending blob"))
-            }
-        }
-    }
-
     pub fn add_blob_references(&mut self, entry: &Entry) -> Result<()> {
+        self.count_block_references(entry, 1)?;
         entry.blobs.iter().try_for_each(|blob| self.add_blob_reference(blob.blob_id))
     }
 
     pub fn release_blob_references(&mut self, entry: &Entry) -> Result<()> {
+        self.count_block_references(entry, -1)?;
         entry.blobs.iter().try_for_each(|blob| self.release_blob_reference(blob.blob_id))
     }
 

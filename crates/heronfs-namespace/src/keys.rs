@@ -3,11 +3,12 @@
 use std::marker::PhantomData;
 
 use heronfs_proto::index::{
-    Entry, HoldId, IndexError, MultipartId, Reply, VersionId, VolumeRecord,
+    DeletedVolume, Entry, HoldId, IndexError, MultipartId, Reply, VersionId, VolumeRecord,
 };
-use heronfs_proto::path::VolumePath;
-use heronfs_proto::{Access, BlobId, Hash, PeerId};
+use heronfs_proto::path::{Name, VolumePath};
+use heronfs_proto::{Access, BlobId, Hash, PeerId, VolumeId};
 
+use crate::block_references::BlockReferences;
 use crate::children::Child;
 use crate::records::{
     BlobRecord, Header, HoldRecord, IndexTime, MultipartRecord, Node, OutcomeAge, PartRecord,
@@ -68,8 +69,12 @@ pub(crate) fn child(directory: VersionId, name: &str, is_directory: bool) -> Key
     children(directory).with_text(name).with_text(if is_directory { "/" } else { "" })
 }
 
+pub(crate) fn nodes() -> Key<Node> {
+    from_tag(2)
+}
+
 pub(crate) fn node(version: VersionId) -> Key<Node> {
-    from_tag(2).with_number(version.0)
+    nodes().with_number(version.0)
 }
 
 /// Retained versions and removed directories have separate histories.
@@ -183,8 +188,8 @@ pub(crate) fn directory_name(directory: VersionId) -> Key<(VersionId, String)> {
     from_tag(20).with_number(directory.0)
 }
 
-/// Present once every directory has a [`directory_name`].
-pub(crate) fn directory_names_marker() -> Key<()> {
+/// Present once [`directory_name`] and [`block_references`] are complete.
+pub(crate) fn derived_records_marker() -> Key<()> {
     from_tag(21)
 }
 
@@ -207,4 +212,26 @@ pub(crate) fn hold_item(
 ) -> QueueKey<(PeerId, HoldId)> {
     let prefix = hold_queue().with_number(deadline.0).with_wide_number(key_id.0);
     prefix.with_number(hold_id.version.0).with_number(hold_id.nonce)
+}
+
+pub(crate) fn block_references(blob_id: BlobId) -> Key<BlockReferences> {
+    from_tag(24).with_blob(blob_id)
+}
+
+/// A sequence number of the volume, and the users that had a grant at it.
+pub(crate) fn volume_users(volume_id: VolumeId) -> Key<(u64, Vec<String>)> {
+    from_tag(25).with_wide_number(volume_id.0)
+}
+
+/// Present in the state of a closed volume.
+pub(crate) fn closure() -> Key<DeletedVolume> {
+    from_tag(26)
+}
+
+pub(crate) fn deleted_volume(volume_id: VolumeId) -> Key<DeletedVolume> {
+    from_tag(27).with_wide_number(volume_id.0)
+}
+
+pub(crate) fn last_deleted_volume(name: &Name) -> Key<DeletedVolume> {
+    from_tag(28).with_text(name.as_str())
 }

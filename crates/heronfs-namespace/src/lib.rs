@@ -5,6 +5,7 @@
 
 mod access;
 mod blobs;
+mod block_references;
 mod children;
 mod error;
 mod files;
@@ -25,7 +26,9 @@ mod snapshot;
 mod splice;
 mod state;
 mod tree;
+mod upgrade;
 mod validation;
+mod volume_deletion;
 
 use heronfs_proto::codec::{DecodeError, decode};
 use heronfs_proto::index::{IndexRequest, IndexResponse, Query, UnixTime};

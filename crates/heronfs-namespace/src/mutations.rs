@@ -97,6 +97,12 @@ impl WritableState<'_> {
                 self.create_volume(name, *volume_id, voters).map(Outcome::Volume)
             }
             Mutation::MarkVolumeFounded { name } => self.mark_volume_founded(name).and(DONE),
+            Mutation::SetVolumeUsers { name, volume_id, sequence, users } => {
+                self.set_volume_users(name, *volume_id, *sequence, users).and(DONE)
+            }
+            Mutation::CloseVolume(volume_id) => self.close_volume(*volume_id).map(Outcome::Closed),
+            Mutation::DeleteVolume { name, volume } => self.delete_volume(name, *volume).and(DONE),
+            Mutation::ContinueAfter(volume) => self.continue_after(*volume).and(DONE),
             Mutation::Revoke { name } => self.revoke_credential(name).and(DONE),
         }
     }

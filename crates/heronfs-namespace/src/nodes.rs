@@ -8,23 +8,17 @@ use heronfs_proto::index::{
 };
 use heronfs_proto::path::{MAX_PATH_DEPTH, VolumePath};
 
-use crate::children::split_child_key;
 use crate::error::{Result, StorageError};
 use crate::keys;
-use crate::state::{State, Table, WritableState};
+use crate::state::{State, Table};
 
 impl<T: Table> State<T> {
-    /// Returns whether [`WritableState::add_missing_directory_names`] has nothing to do.
-    pub fn has_directory_names(&self) -> Result<bool, StorageError> {
-        Ok(self.get(&keys::directory_names_marker())?.is_some())
-    }
-
     /// Returns `path` relative to the root directory, with the names that its anchor has now.
     pub fn resolve_anchor<'a>(&self, path: &'a VolumePath) -> Result<Cow<'a, VolumePath>> {
         if path.anchor() == NodeId::ROOT {
             return Ok(Cow::Borrowed(path));
         }
-        if !self.has_directory_names()? {
+        if !self.has_derived_records()? {
             return Err(IndexError::Unavailable("its state is being upgraded".into()).into());
         }
         let version = path.anchor().first_version();
@@ -92,20 +86,4 @@ fn is_known_prefix(prefix: &Entry, file: &Entry) -> bool {
     let is_identical =
         prefix.blake3.is_some() && (prefix.blake3, prefix.size) == (file.blake3, file.size);
     is_identical || list_slices(prefix) == list_slices(file)
-}
-
-impl WritableState<'_> {
-    /// Derives [`keys::directory_name`] from the tree, if the state is from a release without it.
-    pub fn add_missing_directory_names(&mut self) -> Result<(), StorageError> {
-        if self.has_directory_names()? {
-            return Ok(());
-        }
-        for key in self.list_keys(keys::all_children(), b"/")? {
-            let (parent, name) = split_child_key(&key)?;
-            let directory = self.load_child(self.get_required(&key)?)?.entry.version;
-            let name = name.trim_end_matches('/').to_owned();
-            self.put(keys::directory_name(directory), &(parent, name))?;
-        }
-        self.put(keys::directory_names_marker(), &())
-    }
 }

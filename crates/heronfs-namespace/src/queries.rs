@@ -8,12 +8,16 @@ use heronfs_proto::index::{
     VersionId, VersionStatus,
 };
 use heronfs_proto::path::VolumePath;
-use heronfs_proto::{Capability, Identity};
+use heronfs_proto::{CHUNKS_PER_SEGMENT, Capability, Identity};
 
 use crate::error::{Result, check_limit};
 use crate::keys;
 use crate::records::{Node, NodeStatus};
 use crate::state::{State, Table};
+
+/// `Open` returns the hashes of one segment, and this many more for each blob after the first, so
+/// that a file of many small parts does not need a query for each.
+const HASHES_PER_FURTHER_BLOB: u32 = 4;
 
 pub(crate) fn get_version_status(node: &Node) -> VersionStatus {
     match node.status {
@@ -41,14 +45,29 @@ impl<T: Table> State<T> {
             Query::GetChunkHashes { blob_id, chunk_range } => {
                 Reply::ChunkHashes(self.read_chunk_hashes(*blob_id, chunk_range.clone())?)
             }
-            Query::Renew(version) => {
-                let readable = self.find_readable_version(identity.key_id, *version)?;
-                let blobs = readable.iter().flat_map(|(entry, _)| &entry.blobs);
-                Reply::Renewed {
-                    blob_ids: blobs.map(|blob| blob.blob_id).collect(),
-                    status: readable.map_or(VersionStatus::Dead, |(_, status)| status),
+            Query::Renew(version) => match self.find_readable_version(identity.key_id, *version)? {
+                Some((entry, status)) => Reply::Renewed {
+                    status,
+                    blob_ids: entry.blobs.iter().map(|blob| blob.blob_id).collect(),
+                    capability: self.draft_capability(&entry)?,
+                },
+                None => Reply::Renewed {
+                    status: VersionStatus::Dead,
+                    blob_ids: Vec::new(),
                     capability: Capability::default(),
-                }
+                },
+            },
+            Query::GetVersionStatuses(versions) => {
+                check_limit(
+                    "the number of versions",
+                    versions.len() as u64,
+                    MAX_PAGE_LENGTH as u64,
+                )?;
+                let statuses = versions.iter().map(|&version| {
+                    let readable = self.find_readable_version(identity.key_id, version)?;
+                    Ok(readable.map_or(VersionStatus::Dead, |(_, status)| status))
+                });
+                Reply::VersionStatuses(statuses.collect::<Result<_>>()?)
             }
             Query::List { directory, name_prefix, start_after, is_recursive, limit } => {
                 Reply::Listing(self.list_directory(
@@ -82,7 +101,16 @@ impl<T: Table> State<T> {
             }
             Query::GetVolume(name) => Reply::Volume(self.get_volume_record(name)?),
             Query::ListVolumes { start_after, limit } => {
-                Reply::Volumes(self.list_volumes(start_after.as_ref(), *limit)?)
+                Reply::Volumes(self.list_volumes(identity, start_after.as_ref(), *limit)?)
+            }
+            Query::ListVolumesWithUnknownUsers => {
+                Reply::VolumeIds(self.list_volumes_with_unknown_users()?)
+            }
+            Query::GetDeletedVolume(volume_id) => {
+                Reply::DeletedVolume(self.get(&keys::deleted_volume(*volume_id))?)
+            }
+            Query::GetLastDeletedVolume(name) => {
+                Reply::DeletedVolume(self.get(&keys::last_deleted_volume(name))?)
             }
             Query::ListRevocations => Reply::Revocations(self.list_values(keys::revocations())?),
         })
@@ -118,7 +146,10 @@ impl<T: Table> State<T> {
             *chunks = chunks.start.min(start)..chunks.end.max(end);
         }
         let mut chunk_hashes = Vec::new();
-        let mut remaining_count = MAX_HASH_COUNT as u32;
+        let further_blob_count = chunk_ranges.len().saturating_sub(1) as u32;
+        let mut remaining_count = (CHUNKS_PER_SEGMENT
+            + HASHES_PER_FURTHER_BLOB * further_blob_count)
+            .min(MAX_HASH_COUNT as u32);
         for (blob_index, Range { start, end }) in chunk_ranges {
             let count = (end - start).min(remaining_count);
             if count > 0 {
@@ -128,6 +159,7 @@ impl<T: Table> State<T> {
             }
         }
         let status = get_version_status(&node);
-        Ok(Opened { entry: node.entry, status, chunk_hashes, capability: Capability::default() })
+        let capability = self.draft_capability(&node.entry)?;
+        Ok(Opened { entry: node.entry, status, chunk_hashes, capability })
     }
 }

@@ -47,7 +47,7 @@ impl WritableState<'_> {
     pub fn apply_command(&mut self, command: &Command) -> Result<RequestResult, StorageError> {
         self.header.clock = self.header.project_clock(command.time);
         self.header.wall_time = command.time;
-        self.add_missing_directory_names()?;
+        self.add_derived_records()?;
         match &command.operation {
             Operation::Format2Request { identity, request } => {
                 self.is_format_2_request = true;

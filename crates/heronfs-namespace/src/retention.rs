@@ -38,7 +38,7 @@ impl<T: Table> State<T> {
         let is_tick_due =
             Duration::from_nanos(now.0.abs_diff(self.header.wall_time.0)) >= CLOCK_TICK;
         let clock = self.header.project_clock(now);
-        Ok(!self.has_directory_names()?
+        Ok(!self.has_derived_records()?
             || deadlines.into_iter().flatten().any(|deadline| is_tick_due || deadline <= clock))
     }
 }

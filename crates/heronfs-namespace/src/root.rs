@@ -2,9 +2,9 @@
 
 use heronfs_proto::index::{IndexError, MAX_REVOCATIONS, Page, VolumeRecord};
 use heronfs_proto::path::Name;
-use heronfs_proto::{Contact, RingKey, VolumeId};
+use heronfs_proto::{Contact, Identity, RingKey, Role, VolumeId};
 
-use crate::error::{Result, check_argument, check_limit};
+use crate::error::{Result, StorageError, check_argument, check_limit};
 use crate::keys;
 use crate::listing::collect_page;
 use crate::state::{State, Table, WritableState};
@@ -21,12 +21,34 @@ impl<T: Table> State<T> {
 
     pub fn list_volumes(
         &self,
+        identity: &Identity,
         start_after: Option<&Name>,
         limit: u32,
     ) -> Result<Page<VolumeRecord, Name>> {
         let start_after = keys::volumes().with_text(start_after.map_or("", Name::as_str));
         let records = self.scan(keys::volumes(), &start_after.bytes)?;
-        collect_page(records, limit, |_, record| Ok((record.name.clone(), record)))
+        let filter_record = |(key, record): (_, VolumeRecord)| {
+            Ok(self.is_visible(identity, record.volume_id)?.then_some((key, record)))
+        };
+        let visible = records.filter_map(|record| record.and_then(filter_record).transpose());
+        collect_page(visible, limit, |_, record| Ok((record.name.clone(), record)))
+    }
+
+    fn is_visible(&self, identity: &Identity, volume_id: VolumeId) -> Result<bool, StorageError> {
+        Ok(identity.role != Role::User
+            || self
+                .get(&keys::volume_users(volume_id))?
+                .is_some_and(|(_, users)| users.contains(&identity.name)))
+    }
+
+    pub fn list_volumes_with_unknown_users(&self) -> Result<Vec<VolumeId>> {
+        let mut volume_ids = Vec::new();
+        for VolumeRecord { volume_id, is_founded, .. } in self.list_values(keys::volumes())? {
+            if is_founded && self.get(&keys::volume_users(volume_id))?.is_none() {
+                volume_ids.push(volume_id);
+            }
+        }
+        Ok(volume_ids)
     }
 }
 
@@ -56,7 +78,25 @@ impl WritableState<'_> {
             is_founded: false,
         };
         self.put(key, &record)?;
+        if !self.is_format_2_request {
+            self.set_volume_users(name, volume_id, 0, &[])?;
+        }
         Ok(record)
+    }
+
+    pub fn set_volume_users(
+        &mut self,
+        name: &Name,
+        volume_id: VolumeId,
+        sequence: u64,
+        users: &[String],
+    ) -> Result<()> {
+        let key = keys::volume_users(volume_id);
+        let is_latest = self.get(&key)?.is_none_or(|(recorded, _)| recorded < sequence);
+        if is_latest && self.get_volume_record(name)?.volume_id == volume_id {
+            self.put(key, &(sequence, users.to_vec()))?;
+        }
+        Ok(())
     }
 
     pub fn mark_volume_founded(&mut self, name: &Name) -> Result<()> {

@@ -8,6 +8,7 @@ use heronfs_proto::index::{
 };
 use heronfs_proto::path::VolumePath;
 
+use crate::block_references::get_block_range;
 use crate::error::{Result, check_argument, check_limit};
 use crate::state::WritableState;
 
@@ -40,6 +41,14 @@ impl WritableState<'_> {
             "no slice uses a blob of the content",
         )?;
         for &index in used.range(..base_blob_count) {
+            if !self.is_format_2_request
+                && let Some(restriction) = self.find_block_restriction(blobs[index].blob_id)?
+            {
+                let mut blob_slices = slices.iter().filter(|slice| slice.blob_index == index);
+                let is_allowed =
+                    blob_slices.all(|slice| restriction.allows_blocks(get_block_range(slice)));
+                check_argument(is_allowed, "a slice has bytes that no version uses any longer")?;
+            }
             self.add_blob_reference(blobs[index].blob_id)?;
         }
         let used = Vec::from_iter(used);
@@ -48,12 +57,14 @@ impl WritableState<'_> {
             ..*slice
         };
         let kind = EntryKind::SplicedFile { slices: slices.iter().map(renumber_slice).collect() };
-        Ok(Entry {
+        let entry = Entry {
             size: slices.iter().map(|slice| slice.length).sum(),
             blobs: used.iter().map(|&index| blobs[index]).collect(),
             blake3: content.blake3,
             etag: content.etag.clone(),
             ..self.allocate_entry(kind)
-        })
+        };
+        self.count_block_references(&entry, 1)?;
+        Ok(entry)
     }
 }

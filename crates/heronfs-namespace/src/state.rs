@@ -120,21 +120,6 @@ impl<T: Table> State<T> {
         }))
     }
 
-    /// Returns the keys that start with `prefix` and end with `suffix`, without decoding any value.
-    pub fn list_keys<V>(&self, prefix: Key<V>, suffix: &[u8]) -> Result<Vec<Key<V>>, StorageError> {
-        let mut keys = Vec::new();
-        for item in self.table.range(prefix.bytes.as_slice()..)? {
-            let (key, _) = item?;
-            if !key.value().starts_with(&prefix.bytes) {
-                break;
-            }
-            if key.value().ends_with(suffix) {
-                keys.push(Key::from_bytes(key.value().to_vec()));
-            }
-        }
-        Ok(keys)
-    }
-
     pub fn get_first<V: DeserializeOwned>(
         &self,
         prefix: Key<V>,
@@ -175,7 +160,7 @@ impl<'a> WritableState<'a> {
         let root =
             build_entry(VersionId::ROOT_DIRECTORY, EntryKind::Directory, state.header.wall_time);
         state.put(keys::node(root.version), &root.into())?;
-        state.put(keys::directory_names_marker(), &())?;
+        state.put(keys::derived_records_marker(), &())?;
         state.save_header()
     }
 

@@ -66,6 +66,7 @@ fn main() -> Result<()> {
         blob_ids: vec![blob_id],
         access: Access::Read,
         sequence: 1,
+        restrictions: Vec::new(),
         limit_bytes: 0,
     };
     let (capability, cpu_time) = measure_cpu(|| peer.issue_capability(user.identity(), &terms));

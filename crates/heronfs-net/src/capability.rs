@@ -1,38 +1,77 @@
 //! Capabilities: a peer's signed statement that one key may access certain blobs.
+//!
+//! A capability has no expiry, so no clocks are compared. It ends with the key's credential, without
+//! which no connection stays open, and with the grant.
 
-use std::collections::HashMap;
+use std::ops::Range;
 use std::sync::Arc;
 use std::time::Duration;
 
-use bytes::Bytes;
-use heronfs_proto::{Access, BlobId, Capability, CapabilityTerms, ChunkId, Identity, PeerId, Role};
-use rustls::pki_types::UnixTime;
+use heronfs_proto::{
+    Access, BlobId, BlockRestriction, BootTime, Capability, CapabilityTerms, ChunkId, Identity,
+    PeerId, Role,
+};
+use lru::LruCache;
 use serde::{Deserialize, Serialize};
 
 use crate::network::Network;
 use crate::signature::SignatureError;
 
-/// A capability is refused this long after it was issued. The issuer's wall clock is compared
-/// with the verifier's, so the period is far longer than any tolerated clock difference.
-pub const CAPABILITY_LIFETIME: Duration = Duration::from_secs(7 * 24 * 3600);
-
 const SIGNATURE_CONTEXT: &str = "capability";
-const MAX_CACHED_CAPABILITIES: usize = 256;
+/// The total encoded size of the cached capabilities, about 10,000 of them.
+const MAX_CACHED_BYTES: usize = 12 << 20;
+/// The issuer's certificates are checked for their expiry this often.
+const VERIFICATION_LIFETIME: Duration = Duration::from_secs(60);
 
-/// The issuers and claims of the capabilities that were verified in one second, which is the
-/// resolution of a certificate's expiry. Each request for blocks presents a capability.
-#[derive(Debug, Default)]
+/// A capability whose signature is valid.
+#[derive(Debug)]
+struct VerifiedCapability {
+    issuer: Identity,
+    claims: Claims,
+    verified_at: BootTime,
+    encoded_bytes: usize,
+}
+
+/// The recently used capabilities, by hash. Each request for blocks presents one.
+#[derive(Debug)]
 pub(crate) struct CapabilityCache {
-    unix_seconds: u64,
-    entries: HashMap<Bytes, Arc<(Identity, Claims)>>,
+    entries: LruCache<blake3::Hash, Arc<VerifiedCapability>>,
+    byte_count: usize,
+}
+
+impl Default for CapabilityCache {
+    fn default() -> Self {
+        Self { entries: LruCache::unbounded(), byte_count: 0 }
+    }
 }
 
 impl CapabilityCache {
-    fn get_entries(&mut self, unix_seconds: u64) -> &mut HashMap<Bytes, Arc<(Identity, Claims)>> {
-        if self.unix_seconds != unix_seconds {
-            *self = Self { unix_seconds, ..Self::default() };
+    fn insert_capability(&mut self, hash: blake3::Hash, capability: Arc<VerifiedCapability>) {
+        self.byte_count += capability.encoded_bytes;
+        self.byte_count -= self.entries.put(hash, capability).map_or(0, |old| old.encoded_bytes);
+        while self.byte_count > MAX_CACHED_BYTES
+            && let Some((_, evicted)) = self.entries.pop_lru()
+        {
+            self.byte_count -= evicted.encoded_bytes;
         }
-        &mut self.entries
+    }
+}
+
+/// The permission to read one blob. A server also checks each block with [`Self::allows_blocks`].
+#[derive(Clone, Debug)]
+pub struct ReadPermit {
+    blob_id: BlobId,
+    /// Peers and administrators have none.
+    capability: Option<Arc<VerifiedCapability>>,
+}
+
+impl ReadPermit {
+    /// Returns whether `blocks`, which are indexes within the blob, may be served.
+    pub fn allows_blocks(&self, blocks: Range<u32>) -> bool {
+        let Some(capability) = &self.capability else { return true };
+        let restrictions = &capability.claims.restrictions;
+        let index = restrictions.binary_search_by_key(&self.blob_id, |item| item.blob_id);
+        index.map_or(true, |index| restrictions[index].allows_blocks(blocks))
     }
 }
 
@@ -48,8 +87,6 @@ pub enum CapabilityError {
     WrongIssuer(Role),
     #[error("the capability was issued to another key")]
     WrongKey,
-    #[error("the capability has expired")]
-    Expired,
     #[error("the capability does not grant {access:?} access to blob {blob_id}")]
     NotGranted { blob_id: BlobId, access: Access },
     #[error("credential {0:?} is revoked")]
@@ -66,8 +103,9 @@ struct Claims {
     access: Access,
     sequence: u64,
     limit_bytes: u64,
-    expiry_unix_seconds: u64,
     blob_ranges: Vec<BlobRange>,
+    /// Sorted by blob.
+    restrictions: Vec<BlockRestriction>,
 }
 
 /// Blobs with consecutive sequence numbers, as the parts of a multipart upload usually have.
@@ -101,12 +139,14 @@ impl Network {
         if holder.role != Role::User {
             return Capability::default();
         }
+        let mut restrictions = terms.restrictions.clone();
+        restrictions.sort_unstable_by_key(|restriction| restriction.blob_id);
         let claims = Claims {
             key_id: holder.key_id,
             access: terms.access,
             sequence: terms.sequence,
             limit_bytes: terms.limit_bytes,
-            expiry_unix_seconds: UnixTime::now().as_secs() + CAPABILITY_LIFETIME.as_secs(),
+            restrictions,
             blob_ranges: merge_into_ranges(&terms.blob_ids),
         };
         Capability(self.sign(SIGNATURE_CONTEXT, &claims))
@@ -120,7 +160,18 @@ impl Network {
         blob_id: BlobId,
         access: Access,
     ) -> Result<(), CapabilityError> {
-        self.verify_claims(capability, remote, blob_id, access, 0)
+        self.verify_claims(capability, remote, blob_id, access, 0).map(drop)
+    }
+
+    /// Checks that `remote`, the identity of a connection, may read `blob_id`.
+    pub fn verify_read_capability(
+        &self,
+        capability: &Capability,
+        remote: &Identity,
+        blob_id: BlobId,
+    ) -> Result<ReadPermit, CapabilityError> {
+        let capability = self.verify_claims(capability, remote, blob_id, Access::Read, 0)?;
+        Ok(ReadPermit { blob_id, capability })
     }
 
     /// Checks that `remote` may write `length` bytes as `chunk_id`.
@@ -134,25 +185,29 @@ impl Network {
         let offset = self.parameters().chunk_size.get_chunk_offset(chunk_id.index);
         let end_offset = offset.saturating_add(length);
         self.verify_claims(capability, remote, chunk_id.blob_id, Access::Write, end_offset)
+            .map(drop)
     }
 
-    /// Verifies the signature and the issuer's certificates, once in each second.
+    /// Verifies the signature and the issuer's certificates, unless that was done recently.
     fn decode_capability(
         &self,
         capability: &Capability,
-    ) -> Result<Arc<(Identity, Claims)>, SignatureError> {
-        let (now, cache) = (UnixTime::now().as_secs(), &self.trust_store().capability_cache);
-        let cached = cache.lock().get_entries(now).get(&capability.0).cloned();
-        if let Some(decoded) = cached.filter(|decoded| !self.is_revoked(&decoded.0.name)) {
-            return Ok(decoded);
+    ) -> Result<Arc<VerifiedCapability>, SignatureError> {
+        let (now, hash) = (BootTime::now(), blake3::hash(&capability.0));
+        let cache = &self.trust_store().capability_cache;
+        let cached = cache.lock().entries.get(&hash).cloned();
+        if let Some(cached) = cached
+            && now - cached.verified_at < VERIFICATION_LIFETIME
+            && !self.is_revoked(&cached.issuer.name)
+        {
+            return Ok(cached);
         }
-        let decoded = Arc::new(self.verify(SIGNATURE_CONTEXT, &capability.0)?);
-        let mut cache = cache.lock();
-        let entries = cache.get_entries(now);
-        if entries.len() < MAX_CACHED_CAPABILITIES {
-            entries.insert(capability.0.clone(), Arc::clone(&decoded));
-        }
-        Ok(decoded)
+        let (issuer, claims) = self.verify(SIGNATURE_CONTEXT, &capability.0)?;
+        let encoded_bytes = capability.0.len();
+        let verified =
+            Arc::new(VerifiedCapability { issuer, claims, verified_at: now, encoded_bytes });
+        cache.lock().insert_capability(hash, verified.clone());
+        Ok(verified)
     }
 
     fn verify_claims(
@@ -162,24 +217,23 @@ impl Network {
         blob_id: BlobId,
         access: Access,
         end_offset: u64,
-    ) -> Result<(), CapabilityError> {
+    ) -> Result<Option<Arc<VerifiedCapability>>, CapabilityError> {
         if self.is_revoked(&remote.name) {
             return Err(CapabilityError::Revoked(remote.name.clone()));
         }
         if remote.role != Role::User {
-            return Ok(());
+            return Ok(None);
         }
         if capability.0.is_empty() {
             return Err(CapabilityError::Missing);
         }
-        let (issuer, claims) = &*self.decode_capability(capability)?;
+        let verified = self.decode_capability(capability)?;
+        let VerifiedCapability { issuer, claims, .. } = &*verified;
         let revocations = &self.trust_store().revocations;
         if issuer.role != Role::Peer {
             Err(CapabilityError::WrongIssuer(issuer.role))
         } else if claims.key_id != remote.key_id {
             Err(CapabilityError::WrongKey)
-        } else if claims.expiry_unix_seconds < UnixTime::now().as_secs() {
-            Err(CapabilityError::Expired)
         } else if claims.access < access
             || !claims.blob_ranges.iter().any(|range| range.contains(blob_id))
         {
@@ -194,7 +248,7 @@ impl Network {
         } else if end_offset > claims.limit_bytes {
             Err(CapabilityError::BeyondReservation { end_offset, limit_bytes: claims.limit_bytes })
         } else {
-            Ok(())
+            Ok(Some(verified))
         }
     }
 }

@@ -29,7 +29,7 @@ pub use authority::{
     create_cluster, validate_credential_name,
 };
 pub use call_driver::CallDriver;
-pub use capability::{CAPABILITY_LIFETIME, CapabilityError};
+pub use capability::{CapabilityError, ReadPermit};
 pub use connection::{
     Connection, ConnectionKind, ConnectionReader, ConnectionWriter, FrameError, MAX_FRAME_BYTES,
 };

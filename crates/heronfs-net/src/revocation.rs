@@ -8,15 +8,35 @@ use heronfs_proto::{Access, GrantRemoval, Revocations, VolumeId};
 use parking_lot::RwLock;
 use rustls::pki_types::UnixTime;
 
-use crate::capability::CAPABILITY_LIFETIME;
+/// An older grant removal applies to [`ALL_USERS`], so that one record for each volume replaces all
+/// of them. A user who still has a grant renews a capability that is refused for this reason.
+const MAX_GRANT_REMOVAL_AGE: Duration = Duration::from_secs(14 * 86_400);
+/// No credential has this name.
+pub(crate) const ALL_USERS: &str = "";
 
-/// A grant removal is kept until every capability that it invalidates has expired, and as long
-/// again, for the difference between the clocks of the leader and of the capability's issuer.
-const GRANT_REMOVAL_LIFETIME: Duration = CAPABILITY_LIFETIME.saturating_mul(2);
-
-fn is_expired(removal: &GrantRemoval) -> bool {
+fn generalize_if_old(removal: GrantRemoval) -> GrantRemoval {
     let removed = Duration::from_nanos(removal.time.0.max(0) as u64);
-    (removed + GRANT_REMOVAL_LIFETIME).as_secs() < UnixTime::now().as_secs()
+    if (removed + MAX_GRANT_REMOVAL_AGE).as_secs() >= UnixTime::now().as_secs() {
+        return removal;
+    }
+    GrantRemoval { user: ALL_USERS.to_owned(), remaining_access: Access::None, ..removal }
+}
+
+/// Merges `additions` into `users`. Returns whether any was new.
+fn merge_grant_removals(
+    users: &mut BTreeMap<String, UserGrantRemovals>,
+    additions: impl IntoIterator<Item = GrantRemoval>,
+) -> bool {
+    let mut has_grown = false;
+    for removal in additions.into_iter().map(generalize_if_old) {
+        let removals = users.entry(removal.user.clone()).or_default();
+        let key = (removal.volume_id, removal.remaining_access);
+        if removals.get(&key) < Some(&removal) {
+            removals.insert(key, removal);
+            has_grown = true;
+        }
+    }
+    has_grown
 }
 
 /// The latest removal for each volume and remaining access.
@@ -36,17 +56,8 @@ impl RevocationList {
     pub fn extend(&self, additions: Revocations) -> bool {
         let mut names = self.names.write();
         names.extend(additions.names);
-        let mut has_grown = self.name_count.swap(names.len(), Ordering::Release) != names.len();
-        let mut users = self.grant_removals.write();
-        for removal in additions.grant_removals.into_iter().filter(|item| !is_expired(item)) {
-            let removals = users.entry(removal.user.clone()).or_default();
-            let key = (removal.volume_id, removal.remaining_access);
-            if removals.get(&key) < Some(&removal) {
-                removals.insert(key, removal);
-                has_grown = true;
-            }
-        }
-        has_grown
+        let has_grown = self.name_count.swap(names.len(), Ordering::Release) != names.len();
+        merge_grant_removals(&mut self.grant_removals.write(), additions.grant_removals) | has_grown
     }
 
     /// Returns the number of revoked names, without taking a lock.
@@ -66,20 +77,19 @@ impl RevocationList {
         access: Access,
         sequence: u64,
     ) -> bool {
-        self.grant_removals.read().get(user).is_some_and(|removals| {
+        let users = self.grant_removals.read();
+        [user, ALL_USERS].into_iter().filter_map(|user| users.get(user)).any(|removals| {
             let mut lower_grants = removals.range((volume_id, Access::None)..(volume_id, access));
             lower_grants.any(|(_, removal)| sequence < removal.sequence)
         })
     }
 
-    /// Discards the expired grant removals, and returns the rest of the list, sorted.
+    /// Merges the old grant removals, and returns the list, sorted.
     pub fn list_entries(&self) -> Revocations {
         let names = self.names.read().iter().cloned().collect();
         let mut users = self.grant_removals.write();
-        users.retain(|_, removals| {
-            removals.retain(|_, removal| !is_expired(removal));
-            !removals.is_empty()
-        });
+        let removals = std::mem::take(&mut *users).into_values().flat_map(BTreeMap::into_values);
+        merge_grant_removals(&mut users, removals);
         Revocations {
             names,
             grant_removals: users.values().flat_map(BTreeMap::values).cloned().collect(),

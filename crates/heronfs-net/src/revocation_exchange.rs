@@ -22,6 +22,7 @@ use crate::authority::validate_credential_name;
 use crate::credential::replace_private_file;
 use crate::network::Network;
 use crate::pool::ControlPool;
+use crate::revocation::ALL_USERS;
 
 /// A peer or a sharing reader compares its list with a peer's this often.
 pub(crate) const REVOCATION_SYNC_INTERVAL: Duration = Duration::from_secs(10);
@@ -185,6 +186,7 @@ fn validate_additions(
     check_count("revoked credentials", known.names.len(), new.names.len(), MAX_REVOCATIONS)?;
     let (known_count, new_count) = (known.grant_removals.len(), new.grant_removals.len());
     check_count("recently removed grants", known_count, new_count, MAX_GRANT_REMOVALS)?;
-    let mut names = new.names.iter().chain(new.grant_removals.iter().map(|removal| &removal.user));
+    let users = new.grant_removals.iter().map(|removal| &removal.user);
+    let mut names = new.names.iter().chain(users.filter(|user| *user != ALL_USERS));
     names.try_for_each(|name| validate_credential_name(name)).map_err(|error| error.to_string())
 }

@@ -1,8 +1,11 @@
 //! Authenticated identities, and the capabilities that the index grants to them.
 
+use std::ops::Range;
+
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
+use crate::codec::{DecodeError, decode, encode};
 use crate::index::UnixTime;
 use crate::{BlobId, PeerId, VolumeId};
 
@@ -29,9 +32,39 @@ pub struct Identity {
 }
 
 /// A signed statement that one key may read or write certain blobs. `heronfs-net` issues and
-/// verifies it. The index returns it empty and the peer's driver signs it before the reply is sent.
+/// verifies it. The index returns a draft, which the peer's driver signs before the reply is sent.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Capability(pub Bytes);
+
+impl Capability {
+    /// Builds the draft of a capability. Without `restrictions` it is empty.
+    pub fn from_restrictions(restrictions: &[BlockRestriction]) -> Self {
+        if restrictions.is_empty() { Self::default() } else { Self(encode(restrictions).into()) }
+    }
+
+    /// Reverses [`Self::from_restrictions`].
+    pub(crate) fn decode_restrictions(&self) -> Result<Vec<BlockRestriction>, DecodeError> {
+        if self.0.is_empty() { Ok(Vec::new()) } else { decode(&self.0) }
+    }
+}
+
+/// The only blocks of a blob that may be read, because edits have overwritten the others.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct BlockRestriction {
+    /// The blob.
+    pub blob_id: BlobId,
+    /// Block indexes within the blob: sorted, and neither overlapping nor adjacent.
+    pub block_ranges: Vec<Range<u32>>,
+}
+
+impl BlockRestriction {
+    /// Returns whether every block in `blocks` may be read.
+    pub fn allows_blocks(&self, blocks: Range<u32>) -> bool {
+        let index = self.block_ranges.partition_point(|range| range.end < blocks.end);
+        blocks.is_empty()
+            || self.block_ranges.get(index).is_some_and(|range| range.start <= blocks.start)
+    }
+}
 
 /// What a [`Capability`] permits.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -44,12 +77,14 @@ pub struct CapabilityTerms {
     pub sequence: u64,
     /// No blob may be written beyond this length.
     pub limit_bytes: u64,
+    /// The blobs of which only some blocks may be read.
+    pub restrictions: Vec<BlockRestriction>,
 }
 
 /// A user's access to a volume was reduced, which invalidates earlier capabilities.
 #[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub struct GrantRemoval {
-    /// The name of the user's credential.
+    /// The name of the user's credential, or empty for all users.
     pub user: String,
     /// The volume.
     pub volume_id: VolumeId,
@@ -57,7 +92,7 @@ pub struct GrantRemoval {
     pub remaining_access: Access,
     /// A capability is earlier if its [`CapabilityTerms::sequence`] is below this.
     pub sequence: u64,
-    /// The wall clock of the volume's leader. It only decides when the record is discarded.
+    /// The wall clock of the volume's leader. It only decides when the record is merged with others.
     pub time: UnixTime,
 }
 

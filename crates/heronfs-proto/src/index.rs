@@ -18,7 +18,8 @@ pub use query::*;
 use serde::{Deserialize, Serialize};
 pub use slice::*;
 
-use crate::{Access, BlobId, Capability, CapabilityTerms, Hash};
+use crate::path::Name;
+use crate::{Access, BlobId, Capability, CapabilityTerms, Hash, VolumeId};
 
 /// A request to an index group. Every request is safe to repeat and to hedge.
 ///
@@ -168,9 +169,16 @@ impl IndexResponse {
             }
             _ => return None,
         };
+        let restrictions = capability.decode_restrictions().ok()?;
         Some((
             capability,
-            CapabilityTerms { blob_ids, access, sequence: self.sequence, limit_bytes },
+            CapabilityTerms {
+                blob_ids,
+                access,
+                sequence: self.sequence,
+                limit_bytes,
+                restrictions,
+            },
         ))
     }
 }
@@ -221,7 +229,7 @@ pub enum Reply {
     /// A volume in the root group.
     Volume(VolumeRecord),
     /// A page of the volumes in the root group.
-    Volumes(Page<VolumeRecord, crate::path::Name>),
+    Volumes(Page<VolumeRecord, Name>),
     /// The revoked credential names, sorted.
     Revocations(Vec<String>),
     /// Replaces `Uploads` in a volume that has a quota.
@@ -237,4 +245,10 @@ pub enum Reply {
     PartBlobs(Vec<(u32, BlobExtent)>),
     /// A page of replaced and removed entries.
     RetiredEntries(Page<RetiredEntry, VersionCursor>),
+    /// One status for each version, in the order of the request.
+    VersionStatuses(Vec<VersionStatus>),
+    /// The IDs of volumes.
+    VolumeIds(Vec<VolumeId>),
+    /// The record of a deleted volume, if there is one.
+    DeletedVolume(Option<DeletedVolume>),
 }

@@ -13,7 +13,7 @@ use heronfs_exchange::{
     BlockId, BlockStream, DeliveredBlock, Extent, MAX_READ_AHEAD_BLOCKS, Origin, Scheduler,
     StreamEvent,
 };
-use heronfs_proto::{Access, Identity};
+use heronfs_proto::Identity;
 use tokio::io::{AsyncWriteExt, BufReader, Interest};
 use tokio::net::unix::{ReadHalf, WriteHalf};
 use tokio::sync::{mpsc, watch};
@@ -116,8 +116,14 @@ impl Stream<'_> {
     fn authorize_extent(&self, extent: &Extent) -> io::Result<()> {
         let Extent { capability, segment_id, .. } = extent;
         let network = &self.cache.network;
-        (network.verify_capability(capability, self.client, segment_id.blob_id, Access::Read))
-            .map_err(io::Error::other)
+        let permit = network.verify_read_capability(capability, self.client, segment_id.blob_id);
+        if !permit.map_err(io::Error::other)?.allows_blocks(extent.blocks.clone()) {
+            return Err(io::Error::other(format!(
+                "the capability excludes blocks in {:?}",
+                extent.blocks
+            )));
+        }
+        Ok(())
     }
 
     fn advance_fetch(&self) {

@@ -28,13 +28,18 @@ impl Client {
             Access::Write => false,
         };
         self.mutate(volume, Mutation::Grant { user: user.to_owned(), access }).await?;
-        if !may_reduce {
-            return Ok(());
+        if may_reduce {
+            self.invalidate_capabilities(volume, user, access).await.map_err(|error| {
+                Error::OutcomeUnknown(format!(
+                    "the index has the new grant, but holders may still accept earlier capabilities \
+                     of {user:?}; repeat the command ({error})"
+                ))
+            })?;
         }
-        self.invalidate_capabilities(volume, user, access).await.map_err(|error| {
+        self.register_users(volume).await.map_err(|error| {
             Error::OutcomeUnknown(format!(
-                "the index has the new grant, but holders may still accept earlier capabilities of \
-                 {user:?}; repeat the command ({error})"
+                "the grant is in effect, but the volume list of {user:?} may not show that; repeat \
+                 the command ({error})"
             ))
         })
     }

@@ -1,17 +1,67 @@
 //! The list of volumes, and their settings.
 
-use futures::Stream;
-use heronfs_proto::index::{MAX_PAGE_LENGTH, Query, Reply, VolumeInfo, VolumeRecord};
+use futures::{Stream, StreamExt, TryFutureExt, TryStreamExt, stream};
+use heronfs_proto::index::{
+    IndexError, MAX_PAGE_LENGTH, Mutation, Query, Reply, VolumeInfo, VolumeRecord,
+};
 use heronfs_proto::path::Name;
+use heronfs_proto::{Role, VolumeId};
 use heronfs_routing::Group;
 
 use crate::error::expect_reply;
 use crate::namespace::flatten_pages;
-use crate::{Client, Result};
+use crate::{Client, Error, Result};
+
+const MAX_CONCURRENT_QUERIES: usize = 16;
 
 impl Client {
-    /// Lists the volumes by name.
+    /// Lists the volumes by name. A user sees only those that grant it access.
     pub fn list_volumes(&self) -> impl Stream<Item = Result<VolumeRecord>> + Send + Unpin + use<> {
+        let client = self.clone();
+        let list_all = async move {
+            let mut volumes = client.find_unregistered_grants().await?;
+            volumes.extend(client.list_registered_volumes().try_collect::<Vec<_>>().await?);
+            volumes.sort_by(|left, right| left.name.cmp(&right.name));
+            volumes.dedup();
+            Result::<_>::Ok(stream::iter(volumes).map(Ok))
+        };
+        Box::pin(list_all.try_flatten_stream())
+    }
+
+    /// Asks each volume whose grants predate [`Self::register_users`] whether this user has one.
+    async fn find_unregistered_grants(&self) -> Result<Vec<VolumeRecord>> {
+        if self.network().identity().role != Role::User {
+            return Ok(Vec::new());
+        }
+        let reply = self.query(Group::Root, Query::ListVolumesWithUnknownUsers).await?;
+        let volume_ids = expect_reply!(reply, Reply::VolumeIds(volume_ids) => volume_ids)?;
+        let records = stream::iter(volume_ids).map(|volume_id| self.find_granted_volume(volume_id));
+        let records: Vec<_> =
+            records.buffer_unordered(MAX_CONCURRENT_QUERIES).try_collect().await?;
+        Ok(records.into_iter().flatten().collect())
+    }
+
+    async fn find_granted_volume(&self, volume_id: VolumeId) -> Result<Option<VolumeRecord>> {
+        let name = match self.query(volume_id, Query::GetVolumeInfo).await {
+            Err(Error::Index(IndexError::AccessDenied { .. } | IndexError::NoSuchVolume(_))) => {
+                return Ok(None);
+            }
+            reply => expect_reply!(reply?, Reply::VolumeInfo(info) => info.name)?,
+        };
+        let reply = self.query(Group::Root, Query::GetVolume(name)).await?;
+        expect_reply!(reply, Reply::Volume(record) => Some(record))
+    }
+
+    /// Tells the root group to which users it may list `volume`.
+    pub(super) async fn register_users(&self, volume: &Name) -> Result<()> {
+        let VolumeInfo { name, volume_id, sequence, grants, .. } =
+            self.get_volume_info(volume).await?;
+        let users = grants.into_keys().collect();
+        let mutation = Mutation::SetVolumeUsers { name, volume_id, sequence, users };
+        self.mutate(Group::Root, mutation).await.map(drop)
+    }
+
+    fn list_registered_volumes(&self) -> impl Stream<Item = Result<VolumeRecord>> + Send + use<> {
         let client = self.clone();
         flatten_pages(move |start_after| {
             let client = client.clone();

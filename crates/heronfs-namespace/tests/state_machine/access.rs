@@ -141,3 +141,63 @@ fn root_group_assigns_one_uuid_to_a_name() {
         "only the root group may report absence"
     );
 }
+
+#[test]
+fn root_group_lists_a_volume_only_to_its_latest_users() {
+    let mut root = Group::from_genesis(&heronfs_namespace::Genesis::Root);
+    let (name, volume_id): (heronfs_proto::path::Name, _) =
+        ("data".parse().unwrap(), VolumeId::new("data", 1));
+    let mutations = vec![
+        Mutation::CreateVolume { name: name.clone(), volume_id, voters: Vec::new() },
+        Mutation::MarkVolumeFounded { name: name.clone() },
+    ];
+    let request = IndexRequest::Mutate { request_id: root.create_request_id(), mutations };
+    let admin = root.identity.clone();
+    let creation =
+        heronfs_namespace::Operation::Format2Request { identity: admin.clone(), request };
+    root.apply_operation(creation).unwrap();
+    assert_eq!(
+        root.run_query(Query::ListVolumesWithUnknownUsers),
+        Ok(Reply::VolumeIds(vec![volume_id]))
+    );
+    for (sequence, user, expected_count) in [(5, "analyst", 1), (7, "other", 0), (6, "analyst", 0)]
+    {
+        root.identity = admin.clone();
+        let (name, users) = (name.clone(), vec![user.to_owned()]);
+        root.apply_mutation(Mutation::SetVolumeUsers { name, volume_id, sequence, users }).unwrap();
+        root.identity = build_identity(Role::User, "analyst");
+        let reply = root.run_query(Query::ListVolumes { start_after: None, limit: 10 });
+        assert!(matches!(reply, Ok(Reply::Volumes(page)) if page.items.len() == expected_count));
+    }
+    assert_eq!(
+        root.run_query(Query::ListVolumesWithUnknownUsers),
+        Ok(Reply::VolumeIds(Vec::new()))
+    );
+}
+
+#[test]
+fn only_an_empty_volume_is_closed_and_it_then_refuses_requests() {
+    let mut group = Group::create_volume();
+    let close = Mutation::CloseVolume(group.get_volume_info().volume_id);
+    let expect_refusal = |group: &mut Group, cause: &str| {
+        let error = group.apply_mutation(close.clone()).unwrap_err();
+        assert!(error.to_string().contains(cause), "{error}");
+    };
+    group.put_file("file", 1).unwrap();
+    group.begin_upload();
+    expect_refusal(&mut group, "1 files");
+    group.apply_mutation(build_remove("file", RemoveMode::File)).unwrap();
+    expect_refusal(&mut group, "1 retained versions");
+    group.apply_mutation(Mutation::SetRetention(std::time::Duration::ZERO)).unwrap();
+    expect_refusal(&mut group, "1 pending uploads");
+    group.advance_time(UPLOAD_TIMEOUT);
+    let admin = std::mem::replace(&mut group.identity, build_identity(Role::User, "analyst"));
+    expect_refusal(&mut group, "permission denied");
+
+    group.identity = admin;
+    for _ in 0..2 {
+        assert!(matches!(group.apply_mutation(close.clone()), Ok(Outcome::Closed(_))));
+    }
+    let result = group.apply_mutation(build_commit("file", Content::default()));
+    assert!(matches!(result, Err(IndexError::NoSuchVolume(_))));
+}

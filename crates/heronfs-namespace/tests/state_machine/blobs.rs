@@ -35,7 +35,7 @@ fn hashes_of_a_large_blob_are_appended_and_read_in_pages() {
     }
     group.apply_mutation(commit_with(8192..9000, 9000)).unwrap();
 
-    assert_eq!(open_range(&group, 0..u64::MAX), [build_chunk_hashes(blob_id, 0..8192)]);
+    assert_eq!(open_range(&group, 0..u64::MAX), [build_chunk_hashes(blob_id, 0..64)]);
     assert_eq!(
         open_range(&group, 70 * CHUNK_BYTES - 1..130 * CHUNK_BYTES + 1),
         [build_chunk_hashes(blob_id, 69..131)]

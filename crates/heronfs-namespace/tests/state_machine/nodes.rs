@@ -10,6 +10,7 @@ use heronfs_proto::path::VolumePath;
 use redb::{TableDefinition, TableHandle};
 
 use crate::fixture::*;
+use crate::splice::keep_blocks;
 use crate::storage::export_pages;
 
 fn get_node(group: &Group, node_id: NodeId) -> Result<Reply, IndexError> {
@@ -162,17 +163,19 @@ fn format_2_request_stores_an_entry_without_a_history() {
 }
 
 #[test]
-fn state_without_directory_names_derives_them() {
-    const DIRECTORY_NAME_TAGS: [u8; 2] = [20, 21];
+fn state_of_an_earlier_release_derives_the_missing_records() {
+    const DERIVED_RECORD_TAGS: [u8; 3] = [20, 21, 24];
     let [complete, upgraded] = [(); 2].map(|()| {
         let mut group = Group::create_volume();
-        group.put_file("a/b/c/file", 1).unwrap();
+        let base = group.put_file("a/b/c/file", 4 * CHUNK_BYTES).unwrap();
+        keep_blocks(&mut group, &base, &[1, 2]).unwrap();
+        keep_blocks(&mut group, &base, &[3]).unwrap();
         group
     });
     let transaction = upgraded.database.begin_write().unwrap();
     let table_name = transaction.list_tables().unwrap().next().unwrap().name().to_owned();
     (transaction.open_table(TableDefinition::<&[u8], &[u8]>::new(&table_name)).unwrap())
-        .retain(|key, _| !DIRECTORY_NAME_TAGS.contains(&key[0]))
+        .retain(|key, _| !DERIVED_RECORD_TAGS.contains(&key[0]))
         .unwrap();
     transaction.commit().unwrap();
 

@@ -73,3 +73,45 @@ fn open_returns_the_hashes_of_the_slices_in_its_range() {
         [build_chunk_hashes(base.blobs[0].blob_id, 3..8), build_chunk_hashes(blob_id, 0..1)];
     assert_eq!(opened.chunk_hashes, expected);
 }
+
+/// Commits the blocks `indexes` of the first blob of `base` as `edited`.
+pub fn keep_blocks(group: &mut Group, base: &Entry, indexes: &[u64]) -> Result<Entry, IndexError> {
+    let build_slice =
+        |index| BlobSlice { blob_index: 0, offset: index * CHUNK_BYTES, length: CHUNK_BYTES };
+    group.apply_mutation(Mutation::Splice {
+        destination: parse_path("edited").into(),
+        base: Some(base.version),
+        content: Content::default(),
+        slices: indexes.iter().map(build_slice).collect(),
+        attributes: Attributes::default(),
+    })?;
+    group.get_entry("edited")
+}
+
+/// Returns the blocks that an open and a renewal of `entry` permit.
+fn list_readable_blocks(group: &Group, entry: &Entry) -> Vec<u32> {
+    let open = Query::Open { path: parse_path("edited"), version: None, range: 0..1 };
+    let [opened, renewed] = [open, Query::Renew(entry.version)].map(|query| {
+        let mut response = IndexResponse { sequence: 1, result: group.run_query(query) };
+        response.get_capability_mut().unwrap().1.restrictions
+    });
+    assert_eq!(opened, renewed);
+    (0..4).filter(|&index| opened.iter().all(|blob| blob.allows_blocks(index..index + 1))).collect()
+}
+
+#[test]
+fn capability_excludes_the_blocks_that_only_discarded_versions_used() {
+    let mut group = Group::create_volume();
+    let first = group.put_file("edited", 4 * CHUNK_BYTES).unwrap();
+    let second = keep_blocks(&mut group, &first, &[1, 2, 3]).unwrap();
+    group.advance_time(Duration::from_mins(10));
+    let third = keep_blocks(&mut group, &second, &[1, 3]).unwrap();
+    for (retention_minutes, expected) in [(60, &[0, 1, 2, 3][..]), (5, &[1, 2, 3]), (0, &[1, 3])] {
+        group
+            .apply_mutation(Mutation::SetRetention(Duration::from_mins(retention_minutes)))
+            .unwrap();
+        group.run_maintenance();
+        assert_eq!(list_readable_blocks(&group, &third), expected);
+    }
+    assert!(matches!(keep_blocks(&mut group, &third, &[2]), Err(IndexError::InvalidRequest(_))));
+}

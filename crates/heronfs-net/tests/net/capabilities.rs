@@ -1,6 +1,6 @@
-use std::time::SystemTime;
+use std::time::{Duration, SystemTime};
 
-use heronfs_net::{CAPABILITY_LIFETIME, CapabilityError, Network, SignatureError};
+use heronfs_net::{CapabilityError, Network, SignatureError};
 use heronfs_proto::{
     Access, BlobId, Capability, CapabilityTerms, ChunkId, GrantRemoval, Revocations, Role, VolumeId,
 };
@@ -12,7 +12,13 @@ fn build_blob_id(sequence: u64) -> BlobId {
 }
 
 fn build_terms(blob_ids: &[BlobId], access: Access) -> CapabilityTerms {
-    CapabilityTerms { blob_ids: blob_ids.to_vec(), access, sequence: 10, limit_bytes: u64::MAX }
+    CapabilityTerms {
+        blob_ids: blob_ids.to_vec(),
+        access,
+        sequence: 10,
+        limit_bytes: u64::MAX,
+        restrictions: Vec::new(),
+    }
 }
 
 pub fn build_grant_removal(user: &str, remaining_access: Access, sequence: u64) -> GrantRemoval {
@@ -25,7 +31,7 @@ fn grant_removal_invalidates_only_earlier_capabilities_of_its_user_volume_and_ac
     let cluster = Cluster::new();
     let (user, blob_id) = (cluster.create_user("analyst"), build_blob_id(1));
     let removal = build_grant_removal("analyst", Access::None, 11);
-    let expired_time = (SystemTime::now() - 3 * CAPABILITY_LIFETIME).into();
+    let old_time = (SystemTime::now() - Duration::from_hours(15 * 24)).into();
     for (grant_removals, expected_read_and_write) in [
         (vec![removal.clone()], [false, false]),
         (vec![removal.clone(), GrantRemoval { sequence: 3, ..removal.clone() }], [false, false]),
@@ -33,7 +39,12 @@ fn grant_removal_invalidates_only_earlier_capabilities_of_its_user_volume_and_ac
         (vec![GrantRemoval { sequence: 10, ..removal.clone() }], [true, true]),
         (vec![GrantRemoval { user: "other".into(), ..removal.clone() }], [true, true]),
         (vec![GrantRemoval { volume_id: VolumeId(2), ..removal.clone() }], [true, true]),
-        (vec![GrantRemoval { time: expired_time, ..removal.clone() }], [true, true]),
+        (vec![GrantRemoval { time: old_time, ..removal.clone() }], [false, false]),
+        (
+            vec![GrantRemoval { time: old_time, user: "other".into(), ..removal.clone() }],
+            [false, false],
+        ),
+        (vec![GrantRemoval { time: old_time, sequence: 10, ..removal.clone() }], [true, true]),
     ] {
         let (peer, list) =
             (cluster.create_peer(), Revocations { names: Vec::new(), grant_removals });

@@ -76,4 +76,6 @@ pub enum IndexError {
     Refused(String),
     #[error("the file or directory with node ID {0} was removed")]
     NoSuchNode(NodeId),
+    #[error("volume {name:?} is not empty: it has {contents}")]
+    VolumeNotEmpty { name: Name, contents: String },
 }

@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 
-use super::{Attributes, BlobSlice, ChunkHashes, Entry, VersionId, VolumeRecord};
+use super::{Attributes, BlobSlice, ChunkHashes, DeletedVolume, Entry, VersionId, VolumeRecord};
 use crate::path::{Name, VolumePath};
 use crate::{Access, Contact, Hash, VolumeId};
 
@@ -158,6 +158,18 @@ pub enum Mutation {
         slices: Vec<BlobSlice>,
         attributes: Attributes,
     },
+
+    /// Root group: records that the volume `name` with `volume_id` granted access to `users` at its
+    /// sequence number `sequence`, unless a later list is recorded. Administrators only.
+    SetVolumeUsers { name: Name, volume_id: VolumeId, sequence: u64, users: Vec<String> },
+    /// Makes the volume with this ID refuse every later request, if it is empty. The outcome, also
+    /// of a repeat, is [`Outcome::Closed`]. Administrators only.
+    CloseVolume(VolumeId),
+    /// Root group: records the outcome of a `CloseVolume`, and frees `name`. Administrators only.
+    DeleteVolume { name: Name, volume: DeletedVolume },
+    /// Skips the numbers that a deleted volume of the same name used, so that no client mistakes a
+    /// file or a request of one volume for that of the other. Administrators only.
+    ContinueAfter(DeletedVolume),
 }
 
 /// The successful result of a [`Mutation`].
@@ -178,4 +190,6 @@ pub enum Outcome {
     Multipart(MultipartId),
     /// The record of a volume.
     Volume(VolumeRecord),
+    /// The volume is closed.
+    Closed(DeletedVolume),
 }

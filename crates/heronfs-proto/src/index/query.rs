@@ -21,7 +21,7 @@ pub enum Query {
     /// `Entry`. `version` selects a current or retained version of `path`, or of any path if
     /// `path` is the root directory.
     Stat { path: VolumePath, version: Option<VersionId> },
-    /// `Opened`: selects a file as `Stat` does, with the hashes of the chunks in the byte `range`.
+    /// `Opened`: selects a file as `Stat` does, with the hashes of the first chunks in the byte `range`.
     Open { path: VolumePath, version: Option<VersionId>, range: Range<u64> },
     /// `ChunkHashes`: up to [`super::MAX_HASH_COUNT`] hashes from the start of `chunk_range`.
     GetChunkHashes { blob_id: BlobId, chunk_range: Range<u32> },
@@ -57,7 +57,7 @@ pub enum Query {
 
     /// Root group: `Volume`, or the error `NoSuchVolume`.
     GetVolume(Name),
-    /// Root group: `Volumes`, by name.
+    /// Root group: `Volumes`, by name. A user sees only those that grant it access.
     ListVolumes { start_after: Option<Name>, limit: u32 },
     /// Root group: `Revocations`.
     ListRevocations,
@@ -70,6 +70,16 @@ pub enum Query {
     ListRetiredEntries { path: VolumePath, start_after: Option<VersionCursor>, limit: u32 },
     /// Like `StatOrOpen`, but the error is `NoSuchNode` unless the parent of `path` is `parent`.
     StatOrOpenIn { path: VolumePath, parent: NodeId },
+    /// `VersionStatuses`, for at most [`super::MAX_PAGE_LENGTH`] versions.
+    GetVersionStatuses(Vec<VersionId>),
+
+    /// Root group: `VolumeIds` of the volumes that have had no [`super::Mutation::SetVolumeUsers`],
+    /// and that `ListVolumes` therefore shows to no user.
+    ListVolumesWithUnknownUsers,
+    /// Root group: `DeletedVolume` with this ID.
+    GetDeletedVolume(VolumeId),
+    /// Root group: `DeletedVolume` that last had this name.
+    GetLastDeletedVolume(Name),
 }
 
 /// Part of a sorted list.
@@ -88,7 +98,7 @@ pub struct Opened {
     pub entry: Entry,
     /// `Current` or `Retained`.
     pub status: VersionStatus,
-    /// The first [`super::MAX_HASH_COUNT`] chunk hashes of the range, one item for each blob.
+    /// The hashes of about one segment at the start of the range, one item for each blob.
     pub chunk_hashes: Vec<ChunkHashes>,
     /// Permits reading every blob of the version.
     pub capability: Capability,
@@ -219,6 +229,8 @@ pub struct Usage {
 /// The settings and usage of a volume.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct VolumeInfo {
+    /// The name.
+    pub name: Name,
     /// The UUID.
     pub volume_id: VolumeId,
     /// The current epoch.
@@ -256,4 +268,13 @@ pub struct VolumeRecord {
     pub created: UnixTime,
     /// Whether the founding of the volume's group is known to be complete.
     pub is_founded: bool,
+}
+
+/// A volume that accepts no request any more, and all of whose blobs are dead.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct DeletedVolume {
+    /// The UUID.
+    pub volume_id: VolumeId,
+    /// No version, node or sequence number of the volume is larger.
+    pub last_id: u64,
 }
