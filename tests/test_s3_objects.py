@@ -106,6 +106,19 @@ def test_bucket_is_created_and_receives_a_copy(s3, prefix):
     assert (response["Metadata"], response["Body"].read()) == ({"a": "b"}, content)
 
 
+def test_only_an_empty_bucket_is_deleted(s3, prefix):
+    for _ in range(2):
+        s3.create_bucket(Bucket=prefix)
+        s3.put_object(Bucket=prefix, Key="directory/")
+        with expect_error("BucketNotEmpty"):
+            s3.delete_bucket(Bucket=prefix)
+        s3.delete_object(Bucket=prefix, Key="directory/")
+        s3.delete_bucket(Bucket=prefix)
+        for operation in (s3.list_objects_v2, s3.delete_bucket):
+            with expect_error("NoSuchBucket"):
+                operation(Bucket=prefix)
+
+
 def test_deleting_every_object_removes_their_prefixes(s3, prefix):
     keys = [f"{prefix}/{index % 3}/{index}" for index in range(20)] + [f"{prefix}/1/"]
     for key in keys:

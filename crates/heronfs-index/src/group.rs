@@ -1,6 +1,7 @@
 //! One index group on one peer, whether or not the peer currently takes part in Raft.
 
 mod administration;
+mod deletion;
 mod lifecycle;
 mod messages;
 
@@ -54,6 +55,7 @@ pub(crate) struct Group {
     unanswered_seal: Option<(Sender, bool)>,
     reservations: Vec<PendingReservation>,
     has_no_replacement: bool,
+    last_deletion_check: BootTime,
     /// The last status that was output.
     hosting: Option<HostedGroup>,
 }
@@ -75,6 +77,7 @@ impl Group {
             unanswered_seal: None,
             reservations: Vec::new(),
             has_no_replacement: false,
+            last_deletion_check: host.now,
             hosting: None,
         }
     }
@@ -214,6 +217,7 @@ impl Group {
         self.abandon_empty_instance(context)?;
         self.requests.advance(context, self.instance.as_ref())?;
         self.advance_recovery(context)?;
+        self.advance_deletion_checks(context.host);
         self.update_hosting(context);
         // This pass may have requested a sync.
         self.poll_syncs(context);

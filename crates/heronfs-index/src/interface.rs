@@ -8,7 +8,7 @@ use heronfs_proto::consensus::{Availability, ConsensusMessage, GroupRequest};
 use heronfs_proto::control::Response;
 use heronfs_proto::index::IndexRequest;
 use heronfs_proto::ring::PeerInfo;
-use heronfs_proto::{ChunkSize, Contact, Identity, PeerId, RingKey};
+use heronfs_proto::{ChunkSize, Contact, Identity, PeerId, RingKey, VolumeId};
 
 /// The settings of an [`crate::IndexService`].
 #[derive(Clone, Copy, Debug)]
@@ -49,6 +49,8 @@ pub enum IndexInput {
     SetAddress(std::net::SocketAddr),
     /// Verifies every page of the database now, and asks for [`IndexOutput::ScrubFinished`].
     StartScrub,
+    /// The root group has committed the deletion of this volume.
+    VolumeDeleted(VolumeId),
     /// [`crate::DiskJob::run`] has returned, after this long. This input must not be dropped.
     DiskJobFinished(Duration),
 }
@@ -64,6 +66,8 @@ pub enum IndexOutput {
     /// Asks for [`IndexInput::Peers`] of a group's key, or of a peer's own key to learn its address.
     /// The service asks again if no answer comes.
     FindPeers(RingKey),
+    /// Asks for [`IndexInput::VolumeDeleted`] if that is so. The service asks again if it matters.
+    CheckDeletion(VolumeId),
     /// This peer's role in `group` has changed. `None` means that it is no longer a voter.
     Hosting { group: RingKey, status: Option<HostedGroup> },
     /// After [`Availability::Leaving`]: every role that another peer can take is handed over.

@@ -1,6 +1,6 @@
 //! The entry point: dispatches inputs to groups, schedules their work and handles storage errors.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::ops::Range;
 use std::time::Duration;
 
@@ -39,6 +39,8 @@ pub struct IndexService {
     /// The groups that wait for a sync of the database.
     unsynced_keys: BTreeSet<RingKey>,
     deadlines: BTreeSet<(BootTime, RingKey)>,
+    /// The groups that were freed last. A late message must not create them again.
+    deleted_ids: VecDeque<VolumeId>,
     /// Present until the groups are loaded: at the start, and after a storage error.
     load_deadline: Option<BootTime>,
     /// The time of the latest storage error, and the delay that followed it.
@@ -62,6 +64,7 @@ impl IndexService {
             dirty_keys: BTreeSet::new(),
             unsynced_keys: BTreeSet::new(),
             deadlines: BTreeSet::new(),
+            deleted_ids: VecDeque::new(),
             load_deadline: Some(BootTime::ZERO),
             last_error: None,
             read_error_count: 0,
@@ -118,6 +121,7 @@ impl IndexService {
                 self.load_deadline.get_or_insert(now);
             }
             IndexInput::DiskJobFinished(duration) => self.finish_disk_job(duration),
+            IndexInput::VolumeDeleted(volume_id) => self.delete_group(volume_id),
             IndexInput::StartScrub => self.scrub.request_pass(now),
             IndexInput::SetAvailability(availability) => {
                 (self.host.availability, self.status) = (availability, None);
@@ -236,7 +240,9 @@ impl IndexService {
     /// Makes sure that a group with the key of `group_id` exists, unless the storage is unusable.
     fn create_group(&mut self, group_id: VolumeId) {
         let existing = self.groups.get(&group_id.ring_key());
-        if existing.is_some_and(|group| group.id == group_id || group.store().is_stored()) {
+        if self.deleted_ids.contains(&group_id)
+            || existing.is_some_and(|group| group.id == group_id || group.store().is_stored())
+        {
             return;
         }
         if let Err(error) = self.evict_inactive_group() {
@@ -247,21 +253,35 @@ impl IndexService {
         }
     }
 
+    fn remove_group(&mut self, key: RingKey, reason: &str) -> Option<Group> {
+        let mut group = self.groups.remove(&key)?;
+        group.shut_down(&mut self.host, reason);
+        if let Some(deadline) = group.deadline {
+            self.deadlines.remove(&(deadline, key));
+        }
+        Some(group)
+    }
+
+    fn delete_group(&mut self, volume_id: VolumeId) {
+        let key = volume_id.ring_key();
+        if self.groups.get(&key).is_some_and(|group| group.id == volume_id) {
+            self.deleted_ids.push_front(volume_id);
+            self.deleted_ids.truncate(MAX_INACTIVE_GROUP_COUNT);
+            self.update_group(key, Group::delete_state);
+            self.remove_group(key, "the volume is deleted");
+        }
+    }
+
     fn evict_inactive_group(&mut self) -> StorageResult {
         let inactive = self.groups.iter().filter(|(_, group)| group.is_inactive());
         let oldest =
             inactive.clone().min_by_key(|(_, group)| (group.store().is_stored(), group.last_input));
         if inactive.count() >= MAX_INACTIVE_GROUP_COUNT
             && let Some((&key, _)) = oldest
-            && let Some(mut group) = self.groups.remove(&key)
+            && let Some(group) = self.remove_group(key, "the peer has too many inactive groups")
+            && group.store().is_stored()
         {
-            group.shut_down(&mut self.host, "the peer has too many inactive groups");
-            if let Some(deadline) = group.deadline {
-                self.deadlines.remove(&(deadline, key));
-            }
-            if group.store().is_stored() {
-                group.store().delete_record(&self.host.database)?;
-            }
+            group.store().delete_record(&self.host.database)?;
         }
         Ok(())
     }
@@ -321,7 +341,11 @@ impl IndexService {
         let contact = Contact { peer_id, address: sender_address };
         let sender = Sender { member_id: sender_id, contact, disk, availability };
         self.update_group(group_id.ring_key(), |group, context| {
-            if group.id == group_id { group.handle_message(context, sender, *body) } else { Ok(()) }
+            if group.id == group_id {
+                return group.handle_message(context, sender, *body);
+            }
+            group.handle_key_conflict(context.host);
+            Ok(())
         });
     }
 

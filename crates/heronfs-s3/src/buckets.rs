@@ -4,7 +4,8 @@ use futures::TryStreamExt;
 use heronfs_client::{Client, ErrorKind};
 use heronfs_proto::path::RemotePath;
 use s3s::dto::{
-    Bucket, CreateBucketInput, CreateBucketOutput, ListBucketsInput, ListBucketsOutput,
+    Bucket, CreateBucketInput, CreateBucketOutput, DeleteBucketInput, DeleteBucketOutput,
+    ListBucketsInput, ListBucketsOutput,
 };
 use s3s::{S3ErrorCode, S3Request, S3Response, S3Result, s3_error};
 
@@ -67,6 +68,19 @@ pub(crate) async fn create_bucket(
     match client.create_volume(&parse_bucket(&bucket)?).await {
         Ok(_) => Ok(S3Response::new(CreateBucketOutput { location: Some(format!("/{bucket}")) })),
         Err(error) if error.kind() == ErrorKind::Conflict => Err(build_existence_error()),
+        Err(error) => Err(convert_error(error)),
+    }
+}
+
+pub(crate) async fn delete_bucket(
+    client: &Client,
+    request: S3Request<DeleteBucketInput>,
+) -> S3Result<S3Response<DeleteBucketOutput>> {
+    match client.delete_volume(&parse_bucket(&request.input.bucket)?).await {
+        Ok(_) => Ok(S3Response::new(DeleteBucketOutput {})),
+        Err(error) if error.kind() == ErrorKind::Conflict => {
+            Err(s3_error!(BucketNotEmpty, "{error}"))
+        }
         Err(error) => Err(convert_error(error)),
     }
 }

@@ -75,6 +75,13 @@ impl S3 for Gateway {
         buckets::create_bucket(self.restore_request(&mut request)?, request).await
     }
 
+    async fn delete_bucket(
+        &self,
+        mut request: S3Request<DeleteBucketInput>,
+    ) -> Response<DeleteBucketOutput> {
+        buckets::delete_bucket(self.restore_request(&mut request)?, request).await
+    }
+
     async fn list_objects(
         &self,
         mut request: S3Request<ListObjectsInput>,

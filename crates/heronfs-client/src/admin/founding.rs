@@ -45,7 +45,7 @@ impl Client {
         }
         self.wait_for_peers(min_peer_count.max(MIN_VOTER_COUNT)).await?;
         let volume_id = VolumeId::new("", rand::random());
-        let Some(voters) = self.reserve_founders(volume_id).await? else {
+        let Some(voters) = self.reserve_founders(volume_id, false).await? else {
             return self.query(Group::Root, Query::GetSequence).await.map(|_| false);
         };
         let record = GenesisRecord { volume_id, name: None, voters };
@@ -57,8 +57,12 @@ impl Client {
     /// Creates the volume `name`, or completes a creation that was interrupted.
     pub async fn create_volume(&self, name: &Name) -> Result<VolumeId> {
         self.require_admin_role()?;
+        let reply = self.query(Group::Root, Query::GetLastDeletedVolume(name.clone())).await?;
+        let predecessor = expect_reply!(reply, Reply::DeletedVolume(volume) => volume)?;
         let record = match self.query(Group::Root, Query::GetVolume(name.clone())).await {
-            Err(Error::Index(IndexError::NoSuchVolume(_))) => self.register_volume(name).await?,
+            Err(Error::Index(IndexError::NoSuchVolume(_))) => {
+                self.register_volume(name, predecessor.is_some()).await?
+            }
             reply => Some(expect_reply!(reply?, Reply::Volume(record) => record)?),
         };
         let Some(VolumeRecord { volume_id, voters, is_founded: false, .. }) = record else {
@@ -66,6 +70,10 @@ impl Client {
         };
         let founding = async {
             self.found_group(GenesisRecord { volume_id, name: Some(name.clone()), voters }).await?;
+            if let Some(volume) = predecessor {
+                // The check replaces any sequence number that is cached from the predecessor.
+                self.with_quorum_check().mutate(name, Mutation::ContinueAfter(volume)).await?;
+            }
             self.mutate(Group::Root, Mutation::MarkVolumeFounded { name: name.clone() }).await
         };
         match founding.await {
@@ -123,20 +131,31 @@ impl Client {
     }
 
     /// Commits the UUID and the founders in the root group. `None` means that the group exists.
-    async fn register_volume(&self, name: &Name) -> Result<Option<VolumeRecord>> {
+    async fn register_volume(
+        &self,
+        name: &Name,
+        is_name_reused: bool,
+    ) -> Result<Option<VolumeRecord>> {
         let volume_id = VolumeId::new(name.as_str(), rand::random());
-        let Some(voters) = self.reserve_founders(volume_id).await? else { return Ok(None) };
+        let Some(voters) = self.reserve_founders(volume_id, is_name_reused).await? else {
+            return Ok(None);
+        };
         let mutation = Mutation::CreateVolume { name: name.clone(), volume_id, voters };
         expect_reply!(self.mutate(Group::Root, mutation).await?, Outcome::Volume(record) => Some(record))
     }
 
     /// Returns the peers that have reserved `volume_id`, or `None` if a group has its key.
-    async fn reserve_founders(&self, volume_id: VolumeId) -> Result<Option<Vec<Contact>>> {
+    /// If `is_name_reused`, it skips the peers that still have the group of a deleted volume.
+    async fn reserve_founders(
+        &self,
+        volume_id: VolumeId,
+        is_name_reused: bool,
+    ) -> Result<Option<Vec<Contact>>> {
         let (key, deadline) = (volume_id.ring_key(), BootTime::now() + self.timeout());
         let client = self.with_timeout(PEER_TIMEOUT);
         loop {
             let known_voters = self.look_up(Subject::Voters(key)).await?;
-            if known_voters != Answer::Peers(Vec::new()) {
+            if !is_name_reused && known_voters != Answer::Peers(Vec::new()) {
                 return Ok(None);
             }
             let candidates = client.select_founders(key, self.look_up_swarm(key).await?).await;
@@ -146,6 +165,8 @@ impl Client {
             for (candidate, response) in candidates.into_iter().zip(responses) {
                 match response {
                     Ok(GroupResponse::Reserved) => voters.push(candidate),
+                    Ok(GroupResponse::AlreadyExists(id))
+                        if is_name_reused && self.is_volume_deleted(id).await? => {}
                     Ok(GroupResponse::AlreadyExists(_)) => return Ok(None),
                     Err(error @ Error::Denied(_)) => return Err(error),
                     _ => {}

@@ -2,6 +2,7 @@
 
 mod access;
 mod crawl;
+mod deletion;
 mod founding;
 mod fsck;
 mod peers;

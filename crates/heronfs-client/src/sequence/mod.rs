@@ -18,5 +18,6 @@ pub use blob_upload::{BlobUpload, ChunkTransfer, StoredBlob};
 pub(crate) use copy_check::list_file_chunks;
 pub use copy_check::{Copies, CopyCheck, SegmentCopies, list_chunks_in_ranges};
 pub use mutate_call::{MutateCall, MutationResults};
+pub(crate) use spare_blobs::SPARE_LIFETIME;
 pub use spare_blobs::{QUOTA_CHECK_BYTES, VolumeSpares};
 pub use splice::Splice;

@@ -12,8 +12,8 @@ pub const QUOTA_CHECK_BYTES: u64 = 16 << 20;
 /// The largest number of blobs in one request. The count doubles from 1 with each request, so a
 /// single write leaves no spare, and a run of small files costs one log entry each, not two.
 const MAX_REFILL_COUNT: u32 = MAX_BATCH_LENGTH as u32;
-/// A spare is used for this long. The index discards it at its upload timeout.
-const SPARE_LIFETIME: Duration = Duration::from_secs(30);
+/// A spare is used for this long.
+pub(crate) const SPARE_LIFETIME: Duration = Duration::from_secs(30);
 
 /// Unused allocations, and the size of the last request for them.
 #[derive(Debug, Default)]
@@ -35,6 +35,11 @@ impl VolumeSpares {
             *self = Self::default();
         }
         self.allocations.pop()
+    }
+
+    /// Removes and returns all spares, expired or not.
+    pub fn take_all(&mut self) -> Vec<Allocation> {
+        std::mem::take(self).allocations
     }
 
     /// Returns the number of blobs to request.

@@ -9,7 +9,7 @@ use heronfs_proto::{BlobId, BootTime};
 use parking_lot::Mutex;
 
 use crate::error::expect_reply;
-use crate::sequence::{Allocation, QUOTA_CHECK_BYTES, VolumeSpares};
+use crate::sequence::{Allocation, QUOTA_CHECK_BYTES, SPARE_LIFETIME, VolumeSpares};
 use crate::{Client, Group, Result};
 
 /// The unused blobs of each volume. The asynchronous lock makes concurrent writes share a refill.
@@ -44,9 +44,9 @@ impl Client {
     }
 
     async fn take_spare_blob(&self, volume: &Name) -> Result<Option<Allocation>> {
-        let spares = self.write_state().spare_blobs.get_volume(volume);
+        let shared_spares = self.write_state().spare_blobs.get_volume(volume);
         let waiting_since = BootTime::now();
-        let mut spares = spares.lock().await;
+        let mut spares = shared_spares.lock().await;
         if let Some(allocation) = spares.take_allocation(BootTime::now()) {
             return Ok(Some(allocation));
         }
@@ -54,7 +54,41 @@ impl Client {
         let client =
             self.with_timeout(self.timeout().saturating_sub(BootTime::now() - waiting_since));
         let allocations = client.begin_uploads(volume, spares.begin_refill(), 0).await?;
-        Ok(spares.finish_refill(BootTime::now(), allocations))
+        let has_spares = allocations.len() > 1;
+        let allocation = spares.finish_refill(BootTime::now(), allocations);
+        if has_spares {
+            tokio::spawn(self.clone().abandon_when_expired(shared_spares.clone()));
+        }
+        Ok(allocation)
+    }
+
+    async fn abandon_when_expired(self, spares: Arc<tokio::sync::Mutex<VolumeSpares>>) {
+        tokio::time::sleep(SPARE_LIFETIME).await;
+        let spares = spares.lock().await;
+        if spares.is_expired(BootTime::now()) {
+            self.abandon_spares(spares).await;
+        }
+    }
+
+    /// Releases the spares of `volume`. As pending uploads they would prevent its deletion.
+    pub(crate) async fn abandon_spare_blobs(&self, volume: &Name) {
+        self.abandon_spares(self.write_state().spare_blobs.get_volume(volume).lock().await).await;
+    }
+
+    /// Releases the spares of every volume in the background.
+    pub(crate) fn spawn_spare_release(&self) {
+        for spares in self.write_state().spare_blobs.0.lock().values() {
+            let (client, spares) = (self.clone(), spares.clone());
+            self.spawn_cleanup(async move { client.abandon_spares(spares.lock().await).await });
+        }
+    }
+
+    async fn abandon_spares(&self, mut spares: tokio::sync::MutexGuard<'_, VolumeSpares>) {
+        let blob_ids = Vec::from_iter(spares.take_all().into_iter().map(|spare| spare.blob_id));
+        drop(spares);
+        if let Some(first) = blob_ids.first() {
+            self.notify_index(first.volume_id.into(), UploadRequest::Abandon(blob_ids)).await;
+        }
     }
 
     async fn begin_uploads(

@@ -68,7 +68,13 @@ impl Group {
     ) -> StorageResult<Option<GroupResponse>> {
         let store = self.store();
         Ok(Some(match request {
-            GroupRequest::Reserve(_) if store.is_stored() => GroupResponse::AlreadyExists(self.id),
+            GroupRequest::Reserve(_) if store.is_stored() => {
+                self.handle_key_conflict(context.host);
+                GroupResponse::AlreadyExists(self.id)
+            }
+            GroupRequest::CheckDeletion(volume_id) => {
+                self.handle_deletion_hint(context.host, volume_id)
+            }
             GroupRequest::Reserve(_) | GroupRequest::Found(_)
                 if self.is_inactive() && context.host.availability == Availability::Retiring =>
             {

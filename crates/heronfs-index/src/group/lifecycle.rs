@@ -98,7 +98,7 @@ impl Group {
     }
 
     /// Deletes the state except the seal and `removal`, and takes a new member ID.
-    fn end_incarnation(
+    pub(super) fn end_incarnation(
         &mut self,
         context: &mut Context,
         removal: Option<Configuration>,

@@ -38,13 +38,18 @@ fn get_required_level(request: &IndexRequest) -> AcceptedWrites {
         | Mutation::ReleaseSpace { .. }
         | Mutation::ConfirmRecovery
         | Mutation::Grant { .. }
+        | Mutation::SetVolumeUsers { .. }
+        | Mutation::CloseVolume(_)
+        | Mutation::DeleteVolume { .. }
         | Mutation::Revoke { .. } => AcceptedWrites::None,
         Mutation::Remove { .. } | Mutation::AbortMultipart { .. } => AcceptedWrites::Removals,
         _ => AcceptedWrites::All,
     };
     match request {
         IndexRequest::Query { .. } | IndexRequest::Abort(_) => AcceptedWrites::None,
-        IndexRequest::Upload(UploadRequest::Abandon(_)) => AcceptedWrites::Removals,
+        IndexRequest::Upload(
+            UploadRequest::Abandon(_) | UploadRequest::Hold(_) | UploadRequest::Release(_),
+        ) => AcceptedWrites::Removals,
         IndexRequest::Upload(_) => AcceptedWrites::All,
         IndexRequest::Mutate { mutations, .. } => {
             mutations.iter().map(get_level).max().unwrap_or_default()

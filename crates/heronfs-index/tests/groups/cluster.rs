@@ -220,6 +220,7 @@ impl Cluster {
 
     fn handle_output(&mut self, source: usize, output: IndexOutput) {
         match output {
+            IndexOutput::CheckDeletion(_) => {}
             IndexOutput::Send { to, message } => {
                 let target = self.find_peer(to.peer_id);
                 assert_ne!(source, target, "peer {source} sent a message to itself");

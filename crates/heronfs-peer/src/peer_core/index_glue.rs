@@ -68,6 +68,9 @@ impl PeerCore {
             IndexOutput::Reply { token, response } => {
                 self.outputs.push_back(PeerOutput::Reply(RequestToken(token), response));
             }
+            IndexOutput::CheckDeletion(volume_id) => {
+                self.procedures.check_deletion(now, self.ring.view(), volume_id)
+            }
             IndexOutput::FindPeers(group) => self.find_group_peers(now, group),
             IndexOutput::Hosting { group, status } => self.update_hosted_group(now, group, status),
             IndexOutput::HandoverComplete => self.index.is_handover_complete = true,

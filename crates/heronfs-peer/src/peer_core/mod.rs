@@ -384,7 +384,16 @@ impl PeerCore {
 
     fn handle_completion(&mut self, now: BootTime, completion: Completion) {
         match completion {
+            Completion::Volume { volume_id, is_deleted } => {
+                if is_deleted {
+                    self.notify_index(IndexInput::VolumeDeleted(volume_id));
+                }
+            }
             Completion::Blobs { blob_ids, dead_blob_ids } => {
+                let dead_blob_ids = dead_blob_ids.unwrap_or_else(|| {
+                    self.procedures.check_deletion(now, self.ring.view(), blob_ids[0].volume_id);
+                    Vec::new()
+                });
                 self.notify_replica(now, ReplicaInput::BlobsChecked { blob_ids, dead_blob_ids });
             }
             Completion::Peers(LookupUser::Replica, key, members) => {

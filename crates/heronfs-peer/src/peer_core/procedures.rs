@@ -1,11 +1,11 @@
 //! The lookups and index calls that a peer makes for itself, and the lookups that it relays.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use heronfs_proto::control::{Answer, CallError, Location, Response, Subject};
 use heronfs_proto::index::{BlobStatus, Consistency, IndexRequest, IndexResponse, Query, Reply};
-use heronfs_proto::{BlobId, BootTime, Contact, RingKey};
+use heronfs_proto::{BlobId, BootTime, Contact, RingKey, VolumeId};
 use heronfs_ring::View;
 use heronfs_routing::{
     CallId, Group, IndexCall, Lookup, Output, Procedure, Relay, RelayMode, Router, RoutingError,
@@ -23,8 +23,10 @@ const MAX_RELAY_COUNT: usize = 512;
 pub(super) enum Completion {
     /// The swarm or the voters of a key; empty if the lookup failed.
     Peers(LookupUser, RingKey, Vec<Contact>),
-    /// The blobs of a query, and those that the index declared dead.
-    Blobs { blob_ids: Vec<BlobId>, dead_blob_ids: Vec<BlobId> },
+    /// The blobs of a query, and those that the index declared dead, unless no group knew them.
+    Blobs { blob_ids: Vec<BlobId>, dead_blob_ids: Option<Vec<BlobId>> },
+    /// Whether the root group has confirmed that a volume is deleted.
+    Volume { volume_id: VolumeId, is_deleted: bool },
 }
 
 /// The purpose of a lookup.
@@ -44,6 +46,7 @@ pub(super) enum LookupUser {
 enum Task {
     Lookup(LookupUser, RingKey, Box<Lookup>),
     Blobs(Vec<BlobId>, Box<IndexCall>),
+    Deletion(VolumeId, Box<IndexCall>),
     Relay((Subject, RelayMode), Box<Relay>),
 }
 
@@ -55,6 +58,8 @@ pub(super) struct Procedures {
     task_ids: BTreeMap<CallId, u64>,
     /// The requests that wait for each running relay.
     relay_callers: BTreeMap<(Subject, RelayMode), Vec<RequestToken>>,
+    /// The deleted volumes of which this peer has stored a chunk or the index since its start.
+    deleted_volume_ids: BTreeSet<VolumeId>,
     next_task_id: u64,
     /// The tasks that may have outputs.
     ready_ids: Vec<u64>,
@@ -67,6 +72,7 @@ impl Procedures {
             tasks: BTreeMap::new(),
             task_ids: BTreeMap::new(),
             relay_callers: BTreeMap::new(),
+            deleted_volume_ids: BTreeSet::new(),
             next_task_id: 0,
             ready_ids: Vec::new(),
         }
@@ -97,6 +103,20 @@ impl Procedures {
         let request = IndexRequest::Query { query, consistency: Consistency::Tentative };
         let call = IndexCall::new(now, &self.router, group, request, PROCEDURE_TIMEOUT);
         self.insert_task(Task::Blobs(blob_ids, call.into()));
+    }
+
+    /// Asks the root group whether `volume_id` is deleted, unless such a query is running.
+    pub(super) fn check_deletion(&mut self, now: BootTime, view: &View, volume_id: VolumeId) {
+        if self.tasks.values().any(|task| matches!(task, Task::Deletion(id, _) if *id == volume_id))
+        {
+            return;
+        }
+        self.add_contacts(now, view, RingKey::root_group());
+        // The volume was closed for good before its deletion was proposed, so any voter may answer.
+        let query = Query::GetDeletedVolume(volume_id);
+        let request = IndexRequest::Query { query, consistency: Consistency::Tentative };
+        let call = IndexCall::new(now, &self.router, Group::Root, request, PROCEDURE_TIMEOUT);
+        self.insert_task(Task::Deletion(volume_id, call.into()));
     }
 
     pub(super) fn has_capacity_for_relay(&self) -> bool {
@@ -141,7 +161,9 @@ impl Procedures {
         let Some(task_id) = self.task_ids.remove(&call_id) else { return };
         match self.tasks.get_mut(&task_id) {
             Some(Task::Lookup(.., lookup)) => lookup.handle_response(now, call_id, result),
-            Some(Task::Blobs(_, call)) => call.handle_response(now, call_id, result),
+            Some(Task::Blobs(_, call) | Task::Deletion(_, call)) => {
+                call.handle_response(now, call_id, result)
+            }
             Some(Task::Relay(_, relay)) => relay.handle_response(now, call_id, result),
             None => return,
         }
@@ -153,7 +175,7 @@ impl Procedures {
             if task.poll_timeout().is_some_and(|deadline| deadline <= now) {
                 match task {
                     Task::Lookup(.., lookup) => lookup.handle_timeout(now),
-                    Task::Blobs(_, call) => call.handle_timeout(now),
+                    Task::Blobs(_, call) | Task::Deletion(_, call) => call.handle_timeout(now),
                     Task::Relay(_, relay) => relay.handle_timeout(now),
                 }
                 self.ready_ids.push(*task_id);
@@ -182,8 +204,21 @@ impl Procedures {
                     })
                 }
                 Some(Task::Blobs(blob_ids, call)) => {
-                    drain_outputs(&mut **call, task_id, task_ids, outputs)
-                        .map(|result| complete_blob_check(std::mem::take(blob_ids), result))
+                    drain_outputs(&mut **call, task_id, task_ids, outputs).map(|result| {
+                        complete_blob_check(
+                            std::mem::take(blob_ids),
+                            result,
+                            &self.deleted_volume_ids,
+                        )
+                    })
+                }
+                Some(Task::Deletion(volume_id, call)) => {
+                    drain_outputs(&mut **call, task_id, task_ids, outputs).map(|result| {
+                        let reply = result.map(|response| response.result);
+                        let is_deleted = matches!(reply, Ok(Ok(Reply::DeletedVolume(Some(_)))));
+                        self.deleted_volume_ids.extend(is_deleted.then_some(*volume_id));
+                        Completion::Volume { volume_id: *volume_id, is_deleted }
+                    })
                 }
                 Some(Task::Relay(key, relay)) => {
                     if let Some(location) = drain_outputs(&mut **relay, task_id, task_ids, outputs)
@@ -210,7 +245,7 @@ impl Task {
     fn poll_timeout(&self) -> Option<BootTime> {
         match self {
             Self::Lookup(.., lookup) => lookup.poll_timeout(),
-            Self::Blobs(_, call) => call.poll_timeout(),
+            Self::Blobs(_, call) | Self::Deletion(_, call) => call.poll_timeout(),
             Self::Relay(_, relay) => relay.poll_timeout(),
         }
     }
@@ -241,14 +276,22 @@ fn drain_outputs<P: Procedure>(
 fn complete_blob_check(
     blob_ids: Vec<BlobId>,
     result: Result<IndexResponse, RoutingError>,
+    deleted_volume_ids: &BTreeSet<VolumeId>,
 ) -> Completion {
     let dead_blob_ids = match result.map(|response| response.result) {
-        Ok(Ok(Reply::BlobStatuses(statuses))) if statuses.len() == blob_ids.len() => blob_ids
-            .iter()
-            .zip(statuses)
-            .filter_map(|(blob_id, status)| (status == BlobStatus::Dead).then_some(*blob_id))
-            .collect(),
-        _ => Vec::new(),
+        _ if deleted_volume_ids.contains(&blob_ids[0].volume_id) => Some(blob_ids.clone()),
+        Ok(Ok(Reply::BlobStatuses(statuses)))
+            if statuses.len() == blob_ids.len()
+                && statuses.iter().any(|status| *status != BlobStatus::Unknown) =>
+        {
+            let pairs = blob_ids.iter().zip(statuses);
+            Some(
+                pairs
+                    .filter_map(|(id, status)| (status == BlobStatus::Dead).then_some(*id))
+                    .collect(),
+            )
+        }
+        _ => None,
     };
     Completion::Blobs { blob_ids, dead_blob_ids }
 }

@@ -43,15 +43,18 @@ pub enum GroupRequest {
     /// Restarts a group from the best log that is reachable, if it has lost its quorum or has three
     /// voters and cannot replace a failed one. The reply is `Recovered`, `NotRequired` or `Redirect`.
     ForceRecovery(RingKey),
+    /// Makes the peer ask the root group whether this volume is deleted, and then free its group.
+    /// The reply is `AlreadyExists` until it has done so, and then `NotMember`.
+    CheckDeletion(VolumeId),
 }
 
 impl GroupRequest {
     /// Returns the key of the group.
     pub fn ring_key(&self) -> RingKey {
         match self {
-            Self::Reserve(volume_id) | Self::Found(GenesisRecord { volume_id, .. }) => {
-                volume_id.ring_key()
-            }
+            Self::Reserve(volume_id)
+            | Self::CheckDeletion(volume_id)
+            | Self::Found(GenesisRecord { volume_id, .. }) => volume_id.ring_key(),
             Self::GetStatus(key) | Self::ForceRecovery(key) => *key,
         }
     }

@@ -18,6 +18,12 @@ pub enum Command {
         #[arg(value_parser = parse_volume_name)]
         name: Name,
     },
+    /// Delete a volume that has no entries, retained versions or pending uploads
+    Delete {
+        /// The volume
+        #[arg(value_parser = parse_volume_name)]
+        name: Name,
+    },
     /// List the volumes that you can read, with their usage
     List,
     /// Set a user's access to a volume
@@ -48,6 +54,7 @@ pub async fn run(command: Command, context: &Context) -> anyhow::Result<()> {
         Command::Voters(arguments) => volume_index::list_voters(arguments, context).await,
         Command::Recover(arguments) => volume_index::recover(arguments, context).await,
         Command::Create { name } => create_volume(name, context).await,
+        Command::Delete { name } => delete_volume(name, context).await,
         Command::List => volume_access::list_volumes(context).await,
         Command::Grant(arguments) => volume_access::grant_access(arguments, context).await,
         Command::Quota(arguments) => volume_access::set_quota(arguments, context).await,
@@ -59,6 +66,12 @@ async fn create_volume(name: Name, context: &Context) -> anyhow::Result<()> {
     let volume_id = context.connect().await?.create_volume(&name).await?;
     let record = json!({"volume": name, "volume_id": volume_id.to_string()});
     Ok(context.print_record(&record, format_args!("Created the volume /{name}."))?)
+}
+
+async fn delete_volume(name: Name, context: &Context) -> anyhow::Result<()> {
+    let volume_id = context.connect().await?.delete_volume(&name).await?;
+    let record = json!({"volume": name, "volume_id": volume_id.to_string()});
+    Ok(context.print_record(&record, format_args!("Deleted the volume /{name}."))?)
 }
 
 async fn set_retention(
