@@ -29,6 +29,11 @@ impl Simulation {
             && !self.hosts[host_id.0].disk.is_read_only
     }
 
+    /// Returns the peers for which [`Self::is_in_service`] holds.
+    pub fn list_peers_in_service(&self) -> Vec<HostId> {
+        self.peer_hosts.iter().copied().filter(|&host_id| self.is_in_service(host_id)).collect()
+    }
+
     /// Returns the number of peers in service that have an intact copy, for each chunk of `file`.
     pub fn count_live_copies(&self, file: FileVersion) -> Vec<usize> {
         let count_running =

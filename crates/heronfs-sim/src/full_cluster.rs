@@ -63,8 +63,8 @@ impl Simulation {
             u64::from(copies.fold(0, |union, (_, chunks)| union | chunks).count_ones())
         };
         let chunk_count: u64 = self.segment_hosts.keys().map(count_chunks).sum();
-        let mut peers = self.list_peers();
-        peers.retain(|&host_id| host_id != failed_id && self.is_in_service(host_id));
+        let mut peers = self.list_peers_in_service();
+        peers.retain(|&host_id| host_id != failed_id);
         let chunk_bytes = self.config.parameters.chunk_size.bytes();
         let count_slots =
             |id: &HostId| (self.hosts[id.0].settings.capacity_bytes / chunk_bytes).min(chunk_count);

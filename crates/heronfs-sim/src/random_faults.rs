@@ -39,8 +39,8 @@ enum Fault {
     /// Every peer is at or near its capacity.
     FullCluster,
     ReadOnlyDisk,
-    /// A firewall or a read-only disk that outlasts the run.
-    Permanent,
+    /// A firewall that outlasts the run.
+    PermanentFirewall,
     LostChunkFiles,
     EmptyDisk,
     OldDisk,
@@ -73,7 +73,7 @@ const PEER_FAULTS: [Fault; 18] = {
         RetireAndWipe,
         Firewall,
         ReadOnlyDisk,
-        Permanent,
+        PermanentFirewall,
         LostChunkFiles,
     ]
 };
@@ -123,8 +123,8 @@ pub(crate) struct FaultInjector {
     groups: Vec<RingKey>,
     /// The peers whose disks may be damaged, each with an old copy of its disk.
     damaged_peers: Vec<(HostId, Backup)>,
-    /// The damaged peers with a [`Fault::Permanent`], and whether it is a firewall.
-    permanent_faults: Vec<(HostId, bool)>,
+    /// The damaged peers with a [`Fault::PermanentFirewall`].
+    firewalled_peers: Vec<HostId>,
     new_peer_count: usize,
     has_clone: bool,
     recoveries: Vec<(Duration, Recovery)>,
@@ -163,7 +163,7 @@ impl FaultInjector {
             clients,
             groups,
             damaged_peers: Vec::new(),
-            permanent_faults: Vec::new(),
+            firewalled_peers: Vec::new(),
             new_peer_count: 0,
             has_clone: false,
             recoveries: Vec::new(),
@@ -192,8 +192,8 @@ impl FaultInjector {
         for (_, recovery) in self.recoveries.drain(..) {
             apply_recovery(simulation, recovery);
         }
-        for &(host_id, is_firewall) in &self.permanent_faults {
-            apply_permanent_fault(simulation, host_id, is_firewall);
+        for &host_id in &self.firewalled_peers {
+            simulation.set_firewall(host_id, true);
         }
         // A peer that was told to leave may not have exited yet.
         simulation.advance_time(Duration::from_millis(100));
@@ -343,7 +343,7 @@ impl FaultInjector {
             | Fault::CorruptChunk
             | Fault::CorruptIndex
             | Fault::LostChunkFiles
-            | Fault::Permanent
+            | Fault::PermanentFirewall
             | Fault::Clone => self.damage_disk(simulation, fault),
             Fault::ClockStep => {
                 let error = simulation.draw_duration(Duration::ZERO..Duration::from_secs(7200));
@@ -427,11 +427,10 @@ impl FaultInjector {
                 let chunk_count = if simulation.random.random() { 5 } else { 1000 };
                 damage_chunks(simulation, host_id, chunk_count, Simulation::remove_chunk_file);
             }
-            Fault::Permanent => {
+            Fault::PermanentFirewall => {
                 if simulation.peer_hosts.len() >= MIN_PEER_COUNT_FOR_PERMANENT_FAULTS {
-                    let is_firewall = simulation.random.random();
-                    self.permanent_faults.push((host_id, is_firewall));
-                    apply_permanent_fault(simulation, host_id, is_firewall);
+                    self.firewalled_peers.push(host_id);
+                    simulation.set_firewall(host_id, true);
                 }
             }
             Fault::CorruptIndex => simulation.corrupt_index(host_id),
@@ -456,13 +455,6 @@ fn damage_chunks(
     let chunk_ids = segments.flat_map(|(segment_id, segment)| segment_id.list_chunks(segment.held));
     for chunk_id in chunk_ids.sample(&mut simulation.random, max_chunk_count) {
         damage_chunk(simulation, host_id, chunk_id);
-    }
-}
-
-fn apply_permanent_fault(simulation: &mut Simulation, host_id: HostId, is_firewall: bool) {
-    match is_firewall {
-        true => simulation.set_firewall(host_id, true),
-        false => simulation.set_disk_read_only(host_id, true),
     }
 }
 

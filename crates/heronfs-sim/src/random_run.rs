@@ -6,6 +6,8 @@ use std::rc::Rc;
 use std::time::Duration;
 
 use heronfs_client::{ErrorKind, Result};
+use heronfs_peer::PeerFault;
+use heronfs_proto::consensus::TARGET_VOTER_COUNT;
 use heronfs_proto::index::{DEFAULT_RETENTION, Mutation, Query, UPLOAD_TIMEOUT};
 use heronfs_proto::path::{Name, RemotePath};
 use heronfs_proto::{CHUNKS_PER_SEGMENT, MAX_COPIES, MIN_COPIES, RingKey};
@@ -23,8 +25,8 @@ use crate::{
 const MILD_SEED_PERIOD: u64 = 8;
 /// In one of this many runs the check of the reclaim waits for the upload timeout, which is costly.
 const LEAK_CHECK_SEED_PERIOD: u64 = 15;
-/// One of this many runs ends with failures in a full cluster.
-const FULL_CLUSTER_SEED_PERIOD: u64 = 7;
+/// One of this many runs ends with failures in a full cluster, and one with read-only disks.
+const FINAL_FAULT_SEED_PERIOD: u64 = 7;
 const CLIENT_COUNT: usize = 3;
 /// Clients write these concurrently.
 const SHARED_PATH_COUNT: usize = 4;
@@ -33,6 +35,8 @@ const CONSTANT_PATH_COUNT: usize = 4;
 const FAULT_PHASE_DURATION: Duration = Duration::from_secs(60);
 /// The index answers this soon after the last fault has ended.
 const INDEX_RECOVERY_TIMEOUT: Duration = Duration::from_secs(120);
+/// A peer notices a read-only disk within this time.
+const DISK_FAILURE_TIMEOUT: Duration = Duration::from_secs(65);
 /// A voter holds a request for at most this long.
 const REQUEST_HOLD_TIME: Duration = Duration::from_secs(5);
 /// The chunks of a dead blob disappear within this time.
@@ -113,8 +117,11 @@ pub fn run_seed(seed: u64) -> RunReport {
     let (files, repair_time) =
         check_convergence(&mut simulation, verifier, root.clone(), faults_ended_at);
     check_reclaim(&mut simulation, &files, retention);
+    if seed % FINAL_FAULT_SEED_PERIOD == 2 {
+        check_repair_of_read_only_disks(&mut simulation, &files);
+    }
     check_loss_of_two_peers(&mut simulation, root.clone());
-    if seed % FULL_CLUSTER_SEED_PERIOD == 1 {
+    if seed % FINAL_FAULT_SEED_PERIOD == 1 {
         simulation.wait_for_settled_copies(&files);
         simulation.check_repair_in_full_cluster(&root);
     }
@@ -276,11 +283,25 @@ fn check_reclaim(simulation: &mut Simulation, files: &[FileVersion], retention: 
     }
 }
 
+/// Checks that the copies on two disks that stay read-only are replaced. Such a peer cannot vote, so
+/// the fault is permanent only now that no index group is in a recovery.
+fn check_repair_of_read_only_disks(simulation: &mut Simulation, files: &[FileVersion]) {
+    let mut peers = simulation.list_peers_in_service();
+    if peers.len() >= TARGET_VOTER_COUNT {
+        peers.shuffle(&mut simulation.random);
+        peers[..2].iter().for_each(|&host_id| simulation.set_disk_read_only(host_id, true));
+        simulation.wait_until(DISK_FAILURE_TIMEOUT, |simulation| {
+            let mut cores = peers[..2].iter().filter_map(|&host_id| simulation.get_core(host_id));
+            cores.all(|core| core.has_fault(PeerFault::DiskFailed))
+        });
+        simulation.wait_for_settled_copies(files);
+    }
+}
+
 /// Checks that every file survives the failure of any two peers and that writes continue, if enough
 /// peers remain for a quorum.
 fn check_loss_of_two_peers(simulation: &mut Simulation, root: RemotePath) {
-    let mut peers = simulation.list_peers();
-    peers.retain(|&host_id| simulation.is_in_service(host_id));
+    let mut peers = simulation.list_peers_in_service();
     if peers.len() >= 5 {
         peers.shuffle(&mut simulation.random);
         for &host_id in &peers[..2] {
