@@ -2,13 +2,14 @@
 
 use std::time::Duration;
 
+use heronfs_proto::ring::PeerInfo;
 use heronfs_proto::transfer::TrafficClass;
 use heronfs_proto::{BootTime, ChunkBitmap, MIN_COPIES};
 
 use super::rank::{PeerClass, Ranking, compute_rendezvous_hash};
 use super::{Context, Schedule, drop, fill};
-use crate::Policy;
 use crate::counts::CopyCounts;
+use crate::{Policy, ReplicaConfig};
 
 /// Each time this passes without a claim, the best remaining candidate is presumed unwilling.
 const RANK_DELAY: Duration = Duration::from_millis(1500);
@@ -67,6 +68,11 @@ impl PullPlan {
     }
 }
 
+/// The claims of a peer without space would keep others, which have space, from making theirs.
+fn can_pull(config: &ReplicaConfig, peer: &PeerInfo) -> bool {
+    PeerClass::from(peer) < PeerClass::AboveOfferLimit || config.has_space_for_chunk(peer)
+}
+
 pub(crate) fn plan_pull(context: &Context<'_>, schedule: &mut Schedule) -> PullPlan {
     let Context { census, segment, config, .. } = context;
     let activity = segment.activity();
@@ -104,7 +110,7 @@ pub(crate) fn plan_pull(context: &Context<'_>, schedule: &mut Schedule) -> PullP
     schedule.depends_on_view = true;
     let repairs = census.select_below(repair_threshold);
     let class = PeerClass::from(&**context.view.local());
-    if class >= PeerClass::Full || activity.pull.backoff.retry_time > context.now {
+    if !can_pull(config, context.view.local()) || activity.pull.backoff.retry_time > context.now {
         return PullPlan::default();
     }
     // A suspicion hastens a pull, but never causes one.
@@ -284,9 +290,8 @@ impl<'a> Planner<'a> {
             let state = census.get_state(peer_id);
             let is_stalled =
                 subscriber.find_link(peer_id).is_some_and(|link| link.is_stalled(*now));
-            let is_able = PeerClass::from(&**peer) < PeerClass::Full
-                && !is_stalled
-                && !view.is_suspected(peer_id);
+            let is_able =
+                can_pull(self.context.config, peer) && !is_stalled && !view.is_suspected(peer_id);
             if is_able && deficit & !(state.held | state.pulling) != 0 {
                 let is_holder = state.held | state.pulling != 0;
                 // A repaired copy is surplus when the absent holders return, so it may become a guest.
