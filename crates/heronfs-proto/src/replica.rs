@@ -45,8 +45,19 @@ pub enum ReplicaBody {
     Witness(WitnessReply),
     /// Tells a witness that the sender has dropped its copy for a move, which starts the refill.
     Moved(SegmentId),
-    /// Follows a page of the snapshot of this stream: repeat [`Self::Subscribe`] for the next one.
-    MorePages(u64),
+    /// Follows each page of a snapshot except the last.
+    PageAvailable(PageId),
+    /// Answers [`Self::PageAvailable`]. A request for a page that was already sent is ignored.
+    RequestPage(PageId),
+}
+
+/// One page of a snapshot.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct PageId {
+    /// The subscription.
+    pub stream_id: u64,
+    /// The lowest key in the page.
+    pub first_key: RingKey,
 }
 
 /// One message of a gossip stream.

@@ -394,8 +394,11 @@ impl ReplicaControl {
                 self.subscriber.handle_update(now, sender_id, update, &mut self.table)
             }
             ReplicaBody::Digest(digest) => self.subscriber.handle_digest(now, sender_id, digest),
-            ReplicaBody::MorePages(stream_id) => {
-                self.subscriber.request_next_page(now, sender_id, stream_id)
+            ReplicaBody::PageAvailable(page_id) => {
+                self.subscriber.request_page(now, sender_id, page_id, &mut self.outbox)
+            }
+            ReplicaBody::RequestPage(page_id) => {
+                self.publisher.handle_page_request(now, sender_id, page_id, &mut self.outbox)
             }
             ReplicaBody::Register(_) => {}
             ReplicaBody::Filled(segment_id) => self.set_filling(segment_id, false),

@@ -201,6 +201,12 @@ impl FaultInjector {
             apply_recovery(simulation, Recovery::Start(host_id));
             apply_recovery(simulation, Recovery::CancelRetirement(host_id));
         }
+        if !self.firewalled_peers.is_empty() {
+            // A client needs a seed that answers, also after two further failures.
+            let peers = simulation.list_peers_in_service().into_iter().take(simulation.seeds.len());
+            simulation.seeds =
+                peers.map(|host_id| simulation.get_contact(host_id).address).collect();
+        }
     }
 
     /// Advances to `deadline`. Returns `false` if it stopped earlier, at a step to interrupt.

@@ -5,7 +5,7 @@ use std::ops::RangeInclusive;
 use std::sync::Arc;
 use std::time::Duration;
 
-use heronfs_proto::replica::{KeyRange, ReplicaBody, SegmentState, StreamDigest, Update};
+use heronfs_proto::replica::{KeyRange, PageId, ReplicaBody, SegmentState, StreamDigest, Update};
 use heronfs_proto::ring::PeerInfo;
 use heronfs_proto::{BlobId, BootTime, Contact, PeerId, RingKey, SegmentId, VolumeId};
 
@@ -309,11 +309,27 @@ impl Publisher {
         let coverage = subscription.next_page.is_none().then_some(subscription.range);
         stream.subscription = Some(subscription);
         stream.send_changes(now, page.into_iter(), coverage, outbox);
-        if coverage.is_none() {
-            outbox.send(stream.contact, ReplicaBody::MorePages(stream_id));
+        if let Some((first_key, _)) = subscription.next_page {
+            outbox
+                .send(stream.contact, ReplicaBody::PageAvailable(PageId { stream_id, first_key }));
         }
         // The subscriber repeats its request until the reply arrives, so this needs no digest.
         stream.unconfirmed_since = stream.unconfirmed_since.filter(|_| previous.is_some());
+    }
+
+    pub fn handle_page_request(
+        &mut self,
+        now: BootTime,
+        peer_id: PeerId,
+        page_id: PageId,
+        outbox: &mut Outbox,
+    ) {
+        let subscription = self.streams.get(&peer_id).and_then(|stream| stream.subscription);
+        if let Some(Subscription { digest, range, next_page: Some((first_key, _)) }) = subscription
+            && page_id == (PageId { stream_id: digest.stream_id, first_key })
+        {
+            self.handle_subscribe(now, peer_id, page_id.stream_id, range, outbox);
+        }
     }
 
     pub fn handle_timeout(&mut self, now: BootTime, local: &Arc<PeerInfo>, outbox: &mut Outbox) {

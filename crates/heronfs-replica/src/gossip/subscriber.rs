@@ -5,7 +5,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use fixedbitset::FixedBitSet;
-use heronfs_proto::replica::{KeyRange, ReplicaBody, SegmentState, StreamDigest, Update};
+use heronfs_proto::replica::{KeyRange, PageId, ReplicaBody, SegmentState, StreamDigest, Update};
 use heronfs_proto::ring::PeerInfo;
 use heronfs_proto::{BootTime, PeerId, RingKey};
 use heronfs_ring::{NEAR_NEIGHBORS_PER_SIDE, SWARM_PEERS_PER_SIDE, Swarm, View};
@@ -343,11 +343,20 @@ impl Subscriber {
     }
 
     /// Asking for each page in turn bounds the updates that wait for this peer.
-    pub fn request_next_page(&mut self, now: BootTime, sender_id: PeerId, stream_id: u64) {
+    pub fn request_page(
+        &mut self,
+        now: BootTime,
+        sender_id: PeerId,
+        page_id: PageId,
+        outbox: &mut Outbox,
+    ) {
         let Some(&link_index) = self.indexes.get(&sender_id) else { return };
         let link = &mut self.links[link_index];
-        if stream_id == link.received.stream_id {
+        if page_id.stream_id == link.received.stream_id {
+            outbox.send(link.peer.contact, ReplicaBody::RequestPage(page_id));
+            // The snapshot makes progress, so its timeouts start again.
             link.subscribe_backoff = Backoff::default();
+            link.subscribe_backoff.record_failure(now, &mut self.rng);
             link.snapshot_deadline.0 = link.snapshot_deadline.0.map(|_| now + SNAPSHOT_TIMEOUT);
             self.schedule_subscribe(now, link_index);
         }

@@ -14,6 +14,7 @@ use heronfs_replica::{DeleteReason, ReplicaConfig, ReplicaControl, ReplicaInput,
 use heronfs_ring::{DownReason, RingEvent, View};
 use rand::{RngExt, SeedableRng};
 use rand_chacha::ChaCha8Rng;
+use rustix::time::{ClockId, clock_gettime};
 
 /// The chunks of every test segment.
 pub const CHUNKS: ChunkBitmap = 0xff;
@@ -57,6 +58,9 @@ pub struct Cluster {
     pub rng: ChaCha8Rng,
     pub message_filter: MessageFilter,
     pub delete_duration: Duration,
+    pub lookup_duration: Duration,
+    /// The most CPU time that one call of a `ReplicaControl` has used.
+    pub longest_turn: Duration,
     pub dead_blob_ids: BTreeSet<BlobId>,
     pub is_index_reachable: bool,
     pub pull_count: usize,
@@ -97,6 +101,8 @@ impl Cluster {
             rng,
             message_filter: Box::new(|_, _, _| Some(Duration::from_millis(1))),
             delete_duration: Duration::from_millis(1),
+            lookup_duration: Duration::from_millis(2),
+            longest_turn: Duration::ZERO,
             dead_blob_ids: BTreeSet::new(),
             is_index_reachable: true,
             pull_count: 0,
@@ -271,8 +277,19 @@ impl Cluster {
     }
 
     pub fn deliver(&mut self, index: usize, input: ReplicaInput) {
+        self.run_turn(index, |control, now, view| control.handle_input(now, view, input));
+    }
+
+    pub fn run_turn(
+        &mut self,
+        index: usize,
+        turn: impl FnOnce(&mut ReplicaControl, BootTime, &View),
+    ) {
+        let get_cpu_time = || Duration::try_from(clock_gettime(ClockId::ThreadCPUTime)).unwrap();
         let (control, view) = self.peers[index].process.as_mut().unwrap();
-        control.handle_input(self.now, view, input);
+        let start_time = get_cpu_time();
+        turn(control, self.now, view);
+        self.longest_turn = self.longest_turn.max(get_cpu_time() - start_time);
         self.drain_outputs(index);
     }
 
@@ -296,9 +313,7 @@ impl Cluster {
             Event::Input(input) => self.deliver(index, input),
             Event::Timeout if self.timeouts.get(&index) == Some(&self.now) => {
                 self.timeouts.remove(&index);
-                let (control, view) = self.peers[index].process.as_mut().unwrap();
-                control.handle_timeout(self.now, view);
-                self.drain_outputs(index);
+                self.run_turn(index, ReplicaControl::handle_timeout);
             }
             Event::Pull(chunk_id, sources) if self.peers[index].pulls.remove(&chunk_id) => {
                 let holders = self.list_holders(chunk_id.segment_id());
@@ -405,10 +420,9 @@ impl Cluster {
                 let mut views =
                     self.peers.iter().filter_map(|peer| Some(&peer.process.as_ref()?.1));
                 let swarm = views.find_map(|view| view.get_swarm(key)).unwrap();
-                ReplicaInput::SwarmFound(
-                    key,
-                    swarm.list_members().map(|member| member.contact).collect(),
-                )
+                let members = swarm.list_members().map(|member| member.contact).collect();
+                let event = Event::Input(ReplicaInput::SwarmFound(key, members));
+                return self.schedule(self.lookup_duration, index, event);
             }
         };
         self.schedule(Duration::from_millis(2), index, Event::Input(input));

@@ -1,5 +1,6 @@
 //! Replica control on a small cluster in virtual time, with exact ring views.
 
+mod batches;
 mod cluster;
 mod drops;
 mod fill;

@@ -112,6 +112,19 @@ fn copies_stay_findable_and_move_after_growth() {
 }
 
 #[test]
+fn copies_return_to_the_target_after_growth_with_slow_lookups() {
+    let mut cluster = Cluster::new(4, 150);
+    cluster.lookup_duration = seconds(5);
+    cluster.start_peers(0..9);
+    let segment_ids: Vec<_> = (0..100).map(create_segment_id).collect();
+    segment_ids.iter().for_each(|&segment_id| drop(cluster.upload_segment(segment_id, 6)));
+    cluster.advance_time(seconds(5));
+    cluster.start_peers(9..150);
+    cluster.advance_time(seconds(600));
+    segment_ids.into_iter().for_each(|segment_id| cluster.assert_copy_count(segment_id, 6));
+}
+
+#[test]
 fn full_holder_moves_its_copy_once() {
     let (mut cluster, segment_id, holders) = start_with_segment(5, 7, 6);
     set_used_percent(&mut cluster, holders[0], 91);

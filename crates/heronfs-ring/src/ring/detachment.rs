@@ -15,12 +15,17 @@ use crate::{DownReason, MAX_NEIGHBOR_COUNT, RingOutput};
 
 /// A detached peer probes its successor every second, and is forgotten after this much silence.
 const DETACHED_PEER_LIFETIME: Duration = Duration::from_secs(4);
+const MAX_DETACHED_PEER_COUNT: usize = 2 * MAX_NEIGHBOR_COUNT;
 
 impl Ring {
     /// Returns the live detached peers whose successor is the local peer, so that each is listed
     /// by one peer of the ring.
     pub fn list_detached_peers(&self) -> impl Iterator<Item = &Arc<PeerInfo>> + Clone {
-        self.detached_peers.values().map(|(peer, _)| peer)
+        let predecessor_id = self.view.get_predecessor_id();
+        let get_offset = move |id: PeerId| id.0.wrapping_sub(predecessor_id.0).wrapping_sub(1);
+        let local_offset = get_offset(self.view.local().peer_id());
+        let peers = self.detached_peers.values().map(|(peer, _)| peer);
+        peers.filter(move |peer| get_offset(peer.peer_id()) < local_offset)
     }
 
     /// Ends a [`RingOutput::DialBack`].
@@ -70,20 +75,27 @@ impl Ring {
         (is_unreachable, is_unreachable || is_replaceable)
     }
 
-    /// Removes `peer`, which says that it is detached, from the view.
-    pub(super) fn record_detached_peer(&mut self, now: BootTime, peer: &Arc<PeerInfo>) {
-        let (peer_id, local_id) = (peer.peer_id(), self.view.local().peer_id());
+    /// Returns whether `sender` is detached, and if so removes it from the view.
+    pub(super) fn record_detachment(&mut self, now: BootTime, sender: &Arc<PeerInfo>) -> bool {
+        let peer_id = sender.peer_id();
+        // A message from before the detachment can arrive late.
+        let known = self.detached_peers.remove(&peer_id).map(|(peer, _)| peer).filter(|peer| {
+            peer.incarnation == sender.incarnation && peer.revision > sender.revision
+        });
+        let peer = known.as_ref().or(self.get_neighbor(peer_id)).unwrap_or(sender);
+        if !peer.detached {
+            return false;
+        }
+        if self.view.is_in_near_range(peer_id)
+            && self.detached_peers.len() < MAX_DETACHED_PEER_COUNT
+        {
+            self.detached_peers.insert(peer_id, (peer.clone(), now));
+        }
         if self.get_neighbor(peer_id).is_some() {
             self.remove_neighbor(now, peer_id, DownReason::Detached);
         }
         self.discovery.remove_lost_peer(peer_id);
-        let predecessor_id = self.view.get_predecessor_id();
-        let get_offset = |id: PeerId| id.0.wrapping_sub(predecessor_id.0).wrapping_sub(1);
-        if get_offset(peer_id) < get_offset(local_id)
-            && self.detached_peers.len() < MAX_NEIGHBOR_COUNT
-        {
-            self.detached_peers.insert(peer_id, (peer.clone(), now));
-        }
+        true
     }
 
     pub(super) fn expire_detached_peers(&mut self, now: BootTime) {

@@ -40,9 +40,7 @@ impl Ring {
             }
             _ => {}
         }
-        self.detached_peers.remove(&sender_id);
-        if self.get_neighbor(sender_id).unwrap_or(sender).detached {
-            self.record_detached_peer(now, sender);
+        if self.record_detachment(now, sender) {
             return Ok(());
         }
         if self.view.get_peer(sender_id).is_none() {

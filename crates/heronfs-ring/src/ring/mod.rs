@@ -55,7 +55,7 @@ pub struct Ring {
     reachability: Reachability,
     /// The peers with an outstanding [`RingOutput::DialBack`].
     dialed_contacts: BTreeSet<Contact>,
-    /// The result of [`Self::list_detached_peers`], with the time of each one's last message.
+    /// The detached peers in the near range, with the time of each one's last message.
     detached_peers: BTreeMap<PeerId, (Arc<PeerInfo>, BootTime)>,
     random: ChaCha8Rng,
     outputs: VecDeque<RingOutput>,
@@ -96,7 +96,7 @@ impl Ring {
             reported_clone: None,
             has_exited: false,
         };
-        ring.view.is_stable = false;
+        (ring.view.is_stable, ring.view.is_address_confirmed) = (false, false);
         for contact in recent_neighbors {
             ring.discovery.add_lost_peer(now, contact);
             ring.send(contact, RingBody::Probe);

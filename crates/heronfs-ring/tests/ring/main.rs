@@ -1,6 +1,7 @@
 //! Tests of whole rings in virtual time.
 
 mod cluster;
+mod detachment;
 mod failures;
 mod joining;
 mod properties;

@@ -1,6 +1,7 @@
 //! Scenarios on the simulator: a sample of random runs, and executions that break simpler designs.
 
 mod clients;
+mod counted_copies;
 mod fixture;
 mod hosts;
 mod index;

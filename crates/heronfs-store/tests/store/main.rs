@@ -2,6 +2,7 @@
 
 mod chunks;
 mod durability;
+mod health;
 mod metadata;
 
 use std::path::Path;

@@ -21,6 +21,7 @@ mod limits;
 mod local_commands;
 mod namespace;
 mod packaging;
+mod peer_faults;
 mod repair;
 mod restart;
 mod round_trip;
