@@ -12,10 +12,12 @@ use heronfs_proto::index::{IndexRequest, Mutation, Outcome, Query, Reply, check_
 use heronfs_proto::{BootTime, ClusterParameters, SegmentId};
 use heronfs_routing::{Group, IndexCall, Lookup, Router, RoutingError};
 use tokio::runtime::Handle;
+use tokio::sync::OnceCell;
 use tokio_util::task::{AbortOnDropHandle, TaskTracker};
 
 use crate::error::expect_reply;
 use crate::progress::Progress;
+use crate::read::RenewalBatches;
 use crate::sequence::{MutateCall, SegmentCopies};
 use crate::write::WriteState;
 use crate::{ClientConfig, Error, ProgressSnapshot, Result, SeedResolver};
@@ -37,6 +39,9 @@ struct SharedState {
     router: Router,
     progress: Progress,
     exchange: CachedExchange,
+    renewal_batches: RenewalBatches,
+    /// Set once the peer of this host has been searched for.
+    host_peer_search: OnceCell<()>,
     write_state: WriteState,
     runtime: Handle,
     cleanup_tasks: TaskTracker,
@@ -81,6 +86,8 @@ impl Client {
             progress: Progress::default(),
             exchange: crate::read::create_exchange(pool.clone(), &config),
             pool,
+            renewal_batches: RenewalBatches::default(),
+            host_peer_search: OnceCell::new(),
             write_state: WriteState::new(network),
             runtime: Handle::current(),
             cleanup_tasks: TaskTracker::new(),
@@ -151,9 +158,17 @@ impl Client {
         group: impl Into<Group>,
         request: IndexRequest,
     ) -> Result<Reply> {
+        self.shared.host_peer_search.get_or_init(|| Box::pin(self.find_host_peer())).await;
         let call =
             IndexCall::new(BootTime::now(), self.router(), group.into(), request, self.timeout);
         Ok(self.create_call_driver().run_procedure(call).await?.result?)
+    }
+
+    /// Lets the peer of this host, which has open connections, relay the first queries and lookups.
+    async fn find_host_peer(&self) {
+        if let Some(peer) = self.exchange().find_local_peer().await {
+            self.router().set_host_peer(peer.address);
+        }
     }
 
     /// Performs a linearizable read of `group`.
@@ -228,6 +243,10 @@ impl Client {
 
     pub(crate) fn exchange(&self) -> &CachedExchange {
         &self.shared.exchange
+    }
+
+    pub(crate) fn renewal_batches(&self) -> &RenewalBatches {
+        &self.shared.renewal_batches
     }
 
     pub(crate) fn write_state(&self) -> &WriteState {

@@ -76,7 +76,7 @@ impl<'a> CallDriver<'a> {
             }
             () = wait_for_deadline => {
                 for &(address, _) in self.abort_handles.values() {
-                    self.router.set_connected(address, self.pool.is_connected(address));
+                    self.router.set_connection_state(address, self.pool.get_connection_state(address));
                 }
                 procedure.handle_timeout(BootTime::now());
             }

@@ -13,6 +13,7 @@ use std::time::Duration;
 
 use heronfs_proto::control::{CallError, PeerMessage, Request, Response, Target};
 use heronfs_proto::{Contact, Identity, Role};
+use heronfs_routing::ConnectionState;
 use parking_lot::{Mutex, MutexGuard};
 use rustix::process::{Resource, getrlimit};
 use tokio::runtime::Handle;
@@ -168,11 +169,13 @@ impl ControlPool {
         self.get_or_dial(target.into()).call(call_id, request).await
     }
 
-    /// Returns whether the host at `address` has accepted a TCP connection that is still open.
-    pub fn is_connected(&self, address: SocketAddr) -> bool {
+    /// Returns the state of the most advanced connection to `address`.
+    pub(crate) fn get_connection_state(&self, address: SocketAddr) -> ConnectionState {
         (self.state.lock_links().range(Target::from(address)..))
             .take_while(|(target, _)| target.address == address)
-            .any(|(_, link)| link.lock_state().is_connected)
+            .map(|(_, link)| link.lock_state().connection_state)
+            .max()
+            .unwrap_or_default()
     }
 
     /// Starts to dial `target` unless a connection exists, so that a later call need not wait.

@@ -14,6 +14,8 @@ use crate::{PendingCall, Router};
 pub(crate) const MIN_HEDGE_DELAY: Duration = Duration::from_millis(10);
 /// The bound on the delay between two hedges or retries of a procedure.
 pub(crate) const MAX_HEDGE_DELAY: Duration = Duration::from_millis(800);
+/// The bound on that delay while the peers are known to be slow.
+pub(crate) const MAX_BUSY_DELAY: Duration = Duration::from_secs(5);
 /// A relayed request has several hops, so its first hedge comes this many times later.
 pub(crate) const RELAY_DELAY_FACTOR: u32 = 2;
 
@@ -53,6 +55,18 @@ impl RetryBudget {
     }
 }
 
+/// The progress of the connection to a peer, as a driver reports it.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
+pub enum ConnectionState {
+    /// The host has not answered.
+    #[default]
+    Dialing,
+    /// The host's kernel has accepted the TCP connection.
+    Accepted,
+    /// The peer completed the TLS handshake at this time.
+    Established(BootTime),
+}
+
 /// The probable reason why a call has no answer yet, ordered by the evidence that the peer runs.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub(crate) enum DelayCause {
@@ -60,7 +74,7 @@ pub(crate) enum DelayCause {
     Unreachable,
     /// The peer may be busy, paused, or off since it accepted the connection.
     Unknown,
-    /// The peer is answering equal calls, so this one is in a queue.
+    /// The peer is answering equal calls, or has just completed a slow handshake, so this one is in a queue.
     Queued,
 }
 
@@ -105,7 +119,13 @@ impl HedgeTimer {
             }
         };
         self.delay = (self.delay * backoff_factor).min(MAX_HEDGE_DELAY);
-        self.due_at = now + self.router.add_jitter(self.delay);
+        // A call that has waited long for its token does not take the next one at once.
+        let age = if causes.contains(&DelayCause::Unknown) {
+            now - self.started_at
+        } else {
+            Duration::ZERO
+        };
+        self.due_at = now + self.router.add_jitter(self.delay.max(2 * age).min(MAX_BUSY_DELAY));
         hedge_count
     }
 }

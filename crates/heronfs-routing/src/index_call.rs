@@ -13,6 +13,8 @@ use crate::{CallId, CallSet, Group, Lookup, Output, PendingCall, Procedure, Rout
 /// A silent call is cancelled after this long, so that the voter is dialed again. A voter holds
 /// a request for up to 5 s during an election.
 const CALL_TIMEOUT: Duration = Duration::from_secs(6);
+/// The same for a relay. It includes the wait for a handshake, which is as long at the next seed.
+const RELAY_CALL_TIMEOUT: Duration = Duration::from_secs(15);
 /// The status of blobs is polled over a new connection, and each hedge opens another.
 const MIN_POLL_HEDGE_DELAY: Duration = Duration::from_millis(100);
 /// Without a voter after this long, the root group is asked whether the volume exists.
@@ -342,7 +344,9 @@ impl IndexCall {
 
     fn hedge_calls(&mut self, now: BootTime) {
         let is_timed_out = |call: &PendingCall| {
-            now - call.started_at >= CALL_TIMEOUT
+            let timeout =
+                if call.target.peer_id.is_some() { CALL_TIMEOUT } else { RELAY_CALL_TIMEOUT };
+            now - call.started_at >= timeout
                 && self.router.classify_delay(now, call, self.class, self.key) != DelayCause::Queued
         };
         for call in self.calls.cancel_calls(is_timed_out) {

@@ -17,6 +17,7 @@ pub mod testing;
 mod voter_choice;
 
 pub use group::Group;
+pub use hedging::ConnectionState;
 pub use index_call::IndexCall;
 pub use lookup::Lookup;
 pub use procedure::{CallId, CallSet, Output, PendingCall, Procedure, RoutingError};

@@ -10,9 +10,9 @@ use std::time::Duration;
 use heronfs_proto::control::{Answer, CallError, Location, Request, Response, Subject, Target};
 use heronfs_proto::{BootTime, Contact, PeerId, RingKey};
 
-use crate::hedging::{HedgeTimer, MAX_HEDGE_DELAY, RELAY_DELAY_FACTOR};
+use crate::hedging::{DelayCause, HedgeTimer, MAX_HEDGE_DELAY, RELAY_DELAY_FACTOR};
 use crate::router::{CallClass, Health};
-use crate::{CallId, CallSet, Output, Procedure, Router, RoutingError};
+use crate::{CallId, CallSet, Output, PendingCall, Procedure, Router, RoutingError};
 
 /// The number of nearest candidates that are asked at once. With a fifth of the peers silent, all
 /// three are silent in under 1% of the steps.
@@ -313,7 +313,12 @@ impl Lookup {
     /// If a hedge is due and permitted, treats every pending call as stalled and asks more peers, in
     /// a new round if none are left.
     fn hedge_calls(&mut self, now: BootTime) {
-        for call in self.calls.cancel_calls(|call| now - call.started_at >= CALL_TIMEOUT) {
+        let is_timed_out = |call: &PendingCall| {
+            now - call.started_at >= CALL_TIMEOUT
+                && self.router.classify_delay(now, call, CallClass::Locate, self.key)
+                    != DelayCause::Queued
+        };
+        for call in self.calls.cancel_calls(is_timed_out) {
             self.router.record_failure(now, call.target);
             self.set_progress(call.target, Progress::Failed);
         }

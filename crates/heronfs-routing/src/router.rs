@@ -11,7 +11,9 @@ use parking_lot::{Mutex, MutexGuard};
 use rand::{RngExt, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 
-use crate::hedging::{DelayCause, MAX_HEDGE_DELAY, MIN_HEDGE_DELAY, RetryBudget};
+use crate::hedging::{
+    ConnectionState, DelayCause, MAX_BUSY_DELAY, MAX_HEDGE_DELAY, MIN_HEDGE_DELAY, RetryBudget,
+};
 use crate::voter_choice::IndexUsage;
 use crate::{CallId, PendingCall};
 
@@ -75,8 +77,10 @@ pub(crate) struct State {
     /// Whether a seed may relay the first index queries.
     pub(crate) relays_queries: bool,
     contacts: BTreeMap<PeerId, CachedContact>,
-    /// The targets of late calls whose hosts have accepted the TCP connection.
-    connected_addresses: BTreeSet<SocketAddr>,
+    /// The connections of late calls.
+    connections: BTreeMap<SocketAddr, ConnectionState>,
+    /// A relay, and until when its last answer, if that was slow, explains its silence.
+    busy_relay: Option<(SocketAddr, BootTime)>,
     voters: BTreeMap<RingKey, (BootTime, Vec<Contact>)>,
     sequences: BTreeMap<RingKey, (BootTime, u64)>,
     latencies: [Option<Duration>; CLASS_COUNT],
@@ -211,14 +215,12 @@ impl Router {
         self.lock_state().get_health(now, target)
     }
 
-    /// Records whether the host at `address` has accepted the TCP connection of a pending call.
-    /// A driver reports this before each timeout.
-    pub fn set_connected(&self, address: SocketAddr, is_connected: bool) {
-        let addresses = &mut self.lock_state().connected_addresses;
-        if !is_connected {
-            addresses.remove(&address);
-        } else if addresses.insert(address) && addresses.len() > MAX_CONTACT_COUNT {
-            *addresses = BTreeSet::from([address]);
+    /// Records the state of the connection to `address`. A driver reports this for each pending call
+    /// before a timeout.
+    pub fn set_connection_state(&self, address: SocketAddr, state: ConnectionState) {
+        let connections = &mut self.lock_state().connections;
+        if connections.insert(address, state).is_none() && connections.len() > MAX_CONTACT_COUNT {
+            *connections = BTreeMap::from([(address, state)]);
         }
     }
 
@@ -234,6 +236,11 @@ impl Router {
         let state = self.lock_state();
         let cached = state.get_contact(call.target);
         let last_answer = cached.and_then(|cached| cached.last_answers[class as usize]);
+        let connection = state.connections.get(&call.target.address).copied().unwrap_or_default();
+        let had_slow_handshake = matches!(connection, ConnectionState::Established(time)
+            if now < extrapolate_delay(call.started_at, time));
+        let had_slow_answer = (state.busy_relay)
+            .is_some_and(|(address, until)| address == call.target.address && now < until);
         match cached.map(|cached| (cached.get_health(now), cached.updated_at)) {
             Some((Health::Suspect, failed_at)) if failed_at > call.started_at => {
                 DelayCause::Unreachable
@@ -246,8 +253,9 @@ impl Router {
             {
                 DelayCause::Queued
             }
+            _ if had_slow_handshake || had_slow_answer => DelayCause::Queued,
             Some((Health::Responsive, _)) => DelayCause::Unknown,
-            _ if state.connected_addresses.contains(&call.target.address) => DelayCause::Unknown,
+            _ if connection != ConnectionState::Dialing => DelayCause::Unknown,
             _ => DelayCause::Unreachable,
         }
     }
@@ -306,6 +314,11 @@ impl Router {
         let state = &mut *self.lock_state();
         add_sample(&mut state.latencies[class as usize], 8);
         state.budgets[class as usize].record_answer();
+        if call.target.peer_id.is_none() {
+            let earlier = state.busy_relay.filter(|(address, _)| *address == call.target.address);
+            state.busy_relay =
+                earlier.max(Some((call.target.address, extrapolate_delay(call.started_at, now))));
+        }
         let Some(cached) = call.target.peer_id.and_then(|id| state.contacts.get_mut(&id)) else {
             return;
         };
@@ -389,6 +402,11 @@ impl State {
             }
         }
     }
+}
+
+/// Returns until when to wait for a peer whose last step lasted from `start` to `end`.
+fn extrapolate_delay(start: BootTime, end: BootTime) -> BootTime {
+    end + ((end - start) * HEDGE_LATENCY_FACTOR).min(MAX_BUSY_DELAY)
 }
 
 /// Inserts `value`, and evicts the least recently updated group at the bound.

@@ -10,7 +10,7 @@ use heronfs_proto::path::Name;
 use heronfs_proto::{BootTime, Contact, RingKey};
 use heronfs_routing::testing::{DelayedResult, ROUND_TRIP, ScriptedDriver, build_contact};
 use heronfs_routing::{
-    Group, IndexCall, Lookup, Procedure, Relay, RelayMode, Router, RoutingError,
+    ConnectionState, Group, IndexCall, Lookup, Procedure, Relay, RelayMode, Router, RoutingError,
 };
 
 const TIMEOUT: Duration = Duration::from_secs(30);
@@ -357,4 +357,94 @@ fn timeout_says_whether_a_voter_may_have_the_request() {
         assert_eq!(may_be_delivered, expected, "{result:?}");
         assert!(driver.calls.len() < 1000, "{} calls for {result:?}", driver.calls.len());
     }
+}
+
+/// Returns the router of a new process, whose first queries a seed relays.
+fn create_client_router(ring: &RingModel, rotation: usize) -> Router {
+    let router = Router::with_rotation(ring.create_router().list_seeds(), rotation);
+    router.enable_query_relay();
+    router
+}
+
+/// Runs a query of the root group on peers whose hosts accept every connection. The peers that are
+/// not silent answer after `delay`. Returns the duration.
+fn run_relayed_query(
+    ring: &RingModel,
+    driver: &mut ScriptedDriver,
+    router: &Router,
+    delay: Duration,
+) -> Duration {
+    let call = IndexCall::new(driver.now, router, Group::Root, build_query(), TIMEOUT);
+    let (outcome, duration) = run_with_delays(driver, call, |target, request| {
+        router.set_connection_state(target.address, ConnectionState::Accepted);
+        let result = match (request, ring.answer_call(target, request)?) {
+            (Request::RelayQuery(query), Ok(Response::Index(response))) => {
+                Ok(Response::Relayed { response, voters: ring.list_voters(query.group) })
+            }
+            (_, result) => result,
+        };
+        Some((delay, result))
+    });
+    assert_eq!(outcome.unwrap().result, Ok(Reply::Done));
+    duration
+}
+
+fn count_connections(calls: &[(Target, Request)]) -> usize {
+    BTreeSet::from_iter(calls.iter().map(|(target, _)| target.address)).len()
+}
+
+#[test]
+fn new_client_needs_one_connection_and_at_most_three_if_every_peer_is_slow() {
+    let ring = RingModel::new(400);
+    for (delay, expected_count) in [(ROUND_TRIP, 1), (Duration::from_millis(1500), 3)] {
+        let (router, mut driver) = (create_client_router(&ring, 3), ScriptedDriver::default());
+        run_relayed_query(&ring, &mut driver, &router, delay);
+        let lookup = Lookup::new(driver.now, &router, Subject::Swarm(RingKey(7)), TIMEOUT);
+        let (answer, _) = run_with_delays(&mut driver, lookup, |target, request| {
+            router.set_connection_state(target.address, ConnectionState::Accepted);
+            Some((delay, ring.answer_with_relay(&mut BTreeMap::new(), target, request)?.1))
+        });
+        assert!(answer.is_ok());
+        assert_eq!(count_connections(&driver.calls), expected_count);
+    }
+}
+
+#[test]
+fn host_peer_relays_first_and_its_loss_delays_one_query() {
+    let (mut ring, mut driver) = (RingModel::new(400), ScriptedDriver::default());
+    let (router, host_peer) = (create_client_router(&ring, 1), build_contact(77));
+    router.set_host_peer(host_peer.address);
+    for _ in 0..3 {
+        run_relayed_query(&ring, &mut driver, &router, ROUND_TRIP);
+    }
+    assert!(driver.calls.iter().all(|(target, _)| target.address == host_peer.address));
+
+    ring.silent.extend((0..5).map(build_contact).chain([host_peer]));
+    assert_eq!(run_relayed_query(&ring, &mut driver, &router, ROUND_TRIP), 21 * ROUND_TRIP);
+    assert_eq!(run_relayed_query(&ring, &mut driver, &router, ROUND_TRIP), ROUND_TRIP);
+}
+
+#[test]
+fn renewals_of_long_running_clients_are_spread_evenly_over_the_followers() {
+    let (ring, mut driver) = (RingModel::new(400), ScriptedDriver::default());
+    let mut client_counts = BTreeMap::<Target, usize>::new();
+    for rotation in 0..80 {
+        let router = create_client_router(&ring, rotation);
+        for _ in 0..40 {
+            driver.now += Duration::from_secs(4);
+            run_relayed_query(&ring, &mut driver, &router, ROUND_TRIP);
+        }
+        *client_counts.entry(driver.calls.last().unwrap().0).or_default() += 1;
+    }
+    let followers = ring.list_voters(RingKey::root_group()).into_iter().skip(1);
+    assert_eq!(client_counts, followers.map(|voter| (voter.into(), 10)).collect());
+}
+
+#[test]
+fn one_live_seed_among_100_that_are_off_is_found_within_two_seconds() {
+    let (mut ring, mut driver) = (RingModel::new(400), ScriptedDriver::default());
+    ring.silent = (0..99).map(build_contact).collect();
+    let router = Router::new((0..100).map(|index| build_contact(index).address).collect());
+    let (outcome, duration) = ring.call_index(&mut driver, &router, "data", build_query());
+    assert!(outcome.is_ok() && duration < Duration::from_secs(2), "{outcome:?} after {duration:?}");
 }

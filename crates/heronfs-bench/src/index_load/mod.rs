@@ -3,6 +3,7 @@
 mod generator;
 mod timeline;
 
+use std::collections::BTreeMap;
 use std::num::NonZeroUsize;
 use std::process::{Command, Stdio};
 use std::time::{Duration, Instant, SystemTime};
@@ -70,15 +71,20 @@ pub fn run_benchmark(arguments: Arguments) -> anyhow::Result<()> {
         pin_peers(cluster, &arguments)?;
 
         let (leader, first_term) = runtime.block_on(find_leader(cluster, &admin))?;
-        let first_accept_count = procfs::net::snmp()?.tcp_passive_opens;
+        let first_accept_count = read_accept_count()?;
+        let first_cpu_seconds = read_cpu_seconds(cluster, leader)?;
         let timeline = match arguments.jobs {
             Some(job_count) => run_jobs(cluster, &volume, job_count)?,
             None => run_generators(cluster, &volume, &arguments, leader)?,
         };
-        let accept_count = procfs::net::snmp()?.tcp_passive_opens - first_accept_count;
+        let accept_count = read_accept_count()? - first_accept_count;
         println!(
             "{timeline}\n{accept_count} TCP connections were accepted in this network namespace"
         );
+        for (name, seconds) in read_cpu_seconds(cluster, leader)? {
+            let used_seconds = seconds - first_cpu_seconds.get(&name).unwrap_or(&0.0);
+            println!("{used_seconds:7.2} CPU seconds in {name}");
+        }
         let (_, last_term) = runtime.block_on(find_leader(cluster, &admin))?;
         println!("Raft term {first_term} before, {last_term} after");
         Ok(())
@@ -167,4 +173,31 @@ fn run_jobs(
         }
     }
     Ok(Timeline::from_samples(samples))
+}
+
+/// Returns the CPU time of the running peers by thread name, separately for `leader`.
+fn read_cpu_seconds(
+    cluster: &LocalCluster,
+    leader: &LocalPeer,
+) -> anyhow::Result<BTreeMap<String, f64>> {
+    let mut totals = BTreeMap::new();
+    for peer in cluster.peers() {
+        let Some(process_id) = peer.get_process_id() else { continue };
+        let role = if peer.address() == leader.address() { "the leader" } else { "other peers" };
+        let threads = procfs::process::Process::new(process_id as i32)?.tasks()?.flatten();
+        for stat in threads.flat_map(|thread| thread.stat()) {
+            let seconds = (stat.utime + stat.stime) as f64 / procfs::ticks_per_second() as f64;
+            *totals.entry(format!("{role}, thread {}", stat.comm)).or_default() += seconds;
+        }
+    }
+    Ok(totals)
+}
+
+/// Returns `PassiveOpens`. The `procfs` crate cannot parse this file on recent kernels.
+fn read_accept_count() -> anyhow::Result<u64> {
+    let text = std::fs::read_to_string("/proc/net/snmp")?;
+    let mut rows = text.lines().filter(|line| line.starts_with("Tcp:")).map(str::split_whitespace);
+    let (names, values) = rows.next().zip(rows.next()).context("/proc/net/snmp has no Tcp rows")?;
+    let column = names.zip(values).find(|&(name, _)| name == "PassiveOpens");
+    Ok(column.context("/proc/net/snmp has no PassiveOpens")?.1.parse()?)
 }

@@ -3,13 +3,14 @@
 use std::collections::BTreeMap;
 use std::ops::Range;
 use std::sync::Arc;
+use std::time::Duration;
 
 use bytes::{Buf, Bytes};
 use heronfs_proto::index::{
-    ChunkHashes, Entry, Layout, MAX_HASH_COUNT, Opened, Query, Reply, VersionStatus,
+    ChunkHashes, Consistency, Entry, IndexRequest, Layout, Opened, Query, Reply, VersionStatus,
 };
 use heronfs_proto::path::RemotePath;
-use heronfs_proto::{BLOCK_BYTES, BlobId, BootTime, Capability, Hash};
+use heronfs_proto::{BLOCK_BYTES, BlobId, BootTime, CHUNKS_PER_SEGMENT, Capability, Hash};
 use parking_lot::Mutex;
 
 use super::node::VersionHold;
@@ -18,8 +19,14 @@ use super::{Lease, ReadStream};
 use crate::error::expect_reply;
 use crate::{Client, Error, Result};
 
+/// Hashes beyond those of the open are fetched in pages of this length, which have 8 KiB.
+const HASH_PAGE_LENGTH: u32 = 4 * CHUNKS_PER_SEGMENT;
 /// A file keeps this many pages of chunk hashes beyond those that it was opened with.
-const MAX_FETCHED_HASH_PAGES: usize = 64;
+const MAX_FETCHED_HASH_PAGES: usize = 2048;
+/// A renewal replaces a capability of this age. Until then it costs the voter no signature.
+const CAPABILITY_REFRESH_AGE: Duration = Duration::from_secs(60);
+/// A renewal waits for a batch only if the lease lasts this much longer.
+const MIN_BATCHED_LEASE_REMAINDER: Duration = Duration::from_secs(3);
 
 /// One version of a file. Clones share the lease and the read-ahead.
 #[derive(Clone)]
@@ -42,6 +49,7 @@ pub(super) struct PinnedVersion {
 struct VersionState {
     lease: Lease,
     capability: Capability,
+    capability_requested_at: BootTime,
     /// The error of the latest renewal, if the index denied it.
     denial: Option<Error>,
     /// By blob and first chunk index.
@@ -61,6 +69,7 @@ impl File {
         let state = VersionState {
             lease: Lease::new(requested_at, status),
             capability,
+            capability_requested_at: requested_at,
             denial: None,
             hash_pages: pages
                 .map(|page| ((page.blob_id, page.first_chunk_index), page.hashes))
@@ -162,13 +171,13 @@ impl PinnedVersion {
             let (lease, now) = (self.state.lock().lease, BootTime::now());
             if let Some(status) = lease.get_status(now) {
                 if lease.is_renewal_due(now) {
-                    self.start_renewal();
+                    self.start_renewal(false);
                 }
                 return Ok(status);
             }
             let renew_once = async {
                 let _guard = self.renewal.lock().await;
-                if self.state.lock().lease == lease { self.renew_lease().await } else { Ok(()) }
+                if self.state.lock().lease == lease { self.renew_lease(true).await } else { Ok(()) }
             };
             let timeout = self.client.timeout();
             tokio::time::timeout(timeout, renew_once).await.map_err(|_| {
@@ -188,32 +197,48 @@ impl PinnedVersion {
             return Err(self.describe_reclaim());
         }
         if is_urgent || lease.is_renewal_due(BootTime::now()) {
-            self.start_renewal();
+            self.start_renewal(is_urgent);
         }
         self.state.lock().denial.clone().map_or(Ok(()), Err)
     }
 
-    fn start_renewal(self: &Arc<Self>) {
+    fn start_renewal(self: &Arc<Self>, is_urgent: bool) {
         if let Ok(guard) = self.renewal.clone().try_lock_owned() {
             let version = self.clone();
-            tokio::spawn(async move { drop((version.renew_lease().await, guard)) });
+            tokio::spawn(async move { drop((version.renew_lease(is_urgent).await, guard)) });
         }
     }
 
-    async fn renew_lease(&self) -> Result<()> {
+    /// Renews the lease: at once and with a new capability if `is_urgent`.
+    async fn renew_lease(&self, is_urgent: bool) -> Result<()> {
         let requested_at = BootTime::now();
-        let result = self.client.query(&self.path.volume, Query::Renew(self.entry.version)).await;
+        let may_batch = !is_urgent && {
+            let state = self.state.lock();
+            requested_at - state.capability_requested_at < CAPABILITY_REFRESH_AGE
+                && state.lease.expiry() - requested_at >= MIN_BATCHED_LEASE_REMAINDER
+        };
+        let result = match may_batch {
+            true => self.client.query_status_in_batch(&self.path.volume, self.entry.version).await,
+            false => self.renew_capability(requested_at).await,
+        };
         let is_denial = |error: &&Error| error.kind() == crate::ErrorKind::PermissionDenied;
-        self.state.lock().denial = result.as_ref().err().filter(is_denial).cloned();
-        let reply = result?;
+        let mut state = self.state.lock();
+        state.denial = result.as_ref().err().filter(is_denial).cloned();
+        state.lease = Lease::new(requested_at, result?);
+        Ok(())
+    }
+
+    /// Replaces the capability, and returns the status of the version.
+    async fn renew_capability(&self, requested_at: BootTime) -> Result<VersionStatus> {
+        let reply = self.client.query(&self.path.volume, Query::Renew(self.entry.version)).await?;
         let (status, blob_ids, capability) = expect_reply!(
             reply,
             Reply::Renewed { status, blob_ids, capability } => (status, blob_ids, capability)
         )?;
         self.client.exchange().update_capability(&blob_ids, &capability);
         let mut state = self.state.lock();
-        (state.lease, state.capability) = (Lease::new(requested_at, status), capability);
-        Ok(())
+        (state.capability, state.capability_requested_at) = (capability, requested_at);
+        Ok(status)
     }
 
     /// Returns the bytes of `range` if the cache has all its blocks.
@@ -244,18 +269,9 @@ impl PinnedVersion {
         if let Some(hashes) = known {
             return Ok(hashes);
         }
-        let page_start = chunks.start - chunks.start % MAX_HASH_COUNT as u32;
-        let chunk_range = page_start..page_start + MAX_HASH_COUNT as u32;
-        let query = Query::GetChunkHashes { blob_id, chunk_range };
-        let reply =
-            self.client.query(&self.path.volume, query).await.map_err(|error| {
-                match error.kind() {
-                    crate::ErrorKind::NotFound => self.describe_reclaim(),
-                    _ => error,
-                }
-            })?;
+        let page_start = chunks.start - chunks.start % HASH_PAGE_LENGTH;
         let ChunkHashes { first_chunk_index, hashes, .. } =
-            expect_reply!(reply, Reply::ChunkHashes(page) => page)?;
+            self.fetch_hash_page(blob_id, page_start..page_start + HASH_PAGE_LENGTH).await?;
         let selected = select_hashes(first_chunk_index, &hashes).ok_or_else(|| {
             Error::UnexpectedReply(format!("no hashes for chunks {chunks:?} of blob {blob_id}"))
         })?;
@@ -266,6 +282,29 @@ impl PinnedVersion {
         }
         state.hash_pages.insert((blob_id, first_chunk_index), hashes);
         Ok(selected)
+    }
+
+    /// The hashes of a committed blob never change, so any voter that has them may answer, also
+    /// during an election. Only an error needs a linearizable read.
+    async fn fetch_hash_page(
+        &self,
+        blob_id: BlobId,
+        chunk_range: Range<u32>,
+    ) -> Result<ChunkHashes> {
+        let query_hashes = |consistency| {
+            let query = Query::GetChunkHashes { blob_id, chunk_range: chunk_range.clone() };
+            self.client.call_index(&self.path.volume, IndexRequest::Query { query, consistency })
+        };
+        let result = match query_hashes(Consistency::Tentative).await {
+            Err(Error::Index(_)) => query_hashes(Consistency::Linearizable).await,
+            result => result,
+        };
+        match result {
+            Err(error) if error.kind() == crate::ErrorKind::NotFound => {
+                Err(self.describe_reclaim())
+            }
+            result => expect_reply!(result?, Reply::ChunkHashes(page) => page),
+        }
     }
 
     /// Returns the error of a read whose version no longer exists.

@@ -7,6 +7,7 @@ mod file;
 mod lease;
 mod node;
 mod read_ahead;
+mod renewal_batch;
 mod stream;
 
 use std::net::{Ipv4Addr, Ipv6Addr, SocketAddr};
@@ -25,6 +26,7 @@ pub use self::cache::PrivateCache;
 pub use self::file::File;
 pub use self::lease::{LEASE_DURATION, Lease};
 use self::read_ahead::Prefetch;
+pub(crate) use self::renewal_batch::RenewalBatches;
 pub use self::stream::ReadStream;
 use crate::error::expect_reply;
 use crate::{Client, ClientConfig, Result, Sharing};

@@ -19,8 +19,9 @@ use heronfs_transfer::UploadError;
 use super::{Allocation, SegmentCopies};
 use crate::{Error, Result};
 
-/// The delay before a segment whose placement failed is placed again.
-const PLACEMENT_RETRY_DELAY: Duration = Duration::from_millis(200);
+/// The delay before a segment whose placement failed is placed again grows through this range.
+const MIN_PLACEMENT_RETRY_DELAY: Duration = Duration::from_millis(250);
+const MAX_PLACEMENT_RETRY_DELAY: Duration = Duration::from_secs(3);
 /// An upload fails once a swarm has lacked space for this long, in which stale views are refreshed.
 const FULL_SWARM_TIMEOUT: Duration = Duration::from_secs(2);
 
@@ -201,7 +202,7 @@ impl BlobUpload {
                 );
                 self.record_failure(now, error.to_string(), is_full);
                 self.candidates.remove(&chunk_id.segment_id());
-                self.queue_chunk(chunk_id, now + PLACEMENT_RETRY_DELAY);
+                self.queue_chunk(chunk_id, self.draw_retry_time(now));
             }
         }
         self.advance(now);
@@ -218,6 +219,14 @@ impl BlobUpload {
     fn record_failure(&mut self, now: BootTime, cause: String, is_full: bool) {
         self.last_error = Some(cause);
         self.full_since = is_full.then(|| self.full_since.unwrap_or(now));
+    }
+
+    /// Backs off with the time since the last progress, so that failing writers do not add load.
+    fn draw_retry_time(&self, now: BootTime) -> BootTime {
+        let delay = (now - self.progress_at) / 2;
+        now + self
+            .router
+            .add_jitter(delay.clamp(MIN_PLACEMENT_RETRY_DELAY, MAX_PLACEMENT_RETRY_DELAY))
     }
 
     /// Queues the transfer of `chunk_id`, or schedules the placement of its segment at `place_at`.
@@ -269,7 +278,7 @@ impl BlobUpload {
             }
             let waiting = self.unplaced_chunks.extract_if(.., |id| id.segment_id() == segment_id);
             for chunk_id in waiting.collect::<Vec<_>>() {
-                self.queue_chunk(chunk_id, now + PLACEMENT_RETRY_DELAY);
+                self.queue_chunk(chunk_id, self.draw_retry_time(now));
             }
         }
     }

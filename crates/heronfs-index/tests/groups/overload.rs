@@ -11,7 +11,7 @@ use heronfs_net::CallWindows;
 use heronfs_proto::control::{Answer, Location, Request, Response};
 use heronfs_proto::index::{Consistency, IndexError};
 use heronfs_proto::{BootTime, Role};
-use heronfs_routing::{CallId, IndexCall, Output, Procedure, Router};
+use heronfs_routing::{CallId, ConnectionState, IndexCall, Output, Procedure, Router};
 use rand::RngExt;
 
 use crate::cluster::{Cluster, milliseconds, seconds};
@@ -154,7 +154,8 @@ impl LoadModel {
                     let mut addresses = self.cluster.peers.iter().map(|peer| peer.contact.address);
                     let peer = addresses.position(|address| address == target.address).unwrap();
                     let token = self.cluster.generate_number();
-                    self.routers[client_index].set_connected(target.address, true);
+                    self.routers[client_index]
+                        .set_connection_state(target.address, ConnectionState::Accepted);
                     operation.tokens.insert(call_id, token);
                     self.calls.insert(token, Call { operation_id, call_id, client_index, peer });
                     let windows = self.windows.entry((client_index, peer)).or_default();

@@ -6,7 +6,8 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use heronfs_proto::control::{CallError, Target};
-use heronfs_proto::{Contact, Identity, Role};
+use heronfs_proto::{BootTime, Contact, Identity, Role};
+use heronfs_routing::ConnectionState;
 use socket2::{SockRef, TcpKeepalive};
 use tokio::io::AsyncWriteExt;
 use tokio::time::{Instant, MissedTickBehavior, interval_at, timeout};
@@ -40,7 +41,8 @@ pub(super) struct LinkDriver {
 
 impl LinkDriver {
     pub async fn dial_and_serve(self, target: Target) {
-        let on_tcp_connected = || self.link.lock_state().is_connected = true;
+        let on_tcp_connected =
+            || self.link.lock_state().connection_state = ConnectionState::Accepted;
         match self.pool.network.connect_observed(target, self.pool.kind, on_tcp_connected).await {
             Ok(connection) => {
                 let peer_id = connection.remote_identity().key_id;
@@ -65,6 +67,7 @@ impl LinkDriver {
 
     /// Runs until the connection ends. `contact` is `None` until an accepted peer names its address.
     pub async fn serve_connection(self, connection: Connection, mut contact: Option<Contact>) {
+        self.link.lock_state().connection_state = ConnectionState::Established(BootTime::now());
         let remote = connection.remote_identity().clone();
         let remote_address = connection.remote_address();
         if let Err(error) = connection.with_socket(configure_socket) {

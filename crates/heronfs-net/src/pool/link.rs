@@ -6,6 +6,7 @@ use std::time::Duration;
 
 use heronfs_proto::BootTime;
 use heronfs_proto::control::{CallError, Request, Response};
+use heronfs_routing::ConnectionState;
 use parking_lot::{Mutex, MutexGuard};
 use tokio::sync::{Notify, oneshot};
 use tokio::time::Instant;
@@ -30,8 +31,7 @@ pub(super) struct LinkState {
     pub send_queue: SendQueue,
     pub last_sent: Instant,
     pub last_received: Option<Instant>,
-    /// The TCP handshake is complete.
-    pub is_connected: bool,
+    pub connection_state: ConnectionState,
     windows: CallWindows,
     outbound_calls: HashMap<u64, oneshot::Sender<CallResult>>,
     inbound_call_count: usize,
@@ -55,7 +55,7 @@ impl Link {
             send_queue: SendQueue::default(),
             last_sent: now,
             last_received: None,
-            is_connected: !is_dialed,
+            connection_state: ConnectionState::Dialing,
             windows: CallWindows::default(),
             outbound_calls: HashMap::new(),
             inbound_call_count: 0,
