@@ -79,3 +79,9 @@ def second_mount(cluster):
     mount_point = cluster.directory / "second-mount"
     with cluster.start_mount(mount_point):
         yield mount_point
+
+
+@pytest.fixture
+def second_directory(directory, second_mount, prefix):
+    """`directory` on the second mount."""
+    return second_mount / "data" / prefix

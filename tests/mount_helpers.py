@@ -3,6 +3,9 @@
 import errno
 import json
 import os
+import signal
+import subprocess
+import sys
 from collections.abc import Iterator
 from contextlib import contextmanager
 from dataclasses import dataclass
@@ -10,7 +13,7 @@ from pathlib import Path
 
 import pytest
 
-from local_cluster import Cluster
+from local_cluster import TIMEOUT_S, Cluster
 
 LEASE_BOUND_S = 10
 MIB = 1 << 20
@@ -66,3 +69,53 @@ def is_stale(descriptor: int) -> bool:
         assert error.errno == errno.ESTALE
         return True
     return False
+
+
+def run_shell(script: str, directory: Path) -> subprocess.CompletedProcess:
+    return subprocess.run(["sh", "-c", script], cwd=directory, capture_output=True, check=False)
+
+
+def list_recovery_files(cache_directory: Path) -> list[Path]:
+    return sorted((cache_directory / f"heronfs-recovery-{os.geteuid()}").iterdir())
+
+
+READ_METHODS = ("pread", "sendfile", "splice", "mmap")
+READER_SOURCE = """
+import errno, mmap, os, sys
+descriptor, method = os.open(sys.argv[1], os.O_RDONLY), sys.argv[2]
+mapping = mmap.mmap(descriptor, 0, prot=mmap.PROT_READ) if method == "mmap" else None
+pipe_reader, pipe_writer = os.pipe()
+
+def read_byte(offset):
+    if method in ("pread", "mmap"):
+        return mapping[offset : offset + 1] if mapping else os.pread(descriptor, 1, offset)
+    if method == "sendfile":
+        return os.read(pipe_reader, os.sendfile(pipe_writer, descriptor, offset, 1))
+    return os.read(pipe_reader, os.splice(descriptor, pipe_writer, 1, offset_src=offset))
+
+for line in sys.stdin:
+    try:
+        print(read_byte(int(line)).decode(), flush=True)
+    except OSError as error:
+        print(errno.errorcode[error.errno], flush=True)
+"""
+
+
+class ByteReader(subprocess.Popen):
+    """A process that keeps `path` open, and reads single bytes with one of `READ_METHODS`."""
+
+    def __init__(self, path: Path, method: str) -> None:
+        argv = [sys.executable, "-c", READER_SOURCE, path, method]
+        super().__init__(argv, stdin=subprocess.PIPE, stdout=subprocess.PIPE, text=True)
+        self.stale_result = "SIGBUS" if method == "mmap" else "ESTALE"
+
+    def request_byte(self, offset: int = 0) -> None:
+        print(offset, file=self.stdin, flush=True)
+
+    def receive_result(self) -> str:
+        """Return the byte, or the name of the error or of the signal."""
+        return self.stdout.readline().strip() or signal.Signals(-self.wait(TIMEOUT_S)).name
+
+    def read_byte(self, offset: int = 0) -> str:
+        self.request_byte(offset)
+        return self.receive_result()

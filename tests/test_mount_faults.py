@@ -1,72 +1,117 @@
 """A mount whose files are replaced, whose daemon is paused, or whose cluster is cut off."""
 
 import errno
-import mmap
 import os
+import re
+import select
 import signal
 import subprocess
-import sys
 import time
+from contextlib import ExitStack
+from pathlib import Path
 
 import pytest
 
 from local_cluster import pause_processes, start_cluster, wait_until
-from mount_helpers import LEASE_BOUND_S, MIB, create_directory, expect_errno, is_stale
+from mount_helpers import (
+    LEASE_BOUND_S,
+    MIB,
+    READ_METHODS,
+    ByteReader,
+    MountedDirectory,
+    create_directory,
+    expect_errno,
+    is_stale,
+    list_recovery_files,
+)
 
 
-def test_handles_become_stale_after_a_replace_or_a_delete_but_not_a_rename(directory):
-    for name in "replaced", "deleted", "renamed":
-        directory.write_remote(name, b"a" * MIB)
+def find_watchdog(daemon: subprocess.Popen) -> int:
+    return int(subprocess.check_output(["pgrep", "--parent", str(daemon.pid)]))
+
+
+def wait_for_request(process: subprocess.Popen) -> None:
+    wait_channel = Path(f"/proc/{process.pid}/wchan")
+    wait_until(
+        lambda: re.search("request_wait_answer|fuse", wait_channel.read_text()), "a FUSE request"
+    )
+
+
+def test_readers_become_stale_only_if_another_client_changes_their_bytes(
+    cluster, mount, second_mount, prefix
+):
+    cluster.run("volume", "create", prefix)
+    cluster.run("volume", "retention", prefix, "0s")
+    directory = MountedDirectory(cluster, mount / prefix, f"/{prefix}")
+    names = "replaced", "deleted", "renamed", "appended", "identical", "unlinked", "renamed-over"
+    with ExitStack() as stack:
+        readers = {}
+        for name in names:
+            directory.write_remote(name, b"a" * 2 * MIB)
+            for method in *READ_METHODS, "pread":
+                reader = stack.enter_context(ByteReader(directory / name, method))
+                assert reader.read_byte() == "a"
+                readers[reader] = name
+        assert (directory / "replaced").read_bytes() == b"a" * 2 * MIB
+        writable = stack.enter_context(open(directory / "deleted", "r+b"))
+        follower = stack.enter_context(open(directory / "appended", "rb"))
+
+        directory.write_remote("replaced", b"b" * 2 * MIB)
+        directory.run("rm", "deleted")
+        directory.run("mv", "renamed", f"/{prefix}/new-name")
+        with open(second_mount / prefix / "appended", "ab") as file:
+            file.write(b"more")
+        directory.write_remote("identical", b"a" * 2 * MIB)
+        (directory / "unlinked").unlink()
+        (directory / "temporary").write_bytes(b"b")
+        (directory / "temporary").rename(directory / "renamed-over")
+        time.sleep(LEASE_BOUND_S)
+
+        assert os.fstat(follower.fileno()).st_size == 2 * MIB + 4
+        assert os.pread(follower.fileno(), 9, 2 * MIB) == b"more"
+        assert is_stale(writable.fileno())
+        for reader, name in readers.items():
+            if name in ("replaced", "deleted"):
+                assert reader.read_byte() == reader.stale_result, reader.args[3:]
+            else:
+                assert reader.read_byte() + reader.read_byte(MIB) == "aa", reader.args[3:]
+
+
+def test_copy_outlives_its_source(directory):
     directory.write_remote("source", b"c" * 5 * MIB)
-    with (
-        open(directory / "replaced", "rb") as replaced,
-        open(directory / "deleted", "r+b") as deleted,
-        open(directory / "renamed", "rb") as renamed,
-        mmap.mmap(replaced.fileno(), 0, prot=mmap.PROT_READ) as mapping,
-        open(directory / "source", "rb") as source,
-        open(directory / "copy", "wb") as copy,
-    ):
+    with open(directory / "source", "rb") as source, open(directory / "copy", "wb") as copy:
         assert os.copy_file_range(source.fileno(), copy.fileno(), MIB) == MIB
         directory.run("rm", "source")
-        assert replaced.read(1) == deleted.read(1) == renamed.read(1) == mapping[:1] == b"a"
-        directory.write_remote("replaced", b"b" * MIB)
-        directory.run("rm", "deleted")
-        directory.run("mv", "renamed", f"{directory.remote_path}/new-name")
-        assert (directory / "replaced").read_bytes() == b"b" * MIB
-        time.sleep(LEASE_BOUND_S)
-        assert is_stale(replaced.fileno())
-        assert is_stale(deleted.fileno())
-        assert not is_stale(renamed.fileno())
-        assert mapping[:] == b"a" * MIB, "a mapping is one read of its version"
-    assert directory.read_remote("copy") == b"c" * MIB, "a copy outlives its source"
+    assert directory.read_remote("copy") == b"c" * MIB
 
 
-def test_handle_is_stale_at_once_after_a_change_on_the_same_mount(directory):
-    directory.write_remote("file", b"old")
-    with open(directory / "file", "rb") as file:
-        (directory / "file").write_bytes(b"new")
-        assert is_stale(file.fileno())
-
-
-def test_first_read_after_a_paused_daemon_is_stale(cluster, prefix, tmp_path):
+def test_paused_daemon_serves_no_cached_byte_after_the_lease(cluster, prefix, tmp_path):
     directory = create_directory(cluster, tmp_path / "mount", prefix)
-    directory.write_remote("file", b"old")
-    with cluster.start_mount(tmp_path / "mount") as daemon, open(directory / "file", "rb") as file:
-        assert file.read() == b"old"
+    directory.write_remote("file", b"a" * 4 * MIB)
+    with cluster.start_mount(tmp_path / "mount") as daemon, ExitStack() as stack:
+        readers = []
+        for method in *READ_METHODS, "pread", "mmap":
+            readers.append(stack.enter_context(ByteReader(directory / "file", method)))
+            assert readers[-1].read_byte(3 * MIB) == "a"
+        watchdog_id = find_watchdog(daemon)
+        os.kill(watchdog_id, signal.SIGKILL)
+        directory.write_remote("file", b"b" * 4 * MIB)
+        wait_until(lambda: find_watchdog(daemon) != watchdog_id, "a new watchdog")
+        os.stat(directory.path)
         with pause_processes([daemon.pid]):
-            directory.write_remote("file", b"new")
+            # This page fault keeps a page locked, at a lower offset than the cached ones.
+            readers[-1].request_byte(MIB)
             time.sleep(LEASE_BOUND_S)
-        assert is_stale(file.fileno())
-        assert (directory / "file").read_bytes() == b"new"
+            for reader in readers[:-1]:
+                reader.request_byte(3 * MIB)
+            assert select.select([reader.stdout for reader in readers], [], [], 0.3)[0] == []
+        for reader in readers:
+            assert reader.receive_result() == reader.stale_result, reader.args[3:]
+        assert (directory / "file").read_bytes() == b"b" * 4 * MIB
 
 
 def test_cut_off_mount_fails_within_the_timeout_and_recovers(prefix, tmp_path):
     timeout_s = 3
-    mapping_script = (
-        "import mmap, sys; file = open(sys.argv[1], 'rb');"
-        "mapping = mmap.mmap(file.fileno(), 0, prot=mmap.PROT_READ);"
-        "print(mapping[0], flush=True); input(); print(mapping[0])"
-    )
     with (
         start_cluster(tmp_path / "cluster", peer_count=3) as cluster,
         cluster.start_mount(tmp_path / "mount", "--timeout", f"{timeout_s}s"),
@@ -75,9 +120,8 @@ def test_cut_off_mount_fails_within_the_timeout_and_recovers(prefix, tmp_path):
         directory.write_remote("file", b"content")
         reader = os.open(directory / "file", os.O_RDONLY)
         assert os.read(reader, 7) == b"content"
-        argv = [sys.executable, "-c", mapping_script, directory / "file"]
-        mapper = subprocess.Popen(argv, stdin=subprocess.PIPE, stdout=subprocess.PIPE)
-        assert mapper.stdout.readline() == b"99\n"
+        mapper = ByteReader(directory / "file", "mmap")
+        assert mapper.read_byte() == "c"
         writer = os.open(directory / "new", os.O_WRONLY | os.O_CREAT)
         os.write(writer, b"never acknowledged")
 
@@ -94,7 +138,7 @@ def test_cut_off_mount_fails_within_the_timeout_and_recovers(prefix, tmp_path):
                 with expect_errno(errno.EIO):
                     operation()
                 assert time.monotonic() - started_at < 2 * timeout_s, "more than one timeout"
-            assert mapper.communicate(b"\n")[0] == b"", "a page outlived its lease"
+            assert mapper.communicate("0\n")[0] == "", "a page outlived its lease"
             assert mapper.returncode == -signal.SIGBUS
 
         wait_until(lambda: os.access(directory / "file", os.F_OK), "the mount to recover")
@@ -137,10 +181,10 @@ def test_open_file_survives_an_outage_that_ends_before_its_close(prefix, tmp_pat
 
 
 @pytest.mark.parametrize("stop_signal", [signal.SIGTERM, signal.SIGINT])
-def test_signal_unmounts_and_discards_open_files(cluster, prefix, tmp_path, stop_signal):
+def test_signal_unmounts_and_keeps_open_files_for_recovery(cluster, prefix, tmp_path, stop_signal):
     mount_point = tmp_path / "mount"
     directory = create_directory(cluster, mount_point, prefix)
-    with cluster.start_mount(mount_point) as daemon:
+    with cluster.start_mount(mount_point, "--cache-dir", tmp_path) as daemon:
         descriptor = os.open(directory / "file", os.O_WRONLY | os.O_CREAT)
         os.write(descriptor, b"half")
         daemon.send_signal(stop_signal)
@@ -149,11 +193,35 @@ def test_signal_unmounts_and_discards_open_files(cluster, prefix, tmp_path, stop
     with pytest.raises(OSError):
         os.close(descriptor)
     assert not directory.has_remote("file")
+    assert [path.read_bytes() for path in list_recovery_files(tmp_path)] == [b"half"]
+
+
+def test_mount_survives_a_hangup(cluster, prefix, tmp_path):
+    directory = create_directory(cluster, tmp_path / "mount", prefix)
+    with cluster.start_mount(tmp_path / "mount") as daemon:
+        daemon.send_signal(signal.SIGHUP)
+        (directory / "file").write_bytes(b"content")
+    assert directory.read_remote("file") == b"content"
+
+
+def test_signal_ends_a_process_that_waits_for_the_cluster(tmp_path):
+    with (
+        start_cluster(tmp_path / "cluster", peer_count=3) as cluster,
+        cluster.start_mount(tmp_path / "mount", "--timeout", "100s"),
+        pause_processes(cluster.list_peer_process_ids()),
+    ):
+        for stop_signal in signal.SIGKILL, signal.SIGTERM:
+            process = subprocess.Popen(["cat", tmp_path / "mount/data/file"])
+            wait_for_request(process)
+            process.send_signal(stop_signal)
+            assert process.wait(30) == -stop_signal
 
 
 def test_daemon_restarts_on_the_mount_point_of_a_killed_one(cluster, tmp_path):
     with cluster.start_mount(tmp_path / "mount") as daemon:
         daemon.kill()
+    # A call that precedes the exit of the watchdog gets ECONNABORTED.
+    assert not os.path.exists(tmp_path / "mount/data")
     with expect_errno(errno.ENOTCONN):
         os.listdir(tmp_path / "mount")
     with cluster.start("mount", tmp_path / "mount"):

@@ -6,16 +6,8 @@ import time
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
-import pytest
-
 RACE_COUNT = 100
 MAX_START_DELAY_S = 0.003
-
-
-@pytest.fixture
-def second_directory(directory, second_mount, prefix):
-    """`directory` on the second mount."""
-    return second_mount / "data" / prefix
 
 
 def try_rename(paths: tuple[Path, Path]) -> bool:

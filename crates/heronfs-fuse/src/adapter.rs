@@ -1,28 +1,26 @@
-//! The translation of FUSE requests into operations, and of their results into replies.
+//! The translation of FUSE requests into operations.
 
 use std::ffi::OsStr;
 use std::io;
 use std::path::Path;
+use std::sync::Arc;
 
 use fuser::{
     AccessFlags, CopyFileRangeFlags, Errno, FallocateFlags, FileHandle, FileType, Filesystem,
-    FopenFlags, Generation, INodeNo, InitFlags, KernelConfig, LockOwner, Mode, OpenAccMode,
-    OpenFlags, Owner, RenameFlags, ReplyAttr, ReplyCopyFileRange, ReplyCreate, ReplyData,
-    ReplyDirectory, ReplyEmpty, ReplyEntry, ReplyOpen, ReplyStatfs, ReplyWrite, Request,
-    SecurityContext, SetAttr, WriteFlags,
+    INodeNo, InitFlags, KernelConfig, LockOwner, Mode, OpenFlags, Owner, RenameFlags, ReplyAttr,
+    ReplyCopyFileRange, ReplyCreate, ReplyData, ReplyDirectory, ReplyEmpty, ReplyEntry, ReplyOpen,
+    ReplyStatfs, ReplyWrite, Request, RequestId, SecurityContext, SetAttr, WriteFlags,
 };
 use heronfs_client::RemoveMode;
 use rustix::fs::OFlags;
 
 use crate::dispatcher::Dispatcher;
-use crate::operations::Caller;
-use crate::replies::{
-    FILE_ATTRIBUTE_TIMEOUT, KERNEL_CACHE_TIMEOUT, send_attributes, send_capacity, send_data,
-    send_entry, send_status,
-};
+use crate::draft::Caller;
+use crate::operations::{Descriptor, FileSystem, RequestedName};
+use crate::replies::Reply;
 
-const MAX_WRITE_BYTES: u32 = 1 << 20;
-/// The bound on concurrent read-ahead and writeback requests of memory mappings.
+pub(crate) const MAX_WRITE_BYTES: u32 = 1 << 20;
+/// The bound on concurrent read-ahead, writeback and release requests.
 const MAX_BACKGROUND_REQUESTS: u16 = 64;
 
 fn convert_flags(flags: OpenFlags) -> OFlags {
@@ -34,11 +32,21 @@ fn convert_mode(mode: Mode) -> u32 {
     u32::from(mode.bits()) & 0o7777
 }
 
+fn convert_name(request: &Request, parent: INodeNo, name: &OsStr) -> RequestedName {
+    RequestedName { parent: parent.0, name: name.into(), thread_id: request.pid() }
+}
+
+fn convert_handle(inode: INodeNo, handle: FileHandle) -> Descriptor {
+    Descriptor { inode_number: inode.0, handle_id: handle.0 }
+}
+
 /// Locks are not implemented here, so the kernel keeps them, local to the mount.
 impl Filesystem for Dispatcher {
     fn init(&mut self, _: &Request, config: &mut KernelConfig) -> io::Result<()> {
         for capability in [
             InitFlags::FUSE_ATOMIC_O_TRUNC,
+            // A `read` from the page cache then needs valid attributes, and so a lease.
+            InitFlags::FUSE_AUTO_INVAL_DATA,
             InitFlags::FUSE_PARALLEL_DIROPS,
             InitFlags::FUSE_DIRECT_IO_ALLOW_MMAP,
         ] {
@@ -54,54 +62,54 @@ impl Filesystem for Dispatcher {
         Ok(())
     }
 
+    fn interrupt(&self, _: &Request, request_id: RequestId) -> Result<(), Errno> {
+        self.interrupt_request(request_id)
+    }
+
     fn lookup(&self, request: &Request, parent: INodeNo, name: &OsStr, reply: ReplyEntry) {
-        let (name, thread_id) = (name.to_owned(), request.pid());
-        self.dispatch(|fs| async move {
-            match fs.look_up(parent.0, &name, thread_id).await {
-                Ok(attributes) if fs.has_stable_attributes(attributes.ino.0) => reply
-                    .entry_with_ttls(
-                        &FILE_ATTRIBUTE_TIMEOUT,
-                        &KERNEL_CACHE_TIMEOUT,
-                        &attributes,
-                        Generation(0),
-                    ),
-                result => send_entry(reply, result),
-            }
-        });
+        let name = convert_name(request, parent, name);
+        self.dispatch_query(request, reply, async move |fs| fs.look_up(name).await);
     }
 
     fn forget(&self, _: &Request, inode: INodeNo, lookup_count: u64) {
         self.file_system.forget_inode(inode.0, lookup_count);
     }
 
-    fn getattr(&self, _: &Request, inode: INodeNo, _: Option<FileHandle>, reply: ReplyAttr) {
-        self.dispatch(|fs| async move { send_attributes(reply, fs.get_attributes(inode.0).await) });
+    fn getattr(
+        &self,
+        request: &Request,
+        inode: INodeNo,
+        handle: Option<FileHandle>,
+        reply: ReplyAttr,
+    ) {
+        let (handle_id, thread_id) = (handle.map(|handle| handle.0), request.pid());
+        self.dispatch_query(request, reply, async move |fs| {
+            fs.get_attributes(inode.0, handle_id, thread_id).await
+        });
     }
 
     fn setattr(
         &self,
-        _: &Request,
+        request: &Request,
         inode: INodeNo,
         changes: SetAttr,
         handle: Option<FileHandle>,
         _: bool,
         reply: ReplyAttr,
     ) {
-        self.dispatch(|fs| async move {
-            send_attributes(
-                reply,
-                fs.set_attributes(inode.0, handle.map(|handle| handle.0), changes).await,
-            );
+        let (handle_id, thread_id) = (handle.map(|handle| handle.0), request.pid());
+        self.dispatch_change(request, reply, async move |fs| {
+            fs.set_attributes(inode.0, handle_id, changes, thread_id).await
         });
     }
 
     fn readlink(&self, _: &Request, inode: INodeNo, reply: ReplyData) {
-        send_data(reply, self.file_system.read_link(inode.0).map(|target| vec![target.into()]));
+        reply.send_result(self.file_system.read_link(inode.0).map(|target| vec![target.into()]));
     }
 
     fn mknod(
         &self,
-        _: &Request,
+        request: &Request,
         parent: INodeNo,
         name: &OsStr,
         kind: FileType,
@@ -115,15 +123,15 @@ impl Filesystem for Dispatcher {
         if kind != FileType::RegularFile {
             return reply.error(Errno::EPERM);
         }
-        let (name, mode) = (name.to_owned(), convert_mode(mode));
-        self.dispatch(|fs| async move {
-            send_entry(reply, fs.create_empty_file(parent.0, &name, mode).await)
+        let (name, mode) = (convert_name(request, parent, name), convert_mode(mode));
+        self.dispatch_change(request, reply, async move |fs| {
+            fs.create_empty_file(name, mode).await
         });
     }
 
     fn mkdir(
         &self,
-        _: &Request,
+        request: &Request,
         parent: INodeNo,
         name: &OsStr,
         mode: Mode,
@@ -132,15 +140,13 @@ impl Filesystem for Dispatcher {
         _: &[SecurityContext<'_>],
         reply: ReplyEntry,
     ) {
-        let (name, mode) = (name.to_owned(), convert_mode(mode));
-        self.dispatch(|fs| async move {
-            send_entry(reply, fs.create_directory(parent.0, &name, mode).await)
-        });
+        let (name, mode) = (convert_name(request, parent, name), convert_mode(mode));
+        self.dispatch_change(request, reply, async move |fs| fs.create_directory(name, mode).await);
     }
 
     fn symlink(
         &self,
-        _: &Request,
+        request: &Request,
         parent: INodeNo,
         name: &OsStr,
         target: &Path,
@@ -148,29 +154,25 @@ impl Filesystem for Dispatcher {
         _: &[SecurityContext<'_>],
         reply: ReplyEntry,
     ) {
-        let (name, target) = (name.to_owned(), target.to_owned());
-        self.dispatch(|fs| async move {
-            send_entry(reply, fs.create_symlink(parent.0, &name, &target).await)
+        let (name, target) = (convert_name(request, parent, name), target.to_owned());
+        self.dispatch_change(request, reply, async move |fs| {
+            fs.create_symlink(name, &target).await
         });
     }
 
-    fn unlink(&self, _: &Request, parent: INodeNo, name: &OsStr, reply: ReplyEmpty) {
-        let name = name.to_owned();
-        self.dispatch(|fs| async move {
-            send_status(reply, fs.remove_entry(parent.0, &name, RemoveMode::File).await)
-        });
+    fn unlink(&self, request: &Request, parent: INodeNo, name: &OsStr, reply: ReplyEmpty) {
+        let (name, mode) = (convert_name(request, parent, name), RemoveMode::File);
+        self.dispatch_change(request, reply, async move |fs| fs.remove_entry(name, mode).await);
     }
 
-    fn rmdir(&self, _: &Request, parent: INodeNo, name: &OsStr, reply: ReplyEmpty) {
-        let (name, mode) = (name.to_owned(), RemoveMode::EmptyDirectory);
-        self.dispatch(|fs| async move {
-            send_status(reply, fs.remove_entry(parent.0, &name, mode).await)
-        });
+    fn rmdir(&self, request: &Request, parent: INodeNo, name: &OsStr, reply: ReplyEmpty) {
+        let (name, mode) = (convert_name(request, parent, name), RemoveMode::EmptyDirectory);
+        self.dispatch_change(request, reply, async move |fs| fs.remove_entry(name, mode).await);
     }
 
     fn rename(
         &self,
-        _: &Request,
+        request: &Request,
         parent: INodeNo,
         name: &OsStr,
         new_parent: INodeNo,
@@ -179,12 +181,10 @@ impl Filesystem for Dispatcher {
         _: Option<Owner>,
         reply: ReplyEmpty,
     ) {
-        let (name, new_name) = (name.to_owned(), new_name.to_owned());
-        self.dispatch(|fs| async move {
-            send_status(
-                reply,
-                fs.rename_entry((parent.0, &name), (new_parent.0, &new_name), flags).await,
-            );
+        let source = convert_name(request, parent, name);
+        let destination = convert_name(request, new_parent, new_name);
+        self.dispatch_change(request, reply, async move |fs| {
+            fs.rename_entry(source, destination, flags).await
         });
     }
 
@@ -201,34 +201,23 @@ impl Filesystem for Dispatcher {
         _: &[SecurityContext<'_>],
         reply: ReplyCreate,
     ) {
-        let (name, mode, thread_id) = (name.to_owned(), convert_mode(mode), request.pid());
-        self.dispatch(|fs| async move {
-            match fs.create_file((parent.0, &name), mode, convert_flags(flags), thread_id).await {
-                Ok((attributes, handle_id)) => {
-                    let (handle, flags) = (FileHandle(handle_id), FopenFlags::FOPEN_DIRECT_IO);
-                    reply.created(&KERNEL_CACHE_TIMEOUT, &attributes, Generation(0), handle, flags);
-                }
-                Err(errno) => reply.error(errno),
-            }
+        let (name, mode) = (convert_name(request, parent, name), convert_mode(mode));
+        self.dispatch_change(request, reply, async move |fs| {
+            fs.create_file(name, mode, convert_flags(flags)).await
         });
     }
 
     fn open(&self, request: &Request, inode: INodeNo, flags: OpenFlags, _: bool, reply: ReplyOpen) {
-        let thread_id = request.pid();
-        let mut reply_flags = FopenFlags::FOPEN_DIRECT_IO;
-        reply_flags.set(FopenFlags::FOPEN_NOFLUSH, flags.acc_mode() == OpenAccMode::O_RDONLY);
-        self.dispatch(|fs| async move {
-            match fs.open_file(inode.0, convert_flags(flags), thread_id).await {
-                Ok(handle_id) => reply.opened(FileHandle(handle_id), reply_flags),
-                Err(errno) => reply.error(errno),
-            }
+        let (flags, thread_id) = (convert_flags(flags) - OFlags::CREATE, request.pid());
+        self.dispatch_change(request, reply, async move |fs| {
+            fs.open_file(inode.0, flags, thread_id).await
         });
     }
 
     fn read(
         &self,
         request: &Request,
-        _: INodeNo,
+        inode: INodeNo,
         handle: FileHandle,
         offset: u64,
         length: u32,
@@ -236,40 +225,45 @@ impl Filesystem for Dispatcher {
         lock_owner: Option<LockOwner>,
         reply: ReplyData,
     ) {
-        // Only direct I/O names a lock owner.
-        let caller = lock_owner.map_or(Caller::PageCache, |_| Caller::Thread(request.pid()));
-        self.dispatch(|fs| async move {
-            send_data(reply, fs.read_file(handle.0, offset, length as usize, caller).await)
-        });
+        // Only direct I/O names a lock owner. For a page fault, `EINTR` would become `SIGBUS`.
+        let (range, is_page_read) = (offset..offset + u64::from(length), lock_owner.is_none());
+        let read = async move |fs: Arc<FileSystem>| {
+            fs.read_file(convert_handle(inode, handle), range, is_page_read).await
+        };
+        match is_page_read {
+            true => self.dispatch_change(request, reply, read),
+            false => self.dispatch_query(request, reply, read),
+        }
     }
 
     fn write(
         &self,
         request: &Request,
-        _: INodeNo,
+        inode: INodeNo,
         handle: FileHandle,
         offset: u64,
         data: &[u8],
         write_flags: WriteFlags,
-        _: OpenFlags,
-        _: Option<LockOwner>,
+        flags: OpenFlags,
+        lock_owner: Option<LockOwner>,
         reply: ReplyWrite,
     ) {
         let is_writeback = write_flags.contains(WriteFlags::FUSE_WRITE_CACHE);
-        let caller = if is_writeback { Caller::PageCache } else { Caller::Thread(request.pid()) };
+        let flags = if is_writeback { OFlags::empty() } else { convert_flags(flags) };
+        let caller = lock_owner.map(|lock_owner| Caller { thread_id: request.pid(), lock_owner });
         let data = data.to_vec();
-        self.dispatch(|fs| async move {
-            match fs.write_file(handle.0, offset, &data, caller).await {
-                Ok(()) => reply.written(data.len() as u32),
-                Err(errno) => reply.error(errno),
+        self.dispatch_change(request, reply, async move |fs| {
+            if !data.is_empty() {
+                fs.write_file(convert_handle(inode, handle), offset, &data, flags, caller).await?;
             }
+            Ok(data.len() as u32)
         });
     }
 
     fn fallocate(
         &self,
-        _: &Request,
-        _: INodeNo,
+        request: &Request,
+        inode: INodeNo,
         handle: FileHandle,
         offset: u64,
         length: u64,
@@ -279,18 +273,18 @@ impl Filesystem for Dispatcher {
         if !mode.is_empty() {
             return reply.error(Errno::EOPNOTSUPP);
         }
-        let end = offset.saturating_add(length);
-        self.dispatch(|fs| async move { send_status(reply, fs.extend_file(handle.0, end).await) });
+        let (file, end) = (convert_handle(inode, handle), offset.saturating_add(length));
+        self.dispatch_change(request, reply, async move |fs| fs.extend_file(file, end).await);
     }
 
     fn copy_file_range(
         &self,
-        _: &Request,
-        _: INodeNo,
-        source: FileHandle,
+        request: &Request,
+        source_inode: INodeNo,
+        source_handle: FileHandle,
         offset: u64,
-        _: INodeNo,
-        destination: FileHandle,
+        inode: INodeNo,
+        handle: FileHandle,
         destination_offset: u64,
         length: u64,
         _: CopyFileRangeFlags,
@@ -299,62 +293,68 @@ impl Filesystem for Dispatcher {
         if offset != destination_offset {
             return reply.error(Errno::EOPNOTSUPP);
         }
-        self.dispatch(|fs| async move {
-            match fs.share_range(source.0, destination.0, offset, length).await {
-                Ok(byte_count) => reply.copied(byte_count),
-                Err(errno) => reply.error(errno),
-            }
+        let source = convert_handle(source_inode, source_handle);
+        self.dispatch_change(request, reply, async move |fs| {
+            fs.share_range(source, convert_handle(inode, handle), offset, length).await
         });
     }
 
     fn flush(
         &self,
         request: &Request,
-        _: INodeNo,
+        inode: INodeNo,
         handle: FileHandle,
-        _: LockOwner,
+        lock_owner: LockOwner,
         reply: ReplyEmpty,
     ) {
-        let thread_id = request.pid();
-        self.dispatch(
-            |fs| async move { send_status(reply, fs.flush_file(handle.0, thread_id).await) },
-        );
+        let file = convert_handle(inode, handle);
+        let caller = Caller { thread_id: request.pid(), lock_owner };
+        self.dispatch_change(request, reply, async move |fs| fs.flush_file(file, caller).await);
     }
 
-    fn fsync(&self, _: &Request, _: INodeNo, handle: FileHandle, _: bool, reply: ReplyEmpty) {
-        self.dispatch(|fs| async move { send_status(reply, fs.sync_file(handle.0).await) });
+    fn fsync(
+        &self,
+        request: &Request,
+        inode: INodeNo,
+        handle: FileHandle,
+        _: bool,
+        reply: ReplyEmpty,
+    ) {
+        let file = convert_handle(inode, handle);
+        self.dispatch_change(request, reply, async move |fs| fs.sync_file(file).await);
     }
 
     fn release(
         &self,
-        _: &Request,
-        _: INodeNo,
+        request: &Request,
+        inode: INodeNo,
         handle: FileHandle,
         _: OpenFlags,
         _: Option<LockOwner>,
         _: bool,
         reply: ReplyEmpty,
     ) {
-        self.dispatch(|fs| async move { send_status(reply, fs.release_file(handle.0).await) });
+        let file = convert_handle(inode, handle);
+        self.dispatch_change(request, reply, async move |fs| fs.release_file(file).await);
     }
 
-    fn opendir(&self, _: &Request, _: INodeNo, _: OpenFlags, reply: ReplyOpen) {
-        reply.opened(FileHandle(self.file_system.open_directory()), FopenFlags::empty());
+    fn opendir(&self, request: &Request, inode: INodeNo, _: OpenFlags, reply: ReplyOpen) {
+        let thread_id = request.pid();
+        self.dispatch_query(request, reply, async move |fs| {
+            fs.open_directory(inode.0, thread_id).await
+        });
     }
 
     fn readdir(
         &self,
-        _: &Request,
+        request: &Request,
         inode: INodeNo,
         handle: FileHandle,
         offset: u64,
-        mut reply: ReplyDirectory,
+        reply: ReplyDirectory,
     ) {
-        self.dispatch(|fs| async move {
-            match fs.read_directory(inode.0, handle.0, offset, &mut reply).await {
-                Ok(()) => reply.ok(),
-                Err(errno) => reply.error(errno),
-            }
+        self.dispatch_query(request, reply, async move |fs| {
+            fs.read_directory(convert_handle(inode, handle), offset).await
         });
     }
 
@@ -366,7 +366,8 @@ impl Filesystem for Dispatcher {
         _: OpenFlags,
         reply: ReplyEmpty,
     ) {
-        send_status(reply, self.file_system.release_directory(inode.0, handle.0));
+        self.file_system.release_directory(convert_handle(inode, handle));
+        reply.ok();
     }
 
     /// Every change of a directory is acknowledged before its system call returns.
@@ -379,7 +380,7 @@ impl Filesystem for Dispatcher {
         reply.error(Errno::ENOSYS);
     }
 
-    fn statfs(&self, _: &Request, inode: INodeNo, reply: ReplyStatfs) {
-        self.dispatch(|fs| async move { send_capacity(reply, fs.get_capacity(inode.0).await) });
+    fn statfs(&self, request: &Request, inode: INodeNo, reply: ReplyStatfs) {
+        self.dispatch_query(request, reply, async move |fs| fs.get_capacity(inode.0).await);
     }
 }

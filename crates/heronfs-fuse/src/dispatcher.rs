@@ -1,39 +1,120 @@
-//! The choice of the thread on which a request runs.
+//! The choice of the thread on which a request runs, and its interruption.
 
+use std::collections::HashMap;
 use std::sync::Arc;
-use std::task::{Context, Waker};
-use std::time::Instant;
+use std::task::{Context, Poll, Waker};
+use std::time::{Duration, Instant};
 
+use fuser::{Errno, Request, RequestId};
+use parking_lot::Mutex;
+use rustix::process::Signal;
 use tokio::runtime::Handle;
+use tokio::sync::Notify;
 
 use crate::busy_poll::BusyPoller;
+use crate::errno::Result;
 use crate::operations::FileSystem;
+use crate::processes::has_pending_signal;
+use crate::replies::Reply;
+
+/// The kernel makes `SIGKILL` pending for any signal that ends the process without a core dump. A
+/// process that survives `EINTR` would repeat a change that is still in progress.
+const CHANGE_SIGNALS: &[Signal] = &[Signal::KILL];
+/// Programs do not expect `EINTR` from a file after other signals, such as `SIGCHLD` or `SIGALRM`.
+const QUERY_SIGNALS: &[Signal] = &[Signal::KILL, Signal::INT, Signal::TERM, Signal::QUIT];
+/// The kernel reports only the first signal to a waiting thread, so the later ones are polled.
+const SIGNAL_POLL_INTERVAL: Duration = Duration::from_millis(200);
 
 /// The receiver of the kernel's requests. `adapter.rs` has its handlers.
 pub(crate) struct Dispatcher {
     pub file_system: Arc<FileSystem>,
     poller: Arc<BusyPoller>,
     runtime: Handle,
+    /// The interrupt of each request that has become a task, by request ID.
+    interrupts: Arc<Mutex<HashMap<u64, Arc<Notify>>>>,
 }
 
 impl Dispatcher {
     pub(crate) fn new(file_system: Arc<FileSystem>, poller: Arc<BusyPoller>) -> Self {
-        Self { file_system, poller, runtime: Handle::current() }
+        Self { file_system, poller, runtime: Handle::current(), interrupts: Arc::default() }
+    }
+
+    /// Runs `operation`, which is safe to repeat, and sends its result.
+    pub(crate) fn dispatch_query<
+        T: Send + 'static,
+        F: Future<Output = Result<T>> + Send + 'static,
+    >(
+        &self,
+        request: &Request,
+        reply: impl Reply<T>,
+        operation: impl FnOnce(Arc<FileSystem>) -> F,
+    ) {
+        self.dispatch(request, reply, QUERY_SIGNALS, operation);
+    }
+
+    /// Runs `operation`, whose caller must not see `EINTR`, and sends its result.
+    pub(crate) fn dispatch_change<
+        T: Send + 'static,
+        F: Future<Output = Result<T>> + Send + 'static,
+    >(
+        &self,
+        request: &Request,
+        reply: impl Reply<T>,
+        operation: impl FnOnce(Arc<FileSystem>) -> F,
+    ) {
+        self.dispatch(request, reply, CHANGE_SIGNALS, operation);
     }
 
     /// Runs `operation` on this thread until it first waits, and from then on as a task. A request
     /// that needs no network call is so answered without a thread switch.
-    pub(crate) fn dispatch<Operation>(&self, operation: impl FnOnce(Arc<FileSystem>) -> Operation)
-    where
-        Operation: Future<Output = ()> + Send + 'static,
-    {
+    ///
+    /// One of `signals` releases the caller with `EINTR`. The operation always runs to its end.
+    fn dispatch<T: Send + 'static, R: Reply<T>, F: Future<Output = Result<T>> + Send + 'static>(
+        &self,
+        request: &Request,
+        reply: R,
+        signals: &'static [Signal],
+        operation: impl FnOnce(Arc<FileSystem>) -> F,
+    ) {
         let received_at = Instant::now();
         let _runtime_guard = self.runtime.enter();
         let mut operation = Box::pin(operation(self.file_system.clone()));
-        if operation.as_mut().poll(&mut Context::from_waker(Waker::noop())).is_pending() {
-            self.runtime.spawn(operation);
-        } else {
-            self.poller.poll_next_request(received_at);
+        if let Poll::Ready(result) =
+            operation.as_mut().poll(&mut Context::from_waker(Waker::noop()))
+        {
+            reply.send_result(result);
+            return self.poller.poll_next_request(received_at);
         }
+        let (request_id, thread_id) = (request.request_id().0, request.pid());
+        let (interrupts, file_system) = (self.interrupts.clone(), self.file_system.clone());
+        let interrupt = interrupts.lock().entry(request_id).or_default().clone();
+        self.runtime.spawn(async move {
+            let wait_for_signal = async {
+                interrupt.notified().await;
+                loop {
+                    tokio::time::sleep(SIGNAL_POLL_INTERVAL).await;
+                    if has_pending_signal(thread_id, signals) {
+                        break;
+                    }
+                }
+            };
+            tokio::select! {
+                biased;
+                result = &mut operation => reply.send_result(result),
+                () = wait_for_signal => {
+                    reply.send_result(Err(Errno::EINTR));
+                    if let Ok(output) = operation.await {
+                        R::discard_output(file_system, output);
+                    }
+                }
+            }
+            interrupts.lock().remove(&request_id);
+        });
+    }
+
+    /// Fails with `EAGAIN`, after which fuser repeats the call, unless the request is a task.
+    pub(crate) fn interrupt_request(&self, request_id: RequestId) -> Result<()> {
+        self.interrupts.lock().get(&request_id.0).ok_or(Errno::EAGAIN)?.notify_one();
+        Ok(())
     }
 }

@@ -1,5 +1,7 @@
 //! The translation of client errors into error numbers.
 
+use std::io;
+
 use fuser::Errno;
 use heronfs_client::{Error, ErrorKind};
 use heronfs_proto::index::IndexError;
@@ -22,6 +24,7 @@ pub(crate) fn translate_error(error: impl Into<Error>) -> Errno {
         (Error::Index(InvalidPath(NameTooLong(_) | PathTooLong(_) | PathTooDeep(_))), _) => {
             Errno::ENAMETOOLONG
         }
+        (Error::Io { cause, .. }, _) if is_out_of_space(cause) => Errno::ENOSPC,
         (_, ErrorKind::NotFound) => Errno::ENOENT,
         (_, ErrorKind::Stale) => Errno::ESTALE,
         (_, ErrorKind::PermissionDenied) => Errno::EACCES,
@@ -32,4 +35,14 @@ pub(crate) fn translate_error(error: impl Into<Error>) -> Errno {
             Errno::EIO
         }
     }
+}
+
+/// Like [`translate_error`], for an operation on an inode, which is stale if its node is gone.
+pub(crate) fn translate_node_error(error: Error) -> Errno {
+    if error.kind() == ErrorKind::NotFound { Errno::ESTALE } else { translate_error(error) }
+}
+
+/// Returns whether `error` means that the spool or its file system is full.
+pub(crate) fn is_out_of_space(error: &io::Error) -> bool {
+    matches!(error.kind(), io::ErrorKind::StorageFull | io::ErrorKind::QuotaExceeded)
 }

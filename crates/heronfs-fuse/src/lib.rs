@@ -1,24 +1,27 @@
 //! The FUSE mount of heronfs.
 //!
-//! Volumes are the top-level directories. A file opened for reading is pinned to one version. A
-//! file opened for writing has a draft, which `close` and `fsync` commit as one new version. The
-//! kernel caches only the names of directories, the attributes of files and mapped pages.
+//! Volumes are the top-level directories. An inode is one version of a node of the index, overlaid
+//! with a draft that all its descriptors share and that `close` and `fsync` commit.
+//! docs/architecture/mount.md describes the model.
 
 mod adapter;
 mod busy_poll;
-mod descriptors;
 mod dispatcher;
 mod draft;
 mod draft_content;
 mod errno;
-mod inodes;
+mod inode;
+mod inode_table;
 mod listed_entries;
 mod operations;
-mod pinned;
-mod preopened_files;
+mod processes;
+mod recovery;
 mod replies;
 mod spool;
+mod thread_lookups;
+mod watchdog;
 
+use std::ffi::OsString;
 use std::io;
 use std::os::fd::AsFd;
 use std::path::{Path, PathBuf};
@@ -33,6 +36,8 @@ use crate::busy_poll::BusyPoller;
 use crate::dispatcher::Dispatcher;
 use crate::operations::FileSystem;
 use crate::spool::SpoolDirectory;
+pub use crate::watchdog::run_watchdog;
+use crate::watchdog::{Watchdog, supervise_watchdog};
 
 /// The default of [`MountOptions::spool_limit_bytes`].
 pub const DEFAULT_SPOOL_LIMIT_BYTES: u64 = 16 << 30;
@@ -43,21 +48,24 @@ const SESSION_THREAD_COUNT: usize = 2;
 /// The settings of a mount.
 #[derive(Clone, Debug)]
 pub struct MountOptions {
-    /// The directory for the unnamed files that hold uncommitted writes.
+    /// The directory for the unnamed files that hold uncommitted writes, and for the recovery
+    /// directory.
     pub spool_directory: PathBuf,
-    /// The bound on the total size of those files.
+    /// The bound on the total size of those files and of the recovery files.
     pub spool_limit_bytes: u64,
     /// Whether the kernel refuses every change.
     pub is_read_only: bool,
     /// Whether other local users may use the mount, with the access of its credential.
     pub allow_other: bool,
+    /// The arguments with which the current executable calls [`run_watchdog`].
+    pub watchdog_arguments: Vec<OsString>,
 }
 
 /// Mounts the cluster of `client` at `mount_point`, and serves it until `shutdown` completes or
 /// another program unmounts it. `on_ready` runs once the mount is usable.
 ///
-/// Writes to files that are still open at the end are discarded. This needs a multi-threaded
-/// tokio runtime.
+/// Writes to files that are still open at the end go to the recovery directory. This needs a
+/// multi-threaded tokio runtime.
 pub async fn serve_mount(
     client: Client,
     mount_point: &Path,
@@ -68,11 +76,14 @@ pub async fn serve_mount(
     let spool_directory =
         SpoolDirectory::open(&options.spool_directory, options.spool_limit_bytes)?;
     detach_dead_mount(mount_point)?;
-    let file_system = Arc::new(FileSystem::new(client, spool_directory));
+    let file_system = Arc::new(FileSystem::new(client, spool_directory, Watchdog::new()?));
     let poller = Arc::new(BusyPoller::default());
     let dispatcher = Dispatcher::new(file_system.clone(), poller.clone());
     let mut session = Session::new(dispatcher, mount_point, &build_session_config(&options))?;
-    file_system.set_notifier(session.notifier());
+    let mut command =
+        file_system.watchdog.build_command(session.as_fd(), &options.watchdog_arguments)?;
+    let watchdog = command.spawn()?;
+    let supervision = supervise_watchdog(command, watchdog, || file_system.resend_page_deadlines());
     // On a single core, polling would only delay the program that sends the next request.
     if std::thread::available_parallelism().is_ok_and(|core_count| core_count.get() > 1) {
         let device = session.as_fd().try_clone_to_owned()?;
@@ -85,16 +96,24 @@ pub async fn serve_mount(
     std::thread::Builder::new().spawn(move || end_sender.send(session.run()).is_ok())?;
     on_ready();
     let result = tokio::select! {
-        result = session_end => result.map_err(io::Error::other).flatten(),
-        () = shutdown => tokio::task::spawn_blocking(move || unmounter.unmount()).await?,
+        result = session_end => {
+            let result = result.map_err(io::Error::other).flatten();
+            file_system.finish_drafts(result.is_ok()).await;
+            return result;
+        }
+        result = supervision => result,
+        () = shutdown => Ok(()),
     };
-    file_system.wait_for_commits().await;
-    result
+    let unmount_result = tokio::task::spawn_blocking(move || unmounter.unmount()).await;
+    file_system.finish_drafts(false).await;
+    result.and(unmount_result?)
 }
 
 /// A daemon that was killed leaves a mount on which every call fails. This lets it restart.
 fn detach_dead_mount(mount_point: &Path) -> io::Result<()> {
-    if mount_point.metadata().is_err_and(|error| error.kind() == io::ErrorKind::NotConnected) {
+    if mount_point.metadata().is_err_and(|error| {
+        matches!(error.kind(), io::ErrorKind::NotConnected | io::ErrorKind::ConnectionAborted)
+    }) {
         tracing::info!(mount_point = %mount_point.display(), "detaching a mount without a daemon");
         Command::new("fusermount3").args(["-u", "-z", "--"]).arg(mount_point).status()?;
     }

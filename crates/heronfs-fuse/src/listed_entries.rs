@@ -10,7 +10,8 @@ use std::time::Duration;
 use heronfs_client::Entry;
 use heronfs_proto::BootTime;
 use heronfs_proto::index::ListedEntry;
-use heronfs_proto::path::VolumePath;
+
+use crate::inode_table::Location;
 
 const ENTRY_LIFETIME: Duration = Duration::from_secs(1);
 /// About as many as a program can `stat` within the lifetime. Further pages are not kept.
@@ -21,7 +22,7 @@ const MAX_DIRECTORY_COUNT: usize = 64;
 #[derive(Default)]
 pub(crate) struct ListedEntries {
     /// By the inode number of the directory.
-    directories: HashMap<u64, HashMap<VolumePath, (BootTime, Entry)>>,
+    directories: HashMap<u64, HashMap<String, (BootTime, Entry)>>,
     /// Pages that were requested before this time are not kept.
     changed_at: BootTime,
 }
@@ -41,20 +42,19 @@ impl ListedEntries {
         let entries = self.directories.entry(directory).or_default();
         entries.retain(|_, (listed_at, _)| requested_at - *listed_at < ENTRY_LIFETIME);
         if entries.len() < MAX_ENTRIES_PER_DIRECTORY {
-            entries.extend(
-                page.iter().map(|item| (item.path.clone(), (requested_at, item.entry.clone()))),
-            );
+            entries.extend(page.iter().filter_map(|item| {
+                Some((item.path.file_name()?.to_owned(), (requested_at, item.entry.clone())))
+            }));
         }
     }
 
-    /// Returns the entry at `path`, with the time at which its page was requested.
+    /// Returns the entry at `location`, with the time at which its page was requested.
     pub(crate) fn get_entry(
         &self,
         now: BootTime,
-        directory: u64,
-        path: &VolumePath,
+        location: &Location,
     ) -> Option<(BootTime, Entry)> {
-        let listed = self.directories.get(&directory)?.get(path);
+        let listed = self.directories.get(&location.parent)?.get(&location.name);
         listed.filter(|(listed_at, _)| now - *listed_at < ENTRY_LIFETIME).cloned()
     }
 
@@ -62,22 +62,16 @@ impl ListedEntries {
         self.directories.remove(&directory);
     }
 
-    /// Follows the removal of `path` through this mount, which pages in flight may not show.
-    pub(crate) fn remove_path(&mut self, now: BootTime, path: &VolumePath) {
+    /// Follows a change of `location` through this mount, which pages in flight may not show.
+    pub(crate) fn record_change(&mut self, now: BootTime, location: &Location) {
         self.changed_at = now;
-        self.remove_entry(path);
+        self.remove_entry(location);
     }
 
-    /// Makes the next lookup of `path` ask the index.
-    pub(crate) fn remove_entry(&mut self, path: &VolumePath) {
-        for entries in self.directories.values_mut() {
-            entries.remove(path);
+    /// Makes the next lookup of `location` ask the index.
+    pub(crate) fn remove_entry(&mut self, location: &Location) {
+        if let Some(entries) = self.directories.get_mut(&location.parent) {
+            entries.remove(&location.name);
         }
-    }
-
-    /// Follows a rename through this mount, which can change any number of paths.
-    pub(crate) fn remove_all(&mut self, now: BootTime) {
-        self.changed_at = now;
-        self.directories.clear();
     }
 }

@@ -1,78 +1,191 @@
-//! The replies to FUSE requests, and how long the kernel may keep them.
+//! The results of operations, their replies, and how long the kernel may keep them.
 
 use std::io::IoSlice;
+use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
 use fuser::{
-    FileAttr, FileType, Generation, ReplyAttr, ReplyData, ReplyEmpty, ReplyEntry, ReplyStatfs,
+    FileAttr, FileHandle, FileType, FopenFlags, Generation, INodeNo, ReplyAttr, ReplyCopyFileRange,
+    ReplyCreate, ReplyData, ReplyDirectory, ReplyEmpty, ReplyEntry, ReplyOpen, ReplyStatfs,
+    ReplyWrite,
 };
 use heronfs_proto::path::MAX_NAME_BYTES;
 
 use crate::errno::Result;
-use crate::operations::Capacity;
+use crate::operations::{Descriptor, FileSystem};
 
-/// The kernel caches no names of files and no attributes of directories: a paused daemon or a
-/// suspended host could not invalidate them in time.
-pub(crate) const KERNEL_CACHE_TIMEOUT: Duration = Duration::ZERO;
-/// An outdated directory name is harmless, because whatever is done with it asks the index by path.
-const DIRECTORY_NAME_TIMEOUT: Duration = Duration::from_secs(1);
-/// A `stat` by path renews a file's attributes with its lookup, so keeping them only saves the
-/// second request, which the daemon would answer with the same values.
+/// The next request below a cached directory name verifies it. The names of files are not cached.
+pub(crate) const DIRECTORY_NAME_TIMEOUT: Duration = Duration::from_secs(1);
+/// The kernel serves `read` from its page cache for this long without a request, which the lease's
+/// margin covers. A `stat` by path renews the attributes with its lookup.
 pub(crate) const FILE_ATTRIBUTE_TIMEOUT: Duration = Duration::from_millis(50);
 const STATFS_BLOCK_BYTES: u64 = 4096;
 /// The index has no limit on the number of entries, but `statfs` must report one.
 const STATFS_FREE_ENTRY_COUNT: u64 = 1 << 32;
 
-pub(crate) fn send_entry(reply: ReplyEntry, result: Result<FileAttr>) {
-    match result {
-        Ok(attributes) => {
-            let is_directory = attributes.kind == FileType::Directory;
-            let name_timeout =
-                if is_directory { DIRECTORY_NAME_TIMEOUT } else { KERNEL_CACHE_TIMEOUT };
-            reply.entry_with_ttls(&KERNEL_CACHE_TIMEOUT, &name_timeout, &attributes, Generation(0));
+#[derive(Clone, Copy)]
+pub(crate) struct InodeAttributes {
+    pub attributes: FileAttr,
+    /// How long the kernel may keep them.
+    pub timeout: Duration,
+}
+
+impl InodeAttributes {
+    pub(crate) fn is_directory(&self) -> bool {
+        self.attributes.kind == FileType::Directory
+    }
+}
+
+pub(crate) struct OpenedFile {
+    pub descriptor: Descriptor,
+    pub flags: FopenFlags,
+}
+
+pub(crate) struct OpenedDirectory(pub OpenedFile);
+
+#[derive(Clone)]
+pub(crate) struct DirectoryItem {
+    pub name: Arc<str>,
+    pub file_type: FileType,
+    pub inode_number: u64,
+    /// The offset at which the listing continues after this item.
+    pub offset: u64,
+}
+
+/// What `statfs` reports.
+pub(crate) struct Capacity {
+    pub used_bytes: u64,
+    pub free_bytes: u64,
+    pub entry_count: u64,
+}
+
+/// The reply to a request whose operation returns `Output`.
+pub(crate) trait Reply<Output>: Send + 'static {
+    fn send_result(self, result: Result<Output>);
+
+    /// Releases what `output` would have given to the kernel, which has received `EINTR` instead.
+    fn discard_output(_: Arc<FileSystem>, _output: Output) {}
+}
+
+/// Returns the output in `$result`, or sends its error to `$reply` and returns from the function.
+macro_rules! unwrap_or_reply {
+    ($reply:expr, $result:expr) => {
+        match $result {
+            Ok(output) => output,
+            Err(errno) => return $reply.error(errno),
         }
-        Err(errno) => reply.error(errno),
-    }
-}
-
-pub(crate) fn send_attributes(reply: ReplyAttr, result: Result<FileAttr>) {
-    match result {
-        Ok(attributes) => reply.attr(&KERNEL_CACHE_TIMEOUT, &attributes),
-        Err(errno) => reply.error(errno),
-    }
-}
-
-pub(crate) fn send_data(reply: ReplyData, result: Result<Vec<Bytes>>) {
-    match result {
-        Ok(pieces) => {
-            reply.data_vectored(&Vec::from_iter(pieces.iter().map(|piece| IoSlice::new(piece))))
-        }
-        Err(errno) => reply.error(errno),
-    }
-}
-
-pub(crate) fn send_status(reply: ReplyEmpty, result: Result<()>) {
-    match result {
-        Ok(()) => reply.ok(),
-        Err(errno) => reply.error(errno),
-    }
-}
-
-pub(crate) fn send_capacity(reply: ReplyStatfs, result: Result<Capacity>) {
-    let capacity = match result {
-        Ok(capacity) => capacity,
-        Err(errno) => return reply.error(errno),
     };
-    let free_blocks = capacity.free_bytes / STATFS_BLOCK_BYTES;
-    reply.statfs(
-        capacity.used_bytes.div_ceil(STATFS_BLOCK_BYTES) + free_blocks,
-        free_blocks,
-        free_blocks,
-        capacity.entry_count + STATFS_FREE_ENTRY_COUNT,
-        STATFS_FREE_ENTRY_COUNT,
-        STATFS_BLOCK_BYTES as u32,
-        MAX_NAME_BYTES as u32,
-        STATFS_BLOCK_BYTES as u32,
-    );
+}
+
+impl Reply<InodeAttributes> for ReplyEntry {
+    fn send_result(self, result: Result<InodeAttributes>) {
+        let output = unwrap_or_reply!(self, result);
+        let name_timeout =
+            if output.is_directory() { DIRECTORY_NAME_TIMEOUT } else { Duration::ZERO };
+        self.entry_with_ttls(&output.timeout, &name_timeout, &output.attributes, Generation(0));
+    }
+
+    fn discard_output(file_system: Arc<FileSystem>, output: InodeAttributes) {
+        file_system.forget_inode(output.attributes.ino.0, 1);
+    }
+}
+
+impl Reply<InodeAttributes> for ReplyAttr {
+    fn send_result(self, result: Result<InodeAttributes>) {
+        let output = unwrap_or_reply!(self, result);
+        self.attr(&output.timeout, &output.attributes);
+    }
+}
+
+impl Reply<OpenedFile> for ReplyOpen {
+    fn send_result(self, result: Result<OpenedFile>) {
+        let opened = unwrap_or_reply!(self, result);
+        self.opened(FileHandle(opened.descriptor.handle_id), opened.flags);
+    }
+
+    fn discard_output(file_system: Arc<FileSystem>, opened: OpenedFile) {
+        tokio::spawn(async move { file_system.release_file(opened.descriptor).await });
+    }
+}
+
+impl Reply<OpenedDirectory> for ReplyOpen {
+    fn send_result(self, result: Result<OpenedDirectory>) {
+        self.send_result(result.map(|directory| directory.0));
+    }
+
+    fn discard_output(file_system: Arc<FileSystem>, opened: OpenedDirectory) {
+        file_system.release_directory(opened.0.descriptor);
+    }
+}
+
+impl Reply<(InodeAttributes, OpenedFile)> for ReplyCreate {
+    fn send_result(self, result: Result<(InodeAttributes, OpenedFile)>) {
+        let (output, OpenedFile { descriptor, flags }) = unwrap_or_reply!(self, result);
+        let handle = FileHandle(descriptor.handle_id);
+        self.created(&Duration::ZERO, &output.attributes, Generation(0), handle, flags);
+    }
+
+    fn discard_output(file_system: Arc<FileSystem>, (_, opened): (InodeAttributes, OpenedFile)) {
+        tokio::spawn(async move {
+            let _ = file_system.release_file(opened.descriptor).await;
+            file_system.forget_inode(opened.descriptor.inode_number, 1);
+        });
+    }
+}
+
+impl Reply<Vec<Bytes>> for ReplyData {
+    fn send_result(self, result: Result<Vec<Bytes>>) {
+        let pieces = unwrap_or_reply!(self, result);
+        self.data_vectored(&Vec::from_iter(pieces.iter().map(|piece| IoSlice::new(piece))));
+    }
+}
+
+impl Reply<Vec<DirectoryItem>> for ReplyDirectory {
+    fn send_result(mut self, result: Result<Vec<DirectoryItem>>) {
+        for item in unwrap_or_reply!(self, result) {
+            if self.add(INodeNo(item.inode_number), item.offset, item.file_type, &*item.name) {
+                break;
+            }
+        }
+        self.ok();
+    }
+}
+
+impl Reply<u32> for ReplyWrite {
+    fn send_result(self, result: Result<u32>) {
+        let byte_count = unwrap_or_reply!(self, result);
+        self.written(byte_count);
+    }
+}
+
+impl Reply<u64> for ReplyCopyFileRange {
+    fn send_result(self, result: Result<u64>) {
+        let byte_count = unwrap_or_reply!(self, result);
+        self.copied(byte_count);
+    }
+}
+
+impl Reply<()> for ReplyEmpty {
+    fn send_result(self, result: Result<()>) {
+        unwrap_or_reply!(self, result);
+        self.ok();
+    }
+}
+
+impl Reply<Capacity> for ReplyStatfs {
+    fn send_result(self, result: Result<Capacity>) {
+        let capacity = unwrap_or_reply!(self, result);
+        let free_blocks = capacity.free_bytes / STATFS_BLOCK_BYTES;
+        self.statfs(
+            capacity.used_bytes.div_ceil(STATFS_BLOCK_BYTES) + free_blocks,
+            free_blocks,
+            free_blocks,
+            capacity.entry_count + STATFS_FREE_ENTRY_COUNT,
+            STATFS_FREE_ENTRY_COUNT,
+            STATFS_BLOCK_BYTES as u32,
+            MAX_NAME_BYTES as u32,
+            STATFS_BLOCK_BYTES as u32,
+        );
+    }
 }

@@ -9,7 +9,8 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
 
 use rangemap::RangeSet;
-use rustix::fs::{FallocateFlags, fallocate};
+
+use crate::recovery::RecoveryDirectory;
 
 /// Each separate range is charged this much beyond its length, for its partly used disk block.
 /// The size limit therefore also bounds the number of ranges in memory.
@@ -19,7 +20,10 @@ const RANGE_OVERHEAD_BYTES: u64 = 4096;
 #[derive(Debug)]
 pub(crate) struct SpoolDirectory {
     path: PathBuf,
-    available_bytes: AtomicU64,
+    limit_bytes: u64,
+    charged_bytes: AtomicU64,
+    /// Its files count against `limit_bytes`.
+    pub recovery: RecoveryDirectory,
 }
 
 impl SpoolDirectory {
@@ -29,7 +33,8 @@ impl SpoolDirectory {
         creation.and_then(|()| tempfile::tempfile_in(path)).map_err(|error| {
             io::Error::new(error.kind(), format!("cannot use spool directory {path:?}: {error}"))
         })?;
-        Ok(Arc::new(Self { path: path.to_owned(), available_bytes: limit_bytes.into() }))
+        let recovery = RecoveryDirectory::open(path)?;
+        Ok(Arc::new(Self { path: path.to_owned(), limit_bytes, charged_bytes: 0.into(), recovery }))
     }
 }
 
@@ -49,18 +54,26 @@ impl Spool {
         Self { directory, file: None, ranges: RangeSet::new(), stored_bytes: 0, charged_bytes: 0 }
     }
 
-    /// Stores `data`, which is not empty, at `offset`. Fails with `ENOSPC` at the size limit.
-    /// After an error the content of that range is undefined.
+    /// Stores `data`, which is not empty, at `offset`. At the size limit it fails with `ENOSPC` and
+    /// changes nothing.
     pub(crate) fn write_at(&mut self, offset: u64, data: &[u8]) -> io::Result<()> {
         let range = offset..offset + data.len() as u64;
-        self.stored_bytes += self.ranges.gaps(&range).map(|gap| gap.end - gap.start).sum::<u64>();
-        self.ranges.insert(range);
-        self.update_charge()?;
+        let added_bytes = self.ranges.gaps(&range).map(|gap| gap.end - gap.start).sum::<u64>();
+        let is_separate = !self.ranges.overlaps(&(offset.saturating_sub(1)..range.end + 1));
+        let range_count = self.ranges.len() + usize::from(is_separate);
+        self.set_charge(self.stored_bytes + added_bytes, range_count)?;
         let file = match &mut self.file {
             Some(file) => file,
             None => self.file.insert(tempfile::tempfile_in(&self.directory.path)?),
         };
-        file.write_all_at(data, offset)
+        file.write_all_at(data, offset)?;
+        self.stored_bytes += added_bytes;
+        self.ranges.insert(range);
+        Ok(())
+    }
+
+    pub(crate) fn get_stored_bytes(&self) -> u64 {
+        self.stored_bytes
     }
 
     /// Copies the stored bytes into `buffer`, which starts at `offset`. Returns the ranges of
@@ -86,45 +99,37 @@ impl Spool {
 
     /// Discards every byte at or after `length`.
     pub(crate) fn truncate(&mut self, length: u64) -> io::Result<()> {
-        self.ranges.remove(length..u64::MAX);
-        self.file.as_ref().map_or(Ok(()), |file| file.set_len(self.get_end()))?;
-        self.recount_bytes()
-    }
-
-    /// Discards the bytes in `ranges`.
-    pub(crate) fn remove_ranges(&mut self, ranges: &[Range<u64>]) -> io::Result<()> {
-        ranges.iter().for_each(|range| self.ranges.remove(range.clone()));
-        self.file.take_if(|_| self.ranges.is_empty());
-        if let Some(file) = &self.file {
-            for range in ranges {
-                let flags = FallocateFlags::PUNCH_HOLE | FallocateFlags::KEEP_SIZE;
-                fallocate(file, flags, range.start, range.end - range.start)?;
-            }
+        if self.ranges.overlaps(&(length..u64::MAX)) {
+            self.file.as_ref().map_or(Ok(()), |file| file.set_len(length))?;
+            self.ranges.remove(length..u64::MAX);
+            self.stored_bytes = self.ranges.iter().map(|range| range.end - range.start).sum();
         }
-        self.recount_bytes()
+        self.set_charge(self.stored_bytes, self.ranges.len())
     }
 
-    fn get_end(&self) -> u64 {
-        self.ranges.last().map_or(0, |range| range.end)
+    /// Moves the bytes to the recovery directory, as a file of `length` bytes that is named after
+    /// `name`, and returns its path. Unless `is_complete`, the stored ranges are listed beside it.
+    pub(crate) fn save_for_recovery(
+        &self,
+        name: &str,
+        length: u64,
+        is_complete: bool,
+    ) -> io::Result<PathBuf> {
+        let file = self.file.as_ref().ok_or(io::ErrorKind::NotFound)?;
+        file.set_len(length)?;
+        self.directory.recovery.save_file(file, name, (!is_complete).then_some(&self.ranges))
     }
 
-    fn recount_bytes(&mut self) -> io::Result<()> {
-        self.stored_bytes = self.ranges.iter().map(|range| range.end - range.start).sum();
-        self.update_charge()
-    }
-
-    /// Discards everything.
-    pub(crate) fn clear(&mut self) {
-        *self = Self::new(self.directory.clone());
-    }
-
-    fn update_charge(&mut self) -> io::Result<()> {
-        let required_bytes = self.stored_bytes + self.ranges.len() as u64 * RANGE_OVERHEAD_BYTES;
-        let exchange_charge = |available: u64| {
-            available.saturating_add(self.charged_bytes).checked_sub(required_bytes)
+    /// A decrease always succeeds.
+    fn set_charge(&mut self, stored_bytes: u64, range_count: usize) -> io::Result<()> {
+        let required_bytes = stored_bytes + range_count as u64 * RANGE_OVERHEAD_BYTES;
+        let SpoolDirectory { limit_bytes, charged_bytes, recovery, .. } = &*self.directory;
+        let limit_bytes = limit_bytes.saturating_sub(recovery.get_used_bytes());
+        let exchange_charge = |total_bytes: u64| {
+            Some(total_bytes - self.charged_bytes + required_bytes)
+                .filter(|&new_total_bytes| new_total_bytes <= total_bytes.max(limit_bytes))
         };
-        let available_bytes = &self.directory.available_bytes;
-        available_bytes
+        charged_bytes
             .try_update(Ordering::Relaxed, Ordering::Relaxed, exchange_charge)
             .map_err(|_| rustix::io::Errno::NOSPC)?;
         self.charged_bytes = required_bytes;
@@ -134,7 +139,7 @@ impl Spool {
 
 impl Drop for Spool {
     fn drop(&mut self) {
-        self.directory.available_bytes.fetch_add(self.charged_bytes, Ordering::Relaxed);
+        self.directory.charged_bytes.fetch_sub(self.charged_bytes, Ordering::Relaxed);
     }
 }
 
@@ -153,8 +158,25 @@ mod tests {
         first.write_at(1 << 30, &[2; 60_000]).unwrap();
         let error = Spool::new(directory.clone()).write_at(0, &[3; 60_000]).unwrap_err();
         assert_eq!(error.kind(), io::ErrorKind::StorageFull);
-        first.clear();
+        drop(first);
         Spool::new(directory).write_at(0, &[3; 60_000]).unwrap();
+    }
+
+    #[test]
+    fn recovery_file_counts_against_the_limit_until_it_is_removed() {
+        let path = tempfile::tempdir().unwrap();
+        let mut spool = Spool::new(SpoolDirectory::open(path.path(), 100_000).unwrap());
+        spool.write_at(0, &[1; 60_000]).unwrap();
+        let recovery_path = spool.save_for_recovery("result", 60_000, true).unwrap();
+        drop(spool);
+        assert_eq!(std::fs::read(&recovery_path).unwrap(), [1; 60_000]);
+
+        let directory = SpoolDirectory::open(path.path(), 100_000).unwrap();
+        let mut spool = Spool::new(directory.clone());
+        assert_eq!(spool.write_at(0, &[2; 60_000]).unwrap_err().kind(), io::ErrorKind::StorageFull);
+        std::fs::remove_file(recovery_path).unwrap();
+        directory.recovery.measure_usage();
+        spool.write_at(0, &[2; 60_000]).unwrap();
     }
 
     proptest! {
@@ -167,10 +189,6 @@ mod tests {
                 if length < 5 {
                     spool.truncate(offset as u64).unwrap();
                     model[offset..].fill(None);
-                } else if length < 10 {
-                    let range = offset as u64..(offset + length) as u64;
-                    spool.remove_ranges(&[range]).unwrap();
-                    model[offset..offset + length].fill(None);
                 } else {
                     spool.write_at(offset as u64, &vec![value; length]).unwrap();
                     model[offset..offset + length].fill(Some(value));

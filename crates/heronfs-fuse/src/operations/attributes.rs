@@ -1,42 +1,127 @@
-//! `chmod`, `utimes`, `truncate`, and the properties of a volume.
+//! `stat`, `chmod`, `utimes` and `truncate`.
 
+use std::sync::Arc;
 use std::time::Duration;
 
-use fuser::{Errno, FileAttr, SetAttr, TimeOrNow};
-use heronfs_client::{Attributes, Condition, Name};
-use heronfs_proto::index::{UnixTime, VolumeInfo};
-use heronfs_proto::{Access, BootTime, Role};
+use fuser::{Errno, FileAttr, FileType, INodeNo, SetAttr, TimeOrNow};
+use heronfs_client::{Attributes, Condition, Entry, EntryKind, ErrorKind};
+use heronfs_proto::BootTime;
+use heronfs_proto::index::UnixTime;
 
 use super::FileSystem;
-use crate::errno::{Result, translate_error};
-use crate::inodes::ROOT_INODE;
+use crate::errno::{Result, translate_error, translate_node_error};
+use crate::inode::Inode;
+use crate::inode_table::{ALIAS_MARKER, ROOT_INODE};
+use crate::replies::{FILE_ATTRIBUTE_TIMEOUT, InodeAttributes};
 
-/// How long the usage of a volume, and the access to it, are reused.
-const VOLUME_INFO_LIFETIME: Duration = Duration::from_secs(2);
-/// The free space that a volume without a quota reports: no peer knows the cluster's total.
-const UNLIMITED_FREE_BYTES: u64 = 1 << 50;
+/// `st_blksize`. Programs size their buffers by it, and each system call is a round trip.
+const PREFERRED_IO_BYTES: u32 = 128 << 10;
+/// A file of this size or more is probably streamed, so its `st_blksize` is doubled. A larger
+/// buffer would slow the programs that fill it after every seek.
+const LARGE_FILE_BYTES: u64 = 64 << 20;
+/// `fstat` does not check the lease of a version that the index has confirmed within this time.
+const VALIDATION_LIFETIME: Duration = Duration::from_secs(1);
 
-/// What `statfs` reports.
-pub(crate) struct Capacity {
-    pub used_bytes: u64,
-    pub free_bytes: u64,
-    pub entry_count: u64,
+pub(super) fn get_file_type(entry: &Entry) -> FileType {
+    match entry.kind {
+        EntryKind::File | EntryKind::SplicedFile { .. } => FileType::RegularFile,
+        EntryKind::Directory => FileType::Directory,
+        EntryKind::Symlink { .. } => FileType::Symlink,
+    }
 }
 
 impl FileSystem {
+    /// The kernel names `handle_id` before it reads from its page cache, and for `SEEK_END`.
+    pub(crate) async fn get_attributes(
+        &self,
+        inode_number: u64,
+        handle_id: Option<u64>,
+        thread_id: u32,
+    ) -> Result<InodeAttributes> {
+        if inode_number == ROOT_INODE {
+            let attributes = self.build_root_attributes();
+            return Ok(InodeAttributes { attributes, timeout: Duration::ZERO });
+        }
+        let inode = self.get_inode(inode_number)?;
+        let requested_at = BootTime::now();
+        self.check_path(&inode, thread_id).await?;
+        if inode.is_directory() {
+            return Box::pin(self.get_directory_attributes(&inode, requested_at)).await;
+        }
+        let (reader_id, needs_lease) = {
+            let state = inode.lock_state();
+            let is_recent = requested_at - state.validated_at < VALIDATION_LIFETIME;
+            let is_readable =
+                |id: &u64| state.handles.get(id).is_some_and(|handle| handle.is_readable);
+            (handle_id.filter(is_readable), !is_recent && state.has_readers())
+        };
+        let validation = if needs_lease { self.validate_version(&inode).await } else { Ok(None) };
+        let mut reply = self.build_attributes(&inode);
+        if validation.is_err() {
+            reply.timeout = Duration::ZERO;
+        }
+        if let Some(handle_id) = reader_id {
+            validation?;
+            inode.lock_state().get_reading_handle(handle_id)?;
+        }
+        Ok(reply)
+    }
+
+    /// Restarts a system call that has reached `inode` through an outdated directory name. A call
+    /// on a descriptor cannot be restarted, and the kernel does not say which kind it is.
+    async fn check_path(&self, inode: &Inode, thread_id: u32) -> Result<()> {
+        let mut result = self.finish_lookups(thread_id).map(drop);
+        if let (Ok(()), Some(walk)) = (result, self.find_cached_walk(inode.number)) {
+            result = Box::pin(self.confirm_walk(inode, walk)).await;
+        }
+        match result {
+            Err(Errno::ESTALE) if !inode.lock_state().handles.is_empty() => Ok(()),
+            result => result,
+        }
+    }
+
+    /// The attributes of a directory change with its children, so the index is asked.
+    async fn get_directory_attributes(
+        &self,
+        inode: &Inode,
+        requested_at: BootTime,
+    ) -> Result<InodeAttributes> {
+        if inode.lock_state().validated_at < requested_at {
+            match self.client.stat(&inode.get_path()).await {
+                Ok(entry) => _ = inode.lock_state().merge_known_version(&entry, requested_at),
+                Err(error) if error.kind() == ErrorKind::NotFound => {
+                    inode.lock_state().is_unlinked = true
+                }
+                Err(error) => return Err(translate_error(error)),
+            }
+        }
+        Ok(self.build_attributes(inode))
+    }
+
     /// Applies `changes`. Owners and access times are not stored, so changing them has no effect.
     pub(crate) async fn set_attributes(
         &self,
         inode_number: u64,
         handle_id: Option<u64>,
         changes: SetAttr,
-    ) -> Result<FileAttr> {
+        thread_id: u32,
+    ) -> Result<InodeAttributes> {
         if inode_number == ROOT_INODE {
             return Err(Errno::EPERM);
         }
-        self.listed_entries.lock().remove_entry(&self.get_path(inode_number)?.path);
+        let inode = self.get_inode(inode_number)?;
+        self.check_path(&inode, thread_id).await?;
+        // After `ESTALE` the kernel repeats the lookup, which must then reach the index.
+        let location = self.lock_inodes().get_location(inode.number)?;
+        self.listed_entries.lock().remove_entry(&location);
+        if inode_number & ALIAS_MARKER != 0 {
+            return Err(Errno::ESTALE);
+        }
         if let Some(length) = changes.size {
-            self.truncate_file(inode_number, handle_id, length).await?;
+            if handle_id.is_none() && inode.lock_state().creation.is_none() {
+                self.refresh_version(&inode, &inode.get_path()).await?;
+            }
+            self.resize_file(&inode, handle_id, |_| length).await?;
         }
         let modified = changes.mtime.and_then(|time| match time {
             TimeOrNow::SpecificTime(time) => Some(time.into()),
@@ -45,74 +130,97 @@ impl FileSystem {
         });
         let mode = changes.mode.map(|mode| u32::from(mode.bits()) & 0o7777);
         if mode.is_some() || modified.is_some() {
-            self.store_attributes(inode_number, Attributes { mode, modified, metadata: None })
-                .await?;
+            self.store_attributes(&inode, mode, modified).await?;
         }
-        self.build_attributes(inode_number, self.lock_inodes().get_inode(inode_number)?)
+        // This has not checked the lease, so it must not renew the kernel's attributes.
+        Ok(InodeAttributes { timeout: Duration::ZERO, ..self.build_attributes(&inode) })
     }
 
-    /// A dirty draft takes the attributes into its commit, so `cp -p` and `tar` make one version.
-    async fn store_attributes(&self, inode_number: u64, attributes: Attributes) -> Result<()> {
-        let draft = self.lock_inodes().get_inode(inode_number)?.draft.upgrade();
-        let mut guard = match &draft {
-            Some(draft) => draft.lock_content().await.ok(),
-            None => None,
-        };
-        if !guard.as_ref().is_some_and(|guard| guard.get_status().is_dirty) {
-            let (path, version) = {
-                let mut inodes = self.lock_inodes();
-                let inode = inodes.get_inode(inode_number)?;
-                (inode.path.clone(), inode.get_version().ok_or(Errno::ESTALE)?)
-            };
-            let result =
-                self.client.set_attributes(&path, Condition::Version(version), attributes.clone());
-            let entry = result.await.map_err(translate_error)?;
-            self.lock_inodes().get_inode(inode_number)?.update_entry(entry);
+    /// A draft takes the attributes into its commit, so `cp -p` and `tar` make one version.
+    async fn store_attributes(
+        &self,
+        inode: &Arc<Inode>,
+        mode: Option<u32>,
+        modified: Option<UnixTime>,
+    ) -> Result<()> {
+        let mut locked = inode.lock_content().await;
+        {
+            let state = &mut *locked.lock_state();
+            state.advance_change_time();
+            if let Some(draft) = &mut state.draft {
+                (draft.mode, draft.modified) =
+                    (mode.or(draft.mode), modified.unwrap_or(draft.modified));
+                return Ok(());
+            }
+            if state.is_unlinked || state.creation.is_some() {
+                state.entry.mode = mode.unwrap_or(state.entry.mode);
+                state.entry.modified = modified.unwrap_or(state.entry.modified);
+                return Ok(());
+            }
         }
-        if let Some(guard) = &mut guard {
-            guard.set_attributes(&attributes);
-        }
+        let (path, attributes) = (inode.get_path(), Attributes { mode, modified, metadata: None });
+        let requested_at = BootTime::now();
+        let result = self.client.set_attributes(&path, Condition::Always, attributes).await;
+        self.follow_version(&mut locked, &result.map_err(translate_node_error)?, requested_at)
+            .await;
         Ok(())
     }
 
-    pub(crate) async fn get_capacity(&self, inode_number: u64) -> Result<Capacity> {
-        if inode_number == ROOT_INODE {
-            return Ok(Capacity {
-                used_bytes: 0,
-                free_bytes: UNLIMITED_FREE_BYTES,
-                entry_count: 0,
-            });
-        }
-        let VolumeInfo { usage, quota_bytes, reserved_bytes, .. } =
-            self.get_volume_info(&self.get_path(inode_number)?.volume).await?;
-        let used_bytes = usage.stored_bytes + reserved_bytes;
-        let subtract_usage = |quota_bytes: u64| quota_bytes.saturating_sub(used_bytes);
-        Ok(Capacity {
-            used_bytes,
-            free_bytes: quota_bytes.map_or(UNLIMITED_FREE_BYTES, subtract_usage),
-            entry_count: usage.file_count + usage.directory_count,
-        })
-    }
-
-    /// Lets an open for writing fail at once, and not at the close. The index has the last word.
-    pub(super) async fn require_write_access(&self, volume: &Name) -> Result<()> {
-        let is_admin = self.client.network().identity().role == Role::Admin;
-        if is_admin || self.get_volume_info(volume).await?.access == Access::Write {
-            Ok(())
-        } else {
-            Err(Errno::EACCES)
+    pub(crate) fn read_link(&self, inode_number: u64) -> Result<Vec<u8>> {
+        match &self.get_inode(inode_number)?.lock_state().entry.kind {
+            EntryKind::Symlink { target } => Ok(target.clone().into_bytes()),
+            _ => Err(Errno::EINVAL),
         }
     }
 
-    async fn get_volume_info(&self, volume: &Name) -> Result<VolumeInfo> {
-        let requested_at = BootTime::now();
-        if let Some((fetched_at, info)) = self.volumes.lock().get(volume)
-            && requested_at - *fetched_at < VOLUME_INFO_LIFETIME
-        {
-            return Ok(info.clone());
+    pub(super) fn build_attributes(&self, inode: &Inode) -> InodeAttributes {
+        let state = inode.lock_state();
+        let (size, draft) = (state.get_length(), state.draft.as_ref());
+        let mode = draft.and_then(|draft| draft.mode).unwrap_or(state.entry.mode);
+        let modified = draft.map_or(state.entry.modified, |draft| draft.modified);
+        let attributes = FileAttr {
+            ino: INodeNo(inode.number),
+            size,
+            blocks: size.div_ceil(512),
+            atime: modified.into(),
+            mtime: modified.into(),
+            ctime: state.changed.into(),
+            crtime: state.entry.created.into(),
+            kind: get_file_type(&state.entry),
+            perm: (mode & 0o7777) as u16,
+            nlink: u32::from(!state.is_unlinked),
+            blksize: if size < LARGE_FILE_BYTES {
+                PREFERRED_IO_BYTES
+            } else {
+                2 * PREFERRED_IO_BYTES
+            },
+            ..self.build_root_attributes()
+        };
+        let is_stable = state.has_stable_attributes();
+        InodeAttributes {
+            attributes,
+            timeout: if is_stable { FILE_ATTRIBUTE_TIMEOUT } else { Duration::ZERO },
         }
-        let info = self.client.get_volume_info(volume).await.map_err(translate_error)?;
-        self.volumes.lock().insert(volume.clone(), (requested_at, info.clone()));
-        Ok(info)
+    }
+
+    fn build_root_attributes(&self) -> FileAttr {
+        FileAttr {
+            ino: INodeNo(ROOT_INODE),
+            size: 0,
+            blocks: 0,
+            atime: self.mounted_at,
+            mtime: self.mounted_at,
+            ctime: self.mounted_at,
+            crtime: self.mounted_at,
+            kind: FileType::Directory,
+            perm: 0o555,
+            // For a directory, 1 tells `find` that the number of subdirectories is unknown.
+            nlink: 1,
+            uid: self.owner.0,
+            gid: self.owner.1,
+            rdev: 0,
+            blksize: PREFERRED_IO_BYTES,
+            flags: 0,
+        }
     }
 }

@@ -1,106 +1,221 @@
-//! The calls that commit a draft: `close`, `fsync` and the release of a handle.
+//! The commit of a draft: its conflicts with other clients, and its failure.
 
-use std::sync::Arc;
-use std::sync::atomic::Ordering;
+use std::time::Duration;
 
 use fuser::Errno;
+use heronfs_client::{Attributes, Condition, Entry, Error, ErrorKind, RemotePath, WriteOptions};
+use heronfs_proto::BootTime;
+use heronfs_proto::index::{IndexError, Query};
 
 use super::FileSystem;
-use super::file::{FileContent, OpenFile};
-use crate::descriptors::is_open_for_writing;
-use crate::draft::{Draft, DraftGuard};
-use crate::errno::{Result, translate_error};
+use crate::draft::{Draft, DraftKind};
+use crate::draft_content::DraftContent;
+use crate::errno::{Result, translate_node_error};
+use crate::inode::{InodeState, LockedInode};
+use crate::watchdog::Message;
+
+/// An upload is repeated only if the index answers within this time.
+const PROBE_TIMEOUT: Duration = Duration::from_secs(1);
+
+enum Publication {
+    /// The draft is this version.
+    Version(Entry),
+    /// This version ends with the appended bytes, wherever they were in the draft.
+    Append(Entry),
+    /// The draft only created or truncated the file, and another client has replaced it since.
+    Superseded,
+}
+
+fn build_attributes(draft: &Draft) -> Attributes {
+    Attributes { mode: draft.mode, modified: Some(draft.modified), metadata: None }
+}
+
+fn build_options(state: &InodeState, draft: &Draft, content: &DraftContent) -> WriteOptions {
+    let is_exclusive = state.creation.as_ref().is_some_and(|creation| creation.is_exclusive);
+    let condition = match draft.kind {
+        DraftKind::Replacement if draft.has_writes && !is_exclusive => Condition::Always,
+        _ if state.creation.is_some() => Condition::Absent,
+        _ if content.starts_with(&state.entry) => Condition::AppendTo(state.entry.version),
+        _ => Condition::Version(state.entry.version),
+    };
+    let mode = draft.mode.or(state.creation.as_ref().map(|_| state.entry.mode));
+    let attributes = Attributes { mode, ..build_attributes(draft) };
+    WriteOptions { condition, create_parents: false, attributes }
+}
 
 impl FileSystem {
-    /// Serves `close`: commits, unless a duplicate of the descriptor is still open.
-    pub(crate) async fn flush_file(&self, handle_id: u64, thread_id: u32) -> Result<()> {
-        let file = self.files.get_handle(handle_id)?;
-        let Some(draft) = file.get_writable_draft() else { return Ok(()) };
-        // With a second handle, `/proc` cannot tell a duplicate from a separate open.
-        let is_only_writer = self.lock_inodes().get_inode(file.inode_number)?.writer_count == 1;
-        let thread_ids =
-            vec![file.opener_id, file.last_writer_id.load(Ordering::Relaxed), thread_id];
-        if is_only_writer
-            && draft.get_status().is_dirty
-            && is_open_for_writing(thread_ids, file.inode_number).await
-        {
-            return Ok(());
-        }
-        self.commit_draft(file.inode_number, draft).await
-    }
-
-    /// Serves `fsync`, which commits the writes through every descriptor that shares the draft.
-    pub(crate) async fn sync_file(&self, handle_id: u64) -> Result<()> {
-        let file = self.files.get_handle(handle_id)?;
-        let draft = match &file.content {
-            FileContent::Draft(draft) => Some(draft.clone()),
-            FileContent::Pinned(_) => {
-                self.lock_inodes().get_inode(file.inode_number)?.get_dirty_draft()
+    /// Commits the inode's draft, if it has one. Success means that it is acknowledged.
+    pub(super) async fn commit_draft(&self, locked: &mut LockedInode<'_>) -> Result<()> {
+        let draft = {
+            let state = locked.lock_state();
+            state.draft.clone().filter(|_| !state.is_unlinked)
+        };
+        let Some(draft) = draft else { return Ok(()) };
+        let (_commit_token, started_at) = (self.commits.token(), BootTime::now());
+        let entry = match Box::pin(self.publish_draft(locked, &draft)).await {
+            Ok(Publication::Version(entry)) => entry,
+            Ok(Publication::Append(entry)) => {
+                self.invalidate_moved_bytes(locked, &entry);
+                entry
             }
+            Ok(Publication::Superseded) => {
+                self.discard_draft(locked);
+                locked.lock_state().file = None;
+                return Ok(());
+            }
+            Err(error) => return Err(Box::pin(self.fail_draft(locked, error)).await),
         };
-        match draft {
-            Some(draft) => self.commit_draft(file.inode_number, &draft).await,
-            None => Ok(()),
-        }
-    }
-
-    /// Commits what was written after the last close, which happens through a memory mapping.
-    pub(crate) async fn release_file(&self, handle_id: u64) -> Result<()> {
-        let file = self.files.remove_handle(handle_id)?;
-        let Some(draft) = file.get_writable_draft() else { return Ok(()) };
-        self.lock_inodes().get_inode(file.inode_number)?.writer_count -= 1;
-        // A release is asynchronous, so the changes may be those of a later open, which commits them.
-        let is_shared = |other: &Arc<OpenFile>| {
-            other.get_writable_draft().is_some_and(|other_draft| Arc::ptr_eq(other_draft, draft))
-        };
-        if draft.get_status().is_dirty && !self.files.list_handles().iter().any(is_shared) {
-            self.commit_draft(file.inode_number, draft).await?;
-        }
+        *locked.content = None;
+        self.set_version(locked, entry, started_at);
+        let mut state = locked.lock_state();
+        state.draft = None;
+        state.handles.values_mut().for_each(|handle| handle.has_read_draft = false);
         Ok(())
     }
 
-    /// Commits `draft` as a new version if it has changes. Success means that it is acknowledged.
-    pub(super) async fn commit_draft(&self, inode_number: u64, draft: &Arc<Draft>) -> Result<()> {
-        let _commit_token = self.commits.token();
-        let mut guard = draft.lock_content().await?;
-        if !guard.get_status().is_dirty || self.lock_inodes().get_inode(inode_number)?.is_removed {
-            return Ok(());
+    async fn publish_draft(
+        &self,
+        locked: &mut LockedInode<'_>,
+        draft: &Draft,
+    ) -> Result<Publication, Error> {
+        loop {
+            let (inode, path) = (locked.inode, locked.inode.get_path());
+            let creation = inode.lock_state().creation.clone();
+            let content = locked.content.as_mut().expect("a draft has content");
+            if draft.kind == DraftKind::Append && creation.is_none() {
+                return self.append_content(&path, content, draft).await;
+            }
+            let options = build_options(&inode.lock_state(), draft, content);
+            let conflict = match self.commit_content(&path, content, draft.length, options).await {
+                Err(Error::Index(IndexError::NoSuchNode(_)))
+                    if !draft.has_writes && creation.is_none() =>
+                {
+                    return Ok(Publication::Superseded);
+                }
+                Err(error @ Error::Index(IndexError::VersionMismatch { .. })) => error,
+                Err(error @ Error::Index(IndexError::AlreadyExists(_)))
+                    if creation.as_ref().is_some_and(|creation| !creation.is_exclusive) =>
+                {
+                    error
+                }
+                result => return result.map(Publication::Version),
+            };
+            let requested_at = BootTime::now();
+            let current = match self.client.stat(&path).await {
+                Err(error) if error.kind() == ErrorKind::NotFound && creation.is_some() => continue,
+                result => result?,
+            };
+            let (is_identical, is_appended) = {
+                let state = inode.lock_state();
+                (state.is_identical_to(&current), current.extends(&state.entry))
+            };
+            if is_identical {
+                self.set_version(locked, current, requested_at);
+            } else if draft.kind == DraftKind::Append {
+                let node_path = RemotePath::from_node(path.volume, current.node_id());
+                return self.append_content(&node_path, content, draft).await;
+            } else if !draft.has_writes && !is_appended {
+                return Ok(Publication::Superseded);
+            } else {
+                return Err(conflict);
+            }
         }
-        self.commit_content(inode_number, draft, &mut guard).await.inspect_err(|&errno| {
-            let path = self.get_path(inode_number).map(|path| path.to_string()).unwrap_or_default();
-            tracing::warn!(
-                path,
-                ?errno,
-                "a commit failed, so the writes since the last one are discarded"
-            );
-            guard.fail(errno);
-        })
     }
 
+    /// Uploads a second time if the first upload has expired, or if its streamed chunks have lost
+    /// their holders since they were sent.
     async fn commit_content(
         &self,
-        inode_number: u64,
-        draft: &Arc<Draft>,
-        guard: &mut DraftGuard<'_>,
-    ) -> Result<()> {
-        let (content, options) = guard.store_content().await?;
-        let _rename_guard = self.directory_rename_lock.read().await;
-        let path_lock = self.lock_inodes().get_inode(inode_number)?.path_lock.clone();
-        let _path_guard = path_lock.lock().await;
-        if self.lock_inodes().get_inode(inode_number)?.is_removed {
-            guard.fail(Errno::ESTALE);
-            return Ok(());
+        path: &RemotePath,
+        content: &mut DraftContent,
+        length: u64,
+        options: WriteOptions,
+    ) -> Result<Entry, Error> {
+        loop {
+            let has_streamed_chunks = content.has_streamed_chunks();
+            let result = match content.store_content(length).await {
+                Ok(stored) => self.client.commit(path, stored, options.clone()).await,
+                Err(error) => Err(error),
+            };
+            let is_retriable = match &result {
+                Err(Error::UploadExpired(_)) => true,
+                Err(Error::Unavailable(_)) if has_streamed_chunks => {
+                    let client = self.client.with_timeout(PROBE_TIMEOUT);
+                    client.query(&path.volume, Query::GetSequence).await.is_ok()
+                }
+                _ => false,
+            };
+            if !is_retriable {
+                return result;
+            }
         }
-        let path = self.get_path(inode_number)?;
-        let entry = self.client.commit(&path, content, options).await.map_err(translate_error)?;
+    }
+
+    async fn append_content(
+        &self,
+        path: &RemotePath,
+        content: &mut DraftContent,
+        draft: &Draft,
+    ) -> Result<Publication, Error> {
+        let (length, read_range) = (content.get_spooled_bytes(), content.build_append_reader());
+        let read_range = |range| std::future::ready(read_range(range));
+        let result = self.client.append(path, length, read_range, build_attributes(draft)).await;
+        result.map(Publication::Append)
+    }
+
+    /// Follows the append that made `entry`, and fails the readers for which bytes have changed.
+    fn invalidate_moved_bytes(&self, locked: &LockedInode<'_>, entry: &Entry) {
+        let mut state = locked.lock_state();
+        let is_replaced = !state.is_extended_by(entry);
+        if is_replaced || entry.size != state.get_length() {
+            state.is_detached |= is_replaced;
+            for handle in state.handles.values_mut() {
+                handle.is_stale |= is_replaced || handle.has_read_draft;
+            }
+            self.watchdog.send_message(&Message::DropPages { inode_number: locked.inode.number });
+        }
+    }
+
+    /// Moves the draft's writes to the recovery directory, and makes its writers report `error`.
+    pub(super) async fn fail_draft(&self, locked: &mut LockedInode<'_>, error: Error) -> Errno {
+        let path = self.lock_inodes().describe_path(locked.inode.number);
+        let name = path.rsplit('/').next().unwrap_or_default().to_owned();
+        let length = locked.lock_state().get_length();
+        match locked.content.take().filter(|content| content.get_spooled_bytes() > 0) {
+            None => tracing::error!(path, %error, "cannot commit a file"),
+            Some(content) => match content.save_for_recovery(name, length).await {
+                Ok(recovery_path) => {
+                    let recovery_path = recovery_path.display();
+                    tracing::error!(path, %error, %recovery_path, "cannot commit a file; its writes are kept");
+                }
+                Err(recovery_error) => {
+                    tracing::error!(path, %error, %recovery_error, "cannot commit a file or keep its writes");
+                }
+            },
+        }
+        let errno = translate_node_error(error);
+        for handle in locked.lock_state().handles.values_mut().filter(|handle| handle.is_writer) {
+            handle.commit_error.get_or_insert(errno);
+        }
+        self.discard_draft(locked);
+        errno
+    }
+
+    /// Returns the inode to its last version. A new file has none, and so ceases to exist.
+    fn discard_draft(&self, locked: &mut LockedInode<'_>) {
+        *locked.content = None;
         let mut inodes = self.lock_inodes();
-        let inode = inodes.get_inode(inode_number)?;
-        guard.rebase(&entry);
-        inode.update_entry(entry);
-        inode.modification_count += 1;
-        if inode.get_dirty_draft().is_none() {
-            inode.draft = Arc::downgrade(draft);
+        let mut state = locked.lock_state();
+        state.draft = None;
+        if let Some(creation) = &state.creation {
+            inodes.remove_new_file(locked.inode, &creation.location);
+            inodes.remove_name(locked.inode.number);
         }
-        Ok(())
+        let is_new = state.creation.is_some();
+        state.is_detached |= is_new;
+        for handle in state.handles.values_mut() {
+            handle.is_stale |= is_new || handle.has_read_draft;
+        }
+        self.watchdog.send_message(&Message::DropPages { inode_number: locked.inode.number });
     }
 }

@@ -1,176 +1,208 @@
 //! Directory listings. Each one is read from the index, page by page, and is never cached.
 
 use std::collections::{BTreeMap, VecDeque};
+use std::sync::Arc;
 
-use fuser::{FileType, INodeNo, ReplyDirectory};
+use fuser::{Errno, FileType, FopenFlags};
 use futures::future::ready;
 use futures::stream::{self, BoxStream};
 use futures::{StreamExt, TryStreamExt};
 use heronfs_client::{Error, RemotePath, VersionId};
 use heronfs_proto::BootTime;
+use indexmap::IndexSet;
 
-use super::FileSystem;
-use super::lookup::get_file_type;
+use super::attributes::get_file_type;
+use super::{Descriptor, FileSystem};
 use crate::errno::{Result, translate_error};
-use crate::inodes::ROOT_INODE;
+use crate::inode::{Handle, Inode};
+use crate::inode_table::{ROOT_INODE, derive_inode_number};
+use crate::replies::{DirectoryItem, OpenedDirectory, OpenedFile};
 
-/// One listing in progress. The offset of an item is its index plus one.
-#[derive(Default)]
-pub(super) struct OpenDirectory {
-    /// `None` before the first read and after an error.
-    remaining: Option<BoxStream<'static, Result<Item>>>,
-    /// The items of the last reply, of which the kernel may ask for some again.
-    buffered: VecDeque<Item>,
-    first_buffered_index: u64,
+/// About as many short names as fit in the kernel's buffer.
+const MAX_REPLY_ITEM_COUNT: usize = 512;
+
+/// The sort key of an item. A listing can continue after it, whether or not the item still exists.
+#[derive(Clone, PartialEq, Eq, PartialOrd, Ord, Hash)]
+enum Position {
+    /// `.` or `..`.
+    Link(&'static str),
+    /// The name of a file that awaited its first commit at the start of the listing.
+    NewFile(String),
+    /// A key of the index: the name, followed by `/` for a directory.
+    Key(String),
 }
 
 struct Item {
-    name: String,
+    position: Position,
     file_type: FileType,
-    identity: Identity,
+    inode_number: u64,
 }
 
-enum Identity {
-    Inode(u64),
-    Version(RemotePath, VersionId),
+/// One listing in progress.
+#[derive(Default)]
+pub(super) struct OpenDirectory {
+    /// The offset of an item is its index here plus one, for as long as the handle exists.
+    positions: IndexSet<Position>,
+    new_files: Arc<BTreeMap<String, Arc<Inode>>>,
+    /// `None` before the first read and after an error.
+    remaining: Option<BoxStream<'static, Result<Item>>>,
+    /// The items that follow `offset`. The kernel may not have taken all of the last reply.
+    buffered: VecDeque<DirectoryItem>,
+    offset: u64,
+}
+
+impl OpenDirectory {
+    fn buffer_item(&mut self, Item { position, file_type, inode_number }: Item) {
+        let name = match &position {
+            Position::Link(name) => name,
+            Position::NewFile(name) | Position::Key(name) => name.trim_end_matches('/'),
+        };
+        let (name, offset) = (name.into(), self.positions.insert_full(position).0 as u64 + 1);
+        self.buffered.push_back(DirectoryItem { name, file_type, inode_number, offset });
+    }
 }
 
 impl FileSystem {
-    pub(crate) fn open_directory(&self) -> u64 {
-        self.directories.insert_handle(Default::default())
-    }
-
-    pub(crate) fn release_directory(&self, inode_number: u64, handle_id: u64) -> Result<()> {
-        self.listed_entries.lock().remove_directory(inode_number);
-        self.directories.remove_handle(handle_id).map(drop)
-    }
-
-    /// Fills `reply` with the items from `start_index` on.
-    pub(crate) async fn read_directory(
+    pub(crate) async fn open_directory(
         &self,
         inode_number: u64,
-        handle_id: u64,
-        start_index: u64,
-        reply: &mut ReplyDirectory,
-    ) -> Result<()> {
-        let handle = self.directories.get_handle(handle_id)?;
-        let directory = &mut *handle.lock().await;
-        let can_continue = start_index > 0 && start_index >= directory.first_buffered_index;
-        let mut remaining = match directory.remaining.take().filter(|_| can_continue) {
-            Some(remaining) => remaining,
-            None => {
-                *directory = OpenDirectory::default();
-                self.listed_entries.lock().remove_directory(inode_number);
-                self.start_listing(inode_number)?
+        thread_id: u32,
+    ) -> Result<OpenedDirectory> {
+        self.finish_lookups(thread_id)?;
+        let handle_id = self.allocate_handle_id();
+        if inode_number != ROOT_INODE {
+            let inode = self.get_inode(inode_number)?;
+            if let Some(walk) = self.find_cached_walk(inode_number) {
+                self.confirm_walk(&inode, walk).await?;
             }
-        };
-        let mut index = directory.first_buffered_index;
-        loop {
-            let position = (index - directory.first_buffered_index) as usize;
-            if position == directory.buffered.len() {
-                let Some(item) = remaining.try_next().await? else { break };
-                directory.buffered.push_back(item);
-            }
-            index += 1;
-            if index <= start_index {
-                directory.buffered.pop_front();
-                directory.first_buffered_index = index;
-                continue;
-            }
-            let Item { name, file_type, identity } = &directory.buffered[position];
-            let number = match identity {
-                Identity::Inode(number) => *number,
-                Identity::Version(path, version) => {
-                    self.lock_inodes().predict_number(path, *version)
-                }
-            };
-            if reply.add(INodeNo(number), index, *file_type, name) {
-                break;
-            }
+            inode.lock_state().handles.insert(handle_id, Handle::default());
         }
-        directory.remaining = Some(remaining);
-        Ok(())
+        self.directories.lock().insert(handle_id, Arc::default());
+        let descriptor = Descriptor { inode_number, handle_id };
+        Ok(OpenedDirectory(OpenedFile { descriptor, flags: FopenFlags::empty() }))
     }
 
-    fn start_listing(&self, inode_number: u64) -> Result<BoxStream<'static, Result<Item>>> {
-        let (parent_number, children) = match inode_number {
+    pub(crate) fn release_directory(&self, Descriptor { inode_number, handle_id }: Descriptor) {
+        self.listed_entries.lock().remove_directory(inode_number);
+        self.directories.lock().remove(&handle_id);
+        if let Ok(inode) = self.get_inode(inode_number) {
+            inode.lock_state().handles.remove(&handle_id);
+        }
+    }
+
+    /// Returns the next items after `offset`, which is 0 or the offset of an earlier item.
+    pub(crate) async fn read_directory(
+        self: &Arc<Self>,
+        Descriptor { inode_number, handle_id }: Descriptor,
+        offset: u64,
+    ) -> Result<Vec<DirectoryItem>> {
+        let handle = self.directories.lock().get(&handle_id).cloned().ok_or(Errno::EBADF)?;
+        let directory = &mut *handle.lock().await;
+        if let Some(index) = directory.buffered.iter().position(|item| item.offset == offset) {
+            directory.buffered.drain(..=index);
+            directory.offset = offset;
+        }
+        let can_continue = offset != 0 && offset == directory.offset;
+        let mut remaining = match directory.remaining.take().filter(|_| can_continue) {
+            Some(remaining) => remaining,
+            None => self.restart_listing(inode_number, directory, offset)?,
+        };
+        while directory.buffered.len() < MAX_REPLY_ITEM_COUNT
+            && let Some(item) = remaining.try_next().await?
+        {
+            // An offset from another handle counts the items from the start.
+            let is_skipped = (directory.positions.len() as u64) < offset;
+            directory.buffer_item(item);
+            directory.buffered.pop_back_if(|_| is_skipped);
+        }
+        directory.remaining = Some(remaining);
+        Ok(directory.buffered.iter().cloned().collect())
+    }
+
+    fn restart_listing(
+        self: &Arc<Self>,
+        inode_number: u64,
+        directory: &mut OpenDirectory,
+        offset: u64,
+    ) -> Result<BoxStream<'static, Result<Item>>> {
+        self.listed_entries.lock().remove_directory(inode_number);
+        (directory.offset, directory.buffered) = (offset, VecDeque::new());
+        let start = directory.positions.get_index((offset as usize).wrapping_sub(1)).cloned();
+        if start.is_none() {
+            directory.new_files = Arc::new(self.lock_inodes().list_new_files(inode_number));
+        }
+        let start_key =
+            if let Some(Position::Key(key)) = &start { Some(key.clone()) } else { None };
+        let (parent_number, remote_items) = match inode_number {
             ROOT_INODE => (ROOT_INODE, self.list_volumes()),
             _ => {
-                let path = self.get_path(inode_number)?;
-                let parent = path.path.parent().map(|parent| path.with_path(parent));
-                let find_number = |parent| Some(self.lock_inodes().find_inode(&parent)?.0);
-                (
-                    parent.and_then(find_number).unwrap_or(ROOT_INODE),
-                    self.list_children(inode_number, path),
-                )
+                let path = self.get_inode(inode_number)?.get_path();
+                let parent_number = self.lock_inodes().get_location(inode_number)?.parent;
+                (parent_number, self.list_children(inode_number, path, start_key))
             }
         };
-        let links = [(".", inode_number), ("..", parent_number)].map(|(name, number)| {
-            let identity = Identity::Inode(number);
-            Ok(Item { name: name.to_owned(), file_type: FileType::Directory, identity })
+        let links = [(".", inode_number), ("..", parent_number)].map(|(name, inode_number)| Item {
+            position: Position::Link(name),
+            file_type: FileType::Directory,
+            inode_number,
         });
-        Ok(stream::iter(links).chain(children).fuse().boxed())
+        let new_files = directory.new_files.clone();
+        let linked_files = new_files.iter().filter(|(_, inode)| !inode.lock_state().is_unlinked);
+        let new_items = linked_files.map(|(name, inode)| Item {
+            position: Position::NewFile(name.clone()),
+            file_type: FileType::RegularFile,
+            inode_number: inode.number,
+        });
+        let local_items = Vec::from_iter(links.into_iter().chain(new_items).map(Ok));
+        let items = stream::iter(local_items).chain(remote_items).try_filter(move |item| {
+            let is_repeated =
+                matches!(&item.position, Position::Key(key) if new_files.contains_key(key));
+            ready(!is_repeated && Some(&item.position) > start.as_ref())
+        });
+        Ok(items.fuse().boxed())
     }
 
     fn list_volumes(&self) -> BoxStream<'static, Result<Item>> {
         let volumes = self.client.list_volumes().try_filter(|volume| ready(volume.is_founded));
         let items = volumes.map_ok(|volume| Item {
-            name: volume.name.to_string(),
+            position: Position::Key(volume.name.to_string()),
             file_type: FileType::Directory,
-            identity: Identity::Version(
-                RemotePath::from_volume(volume.name),
-                VersionId::ROOT_DIRECTORY,
-            ),
+            inode_number: derive_inode_number(&volume.name, VersionId::ROOT_DIRECTORY),
         });
         items.map_err(translate_error).boxed()
     }
 
     fn list_children(
-        &self,
+        self: &Arc<Self>,
         inode_number: u64,
         directory: RemotePath,
+        start_key: Option<String>,
     ) -> BoxStream<'static, Result<Item>> {
-        let uncommitted = self.list_uncommitted_files(&directory);
-        let local_items = uncommitted.clone().into_iter().map(|(name, number)| {
-            Ok(Item { name, file_type: FileType::RegularFile, identity: Identity::Inode(number) })
-        });
-        let (client, listed_entries) = (self.client.clone(), self.listed_entries.clone());
-        let pages = stream::try_unfold(Some(None), move |cursor| {
-            let (client, listed_entries) = (client.clone(), listed_entries.clone());
-            let directory = directory.clone();
+        let file_system = self.clone();
+        let pages = stream::try_unfold(Some(start_key), move |cursor| {
+            let (file_system, directory) = (file_system.clone(), directory.clone());
             async move {
                 let Some(start_after) = cursor else { return Ok::<_, Error>(None) };
                 let requested_at = BootTime::now();
-                let page = client.list_page(&directory, false, start_after).await?;
-                listed_entries.lock().insert_page(inode_number, requested_at, &page.items);
-                let items = page.items.into_iter().map(move |listed| {
+                let page = file_system.client.list_page(&directory, false, start_after).await?;
+                file_system.listed_entries.lock().insert_page(
+                    inode_number,
+                    requested_at,
+                    &page.items,
+                );
+                let inodes = file_system.lock_inodes();
+                let items = Vec::from_iter(page.items.iter().map(|listed| {
+                    let name = listed.path.file_name().unwrap_or_default();
+                    let suffix = if listed.entry.is_directory() { "/" } else { "" };
                     Ok(Item {
-                        name: listed.path.file_name().unwrap_or_default().to_owned(),
+                        position: Position::Key([name, suffix].concat()),
                         file_type: get_file_type(&listed.entry),
-                        identity: Identity::Version(
-                            directory.with_path(listed.path),
-                            listed.entry.version,
-                        ),
+                        inode_number: inodes.predict_number(&directory.volume, &listed.entry),
                     })
-                });
+                }));
                 Ok(Some((stream::iter(items), page.next.map(Some))))
             }
         });
-        let remote_items = pages.try_flatten().map_err(|error: Error| translate_error(error));
-        let remote_items =
-            remote_items.try_filter(move |item| ready(!uncommitted.contains_key(&item.name)));
-        stream::iter(local_items).chain(remote_items).boxed()
-    }
-
-    /// Returns the names and inodes of the open files in `directory` that have no version yet.
-    pub(super) fn list_uncommitted_files(&self, directory: &RemotePath) -> BTreeMap<String, u64> {
-        let open_files = self.files.list_handles();
-        let inodes = self.lock_inodes();
-        let numbers = open_files.iter().map(|file| file.inode_number);
-        numbers
-            .filter_map(|number| {
-                Some((inodes.get_uncommitted_name(number, directory)?.to_owned(), number))
-            })
-            .collect()
+        pages.try_flatten().map_err(|error: Error| translate_error(error)).boxed()
     }
 }

@@ -1,239 +1,211 @@
-//! Name resolution and `stat`.
+//! Name resolution.
 
-use std::ffi::OsStr;
+use std::sync::Arc;
+use std::sync::atomic::Ordering;
 use std::time::Duration;
 
-use fuser::{Errno, FileAttr, FileType, INodeNo};
-use heronfs_client::{Entry, EntryKind, File, OpenOptions, RemotePath};
+use fuser::Errno;
+use heronfs_client::{Entry, Error, ErrorKind, OpenOptions, RemotePath};
 use heronfs_proto::BootTime;
+use heronfs_proto::index::IndexError;
 
-use super::FileSystem;
+use super::{FileSystem, RequestedName};
 use crate::errno::{Result, translate_error};
-use crate::inodes::{Inode, ROOT_INODE};
+use crate::inode::Inode;
+use crate::inode_table::{ALIAS_MARKER, InodeTable, Location, ROOT_INODE};
+use crate::replies::{DIRECTORY_NAME_TIMEOUT, InodeAttributes};
+use crate::thread_lookups::ThreadLookup;
+use crate::watchdog::Message;
 
-/// The kernel repeats a failed lookup of a cached name at once, on the same thread. Within this time
-/// the repeat gets the same error, so that a system call waits for one timeout and not two.
-const FAILURE_LIFETIME: Duration = Duration::from_millis(200);
-/// `st_blksize`. Programs size their buffers by it, and each system call is a round trip.
-const PREFERRED_IO_BYTES: u32 = 128 << 10;
-/// A file of this size or more is probably streamed, so its `st_blksize` is doubled. A larger
-/// buffer would slow the programs that fill it after every seek.
-const LARGE_FILE_BYTES: u64 = 64 << 20;
+/// A lookup that probably precedes a read fetches this much of the file beside its quorum read.
+const PREFETCH_BYTES: u64 = 128 << 10;
+/// Allows for the delivery of a reply and of the next request, beyond the timeout of a name.
+const NAME_TIMEOUT_MARGIN: Duration = Duration::from_millis(250);
 
-pub(super) fn get_file_type(entry: &Entry) -> FileType {
-    match entry.kind {
-        EntryKind::File | EntryKind::SplicedFile { .. } => FileType::RegularFile,
-        EntryKind::Directory => FileType::Directory,
-        EntryKind::Symlink { .. } => FileType::Symlink,
-    }
+/// The directories through which the kernel may have reached an inode without a lookup.
+pub(super) struct CachedWalk {
+    /// Their names, relative to the node of the first ancestor whose name is not cached.
+    pub path: RemotePath,
+    /// Their inode numbers and locations.
+    links: Vec<(u64, Location)>,
 }
 
 impl FileSystem {
     /// Asks the index, so that an open sees every acknowledged write.
-    pub(crate) async fn look_up(
-        &self,
-        parent: u64,
-        name: &OsStr,
-        thread_id: u32,
-    ) -> Result<FileAttr> {
-        let path = self.build_child_path(parent, name)?;
-        let now = BootTime::now();
-        self.preopened_files.lock().take_file(thread_id, now);
-        let listed = self.listed_entries.lock().get_entry(now, parent, &path.path);
-        let is_listed = listed.is_some();
-        let (requested_at, result) = match listed {
-            Some((listed_at, entry)) => (listed_at, Ok(entry)),
-            None => match self.reuse_dirty_inode(&path) {
-                Some(attributes) => return attributes,
-                None => {
-                    let options = self.preopened_files.lock().take_prefetch_options();
-                    let result = self.fetch_entry_once(&path, options, thread_id).await.map(
-                        |(entry, file)| {
-                            if let Some(file) = file {
-                                self.preopened_files.lock().insert_file(thread_id, now, file);
-                            }
-                            entry
-                        },
-                    );
-                    (now, result)
+    pub(crate) async fn look_up(&self, requested: RequestedName) -> Result<InodeAttributes> {
+        let (location, path) = self.resolve_name(&requested)?;
+        let previous = self.thread_lookups.lock().take_lookup(requested.thread_id);
+        let mut lookup = ThreadLookup::new(location, previous)?;
+        let mut result = self.find_inode(&path, &mut lookup).await;
+        match &mut result {
+            Ok(reply) => {
+                // The kernel would complete a rename between two names of one inode by itself.
+                let is_alias = lookup.preceding_number == Some(reply.attributes.ino.0)
+                    && !reply.is_directory();
+                if is_alias {
+                    reply.attributes.ino.0 |= ALIAS_MARKER;
                 }
-            },
-        };
-        let mut inodes = self.lock_inodes();
-        let number = match (inodes.find_inode(&path), result) {
-            // A local change overtook the query.
-            (Some((number, inode)), _) if inode.get_dirty_draft().is_some() => number,
-            (Some((number, inode)), _)
-                if inode.entry.is_some() && inode.validated_at > requested_at =>
-            {
-                number
+                if is_alias || lookup.needs_restart {
+                    reply.timeout = Duration::ZERO;
+                }
+                lookup.inode_number = Some(reply.attributes.ino.0);
             }
-            (_, Ok(entry)) => inodes.insert_entry(&path, entry, requested_at),
-            (_, Err(Errno::ENOENT)) => {
-                inodes.forget_path(&path);
-                return Err(Errno::ENOENT);
-            }
-            (_, Err(errno)) => return Err(errno),
-        };
-        let inode = inodes.count_lookup(number)?;
-        inode.is_listed |= is_listed;
-        self.build_attributes(number, inode)
-    }
-
-    /// Answers from the table if the inode at `path` has uncommitted changes.
-    fn reuse_dirty_inode(&self, path: &RemotePath) -> Option<Result<FileAttr>> {
-        let mut inodes = self.lock_inodes();
-        let (number, inode) = inodes.find_inode(path)?;
-        inode.get_dirty_draft()?;
-        Some(inodes.count_lookup(number).and_then(|inode| self.build_attributes(number, inode)))
-    }
-
-    /// Like [`Self::fetch_entry`], but the kernel's repeat of a failed lookup fails at once.
-    async fn fetch_entry_once(
-        &self,
-        path: &RemotePath,
-        options: OpenOptions,
-        thread_id: u32,
-    ) -> Result<(Entry, Option<File>)> {
-        let key = (thread_id, path.clone());
-        {
-            let (mut failures, now) = (self.failed_lookups.lock(), BootTime::now());
-            failures.retain(|_, failed_at| now - *failed_at < FAILURE_LIFETIME);
-            if failures.remove(&key).is_some() {
-                return Err(Errno::EIO);
+            Err(Errno::ENOENT) if lookup.needs_restart => return Err(Errno::ESTALE),
+            Err(errno) => {
+                lookup.is_failed_revalidation = *errno == Errno::EIO
+                    && self.lock_inodes().find_by_name(&lookup.location).is_some();
             }
         }
-        let is_cached = self.lock_inodes().find_inode(path).is_some();
-        let result = self.fetch_entry(path, options).await;
-        if is_cached && matches!(result, Err(Errno::EIO)) {
-            self.failed_lookups.lock().insert(key, BootTime::now());
-        }
+        self.thread_lookups.lock().insert_lookup(requested.thread_id, lookup);
         result
     }
 
-    async fn fetch_entry(
-        &self,
-        path: &RemotePath,
-        options: OpenOptions,
-    ) -> Result<(Entry, Option<File>)> {
-        let query = self.client.stat_or_open(path);
-        self.client.prefetch_during(path, options, query).await.map_err(translate_error)
+    /// Precedes the request that follows the lookups of a system call, and returns the last one.
+    /// After `ESTALE` the kernel resolves the path again, without its cache.
+    pub(super) fn finish_lookups(&self, thread_id: u32) -> Result<Option<ThreadLookup>> {
+        match self.thread_lookups.lock().take_lookup(thread_id) {
+            Some(lookup) if lookup.needs_restart => Err(Errno::ESTALE),
+            lookup => Ok(lookup),
+        }
     }
 
-    /// Returns whether the inode's attributes can change only through a request of the kernel.
-    pub(crate) fn has_stable_attributes(&self, inode_number: u64) -> bool {
-        let is_stable = |inode: &mut Inode| {
-            !inode.is_directory() && inode.draft.strong_count() == 0 && inode.writer_count == 0
+    async fn find_inode(
+        &self,
+        path: &RemotePath,
+        lookup: &mut ThreadLookup,
+    ) -> Result<InodeAttributes> {
+        let now = BootTime::now();
+        // Its first commit can overtake the query.
+        let new_file = self.lock_inodes().find_new_file(&lookup.location);
+        let listed = self.listed_entries.lock().get_entry(now, &lookup.location);
+        lookup.is_listed = listed.is_some();
+        let (requested_at, result) = match listed {
+            Some((listed_at, entry)) => (listed_at, Ok(entry)),
+            None => (now, self.fetch_entry(path, lookup).await),
         };
-        self.lock_inodes().get_inode(inode_number).is_ok_and(is_stable)
+        let location = &lookup.location;
+        if let Some(inode) = new_file {
+            match &result {
+                Ok(entry) => self.merge_new_file(&inode, entry, requested_at).await,
+                Err(Errno::ENOENT) => {
+                    return Ok(self.publish_inode(&mut self.lock_inodes(), inode, location));
+                }
+                Err(_) => {}
+            }
+        }
+        Ok(self.publish_entry(location, path, result?, requested_at).await)
+    }
+
+    async fn fetch_entry(&self, path: &RemotePath, lookup: &mut ThreadLookup) -> Result<Entry> {
+        let walk = self.find_cached_walk(lookup.location.parent);
+        let query = async {
+            if let Some(walk) = walk
+                && let Ok(walked_path) = walk.path.join(&lookup.location.name)
+            {
+                match self.client.stat_or_open_in(&walked_path, path.path.anchor()).await {
+                    Err(Error::Index(IndexError::NoSuchNode(_))) => self.expire_walk(walk),
+                    result => return result,
+                }
+                lookup.needs_restart = true;
+            }
+            self.client.stat_or_open(path).await
+        };
+        // Only a short range is fetched without a delay.
+        let expects_read = self.expects_read.swap(false, Ordering::Relaxed);
+        let range = 0..if expects_read { PREFETCH_BYTES } else { u64::MAX };
+        let result = self.client.prefetch_during(path, OpenOptions { version: None, range }, query);
+        let (entry, file) = result.await.map_err(translate_error)?;
+        lookup.file = file;
+        Ok(entry)
+    }
+
+    /// Returns the cached names that lead to the directory `inode_number`, if there are any.
+    pub(super) fn find_cached_walk(&self, inode_number: u64) -> Option<CachedWalk> {
+        let (inodes, now, mut links) = (self.lock_inodes(), BootTime::now(), Vec::new());
+        let anchor = inodes.iter_ancestors(inode_number).find(|record| {
+            let is_cached = record.name_cached_until > now && record.location.parent != ROOT_INODE;
+            links.extend(is_cached.then(|| (record.inode.number, record.location.clone())));
+            !is_cached
+        })?;
+        let mut names = links.iter().rev().map(|(_, location)| &location.name);
+        let path = names.try_fold(anchor.inode.get_path(), |path, name| path.join(name)).ok()?;
+        (!links.is_empty()).then_some(CachedWalk { path, links })
+    }
+
+    fn expire_walk(&self, walk: CachedWalk) {
+        for (inode_number, location) in walk.links {
+            self.watchdog.send_message(&Message::ExpireName(location));
+            self.lock_inodes().expire_name(inode_number);
+        }
+    }
+
+    /// Fails with `ESTALE`, once, if `walk` no longer leads to the directory `inode`. Otherwise it
+    /// updates the directory's attributes.
+    pub(super) async fn confirm_walk(&self, inode: &Inode, walk: CachedWalk) -> Result<()> {
+        let (node_id, requested_at) = (inode.lock_state().entry.node_id(), BootTime::now());
+        match self.client.stat(&walk.path).await {
+            Ok(entry) if entry.node_id() == node_id => {
+                inode.lock_state().merge_known_version(&entry, requested_at);
+                Ok(())
+            }
+            Err(error) if !matches!(error.kind(), ErrorKind::NotFound | ErrorKind::Conflict) => {
+                Err(translate_error(error))
+            }
+            _ => {
+                self.expire_walk(walk);
+                Err(Errno::ESTALE)
+            }
+        }
+    }
+
+    /// Gives the kernel a reference to the inode of `entry`, which was at `location` at
+    /// `requested_at` or later.
+    pub(super) async fn publish_entry(
+        &self,
+        location: &Location,
+        RemotePath { volume, .. }: &RemotePath,
+        entry: Entry,
+        requested_at: BootTime,
+    ) -> InodeAttributes {
+        let mut replaced_number = None;
+        loop {
+            let inode = {
+                let mut inodes = self.lock_inodes();
+                match inodes.find_by_node(volume, &entry) {
+                    Some(inode) if Some(inode.number) != replaced_number => inode,
+                    _ => {
+                        let inode = inodes.insert_entry(volume, entry, requested_at);
+                        return self.publish_inode(&mut inodes, inode, location);
+                    }
+                }
+            };
+            let is_known = inode.lock_state().merge_known_version(&entry, requested_at);
+            // The lock waits for a commit of this mount, which may have made that version.
+            if is_known
+                || self.follow_version(&mut inode.lock_content().await, &entry, requested_at).await
+            {
+                return self.publish_inode(&mut self.lock_inodes(), inode, location);
+            }
+            replaced_number = Some(inode.number);
+        }
+    }
+
+    pub(super) fn publish_inode(
+        &self,
+        inodes: &mut InodeTable,
+        inode: Arc<Inode>,
+        location: &Location,
+    ) -> InodeAttributes {
+        let record = inodes.count_lookup(inode, location);
+        let attributes = self.build_attributes(&record.inode);
+        if attributes.is_directory() {
+            record.name_cached_until =
+                BootTime::now() + DIRECTORY_NAME_TIMEOUT + NAME_TIMEOUT_MARGIN;
+        }
+        attributes
     }
 
     pub(crate) fn forget_inode(&self, inode_number: u64, lookup_count: u64) {
         self.lock_inodes().forget_lookups(inode_number, lookup_count);
-    }
-
-    /// The attributes of a file describe its own version, and a `stat` by path starts with a
-    /// lookup. Those of a directory change with its children, so the index is asked.
-    pub(crate) async fn get_attributes(&self, inode_number: u64) -> Result<FileAttr> {
-        if inode_number == ROOT_INODE {
-            return Ok(self.build_root_attributes());
-        }
-        let requested_at = BootTime::now();
-        let path = {
-            let mut inodes = self.lock_inodes();
-            let inode = inodes.get_inode(inode_number)?;
-            if inode.is_removed || !inode.is_directory() {
-                return self.build_attributes(inode_number, inode);
-            }
-            inode.path.clone()
-        };
-        let result = self.fetch_entry(&path, OpenOptions::default()).await;
-        let mut inodes = self.lock_inodes();
-        let inode = inodes.get_inode(inode_number)?;
-        match result {
-            _ if inode.validated_at > requested_at => {}
-            Ok((entry, _)) if inode.get_version() == Some(entry.version) => {
-                (inode.entry, inode.validated_at) = (Some(entry), requested_at);
-            }
-            // The kernel resolves the path again after this error.
-            Ok(_) | Err(Errno::ENOENT | Errno::ENOTDIR) => return Err(Errno::ESTALE),
-            Err(errno) => return Err(errno),
-        }
-        self.build_attributes(inode_number, inode)
-    }
-
-    pub(crate) fn read_link(&self, inode_number: u64) -> Result<Vec<u8>> {
-        match &self.lock_inodes().get_inode(inode_number)?.entry {
-            Some(Entry { kind: EntryKind::Symlink { target }, .. }) => {
-                Ok(target.clone().into_bytes())
-            }
-            _ => Err(Errno::EINVAL),
-        }
-    }
-
-    /// Gives the kernel a reference to `entry`, which this mount has just created at `path`.
-    pub(super) fn publish_entry(&self, path: &RemotePath, entry: Entry) -> Result<FileAttr> {
-        let mut inodes = self.lock_inodes();
-        let number = inodes.insert_entry(path, entry, BootTime::now());
-        self.build_attributes(number, inodes.count_lookup(number)?)
-    }
-
-    pub(super) fn build_attributes(&self, number: u64, inode: &Inode) -> Result<FileAttr> {
-        let (kind, size, mode, modified, changed) = match (inode.get_dirty_draft(), &inode.entry) {
-            (Some(draft), _) => {
-                let status = draft.get_status();
-                (
-                    FileType::RegularFile,
-                    status.length,
-                    status.mode,
-                    status.modified,
-                    status.modified,
-                )
-            }
-            (None, Some(entry)) => {
-                (get_file_type(entry), entry.size, entry.mode, entry.modified, entry.created)
-            }
-            // The first commit failed.
-            (None, None) => return Err(Errno::ESTALE),
-        };
-        Ok(FileAttr {
-            ino: INodeNo(number),
-            size,
-            blocks: size.div_ceil(512),
-            atime: modified.into(),
-            mtime: modified.into(),
-            ctime: changed.into(),
-            crtime: changed.into(),
-            kind,
-            perm: (mode & 0o7777) as u16,
-            nlink: u32::from(!inode.is_removed),
-            blksize: if size < LARGE_FILE_BYTES {
-                PREFERRED_IO_BYTES
-            } else {
-                2 * PREFERRED_IO_BYTES
-            },
-            ..self.build_root_attributes()
-        })
-    }
-
-    fn build_root_attributes(&self) -> FileAttr {
-        FileAttr {
-            ino: INodeNo(ROOT_INODE),
-            size: 0,
-            blocks: 0,
-            atime: self.mounted_at,
-            mtime: self.mounted_at,
-            ctime: self.mounted_at,
-            crtime: self.mounted_at,
-            kind: FileType::Directory,
-            perm: 0o555,
-            // For a directory, 1 tells `find` that the number of subdirectories is unknown.
-            nlink: 1,
-            uid: self.owner.0,
-            gid: self.owner.1,
-            rdev: 0,
-            blksize: PREFERRED_IO_BYTES,
-            flags: 0,
-        }
     }
 }

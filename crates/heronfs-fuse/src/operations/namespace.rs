@@ -1,16 +1,19 @@
 //! Creating, removing and renaming entries.
 
-use std::collections::BTreeMap;
-use std::ffi::OsStr;
 use std::path::Path;
 
-use fuser::{Errno, FileAttr, RenameFlags};
-use heronfs_client::{Attributes, Condition, RemotePath, RemoveMode, WriteOptions};
+use fuser::{Errno, RenameFlags};
+use heronfs_client::{
+    Attributes, Condition, Entry, Error, ErrorKind, RemotePath, RemoveMode, WriteOptions,
+};
 use heronfs_proto::BootTime;
-use tokio::sync::OwnedMutexGuard;
+use heronfs_proto::index::IndexError;
 
-use super::FileSystem;
+use super::{FileSystem, RequestedName};
 use crate::errno::{Result, translate_error};
+use crate::inode::LockedInode;
+use crate::inode_table::Location;
+use crate::replies::InodeAttributes;
 
 fn build_options(condition: Condition, mode: Option<u32>) -> WriteOptions {
     let attributes = Attributes { mode, ..Attributes::default() };
@@ -20,128 +23,180 @@ fn build_options(condition: Condition, mode: Option<u32>) -> WriteOptions {
 impl FileSystem {
     pub(crate) async fn create_directory(
         &self,
-        parent: u64,
-        name: &OsStr,
+        name: RequestedName,
         mode: u32,
-    ) -> Result<FileAttr> {
-        let path = self.build_mutable_path(parent, name)?;
-        let result =
-            self.client.create_directory(&path, build_options(Condition::Absent, Some(mode)));
-        self.publish_entry(&path, result.await.map_err(translate_error)?)
+    ) -> Result<InodeAttributes> {
+        let create =
+            |path, options| async move { self.client.create_directory(&path, options).await };
+        self.create_entry(name, mode, create).await
     }
 
     pub(crate) async fn create_empty_file(
         &self,
-        parent: u64,
-        name: &OsStr,
+        name: RequestedName,
         mode: u32,
-    ) -> Result<FileAttr> {
-        let path = self.build_mutable_path(parent, name)?;
-        let result = self.client.put(&path, &[][..], build_options(Condition::Absent, Some(mode)));
-        self.publish_entry(&path, result.await.map_err(translate_error)?)
+    ) -> Result<InodeAttributes> {
+        let create = |path, options| async move { self.client.put(&path, &[][..], options).await };
+        self.create_entry(name, mode, create).await
     }
 
     pub(crate) async fn create_symlink(
         &self,
-        parent: u64,
-        name: &OsStr,
+        name: RequestedName,
         target: &Path,
-    ) -> Result<FileAttr> {
-        let path = self.build_mutable_path(parent, name)?;
+    ) -> Result<InodeAttributes> {
         let target = target.to_str().ok_or(Errno::EILSEQ)?.to_owned();
-        let options = build_options(Condition::Absent, Some(0o777));
-        let result = self.client.create_symlink(&path, target, options);
-        self.publish_entry(&path, result.await.map_err(translate_error)?)
+        let create =
+            |path, options| async move { self.client.create_symlink(&path, target, options).await };
+        self.create_entry(name, 0o777, create).await
     }
 
-    pub(crate) async fn remove_entry(
+    async fn create_entry<Creation: Future<Output = Result<Entry, Error>>>(
         &self,
-        parent: u64,
-        name: &OsStr,
-        mode: RemoveMode,
-    ) -> Result<()> {
-        let path = self.build_mutable_path(parent, name)?;
-        self.require_no_uncommitted_files(&path)?;
-        let _path_guards = self.lock_paths(&[&path]).await;
-        if !self.is_uncommitted_file(&path) {
-            self.client.remove(&path, mode, Condition::Always).await.map_err(translate_error)?;
-        }
-        self.listed_entries.lock().remove_path(BootTime::now(), &path.path);
-        self.lock_inodes().remove_path(&path);
-        Ok(())
+        name: RequestedName,
+        mode: u32,
+        create: impl FnOnce(RemotePath, WriteOptions) -> Creation,
+    ) -> Result<InodeAttributes> {
+        let ((location, path), requested_at) = (self.resolve_mutable_name(&name)?, BootTime::now());
+        let result = create(path.clone(), build_options(Condition::Absent, Some(mode))).await;
+        Ok(self
+            .publish_entry(&location, &path, result.map_err(translate_error)?, requested_at)
+            .await)
+    }
+
+    pub(crate) async fn remove_entry(&self, name: RequestedName, mode: RemoveMode) -> Result<()> {
+        let (location, path) = &self.resolve_mutable_name(&name)?;
+        // Another client may have stored the name of a new file too, so the index is always asked.
+        let has_new_file = self.lock_inodes().find_new_file(location).is_some();
+        let remove = |condition| async move {
+            match self.client.remove(path, mode, condition).await {
+                Err(Error::Index(IndexError::NotFound(_)))
+                    if has_new_file && condition == Condition::Always =>
+                {
+                    Ok(())
+                }
+                result => result.map(drop),
+            }
+        };
+        self.take_name(location, path, remove).await
     }
 
     pub(crate) async fn rename_entry(
         &self,
-        (source_parent, source_name): (u64, &OsStr),
-        (destination_parent, destination_name): (u64, &OsStr),
+        source_name: RequestedName,
+        destination_name: RequestedName,
         flags: RenameFlags,
     ) -> Result<()> {
-        let source = self.build_mutable_path(source_parent, source_name)?;
-        let destination = self.build_mutable_path(destination_parent, destination_name)?;
-        if source.volume != destination.volume {
+        let (source, source_path) = &self.resolve_mutable_name(&source_name)?;
+        let (destination, destination_path) = &self.resolve_mutable_name(&destination_name)?;
+        if source_path.volume != destination_path.volume {
             return Err(Errno::EXDEV);
         }
-        let condition = match flags {
-            RenameFlags::RENAME_NOREPLACE => Condition::Absent,
-            _ if flags.is_empty() => Condition::Always,
-            _ => return Err(Errno::EINVAL),
-        };
-        self.require_no_uncommitted_files(&destination)?;
-        let (inode_number, draft, is_directory) = {
-            let inodes = self.lock_inodes();
-            let (number, inode) = inodes.find_inode(&source).ok_or(Errno::ESTALE)?;
-            (number, inode.get_dirty_draft(), inode.is_directory())
-        };
+        if !(flags - RenameFlags::RENAME_NOREPLACE).is_empty() {
+            return Err(Errno::EINVAL);
+        }
         // The new name must have the content that the program has written.
-        if let Some(draft) = draft {
-            self.commit_draft(inode_number, &draft).await?;
+        let source_inode = self.lock_inodes().find_by_name(source);
+        if let Some(inode) = &source_inode {
+            self.commit_if(inode, |state| {
+                state.creation.is_some()
+                    || state.draft.as_ref().is_some_and(|draft| draft.has_writes)
+            })
+            .await?;
         }
-        let _rename_guard = match is_directory {
-            true => Some(self.directory_rename_lock.write().await),
-            false => None,
+        let rename = |condition| {
+            self.client.rename(source_path, destination_path, build_options(condition, None))
         };
-        let _path_guards = self.lock_paths(&[&source, &destination]).await;
-        let result = self.client.rename(&source, &destination, build_options(condition, None));
-        let entry = result.await.map_err(translate_error)?;
-
-        self.listed_entries.lock().remove_all(BootTime::now());
+        let entry = match flags.is_empty() {
+            true => self.take_name(destination, destination_path, rename).await?,
+            false => rename(Condition::Absent).await.map_err(translate_error)?,
+        };
+        self.listed_entries.lock().record_change(BootTime::now(), source);
         let mut inodes = self.lock_inodes();
-        if inodes.find_inode(&destination).is_some_and(|(number, _)| number != inode_number) {
-            inodes.remove_path(&destination);
-        }
-        inodes.move_inode(inode_number, &destination);
-        let inode = inodes.get_inode(inode_number)?;
-        if inode.get_version() == Some(entry.version) {
-            inode.update_entry(entry);
+        if let Some(inode) = inodes.find_by_node(&source_path.volume, &entry) {
+            inodes.move_inode(inode.number, destination);
+            inode.lock_state().advance_change_time();
         }
         Ok(())
     }
 
-    /// Waits for the commits to `paths`, and blocks later ones while the guards live.
-    async fn lock_paths(&self, paths: &[&RemotePath]) -> Vec<OwnedMutexGuard<()>> {
-        let path_locks: BTreeMap<_, _> = {
-            let inodes = self.lock_inodes();
-            let known = paths.iter().filter_map(|path| inodes.find_inode(path));
-            known.map(|(number, inode)| (number, inode.path_lock.clone())).collect()
-        };
-        let mut guards = Vec::new();
-        for path_lock in path_locks.into_values() {
-            guards.push(path_lock.lock_owned().await);
+    /// Runs `mutate`, which removes or replaces whatever is at `location` if its condition holds.
+    /// The inode that so loses its name stays usable through its handles.
+    async fn take_name<T, Mutation: Future<Output = Result<T, Error>>>(
+        &self,
+        location: &Location,
+        path: &RemotePath,
+        mutate: impl Fn(Condition) -> Mutation,
+    ) -> Result<T> {
+        let new_file = self.lock_inodes().find_new_file(location);
+        let mut locked_new_file = None;
+        if let Some(inode) = &new_file {
+            let locked = inode.lock_content().await;
+            locked_new_file = Some(locked).filter(|locked| locked.lock_state().creation.is_some());
         }
-        guards
+        let output = self.take_committed_name(location, path, mutate).await?;
+        if let Some(locked) = locked_new_file {
+            self.lock_inodes().remove_new_file(locked.inode, location);
+            self.record_unlink(&locked);
+            Self::mark_unlinked(&locked, None);
+        }
+        self.listed_entries.lock().record_change(BootTime::now(), location);
+        Ok(output)
     }
 
-    fn is_uncommitted_file(&self, path: &RemotePath) -> bool {
-        self.lock_inodes().find_inode(path).is_some_and(|(_, inode)| inode.entry.is_none())
+    /// The writes to an unlinked inode are never committed, so the condition proves which it is.
+    async fn take_committed_name<T, Mutation: Future<Output = Result<T, Error>>>(
+        &self,
+        location: &Location,
+        path: &RemotePath,
+        mutate: impl Fn(Condition) -> Mutation,
+    ) -> Result<T> {
+        let inode = self.lock_inodes().find_by_name(location);
+        let mut target = inode.filter(|inode| inode.lock_state().creation.is_none()).map(|inode| {
+            let version = inode.lock_state().entry.version;
+            (inode, version)
+        });
+        while let Some((inode, version)) = target {
+            // The index does not know the new files that are still open in a directory.
+            if !self.lock_inodes().list_new_files(inode.number).is_empty() {
+                return Err(Errno::ENOTEMPTY);
+            }
+            let locked = inode.lock_content().await;
+            let (version, has_readers) = {
+                let state = locked.lock_state();
+                (version.max(state.entry.version), state.has_readers())
+            };
+            let held_file = match has_readers {
+                true => self.hold_version(&inode).await.or_else(ignore_stale_version)?,
+                false => None,
+            };
+            match mutate(Condition::Version(version)).await {
+                Err(Error::Index(IndexError::VersionMismatch { .. })) => drop(locked),
+                result => {
+                    let output = result.map_err(translate_error)?;
+                    self.record_unlink(&locked);
+                    Self::mark_unlinked(&locked, held_file);
+                    return Ok(output);
+                }
+            }
+            target = match self.client.stat(path).await {
+                Ok(entry) => {
+                    self.lock_inodes().find_by_node(&path.volume, &entry).zip(Some(entry.version))
+                }
+                Err(error) if error.kind() == ErrorKind::NotFound => None,
+                Err(error) => return Err(translate_error(error)),
+            };
+        }
+        mutate(Condition::Always).await.map_err(translate_error)
     }
 
-    /// The index does not know the new files that are still open in `directory`.
-    fn require_no_uncommitted_files(&self, directory: &RemotePath) -> Result<()> {
-        if self.list_uncommitted_files(directory).is_empty() {
-            Ok(())
-        } else {
-            Err(Errno::ENOTEMPTY)
-        }
+    fn record_unlink(&self, locked: &LockedInode<'_>) {
+        self.lock_inodes().remove_name(locked.inode.number);
+        locked.lock_state().advance_change_time();
     }
+}
+
+/// A version that the index has already discarded does not prevent the removal of its successor.
+fn ignore_stale_version<T>(errno: Errno) -> Result<Option<T>> {
+    if errno == Errno::ESTALE { Ok(None) } else { Err(errno) }
 }

@@ -6,9 +6,10 @@ use std::time::Duration;
 
 use anyhow::Context as _;
 use heronfs_client::ErrorKind;
-use heronfs_fuse::{DEFAULT_SPOOL_LIMIT_BYTES, MountOptions, serve_mount};
+use heronfs_fuse::{DEFAULT_SPOOL_LIMIT_BYTES, MountOptions, run_watchdog, serve_mount};
 use heronfs_proto::RingKey;
 use heronfs_proto::control::Subject;
+use tokio::signal::unix::{SignalKind, signal};
 
 use crate::context::Context;
 use crate::signals::StopSignals;
@@ -18,6 +19,8 @@ use crate::units::Size;
 const DEFAULT_SPOOL_DIRECTORY: &str = "/var/tmp";
 /// How long the start waits for a seed to accept or reject the credential.
 const PROBE_TIMEOUT: Duration = Duration::from_secs(2);
+/// The mount point follows, for `ps`. The watchdog reads no configuration.
+const WATCHDOG_ARGUMENTS: [&str; 4] = ["mount", "--watchdog", "--config=/dev/null", "--"];
 
 #[derive(clap::Args)]
 pub struct Arguments {
@@ -33,10 +36,18 @@ pub struct Arguments {
     /// The most uncommitted data to keep in --cache-dir, else $TMPDIR, else /var/tmp [default: 16GiB]
     #[arg(long, env = "HERONFS_SPOOL_LIMIT", value_name = "SIZE")]
     spool_limit: Option<Size>,
+    /// Run as the watchdog process of a mount, which starts it
+    #[arg(long, hide = true)]
+    watchdog: bool,
 }
 
 pub async fn run(arguments: Arguments, context: &Context) -> anyhow::Result<()> {
+    if arguments.watchdog {
+        return run_watchdog().context("the watchdog of the mount failed");
+    }
     let mut signals = StopSignals::install()?;
+    // Jobs that use the mount can outlive the terminal that started it.
+    let _hangups = signal(SignalKind::hangup())?;
     let client = context.connect_daemon(&context.load_credential()?).await?;
     let spool_directory = client.config().cache_directory.clone();
     let spool_directory = spool_directory.or_else(|| env::var_os("TMPDIR").map(PathBuf::from));
@@ -45,6 +56,11 @@ pub async fn run(arguments: Arguments, context: &Context) -> anyhow::Result<()> 
         spool_limit_bytes: arguments.spool_limit.map_or(DEFAULT_SPOOL_LIMIT_BYTES, |size| size.0),
         is_read_only: arguments.read_only,
         allow_other: arguments.allow_other,
+        watchdog_arguments: WATCHDOG_ARGUMENTS
+            .iter()
+            .map(Into::into)
+            .chain([(&arguments.mount_point).into()])
+            .collect(),
     };
 
     // A wrong credential is an error. An unreachable cluster is not: a laptop may be offline.
@@ -54,6 +70,9 @@ pub async fn run(arguments: Arguments, context: &Context) -> anyhow::Result<()> 
         Err(error) => tracing::warn!(%error, "mounting without a connection to the cluster"),
         Ok(_) => {}
     }
+
+    let cache = client.open_private_cache(&options.spool_directory);
+    let _cache = cache.inspect_err(|error| tracing::warn!(%error, "mounting without a cache"));
 
     let mount_point = &arguments.mount_point;
     let on_ready = || tracing::info!(mount_point = %mount_point.display(), "mounted");

@@ -1,0 +1,239 @@
+//! The state that all descriptors and mappings of one file share.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
+use fuser::Errno;
+use heronfs_client::{Entry, File, Name, RemotePath};
+use heronfs_proto::BootTime;
+use heronfs_proto::index::UnixTime;
+use parking_lot::{Mutex, MutexGuard};
+
+use crate::draft::{Draft, DraftKind, Writers};
+use crate::draft_content::DraftContent;
+use crate::errno::Result;
+use crate::inode_table::Location;
+
+pub(crate) struct Inode {
+    pub number: u64,
+    pub volume: Name,
+    state: Mutex<InodeState>,
+    content: tokio::sync::Mutex<Option<Box<DraftContent>>>,
+}
+
+/// The exclusive right to change an inode's version, draft or link count.
+pub(crate) struct LockedInode<'a> {
+    pub inode: &'a Arc<Inode>,
+    /// The bytes of [`InodeState::draft`].
+    pub content: tokio::sync::MutexGuard<'a, Option<Box<DraftContent>>>,
+}
+
+/// What is readable while a commit has the inode locked.
+pub(crate) struct InodeState {
+    /// The last known version. Until its first commit, a new file has an empty placeholder.
+    pub entry: Entry,
+    /// `entry` was current at this time or later.
+    pub validated_at: BootTime,
+    /// The time at which `entry` was set.
+    received_at: BootTime,
+    /// Where a new file will be committed.
+    pub creation: Option<Creation>,
+    pub draft: Option<Draft>,
+    /// `entry`, opened. It is kept while a handle is.
+    pub file: Option<File>,
+    /// `file` stays readable although the index has removed it.
+    pub is_held: bool,
+    /// It lost its name through this mount, so its draft is never committed.
+    pub is_unlinked: bool,
+    /// No lookup returns it: it was never committed, or has appended to a replacement.
+    pub is_detached: bool,
+    /// `ctime`, which never decreases.
+    pub changed: UnixTime,
+    pub handles: BTreeMap<u64, Handle>,
+    pub writers: Writers,
+    /// Bytes have been read from it, so a further reader probably reads them again.
+    pub was_read: bool,
+    pub pages: PageLease,
+}
+
+#[derive(Clone)]
+pub(crate) struct Creation {
+    pub location: Location,
+    pub path: RemotePath,
+    pub is_exclusive: bool,
+}
+
+/// One open file description, which its duplicates and mappings share.
+#[derive(Default)]
+pub(crate) struct Handle {
+    pub is_readable: bool,
+    /// It can write, or its `open` created or truncated the file.
+    pub is_writer: bool,
+    /// [`InodeState::file`] with a read-ahead of its own.
+    pub reader: Option<File>,
+    /// It may have returned bytes that only the present draft has.
+    pub has_read_draft: bool,
+    /// Bytes that it returned were moved or discarded, so its reads fail.
+    pub is_stale: bool,
+    /// The error of a commit that may have included its writes.
+    pub commit_error: Option<Errno>,
+}
+
+/// What the kernel may have of an inode in its page cache.
+#[derive(Default)]
+pub(crate) struct PageLease {
+    /// The total length of the pages that the kernel has read.
+    pub served_bytes: u64,
+    /// The time at which the watchdog drops the pages, while a readable handle exists.
+    pub deadline: BootTime,
+    pub is_renewing: bool,
+}
+
+impl Inode {
+    pub(crate) fn new(
+        number: u64,
+        volume: Name,
+        entry: Entry,
+        validated_at: BootTime,
+    ) -> Arc<Self> {
+        let state = InodeState {
+            changed: entry.changed(),
+            entry,
+            validated_at,
+            received_at: BootTime::now(),
+            creation: None,
+            draft: None,
+            file: None,
+            is_held: false,
+            is_unlinked: false,
+            is_detached: false,
+            handles: BTreeMap::new(),
+            writers: Writers::default(),
+            was_read: false,
+            pages: PageLease::default(),
+        };
+        Arc::new(Self { number, volume, state: Mutex::new(state), content: Default::default() })
+    }
+
+    pub(crate) fn lock_state(&self) -> MutexGuard<'_, InodeState> {
+        self.state.lock()
+    }
+
+    pub(crate) async fn lock_content(self: &Arc<Self>) -> LockedInode<'_> {
+        LockedInode { inode: self, content: self.content.lock().await }
+    }
+
+    /// Returns the path that denotes the inode's node, or the destination of a new file.
+    pub(crate) fn get_path(&self) -> RemotePath {
+        let state = self.lock_state();
+        match &state.creation {
+            Some(creation) => creation.path.clone(),
+            None => RemotePath::from_node(self.volume.clone(), state.entry.node_id()),
+        }
+    }
+
+    pub(crate) fn is_directory(&self) -> bool {
+        self.lock_state().entry.is_directory()
+    }
+}
+
+impl<'a> LockedInode<'a> {
+    pub(crate) fn lock_state(&self) -> MutexGuard<'a, InodeState> {
+        self.inode.lock_state()
+    }
+}
+
+impl InodeState {
+    pub(crate) fn get_length(&self) -> u64 {
+        self.draft.as_ref().map_or(self.entry.size, |draft| draft.length)
+    }
+
+    pub(crate) fn get_draft_kind(&self) -> Option<DraftKind> {
+        self.draft.as_ref().map(|draft| draft.kind)
+    }
+
+    /// Returns whether the content is entirely this mount's, and so needs no lease.
+    pub(crate) fn is_local(&self) -> bool {
+        self.creation.is_some() || self.get_draft_kind() == Some(DraftKind::Replacement)
+    }
+
+    /// Returns whether `entry`, of the same node, is the known version or an older one. The known
+    /// version takes its attributes, unless they are older than the present ones.
+    pub(crate) fn merge_known_version(&mut self, entry: &Entry, requested_at: BootTime) -> bool {
+        if entry.version == self.entry.version && !self.is_unlinked {
+            self.validated_at = self.validated_at.max(requested_at);
+            if requested_at > self.received_at || entry.changed() > self.entry.changed() {
+                self.set_entry(entry.clone(), self.validated_at);
+            }
+        }
+        entry.version <= self.entry.version
+    }
+
+    /// Returns whether `entry` starts with all the bytes of the known version.
+    pub(crate) fn is_extended_by(&self, entry: &Entry) -> bool {
+        match &self.creation {
+            _ if self.is_unlinked => false,
+            Some(creation) => entry.is_file() && !creation.is_exclusive,
+            None => entry.extends(&self.entry),
+        }
+    }
+
+    /// Returns whether `entry` has the content of the known version.
+    pub(crate) fn is_identical_to(&self, entry: &Entry) -> bool {
+        self.is_extended_by(entry) && entry.size == self.entry.size
+    }
+
+    pub(crate) fn set_entry(&mut self, entry: Entry, validated_at: BootTime) {
+        self.file.take_if(|file| file.entry().version != entry.version);
+        self.changed = self.changed.max(entry.changed());
+        (self.entry, self.validated_at, self.received_at) = (entry, validated_at, BootTime::now());
+    }
+
+    /// Keeps `file` for the reads to come, if it is the known version.
+    pub(crate) fn offer_file(&mut self, file: File) {
+        let is_live = |present: &File| self.is_held || present.lease_expiry() > BootTime::now();
+        if file.entry().version == self.entry.version && !self.file.as_ref().is_some_and(is_live) {
+            self.file = Some(file);
+        }
+    }
+
+    /// Advances `ctime`, also if the clock of the index is ahead of this host's.
+    pub(crate) fn advance_change_time(&mut self) {
+        self.changed = UnixTime::now().max(UnixTime(self.changed.0.saturating_add(1)));
+    }
+
+    /// Records a change of `kind` that leaves `length` bytes, and starts a draft if necessary.
+    pub(crate) fn record_change(&mut self, kind: DraftKind, length: u64) -> &mut Draft {
+        self.advance_change_time();
+        let draft = self.draft.get_or_insert_default();
+        (draft.kind, draft.length, draft.modified) =
+            (draft.kind.max(kind), length, UnixTime::now());
+        draft
+    }
+
+    /// Returns the handle `handle_id`, or the error of a commit that it must report.
+    pub(crate) fn get_handle(&mut self, handle_id: u64) -> Result<&mut Handle> {
+        let handle = self.handles.get_mut(&handle_id).ok_or(Errno::EBADF)?;
+        handle.commit_error.map_or(Ok(handle), Err)
+    }
+
+    /// Like [`Self::get_handle`], for a read.
+    pub(crate) fn get_reading_handle(&mut self, handle_id: u64) -> Result<&mut Handle> {
+        Some(self.get_handle(handle_id)?).filter(|handle| !handle.is_stale).ok_or(Errno::ESTALE)
+    }
+
+    pub(crate) fn has_readers(&self) -> bool {
+        self.handles.values().any(|handle| handle.is_readable)
+    }
+
+    pub(crate) fn has_writers(&self) -> bool {
+        self.handles.values().any(|handle| handle.is_writer && handle.commit_error.is_none())
+    }
+
+    /// Returns whether the kernel may keep the attributes, and with them serve `read` from its cache.
+    pub(crate) fn has_stable_attributes(&self) -> bool {
+        !self.entry.is_directory()
+            && self.draft.is_none()
+            && !self.handles.values().any(|handle| handle.is_writer || handle.is_stale)
+    }
+}

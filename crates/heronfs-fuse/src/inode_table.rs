@@ -1,0 +1,276 @@
+//! The inodes that the kernel knows, by number, by node and by name.
+//!
+//! Another client's replacement of a file gets an inode of its own, so the page cache never mixes
+//! versions. Every other change keeps the inode, and with it the file locks.
+
+use std::collections::{BTreeMap, HashMap};
+use std::sync::Arc;
+
+use fuser::Errno;
+use heronfs_client::{Entry, Name, NodeId, VersionId};
+use heronfs_proto::{BootTime, RingKey};
+
+use crate::errno::Result;
+use crate::inode::{Creation, Inode, InodeState};
+
+/// The inode of the mount point, which is not in the table.
+pub(crate) const ROOT_INODE: u64 = 1;
+/// Set in every other inode number, so that it differs from those of local file systems.
+const INODE_MARKER: u64 = 1 << 62;
+/// Set in a second number of an inode, which the kernel takes for another file.
+pub(crate) const ALIAS_MARKER: u64 = 1 << 61;
+/// Beyond this many nodes, a forgotten inode gets its derived number at the next lookup.
+const MAX_REMEMBERED_NODES: usize = 1 << 20;
+/// Outdated locations can form a cycle, so a walk towards the root has at most this many steps.
+const MAX_ANCESTOR_COUNT: usize = 1024;
+
+/// A name in the directory whose inode number is `parent`.
+#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
+pub(crate) struct Location {
+    pub parent: u64,
+    pub name: String,
+}
+
+pub(crate) struct InodeRecord {
+    pub inode: Arc<Inode>,
+    /// Where the kernel last saw it. No operation is directed by it.
+    pub location: Location,
+    /// The kernel may resolve `location` without a lookup until this time.
+    pub name_cached_until: BootTime,
+    lookup_count: u64,
+}
+
+/// The inode that a lookup of a node returns.
+struct NodeRecord {
+    inode_number: u64,
+    /// The first version that the inode's known version extends.
+    append_base: VersionId,
+}
+
+/// The kernel bounds the number of inodes: it forgets unused ones under memory pressure.
+#[derive(Default)]
+pub(crate) struct InodeTable {
+    records: HashMap<u64, InodeRecord>,
+    /// A record outlasts its inode if the number cannot be derived from the entry.
+    nodes: HashMap<(Name, NodeId), NodeRecord>,
+    names: HashMap<Location, u64>,
+    /// The files that await their first commit.
+    new_files: BTreeMap<Location, Arc<Inode>>,
+}
+
+/// Returns the number that the versions from `append_base` on have on mounts that did not write it.
+pub(crate) fn derive_inode_number(volume: &Name, append_base: VersionId) -> u64 {
+    let key = RingKey::from_parts(&[&append_base.0.to_le_bytes(), volume.as_str().as_bytes()]);
+    key.0 >> 4 | INODE_MARKER
+}
+
+impl InodeTable {
+    pub(crate) fn get_inode(&self, number: u64) -> Result<Arc<Inode>> {
+        Ok(self.records.get(&(number & !ALIAS_MARKER)).ok_or(Errno::ESTALE)?.inode.clone())
+    }
+
+    pub(crate) fn get_location(&self, number: u64) -> Result<Location> {
+        Ok(self.records.get(&number).ok_or(Errno::ESTALE)?.location.clone())
+    }
+
+    /// Returns the inode of the node of `entry`, which may have another version.
+    pub(crate) fn find_by_node(&self, volume: &Name, entry: &Entry) -> Option<Arc<Inode>> {
+        self.get_inode(self.nodes.get(&(volume.clone(), entry.node_id()))?.inode_number).ok()
+    }
+
+    /// Returns the result of the last lookup of `location`.
+    pub(crate) fn find_by_name(&self, location: &Location) -> Option<Arc<Inode>> {
+        self.get_inode(*self.names.get(location)?).ok()
+    }
+
+    pub(crate) fn find_new_file(&self, location: &Location) -> Option<Arc<Inode>> {
+        self.new_files.get(location).cloned()
+    }
+
+    /// Returns the files in the directory `parent` that await their first commit, by name.
+    pub(crate) fn list_new_files(&self, parent: u64) -> BTreeMap<String, Arc<Inode>> {
+        let files = self.new_files.range(Location { parent, name: String::new() }..);
+        let children = files.take_while(|(location, _)| location.parent == parent);
+        children.map(|(location, inode)| (location.name.clone(), inode.clone())).collect()
+    }
+
+    pub(crate) fn list_inodes(&self, is_selected: impl Fn(&InodeState) -> bool) -> Vec<Arc<Inode>> {
+        let inodes = self.records.values().map(|record| &record.inode);
+        inodes.filter(|inode| is_selected(&inode.lock_state())).cloned().collect()
+    }
+
+    /// Returns the number that a lookup would give to `entry`, unless that conflicts with a draft.
+    pub(crate) fn predict_number(&self, volume: &Name, entry: &Entry) -> u64 {
+        let append_base = entry.node_state().append_base;
+        match self.nodes.get(&(volume.clone(), entry.node_id())) {
+            Some(node) if node.append_base >= append_base => node.inode_number,
+            _ => derive_inode_number(volume, append_base),
+        }
+    }
+
+    /// Creates an inode for `entry`, which later lookups of its node return.
+    pub(crate) fn insert_entry(
+        &mut self,
+        volume: &Name,
+        entry: Entry,
+        validated_at: BootTime,
+    ) -> Arc<Inode> {
+        let inode_number = self.find_unused_number(self.predict_number(volume, &entry));
+        let node = NodeRecord { inode_number, append_base: entry.node_state().append_base };
+        self.nodes.insert((volume.clone(), entry.node_id()), node);
+        Inode::new(inode_number, volume.clone(), entry, validated_at)
+    }
+
+    /// Creates an inode for a file that has no node yet.
+    pub(crate) fn insert_new_file(&mut self, creation: Creation, placeholder: Entry) -> Arc<Inode> {
+        let number = self.find_unused_number(rand::random::<u64>() >> 4 | INODE_MARKER);
+        let inode = Inode::new(number, creation.path.volume.clone(), placeholder, BootTime::now());
+        self.new_files.insert(creation.location.clone(), inode.clone());
+        inode.lock_state().creation = Some(creation);
+        inode
+    }
+
+    fn find_unused_number(&self, mut number: u64) -> u64 {
+        while self.records.contains_key(&number) {
+            number += 1;
+        }
+        number
+    }
+
+    /// Records that the new file `inode` was committed or abandoned.
+    pub(crate) fn remove_new_file(&mut self, inode: &Inode, location: &Location) {
+        if self.new_files.get(location).is_some_and(|other| other.number == inode.number) {
+            self.new_files.remove(location);
+        }
+    }
+
+    /// Makes `inode` the result of lookups of `entry`, unless another inode follows that version.
+    pub(crate) fn assign_node(&mut self, inode: &Inode, entry: &Entry) {
+        let key = (inode.volume.clone(), entry.node_id());
+        let append_base = entry.node_state().append_base;
+        if self.nodes.get(&key).is_none_or(|node| node.append_base < append_base) {
+            self.nodes.insert(key, NodeRecord { inode_number: inode.number, append_base });
+        }
+    }
+
+    /// Ensures that no lookup of `node_id` returns `inode`.
+    pub(crate) fn detach_node(&mut self, inode: &Inode, node_id: NodeId) {
+        let key = (inode.volume.clone(), node_id);
+        if self.nodes.get(&key).is_some_and(|node| node.inode_number == inode.number) {
+            self.nodes.remove(&key);
+        }
+    }
+
+    /// Counts a reply that gives the kernel a reference to `inode` at `location`.
+    pub(crate) fn count_lookup(
+        &mut self,
+        inode: Arc<Inode>,
+        location: &Location,
+    ) -> &mut InodeRecord {
+        let number = inode.number;
+        self.move_inode(number, location);
+        let record = self.records.entry(number).or_insert_with(|| InodeRecord {
+            inode,
+            location: location.clone(),
+            name_cached_until: BootTime::ZERO,
+            lookup_count: 0,
+        });
+        record.lookup_count += 1;
+        record
+    }
+
+    /// Records that the kernel sees the inode `number` at `location`.
+    pub(crate) fn move_inode(&mut self, number: u64, location: &Location) {
+        if self.names.get(location) != Some(&number) {
+            self.remove_name(number);
+            self.names.insert(location.clone(), number);
+            self.records.entry(number).and_modify(|record| record.location = location.clone());
+        }
+    }
+
+    pub(crate) fn remove_name(&mut self, number: u64) {
+        if let Some(record) = self.records.get(&number)
+            && self.names.get(&record.location) == Some(&number)
+        {
+            self.names.remove(&record.location);
+        }
+    }
+
+    pub(crate) fn forget_lookups(&mut self, number: u64, lookup_count: u64) {
+        let number = number & !ALIAS_MARKER;
+        let Some(record) = self.records.get_mut(&number) else { return };
+        record.lookup_count = record.lookup_count.saturating_sub(lookup_count);
+        if record.lookup_count > 0 {
+            return;
+        }
+        let inode = record.inode.clone();
+        self.remove_name(number);
+        self.records.remove(&number);
+        let state = inode.lock_state();
+        let derived_number =
+            derive_inode_number(&inode.volume, state.entry.node_state().append_base);
+        if state.is_unlinked || number == derived_number || self.nodes.len() > MAX_REMEMBERED_NODES
+        {
+            self.detach_node(&inode, state.entry.node_id());
+        }
+    }
+
+    /// Returns the records of the inode `number` and of its ancestors, as the kernel last saw them.
+    pub(crate) fn iter_ancestors(&self, number: u64) -> impl Iterator<Item = &InodeRecord> {
+        let find_parent = |record: &&InodeRecord| self.records.get(&record.location.parent);
+        std::iter::successors(self.records.get(&number), find_parent).take(MAX_ANCESTOR_COUNT)
+    }
+
+    /// Records that the kernel no longer caches the name of the inode `number`.
+    pub(crate) fn expire_name(&mut self, number: u64) {
+        self.records.entry(number).and_modify(|record| record.name_cached_until = BootTime::ZERO);
+    }
+
+    /// Returns the last known path of the inode `number`, for messages.
+    pub(crate) fn describe_path(&self, number: u64) -> String {
+        let ancestors = self.iter_ancestors(number);
+        ancestors.fold(String::new(), |path, record| format!("/{}{path}", record.location.name))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::operations::build_placeholder;
+
+    fn build_entry(version: u64) -> Entry {
+        Entry { version: VersionId(version), ..build_placeholder(0o644) }
+    }
+
+    fn build_location(name: &str) -> Location {
+        Location { parent: ROOT_INODE, name: name.to_owned() }
+    }
+
+    #[test]
+    fn inode_with_a_derived_number_leaves_no_record() {
+        let (mut table, volume) = (InodeTable::default(), "v".parse().unwrap());
+        let inode = table.insert_entry(&volume, build_entry(2), BootTime::ZERO);
+        table.count_lookup(inode.clone(), &build_location("a"));
+        table.count_lookup(inode.clone(), &build_location("b"));
+        assert!(table.find_by_name(&build_location("a")).is_none());
+        table.forget_lookups(inode.number | ALIAS_MARKER, 1);
+        assert_eq!(table.describe_path(inode.number), "/b");
+        table.forget_lookups(inode.number, 1);
+        assert!(table.records.is_empty() && table.names.is_empty() && table.nodes.is_empty());
+        assert_eq!(table.predict_number(&volume, &build_entry(2)), inode.number);
+    }
+
+    #[test]
+    fn new_file_keeps_its_number_after_the_kernel_forgets_it() {
+        let (mut table, location) = (InodeTable::default(), build_location("a"));
+        let path = "/v/a".parse().unwrap();
+        let creation = Creation { location: location.clone(), path, is_exclusive: false };
+        let inode = table.insert_new_file(creation, build_placeholder(0o644));
+        table.count_lookup(inode.clone(), &location);
+        inode.lock_state().set_entry(build_entry(2), BootTime::ZERO);
+        table.assign_node(&inode, &build_entry(2));
+        table.forget_lookups(inode.number, 1);
+        let successor = table.insert_entry(&inode.volume, build_entry(2), BootTime::ZERO);
+        assert_eq!(successor.number, inode.number);
+    }
+}

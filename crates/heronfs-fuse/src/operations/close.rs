@@ -1,0 +1,138 @@
+//! When a draft is committed: at `close`, at `fsync`, at the release of a handle and at the end.
+
+use std::sync::Arc;
+
+use heronfs_client::Error;
+
+use super::{Descriptor, FileSystem};
+use crate::draft::Caller;
+use crate::errno::Result;
+use crate::inode::{Inode, InodeState};
+use crate::processes::Opener;
+
+/// Returns whether a `close` of `handle_id` by `caller` must acknowledge writes.
+fn has_writes_of(state: &InodeState, handle_id: u64, caller: Caller) -> bool {
+    state.draft.as_ref().filter(|draft| draft.has_writes).is_some_and(|draft| {
+        let opener = draft.openers.get(&handle_id);
+        draft.has_anonymous_writes
+            || state.writers.contains(caller)
+            || opener.is_some_and(|opener| opener.thread_id == caller.thread_id)
+    })
+}
+
+/// Returns the opener of `handle_id` if the draft consists only of its creation or truncation.
+fn find_only_opener(state: &InodeState, handle_id: u64) -> Option<Opener> {
+    let draft =
+        state.draft.as_ref().filter(|draft| !draft.has_writes && draft.openers.len() == 1)?;
+    draft.openers.get(&handle_id).copied()
+}
+
+/// Returns whether the draft has changes that no `close` of a remaining handle is certain to commit.
+fn is_abandoned(state: &InodeState) -> bool {
+    state.draft.as_ref().is_some_and(|draft| {
+        !state.has_writers()
+            || draft.has_anonymous_writes
+            || (!draft.has_writes && draft.openers.is_empty())
+    })
+}
+
+impl FileSystem {
+    /// Serves each `close` of a descriptor, also of a duplicate.
+    pub(crate) async fn flush_file(
+        &self,
+        Descriptor { inode_number, handle_id }: Descriptor,
+        caller: Caller,
+    ) -> Result<()> {
+        let inode = self.get_inode(inode_number)?;
+        let (opener, is_new) = {
+            let state = inode.lock_state();
+            let opener = find_only_opener(&state, handle_id).filter(|_| !state.is_unlinked);
+            (opener, state.creation.is_some())
+        };
+        // A redirection closes a duplicate before its job writes. In doubt, an empty file is
+        // committed only if it replaces nothing.
+        let may_have_duplicate = match opener {
+            Some(opener) => {
+                opener.find_duplicate(caller.thread_id, inode_number).await.unwrap_or(!is_new)
+            }
+            None => true,
+        };
+        let is_due = |state: &InodeState| {
+            has_writes_of(state, handle_id, caller)
+                || (!may_have_duplicate && find_only_opener(state, handle_id).is_some())
+        };
+        self.commit_if(&inode, is_due).await?;
+        inode.lock_state().get_handle(handle_id).map(drop)
+    }
+
+    /// Serves `fsync`, which commits the writes through every descriptor of the file.
+    pub(crate) async fn sync_file(&self, descriptor: Descriptor) -> Result<()> {
+        let inode = self.get_inode(descriptor.inode_number)?;
+        let mut locked = inode.lock_content().await;
+        locked.lock_state().get_handle(descriptor.handle_id)?;
+        self.commit_draft(&mut locked).await
+    }
+
+    /// Follows the last `close` and the last `munmap` of a handle, which do not wait for it.
+    pub(crate) async fn release_file(
+        &self,
+        Descriptor { inode_number, handle_id }: Descriptor,
+    ) -> Result<()> {
+        let (inode, _commit_token) = (self.get_inode(inode_number)?, self.commits.token());
+        let handle = {
+            let mut state = inode.lock_state();
+            let handle = state.handles.remove(&handle_id);
+            if let Some(draft) = &mut state.draft {
+                draft.openers.remove(&handle_id);
+            }
+            if !state.has_writers() {
+                state.writers = Default::default();
+            }
+            if !state.has_readers() {
+                self.end_page_lease(&inode, &mut state);
+            }
+            if state.handles.is_empty() {
+                (state.file, state.is_held) = (None, false);
+            }
+            handle
+        };
+        if handle.is_some_and(|handle| handle.is_writer) {
+            self.commit_if(&inode, is_abandoned).await?;
+        }
+        Ok(())
+    }
+
+    /// Commits if `is_due`, also after any commit in progress.
+    pub(super) async fn commit_if(
+        &self,
+        inode: &Arc<Inode>,
+        is_due: impl Fn(&InodeState) -> bool,
+    ) -> Result<()> {
+        if !is_due(&inode.lock_state()) {
+            return Ok(());
+        }
+        let mut locked = inode.lock_content().await;
+        if !is_due(&locked.lock_state()) {
+            return Ok(());
+        }
+        self.commit_draft(&mut locked).await
+    }
+
+    /// Ends the mount. If `are_files_closed`, the kernel has dropped the releases that would have
+    /// committed the remaining drafts. Otherwise those are incomplete, and are kept for recovery.
+    pub(crate) async fn finish_drafts(&self, are_files_closed: bool) {
+        self.commits.close();
+        self.commits.wait().await;
+        let has_draft = |state: &InodeState| state.draft.is_some() && !state.is_unlinked;
+        let inodes = self.lock_inodes().list_inodes(has_draft);
+        for inode in inodes {
+            let mut locked = inode.lock_content().await;
+            if are_files_closed {
+                let _ = self.commit_draft(&mut locked).await;
+            } else if has_draft(&locked.lock_state()) {
+                let error = Error::Unavailable("the mount was stopped".to_owned());
+                self.fail_draft(&mut locked, error).await;
+            }
+        }
+    }
+}

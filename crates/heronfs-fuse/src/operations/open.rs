@@ -1,0 +1,140 @@
+//! Opening and creating files.
+
+use std::sync::Arc;
+use std::sync::atomic::Ordering;
+
+use fuser::{Errno, FopenFlags};
+use heronfs_client::{Entry, EntryKind, LEASE_DURATION, VersionId};
+use heronfs_proto::BootTime;
+use heronfs_proto::index::UnixTime;
+use rustix::fs::OFlags;
+
+use super::{Descriptor, FileSystem, RequestedName};
+use crate::draft::DraftKind;
+use crate::errno::Result;
+use crate::inode::{Creation, Handle, Inode};
+use crate::inode_table::ALIAS_MARKER;
+use crate::processes::Opener;
+use crate::replies::{InodeAttributes, OpenedFile};
+use crate::thread_lookups::ThreadLookup;
+
+/// Returns the entry of a new file that has no version yet.
+pub(crate) fn build_placeholder(mode: u32) -> Entry {
+    let now = UnixTime::now();
+    Entry {
+        version: VersionId(0),
+        kind: EntryKind::File,
+        size: 0,
+        mode,
+        modified: now,
+        created: now,
+        blobs: Vec::new(),
+        blake3: None,
+        etag: None,
+        metadata: Default::default(),
+        history: Default::default(),
+    }
+}
+
+fn is_writing(flags: OFlags) -> bool {
+    flags.intersects(OFlags::WRONLY | OFlags::RDWR | OFlags::TRUNC | OFlags::CREATE)
+}
+
+impl FileSystem {
+    /// Creates a file that other clients see at its first commit.
+    pub(crate) async fn create_file(
+        self: &Arc<Self>,
+        requested: RequestedName,
+        mode: u32,
+        flags: OFlags,
+    ) -> Result<(InodeAttributes, OpenedFile)> {
+        let (location, path) = self.resolve_mutable_name(&requested)?;
+        self.require_write_access(&path.volume).await?;
+        self.listed_entries.lock().record_change(BootTime::now(), &location);
+        let is_exclusive = flags.contains(OFlags::EXCL);
+        let creation = Creation { location: location.clone(), path, is_exclusive };
+        let inode = self.lock_inodes().insert_new_file(creation, build_placeholder(mode));
+        let opened = self.add_handle(&inode, flags | OFlags::CREATE, requested.thread_id).await?;
+        Ok((self.publish_inode(&mut self.lock_inodes(), inode, &location), opened))
+    }
+
+    /// After `ESTALE` the kernel repeats the lookup.
+    pub(crate) async fn open_file(
+        self: &Arc<Self>,
+        inode_number: u64,
+        flags: OFlags,
+        thread_id: u32,
+    ) -> Result<OpenedFile> {
+        let lookup = self
+            .finish_lookups(thread_id)?
+            .filter(|lookup| lookup.inode_number == Some(inode_number));
+        if inode_number & ALIAS_MARKER != 0 {
+            return Err(Errno::ESTALE);
+        }
+        let inode = self.get_inode(inode_number)?;
+        if is_writing(flags) {
+            self.require_write_access(&inode.volume).await?;
+        }
+        // Threads outside the daemon's PID namespace share the ID 0, and so their lookups.
+        let is_validated =
+            thread_id != 0 && lookup.as_ref().is_some_and(|lookup| !lookup.is_listed);
+        let path = match lookup {
+            Some(ThreadLookup { location, is_listed: true, .. }) => {
+                self.listed_entries.lock().remove_entry(&location);
+                self.build_path(&location)?
+            }
+            Some(ThreadLookup { file: Some(file), .. }) if !flags.contains(OFlags::WRONLY) => {
+                self.expects_read.store(true, Ordering::Relaxed);
+                inode.lock_state().offer_file(file);
+                inode.get_path()
+            }
+            _ => inode.get_path(),
+        };
+        let needs_refresh = {
+            let state = inode.lock_state();
+            let needs_file = !flags.intersects(OFlags::WRONLY | OFlags::TRUNC) && !state.is_local();
+            state.creation.is_none() && (!is_validated || (needs_file && state.file.is_none()))
+        };
+        if needs_refresh {
+            Box::pin(self.refresh_version(&inode, &path)).await?;
+        }
+        self.add_handle(&inode, flags, thread_id).await
+    }
+
+    /// `flags` has `O_CREAT` only if the open has created the file.
+    async fn add_handle(
+        self: &Arc<Self>,
+        inode: &Arc<Inode>,
+        flags: OFlags,
+        thread_id: u32,
+    ) -> Result<OpenedFile> {
+        let handle_id = self.allocate_handle_id();
+        let mut locked = inode.lock_content().await;
+        let mut state = locked.lock_state();
+        if state.creation.is_some() && state.draft.is_none() && !flags.contains(OFlags::CREATE) {
+            // The first commit has failed since the lookup.
+            return Err(Errno::ESTALE);
+        }
+        if flags.intersects(OFlags::TRUNC | OFlags::CREATE) {
+            self.prepare_content(&mut locked, &state).truncate(0)?;
+            let is_truncating = flags.contains(OFlags::TRUNC);
+            let kind = if is_truncating { DraftKind::Replacement } else { DraftKind::Append };
+            let draft = state.record_change(kind, 0);
+            draft.spooled_bytes = 0;
+            draft.openers.insert(handle_id, Opener::new(thread_id));
+        }
+        let (is_readable, is_writer) = (!flags.contains(OFlags::WRONLY), is_writing(flags));
+        state.handles.insert(handle_id, Handle { is_readable, is_writer, ..Handle::default() });
+        if is_readable && state.pages.served_bytes > 0 {
+            let expiry = state.validated_at + LEASE_DURATION;
+            self.extend_page_lease(inode, &mut state, expiry);
+        }
+        // The page cache costs a copy, which only a repeated read repays.
+        let mut reply_flags = FopenFlags::FOPEN_KEEP_CACHE;
+        reply_flags
+            .set(FopenFlags::FOPEN_DIRECT_IO, !state.was_read || !state.has_stable_attributes());
+        reply_flags.set(FopenFlags::FOPEN_NOFLUSH, !is_writer);
+        let descriptor = Descriptor { inode_number: inode.number, handle_id };
+        Ok(OpenedFile { descriptor, flags: reply_flags })
+    }
+}

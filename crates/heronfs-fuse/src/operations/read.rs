@@ -1,0 +1,109 @@
+//! Reads, by system calls and by the page cache.
+
+use std::ops::Range;
+use std::sync::Arc;
+
+use bytes::Bytes;
+use heronfs_client::{Error, File};
+
+use super::page_cache::get_lease_expiry;
+use super::{Descriptor, FileSystem};
+use crate::draft::DraftKind;
+use crate::errno::{Result, translate_error};
+use crate::inode::Inode;
+
+impl FileSystem {
+    /// Returns `range`, shortened to the end of the file. With `is_page_read`, the kernel caches it.
+    pub(crate) async fn read_file(
+        self: &Arc<Self>,
+        Descriptor { inode_number, handle_id }: Descriptor,
+        range: Range<u64>,
+        is_page_read: bool,
+    ) -> Result<Vec<Bytes>> {
+        let inode = self.get_inode(inode_number)?;
+        // An attempt has no result if the inode's version or draft changes under it.
+        let (pieces, expiry) = loop {
+            inode.lock_state().get_reading_handle(handle_id)?;
+            let file = self.validate_version(&inode).await?;
+            let has_draft = inode.lock_state().draft.is_some();
+            let pieces = match &file {
+                Some(file) if !has_draft => read_version(&inode, handle_id, file, &range).await?,
+                file => Box::pin(read_draft(&inode, handle_id, file, &range, is_page_read)).await?,
+            };
+            if let Some(pieces) = pieces {
+                break (pieces, get_lease_expiry(file.as_ref()));
+            }
+        };
+        let mut state = inode.lock_state();
+        state.was_read = true;
+        if is_page_read {
+            state.pages.served_bytes += range.end - range.start;
+            self.extend_page_lease(&inode, &mut state, expiry);
+        }
+        Ok(pieces)
+    }
+}
+
+async fn read_version(
+    inode: &Inode,
+    handle_id: u64,
+    file: &File,
+    range: &Range<u64>,
+) -> Result<Option<Vec<Bytes>>> {
+    let reader = {
+        let mut state = inode.lock_state();
+        if state.entry.version != file.entry().version {
+            return Ok(None);
+        }
+        let reader = &mut state.get_reading_handle(handle_id)?.reader;
+        reader.take_if(|reader| reader.entry().version != file.entry().version);
+        reader.get_or_insert_with(|| file.duplicate()).clone()
+    };
+    match reader.read_pieces_at(range.start, (range.end - range.start) as usize).await {
+        Err(Error::Stale { .. }) => {
+            inode.lock_state().get_handle(handle_id)?.reader = None;
+            Ok(None)
+        }
+        result => result.map(Some).map_err(translate_error),
+    }
+}
+
+/// `base` is the validated version, unless the draft needs none.
+async fn read_draft(
+    inode: &Arc<Inode>,
+    handle_id: u64,
+    base: &Option<File>,
+    range: &Range<u64>,
+    is_page_read: bool,
+) -> Result<Option<Vec<Bytes>>> {
+    let mut locked = inode.lock_content().await;
+    let end = {
+        let mut state = locked.lock_state();
+        state.get_reading_handle(handle_id)?;
+        if state.draft.is_none() || (base.is_none() && !state.is_local()) {
+            return Ok(None);
+        }
+        let end = range.end.min(state.get_length()).max(range.start);
+        let is_append = state.get_draft_kind() == Some(DraftKind::Append);
+        if range.start < end && (!is_append || end > state.entry.size) {
+            // Every readable handle can reach a cached page.
+            for (&other_id, handle) in &mut state.handles {
+                handle.has_read_draft |=
+                    other_id == handle_id || (is_page_read && handle.is_readable);
+            }
+        }
+        end
+    };
+    let content = locked.content.as_mut().expect("a draft has content");
+    base.iter().for_each(|file| content.offer_base_file(file.clone()));
+    let result = content.read_range(range.start..end).await;
+    drop(locked);
+    // The lease may have ended during the read.
+    if let Some(file) = base {
+        match file.check_current().await {
+            Err(Error::Stale { .. }) => return Ok(None),
+            validation => validation.map_err(translate_error)?,
+        }
+    }
+    Ok(Some(vec![result.map_err(translate_error)?]))
+}

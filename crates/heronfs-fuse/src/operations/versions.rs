@@ -1,0 +1,150 @@
+//! Keeps an inode on the current version of its node, or finds that it is stale.
+
+use std::sync::Arc;
+
+use fuser::Errno;
+use heronfs_client::{Entry, Error, File, OpenOptions, RemotePath};
+use heronfs_proto::BootTime;
+
+use super::FileSystem;
+use crate::draft::DraftKind;
+use crate::draft_content::open_version;
+use crate::errno::{Result, translate_error, translate_node_error};
+use crate::inode::{Inode, LockedInode};
+
+impl FileSystem {
+    /// Returns the inode's version under a live lease, or `None` if its content needs none.
+    pub(super) async fn validate_version(&self, inode: &Arc<Inode>) -> Result<Option<File>> {
+        loop {
+            let (file, is_held) = {
+                let state = inode.lock_state();
+                if state.is_local() {
+                    return Ok(None);
+                }
+                (state.file.clone(), state.is_held)
+            };
+            if let Some(file) = file {
+                match file.check_current().await {
+                    Ok(()) => return Ok(Some(file)),
+                    Err(Error::Stale { .. }) if !is_held => {}
+                    Err(error) => return Err(translate_error(error)),
+                }
+            }
+            // Boxed, so that the future of a read with a live lease is small.
+            Box::pin(self.refresh_version(inode, &inode.get_path())).await?;
+        }
+    }
+
+    /// Opens the current version at `path`. Fails with `ESTALE` unless the inode can follow it.
+    pub(super) async fn refresh_version(
+        &self,
+        inode: &Arc<Inode>,
+        path: &RemotePath,
+    ) -> Result<()> {
+        let (requested_at, size) = (BootTime::now(), inode.lock_state().entry.size);
+        let prefetched = OpenOptions { version: None, range: 0..size };
+        let opening = self.client.open(path, OpenOptions::default());
+        let result = self.client.prefetch_during(path, prefetched, opening).await;
+        let mut locked = inode.lock_content().await;
+        if locked.lock_state().is_unlinked {
+            let file = self.hold_version(inode).await?;
+            Self::mark_unlinked(&locked, file);
+            return Ok(());
+        }
+        let file = result.map_err(translate_node_error)?;
+        let is_same_node = file.entry().node_id() == locked.lock_state().entry.node_id();
+        if !is_same_node || !self.follow_version(&mut locked, file.entry(), requested_at).await {
+            return Err(Errno::ESTALE);
+        }
+        locked.lock_state().offer_file(file);
+        Ok(())
+    }
+
+    /// Returns the inode's version as a file that outlasts its removal, unless it needs none.
+    pub(super) async fn hold_version(&self, inode: &Inode) -> Result<Option<File>> {
+        let (file, version) = {
+            let state = inode.lock_state();
+            if state.is_local() || state.is_held {
+                return Ok(None);
+            }
+            (state.file.clone(), state.entry.version)
+        };
+        let file = match file {
+            Some(file) => Ok(file),
+            None => open_version(&self.client, &inode.volume, version).await,
+        };
+        file.map_err(translate_node_error)?.hold().await.map(Some).map_err(translate_node_error)
+    }
+
+    /// Records that this mount has taken the inode's name. `held_file` is from [`Self::hold_version`].
+    pub(super) fn mark_unlinked(locked: &LockedInode<'_>, held_file: Option<File>) {
+        let mut state = locked.lock_state();
+        state.is_unlinked = true;
+        if held_file.is_some() {
+            (state.file, state.is_held) = (held_file, true);
+        }
+    }
+
+    /// Lets the new file `inode` continue from `entry`, which has appeared under its name, if it can.
+    pub(super) async fn merge_new_file(
+        &self,
+        inode: &Arc<Inode>,
+        entry: &Entry,
+        requested_at: BootTime,
+    ) {
+        let mut locked = inode.lock_content().await;
+        if locked.lock_state().creation.is_some() {
+            self.follow_version(&mut locked, entry, requested_at).await;
+        }
+    }
+
+    /// Moves the inode to `entry`, a version of its node, and returns whether that is possible
+    /// without changing a committed byte that it has served, or the meaning of its draft.
+    pub(super) async fn follow_version(
+        &self,
+        locked: &mut LockedInode<'_>,
+        entry: &Entry,
+        requested_at: BootTime,
+    ) -> bool {
+        loop {
+            let conflicting_draft = {
+                let mut state = locked.lock_state();
+                if state.merge_known_version(entry, requested_at) {
+                    return !state.is_detached;
+                }
+                if state.is_detached || !state.is_extended_by(entry) {
+                    return false;
+                }
+                state.get_draft_kind().filter(|_| !state.is_identical_to(entry))
+            };
+            match conflicting_draft {
+                None => self.set_version(locked, entry.clone(), requested_at),
+                // The writers report a failure. Either way the draft is gone.
+                Some(DraftKind::Append) => _ = self.commit_draft(locked).await,
+                Some(_) => return false,
+            }
+        }
+    }
+
+    /// Makes `entry` the inode's version, and the base of its draft.
+    pub(super) fn set_version(
+        &self,
+        locked: &mut LockedInode<'_>,
+        entry: Entry,
+        validated_at: BootTime,
+    ) {
+        let mut inodes = self.lock_inodes();
+        let mut state = locked.lock_state();
+        if let Some(content) = locked.content.as_mut() {
+            content.replace_base(state.entry.version, &entry);
+        }
+        if let Some(creation) = state.creation.take() {
+            inodes.remove_new_file(locked.inode, &creation.location);
+        }
+        match state.is_detached {
+            true => inodes.detach_node(locked.inode, entry.node_id()),
+            false => inodes.assign_node(locked.inode, &entry),
+        }
+        state.set_entry(entry, validated_at);
+    }
+}

@@ -1,0 +1,188 @@
+//! The calls that change the content of a file, and so its draft.
+
+use std::sync::Arc;
+
+use fuser::Errno;
+use heronfs_client::Error;
+use heronfs_proto::MAX_CHUNKS_PER_BLOB;
+use rustix::fs::OFlags;
+
+use super::{Descriptor, FileSystem};
+use crate::draft::{Caller, DraftKind};
+use crate::draft_content::DraftContent;
+use crate::errno::{Result, is_out_of_space, translate_error};
+use crate::inode::{Inode, InodeState, LockedInode};
+
+impl FileSystem {
+    /// Returns the content of the inode's draft, which the caller starts if `state` has none.
+    pub(super) fn prepare_content<'a>(
+        &self,
+        locked: &'a mut LockedInode<'_>,
+        state: &InodeState,
+    ) -> &'a mut DraftContent {
+        let volume = &locked.inode.volume;
+        locked.content.take_if(|_| state.draft.is_none());
+        locked.content.get_or_insert_with(|| {
+            let (client, spool_directory) = (self.client.clone(), self.spool_directory.clone());
+            Box::new(DraftContent::new(
+                client,
+                volume.clone(),
+                spool_directory,
+                state.entry.clone(),
+            ))
+        })
+    }
+
+    /// Writes `data`, which is not empty. `flags` are those of this write, which `fcntl` and
+    /// `pwritev2` can change. The writeback of a mapping has no `caller`.
+    pub(crate) async fn write_file(
+        &self,
+        Descriptor { inode_number, handle_id }: Descriptor,
+        offset: u64,
+        data: &[u8],
+        flags: OFlags,
+        caller: Option<Caller>,
+    ) -> Result<()> {
+        let inode = self.get_inode(inode_number)?;
+        let is_append = flags.contains(OFlags::APPEND);
+        let mut can_free_spool = true;
+        let (mut locked, offset) = loop {
+            let mut locked = inode.lock_content().await;
+            let (content, offset) = {
+                let mut state = locked.lock_state();
+                state.get_handle(handle_id)?;
+                let offset = if is_append { state.get_length() } else { offset };
+                self.check_length(offset.saturating_add(data.len() as u64))?;
+                (self.prepare_content(&mut locked, &state), offset)
+            };
+            match content.write_at(offset, data) {
+                Ok(()) => break (locked, offset),
+                Err(cause) if can_free_spool && is_out_of_space(&cause) => drop(locked),
+                Err(cause) => {
+                    let context = "cannot spool a write; see --spool-limit and --cache-dir";
+                    return Err(self.fail_write(&mut locked, Error::from_io(context, cause)).await);
+                }
+            }
+            can_free_spool = self.free_spool_space().await;
+        };
+        let content = locked.content.as_mut().expect("the write was spooled");
+        let is_streamed = {
+            let mut state = inode.lock_state();
+            caller.inspect(|&caller| state.writers.insert(caller));
+            let length = state.get_length().max(offset + data.len() as u64);
+            let kind = if is_append { DraftKind::Append } else { DraftKind::Edit };
+            let draft = state.record_change(kind, length);
+            (draft.has_writes, draft.spooled_bytes) = (true, content.get_spooled_bytes());
+            draft.has_anonymous_writes |= caller.is_none();
+            // An append to an existing file uploads its bytes behind whichever version is current.
+            !state.is_unlinked && (state.is_local() || !is_append)
+        };
+        if is_streamed && let Err(error) = content.stream_write(offset, data).await {
+            return Err(self.fail_write(&mut locked, error).await);
+        }
+        // With direct I/O the kernel sends no `fsync` for a synchronous write. `O_SYNC` includes
+        // the bit of `O_DSYNC`.
+        if flags.intersects(OFlags::SYNC) { self.commit_draft(&mut locked).await } else { Ok(()) }
+    }
+
+    /// A draft that lacks a write is never committed. That of an unlinked file stays usable.
+    async fn fail_write(&self, locked: &mut LockedInode<'_>, error: Error) -> Errno {
+        if locked.lock_state().is_unlinked {
+            return translate_error(error);
+        }
+        Box::pin(self.fail_draft(locked, error)).await
+    }
+
+    /// Commits the largest draft, and returns whether a write may fit in the spool now.
+    async fn free_spool_space(&self) -> bool {
+        let recovery = &self.spool_directory.recovery;
+        if recovery.get_used_bytes() > recovery.measure_usage() {
+            return true;
+        }
+        let get_spooled_bytes =
+            |state: &InodeState| state.draft.as_ref().map_or(0, |draft| draft.spooled_bytes);
+        let inodes = self
+            .lock_inodes()
+            .list_inodes(|state| !state.is_unlinked && get_spooled_bytes(state) > 0);
+        let largest = inodes.into_iter().max_by_key(|inode| get_spooled_bytes(&inode.lock_state()));
+        let Some(inode) = largest else { return false };
+        let mut locked = inode.lock_content().await;
+        if get_spooled_bytes(&locked.lock_state()) > 0 {
+            // The writers of that file report a failure.
+            let _ = self.commit_draft(&mut locked).await;
+        }
+        true
+    }
+
+    /// Changes the length to `compute_length` of the present one. Without a handle, as for
+    /// `truncate` by path, no `close` will follow, so this commits.
+    pub(super) async fn resize_file(
+        &self,
+        inode: &Arc<Inode>,
+        handle_id: Option<u64>,
+        compute_length: impl FnOnce(u64) -> u64,
+    ) -> Result<()> {
+        let mut locked = inode.lock_content().await;
+        {
+            let mut state = locked.lock_state();
+            handle_id.map(|handle_id| state.get_handle(handle_id)).transpose()?;
+            let length = compute_length(state.get_length());
+            self.check_length(length)?;
+            if length != state.get_length() {
+                let content = self.prepare_content(&mut locked, &state);
+                content.truncate(length)?;
+                record_anonymous_edit(&mut state, content, length);
+            }
+        }
+        if handle_id.is_none() { self.commit_draft(&mut locked).await } else { Ok(()) }
+    }
+
+    /// Serves `fallocate`: extends the file to `min_length`, and reserves nothing.
+    pub(crate) async fn extend_file(&self, descriptor: Descriptor, min_length: u64) -> Result<()> {
+        let inode = self.get_inode(descriptor.inode_number)?;
+        self.resize_file(&inode, Some(descriptor.handle_id), |length| length.max(min_length)).await
+    }
+
+    /// Serves `copy_file_range` at the same `offset` of both files without a transfer, and returns
+    /// the number of bytes. After `EOPNOTSUPP` the kernel copies them.
+    pub(crate) async fn share_range(
+        &self,
+        source: Descriptor,
+        destination: Descriptor,
+        offset: u64,
+        length: u64,
+    ) -> Result<u64> {
+        let source_inode = self.get_inode(source.inode_number)?;
+        let file = self.validate_version(&source_inode).await?.ok_or(Errno::EOPNOTSUPP)?;
+        {
+            let mut state = source_inode.lock_state();
+            state.get_reading_handle(source.handle_id)?;
+            if state.draft.is_some() || state.entry.version != file.entry().version {
+                return Err(Errno::EOPNOTSUPP);
+            }
+        }
+        let inode = self.get_inode(destination.inode_number)?;
+        let mut locked = inode.lock_content().await;
+        let mut state = locked.lock_state();
+        state.get_handle(destination.handle_id)?;
+        let end = offset.saturating_add(length).min(file.entry().size);
+        let content = self.prepare_content(&mut locked, &state);
+        if offset != state.get_length() || offset >= end || !content.extend_base(&file, offset..end)
+        {
+            return Err(Errno::EOPNOTSUPP);
+        }
+        record_anonymous_edit(&mut state, content, end);
+        Ok(end - offset)
+    }
+
+    fn check_length(&self, length: u64) -> Result<()> {
+        let max_length = self.client.parameters().chunk_size.get_chunk_offset(MAX_CHUNKS_PER_BLOB);
+        if length > max_length { Err(Errno::EFBIG) } else { Ok(()) }
+    }
+}
+
+fn record_anonymous_edit(state: &mut InodeState, content: &DraftContent, length: u64) {
+    let draft = state.record_change(DraftKind::Edit, length);
+    (draft.has_writes, draft.has_anonymous_writes) = (true, true);
+    draft.spooled_bytes = content.get_spooled_bytes();
+}

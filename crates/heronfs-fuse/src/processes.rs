@@ -1,0 +1,138 @@
+//! What `/proc` tells about the callers: their pending signals and their descriptors.
+//!
+//! No acknowledgement of written bytes depends on it.
+
+use std::fs;
+use std::io::ErrorKind;
+use std::path::Path;
+use std::time::Duration;
+
+use rustix::fs::OFlags;
+use rustix::process::Signal;
+
+/// A search reads at most this many directories and files.
+const MAX_SEARCH_STEPS: usize = 1024;
+/// `/proc` can block on a process that is in `execve` and waits for the very flush that searches.
+const SEARCH_TIMEOUT: Duration = Duration::from_millis(500);
+
+/// Returns whether one of `signals` is pending for `thread_id` and is not blocked.
+pub(crate) fn has_pending_signal(thread_id: u32, signals: &[Signal]) -> bool {
+    let status = fs::read(format!("/proc/{thread_id}/status")).unwrap_or_default();
+    let status = String::from_utf8_lossy(&status);
+    let parse_mask = |name| parse_field(&status, name, 16).unwrap_or(0);
+    let pending = (parse_mask("SigPnd:") | parse_mask("ShdPnd:")) & !parse_mask("SigBlk:");
+    signals.iter().any(|signal| pending >> (signal.as_raw() - 1) & 1 == 1)
+}
+
+fn parse_field(text: &str, name: &str, radix: u32) -> Option<u64> {
+    u64::from_str_radix(text.lines().find_map(|line| line.strip_prefix(name))?.trim(), radix).ok()
+}
+
+/// Returns the ID of the youngest process or thread.
+fn read_last_process_id() -> Option<u32> {
+    fs::read_to_string("/proc/loadavg").ok()?.split_whitespace().nth(4)?.parse().ok()
+}
+
+/// The origin of a descriptor. Only its opener and younger processes can have inherited it.
+#[derive(Clone, Copy, Debug)]
+pub(crate) struct Opener {
+    pub thread_id: u32,
+    last_process_id: Option<u32>,
+}
+
+impl Opener {
+    /// Describes an `open` by `thread_id` that has not returned yet.
+    pub(crate) fn new(thread_id: u32) -> Self {
+        Self { thread_id, last_process_id: read_last_process_id() }
+    }
+
+    /// Returns whether a writable descriptor of `inode_number` remains after a `close` by
+    /// `closer_id`, or `None` if `/proc` cannot tell.
+    pub(crate) async fn find_duplicate(self, closer_id: u32, inode_number: u64) -> Option<bool> {
+        let mut search = DescriptorSearch { inode_number, remaining_steps: MAX_SEARCH_STEPS };
+        let task = tokio::task::spawn_blocking(move || search.search_processes(self, closer_id));
+        tokio::time::timeout(SEARCH_TIMEOUT, task).await.ok()?.ok()?
+    }
+}
+
+struct DescriptorSearch {
+    inode_number: u64,
+    remaining_steps: usize,
+}
+
+impl DescriptorSearch {
+    fn search_processes(&mut self, opener: Opener, closer_id: u32) -> Option<bool> {
+        // The kernel reports the ID 0 for threads outside the daemon's PID namespace.
+        let is_own_namespace =
+            fs::read_link("/proc/self").ok()? == Path::new(&std::process::id().to_string());
+        if !is_own_namespace || opener.thread_id == 0 || closer_id == 0 {
+            return None;
+        }
+        if self.search_process(closer_id)?
+            || (opener.thread_id != closer_id && self.search_process(opener.thread_id)?)
+        {
+            return Some(true);
+        }
+        // If the IDs have wrapped around, this ends at `MAX_SEARCH_STEPS`.
+        let mut process_id = opener.last_process_id?;
+        while process_id != read_last_process_id()? {
+            process_id += 1;
+            let is_own_thread = Path::new(&format!("/proc/self/task/{process_id}")).exists();
+            if !is_own_thread && self.search_process(process_id)? {
+                return Some(true);
+            }
+        }
+        Some(false)
+    }
+
+    /// This reads `fdinfo`, which unlike `fd` causes no request to the mount.
+    fn search_process(&mut self, process_id: u32) -> Option<bool> {
+        'listing: loop {
+            self.remaining_steps = self.remaining_steps.checked_sub(1)?;
+            let descriptors = match fs::read_dir(format!("/proc/{process_id}/fdinfo")) {
+                Ok(descriptors) => descriptors,
+                Err(error) => return (error.kind() == ErrorKind::NotFound).then_some(false),
+            };
+            for descriptor in descriptors {
+                self.remaining_steps = self.remaining_steps.checked_sub(1)?;
+                let description = match descriptor.and_then(|item| fs::read(item.path())) {
+                    // The process may have moved it to a number that the listing has passed.
+                    Err(error) if error.kind() == ErrorKind::NotFound => continue 'listing,
+                    result => result.ok()?,
+                };
+                let description = String::from_utf8_lossy(&description);
+                let flags =
+                    OFlags::from_bits_retain(parse_field(&description, "flags:", 8)? as u32);
+                if parse_field(&description, "ino:", 10)? == self.inode_number
+                    && flags.intersects(OFlags::WRONLY | OFlags::RDWR)
+                {
+                    return Some(true);
+                }
+            }
+            return Some(false);
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::os::unix::fs::MetadataExt;
+
+    use super::*;
+
+    #[test]
+    fn only_writable_descriptors_of_the_inode_are_found() {
+        let (writer, path) = tempfile::NamedTempFile::new().unwrap().into_parts();
+        let inode_number = writer.metadata().unwrap().ino();
+        let search_own_process = |remaining_steps| {
+            DescriptorSearch { inode_number, remaining_steps }.search_process(std::process::id())
+        };
+        let _reader = fs::File::open(&path).unwrap();
+        let duplicate = writer.try_clone().unwrap();
+        drop(writer);
+        assert_eq!(search_own_process(usize::MAX), Some(true));
+        drop(duplicate);
+        assert_eq!(search_own_process(usize::MAX), Some(false));
+        assert_eq!(search_own_process(2), None);
+    }
+}

@@ -1,0 +1,79 @@
+//! The main loop of the watchdog process.
+
+use std::collections::{BTreeSet, HashMap};
+use std::fs::File;
+use std::io;
+use std::os::fd::AsFd;
+use std::time::Duration;
+
+use heronfs_proto::BootTime;
+use rustix::event::{PollFd, PollFlags, poll};
+use rustix::io::retry_on_intr;
+use rustix::time::{
+    Itimerspec, TimerfdClockId, TimerfdFlags, TimerfdTimerFlags, timerfd_create, timerfd_settime,
+};
+
+use super::Message;
+use super::invalidation::Invalidator;
+
+/// The time at which the pages of each inode are dropped.
+#[derive(Default)]
+struct Deadlines {
+    by_inode: HashMap<u64, BootTime>,
+    queue: BTreeSet<(BootTime, u64)>,
+}
+
+impl Deadlines {
+    fn set_deadline(&mut self, inode_number: u64, deadline: BootTime) {
+        self.cancel_deadline(inode_number);
+        self.by_inode.insert(inode_number, deadline);
+        self.queue.insert((deadline, inode_number));
+    }
+
+    fn cancel_deadline(&mut self, inode_number: u64) {
+        if let Some(deadline) = self.by_inode.remove(&inode_number) {
+            self.queue.remove(&(deadline, inode_number));
+        }
+    }
+}
+
+/// Runs the watchdog of the mount that started this process with
+/// [`crate::MountOptions::watchdog_arguments`], until that daemon exits.
+///
+/// Standard input is the daemon's pipe, and standard output is the session's `/dev/fuse`.
+pub fn run_watchdog() -> io::Result<()> {
+    let input = File::from(io::stdin().as_fd().try_clone_to_owned()?);
+    let invalidator = Invalidator::new(io::stdout().as_fd().try_clone_to_owned()?.into());
+    // Unlike the timeout of `poll`, this timer counts suspend.
+    let timer = timerfd_create(TimerfdClockId::Boottime, TimerfdFlags::CLOEXEC)?;
+    let mut deadlines = Deadlines::default();
+    loop {
+        while let Some(&(deadline, inode_number)) = deadlines.queue.first()
+            && deadline <= BootTime::now()
+        {
+            deadlines.cancel_deadline(inode_number);
+            invalidator.drop_pages(inode_number);
+        }
+        // A time of zero disarms the timer.
+        let time = deadlines.queue.first().map_or(Duration::ZERO, |next| next.0 - BootTime::ZERO);
+        let it_value = time.try_into().map_err(io::Error::other)?;
+        let expiry = Itimerspec { it_interval: Default::default(), it_value };
+        timerfd_settime(&timer, TimerfdTimerFlags::ABSTIME, &expiry)?;
+        let mut events = [PollFd::new(&input, PollFlags::IN), PollFd::new(&timer, PollFlags::IN)];
+        retry_on_intr(|| poll(&mut events, None))?;
+        if events[0].revents().is_empty() {
+            continue;
+        }
+        match Message::read_from(&input) {
+            Ok(Message::SetDeadline { inode_number, deadline }) => {
+                deadlines.set_deadline(inode_number, deadline);
+            }
+            Ok(Message::CancelDeadline { inode_number }) => deadlines.cancel_deadline(inode_number),
+            Ok(Message::DropPages { inode_number }) => invalidator.drop_pages(inode_number),
+            Ok(Message::ExpireName(location)) => invalidator.expire_name(location),
+            Err(error) if error.kind() == io::ErrorKind::UnexpectedEof => break,
+            Err(error) => return Err(error),
+        }
+    }
+    invalidator.unblock_threads()
+}

@@ -1,0 +1,180 @@
+"""Open files and directories that another client changes, and commits that fail."""
+
+import errno
+import os
+import stat
+from concurrent.futures import ThreadPoolExecutor
+
+import pytest
+
+from mount_helpers import (
+    MIB,
+    create_directory,
+    expect_errno,
+    is_stale,
+    list_recovery_files,
+    run_shell,
+)
+
+
+def append_bytes(path, content: bytes) -> None:
+    with open(path, "ab") as file:
+        file.write(content)
+
+
+@pytest.mark.parametrize("initial_size", [None, MIB])
+def test_appends_of_two_mounts_land_exactly_once(directory, second_directory, initial_size):
+    if initial_size:
+        directory.write_remote("log", b"\n" * initial_size)
+    scripts = [f"set -e; for i in $(seq 40); do /bin/echo {name}$i >> log; done" for name in "abcd"]
+    with ThreadPoolExecutor(4) as pool:
+        results = pool.map(run_shell, scripts, [directory.path, second_directory] * 2)
+        assert [(result.returncode, result.stderr) for result in results] == [(0, b"")] * 4
+    lines = directory.read_remote("log").decode().split()
+    expected = [f"{name}{index}" for name in "abcd" for index in range(1, 41)]
+    assert sorted(lines, key=lambda line: line[0]) == expected
+
+
+def test_only_a_reader_of_relocated_bytes_becomes_stale(directory, second_directory):
+    path = directory / "log"
+    directory.write_remote("log", b"base ")
+    with open(path, "ab", buffering=0) as writer, open(path) as head, open(path) as tail:
+        writer.write(b"local")
+        assert os.pread(head.fileno(), 5, 0) == b"base "
+        assert os.pread(tail.fileno(), 5, 5) == b"local"
+        append_bytes(second_directory / "log", b"remote ")
+        assert path.read_bytes() == os.pread(head.fileno(), 99, 0) == b"base remote local"
+        assert is_stale(tail.fileno())
+        writer.write(b"!")
+    assert directory.read_remote("log") == b"base remote local!"
+
+
+def test_append_follows_a_rewrite_but_not_a_removal(directory):
+    directory.write_remote("log", b"old ")
+    descriptor = os.open(directory / "log", os.O_RDWR | os.O_APPEND)
+    directory.write_remote("log", b"new ")
+    os.write(descriptor, b"line")
+    os.fsync(descriptor)
+    assert is_stale(descriptor)
+    assert (directory / "log").read_bytes() == b"new line"
+    directory.run("rm", "log")
+    directory.write_remote("log", b"another file")
+    os.write(descriptor, b"late")
+    with expect_errno(errno.ESTALE):
+        os.close(descriptor)
+    assert directory.read_remote("log") == b"another file"
+
+
+@pytest.mark.parametrize("exists", [False, True])
+@pytest.mark.parametrize("content", [b"", b"local"])
+def test_replacement_in_progress_does_not_hide_a_newer_version(directory, exists, content):
+    if exists:
+        directory.write_remote("file", b"old")
+    with open(directory / "file", "wb", buffering=0) as file:
+        file.write(content)
+        directory.write_remote("file", b"remote")
+        assert (directory / "file").read_bytes() == b"remote"
+        os.fsync(file.fileno())
+    assert (
+        (directory / "file").read_bytes() == directory.read_remote("file") == (content or b"remote")
+    )
+
+
+def test_unlink_of_a_new_file_removes_another_clients_too(directory):
+    with open(directory / "file", "wb", buffering=0) as file:
+        file.write(b"local")
+        directory.write_remote("file", b"remote")
+        (directory / "file").unlink()
+    assert os.listdir(directory.path) == []
+
+
+def test_job_stays_in_a_directory_that_another_client_renames(directory, second_directory):
+    directory.write_remote("current/input", b"old input")
+    descriptor = os.open(directory / "current", os.O_RDONLY)
+    inode_number = os.stat("input", dir_fd=descriptor).st_ino
+    with open(directory / "current/output", "wb") as output:
+        (second_directory / "current").rename(second_directory / "archived")
+        (second_directory / "current").mkdir()
+        (second_directory / "current/input").write_bytes(b"new input")
+        assert os.stat("input", dir_fd=descriptor).st_ino == inode_number
+        os.unlink("input", dir_fd=descriptor)
+        output.write(b"old output")
+    assert os.listdir(descriptor) == os.listdir(second_directory / "archived") == ["output"]
+    assert os.listdir(second_directory / "current") == ["input"]
+    os.close(descriptor)
+
+
+@pytest.mark.parametrize(
+    "uses_new_directory",
+    [
+        lambda path: (path / "both").read_bytes() == b"newer",
+        lambda path: (path / "both").stat().st_size == 5,
+        lambda path: (path / "new").exists(),
+        lambda path: "new" in os.listdir(path),
+        lambda path: stat.S_IMODE(path.stat().st_mode) == 0o700,
+    ],
+)
+def test_path_reaches_a_replaced_directory_at_once(directory, second_directory, uses_new_directory):
+    directory.write_remote("current/sub/both", b"old")
+    (second_directory / "next/sub").mkdir(0o700, parents=True)
+    for name in "both", "new":
+        (second_directory / "next/sub" / name).write_bytes(b"newer")
+    assert not uses_new_directory(directory / "current/sub")
+    (second_directory / "current").rename(second_directory / "archived")
+    (second_directory / "next").rename(second_directory / "current")
+    assert uses_new_directory(directory / "current/sub")
+
+
+def test_inode_number_changes_only_with_another_clients_replacement(directory, second_directory):
+    directory.write_remote("file", b"content")
+    inode_number = (directory / "file").stat().st_ino
+    directory.write_remote("file", b"content")
+    append_bytes(second_directory / "file", b" and more")
+    (second_directory / "file").rename(second_directory / "moved")
+    assert (directory / "moved").stat().st_ino == inode_number
+    directory.write_remote("moved", b"other content")
+    assert (directory / "moved").stat().st_ino != inode_number
+
+
+def test_failed_commits_are_reported_and_kept_for_recovery(cluster, prefix, tmp_path, capfd):
+    cluster.run("volume", "create", prefix)
+    cluster.run("volume", "quota", prefix, "1MiB")
+    content, volume = os.urandom(2 * MIB), tmp_path / "mount" / prefix
+    (tmp_path / "source").write_bytes(content)
+    with cluster.start_mount(
+        tmp_path / "mount", "--cache-dir", tmp_path, "--spool-limit", "2500KiB"
+    ):
+        assert run_shell(f"cat source > {volume}/copy && rm source", tmp_path).returncode == 1
+        cluster.run("put", "-", f"/{prefix}/edited", input=b"first version")
+        descriptor = os.open(volume / "edited", os.O_WRONLY)
+        os.write(descriptor, b"local")
+        cluster.run("put", "-", f"/{prefix}/edited", input=b"second")
+        assert (volume / "edited").read_bytes() == b"second"
+        for operation in os.fsync, os.close:
+            with expect_errno(errno.ESTALE):
+                operation(descriptor)
+
+        copy, edited = list_recovery_files(tmp_path)
+        assert (hash(copy.read_bytes()), edited.read_bytes()) == (hash(content), b"local version")
+        assert [stat.S_IMODE(path.stat().st_mode) for path in (copy, copy.parent)] == [0o600, 0o700]
+        assert str(copy) in capfd.readouterr().err
+        with expect_errno(errno.ENOSPC):
+            (volume / "edited").write_bytes(bytes(600_000))
+        assert (volume / "edited").read_bytes() == b"second"
+        copy.unlink()
+        (volume / "edited").write_bytes(bytes(600_000))
+        assert os.listdir(volume) == ["edited"]
+
+
+def test_failed_edit_of_a_large_file_keeps_its_ranges(cluster, prefix, tmp_path):
+    directory = create_directory(cluster, tmp_path / "mount", prefix)
+    directory.write_remote("file", bytes(3 * MIB))
+    with cluster.start_mount(tmp_path / "mount", "--cache-dir", tmp_path, "--spool-limit", "1MiB"):
+        descriptor = os.open(directory / "file", os.O_WRONLY)
+        os.pwrite(descriptor, b"edit", 2 * MIB)
+        directory.run("rm", "file")
+        with expect_errno(errno.ESTALE):
+            os.close(descriptor)
+    content, ranges = list_recovery_files(tmp_path)
+    assert ranges.read_text() == f"{2 * MIB} 4\n"
+    assert content.read_bytes()[2 * MIB :][:4] == b"edit"
