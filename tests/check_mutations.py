@@ -63,8 +63,8 @@ MUTATIONS = [
     Mutation(
         "old-disk-quorum",
         "heronfs-index/src/recovery/quorum.rs",
-        r"\+ restarted_count\.min\(tolerated_disk_count\)",
-        "+ 0 * restarted_count",
+        r"\+ suspect_count\.min\(tolerated_disk_count\)",
+        "+ 0 * suspect_count",
         ("heronfs-sim", "heronfs-index"),
     ),
     Mutation(

@@ -25,5 +25,7 @@ mod store;
 pub use backend::{FileStorage, IndexFile, IndexStorage, MemoryStorage};
 pub use disk_job::DiskJob;
 pub use interface::*;
-pub use recovery::quorum::{QuorumReply, TOLERATED_DISK_COUNT, has_recovery_quorum, match_replies};
+pub use recovery::quorum::{
+    QuorumReply, QuorumRule, TOLERATED_DISK_COUNT, has_recovery_quorum, match_replies,
+};
 pub use service::IndexService;

@@ -16,7 +16,9 @@ use rand::RngExt;
 use rand::seq::IteratorRandom;
 
 use self::attempt::{Attempt, AttemptStatus, get_attempt_timeout};
-use self::quorum::{QuorumReply, TOLERATED_DISK_COUNT, has_recovery_quorum, is_counted};
+use self::quorum::{
+    QUORUM_RULE, QuorumReply, TOLERATED_DISK_COUNT, has_recovery_quorum, is_counted,
+};
 use crate::ReplyToken;
 use crate::context::{Context, Host, Sender};
 use crate::store::Store;
@@ -278,7 +280,7 @@ impl Recovery {
             })
             .collect();
         let is_possible = !has_other_leader
-            && has_recovery_quorum(configuration, position, &replies, TOLERATED_DISK_COUNT);
+            && has_recovery_quorum(configuration, position, &replies, QUORUM_RULE);
         replies.retain(|peer_id, reply| {
             *peer_id == local_id || is_counted(configuration, reply.contact)
         });

@@ -11,7 +11,7 @@ use std::time::Duration;
 use heronfs_proto::consensus::{Generation, MemberState, MessageBody};
 use heronfs_proto::{BootTime, Contact, PeerId};
 
-use super::quorum::{QuorumReply, TOLERATED_DISK_COUNT, has_recovery_quorum};
+use super::quorum::{QUORUM_RULE, QuorumReply, has_recovery_quorum};
 use crate::context::{Context, Sender};
 use crate::store::Store;
 
@@ -109,7 +109,7 @@ impl Attempt {
                     configuration,
                     store.log().get_last_position(),
                     replies,
-                    TOLERATED_DISK_COUNT,
+                    QUORUM_RULE,
                 ));
         if has_quorum && self.confirmations.is_some() {
             return AttemptStatus::Decided(std::mem::take(&mut self.promises));

@@ -10,6 +10,18 @@ use heronfs_proto::{Contact, PeerId};
 /// The number of old or empty disks that a recovery tolerates.
 pub const TOLERATED_DISK_COUNT: usize = 2;
 
+/// The parameters of [`has_recovery_quorum`]. Only the model check uses smaller ones.
+#[derive(Clone, Copy, Debug)]
+pub struct QuorumRule {
+    /// The number of old or empty disks to tolerate.
+    pub tolerated_disk_count: usize,
+    /// The least number of voters at which none can have a substitute.
+    pub full_voter_count: usize,
+}
+
+pub(crate) const QUORUM_RULE: QuorumRule =
+    QuorumRule { tolerated_disk_count: TOLERATED_DISK_COUNT, full_voter_count: TARGET_VOTER_COUNT };
+
 /// What a recovery counts of one peer's reply.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
 pub struct QuorumReply {
@@ -52,23 +64,28 @@ pub fn match_replies(
 /// configuration is `configuration`, contains every committed entry.
 ///
 /// The quorum is a majority, and shares a voter with a current disk with every other majority.
-/// A voter that has restarted may have an old disk, so each one raises the quorum by one, up to
-/// `tolerated_disk_count`, which only the model check sets below [`TOLERATED_DISK_COUNT`].
+/// Each voter that may have an old disk raises it by one, up to the tolerated number. That is a voter
+/// that has restarted, and in a small group any voter, because a substitute may have answered for it.
 pub fn has_recovery_quorum(
     configuration: &Configuration,
     position: LogPosition,
     replies: &BTreeMap<PeerId, QuorumReply>,
-    tolerated_disk_count: usize,
+    rule: QuorumRule,
 ) -> bool {
+    let QuorumRule { tolerated_disk_count, full_voter_count } = rule;
     let has_quorum = |voters: &Members| {
         let (stateless, stateful): (Vec<QuorumReply>, _) = match_replies(voters, replies)
             .into_values()
             .partition(|reply| reply.position.is_none());
         let counted: Vec<_> =
             stateful.into_iter().chain(stateless.into_iter().take(tolerated_disk_count)).collect();
-        let restarted_count =
-            counted.iter().filter(|reply| !voters.contains_key(&reply.member_id)).count();
-        let required_count = voters.len().div_ceil(2) + restarted_count.min(tolerated_disk_count);
+        let suspect_count = counted
+            .iter()
+            .filter(|reply| {
+                voters.len() < full_voter_count || !voters.contains_key(&reply.member_id)
+            })
+            .count();
+        let required_count = voters.len().div_ceil(2) + suspect_count.min(tolerated_disk_count);
         counted.len() > voters.len() / 2
             && counted.len() >= required_count.max(MIN_VOTER_COUNT).min(voters.len())
     };

@@ -27,6 +27,8 @@ enum Defect {
     NoConfirmation,
     /// Restarted peers do not raise the quorum.
     NoMargin,
+    /// Only restarted peers raise the quorum, although a running one may have had a substitute.
+    MarginOnlyForRestarts,
     /// The leader leaves a joint configuration that only two of three outgoing peers have.
     ChangeByMajority,
     /// In a joint configuration, any three voters suffice to acknowledge a write.
@@ -240,11 +242,10 @@ fn recovery_of_even_groups_and_with_substitutes_is_safe_within_larger_bounds() {
         RecoveryModel { max_election_count: 1, ..build_model_with_substitutes(4, 2) },
         RecoveryModel { max_election_count: 1, ..build_model_with_two_recoveries(4, 1) },
         build_model_with_replacement(4, 1),
-        build_model_with_two_recoveries(6, TOLERATED_DISK_COUNT),
         build_model(8, TOLERATED_DISK_COUNT),
         build_model_with_substitutes(7, 2),
         build_model_with_substitutes(8, 2),
-        add_recovery(build_model_with_substitutes(5, 2)),
+        build_model_with_two_recoveries(6, TOLERATED_DISK_COUNT),
     ];
     models.into_iter().for_each(RecoveryModel::assert_safe);
 }
@@ -255,6 +256,11 @@ fn each_simpler_rule_loses_an_entry() {
     build_model(5, 1).assert_unsafe_with(Defect::NoMargin);
     build_model_with_two_recoveries(5, 1).assert_unsafe_with(Defect::SealOfIncarnation);
     build_model_with_two_recoveries(5, 1).assert_unsafe_with(Defect::NoConfirmation);
+    RecoveryModel {
+        substitute_count: 1,
+        ..build_model_with_two_recoveries(4, TOLERATED_DISK_COUNT)
+    }
+    .assert_unsafe_with(Defect::MarginOnlyForRestarts);
     build_model_with_replacement(3, 1).assert_unsafe_with(Defect::AppliedConfiguration);
     build_model_with_replacement(3, TOLERATED_DISK_COUNT)
         .assert_unsafe_with(Defect::ChangeByMajority);

@@ -3,8 +3,8 @@
 use std::collections::BTreeMap;
 use std::net::SocketAddr;
 
-use heronfs_index::{QuorumReply, has_recovery_quorum, match_replies};
-use heronfs_proto::consensus::{Configuration, LogPosition, MemberId};
+use heronfs_index::{QuorumReply, QuorumRule, has_recovery_quorum, match_replies};
+use heronfs_proto::consensus::{Configuration, LogPosition, MemberId, TARGET_VOTER_COUNT};
 use heronfs_proto::{Contact, PeerId};
 
 use crate::state::{
@@ -138,12 +138,17 @@ impl RecoveryModel {
         let skips_confirmation =
             matches!(self.defect, Some(Defect::NoConfirmation | Defect::NoSeal));
         let tolerance = if self.defect == Some(Defect::NoMargin) { 0 } else { self.bad_disk_count };
+        // Without substitutes, a small group stands for one of 9 voters, whose rule is the weaker.
+        let is_small =
+            self.substitute_count > 0 && self.defect != Some(Defect::MarginOnlyForRestarts);
+        let full_voter_count = if is_small { TARGET_VOTER_COUNT } else { 0 };
+        let rule = QuorumRule { tolerated_disk_count: tolerance, full_voter_count };
         list_sets(sets).all(|set| {
             let (configuration, replies) =
                 describe_promises(state, generation, set, |peer, promise| {
                     skips_confirmation || (promise.is_current && peer.disk.promised == generation)
                 });
-            has_recovery_quorum(&configuration, LogPosition::default(), &replies, tolerance)
+            has_recovery_quorum(&configuration, LogPosition::default(), &replies, rule)
         })
     }
 }
