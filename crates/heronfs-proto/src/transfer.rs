@@ -97,6 +97,9 @@ pub enum CopyState {
     /// The upload competes with other traffic on the holder's link. This is advice to the writer:
     /// the holder continues, and its state is unchanged.
     Contended(Contention),
+    /// Like `Received`, from a holder whose recent fsyncs were slow and whose backlog is small. It
+    /// stores the chunk whether or not the writer waits.
+    ReceivedOnSlowDisk,
 }
 
 /// What an upload competes with on a holder's link.

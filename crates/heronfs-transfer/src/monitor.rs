@@ -24,6 +24,8 @@ const MIN_RATE_SHARE: f64 = 0.6;
 const HEAD_FACTOR: u32 = 2;
 /// A chunk that waits this long for a holder skips it, even if the write then fails.
 const MAX_LAG: Duration = Duration::from_secs(20);
+/// A chunk does not wait for slow disks once this many others have stored it.
+const MIN_FAST_COPY_COUNT: usize = MIN_COPIES as usize + 1;
 
 /// A chunk that is about to be sent.
 #[derive(Clone, Copy)]
@@ -47,6 +49,8 @@ pub(crate) struct Attempt {
     /// The replacements that the chain had at the start. They do not apply: a holder that is
     /// chosen after its replacement is needed for the target.
     earlier_replacement_count: usize,
+    /// The holders that reported [`CopyState::ReceivedOnSlowDisk`].
+    slow_disk_ids: Vec<PeerId>,
     chunk: ChunkStart,
     start: BootTime,
     last_event: BootTime,
@@ -76,6 +80,15 @@ impl Attempt {
     pub(crate) fn list_stored(&self) -> impl Iterator<Item = Contact> {
         let stored = self.holders.iter().filter(|(_, state)| *state == Some(CopyState::Stored));
         stored.map(|(contact, _)| *contact).chain(self.earlier_holders.iter().copied())
+    }
+
+    /// Returns whether the chunk has enough copies on fast disks, and waits only for slow ones.
+    pub(crate) fn awaits_only_slow_disks(&self) -> bool {
+        let is_slow = |peer_id| self.slow_disk_ids.contains(&peer_id);
+        self.list_pending().next().is_some()
+            && self.list_pending().all(is_slow)
+            && self.list_stored().filter(|it| !is_slow(it.peer_id)).count() >= MIN_FAST_COPY_COUNT
+            && !self.has_replacements()
     }
 
     /// Calls `send_bypass` for each replaced holder of `chain` that has not received the chunk.
@@ -118,7 +131,9 @@ impl Attempt {
     }
 
     fn list_pending(&self) -> impl Iterator<Item = PeerId> {
-        let is_pending = |state| matches!(state, None | Some(CopyState::Received));
+        let is_pending = |state| {
+            matches!(state, None | Some(CopyState::Received | CopyState::ReceivedOnSlowDisk))
+        };
         self.holders.iter().filter(move |(_, state)| is_pending(*state)).map(|(it, _)| it.peer_id)
     }
 
@@ -176,6 +191,7 @@ impl ChainMonitor {
             holders,
             earlier_holders,
             replacements: Vec::new(),
+            slow_disk_ids: Vec::new(),
             earlier_replacement_count: chain.list_replacements().len(),
             chunk,
             start: now,
@@ -225,7 +241,10 @@ impl ChainMonitor {
                     self.penalties.add_failure(now, event.peer_id, failure);
                 }
             }
-            CopyState::Received => {
+            CopyState::Received | CopyState::ReceivedOnSlowDisk => {
+                if event.state == CopyState::ReceivedOnSlowDisk {
+                    attempt.slow_disk_ids.push(event.peer_id);
+                }
                 let receipts = self.receipts.entry(event.peer_id).or_default();
                 receipts.last_time = now;
                 receipts.total_bytes += u64::from(attempt.chunk.length);

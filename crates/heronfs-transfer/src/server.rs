@@ -2,9 +2,9 @@
 
 use std::collections::HashMap;
 use std::io;
-use std::sync::Arc;
-use std::sync::atomic::{AtomicBool, Ordering};
-use std::time::Duration;
+use std::sync::atomic::{AtomicBool, AtomicU32, Ordering};
+use std::sync::{Arc, OnceLock};
+use std::time::{Duration, Instant};
 
 use bytes::Bytes;
 use heronfs_net::{Connection, ConnectionReader, ConnectionWriter, Network};
@@ -30,6 +30,11 @@ const MIN_UPLOAD_COST_BYTES: u32 = 64 << 10;
 const REPLY_QUEUE_LENGTH: usize = 1 << 15;
 /// A connection that delivers no frame for this long is closed, and its uploads are discarded.
 const RECEIVE_TIMEOUT: Duration = Duration::from_secs(30);
+/// The disk is slow once [`MIN_SLOW_STORE_COUNT`] consecutive chunks each took this long to store.
+const SLOW_STORE_DURATION: Duration = Duration::from_millis(80);
+const MIN_SLOW_STORE_COUNT: u32 = 2;
+/// With more bytes in progress, a slow disk is not reported, so that writers wait for it.
+const MAX_UNAWAITED_BYTES: usize = 64 << 20;
 
 /// The upload traffic that one received block accounts for.
 #[derive(Clone, Copy, Debug)]
@@ -77,6 +82,8 @@ pub struct UploadServer<S> {
     pool: HopPool,
     buffer_budget: Arc<Semaphore>,
     block_buffers: BufferPool,
+    /// The number of consecutive chunks, up to the latest, that were slow to store.
+    slow_store_count: Arc<AtomicU32>,
 }
 
 /// An upload that has not ended.
@@ -189,7 +196,15 @@ impl<S: ChunkSink> UploadServer<S> {
         let (local_id, chunk_size) = (network.identity().key_id, network.parameters().chunk_size);
         let buffer_budget = Arc::new(Semaphore::new(BUFFER_BUDGET_BYTES));
         let (pool, block_buffers) = (HopPool::new(network), BufferPool::default());
-        Self { local_id, chunk_size, sink, pool, buffer_budget, block_buffers }
+        Self {
+            local_id,
+            chunk_size,
+            sink,
+            pool,
+            buffer_budget,
+            block_buffers,
+            slow_store_count: Arc::default(),
+        }
     }
 
     /// Serves `connection` until it fails or closes.
@@ -306,7 +321,8 @@ impl<S: ChunkSink> UploadServer<S> {
             session: session.clone(),
             stream_id,
             cancellation,
-            _permit: permit,
+            slow_store_count: self.slow_store_count.clone(),
+            permit,
         };
         tokio::spawn(task.run(header, ChunkFeed { blocks, bypasses }));
         Ok(())
@@ -320,24 +336,41 @@ struct StreamTask<S> {
     session: Arc<Session>,
     stream_id: StreamId,
     cancellation: CancellationToken,
-    _permit: OwnedSemaphorePermit,
+    slow_store_count: Arc<AtomicU32>,
+    permit: OwnedSemaphorePermit,
 }
 
 impl<S: ChunkSink> StreamTask<S> {
+    fn get_received_state(&self) -> CopyState {
+        let buffered_bytes = BUFFER_BUDGET_BYTES - self.permit.semaphore().available_permits();
+        let is_slow = self.slow_store_count.load(Ordering::Relaxed) >= MIN_SLOW_STORE_COUNT;
+        match is_slow && buffered_bytes <= MAX_UNAWAITED_BYTES {
+            true => CopyState::ReceivedOnSlowDisk,
+            false => CopyState::Received,
+        }
+    }
+
     async fn run(self, header: ChunkHeader, feed: ChunkFeed) {
         let mut blocks = feed.blocks.clone();
         let (chunk_id, digest) = (header.chunk_id, header.digest.clone());
         let relay_event =
             |event| self.session.send_reply(UploadReply::Event(self.stream_id, event));
         let forwarding = forward_chunk(&self.pool, header, feed, relay_event);
+        let receipt_time = OnceLock::new();
         let receiving = async {
             let block_count = digest.block_hashes.len();
             let blocks = blocks.wait_for(|blocks| blocks.len() == block_count).await.ok()?.clone();
-            self.session.report_state(self.stream_id, CopyState::Received);
+            self.session.report_state(self.stream_id, self.get_received_state());
+            receipt_time.get_or_init(Instant::now);
             Some(blocks)
         };
         let storing = async {
             let result = self.sink.store_chunk(chunk_id, &digest, receiving).await;
+            match receipt_time.get().map(|time| time.elapsed() >= SLOW_STORE_DURATION) {
+                Some(true) => drop(self.slow_store_count.fetch_add(1, Ordering::Relaxed)),
+                Some(false) => self.slow_store_count.store(0, Ordering::Relaxed),
+                None => {}
+            }
             let state = result.map_or_else(CopyState::Failed, |()| CopyState::Stored);
             self.session.report_state(self.stream_id, state);
         };

@@ -10,7 +10,7 @@ use heronfs_proto::transfer::{
 };
 use heronfs_proto::{BLOCK_BYTES, BootTime, Capability, ChunkId, Contact, Hash, MIN_COPIES};
 use parking_lot::Mutex;
-use tokio::sync::{Semaphore, watch};
+use tokio::sync::{Notify, Semaphore, watch};
 use tokio::time::timeout;
 use tokio_util::task::TaskTracker;
 
@@ -178,6 +178,7 @@ impl UploaderState {
         header.downstream = attempt.list_holders().collect();
         let attempt = Mutex::new(attempt);
         let (bypass_sender, bypasses) = watch::channel(Vec::new());
+        let early_end = Notify::new();
 
         let handle_event = |event: HolderEvent| {
             if let CopyState::Contended(contention) = event.state {
@@ -189,6 +190,9 @@ impl UploaderState {
             tracing::trace!(chunk_index, ?event);
             transmit_permit.take_if(|_| attempt.is_transmitted());
             head_guard.take_if(|_| attempt.has_passed_head());
+            if attempt.awaits_only_slow_disks() {
+                early_end.notify_one();
+            }
             if let CopyState::Failed(failure) = event.state {
                 tracing::debug!(chunk_index, peer_id = %event.peer_id, %failure, "holder did not store a chunk");
                 outcome.failures.push(failure);
@@ -217,6 +221,7 @@ impl UploaderState {
         tokio::select! {
             biased;
             () = send_chunk => {}
+            () = early_end.notified() => {}
             () = bypass_slow_holders => {}
         }
         outcome.stored = attempt.lock().list_stored().collect();

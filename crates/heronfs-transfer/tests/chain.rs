@@ -32,6 +32,8 @@ enum Behavior {
     StalledLink,
     /// Forwards, and never finishes its fsync.
     StalledDisk,
+    /// Each fsync takes 500 ms.
+    SlowDisk,
     Full,
     /// Reports contention, and is otherwise healthy.
     Contended,
@@ -68,6 +70,9 @@ impl ChunkSink for MemorySink {
         let blocks = blocks.await.ok_or(UploadFailure::Unreachable)?;
         if self.behavior == Behavior::StalledDisk {
             std::future::pending::<()>().await;
+        }
+        if self.behavior == Behavior::SlowDisk {
+            tokio::time::sleep(std::time::Duration::from_millis(500)).await;
         }
         self.chunks.lock().unwrap().insert(chunk_id, blocks.concat());
         Ok(())
@@ -299,4 +304,21 @@ async fn unauthorized_writer_is_denied() {
     let (uploader, chunk) = (Uploader::new(Network::new(&user).unwrap()), build_chunk(0, 10));
     let expected = UploadError::Denied(chunk.chunk_id);
     assert_eq!(uploader.upload_chunk(&fixture.chain, chunk).await, Err(expected));
+}
+
+#[tokio::test]
+async fn slow_disks_store_their_copies_and_are_awaited_only_if_too_few_are_fast() {
+    let checks = [(1, vec![1, 2, 3, 4, 5]), (3, vec![0, 1, 2, 3, 4, 5])].map(
+        |(slow_count, expected)| async move {
+            let faults: Vec<_> = (0..slow_count).map(|index| (index, Behavior::SlowDisk)).collect();
+            let fixture = Fixture::start(6, &faults);
+            for index in 0..2 {
+                assert_eq!(fixture.upload_chunk(index, CHUNK_BYTES).await.unwrap().len(), 6);
+            }
+            assert_eq!(fixture.upload_chunk(2, CHUNK_BYTES).await.unwrap(), expected);
+            tokio::time::sleep(std::time::Duration::from_secs(1)).await;
+            assert_eq!(fixture.holders[0].sink.chunks.lock().unwrap().len(), 3);
+        },
+    );
+    futures::future::join_all(checks).await;
 }
