@@ -53,7 +53,7 @@ async fn read_from_source(pieces: Vec<Piece>) {
             seed: ([127, 0, 0, 1], 0).into(),
         },
     );
-    let mut stream = exchange.open_stream(2, false, locator);
+    let stream = exchange.open_stream(2, false, locator);
     stream.push_extent(Extent {
         segment_id: SegmentId { blob_id: build_blob_id(0), index: 0 },
         blob_length: CONTENT.len() as u64,
@@ -124,7 +124,7 @@ fn build_seed() -> Vec<u8> {
     encode_sequence([
         Piece::Message(SourceMessage::Readers {
             blob_id,
-            readers: vec![SharingReader { address: LOOPBACK, zone: "a".into() }],
+            readers: vec![SharingReader { address: LOOPBACK, zone: "a".into(), is_cache: true }],
         }),
         Piece::Message(SourceMessage::Have { blob_id, words: vec![(0, 3)] }),
         build_header(0, BLOCK_BYTES as u32),

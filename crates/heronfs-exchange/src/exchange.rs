@@ -19,7 +19,8 @@ use tokio_util::task::AbortOnDropHandle;
 use crate::block::{Block, BlockId, DeliveredBlock};
 use crate::block_buffer::release_free_buffers;
 use crate::scheduler::{Extent, Output, Scheduler, SourceId, StreamId};
-use crate::sharing::start_sharing;
+use crate::server::Backend;
+use crate::sharing::{SharingBackend, start_sharing};
 use crate::source_connection::run_source_connection;
 
 /// Looks up the holders of a segment; more thoroughly if the second argument is true. A failure
@@ -122,7 +123,17 @@ impl Exchange {
             state.scheduler.request_batch(BootTime::now(), stream_id);
         }
         state.streams.insert(stream_id, ((!is_prefetch).then_some(sender), locator));
-        BlockStream { shared: self.shared.clone(), stream_id, events }
+        BlockStream { shared: self.shared.clone(), stream_id, events: events.into() }
+    }
+
+    /// Tells holders from now on that a cache at `address` serves the blocks of this exchange.
+    pub fn set_cache_address(&self, address: SocketAddr) {
+        self.shared.state.lock().scheduler.set_cache_address(address);
+    }
+
+    /// Returns the blocks in memory, for one connection of another reader.
+    pub fn create_sharing_backend(&self) -> impl Backend + use<> {
+        SharingBackend(Arc::downgrade(&self.shared))
     }
 
     /// Keeps only the latest 16 MiB of blocks until another reader appears, which is too few for a
@@ -275,7 +286,7 @@ async fn run_timer(exchange: Weak<SharedExchange>, wakeup: Arc<Notify>) {
 pub struct BlockStream {
     shared: Arc<SharedExchange>,
     stream_id: StreamId,
-    events: mpsc::UnboundedReceiver<StreamEvent>,
+    events: tokio::sync::Mutex<mpsc::UnboundedReceiver<StreamEvent>>,
 }
 
 impl BlockStream {
@@ -292,18 +303,14 @@ impl BlockStream {
         });
     }
 
-    /// Returns the events, for a consumer that receives them apart from the other calls.
-    pub fn take_events(&mut self) -> mpsc::UnboundedReceiver<StreamEvent> {
-        std::mem::replace(&mut self.events, mpsc::unbounded_channel().1)
-    }
-
     /// Returns the next event, or `None` for a prefetch. This is cancel safe.
-    pub async fn receive_event(&mut self) -> Option<StreamEvent> {
-        if self.events.is_empty() {
+    pub async fn receive_event(&self) -> Option<StreamEvent> {
+        let mut events = self.events.lock().await;
+        if events.is_empty() {
             self.shared
                 .update_scheduler(|scheduler, now| scheduler.request_batch(now, self.stream_id));
         }
-        self.events.recv().await
+        events.recv().await
     }
 }
 

@@ -38,7 +38,7 @@ pub(crate) fn start_sharing(
             if sessions.len() >= MAX_SERVED_READERS {
                 connection.refuse(&format!("the limit of {MAX_SERVED_READERS} readers is reached"));
             } else if connection.kind() == ConnectionKind::Share {
-                let (network, provider) = (network.clone(), CacheBackend(weak_exchange.clone()));
+                let (network, provider) = (network.clone(), SharingBackend(weak_exchange.clone()));
                 let uplink = uplink.clone();
                 let session =
                     async move { serve_connection(&network, &uplink, connection, provider).await };
@@ -49,9 +49,9 @@ pub(crate) fn start_sharing(
     Ok((bound_address, task))
 }
 
-struct CacheBackend(Weak<SharedExchange>);
+pub(crate) struct SharingBackend(pub Weak<SharedExchange>);
 
-impl Backend for CacheBackend {
+impl Backend for SharingBackend {
     fn with_provider<T>(&mut self, operation: impl FnOnce(&mut dyn BlockProvider) -> T) -> T {
         match self.0.upgrade() {
             Some(exchange) => exchange.update_scheduler(|scheduler, _| operation(scheduler)),

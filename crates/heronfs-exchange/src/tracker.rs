@@ -1,5 +1,7 @@
 //! A holder's record of who is reading each blob, from which it refers readers to each other.
 
+mod hints;
+
 use std::collections::BTreeMap;
 use std::time::Duration;
 
@@ -7,7 +9,9 @@ use heronfs_proto::read::SharingReader;
 use heronfs_proto::{BlobId, BootTime};
 use rand::seq::IteratorRandom;
 
-/// A referral has up to this many readers from each of three groups.
+use self::hints::CacheHints;
+
+/// A referral has up to this many readers from each of five groups.
 const GROUP_LENGTH: usize = 4;
 
 /// A holder serves this many readers of one blob at a time. If it queued the requests of a whole
@@ -38,16 +42,17 @@ struct Slot {
 }
 
 #[derive(Debug, Default)]
-struct Crowd {
+struct BlobReaders {
     /// By connection, in order of arrival.
     readers: Vec<(u64, SharingReader)>,
     slots: Vec<Slot>,
 }
 
-/// The sharing readers of each blob, by connection. An entry ends with its connection.
+/// The sharing readers of each blob, by connection. Only the hint of a cache outlives that.
 #[derive(Debug, Default)]
 pub(crate) struct ReaderTracker {
-    crowds: BTreeMap<BlobId, Crowd>,
+    hints: CacheHints,
+    blobs: BTreeMap<BlobId, BlobReaders>,
 }
 
 impl ReaderTracker {
@@ -58,24 +63,33 @@ impl ReaderTracker {
     /// shallow.
     pub fn join_blob(
         &mut self,
+        now: BootTime,
         blob_id: BlobId,
         connection_id: u64,
-        newcomer: Option<SharingReader>,
+        joining_reader: Option<SharingReader>,
     ) -> Vec<SharingReader> {
         self.leave_blob(blob_id, connection_id);
-        let known = self.crowds.get(&blob_id).map_or(&[][..], |crowd| &crowd.readers);
+        let known = self.blobs.get(&blob_id).map_or(&[][..], |blob| &blob.readers);
         let latest = known.iter().rev().map(|(_, reader)| reader);
-        let zone = newcomer.as_ref().map(|reader| &reader.zone);
-        let same_zone = latest.clone().filter(|reader| Some(&reader.zone) == zone);
-        let random = latest.clone().sample(&mut rand::rng(), GROUP_LENGTH);
+        let zone = joining_reader.as_ref().map(|reader| &reader.zone);
+        let is_in_zone = |reader: &&SharingReader| Some(&reader.zone) == zone;
+        let caches = self.hints.list_caches(now, blob_id).into_iter();
+        let candidates = (latest.clone().filter(is_in_zone).take(GROUP_LENGTH))
+            .chain(caches.clone().filter(is_in_zone))
+            .chain(latest.clone().take(GROUP_LENGTH))
+            .chain(latest.sample(&mut rand::rng(), GROUP_LENGTH))
+            .chain(caches.sample(&mut rand::rng(), GROUP_LENGTH));
         let mut referrals = Vec::new();
-        for reader in same_zone.take(GROUP_LENGTH).chain(latest.take(GROUP_LENGTH)).chain(random) {
-            if !referrals.contains(reader) {
+        for reader in candidates {
+            if !referrals.contains(reader) && Some(reader) != joining_reader.as_ref() {
                 referrals.push(reader.clone());
             }
         }
-        if let Some(newcomer) = newcomer {
-            self.crowds.entry(blob_id).or_default().readers.push((connection_id, newcomer));
+        if let Some(reader) = joining_reader {
+            if reader.is_cache {
+                self.hints.record_cache(now, blob_id, reader.clone());
+            }
+            self.blobs.entry(blob_id).or_default().readers.push((connection_id, reader));
         }
         referrals
     }
@@ -88,7 +102,7 @@ impl ReaderTracker {
         blob_id: BlobId,
         connection_id: u64,
     ) -> Admission {
-        let Some(Crowd { readers, slots }) = self.crowds.get_mut(&blob_id) else {
+        let Some(BlobReaders { readers, slots }) = self.blobs.get_mut(&blob_id) else {
             return Admission::Served;
         };
         if readers.len() <= SLOT_COUNT || readers.iter().all(|(id, _)| *id != connection_id) {
@@ -114,17 +128,17 @@ impl ReaderTracker {
     }
 
     pub fn release_slot(&mut self, blob_id: BlobId, connection_id: u64) {
-        if let Some(Crowd { slots, .. }) = self.crowds.get_mut(&blob_id) {
+        if let Some(BlobReaders { slots, .. }) = self.blobs.get_mut(&blob_id) {
             slots.retain(|slot| slot.connection_id != connection_id);
         }
     }
 
     pub fn leave_blob(&mut self, blob_id: BlobId, connection_id: u64) {
         self.release_slot(blob_id, connection_id);
-        if let Some(Crowd { readers, .. }) = self.crowds.get_mut(&blob_id) {
+        if let Some(BlobReaders { readers, .. }) = self.blobs.get_mut(&blob_id) {
             readers.retain(|(id, _)| *id != connection_id);
             if readers.is_empty() {
-                self.crowds.remove(&blob_id);
+                self.blobs.remove(&blob_id);
             }
         }
     }
@@ -139,29 +153,52 @@ mod tests {
     const BLOB_ID: BlobId = BlobId { volume_id: VolumeId(1), epoch: 0, sequence: 0 };
 
     fn describe_reader(port: u16, zone: &str) -> SharingReader {
-        SharingReader { address: ([127, 0, 0, 1], port).into(), zone: zone.to_owned() }
+        SharingReader {
+            address: ([127, 0, 0, 1], port).into(),
+            zone: zone.to_owned(),
+            is_cache: port.is_multiple_of(3),
+        }
     }
 
-    fn create_crowd(reader_count: u16) -> ReaderTracker {
+    fn create_tracker(reader_count: u16) -> ReaderTracker {
         let mut tracker = ReaderTracker::default();
         for port in 0..reader_count {
             let zone = if port == 3 { "east" } else { "west" };
-            tracker.join_blob(BLOB_ID, port.into(), Some(describe_reader(port, zone)));
+            tracker.join_blob(
+                BootTime::ZERO,
+                BLOB_ID,
+                port.into(),
+                Some(describe_reader(port, zone)),
+            );
         }
         tracker
     }
 
     #[test]
     fn referrals_start_with_the_own_zone_and_the_latest_arrivals() {
-        let referrals = create_crowd(50).join_blob(BLOB_ID, 99, Some(describe_reader(99, "east")));
+        let referrals = create_tracker(50).join_blob(
+            BootTime::ZERO,
+            BLOB_ID,
+            99,
+            Some(describe_reader(99, "east")),
+        );
         let ports = Vec::from_iter(referrals.iter().map(|reader| reader.address.port()));
         assert_eq!(ports[..5], [3, 49, 48, 47, 46]);
         assert!(!ports.contains(&99));
     }
 
     #[test]
+    fn cache_is_referred_after_its_read_but_not_to_itself() {
+        let mut tracker = create_tracker(8);
+        (0..8).for_each(|connection_id| tracker.leave_blob(BLOB_ID, connection_id));
+        let reader = describe_reader(6, "west");
+        let referrals = tracker.join_blob(BootTime::ZERO, BLOB_ID, 99, Some(reader));
+        assert_eq!(referrals, [describe_reader(0, "west"), describe_reader(3, "east")]);
+    }
+
+    #[test]
     fn full_slots_refuse_only_members_of_the_crowd_and_only_briefly() {
-        let (mut tracker, now) = (create_crowd(50), BootTime::ZERO);
+        let (mut tracker, now) = (create_tracker(50), BootTime::ZERO);
         let admissions = Vec::from_iter((0..50).map(|id| tracker.admit_request(now, BLOB_ID, id)));
         assert_eq!(admissions[..SLOT_COUNT], [Admission::SlotGranted; SLOT_COUNT]);
         assert_eq!(admissions[SLOT_COUNT..], [Admission::Refused; 50 - SLOT_COUNT]);
@@ -176,8 +213,8 @@ mod tests {
 
     #[test]
     fn blob_is_forgotten_with_its_last_reader() {
-        let mut tracker = create_crowd(2);
+        let mut tracker = create_tracker(2);
         (0..2).for_each(|connection_id| tracker.leave_blob(BLOB_ID, connection_id));
-        assert!(tracker.crowds.is_empty());
+        assert!(tracker.blobs.is_empty());
     }
 }

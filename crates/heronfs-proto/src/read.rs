@@ -29,6 +29,8 @@ pub struct SharingReader {
     pub address: SocketAddr,
     /// Its zone; empty if it has none.
     pub zone: String,
+    /// It is the cache of a peer, which keeps the blocks after the read.
+    pub is_cache: bool,
 }
 
 /// A message from a reader to a source.

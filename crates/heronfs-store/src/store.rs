@@ -69,6 +69,7 @@ struct Shared {
     mutation_lock: Mutex<()>,
     used_bytes: AtomicU64,
     reserve_bytes: AtomicU64,
+    evictable_bytes: AtomicU64,
     next_partial_number: AtomicU64,
     metadata_log: Mutex<MetadataLog>,
 }
@@ -137,6 +138,7 @@ impl Store {
             inventory: Mutex::new(inventory),
             mutation_lock: Mutex::new(()),
             reserve_bytes: AtomicU64::new(0),
+            evictable_bytes: AtomicU64::new(0),
             next_partial_number: AtomicU64::new(0),
             metadata_log: Mutex::new(metadata_log),
         })))
@@ -168,6 +170,16 @@ impl Store {
         self.0.reserve_bytes.store(reserve_bytes, Ordering::Relaxed);
     }
 
+    /// Returns the argument of [`Self::set_reserve`].
+    pub fn get_reserve(&self) -> u64 {
+        self.0.reserve_bytes.load(Ordering::Relaxed)
+    }
+
+    /// Counts `evictable_bytes` as free, because a cache gives them up as the file system fills.
+    pub fn set_evictable_bytes(&self, evictable_bytes: u64) {
+        self.0.evictable_bytes.store(evictable_bytes, Ordering::Relaxed);
+    }
+
     /// Returns the used space and the capacity, at the cost of one `fstatvfs`.
     pub fn get_usage(&self) -> Usage {
         let used_bytes = self.0.used_bytes.load(Ordering::Relaxed);
@@ -177,6 +189,10 @@ impl Store {
         let reserve_bytes = self.0.reserve_bytes.load(Ordering::Relaxed);
         let free_bytes = rustix::fs::fstatvfs(&self.0.locked_directory)
             .map_or(0, |statistics| compute_free_bytes(&statistics, reserve_bytes, mean_footprint));
+        // Without free space the cache has not yielded yet, and a chunk would use the reserve.
+        let evictable_bytes = self.0.evictable_bytes.load(Ordering::Relaxed);
+        let free_bytes =
+            if free_bytes > 0 { free_bytes.saturating_add(evictable_bytes) } else { 0 };
         Usage {
             chunk_count,
             used_bytes,

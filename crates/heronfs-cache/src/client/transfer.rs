@@ -203,7 +203,7 @@ impl Transfer {
 
     async fn read_directly(&self) {
         let (is_prefetch, locator) = (self.events.is_none(), self.locator.clone());
-        let mut stream = self.shared.exchange.open_stream(self.block_count, is_prefetch, locator);
+        let stream = self.shared.exchange.open_stream(self.block_count, is_prefetch, locator);
         let mut changes = self.demand.subscribe();
         changes.mark_changed();
         loop {

@@ -3,9 +3,10 @@
 use std::collections::BTreeSet;
 use std::ops::Range;
 
-use heronfs_proto::{BLOCK_BYTES, ChunkId};
+use heronfs_proto::{BLOCK_BYTES, BlobId, ChunkId, ChunkSize};
 use quick_cache::{DefaultHashBuilder, Lifecycle, OptionsBuilder, Weighter};
 
+use super::store::get_record_offset;
 use crate::record::HEADER_BYTES;
 
 /// The share of the capacity that a single pass cannot evict. The rest holds new chunks until they
@@ -16,10 +17,12 @@ const MAX_SMALL_CHUNK_COUNT: u64 = 16_384;
 const MAX_SMALL_CHUNK_WEIGHT: u64 = 4 << 20;
 /// The assumed allocation unit of the file system.
 const ALLOCATION_UNIT_BYTES: u64 = 4096;
+/// The blocks of a chunk of [`ChunkSize::MAX`].
+const MAX_LEAF_COUNT: u32 = 256;
 
-/// One bit for each block of a chunk of the largest size.
+/// One bit for each block of a chunk.
 #[derive(Clone, Copy, Debug, Default)]
-pub(super) struct LeafSet([u64; (16 << 20) / BLOCK_BYTES / 64]);
+pub(super) struct LeafSet([u64; (MAX_LEAF_COUNT / u64::BITS) as usize]);
 
 impl LeafSet {
     pub fn contains(&self, leaf_index: u32) -> bool {
@@ -94,6 +97,30 @@ impl Inventory {
 
     pub fn get_leaves(&self, chunk_id: ChunkId) -> LeafSet {
         self.entries.peek(&chunk_id).map(|entry| entry.leaves).unwrap_or_default()
+    }
+
+    /// Returns the bitmap of the cached blocks of a blob from 64 times `word_index` on.
+    pub fn get_word(&self, blob_id: BlobId, word_index: u32, chunk_size: ChunkSize) -> u64 {
+        let block_count = chunk_size.block_count();
+        let Some(first_index) = word_index.checked_mul(u64::BITS) else { return 0 };
+        (0..u64::BITS).step_by(block_count as usize).fold(0, |word, bit| {
+            let index = first_index + bit;
+            let leaves = self.get_leaves(ChunkId { blob_id, index: index / block_count });
+            word | leaves.0[(index % block_count / u64::BITS) as usize] << bit
+        })
+    }
+
+    /// Returns the bytes of the chunk's file that have the consecutive records around `leaf_index`.
+    pub fn find_run(&self, chunk_id: ChunkId, leaf_index: u32) -> Option<Range<u64>> {
+        let Entry { leaves, data_bytes, .. } = self.entries.peek(&chunk_id)?;
+        let is_stored = |index: &u32| leaves.contains(*index);
+        let first = (0..=leaf_index).rev().take_while(is_stored).last()?;
+        let end = (leaf_index..MAX_LEAF_COUNT).take_while(is_stored).last()? + 1;
+        // Only the last block of a blob is short.
+        let is_last_run = !(end..MAX_LEAF_COUNT).any(|index| is_stored(&index));
+        let missing_bytes = leaves.count_leaves() * BLOCK_BYTES as u32 - data_bytes;
+        let missing_bytes = if is_last_run { missing_bytes.into() } else { 0 };
+        Some(get_record_offset(first)..get_record_offset(end) - missing_bytes)
     }
 
     /// Adds `leaves`, which are new and have `data_bytes` in total.
@@ -185,6 +212,23 @@ mod tests {
         assert_eq!([0..20, 0..20].map(|pass| read_chunks(&mut inventory, pass)), [0, 20]);
         read_chunks(&mut inventory, 2000..3000);
         assert_eq!(read_chunks(&mut inventory, 0..20), 20);
+    }
+
+    #[test]
+    fn bitmaps_and_runs_follow_the_chunk_size_and_a_short_last_block() {
+        let blob_id = BlobId { volume_id: VolumeId(1), epoch: 0, sequence: 0 };
+        let (mut inventory, chunk_id) = (Inventory::new(1 << 30), ChunkId { blob_id, index: 1 });
+        inventory.insert_leaves(chunk_id, 0..2, 2 * BLOCK_BYTES as u32);
+        inventory.insert_leaves(chunk_id, 3..4, 10);
+        let get_word =
+            |index, bytes: u64| inventory.get_word(blob_id, index, bytes.try_into().unwrap());
+        assert_eq!(
+            [get_word(0, 256 << 10), get_word(1, 4 << 20), get_word(4, 16 << 20)],
+            [0xb0, 0xb, 0xb]
+        );
+        let [second, fourth] = [2, 3].map(get_record_offset);
+        let runs = [1, 2, 3].map(|leaf_index| inventory.find_run(chunk_id, leaf_index));
+        assert_eq!(runs, [Some(0..second), None, Some(fourth..fourth + HEADER_BYTES as u64 + 10)]);
     }
 
     #[test]

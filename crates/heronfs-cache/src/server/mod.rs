@@ -4,6 +4,7 @@ mod disk_read;
 mod inventory;
 mod page_cache;
 mod session;
+mod sharing;
 mod store;
 mod stream;
 mod writer;
@@ -16,12 +17,12 @@ use std::time::Duration;
 
 use futures::FutureExt;
 use futures::future::BoxFuture;
-use heronfs_exchange::{Exchange, Locator};
+use heronfs_exchange::{Exchange, Locator, Uplink};
 use heronfs_net::Network;
 use heronfs_proto::index::MAX_PAGE_LENGTH;
 use heronfs_proto::{BlobId, BootTime, ChunkSize};
 use parking_lot::Mutex;
-use tokio::sync::Notify;
+use tokio::sync::{Notify, Semaphore};
 use tokio::time::{sleep, timeout};
 
 use self::store::Store;
@@ -74,6 +75,14 @@ pub trait Host: Send + Sync + 'static {
         false
     }
 
+    /// Returns the highest rate that the link has received, in bytes per second; 0 if unknown.
+    fn get_link_capacity(&self) -> u64 {
+        0
+    }
+
+    /// Called periodically with the space that the cache would give up to other files.
+    fn record_used_bytes(&self, _used_bytes: u64) {}
+
     /// Called when a long read has received blocks from the network.
     fn record_download(&self) {}
 
@@ -95,6 +104,8 @@ pub struct HostCache {
     /// No cache file is read before this time, because an access has timed out.
     disk_retry_at: Mutex<BootTime>,
     downloaded: Notify,
+    reader_permits: Semaphore,
+    uplink: Uplink,
 }
 
 async fn run_blocking<T: Send + 'static>(job: impl FnOnce() -> T + Send + 'static) -> T {
@@ -123,6 +134,8 @@ impl HostCache {
             counters: Mutex::default(),
             disk_retry_at: Mutex::default(),
             downloaded: Notify::new(),
+            reader_permits: Semaphore::new(sharing::MAX_SERVED_READERS),
+            uplink: Uplink::default(),
         }))
     }
 
@@ -177,8 +190,11 @@ impl HostCache {
         }
         loop {
             sleep(CAPACITY_INTERVAL).await;
-            let is_empty = self.store.lock_inventory().get_charged_bytes() == 0;
-            if !is_empty && let Err(error) = self.access_store(Store::update_capacity).await {
+            let used_bytes = self.get_status().used_bytes;
+            self.host.record_used_bytes(used_bytes);
+            if used_bytes > 0
+                && let Err(error) = self.access_store(Store::update_capacity).await
+            {
                 tracing::warn!(%error, "cannot measure the free space of the cache directory");
             }
         }

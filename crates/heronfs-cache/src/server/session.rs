@@ -104,6 +104,7 @@ impl HostCache {
         let byte_count = match request {
             Request::GetStatus => {
                 self.write_queue.wait_for_earlier_writes().await;
+                let _ = self.access_store(super::Store::update_capacity).await;
                 return Ok(Reply::Status(self.get_status()));
             }
             Request::CountCachedBytes(blob_ids, capability) => {

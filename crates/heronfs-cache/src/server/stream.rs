@@ -16,7 +16,7 @@ use heronfs_exchange::{
 use heronfs_proto::Identity;
 use tokio::io::{AsyncWriteExt, BufReader, Interest};
 use tokio::net::unix::{ReadHalf, WriteHalf};
-use tokio::sync::{mpsc, watch};
+use tokio::sync::watch;
 use tokio::time::timeout;
 
 use super::HostCache;
@@ -87,16 +87,16 @@ pub(super) async fn serve_stream(
     is_warming: bool,
     (reader, writer): (&mut BufReader<ReadHalf<'_>>, &mut WriteHalf<'_>),
 ) -> io::Result<()> {
+    cache.exchange.set_link_capacity(cache.host.get_link_capacity());
     let locator = cache.host.create_locator();
-    let mut fetch = cache.exchange.open_stream(block_count, false, locator);
-    let events = fetch.take_events();
+    let fetch = cache.exchange.open_stream(block_count, false, locator);
     let is_long = Scheduler::is_long_stream(block_count);
     let stream = Stream { cache, client, is_long, is_warming, fetch, state: Default::default() };
     tokio::select! {
         biased;
         result = stream.receive_requests(reader) => result,
         never = stream.plan_runs() => match never {},
-        Err(error) = stream.receive_blocks(events) => Err(error),
+        Err(error) = stream.receive_blocks() => Err(error),
         Err(error) = stream.send_runs(writer) => Err(error),
     }
 }
@@ -212,13 +212,12 @@ impl Stream<'_> {
         }
     }
 
-    async fn receive_blocks(
-        &self,
-        mut events: mpsc::UnboundedReceiver<StreamEvent>,
-    ) -> io::Result<Infallible> {
+    async fn receive_blocks(&self) -> io::Result<Infallible> {
         let chunk_size = self.cache.get_chunk_size();
         loop {
-            let event = events.recv().await.ok_or(io::ErrorKind::BrokenPipe)?;
+            // The blocks of a stalled client stay in the exchange, which limits their total.
+            self.wait_until(|state| state.fetched_blocks.len() < MAX_BATCH_BLOCKS).await;
+            let event = self.fetch.receive_event().await.ok_or(io::ErrorKind::BrokenPipe)?;
             // Other sources may deliver after a denial, and otherwise the client times out.
             let StreamEvent::Blocks(blocks) = event else { continue };
             self.cache.downloaded.notify_one();

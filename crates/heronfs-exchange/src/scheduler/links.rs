@@ -86,7 +86,7 @@ impl Scheduler {
         readers: Vec<SharingReader>,
         is_inbound: bool,
     ) {
-        for SharingReader { address, zone } in readers {
+        for SharingReader { address, zone, .. } in readers {
             let Some(blob) = self.blobs.get(&blob_id) else { return };
             let target = Target::from(address);
             let is_linked =

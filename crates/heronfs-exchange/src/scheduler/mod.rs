@@ -126,7 +126,13 @@ impl Scheduler {
     }
 
     pub fn set_share_address(&mut self, address: std::net::SocketAddr) {
-        self.local_reader = Some(SharingReader { address, zone: self.zone.clone() });
+        self.local_reader =
+            Some(SharingReader { address, zone: self.zone.clone(), is_cache: false });
+    }
+
+    pub fn set_cache_address(&mut self, address: std::net::SocketAddr) {
+        self.local_reader =
+            Some(SharingReader { address, zone: self.zone.clone(), is_cache: true });
     }
 
     /// Sets the highest rate that the link has carried, in bytes per second.

@@ -160,10 +160,11 @@ impl<B: Backend> ServedConnection<'_, B> {
     fn handle_message(&mut self, mut message: ReaderMessage) -> Result<(), ServeError> {
         self.authorize_message(&message)?;
         match &mut message {
-            ReaderMessage::Join { reader: Some(reader), .. }
-                if reader.address.ip().is_unspecified() =>
-            {
-                reader.address.set_ip(self.remote_ip)
+            ReaderMessage::Join { reader: Some(reader), .. } => {
+                reader.is_cache &= self.remote.role == Role::Peer;
+                if reader.address.ip().is_unspecified() {
+                    reader.address.set_ip(self.remote_ip)
+                }
             }
             ReaderMessage::Load(request) if self.remote.role != Role::Peer => request.class = None,
             _ => {}

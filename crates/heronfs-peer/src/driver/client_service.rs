@@ -54,6 +54,11 @@ impl ClientService {
         })
     }
 
+    /// Returns the connections and the routes that serve the processes of this host.
+    pub(super) fn share_routes(&self) -> (ControlPool, Router) {
+        (self.pool.clone(), self.router.clone())
+    }
+
     /// Serves the index requests in `events`, and passes the other requests to `core_events`.
     pub(super) async fn dispatch_requests(
         self: Arc<Self>,

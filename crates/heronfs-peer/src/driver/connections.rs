@@ -3,6 +3,7 @@
 use std::io;
 use std::sync::Arc;
 
+use heronfs_cache::{CacheStatus, HostCache};
 use heronfs_exchange::BlockServer;
 use heronfs_net::{Connection, ConnectionKind, ControlPool, Listener};
 use heronfs_proto::Role;
@@ -17,14 +18,22 @@ pub(super) struct BulkServers {
     plane: Arc<DataPlane>,
     uploads: UploadServer<DataPlane>,
     reads: Arc<BlockServer<StoredChunks>>,
+    cache: Option<Arc<HostCache>>,
+    is_cache_shared: bool,
 }
 
 impl BulkServers {
-    pub(super) fn new(plane: Arc<DataPlane>) -> Self {
+    pub(super) fn new(
+        plane: Arc<DataPlane>,
+        cache: Option<Arc<HostCache>>,
+        is_cache_shared: bool,
+    ) -> Self {
         Self {
             uploads: UploadServer::new(plane.network.clone(), plane.clone()),
             reads: BlockServer::new(plane.network.clone(), StoredChunks::new(plane.clone())),
             plane,
+            cache,
+            is_cache_shared,
         }
     }
 
@@ -37,13 +46,21 @@ impl BulkServers {
         self.reads.get_served_bytes()
     }
 
+    /// Returns zeros if the cache is off.
+    pub(super) fn get_cache_status(&self) -> CacheStatus {
+        self.cache.as_ref().map(|cache| cache.get_status()).unwrap_or_default()
+    }
+
     async fn serve_connection(&self, mut connection: Connection) -> io::Result<()> {
         connection.reregister()?;
-        if connection.kind() == ConnectionKind::Read {
-            self.reads.clone().serve_connection(connection).await;
-            return Ok(());
+        match (connection.kind(), self.cache.clone().filter(|_| self.is_cache_shared)) {
+            (ConnectionKind::Share, Some(cache)) => cache.serve_reader(connection).await,
+            (ConnectionKind::Share | ConnectionKind::Read, _) => {
+                self.reads.clone().serve_connection(connection).await
+            }
+            _ => self.uploads.serve_connection(connection).await?,
         }
-        self.uploads.serve_connection(connection).await
+        Ok(())
     }
 }
 

@@ -126,6 +126,11 @@ impl Disk {
         self.state.lock().queue.get_status(now, class, byte_count)
     }
 
+    /// See [`DiskQueue::get_busy_fraction`].
+    pub(super) fn get_busy_fraction(&self) -> f64 {
+        self.state.lock().queue.get_busy_fraction(BootTime::now())
+    }
+
     /// Updates the estimate of what other programs do with the disk, and starts the due jobs.
     pub(super) fn sample_device(&self) {
         self.update_queue(|_, _| ());

@@ -113,7 +113,6 @@ impl Limiter {
     }
 
     /// Records that the cache downloads for a long read, so that uploads use other holders.
-    #[expect(dead_code, reason = "the cache is not started yet")]
     pub(super) fn record_local_read(&self) {
         self.state.lock().contention.record_local_read(BootTime::now());
     }

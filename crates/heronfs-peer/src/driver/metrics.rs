@@ -9,6 +9,7 @@ use axum::http::StatusCode;
 use axum::http::header::CONTENT_TYPE;
 use axum::response::IntoResponse;
 use axum::routing::get;
+use heronfs_cache::CacheStatus;
 use heronfs_proto::BootTime;
 use heronfs_proto::admin::PeerStatus;
 use prometheus_client::encoding::text::encode;
@@ -45,6 +46,7 @@ async fn get_metrics(
     let mut registry = Registry::with_prefix("heronfs");
     register_gauges(&mut registry, &status, plane);
     register_counters(&mut registry, &status, servers.get_served_bytes());
+    register_cache_metrics(&mut registry, servers.get_cache_status());
     register_labelled_metrics(&mut registry, &status);
     register_faults(&mut registry, &faults, unreachable_count);
     let mut text = String::new();
@@ -107,6 +109,25 @@ fn register_counters(registry: &mut Registry, status: &PeerStatus, served_bytes:
         ("dropped_chunks", "Surplus or moved chunks deleted", counters.dropped_chunk_count),
         ("reclaimed_chunks", "Chunks of dead blobs deleted", counters.reclaimed_chunk_count),
         ("corrupt_chunks", "Corrupt or missing chunks withdrawn", counters.corrupt_chunk_count),
+    ];
+    for (name, help, value) in counters {
+        registry.register(name, help, ConstCounter::new(value));
+    }
+}
+
+fn register_cache_metrics(registry: &mut Registry, status: CacheStatus) {
+    let gauges = [
+        ("cache_used_bytes", "Length of the cached blocks", status.used_bytes),
+        ("cache_capacity_bytes", "Disk space that the cache may use", status.capacity_bytes),
+    ];
+    for (name, help, value) in gauges {
+        registry.register(name, help, ConstGauge::new(value as f64));
+    }
+    let counters = [
+        ("cache_hit_bytes", "Bytes that local clients read from the cache", status.hit_bytes),
+        ("cache_miss_bytes", "Bytes that local clients read from the network", status.miss_bytes),
+        ("cache_skipped_bytes", "Bytes not kept on a busy or full disk", status.skipped_bytes),
+        ("cache_served_bytes", "Bytes that the cache sent to other hosts", status.served_bytes),
     ];
     for (name, help, value) in counters {
         registry.register(name, help, ConstCounter::new(value));

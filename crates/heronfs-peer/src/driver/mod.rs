@@ -16,6 +16,7 @@ mod dial_back;
 mod disk;
 mod disk_monitor;
 mod host;
+mod host_cache;
 mod host_monitor;
 mod index_queue;
 mod index_thread;
@@ -187,7 +188,13 @@ async fn run_peer(
         pull_connections: Default::default(),
         has_write_error: false.into(),
     });
-    let servers = Arc::new(BulkServers::new(plane.clone()));
+    let (client_queue, index_replies) = ClientQueue::new();
+    let service = ClientService::new(client_pool.clone(), client_queue.clone(), bound_address);
+    let bulk_context = bulk.enter();
+    let cache =
+        host_cache::start_cache(&config, plane.clone(), service.share_routes(), bound_address);
+    drop(bulk_context);
+    let servers = Arc::new(BulkServers::new(plane.clone(), cache, config.is_sharing));
     if let Some(address) = config.metrics_address {
         let binding = tokio::net::TcpListener::bind(address).await;
         let listener = binding.map_err(|cause| PeerError::Listen { address, cause })?;
@@ -199,9 +206,7 @@ async fn run_peer(
     forward_signals(&plane.core).map_err(PeerError::Runtime)?;
     bulk.spawn(state.clone().run(disk, plane.core.clone()));
     bulk.spawn(disk_monitor::monitor_disk(plane.clone()));
-    let (client_queue, index_replies) = ClientQueue::new();
     let (client_event_sender, client_events) = mpsc::channel(CLIENT_EVENT_QUEUE_LENGTH);
-    let service = ClientService::new(client_pool.clone(), client_queue.clone(), bound_address);
     clients.spawn(service.clone().dispatch_requests(requests, client_event_sender));
     clients.spawn(service.send_replies(index_replies));
     let pools = ControlPools {

@@ -108,7 +108,7 @@ impl BlockProvider for HolderProvider<'_> {
             .collect();
         messages.into_iter().for_each(|message| holder.send_message(connection_id, message));
         holder.send_status(now, connection_id, holder.get_status());
-        holder.tracker.join_blob(blob_id, connection_id, reader)
+        holder.tracker.join_blob(now, blob_id, connection_id, reader)
     }
 
     fn admit_request(&mut self, now: BootTime, blob_id: BlobId) -> Admission {

@@ -1,0 +1,148 @@
+//! Runs the cache of this peer's host.
+
+use std::net::{Ipv4Addr, SocketAddr};
+use std::sync::Arc;
+use std::time::Duration;
+
+use futures::FutureExt;
+use futures::future::BoxFuture;
+use heronfs_cache::{CacheConfig, DiskAccess, Host, HostCache};
+use heronfs_exchange::{DiskClass, DiskJob, Exchange, ExchangeConfig, Locator};
+use heronfs_net::{CallDriver, ControlPool};
+use heronfs_proto::control::{Answer, Subject};
+use heronfs_proto::index::{BlobStatus, Consistency, IndexRequest, Query, Reply};
+use heronfs_proto::{BlobId, BootTime};
+use heronfs_routing::{IndexCall, Lookup, Procedure, Router};
+
+use super::data_plane::DataPlane;
+use crate::PeerConfig;
+use crate::storm_control::Direction;
+
+const CACHE_DIRECTORY: &str = "cache";
+/// A chunk that the cache reads or writes delays the next reader by up to its own time. Above this
+/// load of the disk, that would be frequent.
+const MAX_BUSY_FRACTION: f64 = 0.4;
+const CALL_TIMEOUT: Duration = Duration::from_secs(3);
+/// A repeated lookup merges the answers of this many peers.
+const RETRY_ANSWER_COUNT: usize = 3;
+/// The interval grows with the cluster, so that the request rate at an index group does not.
+const SWEEP_INTERVAL_PER_PEER: Duration = Duration::from_millis(250);
+
+#[derive(Clone)]
+struct PeerHost {
+    plane: Arc<DataPlane>,
+    pool: ControlPool,
+    router: Router,
+}
+
+/// Starts the cache on the current runtime, unless it is off or its directory is unusable. It makes
+/// its calls with `pool` and `router`.
+pub(super) fn start_cache(
+    config: &PeerConfig,
+    plane: Arc<DataPlane>,
+    (pool, router): (ControlPool, Router),
+    bound_address: SocketAddr,
+) -> Option<Arc<HostCache>> {
+    // On loopback every holder is on this host already.
+    if config.cache_size.map_or(bound_address.ip().is_loopback(), |size_bytes| size_bytes == 0) {
+        return None;
+    }
+    let cache_config = CacheConfig {
+        directory: config.data_directory.join(CACHE_DIRECTORY),
+        size_bytes: config.cache_size,
+        reserve_bytes: plane.disk.store().get_reserve(),
+    };
+    let exchange_config =
+        ExchangeConfig { zone: config.zone.clone(), share_address: None, seed: bound_address };
+    let exchange = Arc::new(Exchange::new(pool.clone(), exchange_config));
+    if config.is_sharing {
+        exchange.set_cache_address(bound_address);
+    }
+    let (network, host) = (plane.network.clone(), PeerHost { plane, pool, router });
+    let path = cache_config.directory.display();
+    let cache = HostCache::open(&cache_config, network, exchange, host)
+        .inspect_err(|error| tracing::warn!(%path, %error, "cannot open the cache; it is off"))
+        .ok()?;
+    let mut local_address = bound_address;
+    if local_address.ip().is_unspecified() {
+        local_address.set_ip(Ipv4Addr::LOCALHOST.into());
+    }
+    tokio::spawn(cache.clone().run());
+    tokio::spawn(cache.clone().serve_host(local_address));
+    Some(cache)
+}
+
+impl PeerHost {
+    async fn run_procedure<P: Procedure>(&self, procedure: P) -> P::Outcome {
+        CallDriver::new(&self.pool, &self.router).run_procedure(procedure).await
+    }
+}
+
+impl Host for PeerHost {
+    fn create_locator(&self) -> Locator {
+        let host = self.clone();
+        Arc::new(move |segment_id, is_retry| {
+            let (host, subject) = (host.clone(), Subject::Holders(segment_id));
+            let count = if is_retry { RETRY_ANSWER_COUNT } else { 1 };
+            async move {
+                let now = BootTime::now();
+                let lookup =
+                    Lookup::with_answer_count(now, &host.router, subject, CALL_TIMEOUT, count);
+                match host.run_procedure(lookup).await {
+                    Ok(Answer::Holders(holders)) => holders,
+                    _ => Vec::new(),
+                }
+            }
+            .boxed()
+        })
+    }
+
+    fn list_dead_blobs(&self, blob_ids: Vec<BlobId>) -> BoxFuture<'_, Vec<BlobId>> {
+        let (group, query) =
+            (blob_ids[0].volume_id.into(), Query::GetBlobStatuses(blob_ids.clone()));
+        let request = IndexRequest::Query { query, consistency: Consistency::Tentative };
+        let call = IndexCall::new(BootTime::now(), &self.router, group, request, CALL_TIMEOUT);
+        async {
+            let result = self.run_procedure(call).await.map(|response| response.result);
+            let Ok(Ok(Reply::BlobStatuses(statuses))) = result else { return Vec::new() };
+            let blobs = blob_ids.into_iter().zip(statuses);
+            blobs.filter_map(|(id, status)| (status == BlobStatus::Dead).then_some(id)).collect()
+        }
+        .boxed()
+    }
+
+    fn get_sweep_interval(&self, _blob_count: u32) -> BoxFuture<'_, Duration> {
+        let peer_count = self.plane.core.access_core(|core| core.view().estimate_peer_count());
+        peer_count.map(|count| SWEEP_INTERVAL_PER_PEER * count.unwrap_or(0) as u32).boxed()
+    }
+
+    fn run_disk_job(&self, access: DiskAccess, job: Box<dyn FnOnce() + Send>) -> BoxFuture<'_, ()> {
+        let disk = &self.plane.disk;
+        let (class, byte_count) = match access {
+            DiskAccess::Read(byte_count) => (DiskClass::CacheRead, byte_count),
+            DiskAccess::Write => (DiskClass::Idle, disk.store().chunk_size().bytes()),
+        };
+        let is_write = access == DiskAccess::Write;
+        disk.run_queued(DiskJob { class, byte_count, is_write }, |_| job()).boxed()
+    }
+
+    fn is_disk_busy(&self) -> bool {
+        self.plane.disk.get_busy_fraction() > MAX_BUSY_FRACTION
+    }
+
+    fn get_link_capacity(&self) -> u64 {
+        self.plane.limiter.measure_link().capacity as u64
+    }
+
+    fn record_used_bytes(&self, used_bytes: u64) {
+        self.plane.disk.store().set_evictable_bytes(used_bytes);
+    }
+
+    fn record_download(&self) {
+        self.plane.limiter.record_local_read();
+    }
+
+    fn wait_for_bandwidth(&self, byte_count: usize) -> BoxFuture<'_, ()> {
+        self.plane.limiter.wait_for_bandwidth(Direction::Send, byte_count).boxed()
+    }
+}
