@@ -54,13 +54,16 @@ def test_readers_become_stale_only_if_another_client_changes_their_bytes(
                 readers[reader] = name
         assert (directory / "replaced").read_bytes() == b"a" * 2 * MIB
         writable = stack.enter_context(open(directory / "deleted", "r+b"))
+        directory.write_remote("edited", b"aa")
+        editor = os.open(directory / "edited", os.O_WRONLY)
         follower = stack.enter_context(open(directory / "appended", "rb"))
 
         directory.write_remote("replaced", b"b" * 2 * MIB)
         directory.run("rm", "deleted")
         directory.run("mv", "renamed", f"/{prefix}/new-name")
-        with open(second_mount / prefix / "appended", "ab") as file:
-            file.write(b"more")
+        for name in "appended", "edited":
+            with open(second_mount / prefix / name, "ab") as file:
+                file.write(b"more")
         directory.write_remote("identical", b"a" * 2 * MIB)
         (directory / "unlinked").unlink()
         (directory / "temporary").write_bytes(b"b")
@@ -69,6 +72,9 @@ def test_readers_become_stale_only_if_another_client_changes_their_bytes(
 
         assert os.fstat(follower.fileno()).st_size == 2 * MIB + 4
         assert os.pread(follower.fileno(), 9, 2 * MIB) == b"more"
+        os.write(editor, b"b")
+        os.close(editor)
+        assert directory.read_remote("edited") == b"bamore"
         assert is_stale(writable.fileno())
         for reader, name in readers.items():
             if name in ("replaced", "deleted"):

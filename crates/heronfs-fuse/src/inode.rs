@@ -2,6 +2,7 @@
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
+use std::time::Duration;
 
 use fuser::Errno;
 use heronfs_client::{Entry, File, Name, RemotePath};
@@ -51,8 +52,8 @@ pub(crate) struct InodeState {
     pub changed: UnixTime,
     pub handles: BTreeMap<u64, Handle>,
     pub writers: Writers,
-    /// Bytes have been read from it, so a further reader probably reads them again.
-    pub was_read: bool,
+    /// The total length of the reads that the daemon has answered.
+    pub read_bytes: u64,
     pub pages: PageLease,
 }
 
@@ -109,7 +110,7 @@ impl Inode {
             is_detached: false,
             handles: BTreeMap::new(),
             writers: Writers::default(),
-            was_read: false,
+            read_bytes: 0,
             pages: PageLease::default(),
         };
         Arc::new(Self { number, volume, state: Mutex::new(state), content: Default::default() })
@@ -228,6 +229,17 @@ impl InodeState {
 
     pub(crate) fn has_writers(&self) -> bool {
         self.handles.values().any(|handle| handle.is_writer && handle.commit_error.is_none())
+    }
+
+    /// Returns whether a new reader should use the page cache, whose copy only a repeated read repays.
+    pub(crate) fn expects_repeated_read(&self) -> bool {
+        self.has_stable_attributes()
+            && (self.pages.served_bytes > 0 || self.read_bytes > self.entry.size / 2)
+    }
+
+    /// Returns whether the index has confirmed the known version within the last second.
+    pub(crate) fn is_recently_validated(&self) -> bool {
+        BootTime::now() - self.validated_at < Duration::from_secs(1)
     }
 
     /// Returns whether the kernel may keep the attributes, and with them serve `read` from its cache.

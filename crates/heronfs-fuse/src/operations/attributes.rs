@@ -19,8 +19,6 @@ const PREFERRED_IO_BYTES: u32 = 128 << 10;
 /// A file of this size or more is probably streamed, so its `st_blksize` is doubled. A larger
 /// buffer would slow the programs that fill it after every seek.
 const LARGE_FILE_BYTES: u64 = 64 << 20;
-/// `fstat` does not check the lease of a version that the index has confirmed within this time.
-const VALIDATION_LIFETIME: Duration = Duration::from_secs(1);
 
 pub(super) fn get_file_type(entry: &Entry) -> FileType {
     match entry.kind {
@@ -50,10 +48,9 @@ impl FileSystem {
         }
         let (reader_id, needs_lease) = {
             let state = inode.lock_state();
-            let is_recent = requested_at - state.validated_at < VALIDATION_LIFETIME;
             let is_readable =
                 |id: &u64| state.handles.get(id).is_some_and(|handle| handle.is_readable);
-            (handle_id.filter(is_readable), !is_recent && state.has_readers())
+            (handle_id.filter(is_readable), !state.is_recently_validated() && state.has_readers())
         };
         let validation = if needs_lease { self.validate_version(&inode).await } else { Ok(None) };
         let mut reply = self.build_attributes(&inode);

@@ -129,10 +129,8 @@ impl FileSystem {
             let expiry = state.validated_at + LEASE_DURATION;
             self.extend_page_lease(inode, &mut state, expiry);
         }
-        // The page cache costs a copy, which only a repeated read repays.
         let mut reply_flags = FopenFlags::FOPEN_KEEP_CACHE;
-        reply_flags
-            .set(FopenFlags::FOPEN_DIRECT_IO, !state.was_read || !state.has_stable_attributes());
+        reply_flags.set(FopenFlags::FOPEN_DIRECT_IO, !state.expects_repeated_read());
         reply_flags.set(FopenFlags::FOPEN_NOFLUSH, !is_writer);
         let descriptor = Descriptor { inode_number: inode.number, handle_id };
         Ok(OpenedFile { descriptor, flags: reply_flags })

@@ -35,7 +35,7 @@ impl FileSystem {
             }
         };
         let mut state = inode.lock_state();
-        state.was_read = true;
+        state.read_bytes += range.end - range.start;
         if is_page_read {
             state.pages.served_bytes += range.end - range.start;
             self.extend_page_lease(&inode, &mut state, expiry);

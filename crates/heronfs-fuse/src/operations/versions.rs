@@ -1,6 +1,7 @@
 //! Keeps an inode on the current version of its node, or finds that it is stale.
 
 use std::sync::Arc;
+use std::time::Duration;
 
 use fuser::Errno;
 use heronfs_client::{Entry, Error, File, OpenOptions, RemotePath};
@@ -11,6 +12,9 @@ use crate::draft::DraftKind;
 use crate::draft_content::open_version;
 use crate::errno::{Result, translate_error, translate_node_error};
 use crate::inode::{Inode, LockedInode};
+
+/// A write does not need the index, so it waits at most this long for a newer base.
+const BASE_REFRESH_TIMEOUT: Duration = Duration::from_secs(1);
 
 impl FileSystem {
     /// Returns the inode's version under a live lease, or `None` if its content needs none.
@@ -58,6 +62,22 @@ impl FileSystem {
         }
         locked.lock_state().offer_file(file);
         Ok(())
+    }
+
+    /// Precedes a write that ends at `end`. If it starts a draft within the known bytes, this
+    /// follows other clients' appends first, so that only later ones conflict with the commit.
+    pub(super) async fn refresh_base(&self, inode: &Arc<Inode>, end: u64) {
+        let is_due = {
+            let state = inode.lock_state();
+            state.draft.is_none() && end <= state.entry.size && !state.is_recently_validated()
+        };
+        if is_due {
+            let (client, requested_at) =
+                (self.client.with_timeout(BASE_REFRESH_TIMEOUT), BootTime::now());
+            if let Ok(entry) = Box::pin(client.stat(&inode.get_path())).await {
+                self.follow_version(&mut inode.lock_content().await, &entry, requested_at).await;
+            }
+        }
     }
 
     /// Returns the inode's version as a file that outlasts its removal, unless it needs none.

@@ -45,6 +45,9 @@ impl FileSystem {
     ) -> Result<()> {
         let inode = self.get_inode(inode_number)?;
         let is_append = flags.contains(OFlags::APPEND);
+        if !is_append {
+            self.refresh_base(&inode, offset.saturating_add(data.len() as u64)).await;
+        }
         let mut can_free_spool = true;
         let (mut locked, offset) = loop {
             let mut locked = inode.lock_content().await;
