@@ -1,5 +1,7 @@
 # When a mount commits
 
+[mount-file-model.md](mount-file-model.md) has replaced this rule, which lost writes.
+
 **Problem.** `close` must commit and report failure, and no other client may see half a file. FUSE sends a flush for every
 `close`, also of a duplicate, and sends the release after `close` has returned. `cmd > file` closes a duplicate before its first
 write, and so does every child that a writing Python process starts.
