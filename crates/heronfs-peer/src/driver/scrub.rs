@@ -14,10 +14,8 @@ use crate::PeerInput;
 
 /// The background scrub never reads faster than this, in bytes per second, whatever its period.
 const MAX_BACKGROUND_RATE: f64 = 16e6;
-/// The background scrub wakes at least this often, to notice that the store has grown.
+/// The longest pause between two chunks. Each pause is computed from the current chunk count.
 const MAX_SCRUB_DELAY: Duration = Duration::from_secs(3600);
-/// The number of chunks that the background scrub takes from one listing.
-const BATCH_LENGTH: usize = 64;
 
 /// Returns the stored chunks in increasing order.
 fn list_chunks(store: &Store) -> impl Iterator<Item = ChunkId> + use<> {
@@ -50,16 +48,12 @@ pub(super) async fn run_background_scrub(
     let min_delay =
         Duration::from_secs_f64(store.chunk_size().bytes() as f64 / MAX_BACKGROUND_RATE);
     loop {
-        let cursor = state.update_state(|state| state.scrub_cursor);
-        let chunk_count = list_chunks(store).count().max(1);
+        let chunk_count = store.get_usage().chunk_count.max(1);
         let delay = period.div_f64(chunk_count as f64).clamp(min_delay, MAX_SCRUB_DELAY);
-        let remaining_ids = list_chunks(store).filter(|chunk_id| Some(*chunk_id) > cursor);
-        let batch: Vec<_> = remaining_ids.take(BATCH_LENGTH).collect();
-        if batch.is_empty() && state.update_state(|state| state.scrub_cursor.take()).is_none() {
-            tokio::time::sleep(delay).await;
-        }
-        for chunk_id in batch {
-            tokio::time::sleep(delay).await;
+        tokio::time::sleep(delay).await;
+        let cursor = state.update_state(|state| state.scrub_cursor);
+        let find_next_chunk = |cursor| store.list_chunks_after(cursor, 1).pop();
+        if let Some(chunk_id) = find_next_chunk(cursor).or_else(|| find_next_chunk(None)) {
             plane.verify_chunk(DiskClass::Idle, chunk_id).await;
             state.update_state(|state| state.scrub_cursor = Some(chunk_id));
         }
