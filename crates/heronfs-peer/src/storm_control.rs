@@ -144,14 +144,14 @@ impl DirectionState {
 
 /// The repair budget of one host link. Rates are in bytes per second.
 #[derive(Clone, Debug)]
-pub struct StormControl {
+pub struct RepairRateLimiter {
     directions: [DirectionState; 2],
     last_sample: Option<(BootTime, LinkCounters)>,
     next_sample_time: BootTime,
     is_link_busy: bool,
 }
 
-impl Default for StormControl {
+impl Default for RepairRateLimiter {
     fn default() -> Self {
         let directions = [DirectionState { capacity: MIN_CAPACITY, ..Default::default() }; 2];
         Self {
@@ -167,7 +167,7 @@ fn decay(value: f64, elapsed: Duration, time_constant: Duration) -> f64 {
     value * (-elapsed.div_duration_f64(time_constant)).exp()
 }
 
-impl StormControl {
+impl RepairRateLimiter {
     /// Returns the highest rate that the link has recently shown in either direction.
     pub fn capacity(&self) -> f64 {
         self.get_capacity(Direction::Send).max(self.get_capacity(Direction::Receive))
@@ -318,7 +318,7 @@ mod tests {
     /// A receiving link that a reader, if there is one, fills with whatever pulls leave.
     #[derive(Default)]
     struct Link {
-        control: StormControl,
+        control: RepairRateLimiter,
         now: BootTime,
         received_bytes: f64,
         requested_bytes: f64,
@@ -372,7 +372,8 @@ mod tests {
     /// `stream_rate` in both directions, in the 10 s after the first 30 s.
     fn measure_repair_beside_stream(stream_rate: f64) -> f64 {
         const GIGABIT_RATE: f64 = 125e6;
-        let (mut source, mut receiver) = (StormControl::default(), StormControl::default());
+        let (mut source, mut receiver) =
+            (RepairRateLimiter::default(), RepairRateLimiter::default());
         let (mut now, mut requested_count) = (BootTime::ZERO, 0);
         let (mut queued_bytes, mut sent_bytes, mut early_bytes) = (0.0, 0.0, 0.0);
         for step in 1..=40_000 {
@@ -414,7 +415,7 @@ mod tests {
 
     #[test]
     fn repair_yields_on_a_full_uplink_that_is_slower_than_the_downlink() {
-        let mut control = StormControl::default();
+        let mut control = RepairRateLimiter::default();
         let mut now = BootTime::ZERO;
         for counters in [[0, 0], [0, 125_000_000], [12_500_000, 125_000_000]] {
             now += Duration::from_secs(1);
@@ -425,7 +426,7 @@ mod tests {
 
     #[test]
     fn counters_that_update_every_two_seconds_do_not_inflate_the_capacity() {
-        let mut control = StormControl::default();
+        let mut control = RepairRateLimiter::default();
         for milliseconds in (0..20_000).step_by(500) {
             let counters = [0, milliseconds / 2000 * 2 * LINK_RATE as u64];
             control.handle_sample(BootTime::ZERO + Duration::from_millis(milliseconds), counters);

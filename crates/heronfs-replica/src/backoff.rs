@@ -25,7 +25,7 @@ impl Backoff {
     }
 
     /// Forgets old failures, and adds the time of the next change to `deadline`.
-    pub fn expire(&mut self, now: BootTime, deadline: &mut Deadline) {
+    pub fn expire_failures(&mut self, now: BootTime, deadline: &mut Deadline) {
         if self.failure_count > 0
             && !deadline.wait_until(now, self.retry_time)
             && !deadline.wait_until(now, self.retry_time + FAILURE_MEMORY)

@@ -46,7 +46,7 @@ impl ReplicaControl {
 
         let segment = &mut self.table[index];
         if segment.has_activity() {
-            segment.activity_mut().drop_backoff.expire(now, &mut schedule.deadline);
+            segment.activity_mut().drop_backoff.expire_failures(now, &mut schedule.deadline);
             segment.release_idle_activity();
         }
         let segment = &self.table[index];

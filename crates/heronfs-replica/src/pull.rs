@@ -147,7 +147,7 @@ impl ReplicaControl {
             !deadline.wait_until(now, index_deadline.max(claim_time + claim_delay))
         });
         self.pulls.update_queue(index, state, is_ready);
-        state.backoff.expire(now, deadline);
+        state.backoff.expire_failures(now, deadline);
     }
 
     /// Returns the first queue entry that can start a pull, and its chunks that have a free source.

@@ -43,8 +43,7 @@ pub(crate) struct Reachability {
 
 #[derive(Debug, Default)]
 struct Vote {
-    /// The number of equal results that decides it.
-    majority: usize,
+    voter_count: usize,
     /// Whether each voter connected.
     results: Vec<(PeerId, bool)>,
 }
@@ -93,7 +92,7 @@ impl Reachability {
         peers.shuffle(random);
         peers.truncate(if self.vote.is_some() { VOTER_COUNT } else { 1 });
         if let Some(vote) = &mut self.vote {
-            vote.majority = peers.len() / 2 + 1;
+            vote.voter_count = peers.len();
         }
         self.next_round_at = now + RETRY_INTERVAL;
         self.pending_ids.extend(peers.iter().map(|peer| peer.peer_id()));
@@ -122,14 +121,17 @@ impl Reachability {
         {
             return;
         }
-        if let Some(Vote { majority, results }) = &mut self.vote {
+        if let Some(Vote { voter_count, results }) = &mut self.vote {
             results.retain(|&(voter_id, _)| voter_id != peer_id);
             results.push((peer_id, is_connected));
-            if results.iter().filter(|result| result.1 == is_connected).count() < *majority {
+            // A change needs a majority, and a tie keeps the state.
+            let is_change = is_connected == self.is_unreachable;
+            let vote_count = results.iter().filter(|result| result.1 == is_connected).count();
+            if 2 * vote_count < *voter_count + usize::from(is_change) {
                 return;
             }
         } else if is_connected == self.is_unreachable {
-            self.vote = Some(Vote { majority: VOTER_COUNT, ..Vote::default() });
+            self.vote = Some(Vote { voter_count: VOTER_COUNT, ..Vote::default() });
             self.next_round_at = now;
             return;
         }

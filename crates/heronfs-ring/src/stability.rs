@@ -81,7 +81,7 @@ impl StabilityTracker {
         }
     }
 
-    pub fn update(&mut self, now: BootTime, has_neighbors: bool) {
+    pub fn update_stability(&mut self, now: BootTime, has_neighbors: bool) {
         let Some(unstable_since) = self.unstable_since else { return };
         let is_complete = has_neighbors
             && self.missing_ids.len() <= self.max_missing_count

@@ -172,7 +172,7 @@ impl FaultInjector {
     }
 
     /// Injects faults for `duration`, then ends all of them.
-    pub fn run(&mut self, simulation: &mut Simulation, duration: Duration) {
+    pub fn inject_faults(&mut self, simulation: &mut Simulation, duration: Duration) {
         let end = simulation.now + duration;
         while simulation.now < end {
             let delay = match self.focus {

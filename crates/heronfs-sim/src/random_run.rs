@@ -94,7 +94,7 @@ pub fn run_seed(seed: u64) -> RunReport {
         .collect();
     let groups = vec![root.group_key(), root.group_key(), RingKey::root_group()];
     let mut injector = FaultInjector::new(&mut simulation, clients, groups, is_mild);
-    injector.run(&mut simulation, FAULT_PHASE_DURATION);
+    injector.inject_faults(&mut simulation, FAULT_PHASE_DURATION);
     is_stopped.set(true);
     tracing::info!(time = ?simulation.now(), "the faults have ended");
 

@@ -11,7 +11,7 @@ use tokio::sync::Notify;
 
 use super::host::Interface;
 use crate::contention::ContentionMeter;
-use crate::storm_control::{Direction, PullPriority, StormControl};
+use crate::storm_control::{Direction, PullPriority, RepairRateLimiter};
 
 /// The bandwidth limit permits a burst of this duration.
 const BANDWIDTH_BURST: Duration = Duration::from_millis(50);
@@ -29,7 +29,7 @@ pub(super) struct Limiter {
 #[derive(Default)]
 struct LimiterState {
     /// `None` on loopback, where there is no link to protect.
-    link: Option<(Interface, StormControl)>,
+    link: Option<(Interface, RepairRateLimiter)>,
     contention: ContentionMeter,
     /// The pulls that wait, by direction. The lowest ticket of a class goes first, so that chunks
     /// complete one after the other instead of all at the end.
@@ -68,7 +68,7 @@ impl Drop for Waiter<'_> {
 }
 
 impl LimiterState {
-    fn sample_link(&mut self, now: BootTime) -> Option<&mut StormControl> {
+    fn sample_link(&mut self, now: BootTime) -> Option<&mut RepairRateLimiter> {
         let (interface, control) = self.link.as_mut()?;
         if control.needs_sample(now)
             && let Some(counters) = interface.read_counters()

@@ -20,6 +20,7 @@ mod host_cache;
 mod host_monitor;
 mod index_queue;
 mod index_thread;
+mod join_monitor;
 mod limiter;
 mod memory;
 mod metrics;
@@ -203,6 +204,7 @@ async fn run_peer(
     }
     let revocations = RevocationExchange::open(pool.clone(), &config.data_directory);
     tokio::spawn(exchange_revocations(revocations.clone(), plane.core.clone()));
+    tokio::spawn(join_monitor::monitor_join(pool.clone(), plane.core.clone()));
     forward_signals(&plane.core).map_err(PeerError::Runtime)?;
     bulk.spawn(state.clone().run(disk, plane.core.clone()));
     bulk.spawn(disk_monitor::monitor_disk(plane.clone()));

@@ -1,8 +1,10 @@
 //! The conditions that take the local peer out of service.
 
 use std::collections::BTreeMap;
+use std::net::SocketAddr;
 use std::time::Duration;
 
+use heronfs_proto::control::CallError;
 use heronfs_proto::{BootTime, Contact};
 
 use super::PeerCore;
@@ -45,6 +47,8 @@ pub(super) struct Faults {
     pub warnings: BTreeMap<PeerFault, String>,
     /// The time since which no other peer is known to be live.
     isolated_since: Option<BootTime>,
+    /// The last error of a call to a seed since then.
+    pub seed_error: Option<CallError>,
 }
 
 pub(super) fn describe_unreachable_peer(contact: Contact) -> String {
@@ -64,6 +68,7 @@ impl PeerCore {
     /// Begins `fault` with `warning`, or ends it. Logs and returns whether that is a change.
     pub(super) fn set_fault(&mut self, fault: PeerFault, warning: Option<String>) -> bool {
         if self.has_fault(fault) == warning.is_some() {
+            self.faults.warnings.extend(warning.map(|warning| (fault, warning)));
             return false;
         }
         if let Some(warning) = warning {
@@ -102,13 +107,21 @@ impl PeerCore {
             self.view().count_neighbors() == 0 && self.ring.list_detached_peers().next().is_none();
         self.faults.isolated_since = is_alone.then(|| self.faults.isolated_since.unwrap_or(now));
         let is_isolated = self.faults.isolated_since.is_some_and(|time| now - time >= JOIN_TIMEOUT);
+        self.faults.seed_error.take_if(|_| !is_alone);
         let warning = is_isolated.then(|| {
-            format!(
-                "the peer cannot join the ring: no other peer answers it, and its seeds resolve \
-                 to {:?}; check `seeds`, the network, the credential and the release",
-                self.ring.seeds()
-            )
+            let cause = match &self.faults.seed_error {
+                Some(error) => error.to_string(),
+                None => format!("its seeds resolve to {:?}", self.ring.seeds()),
+            };
+            format!("the peer cannot join the ring, because no other peer answers it: {cause}")
         });
         self.set_fault(PeerFault::Isolated, warning);
+    }
+
+    /// Returns the other seeds while no peer answers, and otherwise none.
+    pub fn list_silent_seeds(&self) -> Vec<SocketAddr> {
+        let (address, is_alone) =
+            (self.view().local().contact.address, self.faults.isolated_since.is_some());
+        self.ring.seeds().iter().copied().filter(|&seed| is_alone && seed != address).collect()
     }
 }

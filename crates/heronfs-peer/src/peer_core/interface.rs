@@ -83,6 +83,8 @@ pub enum PeerInput {
     ScrubProgress(ScrubProgress),
     /// A new measurement of the host.
     HostState(HostState),
+    /// A call to one of [`super::PeerCore::list_silent_seeds`] failed.
+    SeedFailed(CallError),
     /// The seeds resolve to these addresses now.
     Seeds(Vec<SocketAddr>),
     /// Starts a graceful leave, which ends with [`PeerOutput::Exit`].

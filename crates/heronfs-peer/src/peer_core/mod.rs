@@ -208,6 +208,7 @@ impl PeerCore {
             PeerInput::RetiringPersisted(is_retiring) => self.is_retirement_durable = is_retiring,
             PeerInput::ScrubProgress(progress) => self.scrub = progress,
             PeerInput::HostState(host) => self.update_host_state(now, host),
+            PeerInput::SeedFailed(error) => self.faults.seed_error = Some(error),
             PeerInput::Seeds(seeds) => self.ring.set_seeds(seeds),
             PeerInput::Leave => self.begin_leave(now),
         }

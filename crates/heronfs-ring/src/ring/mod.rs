@@ -189,7 +189,7 @@ impl Ring {
             self.send(target, RingBody::Probe);
         }
         let has_neighbors = self.view.count_neighbors() > 0;
-        self.stability.update(now, has_neighbors);
+        self.stability.update_stability(now, has_neighbors);
         self.publish_stability();
         // An unstable view may be that of a peer that is cut off, so it keeps the older record.
         if self.needs_persist && self.view.is_stable && has_neighbors && now >= self.next_persist_at

@@ -9,7 +9,7 @@ use std::rc::Rc;
 use std::time::Duration;
 
 use heronfs_peer::storm_control::{
-    Direction, LinkCounters, PullPriority, StormControl, THROTTLE_NOTICE_INTERVAL,
+    Direction, LinkCounters, PullPriority, RepairRateLimiter, THROTTLE_NOTICE_INTERVAL,
 };
 use heronfs_proto::BootTime;
 use heronfs_proto::transfer::TrafficClass;
@@ -42,7 +42,7 @@ struct Budget {
 
 #[derive(Clone, Default)]
 struct HostLink {
-    control: StormControl,
+    control: RepairRateLimiter,
     /// The readers' bytes, which storm control obtains by subtracting its own.
     counters: LinkCounters,
     budgets: [Budget; 2],

@@ -47,7 +47,7 @@ impl ChunkUpload {
     }
 
     /// Starts the next attempt if the current one has ended, or else returns the result.
-    fn advance(&mut self, io: &ClientIo) -> Option<Result<Vec<Contact>, UploadError>> {
+    fn advance_attempt(&mut self, io: &ClientIo) -> Option<Result<Vec<Contact>, UploadError>> {
         if !self.calls.is_empty() && io.now() < self.deadline {
             return None;
         }
@@ -137,7 +137,7 @@ impl ClientIo {
             let transfers = transfers.take(window_length - chunks.len());
             chunks.extend(transfers.map(|transfer| ChunkUpload::new(self.now(), transfer)));
             let advance =
-                |(index, chunk): (_, &mut ChunkUpload)| Some((index, chunk.advance(self)?));
+                |(index, chunk): (_, &mut ChunkUpload)| Some((index, chunk.advance_attempt(self)?));
             if let Some((index, result)) = chunks.iter_mut().enumerate().find_map(advance) {
                 let chunk_id = chunks.remove(index).transfer.chunk_id;
                 upload.handle_transfer_result(self.now(), chunk_id, result);
