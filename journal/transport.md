@@ -85,5 +85,8 @@ a probe can overtake it. `TCP_USER_TIMEOUT` of 4 s replaces application pings fo
 
 A connection over a limit was closed without a message. A frame cannot carry the cause: each kind of connection has its
 own messages, and the writer may be in the middle of one. An error from the certificate verifier gives an alert, but only
-during the handshake and without text. The cause is now appended to an `access_denied` alert, which both ends handle in
+during the handshake and without text. The cause was first appended to an `access_denied` alert, which both ends handle in
 the record layer. Nothing is kept for a refused connection.
+
+That alert broke RFC 8446, which permits two bytes, so rustls could not have replaced the record layer. Wire protocol 5 uses a frame
+after all. It starts with a byte that no other frame starts with, on every kind of connection, and is omitted after a partial write.

@@ -10,7 +10,8 @@ use heronfs_fuzz::cluster::Cluster;
 use heronfs_fuzz::samples::{VOLUME, list_requests};
 use heronfs_fuzz::{decode_sequence, encode_sequence, write_seeds};
 use heronfs_net::{ConnectionKind, Network};
-use heronfs_proto::codec::encode;
+use heronfs_proto::codec::encode_message;
+use heronfs_proto::control::Request;
 use heronfs_proto::hash_tree::hash_block;
 use heronfs_proto::index::Mutation;
 use heronfs_proto::read::ReaderMessage;
@@ -85,7 +86,14 @@ async fn send_pieces(selector: u8, pieces: Vec<Piece>) {
 }
 
 fn build_frame(message: impl Serialize) -> Piece {
-    Piece::Frame(encode(&message))
+    Piece::Frame(encode_message(&message))
+}
+
+/// The content of a control connection's request frame.
+#[derive(Serialize)]
+struct Call {
+    call_id: u64,
+    request: Request,
 }
 
 fn build_seeds() -> Vec<Vec<u8>> {
@@ -94,7 +102,7 @@ fn build_seeds() -> Vec<Vec<u8>> {
     let (blob_id, capability) = (cluster.file.blobs[0].blob_id, Capability::default);
     let requests = list_requests()
         .into_iter()
-        .map(|request| (0, vec![build_frame((REQUEST_FRAME, 1u64, request))]));
+        .map(|request| (0, vec![build_frame((REQUEST_FRAME, Call { call_id: 1, request }))]));
     let read = [
         ReaderMessage::Open { blob_id, capability: capability() },
         ReaderMessage::Join { blob_id, reader: None },

@@ -7,7 +7,7 @@ use std::fmt::Debug;
 use heronfs_fuzz::{samples, write_seeds};
 use heronfs_namespace::Command;
 use heronfs_proto::BlobId;
-use heronfs_proto::codec::{decode, decode_record, encode};
+use heronfs_proto::codec::{decode, decode_message, decode_record, encode, encode_message};
 use heronfs_proto::consensus::Configuration;
 use heronfs_proto::control::{PeerMessage, Request, Response};
 use heronfs_proto::path::RemotePath;
@@ -20,6 +20,9 @@ use serde::de::DeserializeOwned;
 fn check_round_trip<T: Serialize + DeserializeOwned + PartialEq + Debug>(bytes: &[u8]) {
     if let Ok((value, _)) = postcard::take_from_bytes::<T>(bytes) {
         assert_eq!(decode::<T>(&encode(&value)).unwrap(), value);
+    }
+    if let Ok(value) = decode_message::<T>(bytes) {
+        assert_eq!(decode_message::<T>(&encode_message(&value)).unwrap(), value);
     }
 }
 
@@ -50,7 +53,7 @@ const CHECKS: [fn(&[u8]); 13] = [
 ];
 
 fuzz_target!(
-    init: write_seeds(samples::list_requests().iter().map(|request| encode(&(0u8, request)))),
+    init: write_seeds(samples::list_requests().iter().map(|request| encode_message(&(0u8, request)))),
     |input: &[u8]| {
         if let [selector, bytes @ ..] = input {
             CHECKS[usize::from(*selector) % CHECKS.len()](bytes);

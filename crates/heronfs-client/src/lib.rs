@@ -64,7 +64,9 @@ mod seeds;
 pub mod sequence;
 mod write;
 
-pub use admin::{FileHealth, FsckSummary, MemberStatus, RecoveryOutcome, RingCrawl};
+pub use admin::{
+    FileHealth, FsckSummary, MemberStatus, PeerRelease, RecoveryOutcome, RingCrawl, UpgradeStatus,
+};
 pub use client::Client;
 pub use config::{ClientConfig, DEFAULT_TIMEOUT, Sharing};
 pub use error::{Error, ErrorKind, Result};

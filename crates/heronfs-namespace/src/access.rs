@@ -54,7 +54,8 @@ impl<T: Table> State<T> {
             | Query::GetDeletedVolume(_)
             | Query::GetLastDeletedVolume(_)
             | Query::ListVolumes { .. }
-            | Query::ListRevocations => self.check_root_group(),
+            | Query::ListRevocations
+            | Query::GetFeatureLevel => self.check_root_group(),
             Query::GetBlobStatuses(_) => check_role(identity, &[Role::Admin, Role::Peer]),
             _ => self.check_access(identity, Access::Read),
         }
@@ -66,6 +67,7 @@ impl<T: Table> State<T> {
             | Mutation::MarkVolumeFounded { .. }
             | Mutation::SetVolumeUsers { .. }
             | Mutation::DeleteVolume { .. }
+            | Mutation::RaiseFeatureLevel(_)
             | Mutation::Revoke { .. } => {
                 self.check_root_group()?;
                 check_role(identity, &[Role::Admin])

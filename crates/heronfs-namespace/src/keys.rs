@@ -6,7 +6,7 @@ use heronfs_proto::index::{
     DeletedVolume, Entry, HoldId, IndexError, MultipartId, Reply, VersionId, VolumeRecord,
 };
 use heronfs_proto::path::{Name, VolumePath};
-use heronfs_proto::{Access, BlobId, Hash, PeerId, VolumeId};
+use heronfs_proto::{Access, BlobId, FeatureLevel, Hash, PeerId, VolumeId};
 
 use crate::block_references::BlockReferences;
 use crate::children::Child;
@@ -234,4 +234,8 @@ pub(crate) fn deleted_volume(volume_id: VolumeId) -> Key<DeletedVolume> {
 
 pub(crate) fn last_deleted_volume(name: &Name) -> Key<DeletedVolume> {
     from_tag(28).with_text(name.as_str())
+}
+
+pub(crate) fn feature_level() -> Key<FeatureLevel> {
+    from_tag(40)
 }

@@ -103,6 +103,7 @@ impl WritableState<'_> {
             Mutation::CloseVolume(volume_id) => self.close_volume(*volume_id).map(Outcome::Closed),
             Mutation::DeleteVolume { name, volume } => self.delete_volume(name, *volume).and(DONE),
             Mutation::ContinueAfter(volume) => self.continue_after(*volume).and(DONE),
+            Mutation::RaiseFeatureLevel(level) => self.raise_feature_level(*level).and(DONE),
             Mutation::Revoke { name } => self.revoke_credential(name).and(DONE),
         }
     }

@@ -30,6 +30,7 @@ impl<T: Table> State<T> {
     pub fn answer_query(&self, identity: &Identity, query: &Query) -> Result<Reply> {
         self.authorize_query(identity, query)?;
         Ok(match query {
+            Query::GetFeatureLevel => Reply::FeatureLevel(self.get_feature_level()?),
             Query::GetSequence => Reply::Done,
             Query::Stat { path, version } => {
                 Reply::Entry(self.resolve_version(path, *version)?.entry)

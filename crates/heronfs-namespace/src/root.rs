@@ -1,8 +1,8 @@
-//! The state of the root group: volumes and revocations.
+//! The state of the root group: volumes, revocations and the feature level.
 
 use heronfs_proto::index::{IndexError, MAX_REVOCATIONS, Page, VolumeRecord};
 use heronfs_proto::path::Name;
-use heronfs_proto::{Contact, Identity, RingKey, Role, VolumeId};
+use heronfs_proto::{Contact, FeatureLevel, Identity, RingKey, Role, VolumeId};
 
 use crate::error::{Result, StorageError, check_argument, check_limit};
 use crate::keys;
@@ -14,6 +14,10 @@ use crate::validation::validate_credential_name;
 const MAX_FOUNDING_VOTERS: u64 = 32;
 
 impl<T: Table> State<T> {
+    pub fn get_feature_level(&self) -> Result<FeatureLevel> {
+        Ok(self.get(&keys::feature_level())?.unwrap_or(FeatureLevel::MIN))
+    }
+
     pub fn get_volume_record(&self, name: &Name) -> Result<VolumeRecord> {
         let record = self.get(&keys::volumes().with_text(name.as_str()))?;
         Ok(record.ok_or_else(|| IndexError::NoSuchVolume(name.clone()))?)
@@ -102,6 +106,11 @@ impl WritableState<'_> {
     pub fn mark_volume_founded(&mut self, name: &Name) -> Result<()> {
         let record = VolumeRecord { is_founded: true, ..self.get_volume_record(name)? };
         Ok(self.put(keys::volumes().with_text(name.as_str()), &record)?)
+    }
+
+    /// This does not compare `level` with [`FeatureLevel::MAX`], which differs between voters.
+    pub fn raise_feature_level(&mut self, level: FeatureLevel) -> Result<()> {
+        Ok(self.put(keys::feature_level(), &level.max(self.get_feature_level()?))?)
     }
 
     pub fn revoke_credential(&mut self, name: &str) -> Result<()> {

@@ -98,7 +98,7 @@ pub enum CapabilityError {
 }
 
 #[derive(Debug, Serialize, Deserialize)]
-struct Claims {
+pub(crate) struct Claims {
     key_id: PeerId,
     access: Access,
     sequence: u64,

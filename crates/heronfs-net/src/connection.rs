@@ -19,7 +19,6 @@ use tokio::io::{AsyncRead, AsyncWrite, ReadBuf};
 use tokio::net::TcpStream;
 use tokio::sync::OwnedSemaphorePermit;
 
-pub(crate) use self::frame::describe_unsupported_request;
 pub use self::frame::{FrameError, MAX_FRAME_BYTES};
 use crate::credential_check::CredentialCheck;
 use crate::revocation::RevocationList;

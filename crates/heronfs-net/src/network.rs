@@ -5,17 +5,21 @@ use std::net::SocketAddr;
 use std::sync::Arc;
 use std::time::Duration;
 
+use heronfs_proto::codec::PROTOCOL_VERSION;
 use heronfs_proto::control::{CallError, Target};
-use heronfs_proto::{ClusterParameters, Identity, PeerId, Revocations, Role};
+use heronfs_proto::{ClusterParameters, FeatureLevel, Identity, PeerId, Revocations, Role};
 use rustls::{ClientConfig, ServerConfig};
 use socket2::{SockRef, TcpKeepalive};
 use tokio::net::TcpStream;
+use tokio::sync::watch;
 use tokio::time::timeout;
 
 use crate::connection::{Connection, ConnectionKind};
 use crate::credential::{Credential, CredentialError};
 use crate::listener::Listener;
-use crate::tls::{accept_tls, build_configs, connect_tls, describe_rejection};
+use crate::tls::{
+    accept_tls, build_configs, connect_tls, describe_rejection, is_protocol_mismatch,
+};
 use crate::trust::TrustStore;
 
 /// The time allowed for the TCP handshake. It covers two retransmissions of the SYN.
@@ -41,6 +45,10 @@ pub enum ConnectError {
     Io { address: SocketAddr, source: io::Error },
     #[error("{address}: {cause}")]
     Rejected { address: SocketAddr, cause: String },
+    #[error(
+        "{address} does not support heronfs protocol version {PROTOCOL_VERSION}; upgrade the older of the two hosts"
+    )]
+    OtherProtocol { address: SocketAddr },
     #[error("{address} has role {role:?}, expected Peer")]
     NotPeer { address: SocketAddr, role: Role },
     #[error("{address} is peer {actual_id}, expected {expected_id}")]
@@ -57,7 +65,7 @@ impl ConnectError {
                 io::ErrorKind::ConnectionRefused | io::ErrorKind::ConnectionReset
             ),
             Self::NotPeer { .. } | Self::WrongPeer { .. } => true,
-            Self::Rejected { .. } => false,
+            Self::Rejected { .. } | Self::OtherProtocol { .. } => false,
         }
     }
 }
@@ -66,6 +74,7 @@ impl From<ConnectError> for CallError {
     fn from(error: ConnectError) -> Self {
         match error {
             ConnectError::Rejected { .. } => Self::Rejected(error.to_string()),
+            ConnectError::OtherProtocol { .. } => Self::Unsupported(error.to_string()),
             _ => Self::Unreachable(error.to_string()),
         }
     }
@@ -80,6 +89,7 @@ struct NetworkState {
     trust_store: Arc<TrustStore>,
     client_config: Arc<ClientConfig>,
     server_config: Arc<ServerConfig>,
+    feature_level: watch::Sender<FeatureLevel>,
 }
 
 impl Network {
@@ -97,6 +107,7 @@ impl Network {
             trust_store,
             client_config: Arc::new(client_config),
             server_config: Arc::new(server_config),
+            feature_level: watch::Sender::new(FeatureLevel::MIN),
         })))
     }
 
@@ -189,8 +200,13 @@ impl Network {
         });
         connect.await.map_err(|source| match describe_rejection(&source) {
             Some(cause) => ConnectError::Rejected { address, cause },
+            None if is_protocol_mismatch(&source) => ConnectError::OtherProtocol { address },
             None => ConnectError::Io { address, source },
         })
+    }
+
+    pub(crate) fn feature_level(&self) -> &watch::Sender<FeatureLevel> {
+        &self.0.feature_level
     }
 
     pub(crate) fn trust_store(&self) -> &TrustStore {

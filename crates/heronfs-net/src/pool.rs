@@ -2,6 +2,7 @@
 
 mod call_window;
 mod driver;
+mod feature_levels;
 mod link;
 mod wire;
 

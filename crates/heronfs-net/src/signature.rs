@@ -25,7 +25,7 @@ pub enum SignatureError {
     Mismatch,
 }
 
-#[derive(Serialize, Deserialize)]
+#[derive(Debug, Serialize, Deserialize)]
 struct SignedStatement {
     payload: Bytes,
     signature: Bytes,
@@ -76,4 +76,18 @@ impl Network {
 /// The result has 32 bytes, so it is never the input of a TLS signature, which is longer.
 fn compute_digest(context: &str, payload: &[u8]) -> [u8; 32] {
     blake3::keyed_hash(blake3::hash(context.as_bytes()).as_bytes(), payload).into()
+}
+
+#[cfg(test)]
+mod tests {
+    use heronfs_fixtures::{FixtureFile, Format};
+
+    /// They have the storage encoding, because a verifier must not skip a restriction.
+    #[test]
+    fn signed_statements_match_the_encoded_fixtures() {
+        let mut file = FixtureFile::open("signed", Format::Stored);
+        file.check_type::<super::SignedStatement>("SignedStatement", |_, _| true);
+        file.check_type::<crate::capability::Claims>("Claims", |_, _| true);
+        file.assert_compatible();
+    }
 }

@@ -15,8 +15,9 @@ pub use self::message::{decode_message, encode_message, encode_message_into, has
 
 /// The wire protocol version, negotiated in the TLS handshake. New fields and variants keep it.
 pub const PROTOCOL_VERSION: u8 = 5;
-/// The version of every record that this release writes. It reads all earlier versions too.
-pub const DISK_FORMAT_VERSION: u8 = 2;
+/// The version of every record that this release writes. It reads version 2 too. Later
+/// additions raise [`crate::FeatureLevel::MAX`] instead, so that a downgrade stays possible.
+pub const DISK_FORMAT_VERSION: u8 = 3;
 
 const CHECKSUM_BYTES: usize = 8;
 

@@ -10,7 +10,10 @@ use crate::consensus::{ConsensusMessage, GroupRequest, GroupResponse};
 use crate::index::{Consistency, IndexRequest, IndexResponse, Query};
 use crate::replica::ReplicaMessage;
 use crate::ring::RingMessage;
-use crate::{ChunkBitmap, Contact, Identity, PeerId, Revocations, RingKey, SegmentId};
+use crate::{
+    ChunkBitmap, Contact, FeatureLevel, FeatureLevels, Identity, PeerId, Revocations, RingKey,
+    SegmentId,
+};
 
 /// A one-way message between peers. Delivery is at most once. Messages to one peer stay in order
 /// unless the connection is replaced, which can also lose any number of them without notice.
@@ -114,6 +117,11 @@ pub enum Request {
         /// The query.
         query: GroupQuery,
     },
+    /// Any role may ask. The reply is [`Response::FeatureLevels`].
+    GetFeatureLevels,
+    /// Reports that the root group has committed a level. For administrators. The reply is
+    /// [`Response::FeatureLevels`].
+    RaiseFeatureLevel(FeatureLevel),
 }
 
 impl Request {
@@ -179,6 +187,8 @@ pub enum Response {
         /// The voters, the leader first, for the caller to ask if the relay fails later.
         voters: Vec<Contact>,
     },
+    /// The feature levels of the peer.
+    FeatureLevels(FeatureLevels),
 }
 
 /// A call ended without a [`Response`].
@@ -187,14 +197,13 @@ pub enum CallError {
     /// No connection was established, so the request was not sent.
     #[error("cannot connect: {0}")]
     Unreachable(String),
-    /// One end refused the other's certificate or protocol version, so the request was not
-    /// processed.
+    /// One end refused the other's certificate, so the request was not processed.
     #[error("{0}")]
     Rejected(String),
     /// The connection failed after the request may have been sent.
     #[error("connection lost: {0}")]
     Lost(String),
-    /// The peer's release does not know the request, so it was not processed.
+    /// The peer's release does not know the request or the protocol version, so it was not processed.
     #[error("unsupported request: {0}")]
     Unsupported(String),
 }

@@ -251,4 +251,6 @@ pub enum Reply {
     VolumeIds(Vec<VolumeId>),
     /// The record of a deleted volume, if there is one.
     DeletedVolume(Option<DeletedVolume>),
+    /// The finalized feature level.
+    FeatureLevel(crate::FeatureLevel),
 }

@@ -4,6 +4,7 @@ pub mod admin;
 pub mod codec;
 pub mod consensus;
 pub mod control;
+mod feature_level;
 mod geometry;
 pub mod hash_tree;
 mod identity;
@@ -16,6 +17,7 @@ pub mod ring;
 mod time;
 pub mod transfer;
 
+pub use feature_level::*;
 pub use geometry::*;
 pub use hash_tree::Hash;
 pub use identity::*;

@@ -63,7 +63,7 @@ pub struct Lookup {
     /// Only relays have been asked, and no round has started.
     is_relaying: bool,
     has_reply: bool,
-    rejection: Option<String>,
+    rejection: Option<RoutingError>,
     last_error: Option<String>,
     hedge_timer: HedgeTimer,
     straggler_deadline: Option<BootTime>,
@@ -271,10 +271,14 @@ impl Lookup {
         self.set_progress(target, Progress::Failed);
         self.last_error = Some(format!("{}: {error}", target.address));
         // Only a seed's rejection counts: another peer may have taken over a contact's address.
-        if let (CallError::Rejected(cause), None) = (error, target.peer_id)
+        if let (CallError::Rejected(cause) | CallError::Unsupported(cause), None) =
+            (error, target.peer_id)
             && self.router.list_seeds().contains(&target.address)
         {
-            self.rejection = Some(format!("{}: {cause}", target.address));
+            self.rejection = Some(match error {
+                CallError::Rejected(_) => RoutingError::Rejected(cause.clone()),
+                _ => RoutingError::Unavailable { cause: cause.clone(), may_be_delivered: false },
+            });
             self.straggler_deadline.get_or_insert(now + STRAGGLER_TIMEOUT);
         }
     }
@@ -303,8 +307,8 @@ impl Lookup {
                 }
             }
             self.calls.finish(Ok(answer));
-        } else if let Some(cause) = self.rejection.take().filter(|_| !self.has_reply) {
-            self.calls.finish(Err(RoutingError::Rejected(cause)));
+        } else if let Some(error) = self.rejection.take().filter(|_| !self.has_reply) {
+            self.calls.finish(Err(error));
         } else if self.deadline <= now {
             self.abort();
         }

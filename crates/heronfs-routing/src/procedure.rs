@@ -70,7 +70,7 @@ pub enum RoutingError {
     /// The root group says that the volume does not exist.
     #[error("volume {0:?} does not exist")]
     VolumeNotFound(Name),
-    /// The seeds belong to another cluster, or refuse the credential or the protocol version.
+    /// The seeds belong to another cluster, or refuse the credential.
     #[error("{0}")]
     Rejected(String),
     /// The caller's role may not make the request.

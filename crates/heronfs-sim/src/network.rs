@@ -171,7 +171,7 @@ impl Simulation {
     pub(crate) fn send_message(&mut self, source: HostId, target: Target, message: PeerMessage) {
         self.counters.message_count += 1;
         if self.config.counts_message_bytes {
-            self.counters.message_bytes += codec::encode(&message).len() as u64;
+            self.counters.message_bytes += codec::encode_message(&message).len() as u64;
         }
         let destination = self.resolve_target(target);
         if is_protocol_step(&message) {

@@ -13,4 +13,4 @@ mod run;
 
 pub use check::{Report, check_history};
 pub use history::History;
-pub use run::{RunOptions, record_history};
+pub use run::{RunOptions, record_history, record_history_during};

@@ -1,6 +1,7 @@
 //! One run: the cluster, its clients, the faults and the final reads.
 
 use std::fs;
+use std::panic::{AssertUnwindSafe, catch_unwind, resume_unwind};
 use std::path::PathBuf;
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::thread;
@@ -82,6 +83,29 @@ impl RunOptions {
 /// Runs clients under faults, reads every file once more, and counts the copies on disk.
 /// An error is a failure of the test set-up; violations are in the history.
 pub fn record_history(options: &RunOptions) -> Result<History> {
+    record_scenario(options, |injector, history| {
+        while injector.run_start.elapsed() < options.duration {
+            injector.inject_fault(history)?;
+        }
+        Ok(())
+    })
+}
+
+/// Like [`record_history`], but runs `scenario` instead of faults, so that no operation may fail.
+pub fn record_history_during(
+    options: &RunOptions,
+    scenario: impl FnOnce(&LocalCluster),
+) -> Result<History> {
+    record_scenario(options, |injector, _| {
+        scenario(injector.cluster);
+        Ok(())
+    })
+}
+
+fn record_scenario(
+    options: &RunOptions,
+    run_scenario: impl FnOnce(&mut FaultInjector<'_>, &mut History) -> Result<()>,
+) -> Result<History> {
     let cluster = start_cluster(options)?;
     let (mut daemons, catalog, run_start) = (Vec::new(), Catalog::default(), Instant::now());
     let clients = start_clients(options, &cluster, &mut daemons)?;
@@ -107,12 +131,9 @@ pub fn record_history(options: &RunOptions) -> Result<History> {
         Ok(())
     };
     run_clients(&mut generators, run_client, || {
-        let mut result = Ok(());
-        while result.is_ok() && run_start.elapsed() < options.duration {
-            result = injector.inject_fault(&mut history);
-        }
+        let result = catch_unwind(AssertUnwindSafe(|| run_scenario(&mut injector, &mut history)));
         is_finished.store(true, Ordering::Relaxed);
-        result
+        result.unwrap_or_else(|panic| resume_unwind(panic))
     })?;
 
     let (directories, client_count) = (catalog.list_directories(), generators.len());

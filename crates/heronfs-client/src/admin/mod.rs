@@ -7,6 +7,7 @@ mod founding;
 mod fsck;
 mod peers;
 mod recovery;
+mod upgrade;
 mod volumes;
 
 use std::time::Duration;
@@ -14,6 +15,7 @@ use std::time::Duration;
 pub use crawl::RingCrawl;
 pub use fsck::{FileHealth, FsckSummary};
 pub use recovery::{MemberStatus, RecoveryOutcome};
+pub use upgrade::{PeerRelease, UpgradeStatus};
 
 /// The interval at which a long operation is polled or retried.
 const POLL_INTERVAL: Duration = Duration::from_millis(100);

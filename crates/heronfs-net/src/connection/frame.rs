@@ -10,7 +10,7 @@ use serde::de::DeserializeOwned;
 use tokio::io::{AsyncWriteExt, ReadBuf};
 
 use super::refusal::{REFUSAL_HEADER_BYTES, build_refusal_error, parse_refusal_header};
-use super::{Connection, ConnectionReader, ConnectionWriter};
+use super::{ConnectionReader, ConnectionWriter};
 use crate::tls::describe_rejection;
 
 /// The longest encoded frame of a `Read` or `Transfer` connection. Payloads follow their frame
@@ -25,7 +25,7 @@ pub enum FrameError {
     /// The remote host closed the connection between two frames.
     #[error("the connection is closed")]
     Closed,
-    /// One end refused the other's credential or protocol version.
+    /// One end refused the other's credential.
     #[error("{0}")]
     Rejected(String),
     /// The frame exceeds [`MAX_FRAME_BYTES`].
@@ -54,24 +54,6 @@ impl From<FrameError> for io::Error {
             _ => Self::new(io::ErrorKind::InvalidData, error),
         }
     }
-}
-
-impl Connection {
-    /// Reads the frame that selects the type of all later ones. Unlike [`Self::read_frame`], it
-    /// answers an unknown variant with a refusal.
-    pub async fn read_mode_frame<T: DeserializeOwned>(&mut self) -> Result<T, FrameError> {
-        let frame = self.reader.receive_frame().await?;
-        codec::decode_message(&frame[LENGTH_PREFIX_BYTES..]).map_err(|error| {
-            let cause = format!("unsupported request: {}", describe_unsupported_request());
-            self.writer.shared.lock().send_refusal(&cause);
-            error.into()
-        })
-    }
-}
-
-/// Returns the cause that this release gives for a request that it cannot decode.
-pub(crate) fn describe_unsupported_request() -> String {
-    format!("heronfs {} does not know this request; upgrade it", env!("CARGO_PKG_VERSION"))
 }
 
 impl ConnectionReader {

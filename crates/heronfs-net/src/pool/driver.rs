@@ -6,18 +6,16 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use heronfs_proto::control::{CallError, Target};
-use heronfs_proto::{BootTime, Contact, Identity, Role};
+use heronfs_proto::{BootTime, Contact, FeatureLevel, Identity, Role};
 use heronfs_routing::ConnectionState;
 use socket2::{SockRef, TcpKeepalive};
 use tokio::io::AsyncWriteExt;
 use tokio::time::{Instant, MissedTickBehavior, interval_at, timeout};
 
 use super::link::{Link, Responder};
-use super::wire::{Frame, FrameReader, UnknownFrame};
+use super::wire::{Frame, FrameReader, UnknownFrame, encode_levels_fragment};
 use super::{ControlEvent, PoolState};
-use crate::connection::{
-    Connection, ConnectionReader, ConnectionWriter, describe_unsupported_request,
-};
+use crate::connection::{Connection, ConnectionReader, ConnectionWriter};
 use crate::tls::describe_rejection;
 
 /// The kernel closes a connection whose data stays unacknowledged for this long. The next message
@@ -79,8 +77,8 @@ impl LinkDriver {
             tokio::pin!(receive);
             tokio::select! {
                 result = &mut receive => result,
-                // Frames that have already arrived, or an alert that names the cause, come first.
-                error = self.send_frames(&mut writer) => {
+                // Frames that have already arrived, or a refusal that names the cause, come first.
+                error = self.send_frames(&mut writer, remote.role) => {
                     timeout(CLOSE_TIMEOUT, receive).await.unwrap_or(Err(error))
                 }
                 () = self.wait_until_idle() => Ok(()),
@@ -110,9 +108,17 @@ impl LinkDriver {
         }
     }
 
-    async fn send_frames(&self, writer: &mut ConnectionWriter) -> io::Error {
+    async fn send_frames(&self, writer: &mut ConnectionWriter, remote_role: Role) -> io::Error {
+        let network = &self.pool.network;
+        let is_between_peers = remote_role == Role::Peer && network.identity().role == Role::Peer;
+        let mut sent_levels = None;
         loop {
-            let batch = self.link.lock_state().send_queue.take_batch();
+            let mut batch = self.link.lock_state().send_queue.take_batch();
+            // Read after `take_batch`, so that no frame in `batch` needs a higher level.
+            let levels = network.get_announced_levels();
+            if is_between_peers && sent_levels.replace(levels) != Some(levels) {
+                batch.splice(..0, encode_levels_fragment(levels));
+            }
             if batch.is_empty() {
                 self.link.frame_queued.notified().await;
             } else if let Err(error) = writer.write_all(&batch).await.and(writer.flush().await) {
@@ -129,6 +135,7 @@ impl LinkDriver {
         contact: &mut Option<Contact>,
     ) -> io::Result<()> {
         let is_peer = remote.role == Role::Peer;
+        let (network, mut remote_level) = (&self.pool.network, FeatureLevel::MAX);
         let mut reader =
             FrameReader::new(reader, remote.role, self.pool.get_memory_budget(remote.role));
         while let Some(frame) = reader.read_frame().await? {
@@ -149,12 +156,23 @@ impl LinkDriver {
                     self.pool.register_accepted_link(*contact.insert(sender), &self.link);
                     continue;
                 }
+                Frame::Levels(levels) if is_peer => {
+                    remote_level = levels.supported;
+                    network.raise_feature_level(levels.finalized);
+                    continue;
+                }
+                // One of the two peers is too old for the cluster, and is about to exit.
+                Frame::Message(_)
+                    if remote_level.min(FeatureLevel::MAX) < network.get_feature_level() =>
+                {
+                    continue;
+                }
                 Frame::Message(message) if is_peer => {
                     let address = contact.map_or(remote_address, |contact| contact.address);
                     let sender = Contact { peer_id: remote.key_id, address };
                     ControlEvent::Message { sender, message }
                 }
-                Frame::Hello { .. } | Frame::Message(_) => {
+                Frame::Hello { .. } | Frame::Message(_) | Frame::Levels(_) => {
                     let cause = format!("unexpected peer message from role {:?}", remote.role);
                     return Err(io::Error::new(io::ErrorKind::InvalidData, cause));
                 }
@@ -164,6 +182,10 @@ impl LinkDriver {
                     else {
                         continue;
                     };
+                    if let Some(response) = network.answer_by_feature_level(remote, &request) {
+                        responder.reply(response);
+                        continue;
+                    }
                     let identity = remote.clone();
                     ControlEvent::Request { identity, remote_address, request, responder }
                 }
@@ -192,7 +214,8 @@ impl LinkDriver {
     fn handle_unknown_frame(&self, frame: UnknownFrame, remote_address: SocketAddr) {
         match frame {
             UnknownFrame::Request { call_id } => {
-                let reply = Frame::Unsupported { call_id, cause: describe_unsupported_request() };
+                let cause = format!("release {} does not know it", env!("CARGO_PKG_VERSION"));
+                let reply = Frame::Unsupported { call_id, cause };
                 // A full queue means that the caller is not reading.
                 let _ = reply.encode().and_then(|reply| self.link.queue_frame(reply));
             }

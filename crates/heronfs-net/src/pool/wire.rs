@@ -10,7 +10,7 @@ use std::sync::Arc;
 
 use bytes::{Buf, BufMut, Bytes};
 use heronfs_proto::control::{PeerMessage, Request, Response};
-use heronfs_proto::{Role, codec};
+use heronfs_proto::{FeatureLevels, Role, codec};
 use serde::{Deserialize, Serialize};
 use tokio::io::{AsyncRead, AsyncReadExt};
 use tokio::sync::{OwnedSemaphorePermit, Semaphore};
@@ -42,12 +42,14 @@ const GOSSIP_STREAM: usize = 2;
 const SMALL_CALL_STREAM: usize = 3;
 const LARGE_CALL_STREAM: usize = 4;
 const STREAM_COUNT: usize = 5;
+/// This stream has no queue, and only carries [`Frame::Levels`].
+const LEVELS_STREAM: u8 = 5;
 /// A receiver accepts more streams than this release sends on, so that a later one can add some.
 const MAX_STREAM_COUNT: usize = 8;
 
-#[derive(Serialize, Deserialize)]
+#[derive(Debug, Serialize, Deserialize)]
 pub(super) enum Frame {
-    /// The first frame of a peer that dialed. The other end can then reuse the connection.
+    /// Precedes the messages of a peer that dialed. The other end can then reuse the connection.
     Hello {
         advertised_address: SocketAddr,
     },
@@ -70,6 +72,8 @@ pub(super) enum Frame {
         call_id: u64,
         cause: String,
     },
+    /// Between peers: see [`super::feature_levels`].
+    Levels(FeatureLevels),
 }
 
 /// What is known of a [`Frame`] that this release cannot decode.
@@ -133,6 +137,13 @@ impl Frame {
         };
         Ok(EncodedFrame { stream_index, bytes: bytes.into() })
     }
+}
+
+/// Returns the only fragment of a [`Frame::Levels`].
+pub(super) fn encode_levels_fragment(levels: FeatureLevels) -> Vec<u8> {
+    let bytes = codec::encode_message(&Frame::Levels(levels));
+    [&[LEVELS_STREAM | LAST_FRAGMENT_FLAG][..], &(bytes.len() as u16).to_be_bytes(), &bytes]
+        .concat()
 }
 
 /// The unsent frames of one connection.
@@ -258,5 +269,23 @@ impl<R: AsyncRead + Unpin> FrameReader<R> {
                 return Ok(Some(Frame::decode(&std::mem::take(partial).bytes)));
             }
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use heronfs_fixtures::{FixtureFile, Format};
+    use heronfs_proto::read::{ReaderMessage, SourceMessage};
+    use heronfs_proto::transfer::{UploadFrame, UploadReply};
+
+    #[test]
+    fn messages_match_the_encoded_fixtures() {
+        let mut file = FixtureFile::open("messages", Format::Message);
+        file.check_type::<super::Frame>("Frame", |_, _| true);
+        file.check_type::<ReaderMessage>("ReaderMessage", |_, _| true);
+        file.check_type::<SourceMessage>("SourceMessage", |_, _| true);
+        file.check_type::<UploadFrame>("UploadFrame", |_, _| true);
+        file.check_type::<UploadReply>("UploadReply", |_, _| true);
+        file.assert_compatible();
     }
 }

@@ -3,7 +3,6 @@
 use std::io;
 use std::sync::Arc;
 
-use heronfs_proto::codec::PROTOCOL_VERSION;
 use rustls::client::Resumption;
 use rustls::client::danger::{HandshakeSignatureValid, ServerCertVerified, ServerCertVerifier};
 use rustls::crypto::aws_lc_rs::{cipher_suite, default_provider, sign};
@@ -68,20 +67,19 @@ pub(crate) fn build_configs(
     Ok((client, server))
 }
 
-/// Returns the cause if `error` means that one end refused the other's credential or protocol
-/// version, so that a retry cannot succeed.
+/// Returns whether `error` means that the server has none of the offered ALPN names.
+pub(crate) fn is_protocol_mismatch(error: &io::Error) -> bool {
+    let tls_error = error.get_ref().and_then(|inner| inner.downcast_ref());
+    tls_error == Some(&Error::AlertReceived(AlertDescription::NoApplicationProtocol))
+}
+
+/// Returns the cause if `error` means that one end refused the other's credential, so that a
+/// retry cannot succeed.
 ///
 /// In TLS 1.3 a client completes its handshake before the server has checked it, so the server's
 /// refusal arrives as the error of the first read.
 pub fn describe_rejection(error: &io::Error) -> Option<String> {
     let cause = match error.get_ref()?.downcast_ref::<Error>()? {
-        Error::AlertReceived(AlertDescription::NoApplicationProtocol)
-        | Error::NoApplicationProtocol => {
-            return Some(format!(
-                "the remote host does not support heronfs protocol version {PROTOCOL_VERSION}; \
-                 upgrade the older of the two"
-            ));
-        }
         Error::AlertReceived(alert) => match alert {
             AlertDescription::CertificateRevoked => "this credential is revoked",
             AlertDescription::CertificateExpired => "this credential has expired",

@@ -13,8 +13,8 @@ mod stream;
 #[cfg(test)]
 mod tests;
 
-pub(crate) use self::config::build_configs;
 pub use self::config::describe_rejection;
+pub(crate) use self::config::{build_configs, is_protocol_mismatch};
 pub(crate) use self::handshake::{Handshake, accept_tls, connect_tls};
 pub use self::spare_buffer::release_spare_buffers;
 pub(crate) use self::stream::TlsStream;

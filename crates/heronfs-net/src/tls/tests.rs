@@ -171,13 +171,16 @@ async fn payload_that_arrives_in_pieces_and_the_short_message_after_it_are_read(
 
 #[tokio::test]
 async fn other_protocol_version_is_refused_with_advice() {
-    let ((client_config, server_config), sockets) = (create_configs(), connect_sockets().await);
-    let (address, protocol) = (Ipv4Addr::LOCALHOST.into(), b"heronfs/200/read".to_vec());
+    let mut server_config = Arc::unwrap_or_clone(create_configs().1);
+    server_config.alpn_protocols = vec![b"heronfs/200/read".to_vec()];
+    let admin = crate::create_cluster(ClusterParameters::default()).unwrap().admin;
+    let network = crate::Network::new(&admin).unwrap();
+    let listener = TcpListener::bind((Ipv4Addr::LOCALHOST, 0)).await.unwrap();
     let (client, _server) = tokio::join!(
-        connect_tls(Arc::new(client_config), sockets.0, address, protocol),
-        accept_tls(server_config, sockets.1),
+        network.connect(listener.local_addr().unwrap().into(), ConnectionKind::Read),
+        async { accept_tls(Arc::new(server_config), listener.accept().await?.0).await },
     );
-    let cause = crate::FrameError::from(client.err().unwrap()).to_string();
+    let cause = client.err().unwrap().to_string();
     assert!(cause.contains("protocol version") && !cause.contains("credential"), "{cause}");
 }
 

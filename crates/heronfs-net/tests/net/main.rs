@@ -4,6 +4,7 @@ mod capabilities;
 mod connections;
 mod credentials;
 mod pool;
+mod releases;
 mod revocations;
 
 use std::net::{Ipv4Addr, SocketAddr};

@@ -71,8 +71,11 @@ impl PeerCore {
                 let token = token.0;
                 return self.send_to_index(IndexInput::GroupRequest { token, identity, request });
             }
-            Request::ListRevocations { .. } | Request::AddRevocations(_) => {
-                Response::Failed("the transport answers requests about revocations".to_owned())
+            Request::ListRevocations { .. }
+            | Request::AddRevocations(_)
+            | Request::GetFeatureLevels
+            | Request::RaiseFeatureLevel(_) => {
+                Response::Failed("the transport answers this request".to_owned())
             }
             Request::ConfirmCopies(segment_ids) if segment_ids.len() > MAX_CONFIRMED_SEGMENTS => {
                 Response::Failed(format!(

@@ -170,6 +170,8 @@ pub enum Mutation {
     /// Skips the numbers that a deleted volume of the same name used, so that no client mistakes a
     /// file or a request of one volume for that of the other. Administrators only.
     ContinueAfter(DeletedVolume),
+    /// Root group: finalizes a feature level, unless a higher one is. Administrators only.
+    RaiseFeatureLevel(crate::FeatureLevel),
 }
 
 /// The successful result of a [`Mutation`].

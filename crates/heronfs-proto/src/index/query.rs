@@ -80,6 +80,8 @@ pub enum Query {
     GetDeletedVolume(VolumeId),
     /// Root group: `DeletedVolume` that last had this name.
     GetLastDeletedVolume(Name),
+    /// Root group: `FeatureLevel`.
+    GetFeatureLevel,
 }
 
 /// Part of a sorted list.

@@ -280,7 +280,7 @@ impl Cluster {
     fn send_message(&mut self, source: usize, target: Target, message: RingMessage) {
         let destination = get_index(target.address);
         self.message_count += 1;
-        self.sent_bytes += codec::encode(&message).len() as u64;
+        self.sent_bytes += codec::encode_message(&message).len() as u64;
         let is_cut = self.hosts[source].side != self.hosts[destination].side
             || self
                 .cut_pairs

@@ -30,6 +30,7 @@ mod scrub;
 mod stat;
 mod status;
 mod undelete;
+mod upgrade;
 mod versions;
 mod volume;
 mod volume_access;
@@ -112,6 +113,9 @@ pub enum Command {
     Scrub(scrub::Arguments),
     /// Move a peer's chunks and index roles away, so that it can be wiped
     Retire(retire::Arguments),
+    /// Show or finalize a rolling upgrade
+    #[command(subcommand)]
+    Upgrade(upgrade::Command),
     /// List the chunks in a data directory, without the network
     Inspect(inspect::Arguments),
     /// Serve a read-only web page about the cluster on loopback, and print its URL
@@ -183,6 +187,7 @@ impl Command {
             Self::Peers => peers::run(context).await,
             Self::Fsck(arguments) => fsck::run(arguments, context).await,
             Self::Scrub(arguments) => scrub::run(arguments, context).await,
+            Self::Upgrade(command) => upgrade::run(command, context).await,
             Self::Retire(arguments) => retire::run(arguments, context).await,
         }
     }

@@ -24,6 +24,7 @@ mod packaging;
 mod peer_faults;
 mod repair;
 mod restart;
+mod rolling_upgrade;
 mod round_trip;
 mod trees;
 mod upgrades;

@@ -1,0 +1,108 @@
+//! The state of a rolling upgrade, and its finalization.
+
+use futures::{StreamExt, stream};
+use heronfs_proto::control::{Request, Response};
+use heronfs_proto::index::{Mutation, Query, Reply};
+use heronfs_proto::{Contact, FeatureLevel, FeatureLevels};
+
+use super::PEER_TIMEOUT;
+use crate::error::expect_reply;
+use crate::{Client, Error, Group, Result};
+
+const MAX_CONCURRENT_CALLS: usize = 512;
+
+/// The result of [`Client::get_upgrade_status`].
+#[derive(Clone, Debug)]
+pub struct UpgradeStatus {
+    /// The level that the root group has committed.
+    pub finalized_level: FeatureLevel,
+    /// The peers that answered.
+    pub peers: Vec<PeerRelease>,
+    /// The peers that a neighbor considers live but that did not answer.
+    pub unreachable_peers: Vec<Contact>,
+}
+
+/// The release that a peer runs.
+#[derive(Clone, Debug)]
+pub struct PeerRelease {
+    /// The peer.
+    pub contact: Contact,
+    /// The version of its release.
+    pub version: String,
+    /// Its feature levels.
+    pub levels: FeatureLevels,
+}
+
+impl Client {
+    /// Returns the finalized feature level, and the release of each live peer.
+    pub async fn get_upgrade_status(&self) -> Result<UpgradeStatus> {
+        let reply = self.query(Group::Root, Query::GetFeatureLevel).await?;
+        let finalized_level = expect_reply!(reply, Reply::FeatureLevel(level) => level)?;
+        let crawl = self.crawl_ring().await?;
+        let contacts = crawl.peers.iter().map(|status| status.summary.contact).collect();
+        let results = self.request_levels(contacts, Request::GetFeatureLevels).await;
+        let (mut peers, mut unreachable_peers) = (Vec::new(), crawl.unreachable_peers);
+        for (status, result) in crawl.peers.into_iter().zip(results) {
+            let contact = status.summary.contact;
+            match result {
+                Ok(levels) => peers.push(PeerRelease { contact, version: status.version, levels }),
+                Err(_) => unreachable_peers.push(contact),
+            }
+        }
+        Ok(UpgradeStatus { finalized_level, peers, unreachable_peers })
+    }
+
+    /// Permits the cluster to use every feature of this release, after which no earlier release
+    /// can run a peer. Fails unless each live peer supports them. Returns the finalized level.
+    /// A repeat is harmless. For administrators.
+    pub async fn finalize_upgrade(&self) -> Result<FeatureLevel> {
+        let status = self.get_upgrade_status().await?;
+        let level = FeatureLevel::MAX.max(status.finalized_level);
+        if level > status.finalized_level {
+            check_peer_support(&status, level)?;
+        }
+        self.mutate(Group::Root, Mutation::RaiseFeatureLevel(level)).await?;
+        // A peer that misses this call learns the level from its neighbors.
+        let contacts = status.peers.iter().map(|peer| peer.contact).collect();
+        let results = self.request_levels(contacts, Request::RaiseFeatureLevel(level)).await;
+        if results.iter().all(Result::is_err) {
+            return Err(Error::OutcomeUnknown(format!(
+                "feature level {level} is committed, but no peer confirmed it; repeat the command"
+            )));
+        }
+        Ok(level)
+    }
+
+    /// Sends `request` to each of `peers`, and returns the replies in the same order.
+    async fn request_levels(
+        &self,
+        peers: Vec<Contact>,
+        request: Request,
+    ) -> Vec<Result<FeatureLevels>> {
+        let (client, request) = (&self.with_timeout(PEER_TIMEOUT), &request);
+        let call_peer = |peer| async move {
+            let response = client.call_peer(peer, request.clone()).await?;
+            expect_reply!(response, Response::FeatureLevels(levels) => levels)
+        };
+        stream::iter(peers).map(call_peer).buffered(MAX_CONCURRENT_CALLS).collect().await
+    }
+}
+
+fn check_peer_support(status: &UpgradeStatus, level: FeatureLevel) -> Result<()> {
+    let old_peers =
+        Vec::from_iter(status.peers.iter().filter(|peer| peer.levels.supported < level));
+    if let Some(PeerRelease { contact, version, .. }) = old_peers.first() {
+        return Err(Error::Unavailable(format!(
+            "{} of {} live peers do not support feature level {level}, such as {} with release \
+             {version}; upgrade them first",
+            old_peers.len(),
+            status.peers.len(),
+            contact.address
+        )));
+    }
+    status.unreachable_peers.first().map_or(Ok(()), |peer| {
+        let cause =
+            format!("the release of {} is unknown, because it does not answer", peer.address);
+        Err(Error::Unavailable(cause))
+    })
+}

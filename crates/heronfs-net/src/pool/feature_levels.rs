@@ -1,0 +1,67 @@
+//! The finalized feature level of a process, and the requests that depend on it.
+//!
+//! Peers send [`super::wire::Frame::Levels`] before any other frame, and again before the first
+//! frame after a change. So a peer learns a level before it receives a log entry of that level.
+
+use heronfs_proto::control::{Request, Response};
+use heronfs_proto::{FeatureLevel, FeatureLevels, Identity, Role};
+use tokio::sync::watch;
+
+use crate::network::Network;
+
+impl Network {
+    /// Returns the highest level that this process knows to be finalized. It exceeds
+    /// [`FeatureLevel::MAX`] if this release is too old for the cluster.
+    pub fn get_feature_level(&self) -> FeatureLevel {
+        *self.feature_level().borrow()
+    }
+
+    /// Returns a receiver of each increase of [`Self::get_feature_level`].
+    pub fn watch_feature_level(&self) -> watch::Receiver<FeatureLevel> {
+        self.feature_level().subscribe()
+    }
+
+    /// Records that `level` is finalized. A lower level than the known one has no effect.
+    pub fn raise_feature_level(&self, level: FeatureLevel) {
+        self.feature_level()
+            .send_if_modified(|known| std::mem::replace(known, level.max(*known)) < level);
+    }
+
+    /// Returns what this process tells others. It spreads no level that it does not support.
+    pub(super) fn get_announced_levels(&self) -> FeatureLevels {
+        let supported = FeatureLevel::MAX;
+        FeatureLevels { finalized: self.get_feature_level().min(supported), supported }
+    }
+
+    /// Returns the response to `request` if it concerns feature levels, or needs a higher one.
+    pub(super) fn answer_by_feature_level(
+        &self,
+        caller: &Identity,
+        request: &Request,
+    ) -> Option<Response> {
+        Some(match request {
+            Request::Index { request, .. } => {
+                let required_level = FeatureLevel::get_required_by(request);
+                if required_level <= self.get_feature_level() {
+                    return None;
+                }
+                Response::Denied(format!(
+                    "the request needs feature level {required_level}; an administrator must run \
+                     `heronfs upgrade finalize`"
+                ))
+            }
+            Request::GetFeatureLevels => Response::FeatureLevels(self.get_announced_levels()),
+            Request::RaiseFeatureLevel(_) if caller.role != Role::Admin => Response::Denied(
+                format!("credential {:?} may not finalize an upgrade", caller.name),
+            ),
+            Request::RaiseFeatureLevel(level) if *level > FeatureLevel::MAX => {
+                Response::Failed(format!("the peer does not support feature level {level}"))
+            }
+            Request::RaiseFeatureLevel(level) => {
+                self.raise_feature_level(*level);
+                Response::FeatureLevels(self.get_announced_levels())
+            }
+            _ => return None,
+        })
+    }
+}

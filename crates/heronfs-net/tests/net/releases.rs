@@ -1,0 +1,148 @@
+//! Connections with a later or an earlier release, which these tests imitate with other types.
+
+use std::net::SocketAddr;
+
+use heronfs_net::{Connection, ConnectionKind, ControlEvent, ControlPool, Network};
+use heronfs_proto::codec::{decode_message, encode_message};
+use heronfs_proto::control::{CallError, PeerMessage, Request, Response, VoterRegistration};
+use heronfs_proto::{FeatureLevel, FeatureLevels, RingKey};
+use serde::{Deserialize, Serialize};
+use tokio::io::{AsyncReadExt, AsyncWriteExt};
+
+use crate::pool::TestPeer;
+use crate::{ANY_PORT, Cluster, await_with_timeout, connect_pair};
+
+/// It is encoded like a variant that no enum has.
+const UNKNOWN_VARIANT: u32 = 1000;
+const LAST_FRAGMENT_OF_STREAM_7: u8 = 0x87;
+
+/// The frames of a control connection, with content of any type.
+#[derive(Debug, PartialEq, Serialize, Deserialize)]
+enum Frame<T> {
+    Hello { address: SocketAddr },
+    Message(T),
+    Request { call_id: u64, request: T },
+    Response { call_id: u64, response: T },
+    Abandoned,
+    Unsupported { call_id: u64 },
+    Levels(FeatureLevels),
+}
+
+async fn write_frame(connection: &mut Connection, frame: impl Serialize) {
+    let bytes = encode_message(&frame);
+    connection.write_u8(LAST_FRAGMENT_OF_STREAM_7).await.unwrap();
+    connection.write_u16(bytes.len() as u16).await.unwrap();
+    connection.write_all(&bytes).await.and(connection.flush().await).unwrap();
+}
+
+/// Of a request or a response, this decodes only the variant index.
+async fn read_frame(connection: &mut Connection) -> Frame<u32> {
+    await_with_timeout(connection.read_u8()).await.unwrap();
+    let mut bytes = vec![0; connection.read_u16().await.unwrap().into()];
+    connection.read_exact(&mut bytes).await.unwrap();
+    decode_message(&bytes).unwrap()
+}
+
+/// Returns a peer and another peer's connection to it, after its first frame.
+async fn connect_to_new_peer() -> (TestPeer, Connection) {
+    let cluster = Cluster::new();
+    let (peer, remote) = (TestPeer::start(cluster.create_peer()), cluster.create_peer());
+    let mut connection =
+        remote.connect(peer.contact.into(), ConnectionKind::Control).await.unwrap();
+    let levels = FeatureLevels { finalized: FeatureLevel::MIN, supported: FeatureLevel::MAX };
+    assert_eq!(read_frame(&mut connection).await, Frame::Levels(levels));
+    (peer, connection)
+}
+
+fn build_message(key: u64) -> PeerMessage {
+    PeerMessage::VoterRegistration(VoterRegistration {
+        group: RingKey(key),
+        address: ANY_PORT,
+        is_leader: false,
+    })
+}
+
+async fn assert_next_message(peer: &mut TestPeer, expected: PeerMessage) {
+    let event = peer.receive_event().await;
+    assert!(
+        matches!(&event, ControlEvent::Message { message, .. } if *message == expected),
+        "{event:?}"
+    );
+}
+
+#[tokio::test]
+async fn unknown_request_is_unsupported_and_unknown_hints_are_skipped() {
+    let (mut peer, mut connection) = connect_to_new_peer().await;
+    write_frame(&mut connection, (UNKNOWN_VARIANT, "content")).await;
+    write_frame(&mut connection, Frame::Message(UNKNOWN_VARIANT)).await;
+    write_frame(&mut connection, Frame::Request { call_id: 7, request: UNKNOWN_VARIANT }).await;
+    write_frame(&mut connection, Frame::Message(build_message(1))).await;
+    assert_eq!(read_frame(&mut connection).await, Frame::Unsupported { call_id: 7 });
+    assert_next_message(&mut peer, build_message(1)).await;
+}
+
+#[tokio::test]
+async fn unknown_response_fails_its_own_call_only() {
+    let cluster = Cluster::new();
+    let mut listener = cluster.create_peer().listen(ANY_PORT).unwrap();
+    let (address, (pool, _)) =
+        (listener.local_address(), ControlPool::new(cluster.create_user("analyst")));
+    let known_response = Response::Copies(Vec::new());
+    let serving = async {
+        let mut connection = listener.accept().await;
+        read_frame(&mut connection).await;
+        write_frame(&mut connection, Frame::Response { call_id: 0, response: UNKNOWN_VARIANT })
+            .await;
+        read_frame(&mut connection).await;
+        write_frame(&mut connection, Frame::Response { call_id: 1, response: &known_response })
+            .await;
+        connection
+    };
+    let calling = async {
+        let result = pool.call(address, Request::GetStatus).await;
+        assert!(matches!(&result, Err(CallError::Lost(cause)) if cause.contains("later release")));
+        assert_eq!(pool.call(address, Request::GetStatus).await.unwrap(), known_response);
+    };
+    tokio::join!(serving, await_with_timeout(calling));
+}
+
+#[tokio::test]
+async fn unknown_frame_of_a_data_connection_is_skipped() {
+    let peer = Cluster::new().create_peer();
+    let (mut client, mut server) = connect_pair(&peer, &mut peer.listen(ANY_PORT).unwrap()).await;
+    client.write_frame(&(UNKNOWN_VARIANT, "content")).await.unwrap();
+    client.write_frame(&Frame::Message(5_u8)).await.unwrap();
+    assert_eq!(server.read_frame::<Frame<u8>>().await.unwrap(), Frame::Message(5));
+}
+
+#[tokio::test]
+async fn messages_of_a_peer_below_the_finalized_level_are_discarded() {
+    let (mut peer, mut connection) = connect_to_new_peer().await;
+    for level in [FeatureLevel(0), FeatureLevel::MAX] {
+        let levels = FeatureLevels { finalized: level, supported: level };
+        write_frame(&mut connection, Frame::<()>::Levels(levels)).await;
+        write_frame(&mut connection, Frame::Message(build_message(level.0.into()))).await;
+    }
+    assert_next_message(&mut peer, build_message(FeatureLevel::MAX.0.into())).await;
+}
+
+#[tokio::test]
+async fn user_cannot_raise_the_level_and_an_administrator_only_to_a_supported_one() {
+    let cluster = Cluster::new();
+    let (peer, user) = (TestPeer::start(cluster.create_peer()), cluster.create_user("analyst"));
+    let level = FeatureLevel(FeatureLevel::MAX.0 + 1);
+    let raise_level = async |network| {
+        let (pool, _) = ControlPool::new(network);
+        pool.call(peer.contact, Request::RaiseFeatureLevel(level)).await.unwrap()
+    };
+    assert!(matches!(raise_level(user.clone()).await, Response::Denied(_)));
+    assert!(matches!(
+        raise_level(Network::new(&cluster.admin).unwrap()).await,
+        Response::Failed(_)
+    ));
+    let mut connection = user.connect(peer.contact.into(), ConnectionKind::Client).await.unwrap();
+    let levels = FeatureLevels { finalized: level, supported: level };
+    write_frame(&mut connection, Frame::<()>::Levels(levels)).await;
+    assert!(await_with_timeout(connection.read_u8()).await.is_err());
+    assert_eq!(peer.pool.network().get_feature_level(), FeatureLevel::MIN);
+}

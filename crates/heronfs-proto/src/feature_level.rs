@@ -1,0 +1,45 @@
+//! Feature levels: which log commands and stored formats a cluster may use.
+
+use std::fmt;
+
+use serde::{Deserialize, Serialize};
+
+use crate::index::IndexRequest;
+
+/// A set of log commands, of their effects, and of stored formats. A release that adds any raises
+/// [`Self::MAX`], and uses them only after an administrator has finalized that level.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct FeatureLevel(pub u32);
+
+type RequestPredicate = fn(&IndexRequest) -> bool;
+
+/// Each level above [`FeatureLevel::MIN`], with a predicate for the requests that it introduces.
+const INTRODUCED_REQUESTS: &[(FeatureLevel, RequestPredicate)] = &[];
+
+impl FeatureLevel {
+    /// The level of a cluster that was never finalized.
+    pub const MIN: Self = Self(1);
+    /// The highest level that this release supports.
+    pub const MAX: Self = Self(1);
+
+    /// Returns the level at which every voter can decode `request` and applies it alike.
+    pub fn get_required_by(request: &IndexRequest) -> Self {
+        let matching = INTRODUCED_REQUESTS.iter().filter(|(_, is_match)| is_match(request));
+        matching.map(|(level, _)| *level).max().unwrap_or(Self::MIN)
+    }
+}
+
+impl fmt::Display for FeatureLevel {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        self.0.fmt(formatter)
+    }
+}
+
+/// The feature levels of one peer.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct FeatureLevels {
+    /// The highest level that the peer knows the root group has committed.
+    pub finalized: FeatureLevel,
+    /// The [`FeatureLevel::MAX`] of its release.
+    pub supported: FeatureLevel,
+}

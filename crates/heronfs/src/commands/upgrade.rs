@@ -1,0 +1,57 @@
+//! `heronfs upgrade`
+
+use std::collections::BTreeMap;
+use std::fmt::Write;
+
+use clap::Subcommand;
+use heronfs_client::UpgradeStatus;
+use serde_json::json;
+
+use crate::context::Context;
+use crate::output::escape_text;
+
+#[derive(Subcommand)]
+pub enum Command {
+    /// Show the finalized feature level, and count the live peers of each release
+    Status,
+    /// Enable the new features of this release, after which a downgrade is impossible
+    Finalize,
+}
+
+pub async fn run(command: Command, context: &Context) -> anyhow::Result<()> {
+    let client = context.connect().await?;
+    match command {
+        Command::Status => print_status(&client.get_upgrade_status().await?, context),
+        Command::Finalize => {
+            let level = client.finalize_upgrade().await?;
+            let text = format_args!("feature level {level} is finalized");
+            Ok(context.print_record(&json!({ "feature_level": level }), text)?)
+        }
+    }
+}
+
+fn print_status(status: &UpgradeStatus, context: &Context) -> anyhow::Result<()> {
+    let mut peer_counts = BTreeMap::<_, usize>::new();
+    for peer in &status.peers {
+        *peer_counts.entry((peer.levels.supported, &peer.version)).or_default() += 1;
+    }
+    let mut text = format!("feature level {} is finalized", status.finalized_level);
+    let mut releases = Vec::new();
+    for ((level, version), peer_count) in peer_counts {
+        let name = escape_text(version);
+        write!(text, "\n{peer_count} peers run release {name}, which supports level {level}")?;
+        releases.push(
+            json!({ "version": version, "supported_level": level, "peer_count": peer_count }),
+        );
+    }
+    let unreachable_count = status.unreachable_peers.len();
+    if unreachable_count > 0 {
+        write!(text, "\n{unreachable_count} peers do not answer")?;
+    }
+    let record = json!({
+        "feature_level": status.finalized_level,
+        "releases": releases,
+        "unreachable_peer_count": unreachable_count,
+    });
+    Ok(context.print_record(&record, text)?)
+}
