@@ -23,12 +23,14 @@ fn requires_admin(request: &Request) -> bool {
         | Request::DelegatedQuery { .. }
         | Request::ConfirmCopies(_)
         | Request::GetStatus
+        | Request::GetFeatureLevels
         | Request::ListRevocations { .. }
         | Request::AddRevocations(_)
         | Request::Group(GroupRequest::GetStatus(_)) => false,
         Request::StartScrub
         | Request::GetScrubProgress
         | Request::SetRetiring(_)
+        | Request::RaiseFeatureLevel(_)
         | Request::Group(_) => true,
     }
 }
