@@ -15,6 +15,7 @@ mod data_plane;
 mod dial_back;
 mod disk;
 mod disk_monitor;
+mod feature_level;
 mod host;
 mod host_cache;
 mod host_monitor;
@@ -37,7 +38,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use heronfs_net::{ConnectionKind, ControlPool, CredentialError, RevocationExchange};
-use heronfs_proto::Contact;
+use heronfs_proto::{Contact, FeatureLevel};
 use heronfs_store::StoreError;
 use tokio::runtime::{Builder, Handle};
 use tokio::signal::unix::{SignalKind, signal};
@@ -89,6 +90,13 @@ pub enum PeerError {
         /// The error of the system call.
         cause: io::Error,
     },
+    /// The cluster is finalized at a level that this release does not support.
+    #[error(
+        "the cluster has feature level {0}, but this release supports only level {max}; upgrade \
+         heronfs on this host",
+        max = FeatureLevel::MAX
+    )]
+    ReleaseTooOld(FeatureLevel),
     /// A setting is invalid. The text names it.
     #[error("{0}")]
     InvalidSetting(String),
@@ -167,6 +175,8 @@ async fn run_peer(
     on_ready: impl FnOnce(Contact),
 ) -> Result<Option<IndexThread>, PeerError> {
     let (network, state) = (resources.network.clone(), resources.state.clone());
+    let storing_levels =
+        feature_level::store_feature_levels(network.clone(), config.data_directory.clone());
     let address = config.listen_address;
     let client_context = clients.enter();
     let listener = network.listen(address).map_err(|cause| PeerError::Listen { address, cause })?;
@@ -232,7 +242,10 @@ async fn run_peer(
     on_ready(contact);
     let control_loop =
         ControlLoop::new(core, pool, revocations, plane, state, bulk, index_settings);
-    let index_thread = control_loop.run(events, client_events, commands).await?;
+    let index_thread = tokio::select! {
+        result = control_loop.run(events, client_events, commands) => result?,
+        error = storing_levels => return Err(error),
+    };
     tokio::time::sleep(EXIT_FLUSH_DELAY).await;
     Ok(index_thread)
 }

@@ -14,6 +14,7 @@ use heronfs_ring::RingConfig;
 use heronfs_store::{Store, StoreOptions, create_private_directory};
 
 use super::PeerError;
+use super::feature_level::load_feature_level;
 use super::host::{find_local_address, get_unix_seconds, resolve_advertised_name};
 use super::state_file::StateWriter;
 use crate::{CoreConfig, HostState, MAX_ZONE_BYTES, PeerConfig, PeerCore};
@@ -43,6 +44,7 @@ impl Resources {
             tracing::warn!("{warning}");
         }
         let directory = &config.data_directory;
+        let feature_level = load_feature_level(directory)?;
         create_private_directory(directory)?;
         let disk_bytes = rustix::fs::statvfs(directory)
             .map_or(u64::MAX, |statistics| statistics.f_blocks.saturating_mul(statistics.f_frsize));
@@ -53,8 +55,10 @@ impl Resources {
         let store = Store::open(directory, options)?;
         let default_reserve_bytes = (disk_bytes / 20).min(MAX_DEFAULT_RESERVE_BYTES);
         store.set_reserve(config.reserve_bytes.unwrap_or(default_reserve_bytes));
+        let network = Network::new(&fleet_credential.derive_peer(directory)?)?;
+        network.raise_feature_level(feature_level);
         Ok(Self {
-            network: Network::new(&fleet_credential.derive_peer(directory)?)?,
+            network,
             store,
             state: Arc::new(StateWriter::load(directory)),
             index_path: directory.join(INDEX_FILE),
