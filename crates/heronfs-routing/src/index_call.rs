@@ -2,6 +2,7 @@
 
 use std::time::Duration;
 
+use heronfs_proto::consensus::MIN_VOTER_COUNT;
 use heronfs_proto::control::{Answer, CallError, GroupQuery, Request, Response, Subject, Target};
 use heronfs_proto::index::{Consistency, IndexError, IndexRequest, IndexResponse, Query, Reply};
 use heronfs_proto::{BootTime, Contact, Identity, RingKey};
@@ -47,6 +48,8 @@ pub struct IndexCall {
     next_lookup_at: BootTime,
     existence_check: Option<Box<IndexCall>>,
     may_start_existence_check: bool,
+    /// The number of `NotVoter` replies since the first lookup that found voters.
+    former_voter_count: Option<usize>,
     /// The calls to voters, without those that are known not to have been sent.
     delivery_count: usize,
     last_error: Option<String>,
@@ -105,6 +108,7 @@ impl IndexCall {
             next_lookup_at: now,
             existence_check: None,
             may_start_existence_check: true,
+            former_voter_count: None,
             delivery_count: 0,
             last_error: None,
             last_refusal: None,
@@ -215,6 +219,7 @@ impl IndexCall {
         match outcome {
             Ok(Answer::Peers(voters)) if !voters.is_empty() => {
                 self.router.set_voters(now, self.key, voters.clone());
+                self.former_voter_count.get_or_insert(0);
                 let is_voter_pending = (self.calls.iter_pending())
                     .any(|call| voters.iter().any(|&voter| call.target == voter.into()));
                 self.queue_voters(voters);
@@ -235,6 +240,17 @@ impl IndexCall {
                 self.last_error.get_or_insert(cause);
             }
             Err(error) => self.handle_refusal(error),
+        }
+    }
+
+    /// The voters of a deleted volume stay registered for a while, so its lookups still find them.
+    fn handle_former_voter(&mut self, now: BootTime) {
+        let Some(count) = &mut self.former_voter_count else { return };
+        *count += 1;
+        match self.caller {
+            _ if *count < MIN_VOTER_COUNT || self.last_refusal.is_some() => {}
+            Some(_) => self.abort(),
+            None => self.start_existence_check(now),
         }
     }
 
@@ -425,6 +441,8 @@ impl Procedure for IndexCall {
                     self.delivery_count -= 1;
                     if error != IndexError::NotVoter {
                         self.last_refusal = Some(error.to_string());
+                    } else {
+                        self.handle_former_voter(now);
                     }
                     error.to_string()
                 }

@@ -10,7 +10,7 @@ use bytes::Bytes;
 use futures::FutureExt;
 use heronfs_net::{Connection, ConnectionReader, ConnectionWriter, FrameError, Network};
 use heronfs_proto::read::{HEARTBEAT_INTERVAL, MAX_OPEN_BLOBS, ReaderMessage, SourceMessage};
-use heronfs_proto::{Access, BLOCK_BYTES, BlobId, BootTime, Capability, Identity, Role};
+use heronfs_proto::{BLOCK_BYTES, BlobId, BootTime, Capability, Identity, Role};
 use tokio::io::AsyncWriteExt;
 use tokio::time::{sleep, timeout};
 
@@ -153,8 +153,14 @@ impl<B: Backend> ServedConnection<'_, B> {
         };
         let capability = (self.capabilities.get(&blob_id))
             .ok_or_else(|| ServeError::Denied(format!("blob {blob_id} is not open")))?;
-        (self.network.verify_capability(capability, &self.remote, blob_id, Access::Read))
-            .map_err(|error| ServeError::Denied(error.to_string()))
+        let permit = (self.network.verify_read_capability(capability, &self.remote, blob_id))
+            .map_err(|error| ServeError::Denied(error.to_string()))?;
+        match message {
+            ReaderMessage::Get { blocks, .. } if !permit.allows_blocks(blocks.clone()) => {
+                Err(ServeError::Denied(format!("the capability excludes blocks in {blocks:?}")))
+            }
+            _ => Ok(()),
+        }
     }
 
     fn handle_message(&mut self, mut message: ReaderMessage) -> Result<(), ServeError> {

@@ -174,9 +174,12 @@ impl ClientService {
     }
 }
 
-/// Issues to `holder` the capability that `response` grants, if any.
+/// Issues to `holder` the capability that `response` grants, if any. A peer only relays the
+/// response, and needs the draft to sign it for its own client.
 pub(super) fn sign_capability(network: &Network, holder: &Identity, response: &mut IndexResponse) {
-    if let Some((capability, terms)) = response.get_capability_mut() {
+    if holder.role != Role::Peer
+        && let Some((capability, terms)) = response.get_capability_mut()
+    {
         *capability = network.issue_capability(holder, &terms);
     }
 }

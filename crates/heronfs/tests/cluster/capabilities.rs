@@ -242,6 +242,40 @@ fn holders_and_sharing_readers_refuse_the_capabilities_of_a_removed_grant() {
 }
 
 #[test]
+fn holder_refuses_an_overwritten_block_once_its_version_is_discarded() {
+    let cluster = TestCluster::start(3);
+    let mut content = generate_content("edited", 16 * BLOCK_BYTES);
+    let blob_id = cluster.put(FILE, &content)["blobs"][0].as_str().unwrap().parse().unwrap();
+    create_user(&cluster, "analyst", "write");
+    let client = BlockClient { runtime: tokio::runtime::Runtime::new().unwrap(), blob_id };
+    let unchanged_ranges = [21..500_000, 500_021..content.len() as u64];
+    content[..21].fill(0);
+    content[500_000..500_021].fill(0);
+    client.runtime.block_on(async {
+        let (writer, path) = (create_client(&cluster, "analyst"), FILE.parse().unwrap());
+        let base = writer.stat(&path).await.unwrap();
+        let splice = writer.prepare_splice(&base, &unchanged_ranges, base.size).await.unwrap();
+        let mut upload = writer.start_upload(&path.volume, 0);
+        for range in &splice.upload_ranges {
+            upload.write(&content[range.start as usize..range.end as usize]).await.unwrap();
+        }
+        let mut stored = upload.finish().await.unwrap();
+        stored.set_splice(splice);
+        writer.commit(&path, stored, Default::default()).await.unwrap();
+    });
+    let read_first_block = || {
+        let connection =
+            client.connect(&load_credential(&cluster, "analyst"), cluster.peers()[0].address());
+        client.read_block(&mut connection?, &client.fetch_capability(&cluster, "analyst", FILE))
+    };
+    read_first_block().unwrap();
+    cluster.run(&["volume", "retention", "data", "0s"]).expect_success();
+    let cause = wait_until(|| read_first_block().err().ok_or("still served".into()));
+    assert!(cause.contains("excludes blocks"), "{cause}");
+    assert!(run_as(&cluster, "analyst", &["cat", FILE]).expect_success() == content);
+}
+
+#[test]
 fn holder_refuses_an_upload_with_a_read_capability_or_beyond_its_reservation() {
     let cluster = TestCluster::start(3);
     let blob_id = cluster.put(FILE, b"original")["blobs"][0].as_str().unwrap().parse().unwrap();
