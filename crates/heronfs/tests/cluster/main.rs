@@ -29,4 +29,5 @@ mod round_trip;
 mod trees;
 mod upgrades;
 mod versions;
+mod volumes;
 mod zone_reports;
