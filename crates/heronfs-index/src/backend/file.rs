@@ -4,7 +4,7 @@ use std::fs::{self, File, OpenOptions};
 use std::io;
 use std::num::NonZeroU64;
 use std::ops::Range;
-use std::os::unix::fs::{FileExt, OpenOptionsExt};
+use std::os::unix::fs::{FileExt, MetadataExt, OpenOptionsExt};
 use std::path::{Path, PathBuf};
 
 use heronfs_proto::consensus::AcceptedWrites;
@@ -43,7 +43,7 @@ impl IndexStorage for FileStorage {
             File::open(directory)?.sync_all()?;
         }
         let reserve = Reserve { path: self.path.with_extension("reserve") };
-        Ok(Box::new(DatabaseFile { file, reserve }))
+        Ok(Box::new(DatabaseFile { file, path: self.path.clone(), reserve }))
     }
 
     /// Keeps the latest corrupt file beside the database, for diagnosis.
@@ -55,6 +55,7 @@ impl IndexStorage for FileStorage {
 #[derive(Debug)]
 struct DatabaseFile {
     file: File,
+    path: PathBuf,
     reserve: Reserve,
 }
 
@@ -88,7 +89,13 @@ impl StorageBackend for DatabaseFile {
             // The error stands, because the caller must repeat its writes.
             self.reserve.release_step()?;
         }
-        Ok(result?)
+        result?;
+        // The fsync of a deleted file succeeds, but no restart finds its content.
+        let (opened, named) = (self.file.metadata()?, self.path.metadata()?);
+        if (opened.dev(), opened.ino()) != (named.dev(), named.ino()) {
+            return Err(io::Error::other(format!("{:?} was replaced", self.path)).into());
+        }
+        Ok(())
     }
 
     fn write(&self, offset: u64, data: &[u8]) -> Result<(), BackendError> {

@@ -189,8 +189,9 @@ impl Cluster {
                 is_recursive: false,
                 limit: 1000,
             };
-            let Ok(Reply::Listing(page)) = self.query(peer, query) else {
-                panic!("peer {peer} gave no listing")
+            let reply = self.query(peer, query);
+            let Ok(Reply::Listing(page)) = reply else {
+                panic!("peer {peer} gave no listing: {reply:?}")
             };
             names.extend(page.items.iter().map(|item| item.path.as_str().to_owned()));
             cursor = page.next;

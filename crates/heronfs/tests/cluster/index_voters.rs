@@ -216,3 +216,19 @@ fn founders_of_each_volume_are_spread_evenly_over_the_zones() {
         assert_eq!(counts_by_zone, [3; 3], "{volume}");
     }
 }
+
+#[test]
+fn running_voter_whose_file_is_deleted_or_truncated_rebuilds_it_before_it_acknowledges() {
+    let cluster = TestCluster::start(3);
+    let path = get_index_path(&cluster, 2);
+    for is_deleted in [true, false] {
+        wait_for_voters(&cluster, 3);
+        if is_deleted { fs::remove_file(&path) } else { fs::write(&path, b"") }.unwrap();
+        let content = [u8::from(is_deleted)];
+        cluster.put("/data/file", &content);
+        cluster.kill_peers(&[0, 1, 2]);
+        (0..2).for_each(|peer| fs::remove_file(get_index_path(&cluster, peer)).unwrap());
+        cluster.restart_peers(&[0, 1, 2]).unwrap();
+        cluster.assert_content("/data/file", &content);
+    }
+}
