@@ -179,6 +179,11 @@ impl Cluster {
 
     /// Returns every name, from the state of `peer`.
     pub fn list_names(&mut self, peer: usize) -> BTreeSet<String> {
+        self.try_list_names(peer)
+            .unwrap_or_else(|error| panic!("peer {peer} gave no listing: {error}"))
+    }
+
+    pub fn try_list_names(&mut self, peer: usize) -> Result<BTreeSet<String>, IndexError> {
         let (mut names, mut cursor) = (BTreeSet::new(), Some(String::new()));
         while let Some(start_after) = cursor {
             let (directory, name_prefix) = (VolumePath::ROOT, String::new());
@@ -189,14 +194,13 @@ impl Cluster {
                 is_recursive: false,
                 limit: 1000,
             };
-            let reply = self.query(peer, query);
-            let Ok(Reply::Listing(page)) = reply else {
-                panic!("peer {peer} gave no listing: {reply:?}")
+            let Reply::Listing(page) = self.query(peer, query)? else {
+                panic!("expected a listing")
             };
             names.extend(page.items.iter().map(|item| item.path.as_str().to_owned()));
             cursor = page.next;
         }
-        names
+        Ok(names)
     }
 
     pub fn get_report(&mut self, peer: usize) -> Option<GroupReport> {

@@ -182,9 +182,15 @@ fn run_seed(seed: u64) -> usize {
         faults.bad_disks.clear();
         let voters = cluster.list_voters();
         let names = cluster.list_names(voters[0]);
-        voters
-            .iter()
-            .for_each(|peer| assert_eq!(cluster.list_names(*peer), names, "peer {peer} diverged"));
+        for peer in voters {
+            match cluster.try_list_names(peer) {
+                Ok(peer_names) => assert_eq!(peer_names, names, "peer {peer} diverged"),
+                // A voter with a slow disk can be replaced at any time.
+                Err(error) => {
+                    assert!(!cluster.list_voters().contains(&peer), "peer {peer}: {error}")
+                }
+            }
+        }
         assert_eq!(history.acknowledged.difference(&names).next(), None, "a write was lost");
         assert_eq!(history.refused.intersection(&names).next(), None, "a refused write is visible");
     }
