@@ -12,16 +12,20 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::{BufMut, Bytes};
+use futures::{StreamExt, stream};
 use heronfs_client::{
     Client, Entry, Error, ErrorKind, File, Name, OpenOptions, RemotePath, Result, Splice,
     StoredContent, Upload, VersionId,
 };
 use rangemap::RangeSet;
+use tokio::sync::OnceCell;
 
 use crate::spool::{Spool, SpoolDirectory};
 
 /// The size of the pieces in which a commit reads the draft.
 const PIECE_BYTES: u64 = 1 << 20;
+/// Scattered edits need the rest of each changed block from the base, one round trip each.
+const MAX_CONCURRENT_PIECES: usize = 32;
 /// The upload continues across a gap of this size. HDF5 leaves such gaps for its metadata.
 const MAX_STREAMED_GAP_BYTES: u64 = 64 << 10;
 /// A recovery file is completed from a base of at most this size.
@@ -40,15 +44,24 @@ pub(crate) async fn open_version(
 }
 
 /// Fills `destination` from `offset` of `file`, whose version may be current or retained.
-async fn read_retained(file: &File, offset: u64, mut destination: &mut [u8]) -> Result<()> {
-    match file.read_pieces_at(offset, destination.len()).await {
-        Err(Error::Stale { .. }) => {
-            let mut stream = file.read_range(offset..offset + destination.len() as u64);
-            while let Some(piece) = stream.next().await? {
-                destination.put_slice(&piece);
+async fn read_retained(
+    file: &File,
+    offset: u64,
+    mut destination: &mut [u8],
+    reads_ahead: bool,
+) -> Result<()> {
+    if reads_ahead {
+        match file.read_pieces_at(offset, destination.len()).await {
+            Err(Error::Stale { .. }) => {}
+            pieces => {
+                pieces?.iter().for_each(|piece| destination.put_slice(piece));
+                return Ok(());
             }
         }
-        pieces => pieces?.iter().for_each(|piece| destination.put_slice(piece)),
+    }
+    let mut stream = file.read_range(offset..offset + destination.len() as u64);
+    while let Some(piece) = stream.next().await? {
+        destination.put_slice(&piece);
     }
     Ok(())
 }
@@ -67,7 +80,7 @@ struct Base {
     entry: Entry,
     /// The length of the prefix that no truncation has removed.
     length: u64,
-    file: Option<File>,
+    file: OnceCell<File>,
 }
 
 /// The upload of the start of a file that has no bytes from a base.
@@ -94,21 +107,21 @@ impl DraftContent {
         spool_directory: Arc<SpoolDirectory>,
         entry: Entry,
     ) -> Self {
-        let base = Base { length: entry.size, entry, file: None };
+        let base = Base { length: entry.size, entry, file: OnceCell::new() };
         Self { client, volume, base, spool: Spool::new(spool_directory), prefix: None }
     }
 
     /// If the base is `version`, continues from `successor`, which starts with the same bytes.
     pub(crate) fn replace_base(&mut self, version: VersionId, successor: &Entry) {
         if self.base.entry.version == version {
-            (self.base.entry, self.base.file) = (successor.clone(), None);
+            (self.base.entry, self.base.file) = (successor.clone(), OnceCell::new());
         }
     }
 
     /// Reads the base through `file` from now on, if that is its version.
     pub(crate) fn offer_base_file(&mut self, file: File) {
         if self.base.entry.version == file.entry().version {
-            self.base.file = Some(file);
+            self.base.file = file.into();
         }
     }
 
@@ -120,7 +133,7 @@ impl DraftContent {
             return false;
         }
         if range.start == 0 {
-            self.base = Base { entry: entry.clone(), length: 0, file: Some(source.clone()) };
+            self.base = Base { entry: entry.clone(), length: 0, file: source.clone().into() };
         }
         let is_continued =
             (self.base.entry.version, self.base.length) == (entry.version, range.start);
@@ -155,13 +168,23 @@ impl DraftContent {
     }
 
     /// Returns `range`, which is within the draft's length.
-    pub(crate) async fn read_range(&mut self, range: Range<u64>) -> Result<Bytes> {
+    pub(crate) async fn read_range(&self, range: Range<u64>) -> Result<Bytes> {
+        self.assemble_range(range, true).await
+    }
+
+    async fn assemble_range(&self, range: Range<u64>, reads_ahead: bool) -> Result<Bytes> {
         let mut buffer = vec![0; (range.end - range.start) as usize];
         for gap in self.spool.read_at(range.start, &mut buffer).map_err(describe_read_error)? {
             let end = gap.end.min(self.base.length);
             if gap.start < end {
                 let indexes = (gap.start - range.start) as usize..(end - range.start) as usize;
-                read_retained(self.open_base().await?, gap.start, &mut buffer[indexes]).await?;
+                read_retained(
+                    self.open_base().await?,
+                    gap.start,
+                    &mut buffer[indexes],
+                    reads_ahead,
+                )
+                .await?;
             }
         }
         Ok(buffer.into())
@@ -177,12 +200,9 @@ impl DraftContent {
         }
     }
 
-    async fn open_base(&mut self) -> Result<&File> {
-        let file = match self.base.file.take() {
-            Some(file) => file,
-            None => open_version(&self.client, &self.volume, self.base.entry.version).await?,
-        };
-        Ok(self.base.file.insert(file))
+    async fn open_base(&self) -> Result<&File> {
+        let open = || open_version(&self.client, &self.volume, self.base.entry.version);
+        self.base.file.get_or_try_init(open).await
     }
 
     fn record_change(&mut self, range: Range<u64>) {
@@ -246,10 +266,11 @@ impl DraftContent {
             Some(prefix) => prefix.upload,
             None => self.client.start_upload(&self.volume, expected_bytes),
         };
-        for range in ranges {
-            for piece in split_range(range.clone()) {
-                upload.write(&self.read_range(piece).await?).await?;
-            }
+        let pieces = Vec::from_iter(ranges.iter().cloned().flat_map(split_range));
+        let reads = stream::iter(pieces).map(|piece| self.assemble_range(piece, false));
+        let mut reads = reads.buffered(MAX_CONCURRENT_PIECES);
+        while let Some(data) = reads.next().await {
+            upload.write(&data?).await?;
         }
         let mut stored = upload.finish().await?;
         if let Some(splice) = splice {
@@ -269,10 +290,7 @@ impl DraftContent {
             Some(prefix) if !prefix.changed_ranges.is_empty() => {
                 let streamed_range = 0..length.min(prefix.length);
                 let unchanged_ranges = Vec::from_iter(prefix.changed_ranges.gaps(&streamed_range));
-                let splice =
-                    Splice::from_readable_upload(prefix.length, &unchanged_ranges, length, |_| {
-                        true
-                    });
+                let splice = Splice::from_upload(prefix.length, &unchanged_ranges, length);
                 self.prefix.take_if(|_| splice.is_none());
                 splice
             }

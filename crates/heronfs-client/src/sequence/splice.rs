@@ -37,12 +37,8 @@ impl Splice {
         length: u64,
     ) -> Option<Self> {
         let blob_lengths = Vec::from_iter(base.blobs.iter().map(|blob| blob.length));
-        let SplicePlan { slices, upload_ranges } = SplicePlan::new(
-            (&blob_lengths, &Layout::from_entry(base)),
-            unchanged_ranges,
-            length,
-            |_| true,
-        )?;
+        let SplicePlan { slices, upload_ranges } =
+            SplicePlan::new((&blob_lengths, &Layout::from_entry(base)), unchanged_ranges, length)?;
         let reused_ranges = slices.iter().filter_map(|slice| {
             let blob = base.blobs.get(slice.blob_index)?;
             Some((blob.blob_id, slice.offset..slice.offset + slice.length))
@@ -60,21 +56,10 @@ impl Splice {
         unchanged_ranges: &[Range<u64>],
         length: u64,
     ) -> Option<Self> {
-        Self::from_readable_upload(uploaded_bytes, unchanged_ranges, length, |_| false)
-    }
-
-    /// Like [`Self::from_upload`], but also uploads the rest of each partly overwritten block again
-    /// if it `is_readable`, so that no reader can fetch the overwritten bytes.
-    pub fn from_readable_upload(
-        uploaded_bytes: u64,
-        unchanged_ranges: &[Range<u64>],
-        length: u64,
-        is_readable: impl Fn(&Range<u64>) -> bool,
-    ) -> Option<Self> {
         let prefix = BlobSlice { blob_index: 0, offset: 0, length: uploaded_bytes };
         let layout = Layout::from_slices(vec![prefix]);
         let SplicePlan { mut slices, upload_ranges } =
-            SplicePlan::new((&[uploaded_bytes], &layout), unchanged_ranges, length, is_readable)?;
+            SplicePlan::new((&[uploaded_bytes], &layout), unchanged_ranges, length)?;
         for slice in slices.iter_mut().filter(|slice| slice.blob_index > 0) {
             (slice.blob_index, slice.offset) = (0, uploaded_bytes + slice.offset);
         }

@@ -26,17 +26,15 @@ pub(super) struct SplicePlan {
 
 impl SplicePlan {
     /// Plans a file of `length` bytes that equals its base in the sorted `unchanged_ranges`.
-    /// Returns `None` if nothing is worth reusing. `is_readable` tells whether the caller can upload
-    /// an unchanged range again.
+    /// Returns `None` if nothing is worth reusing.
     pub fn new(
         (blob_lengths, layout): (&[u64], &Layout),
         unchanged_ranges: &[Range<u64>],
         length: u64,
-        is_readable: impl Fn(&Range<u64>) -> bool,
     ) -> Option<Self> {
         let mut reused: Vec<_> =
             unchanged_ranges.iter().flat_map(|range| layout.iter_slices(range.clone())).collect();
-        trim_partly_used_blocks(&mut reused, blob_lengths, is_readable);
+        trim_partly_used_blocks(&mut reused, blob_lengths);
         let max_slice_count =
             (length / MIN_MEAN_SLICE_BYTES).clamp(1, MAX_SLICES_PER_VERSION as u64) as usize;
         let mut min_slice_bytes = 1;
@@ -72,11 +70,7 @@ impl SplicePlan {
 
 /// Removes the bytes whose block also contains bytes that the file does not use. A capability covers
 /// whole blocks, so a reader of the file could otherwise fetch what the edit overwrote.
-fn trim_partly_used_blocks(
-    reused: &mut Vec<(u64, BlobSlice)>,
-    blob_lengths: &[u64],
-    is_readable: impl Fn(&Range<u64>) -> bool,
-) {
+fn trim_partly_used_blocks(reused: &mut Vec<(u64, BlobSlice)>, blob_lengths: &[u64]) {
     const BLOCK_LENGTH: u64 = BLOCK_BYTES as u64;
     reused.sort_unstable_by_key(|(_, slice)| (slice.blob_index, slice.offset));
     let runs = reused.chunk_by_mut(|(_, left), (_, right)| {
@@ -91,17 +85,9 @@ fn trim_partly_used_blocks(
         };
         for (file_offset, slice) in run {
             let head_bytes = run_start.saturating_sub(slice.offset).min(slice.length);
-            if is_readable(&(*file_offset..*file_offset + head_bytes)) {
-                *file_offset += head_bytes;
-                slice.offset += head_bytes;
-                slice.length -= head_bytes;
-            }
-            let tail_bytes =
-                (slice.offset + slice.length).saturating_sub(run_end).min(slice.length);
-            let file_end = *file_offset + slice.length;
-            if is_readable(&(file_end - tail_bytes..file_end)) {
-                slice.length -= tail_bytes;
-            }
+            *file_offset += head_bytes;
+            slice.offset += head_bytes;
+            slice.length = (slice.length - head_bytes).min(run_end.saturating_sub(slice.offset));
         }
     }
     reused.retain(|(_, slice)| slice.length > 0);
@@ -152,9 +138,8 @@ mod tests {
         /// Commits an edit, checks the plan, and returns the number of uploaded bytes.
         fn commit_edit(&mut self, unchanged_ranges: &[Range<u64>], length: u64) -> u64 {
             let layout = Layout::from_slices(self.slices.clone());
-            let plan =
-                SplicePlan::new((&self.blob_lengths, &layout), unchanged_ranges, length, |_| true)
-                    .unwrap_or_else(|| SplicePlan::fill_gaps(&[], self.blob_lengths.len(), length));
+            let plan = SplicePlan::new((&self.blob_lengths, &layout), unchanged_ranges, length)
+                .unwrap_or_else(|| SplicePlan::fill_gaps(&[], self.blob_lengths.len(), length));
             assert_no_block_has_overwritten_bytes(&plan, &layout, unchanged_ranges);
             let (mut ranges, mut uploaded_bytes) = (plan.upload_ranges.iter(), 0);
             let mut used_bytes = BTreeMap::<usize, u64>::new();
