@@ -1,6 +1,6 @@
 //! File operations, which record their calls and results in the history.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeSet;
 
 use heronfs_client::sequence::{Splice, StoredBlob};
 use heronfs_client::{Error, ErrorKind, Result};
@@ -163,6 +163,32 @@ impl ClientIo {
         Ok(self.open_entry(path).await?.map(|entry| self.convert_entry(&entry)))
     }
 
+    /// Panics unless the index has the written hashes for the version that the write of `blob_id`
+    /// made. An open returns only the first `pages`, so the others are requested.
+    async fn check_hashes(&self, blob_id: BlobId, mut pages: Vec<ChunkHashes>) {
+        for chunk_id @ ChunkId { blob_id, index } in self.history.get_content(blob_id) {
+            let find_hash = |page: &ChunkHashes| {
+                let hash = page.hashes.get(index.checked_sub(page.first_chunk_index)? as usize);
+                hash.copied().filter(|_| page.blob_id == blob_id)
+            };
+            if !pages.is_empty() && pages.iter().find_map(find_hash).is_none() {
+                let query = Query::GetChunkHashes { blob_id, chunk_range: index..u32::MAX };
+                match self.query(blob_id.volume_id, query).await {
+                    Ok(Reply::ChunkHashes(page)) => pages.push(page),
+                    // The version may have been replaced and reclaimed since the open.
+                    Err(error)
+                        if matches!(error.kind(), ErrorKind::Unavailable | ErrorKind::NotFound) =>
+                    {
+                        return;
+                    }
+                    result => panic!("GetChunkHashes returned {result:?}"),
+                }
+            }
+            let hash = pages.iter().find_map(find_hash);
+            assert_eq!(hash, Some(derive_hash(chunk_id)), "the hash of chunk {chunk_id}");
+        }
+    }
+
     pub(super) async fn open_entry(&self, path: &RemotePath) -> Result<Option<Entry>> {
         let (started_at, call_time) = (self.now(), self.history.take_timestamp());
         let query = Query::Open { path: path.path.clone(), version: None, range: 0..u64::MAX };
@@ -176,18 +202,9 @@ impl ClientIo {
             result => panic!("Open returned {result:?}"),
         };
         let blob_id = self.convert_entry(&opened.entry).blob_id;
-        let mut hashes = BTreeMap::new();
-        for ChunkHashes { blob_id, first_chunk_index, hashes: page } in opened.chunk_hashes {
-            hashes.extend((first_chunk_index..).map(|index| ChunkId { blob_id, index }).zip(page));
-        }
-        assert!(
-            hashes.iter().all(|(&chunk_id, &hash)| hash == derive_hash(chunk_id))
-                && self.history.get_content(blob_id).iter().all(|id| hashes.contains_key(id)),
-            "{:?} has other hashes than were written",
-            opened.entry
-        );
         self.push_command(Command::CheckOpen { blob_id, started_at });
         self.history.record_call(path, call_time, Action::Read(Some(blob_id)));
+        self.check_hashes(blob_id, opened.chunk_hashes).await;
         Ok(Some(opened.entry))
     }
 
