@@ -28,6 +28,8 @@ pub const LARGE_FILE_PATH: &str = "/data/index-load/large";
 /// A holder of a lease checks it at this interval, as a reader does for each batch of blocks.
 const LEASE_CHECK_INTERVAL: Duration = Duration::from_millis(250);
 
+const ARRIVALS_PER_YIELD: usize = 16;
+
 /// The arrivals of one phase.
 #[derive(Clone, Copy, Debug)]
 enum Load {
@@ -187,6 +189,10 @@ async fn run_phases(openers: Vec<Opener>, phases: &[Phase], share: f64) {
                     let due_at = start + duration.mul_f64(index as f64 / arrival_count as f64);
                     sleep_until(due_at).await;
                     tasks.spawn(async move { drop(opener.open_file(due_at).await) });
+                    // Otherwise the connections' tasks would wait behind a backlog of new tasks.
+                    if index.is_multiple_of(ARRIVALS_PER_YIELD) {
+                        tokio::task::yield_now().await;
+                    }
                 }
             }
             Load::Closed(count) => {

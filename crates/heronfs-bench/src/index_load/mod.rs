@@ -81,9 +81,13 @@ pub fn run_benchmark(arguments: Arguments) -> anyhow::Result<()> {
         println!(
             "{timeline}\n{accept_count} TCP connections were accepted in this network namespace"
         );
-        for (name, seconds) in read_cpu_seconds(cluster, leader)? {
-            let used_seconds = seconds - first_cpu_seconds.get(&name).unwrap_or(&0.0);
-            println!("{used_seconds:7.2} CPU seconds in {name}");
+        let mut used_seconds = BTreeMap::<String, f64>::new();
+        for (thread, seconds) in read_cpu_seconds(cluster, leader)? {
+            let first_seconds = first_cpu_seconds.get(&thread).unwrap_or(&0.0);
+            *used_seconds.entry(thread.0).or_default() += seconds - first_seconds;
+        }
+        for (name, seconds) in used_seconds {
+            println!("{seconds:7.2} CPU seconds in {name}");
         }
         let (_, last_term) = runtime.block_on(find_leader(cluster, &admin))?;
         println!("Raft term {first_term} before, {last_term} after");
@@ -175,11 +179,11 @@ fn run_jobs(
     Ok(Timeline::from_samples(samples))
 }
 
-/// Returns the CPU time of the running peers by thread name, separately for `leader`.
+/// Returns the CPU time of the running peers' threads, by description and thread ID.
 fn read_cpu_seconds(
     cluster: &LocalCluster,
     leader: &LocalPeer,
-) -> anyhow::Result<BTreeMap<String, f64>> {
+) -> anyhow::Result<BTreeMap<(String, i32), f64>> {
     let mut totals = BTreeMap::new();
     for peer in cluster.peers() {
         let Some(process_id) = peer.get_process_id() else { continue };
@@ -187,7 +191,7 @@ fn read_cpu_seconds(
         let threads = procfs::process::Process::new(process_id as i32)?.tasks()?.flatten();
         for stat in threads.flat_map(|thread| thread.stat()) {
             let seconds = (stat.utime + stat.stime) as f64 / procfs::ticks_per_second() as f64;
-            *totals.entry(format!("{role}, thread {}", stat.comm)).or_default() += seconds;
+            totals.insert((format!("{role}, thread {}", stat.comm), stat.pid), seconds);
         }
     }
     Ok(totals)
