@@ -9,6 +9,7 @@ use std::time::Duration;
 
 use heronfs_proto::Role;
 use parking_lot::Mutex;
+use socket2::SockRef;
 use tokio::io::Interest;
 use tokio::net::{TcpListener, TcpSocket, TcpStream};
 use tokio::sync::{Semaphore, mpsc};
@@ -17,6 +18,7 @@ use tokio_util::task::AbortOnDropHandle;
 
 use crate::connection::{Connection, ConnectionKind};
 use crate::network::{HANDSHAKE_TIMEOUT, Network};
+use crate::tls::QUEUED_NOTICE;
 
 /// At this many unfinished handshakes, further connections wait in the kernel's backlog.
 pub const MAX_PENDING_HANDSHAKES: usize = 2048;
@@ -34,6 +36,8 @@ const HANDSHAKE_SEARCH_INTERVAL: Duration = Duration::from_millis(10);
 /// The handshakes that start in one round of the runtime's scheduler. Between two rounds, started
 /// handshakes and open connections are served, so new arrivals delay them by about 2 ms.
 const HANDSHAKES_PER_ROUND: usize = 16;
+/// Behind this many handshakes a client is told that it waits, so that it does not dial another peer.
+const QUEUED_NOTICE_THRESHOLD: usize = 8;
 /// A `ClientHello` of this program is shorter.
 const CLIENT_HELLO_PEEK_BYTES: usize = 512;
 /// The end of the ALPN name of [`ConnectionKind::Control`].
@@ -132,6 +136,11 @@ impl Acceptor {
             match listener.accept().await {
                 Ok((socket, address)) => {
                     wait_for_capacity(&mut handshakes).await;
+                    if handshakes.len() >= QUEUED_NOTICE_THRESHOLD {
+                        // It fits in the empty send buffer. The handshake reports a failed socket.
+                        let _ = SockRef::from(&socket)
+                            .send_with_flags(&QUEUED_NOTICE, libc::MSG_NOSIGNAL);
+                    }
                     let waiting_since = Arc::new(Mutex::new(Some(Instant::now())));
                     let (acceptor, shared_time) = (self.clone(), waiting_since.clone());
                     let task = AbortOnDropHandle::new(tokio::spawn(async move {

@@ -165,8 +165,21 @@ impl Network {
         kind: ConnectionKind,
         on_tcp_connected: impl FnOnce(),
     ) -> Result<Connection, ConnectError> {
+        self.connect_to_peer(target, kind, on_tcp_connected, || ()).await
+    }
+
+    /// Like [`Self::connect_observed`], and calls `on_queued` if the peer reports that the handshake
+    /// waits behind others.
+    pub(crate) async fn connect_to_peer(
+        &self,
+        target: Target,
+        kind: ConnectionKind,
+        on_tcp_connected: impl FnOnce(),
+        on_queued: impl Fn(),
+    ) -> Result<Connection, ConnectError> {
         let address = target.address;
-        let connection = self.connect_to_any_role(address, kind, on_tcp_connected).await?;
+        let connection =
+            self.connect_to_any_role(address, kind, on_tcp_connected, on_queued).await?;
         let Identity { key_id: actual_id, role, .. } = *connection.remote_identity();
         match target.peer_id {
             _ if role != Role::Peer => Err(ConnectError::NotPeer { address, role }),
@@ -179,7 +192,7 @@ impl Network {
 
     /// Opens a `Share` connection to a sharing reader, which may have any role.
     pub async fn connect_to_reader(&self, address: SocketAddr) -> Result<Connection, ConnectError> {
-        self.connect_to_any_role(address, ConnectionKind::Share, || ()).await
+        self.connect_to_any_role(address, ConnectionKind::Share, || (), || ()).await
     }
 
     async fn connect_to_any_role(
@@ -187,6 +200,7 @@ impl Network {
         address: SocketAddr,
         kind: ConnectionKind,
         on_tcp_connected: impl FnOnce(),
+        on_queued: impl Fn(),
     ) -> Result<Connection, ConnectError> {
         // Boxed, because the TLS state would add kilobytes to the future of every caller.
         let connect = Box::pin(async {
@@ -194,7 +208,7 @@ impl Network {
                 prepare_socket(timeout(CONNECT_TIMEOUT, TcpStream::connect(address)).await??)?;
             on_tcp_connected();
             let config = self.0.client_config.clone();
-            let handshake = connect_tls(config, socket, address.ip(), kind.to_alpn());
+            let handshake = connect_tls(config, socket, address.ip(), kind.to_alpn(), on_queued);
             let handshake = timeout(HANDSHAKE_TIMEOUT, handshake).await??;
             Connection::new(handshake, address, self.0.trust_store.revocations.clone())
         });

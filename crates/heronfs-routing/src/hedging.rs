@@ -63,6 +63,8 @@ pub enum ConnectionState {
     Dialing,
     /// The host's kernel has accepted the TCP connection.
     Accepted,
+    /// The peer said at this time that the handshake waits behind others.
+    Queued(BootTime),
     /// The peer completed the TLS handshake at this time.
     Established(BootTime),
 }
@@ -74,7 +76,7 @@ pub(crate) enum DelayCause {
     Unreachable,
     /// The peer may be busy, paused, or off since it accepted the connection.
     Unknown,
-    /// The peer is answering equal calls, or has just completed a slow handshake, so this one is in a queue.
+    /// The peer is answering equal calls, or is known to be busy, so this one is in a queue.
     Queued,
 }
 
@@ -110,10 +112,11 @@ impl HedgeTimer {
         let (hedge_count, backoff_factor) = match causes.iter().max() {
             None | Some(DelayCause::Unreachable) => (causes.len().max(1), 2),
             Some(DelayCause::Unknown) if self.router.try_take_token(now, self.class) => (1, 4),
-            Some(_) => {
-                // Another procedure may find out soon that the peer has failed.
+            Some(&cause) => {
+                // Unless the peer is answering, another procedure may soon find that it has failed.
+                let age_divisor = if cause == DelayCause::Queued { 2 } else { 8 };
                 let interval =
-                    ((now - self.started_at) / 8).clamp(MIN_HEDGE_DELAY, MAX_HEDGE_DELAY);
+                    ((now - self.started_at) / age_divisor).clamp(MIN_HEDGE_DELAY, MAX_HEDGE_DELAY);
                 self.due_at = now + interval;
                 return 0;
             }

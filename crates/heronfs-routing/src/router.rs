@@ -23,6 +23,8 @@ const MAX_CONTACT_COUNT: usize = 256;
 const MAX_GROUP_COUNT: usize = 256;
 /// A reply or a failure determines a contact's [`Health`] for this long.
 const HEALTH_LIFETIME: Duration = Duration::from_secs(20);
+/// A peer that has queued a handshake counts as busy for this long.
+const QUEUED_NOTICE_LIFETIME: Duration = Duration::from_secs(3);
 /// A call is hedged after this multiple of the smoothed latency of its class.
 const HEDGE_LATENCY_FACTOR: u32 = 3;
 
@@ -237,8 +239,11 @@ impl Router {
         let cached = state.get_contact(call.target);
         let last_answer = cached.and_then(|cached| cached.last_answers[class as usize]);
         let connection = state.connections.get(&call.target.address).copied().unwrap_or_default();
-        let had_slow_handshake = matches!(connection, ConnectionState::Established(time)
-            if now < extrapolate_delay(call.started_at, time));
+        let has_slow_handshake = match connection {
+            ConnectionState::Queued(time) => now - time < QUEUED_NOTICE_LIFETIME,
+            ConnectionState::Established(time) => now < extrapolate_delay(call.started_at, time),
+            ConnectionState::Dialing | ConnectionState::Accepted => false,
+        };
         let had_slow_answer = (state.busy_relay)
             .is_some_and(|(address, until)| address == call.target.address && now < until);
         match cached.map(|cached| (cached.get_health(now), cached.updated_at)) {
@@ -253,7 +258,7 @@ impl Router {
             {
                 DelayCause::Queued
             }
-            _ if had_slow_handshake || had_slow_answer => DelayCause::Queued,
+            _ if has_slow_handshake || had_slow_answer => DelayCause::Queued,
             Some((Health::Responsive, _)) => DelayCause::Unknown,
             _ if connection != ConnectionState::Dialing => DelayCause::Unknown,
             _ => DelayCause::Unreachable,

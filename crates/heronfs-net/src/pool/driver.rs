@@ -39,9 +39,15 @@ pub(super) struct LinkDriver {
 
 impl LinkDriver {
     pub async fn dial_and_serve(self, target: Target) {
-        let on_tcp_connected =
-            || self.link.lock_state().connection_state = ConnectionState::Accepted;
-        match self.pool.network.connect_observed(target, self.pool.kind, on_tcp_connected).await {
+        let set_state = |state| self.link.lock_state().connection_state = state;
+        let on_queued = || set_state(ConnectionState::Queued(BootTime::now()));
+        let on_tcp_connected = || set_state(ConnectionState::Accepted);
+        match self
+            .pool
+            .network
+            .connect_to_peer(target, self.pool.kind, on_tcp_connected, on_queued)
+            .await
+        {
             Ok(connection) => {
                 let peer_id = connection.remote_identity().key_id;
                 let contact = Contact { peer_id, address: target.address };

@@ -26,6 +26,10 @@ const READ_BYTES: usize = 4 << 10;
 /// reset, and the other end could lose the alert that names the cause.
 const LINGER_TIMEOUT: Duration = Duration::from_secs(1);
 
+/// A `change_cipher_spec` record, which carries no data in TLS 1.3. A server that sends it before its
+/// `ServerHello` says that it runs, and that the handshake waits behind others.
+pub(crate) const QUEUED_NOTICE: [u8; 6] = [20, 3, 3, 0, 1, 1];
+
 /// The result of a handshake that has verified the remote certificate.
 pub(crate) struct Handshake {
     pub stream: TlsStream,
@@ -74,10 +78,11 @@ pub(crate) async fn connect_tls(
     socket: TcpStream,
     server_ip: IpAddr,
     protocol: Vec<u8>,
+    on_queued: impl Fn(),
 ) -> io::Result<Handshake> {
     let client =
         UnbufferedClientConnection::new_with_alpn(config, server_ip.into(), vec![protocol]);
-    run_handshake(client.map_err(convert_error)?, socket, Duration::ZERO).await
+    run_handshake(client.map_err(convert_error)?, socket, Duration::ZERO, on_queued).await
 }
 
 /// Performs the server's handshake.
@@ -86,13 +91,14 @@ pub(crate) async fn accept_tls(
     socket: TcpStream,
 ) -> io::Result<Handshake> {
     let server = UnbufferedServerConnection::new(config).map_err(convert_error)?;
-    run_handshake(server, socket, LINGER_TIMEOUT).await
+    run_handshake(server, socket, LINGER_TIMEOUT, || ()).await
 }
 
 async fn run_handshake(
     mut endpoint: impl Endpoint,
     mut socket: TcpStream,
     linger_timeout: Duration,
+    on_queued: impl Fn(),
 ) -> io::Result<Handshake> {
     let mut buffers = Buffers::default();
     loop {
@@ -113,6 +119,12 @@ async fn run_handshake(
             break;
         }
         buffers.receive_input(&mut socket).await?;
+        let is_unprocessed =
+            buffers.admitted_bytes == 0 && buffers.input.len() == buffers.received_bytes;
+        if is_unprocessed && buffers.input.starts_with(&QUEUED_NOTICE) {
+            buffers.input.drain(..QUEUED_NOTICE.len());
+            on_queued();
+        }
     }
     let protocol = endpoint.alpn_protocol().map(<[u8]>::to_vec);
     let remote_chain = endpoint.peer_certificates().unwrap_or_default().to_vec();

@@ -9,7 +9,8 @@ use serde_json::Value;
 
 use crate::fixture::{CHUNK_BYTES, TestCluster, generate_content, inspect_process, wait_until};
 
-const MAX_IDLE_THREAD_COUNT: usize = 4;
+/// The control and client threads, 2 bulk workers, and the index and its disk thread.
+const MAX_IDLE_THREAD_COUNT: usize = 6;
 
 /// Returns the name and the niceness of each thread of the peer at `peer_index`.
 fn list_threads(cluster: &TestCluster, peer_index: usize) -> Vec<(String, i64)> {
