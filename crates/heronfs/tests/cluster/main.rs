@@ -23,6 +23,7 @@ mod namespace;
 mod packaging;
 mod peer_faults;
 mod repair;
+mod request_routing;
 mod restart;
 mod rolling_upgrade;
 mod round_trip;
