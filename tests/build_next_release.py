@@ -32,6 +32,8 @@ def append_item(declaration: str, item: str) -> Edit:
 
 EDITS = [
     Edit("Cargo.toml", r'(?m)^version = "(.*)"', r'version = "\1-next"'),
+    # The test moves little data, so the build time matters more than the speed.
+    Edit("Cargo.toml", r"(?m)^opt-level = 1$", "opt-level = 0"),
     Edit(
         "crates/heronfs/Cargo.toml",
         r"(?m)^\[dependencies\]",
