@@ -104,3 +104,16 @@ pub(crate) async fn write_frame(
     encode_frame(message, &mut frame);
     output.write_all(&frame).await
 }
+
+#[cfg(test)]
+mod tests {
+    use heronfs_fixtures::{FixtureFile, Format};
+
+    #[test]
+    fn messages_match_the_encoded_fixtures() {
+        let mut file = FixtureFile::open("messages", Format::Message);
+        file.check_type::<super::Request>("Request", |_, _| true);
+        file.check_type::<super::Reply>("Reply", |_, _| true);
+        file.assert_compatible();
+    }
+}

@@ -158,7 +158,9 @@ impl From<PathError> for Error {
 impl From<RoutingError> for Error {
     fn from(error: RoutingError) -> Self {
         match error {
-            RoutingError::Unavailable { cause, .. } => Self::Unavailable(cause),
+            RoutingError::Unavailable { cause, .. } | RoutingError::Unsupported(cause) => {
+                Self::Unavailable(cause)
+            }
             RoutingError::VolumeNotFound(name) => Self::Index(IndexError::NoSuchVolume(name)),
             RoutingError::Rejected(_) | RoutingError::Denied(_) => Self::Denied(error.to_string()),
         }

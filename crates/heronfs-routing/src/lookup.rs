@@ -277,7 +277,7 @@ impl Lookup {
         {
             self.rejection = Some(match error {
                 CallError::Rejected(_) => RoutingError::Rejected(cause.clone()),
-                _ => RoutingError::Unavailable { cause: cause.clone(), may_be_delivered: false },
+                _ => RoutingError::Unsupported(cause.clone()),
             });
             self.straggler_deadline.get_or_insert(now + STRAGGLER_TIMEOUT);
         }

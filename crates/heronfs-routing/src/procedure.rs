@@ -73,6 +73,9 @@ pub enum RoutingError {
     /// The seeds belong to another cluster, or refuse the credential.
     #[error("{0}")]
     Rejected(String),
+    /// The release of the seeds has another protocol version, or does not know the request.
+    #[error("{0}")]
+    Unsupported(String),
     /// The caller's role may not make the request.
     #[error("{0}")]
     Denied(String),

@@ -11,12 +11,18 @@ use heronfs_local::LocalCluster;
 use heronfs_testkit::{RunOptions, check_history, record_history_during};
 use tempfile::TempDir;
 
-use crate::fixture::{CHUNK_BYTES, Finished, PROGRAM, generate_content, run_command, wait_until};
+use crate::fixture::{
+    CHUNK_BYTES, Finished, PROGRAM, check_continuously, generate_content, run_command, wait_until,
+};
 
 const PEER_COUNT: usize = 8;
 const LAST_PEER: usize = PEER_COUNT - 1;
 const TARGET_COPY_COUNT: usize = 6;
 const IDLE_FILE_COUNT: usize = 8;
+/// Until an upload has had its target copy count for 1 s, an absent copy is replaced at once.
+const FILL_END_DELAY: Duration = Duration::from_secs(4);
+/// Longer than the delay before any pull that an absence could start.
+const ABSENCE_DURATION: Duration = Duration::from_secs(4);
 const UNAVAILABLE: i32 = 4;
 const DENIED: i32 = 6;
 
@@ -48,6 +54,12 @@ impl Fleet<'_> {
             let cause = format!("{} copies", copies.len());
             (copies.len() == IDLE_FILE_COUNT * TARGET_COPY_COUNT).then_some(copies).ok_or(cause)
         });
+        check_continuously(FILL_END_DELAY, || self.assert_no_repair());
+    }
+
+    fn assert_no_repair(&self) {
+        let changed_copies = &self.list_idle_copies() ^ &self.idle_copies;
+        assert!(changed_copies.is_empty(), "{changed_copies:?}");
     }
 
     fn list_idle_copies(&self) -> BTreeSet<(PathBuf, SystemTime)> {
@@ -82,7 +94,7 @@ impl Fleet<'_> {
             let has_joined = status["groups"].as_array().is_some_and(|groups| groups.len() == 2);
             has_joined.then_some(()).ok_or(status.to_string())
         });
-        assert_eq!(self.list_idle_copies(), self.idle_copies, "after the restart of peer {index}");
+        self.assert_no_repair();
     }
 
     fn restart_peers(&self, program: &Path, indexes: std::ops::Range<usize>) {
@@ -136,6 +148,7 @@ impl Fleet<'_> {
         set_quota().expect_success();
         let volume = self.run(old, "volume list --json", &[]).expect_json();
         assert_eq!(volume["quota_bytes"], 1_000_000_000_000_u64);
+        check_continuously(ABSENCE_DURATION, || self.assert_no_repair());
 
         self.assert_peer_is_too_old(old, LAST_PEER);
         self.install_program(new);
