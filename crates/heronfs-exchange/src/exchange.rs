@@ -77,7 +77,8 @@ impl Exchange {
     pub fn new(pool: ControlPool, config: ExchangeConfig) -> Self {
         let network = pool.network();
         let state = State {
-            scheduler: Scheduler::new(network.parameters().chunk_size, config.zone, rand::random()),
+            scheduler: Scheduler::new(network.parameters().chunk_size, config.zone, rand::random())
+                .with_idle_connection_limit(ControlPool::get_connection_limit()),
             connections: BTreeMap::new(),
             streams: BTreeMap::new(),
             share_address: config.share_address,

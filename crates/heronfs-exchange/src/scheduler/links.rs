@@ -370,7 +370,9 @@ impl Scheduler {
 
     pub(super) fn has_excess_state(&self) -> bool {
         let fetch_count: usize = self.streams.values().map(|stream| stream.fetches.len()).sum();
-        self.blobs.len() > fetch_count + self.idle_fetch_count + MAX_UNUSED_BLOBS
+        // Unused blobs, which keep 6 holders each, and unused sources get half of the limit each.
+        let max_unused_count = MAX_UNUSED_BLOBS.min(self.idle_connection_limit / 2 / 6);
+        self.blobs.len() > fetch_count + self.idle_fetch_count + max_unused_count
     }
 
     pub(super) fn expire_unused_state(&mut self, now: BootTime) {
@@ -408,8 +410,8 @@ impl Scheduler {
         }
         self.blobs.retain(|_, blob| !blob.segments.is_empty());
 
-        let source_timeout =
-            get_timeout(self.sources.len() > linked_ids.len() + MAX_UNUSED_SOURCES);
+        let max_unused_count = MAX_UNUSED_SOURCES.min(self.idle_connection_limit / 2);
+        let source_timeout = get_timeout(self.sources.len() > linked_ids.len() + max_unused_count);
         let unused_ids: Vec<_> = (self.sources.iter())
             .filter(|(id, source)| {
                 !linked_ids.contains(id) && now - source.active_at > source_timeout

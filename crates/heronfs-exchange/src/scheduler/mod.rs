@@ -78,6 +78,8 @@ pub struct Scheduler {
     loading_blob_ids: BTreeSet<BlobId>,
     sources: BTreeMap<SourceId, Source>,
     source_ids: BTreeMap<Target, SourceId>,
+    /// Bounds the connections that are kept only for later reads.
+    idle_connection_limit: usize,
     /// The targets that failed, and when each may be tried again.
     retry_times: BTreeMap<Target, BootTime>,
     window: Window,
@@ -106,6 +108,7 @@ impl Scheduler {
             loading_blob_ids: BTreeSet::new(),
             sources: BTreeMap::new(),
             source_ids: BTreeMap::new(),
+            idle_connection_limit: usize::MAX,
             retry_times: BTreeMap::new(),
             window: Window::new(),
             window_request_count: 0,
@@ -123,6 +126,10 @@ impl Scheduler {
 
     pub(crate) fn cache_mut(&mut self) -> &mut BlockCache {
         &mut self.cache
+    }
+
+    pub(crate) fn with_idle_connection_limit(self, idle_connection_limit: usize) -> Self {
+        Self { idle_connection_limit, ..self }
     }
 
     pub fn set_share_address(&mut self, address: std::net::SocketAddr) {

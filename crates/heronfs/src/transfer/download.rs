@@ -11,9 +11,9 @@ use anyhow::Context as _;
 use bytes::Bytes;
 use futures::{StreamExt, TryStreamExt, stream};
 use heronfs_client::{Client, OpenOptions};
+use heronfs_net::ControlPool;
 use heronfs_proto::index::{Entry, EntryKind, ListedEntry};
 use heronfs_proto::path::RemotePath;
-use rustix::process::{Resource, getrlimit};
 use tokio::sync::Semaphore;
 use tokio::task::spawn_blocking;
 
@@ -24,18 +24,14 @@ use super::{
 use crate::progress::TransferProgress;
 
 const MAX_CONCURRENT_FILES: usize = 128;
-/// A download holds its file and its directory, and may connect to 6 holders and 4 other peers.
-const DESCRIPTORS_PER_FILE: usize = 12;
-/// The descriptors of the runtime, and of the connections to the seeds and the voters.
-const RESERVED_DESCRIPTOR_COUNT: usize = 32;
+/// A download holds its file and its directory, and may connect to 6 holders.
+const DESCRIPTORS_PER_FILE: usize = 8;
 /// The total size of the files in progress. A larger file counts as half of it, so two overlap.
 const WINDOW_BYTES: u64 = 32 << 20;
 
 /// Returns the number of concurrent downloads that the limit on open files allows.
 fn compute_concurrency() -> usize {
-    let limit = getrlimit(Resource::Nofile).current.map_or(usize::MAX, |limit| limit as usize);
-    (limit.saturating_sub(RESERVED_DESCRIPTOR_COUNT) / DESCRIPTORS_PER_FILE)
-        .clamp(1, MAX_CONCURRENT_FILES)
+    (ControlPool::get_connection_limit() / DESCRIPTORS_PER_FILE).clamp(1, MAX_CONCURRENT_FILES)
 }
 
 /// Creates the directory `path` and its missing ancestors, and makes their names durable.

@@ -43,7 +43,7 @@ fn get_writes_through_a_link_to_a_descriptor_or_a_file() {
 #[test]
 fn commands_work_with_fewer_descriptors_than_peers() {
     let cluster = TestCluster::start(70);
-    for index in 0..300 {
+    for index in 0..150 {
         let directory = cluster.get_local_path(format!("source/{}", index % 20));
         fs::create_dir_all(&directory).unwrap();
         fs::write(directory.join(index.to_string()), generate_content("small", index)).unwrap();
@@ -51,7 +51,7 @@ fn commands_work_with_fewer_descriptors_than_peers() {
     cluster.run(&["put", "-r", "source", "/data/tree"]).expect_success();
     run_script(
         &cluster,
-        r#"ulimit -n 192; "$0" get -r /data/tree new/copy; diff -r source new/copy"#,
+        r#"ulimit -n 80; "$0" get -r /data/tree new/copy; diff -r source new/copy"#,
     );
     let output = run_script(&cluster, r#"ulimit -n 64; "$0" peers; "$0" fsck"#);
     let text = String::from_utf8(output).unwrap();
