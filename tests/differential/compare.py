@@ -15,8 +15,7 @@ from dataclasses import dataclass
 from functools import partial
 from pathlib import Path
 
-from differential.reference import Step, Trace, describe_tree, record_trace
-from differential.system_calls import describe_bytes
+from differential.reference import Step, Trace, describe_file, describe_tree, record_trace
 from differential.workers import start_workers
 
 # A release, which no process waits for, commits the changes that no close has acknowledged.
@@ -48,10 +47,6 @@ def read_or_describe_error(read: Callable[[], object]) -> object:
     return "ESTALE"
 
 
-def describe_file(path: Path) -> str:
-    return describe_bytes(path.read_bytes())
-
-
 def find_tree_difference(root: Path, expected: dict[str, str], timeout_s: float) -> str | None:
     deadline = time.monotonic() + timeout_s
     while (actual := read_or_describe_error(partial(describe_tree, root))) != expected:
@@ -74,7 +69,7 @@ def replay_trace(trace: Trace, volumes: list[Path]) -> Failure | None:
                 return Failure(trace.steps[:count], step.operation.name, message)
             if step.saved_path:
                 actual = read_or_describe_error(
-                    partial(describe_file, second_root / step.saved_path)
+                    partial(describe_file, second_root / step.saved_path, step.ignored_extents)
                 )
                 if actual not in step.saved_contents:
                     message = (

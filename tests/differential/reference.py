@@ -4,7 +4,7 @@ import errno
 import os
 import stat
 import tempfile
-from collections.abc import Iterator
+from collections.abc import Iterable, Iterator
 from contextlib import ExitStack, contextmanager
 from dataclasses import dataclass, field, replace
 from pathlib import Path
@@ -21,10 +21,17 @@ def is_error(result: object) -> bool:
     return result in errno.errorcode.values()
 
 
+def describe_file(path: Path, ignored_extents: Iterable[slice] = ()) -> str:
+    content = bytearray(path.read_bytes())
+    for extent in ignored_extents:
+        content[extent] = bytes(len(content[extent]))
+    return describe_bytes(content)
+
+
 def describe_tree(root: Path) -> dict[str, str]:
     return {
         str(path.relative_to(root)): stat.filemode(path.stat().st_mode)
-        + ("" if path.is_dir() else f" {describe_bytes(path.read_bytes())}")
+        + ("" if path.is_dir() else f" {describe_file(path)}")
         for path in root.rglob("*")
     }
 
@@ -34,6 +41,8 @@ class Inode:
     descriptor: int
     # Each content that the file has had since its first open, the current one last.
     contents: list[str] = field(default_factory=list)
+    # The extents that were written through a shared mapping.
+    mapped_extents: list[slice] = field(default_factory=list)
 
     def get_size(self) -> int:
         return os.fstat(self.descriptor).st_size
@@ -62,6 +71,7 @@ class Step:
     # After an acknowledgement, another client must read one of `saved_contents` at `saved_path`.
     saved_path: str | None = None
     saved_contents: list[str] = field(default_factory=list)
+    ignored_extents: list[slice] = field(default_factory=list)
 
 
 @dataclass
@@ -147,6 +157,9 @@ class ReferenceRun:
         is_mapped_write = name == "write_mapping" and handle.arguments["is_shared"]
         if is_write or is_mapped_write or name == "ftruncate":
             handle.write_indexes[process] = len(handle.inode.contents) - 1
+        if is_mapped_write:
+            offset, length = (step.operation.arguments[key] for key in ("offset", "length"))
+            handle.inode.mapped_extents.append(slice(offset, offset + length))
         is_synchronous = is_write and "SYNC" in handle.arguments["flags"]
         if process in handle.write_indexes and (
             is_synchronous or name in ("close", "fsync", "msync")
@@ -157,6 +170,10 @@ class ReferenceRun:
             for path in self.root.rglob("*"):
                 if os.path.samestat(path.stat(), status):
                     step.saved_path = str(path.relative_to(self.root))
+        if is_synchronous and step.saved_path:
+            # Linux writes back only the range of a synchronous write, not other dirty pages.
+            step.ignored_extents = list(handle.inode.mapped_extents)
+            step.saved_contents = [describe_file(self.root / step.saved_path, step.ignored_extents)]
 
 
 @contextmanager

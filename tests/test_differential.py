@@ -1,0 +1,71 @@
+"""Short runs of the two randomized checks of the mount, and of the checks against wrong results."""
+
+import os
+import subprocess
+import sys
+
+import pytest
+
+from audit.mount_check import check_log, check_state
+from differential.compare import replay_trace
+from differential.generate import generate_trace
+from local_cluster import BINARY, REPOSITORY
+
+RUN_TIMEOUT_S = 600
+
+
+def run_module(*arguments):
+    argv = [sys.executable, "-m", *map(str, arguments)]
+    subprocess.run(argv, cwd=REPOSITORY / "tests", timeout=RUN_TIMEOUT_S, check=True)
+
+
+def test_mount_agrees_with_a_local_directory():
+    run_module("differential", "--sequences", 100, "--minimize-s", 5)
+
+
+@pytest.mark.skipif(os.geteuid() != 0, reason="a network namespace needs root")
+def test_two_mounts_lose_no_acknowledged_byte_under_faults(tmp_path):
+    run_module("audit", "mounts", tmp_path, "--program", BINARY, "--peers", 7, "--duration-s", 10)
+
+
+def test_differential_check_detects_an_acknowledged_write_that_is_not_saved(tmp_path):
+    failure = replay_trace(generate_trace(0, 60), [tmp_path, tmp_path / "missing"])
+    assert failure.kind == "acknowledgement"
+
+
+def build_record(kind, content, start, error=None):
+    times = {"start": start, "end": start + 1}
+    return {"job": "job", "kind": kind, "content": content, "error": error} | times
+
+
+@pytest.mark.parametrize(
+    ("log", "read", "expected"),
+    [
+        ("ab", "ab", []),
+        ("abc", "abc", []),
+        ("a", "ab", ["lost append"]),
+        ("abcc", "ab", ["repeated append"]),
+        ("ba", "ab", ["append after a later one"]),
+        ("abd", "ab", ["line that no job appended here"]),
+        ("ab", "a", ["stale read"]),
+        ("ab", "abb", ["read of a wrong or repeated line"]),
+    ],
+)
+def test_history_check_of_a_log(log, read, expected):
+    records = [
+        build_record("append", "a", 0),
+        build_record("append", "b", 2),
+        build_record("append", "c", 4, "EIO"),
+        build_record("read", list(read), 20),
+    ]
+    assert [kind for kind, _ in check_log(list(log), records)] == expected
+
+
+def test_history_check_accepts_only_the_last_acknowledged_state_or_a_later_one():
+    records = [
+        build_record("overwrite", "a", 0),
+        build_record("remove", None, 2),
+        build_record("replace", "c", 4, "EIO"),
+    ]
+    accepted = [it for it in ["a", None, "c", ""] if not list(check_state(it, records))]
+    assert accepted == [None, "c"]
