@@ -47,11 +47,7 @@ async fn read_from_source(pieces: Vec<Piece>) {
     });
     let exchange = Exchange::new(
         ControlPool::new(reader.clone()).0,
-        ExchangeConfig {
-            zone: String::new(),
-            share_address: None,
-            seed: ([127, 0, 0, 1], 0).into(),
-        },
+        ExchangeConfig { zone: String::new(), share_address: None },
     );
     let stream = exchange.open_stream(2, false, locator);
     stream.push_extent(Extent {

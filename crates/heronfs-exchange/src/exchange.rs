@@ -34,8 +34,6 @@ pub struct ExchangeConfig {
     pub zone: String,
     /// Where to serve verified blocks to other readers, from the first long read on.
     pub share_address: Option<SocketAddr>,
-    /// Any seed. The peer on this host, if there is one, is expected at the same port.
-    pub seed: SocketAddr,
 }
 
 /// What a [`BlockStream`] yields.

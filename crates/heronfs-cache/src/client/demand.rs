@@ -23,7 +23,13 @@ pub(super) struct Demand {
 impl Demand {
     /// Returns whether the cache owes a block.
     pub fn is_block_due(&self) -> bool {
-        !self.extents.is_empty() && self.received_count < self.limits.send_count
+        self.received_count < self.get_due_count()
+    }
+
+    /// Returns the number of blocks, from the start of the stream, that the cache may send.
+    pub fn get_due_count(&self) -> u64 {
+        let unreceived_count: u64 = self.extents.iter().map(|it| it.blocks.len() as u64).sum();
+        self.limits.send_count.min(self.received_count + unreceived_count)
     }
 
     /// Returns whether the cache has anything to fetch.

@@ -8,7 +8,11 @@ use std::sync::atomic::Ordering;
 use std::time::Duration;
 
 use bytes::BufMut;
-use heronfs_exchange::{BlockId, DeliveredBlock, Extent, Locator, Origin, Scheduler, StreamEvent};
+use futures::FutureExt;
+use futures::future::BoxFuture;
+use heronfs_exchange::{
+    Block, BlockId, DeliveredBlock, Extent, Locator, Origin, Scheduler, StreamEvent,
+};
 use heronfs_proto::BootTime;
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::unix::{ReadHalf, WriteHalf};
@@ -35,6 +39,13 @@ enum Failure {
     Io(#[from] io::Error),
     #[error("blocks {:?} of blob {} failed verification", .0.blocks, .0.segment_id.blob_id)]
     Corrupt(Box<Extent>),
+}
+
+/// Blocks that have arrived.
+struct Batch {
+    extent: Extent,
+    origins: Vec<Origin>,
+    verification: BoxFuture<'static, Option<Vec<Block>>>,
 }
 
 pub(super) struct Transfer {
@@ -89,11 +100,13 @@ impl Transfer {
     async fn use_connection(&self, dial: Dial) -> Result<(), Failure> {
         let mut connection = self.shared.connector.finish_dial(dial).await?;
         let (mut reader, mut writer) = connection.socket.split();
+        let (batch_sender, batches) = mpsc::unbounded_channel();
         let is_reusable = tokio::select! {
             biased;
             result = self.send_requests(&mut writer) => result?,
-            Err(failure) = self.receive_blocks(&mut reader, &mut connection.used_at) => {
-                return Err(failure);
+            extent = self.deliver_batches(batches) => return Err(Failure::Corrupt(extent.into())),
+            Err(error) = self.receive_batches(&mut reader, &mut connection.used_at, batch_sender) => {
+                return Err(error.into());
             }
         };
         if is_reusable {
@@ -132,29 +145,44 @@ impl Transfer {
         Ok(writer.try_write(&output).is_ok_and(|written_bytes| written_bytes == output.len()))
     }
 
-    async fn receive_blocks(
+    async fn receive_batches(
         &self,
         reader: &mut ReadHalf<'_>,
         used_at: &mut BootTime,
-    ) -> Result<Infallible, Failure> {
-        let chunk_size = self.shared.chunk_size;
+        batches: mpsc::UnboundedSender<Batch>,
+    ) -> io::Result<Infallible> {
+        let (chunk_size, mut position) =
+            (self.shared.chunk_size, self.demand.borrow().received_count);
         loop {
-            self.wait_until(Demand::is_block_due).await;
-            let (extent, origins) = self.receive_batch_header(reader).await?;
+            self.wait_until(|demand| position < demand.get_due_count()).await;
+            let (extent, origins) = self.receive_batch_header(reader, position).await?;
             let length = count_record_bytes(&extent, &extent.blocks);
             let mut records = Vec::with_capacity(length);
             while let missing_bytes @ 1.. = length - records.len() {
                 let mut buffer = (&mut records).limit(missing_bytes);
-                let read = timeout(SILENCE_TIMEOUT, reader.read_buf(&mut buffer)).await;
-                if read.map_err(io::Error::from)?? == 0 {
-                    return Err(Failure::Io(io::ErrorKind::UnexpectedEof.into()));
+                if timeout(SILENCE_TIMEOUT, reader.read_buf(&mut buffer)).await?? == 0 {
+                    return Err(io::ErrorKind::UnexpectedEof.into());
                 }
             }
-            *used_at = BootTime::now();
-            let Some(blocks) = verify_records(records.into(), &extent, chunk_size) else {
-                return Err(Failure::Corrupt(extent.into()));
-            };
-            self.demand.send_modify(|demand| demand.record_blocks(blocks.len() as u32, chunk_size));
+            (*used_at, position) = (BootTime::now(), position + origins.len() as u64);
+            let expected = extent.clone();
+            let mut verification =
+                async move { verify_records(records.into(), &expected, chunk_size) }.boxed();
+            // Hits arrive faster than one core can both receive and hash them.
+            if origins == [Origin::Cache; MAX_BATCH_BLOCKS] {
+                verification = tokio::spawn(verification).map(Result::unwrap_or_default).boxed();
+            }
+            let _ = batches.send(Batch { extent, origins, verification });
+            tokio::task::yield_now().await;
+        }
+    }
+
+    /// Returns the extent of the first batch that fails verification.
+    async fn deliver_batches(&self, mut batches: mpsc::UnboundedReceiver<Batch>) -> Extent {
+        while let Some(Batch { extent, origins, verification }) = batches.recv().await {
+            let Some(blocks) = verification.await else { return extent };
+            let (block_count, chunk_size) = (blocks.len() as u32, self.shared.chunk_size);
+            self.demand.send_modify(|demand| demand.record_blocks(block_count, chunk_size));
             // The next small read probably needs the same block.
             if self.events.is_none() || !Scheduler::is_long_stream(self.block_count) {
                 let blob_id = extent.segment_id.blob_id;
@@ -165,11 +193,13 @@ impl Transfer {
             let blocks = blocks.map(|(block, origin)| DeliveredBlock { block, origin });
             self.send_event(StreamEvent::Blocks(blocks.collect()));
         }
+        std::future::pending().await
     }
 
     async fn receive_batch_header(
         &self,
         reader: &mut ReadHalf<'_>,
+        position: u64,
     ) -> io::Result<(Extent, Vec<Origin>)> {
         let receive_reply = async {
             loop {
@@ -184,11 +214,8 @@ impl Transfer {
         let demand = self.demand.borrow();
         if let Reply::Blocks(origins) = &reply
             && origins.len() <= MAX_BATCH_BLOCKS
-            && let Some(extent) = demand.select_blocks(
-                demand.received_count,
-                origins.len() as u32,
-                self.shared.chunk_size,
-            )
+            && let Some(extent) =
+                demand.select_blocks(position, origins.len() as u32, self.shared.chunk_size)
         {
             return Ok((extent, origins.clone()));
         }

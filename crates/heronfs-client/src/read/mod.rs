@@ -189,7 +189,6 @@ pub(crate) fn create_exchange(pool: ControlPool, config: &ClientConfig) -> Cache
         Sharing::Enabled(address) => Some(address.unwrap_or(any_interface)),
     };
     let network = pool.network().clone();
-    let exchange =
-        Exchange::new(pool, ExchangeConfig { zone: config.zone.clone(), share_address, seed });
+    let exchange = Exchange::new(pool, ExchangeConfig { zone: config.zone.clone(), share_address });
     CachedExchange::new(exchange, network, config.cache_size != Some(0), config.timeout)
 }

@@ -2,6 +2,7 @@
 //! get the blocks that no nearby reader has.
 
 use std::ops::Range;
+use std::time::Duration;
 
 use heronfs_proto::read::ReaderMessage;
 use heronfs_proto::{BlobId, BootTime};
@@ -19,6 +20,9 @@ const SHARED_BLOCK_PENALTY: f64 = 2.0;
 /// A source in another zone costs this many target delays more. A factor instead would multiply
 /// its congestion too, and keep a reader at a saturated source of its own zone.
 const OTHER_ZONE_TARGET_COUNT: f64 = 20.0;
+/// Other zones get no request for up to this long, until the referred caches of this zone have
+/// said what they have. The holders read their disks meanwhile.
+const ZONE_BITMAP_TIMEOUT: Duration = Duration::from_millis(50);
 /// A source on this host is preferred until it stalls, which leaves the others to other readers.
 const LOCAL_SOURCE_FACTOR: f64 = 0.02;
 /// The cost factor for each earlier extent that still has blocks to request.
@@ -116,8 +120,14 @@ impl Scheduler {
                 break;
             }
             let available = &blob.links[&source_id].available;
+            let is_other_zone = self.sources[&source_id].is_other_zone;
             let words =
-                unrequested.iter().map(|&(index, word)| (index, word & available.get_word(index)));
+                unrequested.iter().map(|&(index, word)| match word & available.get_word(index) {
+                    word @ 1.. if is_other_zone => {
+                        (index, word & !self.get_zone_word(now, blob, index))
+                    }
+                    word => (index, word),
+                });
             let Some(earliest) = iter_indexes(words).next() else { continue };
             let mut first_blocks = Vec::new();
             if self.sources[&source_id].has_fixed_bandwidth() {
@@ -154,6 +164,23 @@ impl Scheduler {
 
     pub(super) fn get_zone_cost(&self, source: &Source) -> f64 {
         f64::from(source.is_other_zone) * OTHER_ZONE_TARGET_COUNT * self.window.get_target_seconds()
+    }
+
+    /// Returns the blocks of the word at `word_index` that should not cross the zone's uplink: those
+    /// that a cache in this zone has, unless it is slower than another zone costs.
+    pub(super) fn get_zone_word(&self, now: BootTime, blob: &Blob, word_index: u32) -> u64 {
+        let max_seconds = OTHER_ZONE_TARGET_COUNT * self.window.get_target_seconds();
+        let is_starting = blob.referred_at.is_some_and(|time| now - time < ZONE_BITMAP_TIMEOUT);
+        let nearby_links = blob.links.iter().filter(|(source_id, link)| {
+            let source = &self.sources[source_id];
+            link.is_cache
+                && !source.has_fixed_bandwidth()
+                && source.estimate_latency_seconds(now) < max_seconds
+        });
+        nearby_links.fold(0, |word, (_, link)| match is_starting && !link.has_bitmap {
+            true => u64::MAX,
+            false => word | link.available.get_word(word_index),
+        })
     }
 
     /// Returns those of the first blocks of `unrequested` that no reader in this zone has.

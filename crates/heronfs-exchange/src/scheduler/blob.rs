@@ -22,6 +22,10 @@ pub(super) struct Link {
     /// Whether `Open` was sent with the current capability.
     pub is_open: bool,
     pub is_joined: bool,
+    /// Whether the sharing reader has answered the subscription.
+    pub has_bitmap: bool,
+    /// Whether the sharing reader is a peer's cache.
+    pub is_cache: bool,
     /// Whether the holder has granted a slot that is not yet released.
     pub has_slot: bool,
     /// The time of the link's creation or latest block.
@@ -36,6 +40,8 @@ impl Link {
             buffered: BlockSet::default(),
             is_open: false,
             is_joined: false,
+            has_bitmap: false,
+            is_cache: false,
             has_slot: false,
             useful_at: now,
         }
@@ -93,6 +99,8 @@ pub(super) struct Blob {
     pub requested: BlockSet,
     /// The position that sharing readers were last given, once the blob's swarm is joined.
     pub subscribed_position: Option<u32>,
+    /// When a holder first referred other readers, or said that there are none.
+    pub referred_at: Option<BootTime>,
     /// The streams that have read the blob. Closed ones are removed with the unused state.
     pub stream_ids: BTreeSet<StreamId>,
     pub loads: Vec<Load>,

@@ -84,8 +84,11 @@ impl Scheduler {
         late_source_id: SourceId,
     ) -> Option<SourceId> {
         let blob = self.blobs.get(&block_id.blob_id)?;
+        let zone_word = self.get_zone_word(now, blob, block_id.index / u64::BITS);
+        let is_in_zone = zone_word >> (block_id.index % u64::BITS) & 1 == 1;
         self.rank_sources(now, blob).into_iter().map(|(source_id, _)| source_id).find(|source_id| {
             *source_id != late_source_id
+                && !(is_in_zone && self.sources[source_id].is_other_zone)
                 && blob.links[source_id].available.contains(block_id.index)
                 && self.sources[source_id].requests.iter().all(|other| other.block_id != block_id)
         })

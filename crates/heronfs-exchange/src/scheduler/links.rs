@@ -86,7 +86,7 @@ impl Scheduler {
         readers: Vec<SharingReader>,
         is_inbound: bool,
     ) {
-        for SharingReader { address, zone, .. } in readers {
+        for SharingReader { address, zone, is_cache } in readers {
             let Some(blob) = self.blobs.get(&blob_id) else { return };
             let target = Target::from(address);
             let is_linked =
@@ -106,7 +106,7 @@ impl Scheduler {
             }
             if let Some(source_id) = self.find_or_dial_source(now, target, &zone) {
                 let blob = self.blobs.get_mut(&blob_id).expect("the blob was found above");
-                blob.links.insert(source_id, Link::new(now));
+                blob.links.insert(source_id, Link { is_cache, ..Link::new(now) });
                 self.cache.set_reduced(false);
                 self.join_swarm(blob_id);
             }

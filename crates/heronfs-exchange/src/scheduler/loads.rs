@@ -64,7 +64,9 @@ impl Scheduler {
                 if !self.can_load_now(blob, source_id, &blocks) {
                     if is_shared { continue } else { break }
                 }
-                if !is_shared || self.is_holder_idle(source_id) {
+                let is_in_zone = self.sources[&source_id].is_other_zone
+                    && self.get_zone_word(now, blob, blocks.start / u64::BITS) != 0;
+                if !is_shared || (self.is_holder_idle(source_id) && !is_in_zone) {
                     self.start_load(now, source_id, blob_id, blocks);
                 }
             }

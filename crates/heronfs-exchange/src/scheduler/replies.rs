@@ -41,6 +41,9 @@ impl Scheduler {
             }
             SourceMessage::Readers { blob_id, readers } => {
                 self.handle_readers(now, blob_id, readers, false);
+                if let Some(blob) = self.blobs.get_mut(&blob_id) {
+                    blob.referred_at.get_or_insert(now);
+                }
             }
             SourceMessage::Have { blob_id, words } => {
                 self.handle_bitmap(now, source_id, blob_id, &words);
@@ -129,6 +132,7 @@ impl Scheduler {
         if let (Some(link), Some(position)) =
             (blob.links.get_mut(&source_id), blob.subscribed_position)
         {
+            link.has_bitmap = true;
             let first = position / u64::BITS;
             let window = first..first + ADVERTISED_WORD_COUNT;
             for &(word_index, word) in words.iter().filter(|(index, _)| window.contains(index)) {

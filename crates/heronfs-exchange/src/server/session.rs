@@ -135,10 +135,15 @@ impl Session {
                 self.replies.push(Reply::Message(SourceMessage::Readers { blob_id, readers }));
             }
             ReaderMessage::Subscribe { blob_id, position } => {
-                if !self.subscriptions.contains_key(&blob_id) {
-                    self.advertise_at = now;
+                let is_new = !self.subscriptions.contains_key(&blob_id);
+                let subscription = self.subscriptions.entry(blob_id).or_default();
+                subscription.move_window(position);
+                // The reader waits for the first answer, even an empty one, before it asks another zone.
+                if is_new {
+                    let read_bitmap = |first| provider.read_bitmap(blob_id, first);
+                    let words = subscription.take_changes(false, read_bitmap);
+                    self.replies.push(Reply::Message(SourceMessage::Have { blob_id, words }));
                 }
-                self.subscriptions.entry(blob_id).or_default().move_window(position);
             }
             ReaderMessage::Get { blob_id, blocks } => {
                 if self.queue.len() + blocks.len() > MAX_QUEUED_BLOCKS {

@@ -52,8 +52,7 @@ pub(super) fn start_cache(
         size_bytes: config.cache_size,
         reserve_bytes: plane.disk.store().get_reserve(),
     };
-    let exchange_config =
-        ExchangeConfig { zone: config.zone.clone(), share_address: None, seed: bound_address };
+    let exchange_config = ExchangeConfig { zone: config.zone.clone(), share_address: None };
     let exchange = Arc::new(Exchange::new(pool.clone(), exchange_config));
     if config.is_sharing {
         exchange.set_cache_address(bound_address);

@@ -14,6 +14,7 @@ mod downloads;
 mod errors;
 mod graceful_leave;
 mod history;
+mod host_cache;
 mod host_resources;
 mod index_scale;
 mod index_voters;

@@ -1,0 +1,231 @@
+//! The cache of a host. All peers are on this one, and the first to start has its socket.
+
+use std::fs::{self, File};
+use std::io::Read;
+use std::os::unix::fs::{FileExt, MetadataExt};
+use std::path::PathBuf;
+use std::process::Stdio;
+use std::sync::Arc;
+use std::thread;
+
+use heronfs_cache::CachedExchange;
+use heronfs_exchange::{Exchange, ExchangeConfig, Extent, Locator};
+use heronfs_local::LocalPeer;
+use heronfs_net::{ControlPool, Credential, Network};
+use heronfs_proto::hash_tree::{hash_blocks, merge_hashes};
+use serde_json::Value;
+use tempfile::TempDir;
+
+use crate::fixture::{CHUNK_BYTES, KillOnDrop, TestCluster, generate_content, wait_until};
+
+const PATH: &str = "/data/file";
+const FILE_BYTES: usize = (20 << 20) + 12_345;
+
+/// The peers use tmpfs, because a cache admits nothing while other tests keep its disk busy.
+fn start_cluster() -> (TempDir, TestCluster, Vec<u8>) {
+    let directory = TempDir::with_prefix_in("heronfs-test-", "/dev/shm").unwrap();
+    let cluster = TestCluster::start_with(6, |options| {
+        options.directory = directory.path().join("cluster");
+        options.peer_arguments = vec!["--cache-size=64MiB".to_owned()];
+    });
+    let content = generate_content("cached", FILE_BYTES);
+    cluster.put(PATH, &content);
+    (directory, cluster, content)
+}
+
+/// Asserts that `cat` with `arguments` gives `expected`, and returns the bytes from the cache.
+#[track_caller]
+fn count_hit_bytes(cluster: &TestCluster, arguments: &[&str], expected: &[u8]) -> usize {
+    let finished = cluster.run(&[&["cat", "--stats", "--json"], arguments].concat());
+    let stderr = finished.get_stderr();
+    assert!(finished.expect_success() == expected, "cat {arguments:?} returned wrong bytes");
+    let mut sources = stderr.lines().filter_map(|line| serde_json::from_str::<Value>(line).ok());
+    let cache = sources.find(|record| record["source"] == "cache");
+    cache.map_or(0, |record| record["bytes"].as_u64().unwrap() as usize)
+}
+
+fn get_used_bytes(cluster: &TestCluster) -> usize {
+    cluster.run(&["cache", "status", "--json"]).expect_json()["used_bytes"].as_u64().unwrap()
+        as usize
+}
+
+fn list_cache_files(peer: &LocalPeer) -> Vec<PathBuf> {
+    let entries = fs::read_dir(peer.data_directory().join("cache")).unwrap();
+    entries.map(|entry| entry.unwrap().path()).collect()
+}
+
+/// Warms the cache with [`PATH`], and returns the peer that has it.
+fn warm_cache(cluster: &TestCluster) -> &LocalPeer {
+    let report = cluster.run(&["cache", "warm", "--json", PATH]).expect_json();
+    assert_eq!(report["cached_bytes"], FILE_BYTES);
+    cluster.peers().iter().find(|peer| !list_cache_files(peer).is_empty()).unwrap()
+}
+
+#[test]
+fn ranges_and_concurrent_reads_fill_the_cache_for_later_processes() {
+    let (_directory, cluster, content) = start_cluster();
+    let range = [PATH, "--offset=200000", "--length=1000"];
+    let counts = [(); 2].map(|()| count_hit_bytes(&cluster, &range, &content[200_000..201_000]));
+    assert_eq!((counts, get_used_bytes(&cluster)), ([0, 64 << 10], 64 << 10));
+    thread::scope(|scope| {
+        for _ in 0..4 {
+            scope.spawn(|| cluster.assert_content(PATH, &content));
+        }
+    });
+    assert_eq!(get_used_bytes(&cluster), FILE_BYTES);
+    assert_eq!(count_hit_bytes(&cluster, &[PATH], &content), FILE_BYTES);
+    assert_eq!(count_hit_bytes(&cluster, &[PATH, "--cache-size=0"], &content), 0);
+
+    let report = cluster.run(&["cache", "clear", "--json", "/data"]).expect_json();
+    assert_eq!(report["removed_bytes"], FILE_BYTES);
+    assert_eq!(count_hit_bytes(&cluster, &[PATH], &content), 0);
+}
+
+#[test]
+fn single_pass_stays_within_the_size_and_keeps_a_file_that_was_reused() {
+    let (_directory, cluster, content) = start_cluster();
+    let peer = warm_cache(&cluster);
+    cluster.assert_content(PATH, &content);
+    let large = generate_content("large", 80 << 20);
+    cluster.put("/data/large", &large);
+    cluster.run(&["cache", "warm", "/data"]).expect_failure(1, "capacity is 64.0 MiB");
+    cluster.assert_content("/data/large", &large);
+    assert!(get_used_bytes(&cluster) > 48 << 20);
+    let files = list_cache_files(peer);
+    assert!(
+        files.iter().map(|path| path.metadata().unwrap().blocks() * 512).sum::<u64>() <= 64 << 20
+    );
+    assert_eq!(count_hit_bytes(&cluster, &[PATH], &content), FILE_BYTES);
+}
+
+#[test]
+fn corrupt_truncated_or_lost_cache_is_refilled() {
+    let (_directory, cluster, content) = start_cluster();
+    let peer = warm_cache(&cluster);
+    let damage_files = |damage: fn(File)| {
+        let paths = list_cache_files(peer).into_iter().step_by(3);
+        paths.for_each(|path| damage(File::options().write(true).open(path).unwrap()));
+    };
+    let damages: [&dyn Fn(); 4] = [
+        &|| damage_files(|file| file.write_all_at(b"corrupt data", 5000).unwrap()),
+        &|| damage_files(|file| file.write_all_at(&[0xff; 64], 0).unwrap()),
+        &|| damage_files(|file| file.set_len(1000).unwrap()),
+        &|| fs::remove_dir_all(peer.data_directory().join("cache")).unwrap(),
+    ];
+    for apply_damage in damages {
+        apply_damage();
+        cluster.assert_content(PATH, &content);
+        warm_cache(&cluster);
+        assert_eq!(count_hit_bytes(&cluster, &[PATH], &content), FILE_BYTES);
+    }
+}
+
+#[test]
+fn read_continues_when_the_local_peer_is_paused_or_killed() {
+    let (_directory, cluster, content) = start_cluster();
+    let peer = warm_cache(&cluster);
+    for stop_peer in [LocalPeer::pause, LocalPeer::kill] {
+        peer.resume();
+        let mut command = cluster.build_command(&["cat", PATH]);
+        let mut reader = KillOnDrop(command.stdout(Stdio::piped()).spawn().unwrap());
+        let (mut pipe, mut actual) = (reader.0.stdout.take().unwrap(), vec![0; 1 << 20]);
+        pipe.read_exact(&mut actual).unwrap();
+        stop_peer(peer);
+        pipe.read_to_end(&mut actual).unwrap();
+        assert!(reader.0.wait().unwrap().success() && actual == content);
+        assert_eq!(count_hit_bytes(&cluster, &[PATH], &content), 0);
+    }
+}
+
+#[test]
+fn cache_survives_a_restart_and_loses_a_deleted_blob() {
+    let (_directory, cluster, content) = start_cluster();
+    let peer = warm_cache(&cluster);
+    cluster.peers().iter().for_each(LocalPeer::kill);
+    peer.start().unwrap();
+    wait_until(|| {
+        let finished = cluster.run(&["cache", "status"]);
+        (finished.exit_code() == Some(0)).then_some(()).ok_or(finished.get_stderr())
+    });
+    cluster.peers().iter().filter(|peer| !peer.is_running()).for_each(|peer| peer.start().unwrap());
+    assert_eq!(count_hit_bytes(&cluster, &[PATH], &content), FILE_BYTES);
+
+    cluster.run(&["volume", "retention", "data", "0s"]).expect_success();
+    cluster.put(PATH, b"replaced");
+    cluster.assert_content(PATH, b"replaced");
+    cluster.run(&["rm", PATH]).expect_success();
+    cluster.run(&["cat", PATH]).expect_failure(3, PATH);
+    wait_until(|| list_cache_files(peer).is_empty().then_some(()).ok_or("files remain".into()));
+}
+
+#[test]
+fn hit_and_command_need_the_capability_of_the_requester() {
+    let (_directory, cluster, content) = start_cluster();
+    warm_cache(&cluster);
+    let create = ["credential", "create", "--role=user", "--name=helga", "--output=helga.pem"];
+    cluster.run(&create).expect_success();
+    let run_as_user =
+        |arguments: &[&str]| cluster.run(&[arguments, &["--credential=helga.pem"]].concat());
+    for arguments in [
+        &["cat", PATH][..],
+        &["cache", "clear"],
+        &["cache", "clear", PATH],
+        &["cache", "warm", PATH],
+    ] {
+        run_as_user(arguments).expect_failure(6, "helga");
+    }
+    let [user_path, admin_path] =
+        [cluster.get_local_path("helga.pem"), cluster.admin_credential_path()];
+    assert_eq!(request_without_capability(&cluster, user_path, &content), [false; 2]);
+    assert_eq!(request_without_capability(&cluster, admin_path, &content), [true; 2]);
+
+    cluster.run(&["volume", "grant", "data", "helga", "--access=read"]).expect_success();
+    assert_eq!(count_hit_bytes(&cluster, &[PATH, "--credential=helga.pem"], &content), FILE_BYTES);
+    cluster.run(&["credential", "revoke", "helga"]).expect_success();
+    wait_until(|| {
+        let is_refused = |arguments| run_as_user(arguments).exit_code() != Some(0);
+        (is_refused(&["cache", "status"]) && is_refused(&["cat", PATH]))
+            .then_some(())
+            .ok_or("served".into())
+    });
+}
+
+/// Asks the cache for the first block of [`PATH`], and for its cached length, as a client that knows
+/// the blob's ID and hash. Returns whether each was served.
+fn request_without_capability(
+    cluster: &TestCluster,
+    credential_path: PathBuf,
+    content: &[u8],
+) -> [bool; 2] {
+    let entry = cluster.run(&["stat", "--json", PATH]).expect_json();
+    let blob_id = entry["blobs"][0].as_str().unwrap().parse().unwrap();
+    let network = Network::new(&Credential::load(credential_path).unwrap()).unwrap();
+    let chunk_size = network.parameters().chunk_size;
+    let extent = Extent {
+        segment_id: heronfs_proto::SegmentId { blob_id, index: 0 },
+        blob_length: FILE_BYTES as u64,
+        blocks: 0..1,
+        chunk_hashes: vec![merge_hashes(&hash_blocks(chunk_size, 0, &content[..CHUNK_BYTES]))],
+        capability: Default::default(),
+    };
+    tokio::runtime::Runtime::new().unwrap().block_on(async {
+        let config = ExchangeConfig { zone: String::new(), share_address: None };
+        let exchange = Exchange::new(ControlPool::new(network.clone()).0, config);
+        let exchange =
+            CachedExchange::new(exchange, network, true, heronfs_client::DEFAULT_TIMEOUT);
+        // The client looks up holders only once the cache has refused it.
+        let (lookup_sender, mut lookups) = tokio::sync::mpsc::unbounded_channel();
+        let locator: Locator = Arc::new(move |_, _| {
+            let _ = lookup_sender.send(());
+            Box::pin(std::future::pending())
+        });
+        let mut stream = exchange.open_stream(1, false, locator);
+        stream.push_extent(extent);
+        stream.advance(0, 1);
+        let is_served = tokio::select! {
+            event = stream.receive_event() => event.is_some(),
+            _ = lookups.recv() => false,
+        };
+        [is_served, exchange.count_cached_bytes(vec![blob_id], Default::default()).await.is_ok()]
+    })
+}
