@@ -7,7 +7,7 @@ use std::sync::atomic::{AtomicUsize, Ordering};
 use std::time::Duration;
 
 use bytes::Bytes;
-use heronfs_net::{ConnectionKind, ConnectionReader, ConnectionWriter, Network};
+use heronfs_net::{ConnectionKind, ConnectionReader, ConnectionWriter, ControlPool, Network};
 use heronfs_proto::transfer::{
     Bypass, ChunkHeader, HolderEvent, MAX_CHAIN_LENGTH, StreamId, UploadFrame, UploadReply,
 };
@@ -48,6 +48,7 @@ pub(crate) struct HopPool {
 
 struct Hop {
     has_frames: Notify,
+    is_evicted: Notify,
     state: Mutex<HopState>,
 }
 
@@ -103,6 +104,10 @@ impl HopPool {
         header: ChunkHeader,
     ) -> Result<(HopStream, HopEvents), HopFailed> {
         let mut hops = self.hops.lock();
+        if !hops.contains_key(&holder) && hops.len() >= ControlPool::get_connection_limit() {
+            let idle_hops = hops.extract_if(|_, hop| hop.state.lock().is_unused());
+            idle_hops.for_each(|(_, hop)| hop.is_evicted.notify_one());
+        }
         let hop = hops.entry(holder).or_insert_with(|| self.spawn_hop(holder));
         let mut state = hop.state.lock();
         if state.is_stalled {
@@ -131,7 +136,7 @@ impl HopPool {
             handshake_duration: Duration::ZERO,
             is_stalled: false,
         });
-        let hop = Arc::new(Hop { has_frames: Notify::new(), state });
+        let hop = Arc::new(Hop { has_frames: Notify::new(), is_evicted: Notify::new(), state });
         tokio::spawn(self.clone().run_hop(holder, hop.clone()));
         hop
     }
@@ -145,6 +150,7 @@ impl HopPool {
                 self.hops.lock().remove(&holder);
             }
             () = self.monitor_hop(holder, &hop) => {}
+            () = hop.is_evicted.notified() => {}
         }
         hop.state.lock().streams.clear();
     }
@@ -189,6 +195,11 @@ impl HopPool {
 }
 
 impl HopState {
+    /// A stalled hop is kept, because it makes further uploads bypass its holder at once.
+    fn is_unused(&self) -> bool {
+        self.streams.is_empty() && !self.is_stalled
+    }
+
     fn record_reply(&mut self) {
         self.last_activity = Instant::now();
         self.is_stalled = false;

@@ -6,10 +6,10 @@ use std::path::PathBuf;
 use bytes::Bytes;
 use futures::channel::mpsc;
 use futures::{FutureExt, Stream, StreamExt, stream};
+use heronfs_net::ControlPool;
 use heronfs_proto::codec::encode;
 use heronfs_proto::index::{Entry, MAX_BATCH_LENGTH, MAX_REQUEST_BYTES, Mutation};
 use heronfs_proto::path::RemotePath;
-use rustix::process::{Resource, getrlimit};
 use tokio_util::task::AbortOnDropHandle;
 
 use super::StoredContent;
@@ -18,11 +18,9 @@ use super::upload::join_task;
 use crate::{Client, Error, Result, WriteOptions};
 
 /// The bound on concurrent uploads.
-const MAX_CONCURRENT_ITEMS: u64 = 256;
-/// The descriptors left for control connections and the rest of the process.
-const RESERVED_DESCRIPTOR_COUNT: u64 = 96;
+const MAX_CONCURRENT_ITEMS: usize = 256;
 /// An upload has its file open, and may open connections to holders.
-const DESCRIPTORS_PER_ITEM: u64 = 4;
+const DESCRIPTORS_PER_ITEM: usize = 4;
 /// Leaves room for the envelope of a request.
 const MAX_BATCH_BYTES: usize = MAX_REQUEST_BYTES - (4 << 10);
 
@@ -59,9 +57,12 @@ struct PreparedItem {
 
 /// Returns the number of concurrent uploads that the limit on open files allows.
 fn compute_concurrency() -> usize {
-    let limit = getrlimit(Resource::Nofile).current.unwrap_or(u64::MAX);
-    let item_count = limit.saturating_sub(RESERVED_DESCRIPTOR_COUNT) / DESCRIPTORS_PER_ITEM;
-    item_count.clamp(1, MAX_CONCURRENT_ITEMS) as usize
+    (ControlPool::get_connection_limit() / DESCRIPTORS_PER_ITEM).clamp(1, MAX_CONCURRENT_ITEMS)
+}
+
+/// Returns the number of items in one commit, which is connected to all their holders at once.
+fn compute_batch_length(target_copies: u8) -> usize {
+    (ControlPool::get_connection_limit() / usize::from(target_copies)).clamp(1, MAX_BATCH_LENGTH)
 }
 
 impl Client {
@@ -85,7 +86,7 @@ impl Client {
         // The queue lets further uploads start while a commit is in flight.
         let (sender, queue) = mpsc::channel(MAX_BATCH_LENGTH);
         let uploading = prepared.buffer_unordered(compute_concurrency()).map(Ok).forward(sender);
-        let batches = queue.ready_chunks(MAX_BATCH_LENGTH);
+        let batches = queue.ready_chunks(compute_batch_length(self.parameters().target_copies));
         let results = batches.then(move |batch| committing_client.clone().commit_items(batch));
         let no_results = uploading.map(|_| Vec::new()).into_stream();
         Box::pin(stream::select(no_results, results).flat_map(stream::iter))
