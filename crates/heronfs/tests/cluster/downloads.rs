@@ -53,6 +53,7 @@ fn commands_work_with_fewer_descriptors_than_peers() {
         &cluster,
         r#"ulimit -n 80; "$0" get -r /data/tree new/copy; diff -r source new/copy"#,
     );
+    run_script(&cluster, r#"ulimit -n 128; "$0" put -r source /data/second"#);
     let output = run_script(&cluster, r#"ulimit -n 64; "$0" peers; "$0" fsck"#);
     let text = String::from_utf8(output).unwrap();
     assert!(text.contains("70 peers answered") && text.contains("\n0 files below 3"), "{text}");
