@@ -60,6 +60,9 @@ frozen, even where they are also messages, and a new variant waits for a feature
 The test's second release is a copy of the source with regular expressions applied, so the product has no test feature. The encoded
 fixtures come from a deserializer that visits every variant, because a list of samples written by hand would miss new ones.
 
+That test first saw 1 or 2 extra copies in 2 of 5 runs. It began its restarts as soon as its files had 6 copies, within the initial fill, in
+which an absent copy is replaced by design. With 4 s between the two, and a longer absence than before, 16 of 16 runs had none.
+
 ## A proof with each block
 
 The index has one hash for each chunk, and a reader wants to verify and forward 64 KiB at a time.

@@ -64,7 +64,13 @@ fn apply_corruption(corruption: Corruption) {
         Corruption::Capability(edits) => {
             let user = credentials[0].identity();
             let (blob_ids, access) = (vec![build_blob_id(1)], Access::Read);
-            let terms = CapabilityTerms { blob_ids, access, sequence: 1, limit_bytes: 0, restrictions: Vec::new() };
+            let terms = CapabilityTerms {
+                blob_ids,
+                access,
+                sequence: 1,
+                limit_bytes: 0,
+                restrictions: Vec::new(),
+            };
             let capability = peer.issue_capability(user, &terms);
             let capability = Capability(apply_edits(capability.0.to_vec(), &edits).into());
             assert!(

@@ -14,7 +14,7 @@ use heronfs_proto::codec::encode_message;
 use heronfs_proto::control::Request;
 use heronfs_proto::hash_tree::hash_block;
 use heronfs_proto::index::Mutation;
-use heronfs_proto::read::ReaderMessage;
+use heronfs_proto::read::{LoadRequest, ReaderMessage};
 use heronfs_proto::transfer::*;
 use heronfs_proto::{Access, Capability, ChunkId, Role};
 use libfuzzer_sys::fuzz_target;
@@ -107,6 +107,7 @@ fn build_seeds() -> Vec<Vec<u8>> {
         ReaderMessage::Open { blob_id, capability: capability() },
         ReaderMessage::Join { blob_id, reader: None },
         ReaderMessage::Subscribe { blob_id, position: 0 },
+        ReaderMessage::Load(LoadRequest { blob_id, blocks: 0..1, slack_micros: 0, class: None }),
         ReaderMessage::Get { blob_id, blocks: 0..3 },
         ReaderMessage::Cancel { blob_id, block_index: 1 },
         ReaderMessage::ReportCorrupt { blob_id, block_index: 1 },
@@ -119,18 +120,11 @@ fn build_seeds() -> Vec<Vec<u8>> {
         downstream: cluster.peers[1..].to_vec(),
     };
     let upload = vec![
-        build_frame(TransferMode::Upload),
         build_frame(UploadFrame::Begin(StreamId(1), header)),
         build_frame(UploadFrame::Block(StreamId(1), 1)),
         Piece::Raw(b"a".to_vec()),
     ];
-    let open = PullRequest::Open(ChunkId { blob_id, index: 1 }, TrafficClass::LastCopy);
-    let pull = vec![
-        build_frame(TransferMode::Pull),
-        build_frame(open),
-        build_frame(PullRequest::Block(0)),
-    ];
-    let sessions = requests.chain([(4, read.map(build_frame).into()), (5, upload), (5, pull)]);
+    let sessions = requests.chain([(4, read.map(build_frame).into()), (5, upload)]);
     sessions.map(|(selector, pieces)| [vec![selector], encode_sequence(pieces)].concat()).collect()
 }
 

@@ -78,12 +78,11 @@ fn apply_corruptions(corruptions: Vec<Corruption>) {
     let Ok(store) = open_store() else { return };
     drop(store.load_segment_metadata());
     for (segment_id, bitmap) in store.get_inventory() {
-        for chunk in
-            segment_id.list_chunks(bitmap).filter_map(|chunk_id| store.open_chunk(chunk_id).ok())
-        {
-            if chunk.verify().is_ok() && chunk.chunk_hash() == chunk_hash {
-                let mut content = vec![0; chunk.length() as usize];
-                chunk.read_at(&mut content, 0).unwrap();
+        for chunk_id in segment_id.list_chunks(bitmap) {
+            let Ok(chunk) = store.open_chunk(chunk_id) else { continue };
+            if store.verify_chunk(chunk_id).is_ok() && chunk.chunk_hash() == chunk_hash {
+                let read = store.prepare_read(chunk_id, 0..u32::MAX).unwrap();
+                let (content, _) = read.read_blocks().unwrap();
                 assert_eq!(content, CONTENT);
             }
         }

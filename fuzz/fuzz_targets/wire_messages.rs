@@ -12,7 +12,7 @@ use heronfs_proto::consensus::Configuration;
 use heronfs_proto::control::{PeerMessage, Request, Response};
 use heronfs_proto::path::RemotePath;
 use heronfs_proto::read::{ReaderMessage, SourceMessage};
-use heronfs_proto::transfer::{PullReply, PullRequest, UploadFrame, UploadReply};
+use heronfs_proto::transfer::{UploadFrame, UploadReply};
 use libfuzzer_sys::fuzz_target;
 use serde::Serialize;
 use serde::de::DeserializeOwned;
@@ -36,7 +36,7 @@ fn check_text(bytes: &[u8]) {
     }
 }
 
-const CHECKS: [fn(&[u8]); 13] = [
+const CHECKS: [fn(&[u8]); 11] = [
     check_round_trip::<Request>,
     check_round_trip::<Response>,
     check_round_trip::<PeerMessage>,
@@ -44,8 +44,6 @@ const CHECKS: [fn(&[u8]); 13] = [
     check_round_trip::<SourceMessage>,
     check_round_trip::<UploadFrame>,
     check_round_trip::<UploadReply>,
-    check_round_trip::<PullRequest>,
-    check_round_trip::<PullReply>,
     check_round_trip::<Command>,
     check_round_trip::<Configuration>,
     check_text,

@@ -121,8 +121,11 @@ pub fn list_requests() -> Vec<Request> {
         Subject::Placement(segment_id),
     ];
     let others = [Request::ConfirmCopies(vec![segment_id]), Request::GetStatus];
-    let index_requests =
-        list_index_requests().into_iter().map(|request| Request::Index { group, request, timeout: std::time::Duration::from_secs(30) });
+    let index_requests = list_index_requests().into_iter().map(|request| Request::Index {
+        group,
+        request,
+        timeout: std::time::Duration::from_secs(30),
+    });
     let lookups =
         [Request::Locate, Request::Resolve, Request::Forward].map(|kind| subjects.map(kind));
     lookups.into_iter().flatten().chain(others).chain(index_requests).collect()
