@@ -44,6 +44,11 @@ pub enum DiskClass {
 }
 
 impl DiskClass {
+    /// Returns whether a job precedes every deadline, and ignores the pauses for the disk's owner.
+    fn is_urgent(self) -> bool {
+        matches!(self, Self::Upload | Self::Replication(TrafficClass::LastCopy))
+    }
+
     /// Returns the time from a job's submission to its deadline.
     fn get_slack(self) -> Duration {
         match self {
@@ -120,10 +125,8 @@ impl DiskQueue {
     /// Queues `job`. Call [`Self::poll_start`] next.
     pub fn submit_job(&mut self, now: BootTime, job: DiskJob) -> DiskTicket {
         self.ticket_count += 1;
-        let deadline = match job.class {
-            DiskClass::Upload => BootTime::ZERO,
-            class => now + class.get_slack(),
-        };
+        let deadline =
+            if job.class.is_urgent() { BootTime::ZERO } else { now + job.class.get_slack() };
         let ticket = DiskTicket { deadline, sequence: self.ticket_count };
         self.waiting.insert(ticket, job);
         ticket
@@ -135,7 +138,7 @@ impl DiskQueue {
         let jobs = self.running.values().filter(|(other, _)| other.is_write == job.is_write);
         let running_cost: u64 = jobs.map(|(other, _)| other.get_cost()).sum();
         let max_cost = if job.is_write { MAX_WRITE_COST } else { MAX_READ_COST };
-        let is_paused = now < self.paused_until && job.class != DiskClass::Upload;
+        let is_paused = now < self.paused_until && !job.class.is_urgent();
         if is_paused || (running_cost > 0 && running_cost + job.get_cost() > max_cost) {
             return None;
         }

@@ -2,7 +2,8 @@
 //!
 //! The device is saturated while a job of the peer runs, so its counters then advance at its
 //! capacity. Between jobs they advance at the rate of the other programs. The ratio of the two
-//! rates is their utilization, on any kind of disk and under any I/O scheduler.
+//! rates is their utilization, also where a cgroup limits the device. Their seeks can make the
+//! device's busy time between jobs higher than that, and then it counts instead.
 
 use std::time::Duration;
 
@@ -10,15 +11,15 @@ use heronfs_proto::BootTime;
 
 /// A request counts as much as this many bytes: about what a disk transfers during one seek.
 const BYTES_PER_REQUEST: f64 = (1 << 20) as f64;
-/// Each rate is an average over about this much of the time in its own state.
-const AVERAGE_SECONDS: f64 = 1.5;
+/// Each rate is an average over about this time.
+const AVERAGE_SECONDS: f64 = 2.0;
 /// The rate between jobs is averaged over at least this time, so that one request is no load.
-const MIN_IDLE_SECONDS: f64 = 0.2;
+const MIN_IDLE_SECONDS: f64 = 0.04;
 /// The pause after a job rises from the lowest to the highest factor between these utilizations.
 const UTILIZATION_RANGE: (f64, f64) = (0.55, 0.8);
 /// The pause as a multiple of the job's time. The lowest keeps the estimate current while jobs are
-/// always queued. The highest leaves the owner six sevenths of the disk.
-const PAUSE_FACTORS: (f64, f64) = (0.02, 6.0);
+/// always queued. The highest leaves the owner seven eighths of the disk.
+const PAUSE_FACTORS: (f64, f64) = (0.04, 7.0);
 
 /// The completed reads and writes of a block device, by all programs.
 #[derive(Clone, Copy, Debug, Default)]
@@ -27,12 +28,15 @@ pub struct DeviceCounters {
     pub request_count: u64,
     /// Their total length.
     pub byte_count: u64,
+    /// The time for which any was in progress.
+    pub busy_time: Duration,
 }
 
 /// Sums that decay exponentially.
 #[derive(Clone, Copy, Debug, Default)]
 struct Throughput {
     work: f64,
+    busy_seconds: f64,
     seconds: f64,
 }
 
@@ -50,10 +54,16 @@ impl OwnerLoad {
         let request_count = counters.request_count.saturating_sub(previous.request_count) as f64;
         let byte_count = counters.byte_count.saturating_sub(previous.byte_count) as f64;
         let seconds = (now - sampled_at).as_secs_f64();
-        let sums = if has_job { &mut self.during_jobs } else { &mut self.between_jobs };
+        let work = request_count.max(byte_count / BYTES_PER_REQUEST);
+        let busy_seconds = counters.busy_time.saturating_sub(previous.busy_time).as_secs_f64();
         let decay = (-seconds / AVERAGE_SECONDS).exp();
-        sums.work = sums.work * decay + request_count.max(byte_count / BYTES_PER_REQUEST);
-        sums.seconds = sums.seconds * decay + seconds;
+        for (sums, is_current) in
+            [(&mut self.during_jobs, has_job), (&mut self.between_jobs, !has_job)]
+        {
+            sums.work = sums.work * decay + work * f64::from(is_current);
+            sums.busy_seconds = sums.busy_seconds * decay + busy_seconds * f64::from(is_current);
+            sums.seconds = sums.seconds * decay + seconds * f64::from(is_current);
+        }
     }
 
     /// Returns how long the disk should be left alone after a job that took `duration`.
@@ -61,8 +71,9 @@ impl OwnerLoad {
         if self.during_jobs.work == 0.0 {
             return Duration::ZERO;
         }
-        let owner_rate = self.between_jobs.work / self.between_jobs.seconds.max(MIN_IDLE_SECONDS);
-        let utilization = owner_rate * self.during_jobs.seconds / self.during_jobs.work;
+        let Throughput { work, busy_seconds, seconds } = self.between_jobs;
+        let work_seconds = work * self.during_jobs.seconds / self.during_jobs.work;
+        let utilization = work_seconds.max(busy_seconds) / seconds.max(MIN_IDLE_SECONDS);
         let ((low, high), (min_factor, max_factor)) = (UTILIZATION_RANGE, PAUSE_FACTORS);
         let fraction = ((utilization - low) / (high - low)).clamp(0.0, 1.0);
         duration.mul_f64(min_factor * (max_factor / min_factor).powf(fraction))

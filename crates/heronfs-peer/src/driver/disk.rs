@@ -93,10 +93,13 @@ fn read_device_counters(statistics: &File) -> Option<DeviceCounters> {
     let length = statistics.read_at(&mut buffer, 0).ok()?;
     let fields = str::from_utf8(&buffer[..length]).ok()?.split_whitespace();
     let fields: Vec<u64> = fields.map_while(|field| field.parse().ok()).collect();
-    let &[read_count, _, read_sectors, _, write_count, _, written_sectors] =
+    let &[reads, _, read_sectors, _, writes, _, written_sectors, _, _, busy_ms] =
         fields.first_chunk()?;
-    let byte_count = (read_sectors + written_sectors) * SECTOR_BYTES;
-    Some(DeviceCounters { request_count: read_count + write_count, byte_count })
+    Some(DeviceCounters {
+        request_count: reads + writes,
+        byte_count: (read_sectors + written_sectors) * SECTOR_BYTES,
+        busy_time: Duration::from_millis(busy_ms),
+    })
 }
 
 impl Disk {

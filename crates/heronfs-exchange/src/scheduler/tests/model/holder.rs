@@ -62,6 +62,9 @@ impl Model {
     pub fn start_owner_load(&mut self, host: usize) {
         self.use_device(host, OWNER_REQUEST_BYTES, move |model| {
             model.owner_disk_time += model.profile.get_disk_time(OWNER_REQUEST_BYTES);
+            // A daemon also samples its device periodically.
+            let peer = &mut model.peers[host];
+            peer.queue.record_counters(model.now, peer.counters);
             model.start_owner_load(host);
         });
     }
@@ -74,6 +77,7 @@ impl Model {
             let counters = &mut model.peers[host].counters;
             counters.request_count += bytes.div_ceil(1 << 20);
             counters.byte_count += bytes;
+            counters.busy_time += model.profile.get_disk_time(bytes);
             finish(model);
         });
     }
