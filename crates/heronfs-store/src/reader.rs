@@ -11,7 +11,7 @@ use heronfs_proto::codec::decode_record;
 use heronfs_proto::hash_tree::hash_blocks;
 use heronfs_proto::{BLOCK_BYTES, ChunkId, Hash};
 use memmap2::MmapOptions;
-use rustix::fs::{Advice, OFlags, fadvise, fcntl_setfl};
+use rustix::fs::{Advice, CWD, Mode, OFlags, ResolveFlags, fadvise, fcntl_setfl, openat2};
 
 use crate::chunk_file::{Trailer, open_chunk_file};
 use crate::error::IoContext;
@@ -40,6 +40,19 @@ pub struct BlockRead {
 }
 
 impl Store {
+    /// Like [`BlockRead::read_blocks`], but returns `None` instead of waiting for the disk.
+    pub fn read_cached_blocks(
+        &self,
+        chunk_id: ChunkId,
+        leaves: Range<u32>,
+    ) -> Option<(Bytes, Vec<Hash>)> {
+        let length = self.get_chunk_length(chunk_id)?;
+        let (path, flags) = (self.get_chunk_path(chunk_id, length), OFlags::PATH | OFlags::CLOEXEC);
+        openat2(CWD, &path, flags, Mode::empty(), ResolveFlags::CACHED).ok()?;
+        let read = BlockRead::open(path, chunk_id, length, leaves).ok()?;
+        read.is_cached().then(|| read.read_blocks().ok())?
+    }
+
     /// Opens a durable chunk for the blocks at `leaves`, which may extend past its end.
     pub fn prepare_read(
         &self,
@@ -72,20 +85,22 @@ impl BlockRead {
         self.data.len() as u64
     }
 
-    /// Returns whether the page cache has the blocks. It starts no I/O.
+    /// Returns whether the page cache has the blocks and the trailer. It starts no I/O.
     #[expect(unsafe_code, reason = "no safe wrapper of mincore exists")]
     pub fn is_cached(&self) -> bool {
-        let (offset, length) = (self.data.start as u64, self.data.len().max(1));
+        let (offset, page_size) = (self.data.start as u64, rustix::param::page_size());
+        let length = self.chunk_length as usize + 1 - self.data.start;
         let Ok(mapping) =
             MmapOptions::new().offset(offset).len(length).map_raw_read_only(&self.file)
         else {
             return false;
         };
-        let mut flags = vec![0; length.div_ceil(rustix::param::page_size())];
+        let mut flags = vec![0; length.div_ceil(page_size)];
         // SAFETY: the mapping has `length` bytes, and `flags` has one byte for each of its pages.
         let result =
             unsafe { libc::mincore(mapping.as_mut_ptr().cast(), length, flags.as_mut_ptr()) };
-        result == 0 && flags.iter().all(|flag| flag & 1 == 1)
+        let block_flags = &flags[..self.data.len().div_ceil(page_size)];
+        result == 0 && block_flags.iter().chain(flags.last()).all(|flag| flag & 1 == 1)
     }
 
     /// Returns the blocks, unverified, and the hashes of all blocks of the chunk.

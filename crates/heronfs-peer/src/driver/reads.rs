@@ -18,6 +18,8 @@ use crate::storm_control::Direction;
 
 /// Further reports are ignored while this many re-hashes run. The next read repeats them.
 const MAX_SUSPECT_COUNT: usize = 64;
+/// Copying this many blocks from the page cache takes less time than waking a disk thread.
+const MAX_INLINE_BLOCKS: usize = 8;
 
 pub(super) struct StoredChunks {
     plane: Arc<DataPlane>,
@@ -40,6 +42,12 @@ impl ChunkSource for StoredChunks {
     ) -> Option<LoadedBlocks> {
         let (disk, chunk_id) = (&self.plane.disk, read.id.chunk_id);
         let chunk_length = disk.store().get_chunk_length(chunk_id)?;
+        if read.leaves.len() <= MAX_INLINE_BLOCKS
+            && let Some((data, hashes)) =
+                disk.store().read_cached_blocks(chunk_id, read.leaves.clone())
+        {
+            return Some(LoadedBlocks::new(data, chunk_length, hashes));
+        }
         let read_cached = move |store: &Store| match store.prepare_read(chunk_id, read.leaves) {
             Ok(file) if file.is_cached() => ControlFlow::Break(file.read_blocks()),
             Ok(file) => ControlFlow::Continue(file),
