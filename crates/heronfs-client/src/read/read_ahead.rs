@@ -21,18 +21,20 @@ use super::feeder::Feeder;
 use super::file::PinnedVersion;
 
 /// A reader is handed this much of the read-ahead at most.
-const MAX_HANDOVER_BYTES: u64 = 2 << 20;
+const MAX_PREFETCHED_BYTES: u64 = 2 << 20;
 /// Those bytes do not count towards the cache's limit, so an idle reader keeps them only briefly.
-const HANDOVER_LIFETIME: Duration = Duration::from_millis(100);
+const PREFETCHED_BYTES_LIFETIME: Duration = Duration::from_millis(100);
+/// The stream of an idle reader closes after this long, and with it the connections to its holders.
+const IDLE_STREAM_TIMEOUT: Duration = Duration::from_secs(3);
 
 /// Consecutive bytes of the file.
 #[derive(Default)]
-struct Handover {
+struct PrefetchedBytes {
     offset: u64,
     pieces: Vec<Bytes>,
 }
 
-impl Handover {
+impl PrefetchedBytes {
     fn get_pieces(&self, range: &Range<u64>) -> Option<Vec<Bytes>> {
         let mut skipped_bytes = range.start.checked_sub(self.offset)? as usize;
         let mut missing_bytes = (range.end - range.start) as usize;
@@ -51,7 +53,7 @@ impl Handover {
 pub(super) struct Prefetch {
     /// The part of the range that is expected to be read next.
     window: watch::Sender<Range<u64>>,
-    handover: Arc<Mutex<Handover>>,
+    prefetched: Arc<Mutex<PrefetchedBytes>>,
     _task: AbortOnDropHandle<()>,
 }
 
@@ -59,9 +61,9 @@ impl Prefetch {
     /// Fetches `window`, which may later move up to `end`.
     pub fn start(version: &Arc<PinnedVersion>, window: Range<u64>, end: u64) -> Self {
         let (window, receiver) = watch::channel(window);
-        let handover = Arc::<Mutex<_>>::default();
-        let task = tokio::spawn(follow_window(version.clone(), receiver, end, handover.clone()));
-        Self { window, handover, _task: AbortOnDropHandle::new(task) }
+        let prefetched = Arc::<Mutex<_>>::default();
+        let task = tokio::spawn(follow_window(version.clone(), receiver, end, prefetched.clone()));
+        Self { window, prefetched, _task: AbortOnDropHandle::new(task) }
     }
 }
 
@@ -69,24 +71,30 @@ async fn follow_window(
     version: Arc<PinnedVersion>,
     mut windows: watch::Receiver<Range<u64>>,
     end: u64,
-    handover: Arc<Mutex<Handover>>,
+    prefetched: Arc<Mutex<PrefetchedBytes>>,
 ) {
-    let first_offset = windows.borrow().start;
-    let mut feeder = Feeder::new(version.clone(), first_offset..end, true);
+    let (mut open_feeder, last_offset) = (None, end);
     loop {
         let Range { start, end } = windows.borrow_and_update().clone();
-        if let Some(pieces) = version.get_cached_pieces(start..end.min(start + MAX_HANDOVER_BYTES))
+        let feeder = open_feeder
+            .get_or_insert_with(|| Feeder::new(version.clone(), start..last_offset, true));
+        if let Some(pieces) =
+            version.get_cached_pieces(start..end.min(start + MAX_PREFETCHED_BYTES))
         {
-            *handover.lock() = Handover { offset: start, pieces };
+            *prefetched.lock() = PrefetchedBytes { offset: start, pieces };
         }
         while feeder.position() + BLOCK_BYTES as u64 <= start && feeder.consume_block().is_some() {}
         let block_count = end.div_ceil(BLOCK_BYTES as u64) - start / BLOCK_BYTES as u64;
         if let Err(error) = feeder.feed_extents(block_count.min(MAX_READ_AHEAD_BLOCKS)).await {
             tracing::debug!(%error, "the read-ahead failed");
         }
-        let mut change = timeout(HANDOVER_LIFETIME, windows.changed()).await;
+        let mut change = timeout(PREFETCHED_BYTES_LIFETIME, windows.changed()).await;
         if change.is_err() {
-            *handover.lock() = Handover::default();
+            *prefetched.lock() = PrefetchedBytes::default();
+            change = timeout(IDLE_STREAM_TIMEOUT, windows.changed()).await;
+        }
+        if change.is_err() {
+            open_feeder = None;
             change = Ok(windows.changed().await);
         }
         let Ok(Ok(())) = change else { return };
@@ -110,7 +118,7 @@ impl ReadAhead {
         version: &Arc<PinnedVersion>,
         range: Range<u64>,
     ) -> Option<Vec<Bytes>> {
-        let pieces = self.runs.iter().find_map(|(_, run)| run.handover.lock().get_pieces(&range));
+        let pieces = self.runs.iter().find_map(|(_, run)| run.prefetched.lock().get_pieces(&range));
         let size = version.entry.size;
         match self.pattern.record_read(range) {
             Some(Prediction::Run { run_start, range }) if range.start < size => {

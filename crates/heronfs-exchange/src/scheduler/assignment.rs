@@ -27,6 +27,9 @@ const ZONE_BITMAP_TIMEOUT: Duration = Duration::from_millis(50);
 const LOCAL_SOURCE_FACTOR: f64 = 0.02;
 /// The cost factor for each earlier extent that still has blocks to request.
 const LATER_EXTENT_PENALTY: f64 = 2.0;
+/// A holder's cost rises by this fraction for each 4 MiB that its first block is ahead. Chunks then
+/// complete about in order, so the consumer starts early and has little left at the end.
+const LATER_WORD_COST: f64 = 0.5;
 /// The number of extents of a stream that compete for a request.
 const MAX_COMPETING_EXTENTS: usize = 4;
 /// Such a source gets a random block among this many for each reader at the same position, so
@@ -129,6 +132,9 @@ impl Scheduler {
                     word => (index, word),
                 });
             let Some(earliest) = iter_indexes(words).next() else { continue };
+            if self.sources[&source_id].is_holder() {
+                cost *= 1.0 + LATER_WORD_COST * f64::from(earliest / u64::BITS - unrequested[0].0);
+            }
             let mut first_blocks = Vec::new();
             if self.sources[&source_id].has_fixed_bandwidth() {
                 let unshared: &Vec<u32> =

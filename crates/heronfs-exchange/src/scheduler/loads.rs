@@ -1,8 +1,8 @@
 //! Assigns each chunk to one holder, which reads it from its disk while the link carries others.
 //!
 //! Blocks are requested only from memory, so the window and its delays never include a disk. A
-//! chunk gets a second holder only if that one is expected to be much earlier, with its disk time
-//! counted twice. Under overload every disk has a queue, so no chunk is read twice.
+//! chunk gets a second holder only if that one is expected to be much earlier, even after its disk
+//! time. Under overload every disk has a queue, so hardly any chunk is read twice.
 
 use std::ops::Range;
 use std::time::Duration;
@@ -27,6 +27,8 @@ const MAX_PIPELINED_BLOCKS: usize = 16;
 const DISK_TIME_WEIGHT: f64 = 2.0;
 /// A second holder must be expected to save at least this much.
 const HEDGE_MARGIN_SECONDS: f64 = 0.01;
+/// A holder that is late or silent is expected to stay so for this multiple of the time so far.
+const OVERRUN_FACTOR: u32 = 3;
 /// A holder whose memory is full gets no load for this long.
 const REFUSAL_DELAY: Duration = Duration::from_millis(200);
 
@@ -125,14 +127,13 @@ impl Scheduler {
                 return None;
             }
             let status = source.status.unwrap_or_default();
-            let chunk_fraction = blocks.len() as f64 / f64::from(self.chunk_size.block_count());
-            let disk_micros = if link.available.contains(blocks.start) {
+            let queue_seconds = f64::from(status.queue_micros) / 1e6;
+            let disk_seconds = if link.available.contains(blocks.start) {
                 0.0
             } else if link.buffered.contains(blocks.start) {
-                f64::from(status.queue_micros) / 2.0
+                queue_seconds / 2.0
             } else {
-                let read_micros = f64::from(status.chunk_micros) * chunk_fraction.max(0.25);
-                (f64::from(status.queue_micros) + read_micros) * DISK_TIME_WEIGHT
+                (queue_seconds + self.estimate_read_seconds(source_id, blocks)) * DISK_TIME_WEIGHT
             };
             let lateness = loads.filter(|load| !load.is_loaded).map(|load| now - load.ready_at);
             let silence = lateness.fold(source.get_silence(now), Duration::max);
@@ -143,9 +144,16 @@ impl Scheduler {
                     + self.estimate_transfer_seconds(now, source_id, blocks.len() as u32) / 2.0
                     + self.get_zone_cost(source) * 2.0
             };
-            Some((source_id, disk_micros / 1e6 + network_seconds + silence.as_secs_f64()))
+            Some((source_id, disk_seconds + network_seconds + silence.as_secs_f64()))
         });
         candidates.min_by(|left, right| left.1.total_cmp(&right.1))
+    }
+
+    /// Returns the time of a holder's disk for `blocks`. A seek takes a quarter of a chunk's time.
+    fn estimate_read_seconds(&self, source_id: SourceId, blocks: &Range<u32>) -> f64 {
+        let chunk_micros = self.sources[&source_id].status.unwrap_or_default().chunk_micros;
+        let chunk_fraction = blocks.len() as f64 / f64::from(self.chunk_size.block_count());
+        f64::from(chunk_micros) / 1e6 * chunk_fraction.max(0.25)
     }
 
     /// Returns the time that a source needs for `block_count` blocks if it gets the whole window.
@@ -232,18 +240,17 @@ impl Scheduler {
             let (blocks, block_count) = (first..end, needed.count_range(&(first..end)));
             needed.set_range(blocks.clone(), false);
             let estimate_seconds = |load: &Load| {
-                // A load that has overrun its estimate is expected to need twice as long again.
-                let delay = (load.ready_at - now).max((now - load.ready_at) * 2);
+                let delay = match load.is_loaded {
+                    true => self.sources[&load.source_id].get_silence(now) * OVERRUN_FACTOR,
+                    false => (load.ready_at - now).max((now - load.ready_at) * OVERRUN_FACTOR),
+                };
                 self.estimate_transfer_seconds(now, load.source_id, block_count)
-                    + if load.is_loaded { 0.0 } else { delay.as_secs_f64() }
+                    + delay.as_secs_f64()
             };
-            let idle_seconds = loads.map(estimate_seconds).fold(f64::INFINITY, f64::min)
-                - self.estimate_slack_seconds(blob, &blocks) / 2.0
-                - HEDGE_MARGIN_SECONDS;
-            if idle_seconds > 0.0
-                && let Some((source_id, cost)) = self.choose_holder(now, blob, &blocks)
-                && cost < idle_seconds
-            {
+            let remaining_seconds = loads.map(estimate_seconds).fold(f64::INFINITY, f64::min);
+            let Some((source_id, cost)) = self.choose_holder(now, blob, &blocks) else { continue };
+            let waste = self.estimate_read_seconds(source_id, &blocks) * DISK_TIME_WEIGHT;
+            if cost + waste + HEDGE_MARGIN_SECONDS < remaining_seconds {
                 self.start_load(now, source_id, blob_id, blocks);
             }
         }

@@ -279,3 +279,32 @@ fn failed_lookup_does_not_displace_connected_holders() {
     scenario.scheduler.expire_unused_state(now);
     assert_eq!(scenario.scheduler.blobs[&BLOB_ID].links.len(), 3);
 }
+
+#[test]
+fn stalled_streams_stay_within_the_read_ahead_and_resume() {
+    let mut scenario = Scenario::new(&[Behavior::Healthy; 3]);
+    let mut stream_ids = Vec::new();
+    for _ in 0..20 {
+        scenario.stream_id = 0;
+        scenario.start_read(0);
+        let (now, stream_id) = (scenario.get_time(), scenario.stream_id);
+        scenario.scheduler.request_batch(now, stream_id);
+        scenario.scheduler.advance_stream(now, stream_id, 0, MAX_READ_AHEAD_BLOCKS);
+        scenario.run_steps(700);
+        stream_ids.push((stream_id, std::mem::take(&mut scenario.output)));
+    }
+    assert!(scenario.scheduler.streams.is_empty(), "a stalled stream costs a block nothing");
+    let streams = scenario.scheduler.idle_streams.values();
+    let block_count: u64 = streams.map(Stream::count_undelivered_blocks).sum();
+    assert!((1000..=1536).contains(&block_count), "the streams hold {block_count} blocks");
+
+    let stream_id;
+    (stream_id, scenario.output) = stream_ids.swap_remove(1);
+    for _ in 0..100 {
+        let (now, consumed_count) = (scenario.get_time(), scenario.output.len() / BLOCK_BYTES);
+        scenario.scheduler.advance_stream(now, stream_id, consumed_count as u64, 64);
+        scenario.scheduler.request_batch(now, stream_id);
+        scenario.run_steps(1);
+    }
+    assert!(scenario.output == scenario.content);
+}

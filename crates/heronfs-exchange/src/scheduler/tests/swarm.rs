@@ -158,6 +158,22 @@ fn flash_crowd_is_served_mostly_by_its_readers() {
 }
 
 #[test]
+fn half_of_the_hosts_read_cold_disks_through_a_shutdown_and_each_chunk_about_once() {
+    let shutdown = MassShutdown { reads_per_reader: 2, ..MassShutdown::DISKS };
+    let (model, slowdowns) = shutdown.run_reads(Profile::SHORT_QUEUES.with_disks(0.76), 0);
+    let (worst_slowdown, disk_ratio) = (find_worst(slowdowns), get_disk_ratio(&model));
+    assert!(worst_slowdown < 1.2 && disk_ratio < 1.15, "{worst_slowdown}, {disk_ratio}");
+}
+
+#[test]
+fn owners_keep_their_disks_under_overload() {
+    let shutdown = MassShutdown { reader_count: 48, reads_per_reader: 1, ..MassShutdown::OWNERS };
+    let (model, _) = shutdown.run_reads(Profile::SHORT_QUEUES.with_disks(2.0), 0);
+    let (owner_fraction, disk_ratio) = (count_owner_disks(&model) / 12.0, get_disk_ratio(&model));
+    assert!(owner_fraction > 0.8 && disk_ratio < 1.2, "{owner_fraction}, {disk_ratio}");
+}
+
+#[test]
 fn flash_crowd_mostly_stays_within_its_zones() {
     let (model, _) = Crowd { zone_count: 4, ..Crowd::FLASH }.run_reads(Profile::SHORT_QUEUES, 0);
     let copy_count = model.cross_zone_block_count as f64 / 1024.0;
