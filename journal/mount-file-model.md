@@ -46,3 +46,10 @@ duplicate: its blocked thread would otherwise keep the requests of a killed daem
   the same query, and restarts the system call on a mismatch.
 - **A lookup can see this mount's commit before the commit's reply arrives.** That was why a held `flock` stopped excluding: the
   unknown version got a new inode. A lookup now waits for the inode's commit before it compares versions.
+
+## Costs
+
+`benchmark-mount --file-mib 256`, release builds, two alternating runs on a loaded machine: 4 KiB random writes fell from 9,524 and
+10,084 a second to 1,424 and 2,264. An edit now uploads the rest of each partly overwritten block, which is 16 times the bytes, so
+that no reader can fetch what was overwritten. A background commit after the `close` could do that instead (not built), but a
+crash before it would leave those bytes readable.

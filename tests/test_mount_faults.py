@@ -186,6 +186,26 @@ def test_open_file_survives_an_outage_that_ends_before_its_close(prefix, tmp_pat
         assert hash(directory.read_remote("busy")) == hash(2 * content)
 
 
+def test_lost_upload_is_sent_again_from_the_spool(prefix, tmp_path):
+    def list_chunk_files() -> list[Path]:
+        return [path for path in tmp_path.glob("cluster/peers/**/chunks/**/*") if path.is_file()]
+
+    content = os.urandom(5 * MIB)
+    with (
+        start_cluster(tmp_path / "cluster", peer_count=3) as cluster,
+        cluster.start_mount(tmp_path / "mount", "--timeout", "3s"),
+    ):
+        directory = create_directory(cluster, tmp_path / "mount", prefix)
+        with open(directory / "file", "wb", buffering=0) as file:
+            file.write(content)
+            wait_until(lambda: len(list_chunk_files()) == 3, "the upload of the first chunk", 20)
+            # A commit relies on a holder's confirmation for 2 s.
+            time.sleep(2.5)
+            for path in list_chunk_files():
+                path.unlink()
+        assert hash(directory.read_remote("file")) == hash(content)
+
+
 @pytest.mark.parametrize("stop_signal", [signal.SIGTERM, signal.SIGINT])
 def test_signal_unmounts_and_keeps_open_files_for_recovery(cluster, prefix, tmp_path, stop_signal):
     mount_point = tmp_path / "mount"

@@ -46,9 +46,13 @@ impl MountClient {
         match request {
             Request::CreateDirectory => fs::create_dir_all(directory_path)?,
             Request::Put { name_index, content_id, .. } => {
-                let mut file = File::create(get_path(name_index))?;
+                // An open file follows its node, so only a rename replaces a name atomically.
+                let temporary_name = format!("{}-{content_id}.part", directory.get_name());
+                let temporary_path = self.volume_path.join(temporary_name);
+                let mut file = File::create(&temporary_path)?;
                 file.write_all(&directory.get_content(content_id).to_vec())?;
                 file.sync_all()?;
+                fs::rename(temporary_path, get_path(name_index))?;
             }
             Request::Delete { name_index } => fs::remove_file(get_path(name_index))?,
             Request::Rename { source_index, destination_index } => {
