@@ -90,7 +90,11 @@ impl MountClient {
                     .ok_or(Errno::BADF)?;
                 return Ok(match read_range(directory, file, offset, length) {
                     Response::Found(ids) if ids.contains(&content_id) => {
-                        Response::Found(vec![content_id])
+                        // The 10 s do not apply to a file that this mount itself has unlinked.
+                        match file.metadata()?.nlink() {
+                            0 => Response::Stale,
+                            _ => Response::Found(vec![content_id]),
+                        }
                     }
                     Response::Found(ids) => Response::Invalid(format!("the bytes of {ids:?}")),
                     other => other,
