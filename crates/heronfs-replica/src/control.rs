@@ -22,6 +22,7 @@ use crate::plan::rank::PeerClass;
 use crate::pull::Pulls;
 use crate::reclaim::Reclaim;
 use crate::segment::FillState;
+use crate::summary::Totals;
 use crate::table::SegmentTable;
 use crate::{DeleteReason, ReplicaConfig, ReplicaInput, ReplicaOutput};
 
@@ -58,6 +59,9 @@ pub struct ReplicaControl {
     pub(crate) eviction: Eviction,
     pub(crate) guest: Guest,
     pub(crate) reclaim: Reclaim,
+    pub(crate) totals: Totals,
+    /// The keys from the predecessor to the local peer.
+    nearest_range: KeyRange,
     /// The keys whose swarms include the local peer, unless it is detached.
     member_range: KeyRange,
     /// The local peer is outside the ring: a guest of every swarm, which receives no gossip.
@@ -103,6 +107,8 @@ impl ReplicaControl {
             eviction: Eviction::default(),
             guest: Guest::default(),
             reclaim: Reclaim::new(now),
+            totals: Totals::default(),
+            nearest_range: KeyRange::ALL,
             member_range: KeyRange::ALL,
             is_detached: false,
             is_unreachable: false,
@@ -328,12 +334,19 @@ impl ReplicaControl {
         self.news_deadline.schedule(now + NEWS_DELAY);
     }
 
-    /// Queues the segments whose swarms the local peer has entered or left.
+    /// Queues the segments that have entered or left a range of the local peer.
     fn update_ranges(&mut self, now: BootTime, view: &View) {
-        let range = get_local_range(view, SWARM_PEERS_PER_SIDE);
-        let previous = std::mem::replace(&mut self.member_range, range);
-        for keys in [range.subtract(Some(previous)), previous.subtract(Some(range))].concat() {
-            self.table.defer_keys(keys);
+        let [after, last] =
+            [view.get_predecessor_id(), view.local().peer_id()].map(PeerId::ring_key);
+        let ranges = [
+            (&mut self.member_range, get_local_range(view, SWARM_PEERS_PER_SIDE)),
+            (&mut self.nearest_range, KeyRange { after, last }),
+        ];
+        for (current, range) in ranges {
+            let previous = std::mem::replace(current, range);
+            for keys in [range.subtract(Some(previous)), previous.subtract(Some(range))].concat() {
+                self.table.defer_keys(keys);
+            }
         }
         self.subscriber.update_range(now, view);
     }
@@ -347,6 +360,11 @@ impl ReplicaControl {
     /// Returns whether the local peer is in the swarm of `key`.
     pub(crate) fn is_member(&self, key: RingKey) -> bool {
         !self.is_detached && self.member_range.contains(key)
+    }
+
+    /// Returns whether the local peer is the one that reports the segments at `key`.
+    pub(crate) fn is_nearest(&self, key: RingKey) -> bool {
+        !self.is_detached && self.nearest_range.contains(key)
     }
 
     fn handle_local_change(&mut self, now: BootTime, view: &View) {

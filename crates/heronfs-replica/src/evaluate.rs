@@ -58,6 +58,7 @@ impl ReplicaControl {
             self.drops.set_plan(now, index, None);
         }
         self.publish_state(now, index);
+        self.update_totals(now, view, index);
         self.table.set_deadline(index, schedule.deadline);
         let segment = &self.table[index];
         if !is_stored && segment.records.is_empty() && !segment.has_activity() {

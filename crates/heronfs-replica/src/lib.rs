@@ -21,6 +21,7 @@ mod pull;
 mod query;
 mod reclaim;
 mod segment;
+mod summary;
 mod table;
 
 pub use config::{Policy, ReplicaConfig};

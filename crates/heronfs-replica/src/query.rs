@@ -1,14 +1,11 @@
 //! The answers to lookups and status requests.
 
-use heronfs_proto::admin::{MAX_SEGMENTS_AT_RISK, SegmentAtRisk};
 use heronfs_proto::control::Holder;
-use heronfs_proto::replica::KeyRange;
 use heronfs_proto::ring::PeerInfo;
-use heronfs_proto::{BootTime, ChunkBitmap, Contact, MIN_COPIES, SegmentId};
+use heronfs_proto::{BootTime, ChunkBitmap, Contact, SegmentId};
 use heronfs_ring::View;
 
-use crate::counts::MAX_COUNT;
-use crate::{CopySummary, ReplicaControl, rank_for_placement};
+use crate::{ReplicaControl, rank_for_placement};
 
 impl ReplicaControl {
     /// Returns the durable local chunks that are not marked for a drop.
@@ -61,31 +58,5 @@ impl ReplicaControl {
     /// Returns the number of segments in memory, which determines the memory in use.
     pub fn count_known_segments(&self) -> usize {
         self.table.count_segments()
-    }
-
-    /// Counts copies for a status report. This visits the segments that it covers.
-    pub fn summarize_copies(&self, view: &View) -> CopySummary {
-        let mut summary = CopySummary::default();
-        let is_nearest = |_: &_| !view.local().detached;
-        let nearest_keys = KeyRange {
-            after: view.get_predecessor_id().ring_key(),
-            last: view.local().peer_id().ring_key(),
-        };
-        let intervals = nearest_keys.subtract(None).into_iter().filter(is_nearest);
-        let segments = intervals.flat_map(|keys| self.table.list_segments_at(keys));
-        for segment in segments.filter(|segment| !segment.is_dead) {
-            let census = self.take_census(self.start_time, view, segment);
-            for (count, total) in (0..=MAX_COUNT).zip(&mut summary.copy_histogram) {
-                let chunks = census.select_below(count + 1) & census.counts.select_at_least(count);
-                *total += u64::from(chunks.count_ones());
-            }
-            if let Some(copy_count) =
-                (0..MIN_COPIES).find(|count| census.select_below(count + 1) != 0)
-                && summary.segments_at_risk.len() < MAX_SEGMENTS_AT_RISK
-            {
-                summary.segments_at_risk.push(SegmentAtRisk { segment_id: segment.id, copy_count });
-            }
-        }
-        summary
     }
 }

@@ -9,6 +9,7 @@ use serde::{Deserialize, Serialize};
 use crate::backoff::{Backoff, Deadline};
 use crate::gossip::LinkIndex;
 use crate::pull::PullState;
+use crate::summary::SegmentHistogram;
 
 /// A segment that the local peer holds, or that a peer advertises to it.
 #[derive(Debug)]
@@ -22,6 +23,8 @@ pub(crate) struct Segment {
     pub is_dead: bool,
     /// The publisher has a state for this segment that is not the default.
     pub is_published: bool,
+    /// This segment's share of the totals in a status report.
+    pub histogram: SegmentHistogram,
     /// The time of the next evaluation.
     pub deadline: Deadline,
     /// Absent for an idle segment, to save memory.
@@ -97,6 +100,7 @@ impl Segment {
             fill: FillState::default(),
             is_dead: false,
             is_published: false,
+            histogram: SegmentHistogram::default(),
             deadline: Deadline::default(),
             activity: None,
         }

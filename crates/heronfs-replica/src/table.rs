@@ -15,11 +15,14 @@ use crate::segment::Segment;
 /// The index of a segment in the table. It is reused after the segment is removed.
 pub(crate) type SegmentIndex = usize;
 
+/// A hash table moves every entry when it grows, which takes too long for one large table.
+const SHARD_COUNT: usize = 32;
+
 #[derive(Debug, Default)]
 pub(crate) struct SegmentTable {
     segments: Slab<Segment>,
     /// Gossip names segments by ID, and deriving a ring key from one takes a BLAKE3 hash.
-    by_id: HashTable<u32>,
+    by_id: [HashTable<u32>; SHARD_COUNT],
     by_key: BTreeSet<(RingKey, SegmentIndex)>,
     deadlines: BTreeSet<(BootTime, SegmentIndex)>,
     /// The segments that the current input has changed, as a stack and as a set.
@@ -38,14 +41,16 @@ fn hash_segment_id(segment_id: SegmentId) -> u64 {
     words.into_iter().fold(volume_id.0 as u64, |hash, word| mix_hash(hash ^ word))
 }
 
-fn convert_to_entries(keys: RangeInclusive<RingKey>) -> RangeInclusive<(RingKey, SegmentIndex)> {
-    (*keys.start(), 0)..=(*keys.end(), SegmentIndex::MAX)
+/// Uses bits of `hash` that `HashTable` does not.
+fn get_shard_index(hash: u64) -> usize {
+    (hash >> 40) as usize % SHARD_COUNT
 }
 
 impl SegmentTable {
     pub fn find(&self, segment_id: SegmentId) -> Option<SegmentIndex> {
         let is_match = |&index: &u32| self[index as usize].id == segment_id;
-        self.by_id.find(hash_segment_id(segment_id), is_match).map(|&index| index as usize)
+        let hash = hash_segment_id(segment_id);
+        self.by_id[get_shard_index(hash)].find(hash, is_match).map(|&index| index as usize)
     }
 
     /// Returns the segment, which is created if necessary, and queues its evaluation.
@@ -54,7 +59,8 @@ impl SegmentTable {
             let key = segment_id.ring_key();
             let index = self.segments.insert(Segment::new(segment_id, key));
             let hash_entry = |&index: &u32| hash_segment_id(self.segments[index as usize].id);
-            self.by_id.insert_unique(hash_segment_id(segment_id), index as u32, hash_entry);
+            let hash = hash_segment_id(segment_id);
+            self.by_id[get_shard_index(hash)].insert_unique(hash, index as u32, hash_entry);
             self.by_key.insert((key, index));
             index
         });
@@ -65,7 +71,8 @@ impl SegmentTable {
     pub fn remove(&mut self, index: SegmentIndex) {
         self.set_deadline(index, Deadline::default());
         let segment = self.segments.remove(index);
-        let entry = self.by_id.find_entry(hash_segment_id(segment.id), |&it| it as usize == index);
+        let hash = hash_segment_id(segment.id);
+        let entry = self.by_id[get_shard_index(hash)].find_entry(hash, |&it| it as usize == index);
         entry.expect("every segment is in by_id").remove();
         self.by_key.remove(&(segment.key, index));
     }
@@ -106,17 +113,10 @@ impl SegmentTable {
 
     /// Adds the segments at `keys` to the backlog.
     pub fn defer_keys(&mut self, keys: RangeInclusive<RingKey>) {
-        for (_, index) in self.by_key.range(convert_to_entries(keys)) {
+        for (_, index) in self.by_key.range((*keys.start(), 0)..=(*keys.end(), SegmentIndex::MAX)) {
             self.backlog.grow_and_insert(*index);
             self.has_backlog = true;
         }
-    }
-
-    pub fn list_segments_at(
-        &self,
-        keys: RangeInclusive<RingKey>,
-    ) -> impl Iterator<Item = &Segment> {
-        self.by_key.range(convert_to_entries(keys)).map(|&(_, index)| &self[index])
     }
 
     /// Returns the next segment to evaluate.

@@ -38,7 +38,7 @@ impl PeerCore {
     /// Returns this peer's own view.
     pub fn get_status(&self, now: BootTime) -> PeerStatus {
         let view = self.view();
-        let copies = self.replica.summarize_copies(view);
+        let copies = self.replica.summarize_copies();
         let neighbors = view.list_peers().filter(|peer| peer.peer_id() != view.local().peer_id());
         PeerStatus {
             summary: PeerSummary {

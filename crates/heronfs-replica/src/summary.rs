@@ -1,0 +1,55 @@
+//! The copy counts for a status report. Each evaluation updates them, so a report visits no segment.
+
+use std::collections::BTreeMap;
+
+use heronfs_proto::admin::{COPY_HISTOGRAM_BUCKETS, MAX_SEGMENTS_AT_RISK, SegmentAtRisk};
+use heronfs_proto::{BootTime, MIN_COPIES, SegmentId};
+use heronfs_ring::View;
+
+use crate::table::SegmentIndex;
+use crate::{CopySummary, ReplicaControl};
+
+/// Element `i` counts the chunks of one segment that have `i` copies.
+pub(crate) type SegmentHistogram = [u8; COPY_HISTOGRAM_BUCKETS];
+
+/// The sums over the segments to whose key the local peer is nearest.
+#[derive(Debug, Default)]
+pub(crate) struct Totals {
+    copy_histogram: [u64; COPY_HISTOGRAM_BUCKETS],
+    /// The lowest copy count of each segment that is below the minimum.
+    low_counts: BTreeMap<SegmentId, u8>,
+}
+
+impl ReplicaControl {
+    /// Returns the copy counts for a status report.
+    pub fn summarize_copies(&self) -> CopySummary {
+        let segments_at_risk = (self.totals.low_counts.iter().take(MAX_SEGMENTS_AT_RISK))
+            .map(|(&segment_id, &copy_count)| SegmentAtRisk { segment_id, copy_count })
+            .collect();
+        CopySummary { copy_histogram: self.totals.copy_histogram, segments_at_risk }
+    }
+
+    pub(crate) fn update_totals(&mut self, now: BootTime, view: &View, index: SegmentIndex) {
+        let segment = &self.table[index];
+        let mut histogram = SegmentHistogram::default();
+        if !segment.is_dead && self.is_nearest(segment.key) {
+            let census = self.take_census(now, view, segment);
+            for (count, chunk_count) in (0..).zip(&mut histogram) {
+                let chunks = census.select_below(count + 1) & census.counts.select_at_least(count);
+                *chunk_count = chunks.count_ones() as u8;
+            }
+        }
+        let segment_id = segment.id;
+        let previous = std::mem::replace(&mut self.table[index].histogram, histogram);
+        if previous == histogram {
+            return;
+        }
+        for (bucket, total) in self.totals.copy_histogram.iter_mut().enumerate() {
+            *total = *total + u64::from(histogram[bucket]) - u64::from(previous[bucket]);
+        }
+        match (0..MIN_COPIES).find(|&count| histogram[usize::from(count)] > 0) {
+            Some(copy_count) => self.totals.low_counts.insert(segment_id, copy_count),
+            None => self.totals.low_counts.remove(&segment_id),
+        };
+    }
+}
