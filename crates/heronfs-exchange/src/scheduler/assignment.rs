@@ -15,8 +15,6 @@ use super::stream::{Fetch, StreamId};
 use crate::block::BlockId;
 use crate::block_set::iter_indexes;
 
-/// The cost factor of a source of fixed bandwidth for a block that a reader in this zone has too.
-const SHARED_BLOCK_PENALTY: f64 = 2.0;
 /// A source in another zone costs this many target delays more. A factor instead would multiply
 /// its congestion too, and keep a reader at a saturated source of its own zone.
 const OTHER_ZONE_TARGET_COUNT: f64 = 20.0;
@@ -32,7 +30,7 @@ const LATER_EXTENT_PENALTY: f64 = 2.0;
 const LATER_WORD_COST: f64 = 0.5;
 /// The number of extents of a stream that compete for a request.
 const MAX_COMPETING_EXTENTS: usize = 4;
-/// Such a source gets a random block among this many for each reader at the same position, so
+/// A holder gets a random block among this many for each reader at the same position, so
 /// that the readers fetch different blocks and then exchange them.
 const SPREAD_BLOCKS_PER_READER: usize = 24;
 const MAX_SPREAD_BLOCKS: usize = 384;
@@ -140,9 +138,6 @@ impl Scheduler {
                 let unshared: &Vec<u32> =
                     unshared.get_or_insert_with(|| self.list_unshared_blocks(blob, &unrequested));
                 first_blocks.extend(unshared.iter().filter(|&&index| available.contains(index)));
-                if first_blocks.is_empty() {
-                    cost *= SHARED_BLOCK_PENALTY;
-                }
             }
             if first_blocks.is_empty() {
                 first_blocks.push(earliest);

@@ -9,8 +9,9 @@
 
 use heronfs_proto::{BLOCK_BYTES, BootTime};
 
-/// The rate is an average over this many blocks, and counts as a peak from the second number on.
+/// The rate is an average over this many blocks.
 const RATE_SAMPLE_COUNT: f64 = 128.0;
+/// An average over fewer blocks than this is no peak.
 const MIN_PEAK_SAMPLE_COUNT: f64 = 48.0;
 /// After a stall, up to a window of blocks arrives at once and would count as a peak. The average
 /// therefore includes this many more blocks for each block of the floor.
@@ -20,7 +21,7 @@ const SAMPLES_PER_FLOOR_BLOCK: f64 = 5.0;
 const PEAK_FRACTION: f64 = 0.99;
 /// The fraction is lower by this much at the highest floor, and in proportion below it. Where the
 /// uplinks of a crowd do not suffice, that spreads the shortage over more of its readers.
-const MAX_CONCESSION: f64 = 0.1;
+const MAX_TARGET_RATE_REDUCTION: f64 = 0.1;
 /// At the highest floor, the peak approaches the rate within about this many blocks, because the
 /// link has become slower or is shared. A lower floor slows that in proportion.
 const PEAK_DECAY_BLOCKS: f64 = 4000.0;
@@ -38,13 +39,9 @@ pub(super) struct RateFloor {
     /// The average interval between blocks, and its minimum.
     block_seconds: f64,
     peak_block_seconds: Option<f64>,
-    /// The fraction by which the peak rate has risen within the average's length. The floor aims
-    /// this much higher, because a rising peak is not yet the rate of the link.
-    peak_growth: f64,
     sample_count: f64,
     capacity: u64,
-    /// The capacity in blocks per second. It decays like the peak, but is separate from it: the
-    /// first peak above a low capacity is no growth.
+    /// The capacity in blocks per second. It decays like the peak.
     capacity_rate: f64,
     /// The arrival of the previous block, if the link has been in demand since then.
     previous_block_at: Option<BootTime>,
@@ -85,17 +82,15 @@ impl RateFloor {
 
         let max_count = MAX_FLOOR_BLOCKS.min(MAX_FLOOR_SECONDS / self.block_seconds);
         let peak_seconds = self.peak_block_seconds.get_or_insert(self.block_seconds);
-        let level = (self.block_count / max_count).min(1.0);
-        *peak_seconds += (self.block_seconds - *peak_seconds) * level / PEAK_DECAY_BLOCKS;
-        self.peak_growth *= 1.0 - 1.0 / RATE_SAMPLE_COUNT;
-        self.peak_growth += (*peak_seconds / self.block_seconds - 1.0).max(0.0);
+        let floor_fraction = (self.block_count / max_count).min(1.0);
+        *peak_seconds += (self.block_seconds - *peak_seconds) * floor_fraction / PEAK_DECAY_BLOCKS;
         *peak_seconds = peak_seconds.min(self.block_seconds);
-        let growing_rate = (1.0 + self.peak_growth) / *peak_seconds;
+        let peak_rate = peak_seconds.recip();
         self.capacity_rate +=
-            (self.block_seconds.recip() - self.capacity_rate) * level / PEAK_DECAY_BLOCKS;
+            (self.block_seconds.recip() - self.capacity_rate) * floor_fraction / PEAK_DECAY_BLOCKS;
 
-        let fraction = PEAK_FRACTION - level * MAX_CONCESSION;
-        let deficit = seconds * growing_rate.max(self.capacity_rate) * fraction - 1.0;
+        let fraction = PEAK_FRACTION - floor_fraction * MAX_TARGET_RATE_REDUCTION;
+        let deficit = seconds * peak_rate.max(self.capacity_rate) * fraction - 1.0;
         if is_window_full || deficit < 0.0 {
             self.block_count = (self.block_count + deficit).max(MIN_FLOOR_BLOCKS).min(max_count);
         }
