@@ -286,7 +286,7 @@ def test_user_with_read_access_cannot_open_for_writing(cluster, prefix, tmp_path
             os.open(directory / "file", os.O_WRONLY)
 
 
-@pytest.mark.parametrize("spool_limit", ["2MiB", "1GiB"])
+@pytest.mark.parametrize("spool_limit", ["64KiB", "2MiB", "1GiB"])
 def test_streamed_file_is_patched_without_a_second_upload(cluster, prefix, tmp_path, spool_limit):
     directory = create_directory(cluster, tmp_path / "mount", prefix)
     with cluster.start_mount(

@@ -41,6 +41,8 @@ use crate::watchdog::{Watchdog, supervise_watchdog};
 
 /// The default of [`MountOptions::spool_limit_bytes`].
 pub const DEFAULT_SPOOL_LIMIT_BYTES: u64 = 16 << 30;
+/// Every write passes through the spool, so a lower limit is raised to this.
+const MIN_SPOOL_LIMIT_BYTES: u64 = adapter::MAX_WRITE_BYTES as u64 + spool::RANGE_OVERHEAD_BYTES;
 /// The threads that read requests from the kernel. They never wait for the network. The kernel
 /// wakes them in turn, so more of them only make each one colder (journal/mount-performance.md).
 const SESSION_THREAD_COUNT: usize = 2;
@@ -73,8 +75,8 @@ pub async fn serve_mount(
     on_ready: impl FnOnce(),
     shutdown: impl Future<Output = ()>,
 ) -> io::Result<()> {
-    let spool_directory =
-        SpoolDirectory::open(&options.spool_directory, options.spool_limit_bytes)?;
+    let spool_limit_bytes = options.spool_limit_bytes.max(MIN_SPOOL_LIMIT_BYTES);
+    let spool_directory = SpoolDirectory::open(&options.spool_directory, spool_limit_bytes)?;
     detach_dead_mount(mount_point)?;
     let file_system = Arc::new(FileSystem::new(client, spool_directory, Watchdog::new()?));
     let poller = Arc::new(BusyPoller::default());

@@ -14,7 +14,7 @@ use crate::recovery::RecoveryDirectory;
 
 /// Each separate range is charged this much beyond its length, for its partly used disk block.
 /// The size limit therefore also bounds the number of ranges in memory.
-const RANGE_OVERHEAD_BYTES: u64 = 4096;
+pub(crate) const RANGE_OVERHEAD_BYTES: u64 = 4096;
 
 /// The location and the size limit of all spools of a mount.
 #[derive(Debug)]
