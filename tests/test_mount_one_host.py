@@ -148,6 +148,13 @@ def test_close_of_a_duplicate_acknowledges_the_writes_of_its_process(directory):
         assert directory.read_remote("file") == b"by a thread"
 
 
+def test_close_acknowledges_a_truncation_to_the_same_length(directory):
+    with open(directory / "file", "wb") as file:
+        file.truncate(0)
+        os.close(os.dup(file.fileno()))
+        assert directory.has_remote("file")
+
+
 @pytest.mark.parametrize("script", ["cat", "exec 3<&0; cat <&3 &"])
 @pytest.mark.parametrize("output", [b"", b"next"])
 def test_redirection_keeps_the_old_version_until_the_job_ends(directory, script, output):

@@ -131,7 +131,7 @@ impl FileSystem {
             handle_id.map(|handle_id| state.get_handle(handle_id)).transpose()?;
             let length = compute_length(state.get_length());
             self.check_length(length)?;
-            if length != state.get_length() {
+            if length != state.get_length() || state.draft.is_some() {
                 let content = self.prepare_content(&mut locked, &state);
                 content.truncate(length)?;
                 record_anonymous_edit(&mut state, content, length);
