@@ -6,7 +6,7 @@ use heronfs_index::IndexInput;
 use heronfs_proto::BootTime;
 use heronfs_proto::admin::RetireProgress;
 use heronfs_proto::consensus::Availability;
-use heronfs_replica::PeerClass;
+use heronfs_replica::{PeerClass, accepts_uploads};
 
 use super::{HostState, PeerCore, PeerOutput};
 
@@ -42,7 +42,9 @@ impl PeerCore {
         self.host = host;
         let local = self.view().local().clone();
         let tolerance = host.capacity_bytes.min(local.capacity_bytes) / USAGE_CHANGE_DIVISOR;
-        let is_usage_due = now - self.usage_announced_at >= USAGE_ANNOUNCEMENT_INTERVAL;
+        // In the space that is kept for repair, one chunk can decide who pulls or evicts.
+        let is_usage_due = now - self.usage_announced_at >= USAGE_ANNOUNCEMENT_INTERVAL
+            || !accepts_uploads(host.used_bytes, host.capacity_bytes);
         let is_moved = host.address != local.contact.address;
         let is_changed = is_moved
             || PeerClass::from_usage(host.used_bytes, host.capacity_bytes)
