@@ -258,6 +258,8 @@ fn small_change_in_used_space_is_announced_late_and_a_threshold_at_once() {
     assert_eq!(report_usage(8490, 0), 8450);
     assert_eq!(report_usage(8490, 30), 8490);
     assert_eq!(report_usage(8510, 0), 8510);
+    assert_eq!(report_usage(9890, 0), 9890);
+    assert_eq!(report_usage(9900, 0), 9900);
 }
 
 #[test]

@@ -12,7 +12,8 @@ use super::{HostState, PeerCore, PeerOutput};
 
 /// The interval at which a leaving peer checks whether it may exit.
 const LEAVE_CHECK_INTERVAL: Duration = Duration::from_millis(100);
-/// Neighbors hear of a change in space at once if it exceeds the capacity divided by this.
+/// Neighbors hear of a change in space at once if it exceeds the capacity, or the free space of a
+/// nearly full peer, divided by this.
 const USAGE_CHANGE_DIVISOR: u64 = 100;
 /// They hear of a smaller change in the used space after at most this long.
 const USAGE_ANNOUNCEMENT_INTERVAL: Duration = Duration::from_secs(30);
@@ -41,10 +42,13 @@ impl PeerCore {
     pub(super) fn update_host_state(&mut self, now: BootTime, host: HostState) {
         self.host = host;
         let local = self.view().local().clone();
-        let tolerance = host.capacity_bytes.min(local.capacity_bytes) / USAGE_CHANGE_DIVISOR;
         // In the space that is kept for repair, one chunk can decide who pulls or evicts.
-        let is_usage_due = now - self.usage_announced_at >= USAGE_ANNOUNCEMENT_INTERVAL
-            || !accepts_uploads(host.used_bytes, host.capacity_bytes);
+        let reference_bytes = match accepts_uploads(host.used_bytes, host.capacity_bytes) {
+            true => host.capacity_bytes.min(local.capacity_bytes),
+            false => host.capacity_bytes.saturating_sub(host.used_bytes),
+        };
+        let tolerance = reference_bytes / USAGE_CHANGE_DIVISOR;
+        let is_usage_due = now - self.usage_announced_at >= USAGE_ANNOUNCEMENT_INTERVAL;
         let is_moved = host.address != local.contact.address;
         let is_changed = is_moved
             || PeerClass::from_usage(host.used_bytes, host.capacity_bytes)
