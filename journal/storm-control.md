@@ -44,3 +44,17 @@ The machine had a load average of 50 to 140 from other work. The two runs at 1.1
 as the others, so repair was not faster in them; one of them showed 1.09 before the fault. I attribute
 them to starved measurement threads, and did not confirm it. A sixth run, whose write had left chunks on
 different holders, took 98 s at 1.15.
+
+## Capacity beside steady traffic
+
+Bursts were sent only while foreground traffic was under 10% of the estimate, which starts at 20 Mbit/s. Beside a stream of
+5 Mbit/s, repair on 1 Gbit/s therefore stayed below 20 Mbit/s.
+
+- **Persisting the estimate** does not help a peer that has never measured it. Not built.
+- **Bursts at all times** would delay the requests of every reader. Not built.
+- **One burst of 50 ms every 15 s, repeated at once while the estimate grows.** Chosen. It costs a full link 0.3%. The credit
+  does not expire, because the two ends of a pull probe at different times. In the unit model of both ends, repair has at least 45%
+  of the link after 30 s beside a stream of 200 Mbit/s, and 74% beside 5 Mbit/s.
+
+Each direction has its own estimate. `link_busy` still compares with the higher one: with its own, a direction that no repair had
+probed was busy beside a stream of 50 Mbit/s.
