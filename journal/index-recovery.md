@@ -134,3 +134,36 @@ also showed that a replaced peer with a seal above the current generation would 
 Each of these changes to the code fails at least one scenario test: no fsync of the seal, no fsync of the log, no
 margin, an acknowledgement from 2 peers, a read confirmed by an earlier heartbeat round, and counting in the applied
 configuration. The last one passed every scenario at first, and now has its own.
+
+## Wiped voters in groups of 3 to 8
+
+A wiped data directory gives a peer a new ID, and a recovery counted replies by ID. The scenario tests and the simulator wipe only
+the content, so they missed that 8 peers with 2 wiped, or 6 with 1, never recovered from a power cut.
+
+| option | result |
+|---|---|
+| Lower the quorum for even sizes, whose majorities overlap in two voters (kept) | 6 of 8 and 5 of 6 suffice. It does not help 4, 5 or 7 voters. |
+| Any peer at a voter's address counts as that voter with an empty disk | Lost a write in the model, and another in the simulator; see below. |
+| The same for 9 voters | Not built. On a campus with DHCP it would use up the two tolerated disks although none has failed, and 7 of 9 need no substitute. |
+| Below 9 voters, a peer that was first started at that address counts, and the margin is always two (chosen) | No violation. |
+
+The model passed with one recovery and failed with two. The cause, inferred from the steps and confirmed by the fix: a replaced voter can
+return without a restart, as from a suspend, and then did not raise the quorum. Groups below 9 therefore treat every voter as restarted.
+Then a simulator seed restored two backups of a former group of 3 while an unrelated peer had been given the third address, and the old
+group revived. A substitute must now be at the address at which its ID was created.
+
+Exhaustive searches with two bad disks, of which each voter with a substitute is one, and may keep running:
+
+| voters | substitutes | recoveries | other steps | states |
+|---|---|---|---|---|
+| 3 | 2 | 2 | | 933,956 |
+| 3 | 1 | 1 | a write, a replacement | 2,749,879 |
+| 4 | 1 | 2 | | 920,893 |
+| 4 | 2 | 2 | | 6,252,000 |
+| 4 | 2 | 1 | a write, an election | 2,053,312 |
+| 6 | 0 | 2 | | 3,058,163 |
+| 7 | 2 | 1 | a write | 6,151,279 |
+| 8 | 0 | 1 | a write | 667,700 |
+| 8 | 2 | 1 | a write | 19,516,313 |
+
+With 5 voters, two substitutes and a third bad disk, the model loses a write, so three empty disks still need a forced recovery.

@@ -115,7 +115,7 @@ impl Group {
         self.instance.as_ref()?.get_leader(now)
     }
 
-    fn describe_state(&self, now: BootTime) -> MemberState {
+    fn describe_state(&self, context: &Context) -> MemberState {
         let store = self.store();
         let successors = store.get_removal().into_iter().flat_map(Configuration::list_voters);
         MemberState {
@@ -123,7 +123,8 @@ impl Group {
             applied: store.record().applied,
             promised: store.record().promised,
             is_running: self.instance.is_some(),
-            leader: self.get_leader(now),
+            leader: self.get_leader(context.now),
+            is_at_first_address: context.host.config.first_address == Some(context.local.address),
             successors: successors.map(|(_, contact)| contact).collect(),
         }
     }
@@ -242,7 +243,7 @@ impl Group {
         }
         let delay = if self.instance.is_some() { ELECTION_ALLOWANCE } else { Duration::ZERO };
         let mut recovery = self.recovery.take().unwrap_or_else(|| Recovery::new(now, delay));
-        match recovery.advance(context, self.store(), self.describe_state(now)) {
+        match recovery.advance(context, self.store(), self.describe_state(context)) {
             Some(decision) => {
                 recovery.finish(context.host, GroupResponse::NotRequired);
                 self.found_generation(context, decision)

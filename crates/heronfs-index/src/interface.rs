@@ -15,6 +15,8 @@ use heronfs_proto::{ChunkSize, Contact, Identity, PeerId, RingKey, VolumeId};
 pub struct IndexConfig {
     /// This peer and its advertised address.
     pub local: Contact,
+    /// The address that the peer had when its ID was created, if that is known.
+    pub first_address: Option<std::net::SocketAddr>,
     /// The chunk size of the cluster.
     pub chunk_size: ChunkSize,
     /// The seed of all random choices. Member IDs derive from it, so safety requires a different

@@ -271,13 +271,7 @@ impl Recovery {
             .any(|leader| leader.peer_id != local_id);
         let mut replies: BTreeMap<_, _> = reports
             .iter()
-            .map(|report| {
-                let Sender { member_id, contact, .. } = report.sender;
-                (
-                    contact.peer_id,
-                    QuorumReply { member_id, contact, position: report.state.position },
-                )
-            })
+            .map(|it| (it.sender.contact.peer_id, QuorumReply::new(it.sender, &it.state)))
             .collect();
         let is_possible = !has_other_leader
             && has_recovery_quorum(configuration, position, &replies, QUORUM_RULE);

@@ -42,7 +42,7 @@ impl IndexStorage for FileStorage {
         if let Some(directory) = self.path.parent().filter(|path| !path.as_os_str().is_empty()) {
             File::open(directory)?.sync_all()?;
         }
-        let reserve = Reserve { path: self.path.with_extension("reserve") };
+        let reserve = Reserve::new(self.path.with_extension("reserve"));
         Ok(Box::new(DatabaseFile { file, path: self.path.clone(), reserve }))
     }
 

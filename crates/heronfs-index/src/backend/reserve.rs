@@ -6,6 +6,7 @@
 use std::fs::File;
 use std::io;
 use std::path::PathBuf;
+use std::sync::atomic::{AtomicU64, Ordering};
 
 use heronfs_proto::consensus::AcceptedWrites;
 use rustix::fs::{FallocateFlags, fallocate, fstatvfs};
@@ -25,12 +26,19 @@ const MIN_FREE_BYTES: u64 = 4 << 20;
 /// The file that holds the space.
 #[derive(Debug)]
 pub(super) struct Reserve {
-    pub(super) path: PathBuf,
+    path: PathBuf,
+    /// The target size that the file is known to have, or 0. It saves system calls in each flush.
+    reached_bytes: AtomicU64,
 }
 
 impl Reserve {
+    pub(super) fn new(path: PathBuf) -> Self {
+        Self { path, reached_bytes: AtomicU64::new(0) }
+    }
+
     /// Gives one step back to the file system. Returns `false` if the reserve is empty.
     pub(super) fn release_step(&self) -> io::Result<bool> {
+        self.reached_bytes.store(0, Ordering::Relaxed);
         let file = open_private_file(&self.path)?;
         let length = file.metadata()?.len();
         file.set_len(length.saturating_sub(STEP_BYTES))?;
@@ -42,8 +50,15 @@ impl Reserve {
     pub(super) fn resize_for(&self, database: &File) -> io::Result<AcceptedWrites> {
         let target_bytes =
             BASE_BYTES + count_allocated_bytes(database)?.next_multiple_of(STEP_BYTES);
+        if self.reached_bytes.load(Ordering::Relaxed) == target_bytes {
+            return Ok(AcceptedWrites::All);
+        }
         // Without a free inode, or without `fallocate`, only the free space counts.
         let reserved_bytes = self.resize_file(target_bytes).unwrap_or(0);
+        self.reached_bytes.store(
+            if reserved_bytes >= target_bytes { target_bytes } else { 0 },
+            Ordering::Relaxed,
+        );
         Ok(match reserved_bytes + count_free_bytes(database)? {
             usable_bytes if usable_bytes < MIN_BYTES => AcceptedWrites::None,
             usable_bytes if usable_bytes < target_bytes / 2 => AcceptedWrites::Removals,

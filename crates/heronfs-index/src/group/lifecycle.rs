@@ -148,7 +148,7 @@ impl Group {
             && let Some((proposer, is_confirmation)) = self.unanswered_seal.take()
             && self.sealed_by == Some(proposer.member_id)
         {
-            let state = self.describe_state(context.now);
+            let state = self.describe_state(context);
             context.send(proposer.contact, MessageBody::Promise { is_confirmation, state });
         }
     }

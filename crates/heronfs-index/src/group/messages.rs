@@ -15,7 +15,7 @@ impl Group {
     }
 
     pub(super) fn send_state(&self, context: &mut Context, recipient: Sender) {
-        context.send(recipient.contact, MessageBody::State(self.describe_state(context.now)));
+        context.send(recipient.contact, MessageBody::State(self.describe_state(context)));
     }
 
     pub(crate) fn handle_message(

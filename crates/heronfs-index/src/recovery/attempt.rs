@@ -77,7 +77,7 @@ impl Attempt {
         state: &MemberState,
     ) {
         let Sender { member_id, contact, .. } = sender;
-        let reply = QuorumReply { member_id, contact, position: state.position };
+        let reply = QuorumReply::new(sender, state);
         let promised_id = self.promises.get(&contact.peer_id).map(|promise| promise.member_id);
         let replies = match (&mut self.confirmations, is_confirmation) {
             _ if state.promised != self.generation => return,

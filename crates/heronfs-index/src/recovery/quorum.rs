@@ -3,9 +3,11 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use heronfs_proto::consensus::{
-    Configuration, LogPosition, MIN_VOTER_COUNT, MemberId, Members, TARGET_VOTER_COUNT,
+    Configuration, LogPosition, MIN_VOTER_COUNT, MemberId, MemberState, Members, TARGET_VOTER_COUNT,
 };
 use heronfs_proto::{Contact, PeerId};
+
+use crate::context::Sender;
 
 /// The number of old or empty disks that a recovery tolerates.
 pub const TOLERATED_DISK_COUNT: usize = 2;
@@ -31,6 +33,15 @@ pub struct QuorumReply {
     pub contact: Contact,
     /// The end of its log, or `None` if it has no state.
     pub position: Option<LogPosition>,
+    /// Whether it may be a substitute. A peer that has moved to an address says nothing of its voter.
+    pub is_at_first_address: bool,
+}
+
+impl QuorumReply {
+    pub(super) fn new(sender: Sender, state: &MemberState) -> Self {
+        let MemberState { position, is_at_first_address, .. } = *state;
+        Self { member_id: sender.member_id, contact: sender.contact, position, is_at_first_address }
+    }
 }
 
 /// Returns whether `contact` may answer for one of `voters`, as that voter with an empty disk.
@@ -49,7 +60,9 @@ pub fn match_replies(
     voters: &Members,
     replies: &BTreeMap<PeerId, QuorumReply>,
 ) -> BTreeMap<MemberId, QuorumReply> {
-    let substitutes = replies.values().filter(|reply| is_substitute(voters, reply.contact));
+    let substitutes = replies
+        .values()
+        .filter(|reply| reply.is_at_first_address && is_substitute(voters, reply.contact));
     let mut substitutes: BTreeMap<_, _> = substitutes
         .map(|reply| (reply.contact.address, QuorumReply { position: None, ..*reply }))
         .collect();

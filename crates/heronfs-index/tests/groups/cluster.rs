@@ -37,6 +37,7 @@ type Filter = Box<dyn FnMut(usize, usize, &MessageBody) -> bool>;
 
 pub struct Peer {
     pub contact: Contact,
+    pub first_address: SocketAddr,
     pub zone: String,
     pub storage: MemoryStorage,
     pub hosting: Option<HostedGroup>,
@@ -111,6 +112,7 @@ impl Cluster {
         let address = SocketAddr::from(([10, 0, (peer >> 8) as u8, peer as u8], 1));
         self.peers.push(Peer {
             contact: Contact { peer_id: PeerId(self.random.random()), address },
+            first_address: address,
             zone: String::new(),
             storage: MemoryStorage::default(),
             hosting: None,
@@ -145,8 +147,13 @@ impl Cluster {
         self.power_off(peer);
         let (seed, peer) = (self.random.random(), &mut self.peers[peer]);
         let chunk_size = ChunkSize::try_from(64 << 10).unwrap();
-        let config =
-            IndexConfig { local: peer.contact, chunk_size, seed, scrub_period: SCRUB_PERIOD };
+        let config = IndexConfig {
+            local: peer.contact,
+            first_address: Some(peer.first_address),
+            chunk_size,
+            seed,
+            scrub_period: SCRUB_PERIOD,
+        };
         peer.service = Some(IndexService::new(config, Box::new(peer.storage.clone())));
     }
 

@@ -9,6 +9,7 @@ fn wipe_peer(cluster: &mut Cluster, peer: usize) {
     cluster.power_off(peer);
     let new_peer = cluster.add_peer();
     cluster.peers[new_peer].contact.address = cluster.peers[peer].contact.address;
+    cluster.peers[new_peer].first_address = cluster.peers[peer].contact.address;
     cluster.start(new_peer);
 }
 
@@ -63,4 +64,18 @@ fn recovery_after_a_power_cut_needs_the_documented_number_of_peers() {
         cluster.start(voters[required_count - 1]);
         assert_eq!(cluster.read(voters[0], "a"), Ok(true), "{peer_count} voters");
     }
+}
+
+#[test]
+fn peer_that_moved_to_the_address_of_a_voter_completes_no_quorum_of_two_old_disks() {
+    let mut cluster = Cluster::with_group(3, 3);
+    let backups = [0, 1].map(|peer| (peer, cluster.peers[peer].storage.copy_synced()));
+    cluster.write(0, "a").unwrap();
+    cluster.power_off(2);
+    backups.into_iter().for_each(|(peer, backup)| cluster.replace_disk(peer, backup));
+    let moved_peer = cluster.add_peer();
+    cluster.peers[moved_peer].contact.address = cluster.peers[2].contact.address;
+    cluster.start(moved_peer);
+    cluster.run_for(seconds(60));
+    assert_eq!(cluster.find_leader(), None);
 }

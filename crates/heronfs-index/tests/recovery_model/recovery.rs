@@ -175,7 +175,10 @@ fn describe_promises(
         {
             let member_id = if promise.named & set != 0 { voter_id } else { MemberId(u64::MAX) };
             let position = promise.has_state.then(LogPosition::default);
-            replies.insert(contact.peer_id, QuorumReply { member_id, contact, position });
+            replies.insert(
+                contact.peer_id,
+                QuorumReply { member_id, contact, position, is_at_first_address: true },
+            );
         }
     }
     (configuration, replies)

@@ -278,6 +278,7 @@ impl ControlLoop {
                 let config = IndexConfig {
                     local: self.core.view().local().contact,
                     chunk_size: self.plane.network.parameters().chunk_size,
+                    first_address: self.index_settings.first_address,
                     seed: rand::random(),
                     scrub_period: self.index_settings.scrub_period,
                 };

@@ -6,7 +6,7 @@ use std::sync::Arc;
 use std::time::SystemTime;
 
 use heronfs_index::{FileStorage, IndexStorage};
-use heronfs_net::{Credential, Network};
+use heronfs_net::{Credential, Network, write_private_file};
 use heronfs_proto::ring::PeerInfo;
 use heronfs_proto::{BootTime, Contact, Incarnation};
 use heronfs_replica::ReplicaConfig;
@@ -20,6 +20,7 @@ use super::state_file::StateWriter;
 use crate::{CoreConfig, HostState, MAX_ZONE_BYTES, PeerConfig, PeerCore};
 
 const INDEX_FILE: &str = "index.redb";
+const FIRST_ADDRESS_FILE: &str = "first_address";
 /// The default reserve is a twentieth of the file system, and at most this.
 const MAX_DEFAULT_RESERVE_BYTES: u64 = 10 << 30;
 
@@ -90,6 +91,18 @@ impl Resources {
         let usage = self.store.get_usage();
         let (used_bytes, capacity_bytes) = (usage.used_bytes, usage.capacity_bytes);
         HostState { address, used_bytes, capacity_bytes, stability, is_link_busy: false }
+    }
+
+    /// Returns the address at which the peer first ran. A peer that has had no neighbor records `address`.
+    pub(super) fn load_first_address(&self, address: SocketAddr) -> Option<SocketAddr> {
+        let path = self.index_path.with_file_name(FIRST_ADDRESS_FILE);
+        if !path.exists()
+            && self.state.update_state(|state| state.recent_neighbors.is_empty())
+            && let Err(error) = write_private_file(&path, address.to_string().as_bytes())
+        {
+            tracing::warn!(?path, %error, "cannot record the first address of the peer");
+        }
+        std::fs::read_to_string(path).ok()?.parse().ok()
     }
 
     pub(super) fn build_core(

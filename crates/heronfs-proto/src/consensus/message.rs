@@ -133,6 +133,8 @@ pub struct MemberState {
     pub leader: Option<Contact>,
     /// After its removal, the voters that succeeded it.
     pub successors: Vec<Contact>,
+    /// Whether its peer ID was created at its present address, as after a wipe.
+    pub is_at_first_address: bool,
 }
 
 /// The kinds of Raft messages that cross the network.
