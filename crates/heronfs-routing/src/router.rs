@@ -57,8 +57,8 @@ struct CachedContact {
     updated_at: BootTime,
     /// The key and the time of its last answer in each [`CallClass`].
     last_answers: [Option<(RingKey, BootTime)>; CLASS_COUNT],
-    /// The smoothed latency of its linearizable reads.
-    read_latency: Option<Duration>,
+    /// The latencies of its last linearizable reads, newest first; zero if there were fewer.
+    read_latencies: [Duration; 3],
 }
 
 impl CachedContact {
@@ -313,11 +313,9 @@ impl Router {
         self.record_reply(now, call.target);
         // The cap keeps one election or outage from disabling hedging for many calls.
         let sample = (now - call.started_at).min(MAX_HEDGE_DELAY / 2);
-        let add_sample = |latency: &mut Option<Duration>, weight: u32| {
-            *latency = Some(latency.map_or(sample, |mean| (mean * (weight - 1) + sample) / weight));
-        };
         let state = &mut *self.lock_state();
-        add_sample(&mut state.latencies[class as usize], 8);
+        let latency = &mut state.latencies[class as usize];
+        *latency = Some(latency.map_or(sample, |smoothed| (smoothed * 7 + sample) / 8));
         state.budgets[class as usize].record_answer();
         if call.target.peer_id.is_none() {
             let earlier = state.busy_relay.filter(|(address, _)| *address == call.target.address);
@@ -329,7 +327,8 @@ impl Router {
         };
         cached.last_answers[class as usize] = Some((key, now));
         if class == CallClass::IndexRead {
-            add_sample(&mut cached.read_latency, 2);
+            cached.read_latencies.rotate_right(1);
+            cached.read_latencies[0] = sample;
             let leader = state.voters.get(&key).and_then(|(_, voters)| voters.first());
             if leader.is_some_and(|&leader| call.target == leader.into()) {
                 state.index_usage.leader_read_deadline = now;
@@ -383,8 +382,10 @@ impl State {
         self.get_contact(target).map_or(Health::Unknown, |cached| cached.get_health(now))
     }
 
-    pub(crate) fn get_read_latency(&self, voter: Contact) -> Option<Duration> {
-        self.get_contact(voter.into())?.read_latency
+    /// Returns the lowest recent latency of `voter`, which one handshake or pause does not affect.
+    pub(crate) fn get_read_latency(&self, voter: Contact) -> Duration {
+        let latencies = self.get_contact(voter.into()).map(|cached| cached.read_latencies);
+        latencies.into_iter().flatten().min().unwrap_or_default()
     }
 
     /// Inserts or replaces `contact`. At the bound, evicts the least healthy, then the oldest.
@@ -395,7 +396,7 @@ impl State {
             health,
             updated_at: now,
             last_answers: previous.map(|cached| cached.last_answers).unwrap_or_default(),
-            read_latency: previous.and_then(|cached| cached.read_latency),
+            read_latencies: previous.map(|cached| cached.read_latencies).unwrap_or_default(),
         };
         self.contacts.insert(contact.peer_id, cached);
         if self.contacts.len() > MAX_CONTACT_COUNT {

@@ -14,6 +14,8 @@ const SHORT_CLIENT_CALL_COUNT: u64 = 32;
 const PROBE_INTERVAL_CALLS: u64 = 31;
 /// A client that calls less often than this gains too little from a connection to the leader.
 const FREQUENT_CALL_INTERVAL: Duration = Duration::from_millis(250);
+/// A client calls frequently while its `frequent_call_count` is above this, which is half its bound.
+const FREQUENT_CALL_THRESHOLD: u64 = 8;
 /// A read that the leader has not answered stops counting as pending after this long.
 const LEADER_READ_TIMEOUT: Duration = Duration::from_secs(1);
 
@@ -22,7 +24,7 @@ const LEADER_READ_TIMEOUT: Duration = Duration::from_secs(1);
 pub(crate) struct IndexUsage {
     call_count: u64,
     last_call_at: BootTime,
-    /// The consecutive calls that followed their predecessor within [`FREQUENT_CALL_INTERVAL`].
+    /// The calls that followed their predecessor within [`FREQUENT_CALL_INTERVAL`], less the others.
     frequent_call_count: u64,
     /// Until this time a read is pending at a leader, and further ones go to a follower.
     pub(crate) leader_read_deadline: BootTime,
@@ -40,9 +42,12 @@ impl State {
         let usage = &mut self.index_usage;
         let interval = now - std::mem::replace(&mut usage.last_call_at, now);
         usage.call_count += 1;
-        usage.frequent_call_count =
-            if interval < FREQUENT_CALL_INTERVAL { usage.frequent_call_count + 1 } else { 0 };
-        let is_short_client = usage.call_count <= SHORT_CLIENT_CALL_COUNT;
+        usage.frequent_call_count = match interval < FREQUENT_CALL_INTERVAL {
+            true => (usage.frequent_call_count + 1).min(2 * FREQUENT_CALL_THRESHOLD),
+            false => usage.frequent_call_count.saturating_sub(1),
+        };
+        let is_short_client = usage.call_count <= SHORT_CLIENT_CALL_COUNT
+            && usage.frequent_call_count <= FREQUENT_CALL_THRESHOLD;
 
         let mut voters = self.list_voters(group);
         self.order_followers_first(&mut voters);
@@ -83,10 +88,10 @@ impl State {
         if class != CallClass::IndexRead {
             return class == CallClass::IndexWrite;
         }
-        let is_faster = self.get_read_latency(leader) < self.get_read_latency(follower);
+        let is_faster = self.get_read_latency(leader) <= self.get_read_latency(follower);
         let usage = &mut self.index_usage;
-        let is_probe = usage.frequent_call_count.is_multiple_of(PROBE_INTERVAL_CALLS);
-        let should_ask = usage.frequent_call_count > SHORT_CLIENT_CALL_COUNT
+        let is_probe = usage.call_count.is_multiple_of(PROBE_INTERVAL_CALLS);
+        let should_ask = usage.frequent_call_count > FREQUENT_CALL_THRESHOLD
             && usage.leader_read_deadline <= now
             && is_faster != is_probe;
         if should_ask {
