@@ -1,11 +1,12 @@
 //! The client handle, and the calls on which every operation is built.
 
 use std::collections::BTreeMap;
+use std::net::SocketAddr;
 use std::sync::Arc;
 use std::time::Duration;
 
 use heronfs_cache::CachedExchange;
-use heronfs_net::{CallDriver, ControlPool, Credential, Network};
+use heronfs_net::{CallDriver, ControlPool, Credential, Network, find_source_ip};
 use heronfs_proto::codec::encode;
 use heronfs_proto::control::{Answer, CallError, Request, Response, Subject, Target};
 use heronfs_proto::index::{IndexRequest, Mutation, Outcome, Query, Reply, check_request_size};
@@ -165,8 +166,16 @@ impl Client {
     }
 
     /// Lets the peer of this host, which has open connections, relay the first queries and lookups.
+    /// It is a seed at an address of this host, or else the peer that has this host's cache.
     async fn find_host_peer(&self) {
-        if let Some(peer) = self.exchange().find_local_peer().await {
+        let seeds = self.router().list_seeds();
+        // If every seed is on loopback, the whole cluster is on this host.
+        let has_remote_seed = seeds.iter().any(|seed| !seed.ip().is_loopback());
+        let is_local =
+            |seed: &SocketAddr| has_remote_seed && find_source_ip(*seed) == Some(seed.ip());
+        if let Some(address) = seeds.into_iter().find(is_local) {
+            self.router().set_host_peer(address);
+        } else if let Some(peer) = self.exchange().find_local_peer().await {
             self.router().set_host_peer(peer.address);
         }
     }
