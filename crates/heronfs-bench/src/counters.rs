@@ -1,5 +1,6 @@
 //! CPU, memory and traffic counters from `/proc`.
 
+use std::os::unix::fs::MetadataExt;
 use std::path::Path;
 
 use anyhow::Context;
@@ -57,6 +58,21 @@ pub fn read_used_memory_bytes() -> anyhow::Result<u64> {
     let memory = Meminfo::current()?;
     let available_bytes = memory.mem_available.context("/proc/meminfo has no MemAvailable")?;
     Ok(memory.mem_total.saturating_sub(available_bytes))
+}
+
+/// Returns the bytes read, the bytes written and the requests of the block device of `directory`,
+/// or `None` if its file system has no such device.
+pub fn read_disk_counters(directory: &Path) -> Option<[u64; 3]> {
+    const SECTOR_BYTES: u64 = 512;
+    let device = directory.metadata().ok()?.dev();
+    let number = (rustix::fs::major(device) as i32, rustix::fs::minor(device) as i32);
+    let disk =
+        procfs::diskstats().ok()?.into_iter().find(|disk| (disk.major, disk.minor) == number)?;
+    Some([
+        disk.sectors_read * SECTOR_BYTES,
+        disk.sectors_written * SECTOR_BYTES,
+        disk.reads + disk.writes,
+    ])
 }
 
 /// Returns the bytes received and sent on the interfaces that `is_selected` accepts.

@@ -2,6 +2,7 @@
 
 use std::fs::{File, OpenOptions};
 use std::io::{self, Write};
+use std::net::IpAddr;
 use std::os::fd::AsFd;
 use std::path::{Path, PathBuf};
 use std::time::{Duration, Instant};
@@ -116,6 +117,12 @@ pub struct ClientArguments {
     /// Address of any peer; repeatable or comma-separated [default: $HERONFS_SEEDS]
     #[arg(long = "seed", value_name = "HOST:PORT")]
     seeds: Vec<String>,
+    /// Address of this host's peers; with it, each read records its bytes by source
+    #[arg(long, env = "BENCH_HOST_ADDRESS", value_name = "IP")]
+    host_address: Option<IpAddr>,
+    /// Write and fsync files through this mount of the cluster, instead of with `put`
+    #[arg(long, value_name = "DIR")]
+    mount_point: Option<PathBuf>,
 }
 
 impl ClientArguments {
@@ -128,6 +135,8 @@ impl ClientArguments {
         Ok(CommandRunner {
             program: self.program.find_program()?,
             environment: credential.chain(seeds).collect(),
+            host_address: self.host_address,
+            mount_point: self.mount_point.clone(),
         })
     }
 }

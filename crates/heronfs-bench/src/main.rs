@@ -3,6 +3,7 @@
 mod audit;
 mod clients;
 mod counters;
+mod disk;
 mod host;
 mod index_load;
 mod local_job;
@@ -47,6 +48,10 @@ enum Command {
     Sample(sample::SampleArguments),
     /// Per host: record the chunks of its live peers
     Census(sample::CensusArguments),
+    /// Per host: keep its peers' chunks out of the page cache
+    Evict(disk::EvictArguments),
+    /// Per host: read whole chunk files in random order, the roofline of its disk
+    DiskRead(disk::DiskArguments),
     /// Per host: send zeros to `tcp-read`
     TcpServe(tcp::ServeArguments),
     /// Per host: time plain TCP transfers, the roofline of a read
@@ -69,6 +74,8 @@ fn main() -> ExitCode {
         Command::Verify(arguments) => audit::verify_records(arguments),
         Command::Sample(arguments) => sample::record_samples(arguments),
         Command::Census(arguments) => sample::record_census(arguments),
+        Command::Evict(arguments) => disk::evict_chunks(arguments),
+        Command::DiskRead(arguments) => disk::measure_read_rate(arguments),
         Command::TcpServe(arguments) => tcp::serve_transfers(arguments),
         Command::TcpRead(arguments) => tcp::run_transfers(arguments),
         Command::Report(arguments) => report::run(arguments),

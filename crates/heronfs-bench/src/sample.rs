@@ -17,7 +17,7 @@ pub struct SampleArguments {
     host: HostArguments,
     #[command(flatten)]
     client: ClientArguments,
-    /// Data directories of this host's peers, to find their processes
+    /// Data directories of this host's peers, to find their processes and their disk
     #[arg(long = "data-dir", value_name = "DIR", num_args = 1..)]
     data_directories: Vec<PathBuf>,
     /// Addresses of this host's peers, to ask for their status
@@ -26,7 +26,7 @@ pub struct SampleArguments {
     /// Count the traffic of this interface only [default: all except lo]
     #[arg(long, value_name = "NAME")]
     interface: Option<String>,
-    /// Time between samples; each adds about 280 bytes to the record
+    /// Time between samples; each adds about 340 bytes to the record
     #[arg(long, value_name = "DURATION", default_value = "30s")]
     interval: humantime::Duration,
 }
@@ -35,42 +35,58 @@ struct HostCounters {
     time: Instant,
     cpu_ticks: (u64, u64),
     traffic_bytes: (u64, u64),
+    disk: Option<[u64; 3]>,
 }
 
 impl HostCounters {
-    fn read(interface: Option<&str>) -> anyhow::Result<Self> {
+    fn read(arguments: &SampleArguments) -> anyhow::Result<Self> {
+        let interface = arguments.interface.as_deref();
         let is_selected =
             |name: &str| interface.map_or(name != "lo", |interface| name == interface);
         Ok(Self {
             time: Instant::now(),
             cpu_ticks: counters::read_cpu_ticks()?,
             traffic_bytes: counters::read_traffic_bytes(is_selected)?,
+            disk: arguments
+                .data_directories
+                .first()
+                .and_then(|path| counters::read_disk_counters(path)),
         })
     }
 
-    fn compute_rates(&self, earlier: &Self) -> [(&'static str, u64); 3] {
+    fn compute_rates(&self, earlier: &Self) -> BTreeMap<&'static str, u64> {
         let subtract = |later: (u64, u64), earlier: (u64, u64)| {
             (later.0.saturating_sub(earlier.0), later.1.saturating_sub(earlier.1))
         };
         let (busy_ticks, total_ticks) = subtract(self.cpu_ticks, earlier.cpu_ticks);
         let (received_bytes, sent_bytes) = subtract(self.traffic_bytes, earlier.traffic_bytes);
         let milliseconds = ((self.time - earlier.time).as_millis() as u64).max(1);
-        [
+        let mut rates = BTreeMap::from([
             ("cpu_percent", 100 * busy_ticks / total_ticks.max(1)),
             ("rx_kbit_s", 8 * received_bytes / milliseconds),
             ("tx_kbit_s", 8 * sent_bytes / milliseconds),
-        ]
+        ]);
+        if let Some((later, earlier)) = self.disk.zip(earlier.disk) {
+            let [read_bytes, written_bytes, request_count] =
+                std::array::from_fn(|index| later[index].saturating_sub(earlier[index]));
+            rates.extend([
+                ("disk_read_kbit_s", 8 * read_bytes / milliseconds),
+                ("disk_write_kbit_s", 8 * written_bytes / milliseconds),
+                ("disk_iops", 1000 * request_count / milliseconds),
+            ]);
+        }
+        rates
     }
 }
 
 pub fn record_samples(arguments: SampleArguments) -> anyhow::Result<()> {
     let runner = arguments.client.build_runner()?;
     let session = arguments.host.start_session()?;
-    let mut earlier = HostCounters::read(arguments.interface.as_deref())?;
+    let mut earlier = HostCounters::read(&arguments)?;
     while session.should_continue() {
         sleep_while(*arguments.interval, &|| session.should_continue());
-        let counters = HostCounters::read(arguments.interface.as_deref())?;
-        let mut values = BTreeMap::from(counters.compute_rates(&earlier));
+        let counters = HostCounters::read(&arguments)?;
+        let mut values = counters.compute_rates(&earlier);
         values.insert("memory_mib", counters::read_used_memory_bytes()? >> 20);
         values.extend(measure_processes(&arguments.data_directories));
         values.extend(collect_statuses(&runner, &arguments.peers));

@@ -13,6 +13,7 @@ mod promises;
 mod record;
 mod report;
 mod runner;
+mod sources;
 mod statistics;
 
 pub use census::{build_inventory, list_blobs};
@@ -24,4 +25,5 @@ pub use parallel::run_in_parallel;
 pub use record::*;
 pub use report::{Phase, Report, ReportOptions};
 pub use runner::{CommandRunner, ListedFile};
+pub use sources::SourceBytes;
 pub use statistics::Percentiles;

@@ -8,6 +8,8 @@ use std::time::{Instant, SystemTime};
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 
+use crate::SourceBytes;
+
 /// Returns the wall-clock time in seconds since 1970, rounded to milliseconds.
 pub fn get_unix_time() -> f64 {
     SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default().as_millis() as f64 / 1e3
@@ -35,7 +37,7 @@ impl Stopwatch {
     pub fn finish(&self, path: &str, bytes: u64, outcome: Outcome) -> Operation {
         let (start, seconds) = (self.unix_time, self.get_elapsed_seconds());
         let path = path.to_owned();
-        Operation { path, start, seconds, bytes, outcome, generation: None, first_byte: None }
+        Operation { path, start, seconds, bytes, outcome, ..Operation::default() }
     }
 }
 
@@ -82,6 +84,9 @@ pub struct Operation {
     /// The seconds until the first byte of a read.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub first_byte: Option<f64>,
+    /// The bytes of a read by source.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub sources: Option<SourceBytes>,
     /// How it ended.
     #[serde(default, skip_serializing_if = "Outcome::is_ok")]
     pub outcome: Outcome,

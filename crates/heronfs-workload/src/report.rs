@@ -8,10 +8,12 @@ use serde::Serialize;
 
 use crate::census::{CopyHistogram, count_copies};
 use crate::promises::Checker;
-use crate::{Event, Operation, Outcome, Percentiles, Record};
+use crate::{Event, Operation, Outcome, Percentiles, Record, SourceBytes};
 
 /// The text report prints this many violations and failures of each phase; JSON has all.
 const MAX_PRINTED_MESSAGES: usize = 20;
+/// A read with less than this fraction from its own host is also summarized as a "remote read".
+const MAX_OWN_HOST_FRACTION: f64 = 0.1;
 
 /// A named period. An operation belongs to every phase that it overlaps.
 #[derive(Clone, Debug, PartialEq, Serialize)]
@@ -46,6 +48,7 @@ struct Summary {
     seconds: Percentiles,
     slowdown: Option<Percentiles>,
     first_byte_seconds: Option<Percentiles>,
+    source_bytes: Option<SourceBytes>,
     /// The number of failures with each outcome.
     failures: BTreeMap<String, usize>,
 }
@@ -154,6 +157,11 @@ fn summarize_phase(
     for (kind, operation) in operations {
         if operation.start < phase.end && operation.end() >= phase.start {
             operations_by_kind.entry(*kind).or_default().push(*operation);
+            let is_remote =
+                |bytes: SourceBytes| bytes.get_fraction(bytes.own_host) < MAX_OWN_HOST_FRACTION;
+            if *kind == "read" && operation.sources.is_some_and(is_remote) {
+                operations_by_kind.entry("remote read").or_default().push(*operation);
+            }
         }
     }
     let mut values_by_name: BTreeMap<_, Vec<_>> = BTreeMap::new();
@@ -203,6 +211,7 @@ fn summarize_operations(operations: &[&Operation], link_rate: Option<f64>) -> Op
         first_byte_seconds: Percentiles::compute(
             operations.iter().filter_map(|read| read.first_byte),
         ),
+        source_bytes: operations.iter().map(|read| read.sources).sum(),
         failures,
     })
 }
@@ -228,6 +237,12 @@ impl fmt::Display for Summary {
         for (name, percentiles) in rows.iter().filter_map(|(name, row)| Some((name, (*row)?))) {
             writeln!(formatter, "    {name:<12}{percentiles}")?;
         }
+        if let Some(bytes) = self.source_bytes {
+            let [own_host, holders, readers] = [bytes.own_host, bytes.holders, bytes.readers]
+                .map(|byte_count| 100.0 * bytes.get_fraction(byte_count));
+            write!(formatter, "    {:<12}own host {own_host:.1}%  ", "sources")?;
+            writeln!(formatter, "holders {holders:.1}%  readers and caches {readers:.1}%")?;
+        }
         let mut failures = self.failures.iter().take(MAX_PRINTED_MESSAGES);
         failures.try_for_each(|(cause, count)| writeln!(formatter, "    {count} x {cause}"))
     }
@@ -241,8 +256,8 @@ impl fmt::Display for Report {
             for (kind, summary) in operations {
                 write!(formatter, "  {kind:<14}{summary}")?;
             }
-            for (name, Percentiles { p50, p99, max, .. }) in samples {
-                writeln!(formatter, "  {name:<26}p50 {p50}  p99 {p99}  max {max}")?;
+            for (name, Percentiles { p50, p99, max, mean, .. }) in samples {
+                writeln!(formatter, "  {name:<22}mean {mean:.0}  p50 {p50}  p99 {p99}  max {max}")?;
             }
             for census in censuses.extract_if(.., |census| census.label == phase.name) {
                 writeln!(formatter, "  {:<14}{census}", "copies")?;

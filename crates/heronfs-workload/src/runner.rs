@@ -1,15 +1,17 @@
 //! Runs the real `heronfs` commands, checks their output and times them.
 
 use std::ffi::OsString;
+use std::fs::{self, File};
 use std::io::{self, BufReader, Read};
-use std::path::PathBuf;
+use std::net::IpAddr;
+use std::path::{Path, PathBuf};
 use std::process::{Child, Command, Output, Stdio};
 use std::thread;
 
 use heronfs_local::LocalCluster;
 use serde::Deserialize;
 
-use crate::{DataFile, Listing, Operation, Outcome, Stopwatch};
+use crate::{DataFile, Listing, Operation, Outcome, SourceBytes, Stopwatch};
 
 /// The size of the pipe to or from a command. The default of 64 KiB costs a third of the rate.
 const PIPE_BYTES: usize = 1 << 20;
@@ -27,6 +29,10 @@ pub struct CommandRunner {
     pub program: PathBuf,
     /// Additional environment variables.
     pub environment: Vec<(OsString, OsString)>,
+    /// The address of this host's peers. With it, reads record their sources.
+    pub host_address: Option<IpAddr>,
+    /// A mount of the cluster. With it, files are written there instead of by `put`.
+    pub mount_point: Option<PathBuf>,
 }
 
 /// The fields of `heronfs ls --json` that workloads use.
@@ -47,7 +53,12 @@ impl CommandRunner {
         let command = cluster.build_client_command();
         let variables =
             command.get_envs().filter_map(|(name, value)| Some((name.into(), value?.into())));
-        Self { program: command.get_program().into(), environment: variables.collect() }
+        Self {
+            program: command.get_program().into(),
+            environment: variables.collect(),
+            host_address: None,
+            mount_point: None,
+        }
     }
 
     /// Returns `heronfs` with `arguments`, and with its output captured.
@@ -61,7 +72,11 @@ impl CommandRunner {
     /// Runs `heronfs cat`, identifies the generation from the first bytes and checks every byte.
     pub fn read_file(&self, file: &DataFile) -> io::Result<Operation> {
         let stopwatch = Stopwatch::start();
-        let mut child = self.spawn(&mut self.build_command(&["cat", &file.path]))?;
+        let mut command = self.build_command(&["cat", &file.path]);
+        if self.host_address.is_some() {
+            command.args(["--stats", "--json"]);
+        }
+        let mut child = self.spawn(&mut command)?;
         let stdout = child.stdout.take().expect("standard output is piped");
         enlarge_pipe(&stdout);
         let (check, output) = run_with_child(child, || check_stream(stdout, file, &stopwatch))?;
@@ -74,11 +89,22 @@ impl CommandRunner {
             (None, outcome) => outcome,
         };
         let StreamCheck { generation, first_byte, .. } = check;
-        Ok(Operation { generation, first_byte, ..stopwatch.finish(&file.path, length, outcome) })
+        let stderr = String::from_utf8_lossy(&output.stderr);
+        let sources =
+            self.host_address.map(|address| SourceBytes::parse_statistics(&stderr, address));
+        Ok(Operation {
+            generation,
+            first_byte,
+            sources,
+            ..stopwatch.finish(&file.path, length, outcome)
+        })
     }
 
     /// Pipes the content of `file` into `heronfs put`. Returns the entry too if it was stored.
     pub fn write_file(&self, file: &DataFile) -> io::Result<(Operation, Option<ListedFile>)> {
+        if let Some(mount_point) = &self.mount_point {
+            return Ok(write_through_mount(mount_point, file));
+        }
         let stopwatch = Stopwatch::start();
         let size = file.content.length.to_string();
         let mut command = self.build_command(&["put", "--json", "-", &file.path, "--size", &size]);
@@ -120,6 +146,22 @@ impl CommandRunner {
             io::Error::new(error.kind(), format!("cannot run {}: {error}", self.program.display()))
         })
     }
+}
+
+/// Writes `file` below `mount_point`. The return of `fsync` is its acknowledgement.
+fn write_through_mount(mount_point: &Path, file: &DataFile) -> (Operation, Option<ListedFile>) {
+    let (stopwatch, size) = (Stopwatch::start(), file.content.length);
+    let path = mount_point.join(file.path.trim_start_matches('/'));
+    let write_content = || {
+        fs::create_dir_all(path.parent().unwrap_or(mount_point))?;
+        let mut output = File::create(&path)?;
+        io::copy(&mut BufReader::with_capacity(BUFFER_BYTES, file.content.open()), &mut output)?;
+        output.sync_all()
+    };
+    let outcome = write_content().map_or(Outcome::Unknown, |()| Outcome::Ok);
+    let stored_file =
+        outcome.is_ok().then(|| ListedFile { path: file.path.clone(), size, blobs: Vec::new() });
+    (stopwatch.finish(&file.path, size, outcome), stored_file)
 }
 
 /// Runs `transfer` while it collects the output of `child`, so that no full pipe blocks either.

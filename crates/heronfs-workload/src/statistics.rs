@@ -19,6 +19,9 @@ pub struct Percentiles {
     /// The largest value.
     #[serde(serialize_with = "serialize_value")]
     pub max: f64,
+    /// The arithmetic mean.
+    #[serde(serialize_with = "serialize_value")]
+    pub mean: f64,
 }
 
 impl Percentiles {
@@ -28,13 +31,20 @@ impl Percentiles {
         values.sort_by(f64::total_cmp);
         let max = *values.last()?;
         let select_value = |percent: usize| values[(values.len() * percent).div_ceil(100) - 1];
-        Some(Self { p50: select_value(50), p90: select_value(90), p99: select_value(99), max })
+        let mean = values.iter().sum::<f64>() / values.len() as f64;
+        Some(Self {
+            p50: select_value(50),
+            p90: select_value(90),
+            p99: select_value(99),
+            max,
+            mean,
+        })
     }
 }
 
 impl fmt::Display for Percentiles {
     fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
-        let Self { p50, p90, p99, max } = self;
+        let Self { p50, p90, p99, max, .. } = self;
         write!(formatter, "p50 {p50:.3}  p90 {p90:.3}  p99 {p99:.3}  max {max:.3}")
     }
 }
