@@ -97,7 +97,7 @@ impl HedgeTimer {
         Self { router: router.clone(), class, key, started_at: now, delay, due_at: now + delay }
     }
 
-    /// Returns the number of further peers to ask at `now`, given the `pending` calls.
+    /// Returns the number of further peers to ask at `now`, given the `pending` calls, oldest first.
     pub(crate) fn poll_hedge_count<'a>(
         &mut self,
         now: BootTime,
@@ -109,8 +109,14 @@ impl HedgeTimer {
         let causes: Vec<_> = pending
             .map(|call| self.router.classify_delay(now, call, self.class, self.key))
             .collect();
+        // The latest calls reached nobody, so replacing them adds no load.
+        let unreachable_count =
+            causes.iter().rev().take_while(|&&cause| cause == DelayCause::Unreachable).count();
         let (hedge_count, backoff_factor) = match causes.iter().max() {
-            None | Some(DelayCause::Unreachable) => (causes.len().max(1), 2),
+            None => (1, 2),
+            Some(DelayCause::Unreachable | DelayCause::Unknown) if unreachable_count > 0 => {
+                (unreachable_count, 2)
+            }
             Some(DelayCause::Unknown) if self.router.try_take_token(now, self.class) => (1, 4),
             Some(&cause) => {
                 // Unless the peer is answering, another procedure may soon find that it has failed.
@@ -123,11 +129,8 @@ impl HedgeTimer {
         };
         self.delay = (self.delay * backoff_factor).min(MAX_HEDGE_DELAY);
         // A call that has waited long for its token does not take the next one at once.
-        let age = if causes.contains(&DelayCause::Unknown) {
-            now - self.started_at
-        } else {
-            Duration::ZERO
-        };
+        let took_token = unreachable_count == 0 && !causes.is_empty();
+        let age = if took_token { now - self.started_at } else { Duration::ZERO };
         self.due_at = now + self.router.add_jitter(self.delay.max(2 * age).min(MAX_BUSY_DELAY));
         hedge_count
     }

@@ -448,3 +448,18 @@ fn one_live_seed_among_100_that_are_off_is_found_within_two_seconds() {
     let (outcome, duration) = ring.call_index(&mut driver, &router, "data", build_query());
     assert!(outcome.is_ok() && duration < Duration::from_secs(2), "{outcome:?} after {duration:?}");
 }
+
+#[test]
+fn voters_that_are_off_do_not_exhaust_the_retry_budget() {
+    let (mut ring, mut driver) = (RingModel::new(400), ScriptedDriver::default());
+    let (router, key) = (ring.create_router(), RingKey::from_volume_name("data"));
+    let voters = ring.list_voters(key);
+    router.set_voters(driver.now, key, voters.clone());
+    ring.call_index(&mut driver, &router, "data", build_query()).0.unwrap();
+    ring.silent.extend((0..5).map(build_contact).chain(voters[1..5].iter().copied()));
+    let (outcome, duration) = ring.call_index(&mut driver, &router, "data", build_query());
+    assert!(
+        outcome.is_ok() && duration < Duration::from_millis(250),
+        "{outcome:?} after {duration:?}"
+    );
+}

@@ -1,7 +1,7 @@
 //! The sans-IO state machine of one peer.
 
 mod faults;
-mod index_glue;
+mod index_adapter;
 mod interface;
 mod lifecycle;
 mod procedures;
@@ -23,7 +23,7 @@ use heronfs_ring::{ConnectionFailure, DownReason, Ring, RingEvent, RingOutput, V
 
 use self::faults::Faults;
 pub use self::faults::PeerFault;
-use self::index_glue::IndexState;
+use self::index_adapter::IndexState;
 pub use self::interface::*;
 use self::lifecycle::Phase;
 use self::procedures::{Completion, LookupUser, Procedures};
