@@ -28,7 +28,7 @@ MUTATIONS = [
     Mutation(
         "witness",
         "heronfs-replica/src/drop.rs",
-        r"if self\.config\.policy == Policy::Naive && plan\.required_count == 0",
+        r"#\[cfg.*\s+if self\.config\.policy == crate::Policy::Naive && plan\.required_count == 0",
         "if true",
         ("heronfs-sim", "heronfs-replica"),
     ),

@@ -138,7 +138,7 @@ impl Exchange {
     /// Keeps only the latest 16 MiB of blocks until another reader appears, which is too few for a
     /// prefetch.
     pub fn reduce_cache(&self) {
-        self.shared.state.lock().scheduler.cache_mut().set_reduced(true);
+        self.shared.state.lock().scheduler.reduce_cache();
     }
 
     /// Adds verified `blocks` to the cache.

@@ -59,6 +59,7 @@ pub enum Policy {
     PullBelowFour,
     /// Every member that sees a shortage pulls, and every holder that sees a surplus deletes. It
     /// gains nothing and loses data. Use it only in simulations, as the baseline.
+    #[cfg(feature = "naive-policy")]
     Naive,
 }
 
@@ -67,7 +68,9 @@ impl Policy {
     pub(crate) fn get_repair_threshold(self, target_copies: u8) -> u8 {
         match self {
             Self::PullBelowFour => target_copies.min(MIN_COPIES + 1),
-            Self::PullBelowThree | Self::Naive => MIN_COPIES,
+            Self::PullBelowThree => MIN_COPIES,
+            #[cfg(feature = "naive-policy")]
+            Self::Naive => MIN_COPIES,
         }
     }
 }

@@ -15,7 +15,7 @@ use crate::backoff::Backoff;
 use crate::counts::CopyCounts;
 use crate::mark::Mark;
 use crate::table::SegmentIndex;
-use crate::{DeleteReason, Policy, ReplicaControl, ReplicaOutput, VerifyId};
+use crate::{DeleteReason, ReplicaControl, ReplicaOutput, VerifyId};
 
 /// Every reply must arrive within this time of the mark. A plan is discarded after the same time.
 const WITNESS_TIMEOUT: Duration = Duration::from_secs(10);
@@ -104,7 +104,8 @@ impl ReplicaControl {
         if plan.chunks == 0 || activity.marked != 0 || backoff.retry_time > now {
             return;
         }
-        if self.config.policy == Policy::Naive && plan.required_count == 0 {
+        #[cfg(feature = "naive-policy")]
+        if self.config.policy == crate::Policy::Naive && plan.required_count == 0 {
             return self.delete_chunks(index, plan.chunks, DeleteReason::Dropped);
         }
         segment.held &= !plan.chunks;

@@ -5,6 +5,7 @@ use std::collections::BTreeMap;
 use std::ops::Range;
 use std::time::Duration;
 
+use heronfs_exchange::Reply;
 use heronfs_peer::{PeerInput, RequestToken};
 use heronfs_proto::control::{CallError, Request, Response, Target};
 use heronfs_proto::index::IndexRequest;
@@ -13,6 +14,7 @@ use heronfs_routing::CallId;
 use rand::RngExt;
 
 use crate::event::{LocalEvent, Payload};
+use crate::peer::ReadRequest;
 use crate::{HostId, Simulation};
 
 /// The time until a caller notices that a connection is silent.
@@ -26,12 +28,7 @@ pub(crate) enum CallRequest {
     Control(Box<Request>),
     /// Models the upload of a chunk to one holder.
     Store(ChunkId),
-    /// Models the handshake of a reader's connection.
-    Connect,
-    /// Models the request for one block of a chunk, which a holder sends without verifying it.
-    Fetch(ChunkId),
-    /// Makes the holder re-hash a chunk.
-    ReportCorrupt(ChunkId),
+    Read(ReadRequest),
 }
 
 #[derive(Debug)]
@@ -39,12 +36,16 @@ pub(crate) enum CallReply {
     Control(Box<Response>),
     /// The chunk is now durable at the holder.
     Stored,
-    Connected,
-    Block {
-        is_intact: bool,
-    },
-    /// The holder lacks the chunk, or refuses it.
-    Absent,
+    /// The holder refuses the upload, or cannot store it.
+    Refused,
+    /// The key of a new read connection.
+    Connected(CallToken),
+    /// A message of a reader has arrived.
+    Acknowledged,
+    /// One write of a session.
+    Written(Vec<Reply>),
+    /// The read connection has ended.
+    Closed,
     Failed(CallError),
 }
 
@@ -126,19 +127,7 @@ impl Simulation {
                 );
             }
             CallRequest::Store(chunk_id) => self.begin_upload(host_id, token, chunk_id),
-            CallRequest::Connect => self.send_reply(host_id, token, CallReply::Connected),
-            CallRequest::Fetch(chunk_id) => {
-                let segment = self.hosts[host_id.0].disk.get_segment(chunk_id.segment_id());
-                let reply = match segment.held & chunk_id.bit() {
-                    0 => CallReply::Absent,
-                    bit => CallReply::Block { is_intact: segment.corrupt & bit == 0 },
-                };
-                self.send_reply(host_id, token, reply);
-            }
-            CallRequest::ReportCorrupt(chunk_id) => {
-                self.read_chunk(host_id, chunk_id);
-                self.send_reply(host_id, token, CallReply::Absent);
-            }
+            CallRequest::Read(request) => self.handle_read_request(host_id, token, request),
         }
     }
 

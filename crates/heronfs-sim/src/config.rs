@@ -6,18 +6,22 @@ use std::time::Duration;
 use heronfs_proto::ClusterParameters;
 use heronfs_replica::ReplicaConfig;
 
+use crate::data_plane::Profile;
+
 /// The settings of a [`crate::Simulation`].
 #[derive(Clone, Debug)]
 pub struct SimulationConfig {
     /// Determines every random choice.
     pub seed: u64,
-    /// The chunk size and the target copy count. Every simulated chunk is full.
+    /// The target copy count. Every simulated chunk is full, and has the default size.
     pub parameters: ClusterParameters,
     /// The number of peers, from the first one added, whose addresses are the seeds.
     pub seed_peer_count: usize,
     /// The one-way latency. Each pair of hosts has one constant value from this range.
     pub latency: Range<Duration>,
-    /// The duration of a disk operation, an fsync included.
+    /// The links, and the time for which a chunk occupies a disk.
+    pub hardware: Profile,
+    /// The further delay of each disk operation, an fsync included.
     pub disk_latency: Range<Duration>,
     /// The longest graceful leave.
     pub leave_timeout: Duration,
@@ -39,6 +43,7 @@ impl SimulationConfig {
             parameters: ClusterParameters::default(),
             seed_peer_count: 3,
             latency: Duration::from_micros(100)..Duration::from_millis(1),
+            hardware: Profile::GIGABIT.with_disks(0.05),
             disk_latency: Duration::from_micros(200)..Duration::from_millis(5),
             leave_timeout: Duration::from_secs(20),
             client_timeout: Duration::from_secs(30),

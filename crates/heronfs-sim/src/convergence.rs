@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use heronfs_proto::{BlobId, ChunkId, MAX_COPIES, MIN_COPIES, SegmentId};
+use heronfs_proto::{BlobId, CHUNKS_PER_SEGMENT, ChunkId, MAX_COPIES, MIN_COPIES, SegmentId};
 
 use crate::{FileVersion, HostId, Simulation};
 
@@ -34,12 +34,25 @@ impl Simulation {
         self.peer_hosts.iter().copied().filter(|&host_id| self.is_in_service(host_id)).collect()
     }
 
-    /// Returns the number of peers in service that have an intact copy, for each chunk of `file`.
+    /// Returns the number of peers in service that have an intact copy of each chunk of a segment.
+    pub fn count_segment_copies(&self, segment_id: SegmentId) -> [u8; CHUNKS_PER_SEGMENT as usize] {
+        let mut counts = [0; CHUNKS_PER_SEGMENT as usize];
+        let copies = self.list_segment_copies(segment_id);
+        for (_, chunks) in copies.filter(|&(host_id, _)| self.is_in_service(host_id)) {
+            for (count, bit) in counts.iter_mut().zip(0..) {
+                *count += (chunks >> bit & 1) as u8;
+            }
+        }
+        counts
+    }
+
+    /// Returns the result of [`Self::count_segment_copies`] for each chunk of `file`.
     pub fn count_live_copies(&self, file: FileVersion) -> Vec<usize> {
-        let count_running =
-            |holders: Vec<_>| holders.into_iter().filter(|&id| self.is_in_service(id)).count();
-        let chunk_ids = self.history.get_content(file.blob_id).into_iter();
-        chunk_ids.map(|chunk_id| count_running(self.list_holders(chunk_id))).collect()
+        let count_copies = |chunk_id: ChunkId| {
+            let counts = self.count_segment_copies(chunk_id.segment_id());
+            usize::from(counts[(chunk_id.index % CHUNKS_PER_SEGMENT) as usize])
+        };
+        self.history.get_content(file.blob_id).into_iter().map(count_copies).collect()
     }
 
     /// Advances until every chunk of `files` has 3 to 6 live copies and no peer pulls or drops.

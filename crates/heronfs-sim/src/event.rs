@@ -7,11 +7,11 @@ use std::time::Duration;
 use heronfs_peer::{PeerInput, RequestToken};
 use heronfs_proto::control::PeerMessage;
 use heronfs_proto::{ChunkBitmap, ChunkId, PeerId, SegmentId};
-use heronfs_replica::VerifyId;
 
 use crate::HostId;
 use crate::calls::{CallReply, CallRequest, CallToken};
-use crate::peer::WriteOrigin;
+use crate::data_plane::{Transfer, TransferOutcome};
+use crate::peer::{Verification, WriteOrigin};
 
 /// Something that happens on one host.
 #[derive(Debug)]
@@ -37,13 +37,21 @@ pub(crate) enum LocalEvent {
     IndexTimeout,
     Input(Box<PeerInput>),
     Reply(CallToken, CallReply),
-    /// The pull with this number tries its next source, or its transfer ends.
+    /// The pull with this number tries its next source.
     PullStep(ChunkId, u64),
+    TransferEnded(Box<Transfer>, TransferOutcome),
+    /// The holder has something to send on the connection with this ID.
+    WakeSession(u64),
+    /// The device has served a job of the disk queue. The event follows after the disk's latency.
+    DiskJobFinished(Box<LocalEvent>),
     /// A chunk becomes durable. The process learns of it in a later event.
     Write(ChunkId, WriteOrigin),
     WriteFinished(ChunkId, WriteOrigin, bool),
     Unlink(SegmentId, ChunkBitmap),
-    Verify(VerifyId, SegmentId, ChunkBitmap),
+    /// A witness has read one more chunk.
+    Verify(Box<Verification>),
+    /// A reader has reported that the chunk is corrupt.
+    VerifyChunk(ChunkId),
     CheckCopies(RequestToken, Vec<(SegmentId, ChunkBitmap)>),
     /// The disk monitor compares the inventory with the files, and tests a write.
     CheckDisk,
@@ -51,33 +59,42 @@ pub(crate) enum LocalEvent {
 }
 
 /// Events in order of time, and of insertion at equal times.
-#[derive(Default)]
-pub(crate) struct EventQueue {
+pub(crate) struct EventQueue<T> {
     /// The time in nanoseconds, the insertion number and the index in `slots`.
     heap: BinaryHeap<Reverse<(u64, u64, u32)>>,
-    slots: Vec<Option<(HostId, Event)>>,
+    slots: Vec<Option<T>>,
     free_slots: Vec<u32>,
     insertion_count: u64,
 }
 
-impl EventQueue {
-    pub fn push(&mut self, time: Duration, host_id: HostId, event: Event) {
+impl<T> Default for EventQueue<T> {
+    fn default() -> Self {
+        let (heap, slots, free_slots, insertion_count) = Default::default();
+        Self { heap, slots, free_slots, insertion_count }
+    }
+}
+
+impl<T> EventQueue<T> {
+    pub fn get_next_time(&self) -> Option<Duration> {
+        self.heap.peek().map(|&Reverse((nanoseconds, ..))| Duration::from_nanos(nanoseconds))
+    }
+
+    pub fn push(&mut self, time: Duration, event: T) {
         let slot = self.free_slots.pop().unwrap_or_else(|| {
             self.slots.push(None);
             self.slots.len() as u32 - 1
         });
-        self.slots[slot as usize] = Some((host_id, event));
+        self.slots[slot as usize] = Some(event);
         self.insertion_count += 1;
         self.heap.push(Reverse((time.as_nanos() as u64, self.insertion_count, slot)));
     }
 
     /// Removes the first event, unless it is later than `deadline`.
-    pub fn pop_until(&mut self, deadline: Duration) -> Option<(Duration, HostId, Event)> {
-        let &Reverse((nanoseconds, _, slot)) = self.heap.peek()?;
-        let time = Some(Duration::from_nanos(nanoseconds)).filter(|&time| time <= deadline)?;
-        self.heap.pop();
+    pub fn pop_until(&mut self, deadline: Duration) -> Option<(Duration, T)> {
+        let time = self.get_next_time().filter(|&time| time <= deadline)?;
+        let Reverse((.., slot)) = self.heap.pop()?;
         self.free_slots.push(slot);
-        self.slots[slot as usize].take().map(|(host_id, event)| (time, host_id, event))
+        self.slots[slot as usize].take().map(|event| (time, event))
     }
 }
 

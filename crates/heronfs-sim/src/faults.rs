@@ -53,6 +53,7 @@ impl Simulation {
 
     fn end_process(&mut self, host_id: HostId, closes_connections: bool) {
         self.end_pulls(host_id);
+        self.data_plane.stop_peer(host_id.0);
         self.end_calls(host_id, closes_connections);
         let host = &mut self.hosts[host_id.0];
         // Dropping the service closes its database cleanly, which a killed process does not do.
@@ -118,7 +119,7 @@ impl Simulation {
             host.state = HostState::Running;
             std::mem::take(&mut host.backlog)
                 .into_iter()
-                .for_each(|event| self.queue.push(self.now, host_id, event));
+                .for_each(|event| self.queue.push(self.now, (host_id, event)));
         }
     }
 

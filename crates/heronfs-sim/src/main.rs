@@ -6,13 +6,19 @@ use std::process::ExitCode;
 use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::Duration;
 
-use clap::Parser;
-use heronfs_sim::{RunReport, run_seed};
+use clap::{Parser, Subcommand};
+use heronfs_sim::report::format_summary;
+use heronfs_sim::{RunReport, campus, run_seed};
 use parking_lot::Mutex;
 use tracing_subscriber::EnvFilter;
 
+/// A simulation of 4,000 peers is bound by cache and TLB misses, and mimalloc uses huge pages.
+#[global_allocator]
+static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
+
 /// Runs random clusters under random faults, and checks every invariant.
 #[derive(Parser)]
+#[command(args_conflicts_with_subcommands = true)]
 struct Arguments {
     /// The first seed.
     #[arg(long, default_value_t = 0)]
@@ -26,21 +32,39 @@ struct Arguments {
     /// Stop after this many violations.
     #[arg(long, default_value_t = 20)]
     max_violations: usize,
-    /// Log to stderr with this filter: `info` shows the faults, `trace` every event.
-    #[arg(long)]
+    /// Log to stderr with this filter: `info` shows the faults, `trace` every event, and
+    /// `heronfs_sim::campus=info` the progress of a campus.
+    #[arg(long, global = true)]
     log: Option<String>,
+    #[command(subcommand)]
+    command: Option<Command>,
+}
+
+#[derive(Subcommand)]
+enum Command {
+    Campus(campus::Options),
 }
 
 thread_local! {
     static CURRENT_SEED: Cell<u64> = const { Cell::new(0) };
 }
 
-fn main() -> ExitCode {
+fn main() -> anyhow::Result<ExitCode> {
     let arguments = Arguments::parse();
     if let Some(filter) = &arguments.log {
         let subscriber = tracing_subscriber::fmt().with_env_filter(EnvFilter::new(filter));
         subscriber.without_time().with_ansi(false).with_writer(std::io::stderr).init();
     }
+    let Some(Command::Campus(options)) = &arguments.command else {
+        return Ok(run_random_seeds(&arguments));
+    };
+    let reports = campus::run_seeds(options)?;
+    print!("{}", format_summary(&reports));
+    let is_success = reports.iter().all(|report| report.violations.is_empty());
+    Ok(if is_success { ExitCode::SUCCESS } else { ExitCode::FAILURE })
+}
+
+fn run_random_seeds(arguments: &Arguments) -> ExitCode {
     // The index catches the panics of a corrupt database, so only those that end a run count.
     std::panic::set_hook(Box::new(|panic| tracing::warn!(seed = CURRENT_SEED.get(), %panic)));
     let (next_seed, end_seed) = (AtomicU64::new(arguments.seed), arguments.seed + arguments.count);

@@ -195,8 +195,7 @@ impl Simulation {
         let Some(arrival_time) = self.draw_arrival_time(source, destination) else { return false };
         self.queue.push(
             arrival_time,
-            destination,
-            Event::Packet { source, expected_id: target.peer_id, payload },
+            (destination, Event::Packet { source, expected_id: target.peer_id, payload }),
         );
         true
     }

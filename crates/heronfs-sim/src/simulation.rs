@@ -6,16 +6,17 @@ use std::net::SocketAddr;
 use std::ops::Range;
 use std::time::Duration;
 
-use heronfs_proto::{BlobId, BootTime, Contact, PeerId, SegmentId};
+use heronfs_proto::{BlobId, BootTime, ChunkBitmap, ChunkId, Contact, PeerId, SegmentId};
 use rand::{RngExt, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 
 use crate::calls::Calls;
+use crate::data_plane::{Catalog, DataPlane};
 use crate::event::{Event, EventQueue, LocalEvent};
 use crate::history::History;
 use crate::host::{Host, HostState, build_address};
 use crate::network::Network;
-use crate::{FairShareLinks, HostId, LinkModel, PeerSettings, SimulationConfig};
+use crate::{HostId, PeerSettings, SimulationConfig};
 
 /// The interval at which [`Simulation::wait_until`] evaluates its condition.
 const POLL_INTERVAL: Duration = Duration::from_millis(50);
@@ -35,6 +36,8 @@ pub struct Counters {
     pub mutation_count: u64,
     /// The chunks that pulls stored.
     pub pulled_chunk_count: u64,
+    /// Those of them whose blobs were stored before the start.
+    pub pulled_preloaded_chunk_count: u64,
     /// The intact chunks of live blobs that were deleted.
     pub dropped_chunk_count: u64,
     /// The chunks of dead blobs that were deleted.
@@ -48,12 +51,13 @@ pub struct Simulation {
     pub(crate) config: SimulationConfig,
     pub(crate) now: Duration,
     pub(crate) random: ChaCha8Rng,
-    pub(crate) queue: EventQueue,
+    pub(crate) queue: EventQueue<(HostId, Event)>,
     pub(crate) hosts: Vec<Host>,
     pub(crate) peer_hosts: Vec<HostId>,
     pub(crate) seeds: Vec<SocketAddr>,
     pub(crate) network: Network,
-    pub(crate) links: Box<dyn LinkModel>,
+    /// The links, the disks and the block servers.
+    pub data_plane: DataPlane,
     pub(crate) calls: Calls,
     /// The hosts whose disks hold, or once held, a chunk of each segment.
     pub(crate) segment_hosts: BTreeMap<SegmentId, Vec<HostId>>,
@@ -71,18 +75,18 @@ pub struct Simulation {
 }
 
 impl Simulation {
-    /// Creates a simulation without hosts, whose links carry 1 Gbit/s.
+    /// Creates a simulation without hosts.
     pub fn new(config: SimulationConfig) -> Self {
         Self {
             now: Duration::ZERO,
             random: ChaCha8Rng::seed_from_u64(config.seed),
+            data_plane: DataPlane::new(config.hardware, !config.seed),
             config,
             queue: EventQueue::default(),
             hosts: Vec::new(),
             peer_hosts: Vec::new(),
             seeds: Vec::new(),
             network: Network::default(),
-            links: Box::new(FairShareLinks::new(125e6)),
             calls: Calls::default(),
             segment_hosts: BTreeMap::new(),
             dead_blobs: BTreeMap::new(),
@@ -94,11 +98,6 @@ impl Simulation {
             trace_hasher: DefaultHasher::new(),
             instant_event_count: 0,
         }
-    }
-
-    /// Replaces the model that times pulls. Call it before any pull starts.
-    pub fn set_link_model(&mut self, links: Box<dyn LinkModel>) {
-        self.links = links;
     }
 
     /// Returns the time since the start.
@@ -137,6 +136,8 @@ impl Simulation {
         let contact =
             Contact { peer_id: PeerId(self.random.random()), address: build_address(host_id.0) };
         let boot_offset = self.draw_duration(Duration::ZERO..Duration::from_secs(100_000));
+        self.data_plane.add_host(&settings.zone);
+        self.data_plane.stop_peer(host_id.0);
         self.hosts.push(Host::new(contact, boot_offset, settings));
         self.network.address_owners.push(host_id);
         host_id
@@ -165,7 +166,8 @@ impl Simulation {
 
     /// Handles one event, or advances to `deadline` and returns `false` if none is due by then.
     pub fn handle_next_event(&mut self, deadline: Duration) -> bool {
-        let Some((time, host_id, event)) = self.queue.pop_until(deadline) else {
+        self.advance_data_plane(deadline);
+        let Some((time, (host_id, event))) = self.queue.pop_until(deadline) else {
             self.now = self.now.max(deadline);
             return false;
         };
@@ -185,6 +187,22 @@ impl Simulation {
             _ => self.dispatch_event(host_id, event),
         }
         true
+    }
+
+    /// Runs the data plane until the next event of a host, or until `deadline`.
+    fn advance_data_plane(&mut self, deadline: Duration) {
+        loop {
+            while let Some((host_id, event)) = self.data_plane.peer_events.pop_front() {
+                self.schedule_local(self.data_plane.get_elapsed_time(), host_id, event);
+            }
+            let end_time = self.queue.get_next_time().map_or(deadline, |time| time.min(deadline));
+            let catalog = StoredChunks { hosts: &self.hosts, segment_hosts: &self.segment_hosts };
+            while self.data_plane.peer_events.is_empty() {
+                if !self.data_plane.handle_next_event(end_time, &catalog) {
+                    return;
+                }
+            }
+        }
     }
 
     fn dispatch_event(&mut self, host_id: HostId, event: Event) {
@@ -207,7 +225,7 @@ impl Simulation {
     /// Queues `event` for the process that now runs on `host_id`.
     pub(crate) fn schedule_local(&mut self, time: Duration, host_id: HostId, event: LocalEvent) {
         let process_number = self.hosts[host_id.0].process_number;
-        self.queue.push(time, host_id, Event::Local { process_number, event });
+        self.queue.push(time, (host_id, Event::Local { process_number, event }));
     }
 
     /// Makes sure that the process on `host_id` gets a timeout at `deadline`.
@@ -229,6 +247,25 @@ impl Simulation {
     /// Returns a uniformly distributed duration.
     pub fn draw_duration(&mut self, range: Range<Duration>) -> Duration {
         self.random.random_range(range)
+    }
+}
+
+/// The content of the disks, as the data plane sees it.
+struct StoredChunks<'a> {
+    hosts: &'a [Host],
+    segment_hosts: &'a BTreeMap<SegmentId, Vec<HostId>>,
+}
+
+impl Catalog for StoredChunks<'_> {
+    fn list_copies(&self, segment_id: SegmentId) -> Vec<(usize, ChunkBitmap)> {
+        let host_ids = self.segment_hosts.get(&segment_id).into_iter().flatten();
+        let copies = host_ids.map(|id| (id.0, self.hosts[id.0].disk.get_segment(segment_id).held));
+        copies.filter(|&(_, chunks)| chunks != 0).collect()
+    }
+
+    fn check_copy(&self, host: usize, chunk_id: ChunkId) -> Option<bool> {
+        let segment = self.hosts[host].disk.get_segment(chunk_id.segment_id());
+        (segment.held & chunk_id.bit() != 0).then_some(segment.corrupt & chunk_id.bit() == 0)
     }
 }
 

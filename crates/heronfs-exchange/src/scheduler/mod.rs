@@ -128,6 +128,11 @@ impl Scheduler {
         &mut self.cache
     }
 
+    /// Keeps fewer blocks until another reader of the same blob appears.
+    pub fn reduce_cache(&mut self) {
+        self.cache.set_reduced(true);
+    }
+
     pub(crate) fn with_idle_connection_limit(self, idle_connection_limit: usize) -> Self {
         Self { idle_connection_limit, ..self }
     }

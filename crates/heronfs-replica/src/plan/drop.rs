@@ -7,7 +7,6 @@ use heronfs_proto::{ChunkBitmap, Contact, MAX_COPIES, MIN_COPIES, PeerId};
 
 use super::rank::{PeerClass, Ranking, get_free_bytes};
 use super::{Context, Replica, Schedule};
-use crate::Policy;
 use crate::counts::CopyCounts;
 
 /// A segment with a pending drop is evaluated at this interval, in case the views differed.
@@ -25,7 +24,8 @@ pub(crate) fn plan_drops(
     if surplus == 0 && !census.list_holders().any(Replica::is_offering) {
         return Vec::new();
     }
-    if context.config.policy == Policy::Naive && surplus != 0 {
+    #[cfg(feature = "naive-policy")]
+    if context.config.policy == crate::Policy::Naive && surplus != 0 {
         let chunks = surplus & context.segment.held;
         let plan = DropPlan { chunks, witnesses: Vec::new(), required_count: 0, is_move: false };
         return vec![(context.view.local().contact, plan)];

@@ -8,8 +8,8 @@ use heronfs_proto::{BootTime, ChunkBitmap, MIN_COPIES};
 
 use super::rank::{PeerClass, Ranking, compute_rendezvous_hash};
 use super::{Context, Schedule, drop, fill};
+use crate::ReplicaConfig;
 use crate::counts::CopyCounts;
-use crate::{Policy, ReplicaConfig};
 
 /// Each time this passes without a claim, the best remaining candidate is presumed unwilling.
 const RANK_DELAY: Duration = Duration::from_millis(1500);
@@ -81,7 +81,8 @@ pub(crate) fn plan_pull(context: &Context<'_>, schedule: &mut Schedule) -> PullP
     if missing == 0 {
         return PullPlan::default();
     }
-    if config.policy == Policy::Naive && !fill::is_filling(context, schedule) {
+    #[cfg(feature = "naive-policy")]
+    if config.policy == crate::Policy::Naive && !fill::is_filling(context, schedule) {
         let claimed = missing & (census.select_below(MIN_COPIES) | activity.pull.active);
         let last_copies = claimed & census.select_below(2);
         return PullPlan { claimed, last_copies, repairs: claimed, ..PullPlan::default() };

@@ -120,6 +120,7 @@ fn pull_below_four_policy_restores_four_copies() {
 }
 
 #[test]
+#[cfg(feature = "naive-policy")]
 fn naive_policy_overshoots_and_then_deletes_every_copy() {
     let (mut cluster, segment_id) = (Cluster::new(9, 20), create_segment_id(9));
     cluster.config.policy = Policy::Naive;

@@ -4,16 +4,16 @@ use std::collections::BTreeSet;
 
 use heronfs_client::sequence::{Splice, StoredBlob};
 use heronfs_client::{Error, ErrorKind, Result};
-use heronfs_proto::hash_tree::hash_content;
 use heronfs_proto::index::{
     Attributes, ChunkHashes, Condition, Content, Destination, Entry, IndexError, Layout, Mutation,
     Outcome, Query, RemoveMode, Reply, VersionId,
 };
 use heronfs_proto::path::{Name, RemotePath, VolumePath};
-use heronfs_proto::{BlobId, ChunkId, Hash};
+use heronfs_proto::{BlobId, ChunkId};
 
 use super::ClientIo;
 use super::io::Command;
+use crate::content::derive_hash;
 use crate::history::{Action, Expectation};
 
 /// A version of a simulated file. It consists of full chunks: those of one new blob and, after an
@@ -33,11 +33,6 @@ impl FileVersion {
     pub fn list_chunks(self) -> impl Iterator<Item = ChunkId> {
         (0..self.chunk_count).map(move |index| ChunkId { blob_id: self.blob_id, index })
     }
-}
-
-/// Returns the hash that the writer gives to a chunk.
-pub(super) fn derive_hash(chunk_id: ChunkId) -> Hash {
-    hash_content(chunk_id.to_string().as_bytes())
 }
 
 impl ClientIo {

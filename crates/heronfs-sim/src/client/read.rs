@@ -1,55 +1,42 @@
 //! Reads through the product's scheduler, which finds holders, hedges and verifies blocks.
 //!
-//! The holder is a model: each requested block is one call, whose reply says whether the chunk is
-//! intact. Readers do not share blocks.
+//! Its sources are the sessions in `peer/sessions.rs`. These readers do not share blocks.
 
 use std::collections::{BTreeMap, VecDeque};
 use std::ops::Range;
 
-use bytes::Bytes;
 use heronfs_client::{Error, Result};
-use heronfs_exchange::{
-    BlockId, Extent, MAX_READ_AHEAD_BLOCKS, Output, ReceivedBlock, Scheduler, SourceId,
-};
+use heronfs_exchange::{MAX_READ_AHEAD_BLOCKS, Output, Reply, Scheduler, SourceId};
 use heronfs_proto::control::{Answer, Subject, Target};
-use heronfs_proto::read::{
-    BlockHeader, BufferState, LoadRequest, MissingCause, ReaderMessage, SourceMessage,
-};
-use heronfs_proto::{BLOCK_BYTES, BlobId, BootTime, Capability, ChunkId, SegmentId};
+use heronfs_proto::read::ReaderMessage;
+use heronfs_proto::{BlobId, BootTime, ChunkId, SegmentId};
 use heronfs_routing::{Lookup, Procedure};
 use rand::RngExt;
 
 use super::ClientIo;
-use super::files::derive_hash;
-use crate::calls::{CallReply, CallRequest};
+use crate::calls::{CallReply, CallRequest, CallToken};
+use crate::content::{CHUNK_BLOCKS, build_extent, check_delivered_block, hash_received_block};
+use crate::peer::ReadRequest;
 
 /// A repeated lookup merges the answers of this many peers.
 const RETRY_ANSWER_COUNT: usize = 3;
-/// The number of distinct intact blocks. The next value marks a corrupt one.
-const CONTENT_PERIOD: u32 = 251;
 
-/// A block is the range of this that starts at the offset which [`build_data`] receives.
-static CONTENT: [u8; BLOCK_BYTES + 256] = {
-    let (mut content, mut offset) = ([0; BLOCK_BYTES + 256], 0);
-    while offset < 256 {
-        content[offset] = offset as u8;
-        offset += 1;
-    }
-    content
-};
-
-/// Returns a block whose first byte is `marker`.
-fn build_data(marker: u32) -> Bytes {
-    Bytes::from_static(&CONTENT[marker as usize..][..BLOCK_BYTES])
+struct Connection {
+    target: Target,
+    /// It is `None` until the handshake has ended.
+    key: Option<CallToken>,
+    sent_count: u64,
+    unsent_messages: Vec<ReaderMessage>,
 }
 
 /// One stream on a scheduler of its own, as in one `heronfs cat`.
 struct Reader<'a> {
     io: &'a ClientIo,
     scheduler: Scheduler,
-    targets: BTreeMap<SourceId, Target>,
-    /// By call number: the source, and the block or `None` for the handshake.
-    calls: BTreeMap<u64, (SourceId, Option<BlockId>)>,
+    blob_id: BlobId,
+    connections: BTreeMap<SourceId, Connection>,
+    /// The source of each pending call, by its number.
+    calls: BTreeMap<u64, SourceId>,
     lookups: Vec<(SegmentId, Lookup)>,
     /// The indexes of the blocks that are not yet delivered.
     expected_indexes: VecDeque<u32>,
@@ -57,46 +44,42 @@ struct Reader<'a> {
 }
 
 impl Reader<'_> {
-    fn start_call(&mut self, source_id: SourceId, block_id: Option<BlockId>, request: CallRequest) {
-        if let Some(&target) = self.targets.get(&source_id) {
-            self.calls.insert(self.io.start_transfer(target, request), (source_id, block_id));
+    fn start_call(&mut self, source_id: SourceId, request: ReadRequest) {
+        let target = self.connections[&source_id].target;
+        self.calls.insert(self.io.start_transfer(target, CallRequest::Read(request)), source_id);
+    }
+
+    /// Sends `message` after those that have waited for the handshake.
+    fn send_messages(&mut self, source_id: SourceId, message: Option<ReaderMessage>) {
+        let Some(connection) = self.connections.get_mut(&source_id) else { return };
+        connection.unsent_messages.extend(message);
+        let Some(key) = connection.key else { return };
+        let (messages, sequences) =
+            (std::mem::take(&mut connection.unsent_messages), connection.sent_count..);
+        connection.sent_count += messages.len() as u64;
+        for (message, sequence) in messages.into_iter().zip(sequences) {
+            self.start_call(source_id, ReadRequest::Send(key, sequence, Box::new(message)));
+        }
+    }
+
+    fn close_connection(&mut self, source_id: SourceId) {
+        if let Some(Connection { target, key: Some(key), .. }) = self.connections.remove(&source_id)
+        {
+            self.io.start_transfer(target, CallRequest::Read(ReadRequest::Disconnect(key)));
         }
     }
 
     fn apply_output(&mut self, output: Output) {
-        let (io, chunk_size) = (self.io, self.io.parameters.chunk_size);
+        let io = self.io;
         match output {
-            // A simulated host has no link to share.
             Output::Connect(source_id, target) => {
-                self.targets.insert(source_id, target);
-                self.start_call(source_id, None, CallRequest::Connect);
+                let connection =
+                    Connection { target, key: None, sent_count: 0, unsent_messages: Vec::new() };
+                self.connections.insert(source_id, connection);
+                self.start_call(source_id, ReadRequest::Connect(self.blob_id));
             }
-            Output::Disconnect(source_id) => drop(self.targets.remove(&source_id)),
-            Output::Send(source_id, ReaderMessage::Get { blob_id, blocks }) => {
-                for block_id in blocks.map(|index| BlockId { blob_id, index }) {
-                    let request = CallRequest::Fetch(block_id.get_chunk_id(chunk_size));
-                    self.start_call(source_id, Some(block_id), request);
-                }
-            }
-            Output::Send(source_id, ReaderMessage::ReportCorrupt { blob_id, block_index }) => {
-                let chunk_id = BlockId { blob_id, index: block_index }.get_chunk_id(chunk_size);
-                if let Some(&target) = self.targets.get(&source_id) {
-                    io.start_transfer(target, CallRequest::ReportCorrupt(chunk_id));
-                }
-            }
-            Output::Send(source_id, ReaderMessage::Join { .. }) => {
-                let status = SourceMessage::Status(Default::default());
-                self.scheduler.handle_message(io.now(), source_id, status);
-            }
-            Output::Send(source_id, ReaderMessage::Load(LoadRequest { blob_id, blocks, .. })) => {
-                let chunk_id = BlockId { blob_id, index: blocks.start }.get_chunk_id(chunk_size);
-                let (chunk_hash, chunk_length) = (derive_hash(chunk_id), chunk_size.bytes() as u32);
-                let state = BufferState::Loaded { chunk_hash, chunk_length };
-                let reply = SourceMessage::Buffer { blob_id, blocks, state };
-                self.scheduler.handle_message(io.now(), source_id, reply);
-            }
-            // A holder answers at once, so a cancellation is always too late.
-            Output::Send(..) => {}
+            Output::Disconnect(source_id) => self.close_connection(source_id),
+            Output::Send(source_id, message) => self.send_messages(source_id, Some(message)),
             Output::Locate { segment_id, is_retry, .. } => {
                 let (subject, count) =
                     (Subject::Holders(segment_id), if is_retry { RETRY_ANSWER_COUNT } else { 1 });
@@ -107,12 +90,7 @@ impl Reader<'_> {
             Output::Deliver(_, blocks) => {
                 self.progress_at = io.now();
                 for delivered in blocks {
-                    let marker = self.expected_indexes.pop_front().map(|it| it % CONTENT_PERIOD);
-                    assert_eq!(
-                        Some(delivered.block.data[0].into()),
-                        marker,
-                        "a corrupt or wrong block is delivered"
-                    );
+                    check_delivered_block(&delivered.block.data, self.expected_indexes.pop_front());
                 }
             }
         }
@@ -135,43 +113,30 @@ impl Reader<'_> {
     }
 
     fn handle_reply(&mut self, number: u64, reply: CallReply) {
-        let call = self.calls.remove(&number).filter(|(id, _)| self.targets.contains_key(id));
-        let (Some((source_id, block_id)), now) = (call, self.io.now()) else { return };
-        match (block_id, reply) {
-            (None, CallReply::Connected) => self.scheduler.handle_connected(now, source_id, false),
-            (Some(block_id), CallReply::Block { is_intact }) => {
-                let chunk_size = self.io.parameters.chunk_size;
-                let marker =
-                    if is_intact { block_id.index % CONTENT_PERIOD } else { CONTENT_PERIOD };
-                let header = BlockHeader {
-                    blob_id: block_id.blob_id,
-                    block_index: block_id.index,
-                    length: BLOCK_BYTES as u32,
-                    leaf_count: chunk_size.block_count(),
-                    proof: Vec::new(),
-                    sent_at_micros: (now - BootTime::ZERO).as_micros() as u32,
-                    requested_at_micros: 0,
-                    backlog: 0,
-                };
-                let mut chunk_hash = derive_hash(block_id.get_chunk_id(chunk_size));
-                chunk_hash.0[0] ^= u8::from(!is_intact);
-                let received = ReceivedBlock {
-                    header,
-                    header_received_at: now,
-                    data: build_data(marker),
-                    block_hash: chunk_hash,
-                    chunk_hash: Some(chunk_hash),
-                };
-                self.scheduler.handle_block(now, source_id, received);
+        let call = self.calls.remove(&number).filter(|id| self.connections.contains_key(id));
+        let (Some(source_id), now) = (call, self.io.now()) else { return };
+        match (reply, self.connections[&source_id].key) {
+            (CallReply::Connected(key), _) => {
+                self.connections.entry(source_id).and_modify(|it| it.key = Some(key));
+                self.start_call(source_id, ReadRequest::Receive(key));
+                self.send_messages(source_id, None);
+                self.scheduler.handle_connected(now, source_id, false);
             }
-            (Some(block_id), CallReply::Absent) => {
-                let BlockId { blob_id, index: block_index } = block_id;
-                let reply =
-                    SourceMessage::Missing { blob_id, block_index, cause: MissingCause::Absent };
-                self.scheduler.handle_message(now, source_id, reply)
+            (CallReply::Acknowledged, _) => {}
+            (CallReply::Written(replies), Some(key)) => {
+                self.start_call(source_id, ReadRequest::Receive(key));
+                for reply in replies {
+                    match reply {
+                        Reply::Message(it) => self.scheduler.handle_message(now, source_id, it),
+                        Reply::Block(header, data) => {
+                            let received = hash_received_block(header, now, data);
+                            self.scheduler.handle_block(now, source_id, received);
+                        }
+                    }
+                }
             }
             _ => {
-                self.targets.remove(&source_id);
+                self.close_connection(source_id);
                 self.scheduler.handle_disconnected(now, source_id);
             }
         }
@@ -209,7 +174,8 @@ impl ClientIo {
         let mut reader = Reader {
             io: self,
             scheduler: Scheduler::new(chunk_size, String::new(), self.create_random().random()),
-            targets: BTreeMap::new(),
+            blob_id,
+            connections: BTreeMap::new(),
             calls: BTreeMap::new(),
             lookups: Vec::new(),
             expected_indexes: ranges.iter().cloned().flatten().collect(),
@@ -217,19 +183,9 @@ impl ClientIo {
         };
         let block_count = reader.expected_indexes.len() as u64;
         let stream_id = reader.scheduler.open_stream(block_count);
-        let get_chunk_id = |index| BlockId { blob_id, index }.get_chunk_id(chunk_size);
-        let chunk_count = ranges.last().map_or(0, |last| get_chunk_id(last.end - 1).index + 1);
+        let blob_block_count = ranges.last().map_or(0, |it| it.end.next_multiple_of(CHUNK_BLOCKS));
         for blocks in ranges {
-            let (first_id, last_id) = (get_chunk_id(blocks.start), get_chunk_id(blocks.end - 1));
-            let chunk_ids =
-                (first_id.index..=last_id.index).map(|index| ChunkId { blob_id, index });
-            let extent = Extent {
-                segment_id: first_id.segment_id(),
-                blob_length: u64::from(chunk_count) * chunk_size.bytes(),
-                blocks,
-                chunk_hashes: chunk_ids.map(derive_hash).collect(),
-                capability: Capability::default(),
-            };
+            let extent = build_extent(blob_id, blob_block_count, blocks);
             reader.scheduler.push_extent(self.now(), stream_id, extent);
         }
         loop {
@@ -246,6 +202,9 @@ impl ClientIo {
                 break;
             }
             reader.wait_for_input().await;
+        }
+        while let Some(&source_id) = reader.connections.keys().next() {
+            reader.close_connection(source_id);
         }
         for (_, mut lookup) in reader.lookups {
             lookup.abort();

@@ -17,8 +17,8 @@ use heronfs_routing::{IndexCall, Procedure};
 use heronfs_transfer::{UPLOAD_WINDOW_BYTES, UploadError};
 
 use super::ClientIo;
-use super::files::derive_hash;
 use crate::calls::{CallReply, CallRequest};
+use crate::content::derive_hash;
 
 /// A holder that has not stored a chunk within this time is bypassed.
 const ATTEMPT_TIMEOUT: Duration = Duration::from_secs(1);

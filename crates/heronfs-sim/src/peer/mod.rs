@@ -3,6 +3,7 @@
 mod index;
 mod pull;
 mod retirement;
+mod sessions;
 mod storage;
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -14,20 +15,23 @@ use heronfs_replica::ReplicaConfig;
 use heronfs_ring::{MAX_NEIGHBOR_COUNT, PeerInfo, RingConfig};
 use rand::RngExt;
 
-use crate::calls::{CallReply, CallRequest, Caller};
+use crate::calls::{CallReply, CallRequest, CallToken, Caller};
 use crate::event::LocalEvent;
 use crate::{HostId, PeerSettings, Simulation, host};
 use index::IndexThread;
 use pull::Pull;
 use retirement::POLL_TOKEN;
 pub use retirement::RetirementStart;
-pub(crate) use storage::WriteOrigin;
+use sessions::ReadConnection;
+pub(crate) use sessions::ReadRequest;
+pub(crate) use storage::{Verification, WriteOrigin};
 
 pub(crate) struct PeerProcess {
     core: PeerCore,
     index: IndexThread,
     pulls: BTreeMap<ChunkId, Pull>,
     pull_count: u64,
+    read_connections: BTreeMap<CallToken, ReadConnection>,
     /// The accepted uploads that have not finished.
     upload_count: u64,
     /// The chunks in the inventory of the process whose files another program has removed.
@@ -98,10 +102,12 @@ impl Simulation {
             index: IndexThread::default(),
             pulls: BTreeMap::new(),
             pull_count: 0,
+            read_connections: BTreeMap::new(),
             upload_count: 0,
             missing_chunks: BTreeSet::new(),
         }));
         host.state = host::HostState::Running;
+        self.data_plane.start_peer(host_id.0);
         self.poll_retirement(host_id);
         if self.hosts[host_id.0].disk.is_read_only {
             self.schedule_disk_event(host_id, LocalEvent::CheckDisk);
@@ -184,9 +190,13 @@ impl Simulation {
             LocalEvent::Unlink(segment_id, chunks) => {
                 self.unlink_chunks(host_id, segment_id, chunks)
             }
-            LocalEvent::Verify(verify_id, segment_id, chunks) => {
-                self.verify_chunks(host_id, verify_id, segment_id, chunks)
+            LocalEvent::Verify(verification) => self.continue_verification(host_id, verification),
+            LocalEvent::VerifyChunk(chunk_id) => _ = self.read_chunk(host_id, chunk_id),
+            LocalEvent::TransferEnded(transfer, outcome) => {
+                self.finish_transfer(*transfer, outcome)
             }
+            LocalEvent::WakeSession(connection_id) => self.wake_session(host_id, connection_id),
+            LocalEvent::DiskJobFinished(event) => self.schedule_disk_event(host_id, *event),
             LocalEvent::CheckCopies(token, copies) => self.check_copies(host_id, token, copies),
             LocalEvent::CheckDisk => self.check_disk(host_id),
             LocalEvent::PollRetirement => self.poll_retirement(host_id),
@@ -234,10 +244,7 @@ impl Simulation {
                     self.begin_deletion(host_id, segment_id, chunks)
                 }
                 PeerOutput::Verify(verify_id, segment_id, chunks) => {
-                    self.schedule_disk_event(
-                        host_id,
-                        LocalEvent::Verify(verify_id, segment_id, chunks),
-                    );
+                    self.begin_verification(host_id, verify_id, segment_id, chunks)
                 }
                 PeerOutput::CheckCopies(token, copies) => {
                     self.schedule_disk_event(host_id, LocalEvent::CheckCopies(token, copies));

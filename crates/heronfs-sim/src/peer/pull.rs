@@ -1,17 +1,19 @@
-//! Repair pulls: each source in turn, at the rate of the [`crate::LinkModel`].
+//! Repair pulls: each source in turn, with a transfer on the data plane.
 
 use std::collections::VecDeque;
 use std::time::Duration;
 
+use heronfs_exchange::DiskClass;
 use heronfs_peer::PeerInput;
 use heronfs_peer::storm_control::PullPriority;
 use heronfs_proto::transfer::TrafficClass;
 use heronfs_proto::{ChunkId, Contact};
 
 use super::WriteOrigin;
+use crate::data_plane::{Transfer, TransferOutcome};
 use crate::event::LocalEvent;
 use crate::host::HostState;
-use crate::{HostId, Simulation, Transfer};
+use crate::{HostId, Simulation};
 
 /// The daemon gives a silent source up after this long.
 const SOURCE_TIMEOUT: Duration = Duration::from_secs(3);
@@ -22,8 +24,8 @@ pub(super) struct Pull {
     class: TrafficClass,
     /// The sources to try, each with a flag that is true for its first attempt.
     attempts: VecDeque<(Contact, bool)>,
-    /// The running transfer, and the process number of its source.
-    transfer: Option<(Transfer, u32)>,
+    /// The running transfer, and its source if that gets a second attempt when it is busy.
+    transfer: Option<(Transfer, Option<Contact>)>,
 }
 
 impl Simulation {
@@ -52,7 +54,7 @@ impl Simulation {
     pub(super) fn cancel_pull(&mut self, host_id: HostId, chunk_id: ChunkId) {
         let Some(pull) = self.get_process(host_id).pulls.remove(&chunk_id) else { return };
         if let Some((transfer, _)) = pull.transfer {
-            self.links.end_transfer(transfer);
+            self.data_plane.cancel_transfer(transfer);
         }
         self.queue_peer_input(host_id, PeerInput::PullFinished(chunk_id, None));
     }
@@ -61,7 +63,7 @@ impl Simulation {
     pub(crate) fn end_pulls(&mut self, host_id: HostId) {
         let pulls = std::mem::take(&mut self.get_process(host_id).pulls);
         for (transfer, _) in pulls.into_values().filter_map(|pull| pull.transfer) {
-            self.links.end_transfer(transfer);
+            self.data_plane.cancel_transfer(transfer);
         }
     }
 
@@ -70,83 +72,58 @@ impl Simulation {
         let Some(pull) = pulls.get_mut(&chunk_id).filter(|pull| pull.number == number) else {
             return;
         };
-        let delay = if let Some((transfer, process_number)) = pull.transfer.take() {
-            self.links.end_transfer(transfer);
-            let is_same_process = self.hosts[transfer.source.0].process_number == process_number;
-            if !self.is_responsive(host_id, transfer.source) {
-                SOURCE_TIMEOUT
-            } else if is_same_process && self.read_chunk(transfer.source, chunk_id) {
-                self.get_process(host_id).pulls.remove(&chunk_id);
-                return self
-                    .schedule_disk_event(host_id, LocalEvent::Write(chunk_id, WriteOrigin::Pull));
-            } else {
-                Duration::ZERO
-            }
-        } else if let Some((source, is_first_attempt)) = pull.attempts.pop_front() {
-            let (class, may_switch_source) =
-                (pull.class, is_first_attempt && !pull.attempts.is_empty());
-            let delay = self.open_source(host_id, chunk_id, source, class, may_switch_source);
-            let Some(delay) = delay else { return };
-            delay
-        } else {
+        let Some((contact, is_first_attempt)) = pull.attempts.pop_front() else {
             return self.cancel_pull(host_id, chunk_id);
         };
-        self.schedule_local(self.now + delay, host_id, LocalEvent::PullStep(chunk_id, number));
-    }
-
-    /// Ends a running transfer that has no duration, because it is complete or its source is down.
-    pub fn complete_transfer(&mut self, transfer: Transfer) {
-        let number = self.get_pull(transfer).number;
-        self.continue_pull(transfer.destination, transfer.chunk_id, number);
-    }
-
-    /// Moves a running transfer that has no duration to its next source. The source that
-    /// throttled it gets a second attempt after the others.
-    pub fn throttle_transfer(&mut self, transfer: Transfer) {
-        self.links.end_transfer(transfer);
-        let source = self.get_contact(transfer.source);
-        let pull = self.get_pull(transfer);
-        pull.transfer = None;
-        pull.attempts.push_back((source, false));
-        self.complete_transfer(transfer);
-    }
-
-    fn get_pull(&mut self, transfer: Transfer) -> &mut Pull {
-        let pulls = &mut self.get_process(transfer.destination).pulls;
-        pulls.get_mut(&transfer.chunk_id).expect("a running transfer has a pull")
-    }
-
-    /// Starts the transfer from `contact` if it has the chunk. Returns the time to the next step,
-    /// unless the link model leaves it open.
-    fn open_source(
-        &mut self,
-        destination: HostId,
-        chunk_id: ChunkId,
-        contact: Contact,
-        class: TrafficClass,
-        may_switch_source: bool,
-    ) -> Option<Duration> {
+        let (class, may_switch_source) =
+            (pull.class, is_first_attempt && !pull.attempts.is_empty());
         let source = self.resolve_target(contact.into());
-        if !self.is_responsive(destination, source) {
-            return Some(SOURCE_TIMEOUT);
-        }
-        let (host, round_trip) = (&self.hosts[source.0], self.get_latency(source, destination) * 2);
-        let has_chunk = host.disk.get_segment(chunk_id.segment_id()).held & chunk_id.bit() != 0;
-        if host.peer.is_none() || host.contact != contact || !has_chunk {
-            return Some(round_trip);
+        let host = &self.hosts[source.0];
+        if !self.is_responsive(host_id, source) || host.peer.is_none() || host.contact != contact {
+            return self.schedule_next_attempt(host_id, chunk_id, source);
         }
         let transfer = Transfer {
             priority: PullPriority::new(class, chunk_id),
             start_time: self.now,
             source,
-            destination,
+            destination: host_id,
             chunk_id,
-            byte_count: self.config.parameters.chunk_size.bytes(),
             may_switch_source,
         };
-        let process_number = host.process_number;
-        self.get_pull(transfer).transfer = Some((transfer, process_number));
-        Some(round_trip + self.links.begin_transfer(transfer)?)
+        let pull = self.get_process(host_id).pulls.get_mut(&chunk_id).expect("it was found above");
+        pull.transfer = Some((transfer, is_first_attempt.then_some(contact)));
+        self.data_plane.begin_transfer(transfer);
+    }
+
+    pub(super) fn finish_transfer(&mut self, transfer: Transfer, outcome: TransferOutcome) {
+        let Transfer { source, destination, chunk_id, priority, .. } = transfer;
+        let Some(pull) = self.get_process(destination).pulls.get_mut(&chunk_id) else { return };
+        let Some((_, retry_contact)) = pull.transfer.take_if(|it| it.0 == transfer) else { return };
+        if outcome == TransferOutcome::Busy {
+            pull.attempts.extend(retry_contact.map(|contact| (contact, false)));
+        } else if self.is_responsive(destination, source)
+            && self.read_chunk(source, chunk_id)
+            && outcome == TransferOutcome::Complete
+        {
+            self.get_process(destination).pulls.remove(&chunk_id);
+            let event = LocalEvent::Write(chunk_id, WriteOrigin::Pull);
+            return self.submit_chunk_job(
+                destination,
+                DiskClass::Replication(priority.class),
+                event,
+            );
+        }
+        self.schedule_next_attempt(destination, chunk_id, source);
+    }
+
+    /// Continues a pull when it has noticed that `source` does not deliver the chunk.
+    fn schedule_next_attempt(&mut self, host_id: HostId, chunk_id: ChunkId, source: HostId) {
+        let delay = match self.is_responsive(host_id, source) {
+            true => self.get_latency(source, host_id) * 2,
+            false => SOURCE_TIMEOUT,
+        };
+        let number = self.get_process(host_id).pulls[&chunk_id].number;
+        self.schedule_local(self.now + delay, host_id, LocalEvent::PullStep(chunk_id, number));
     }
 
     /// Returns whether `source` answers or refuses a connection from `host_id`.

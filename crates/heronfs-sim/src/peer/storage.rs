@@ -1,14 +1,32 @@
 //! The chunk operations of a peer's driver. Each takes effect on the disk in one event and is
 //! reported in a later one, so the process can end or pause between the two.
 
+use std::time::Duration;
+
+use heronfs_exchange::{DiskClass, DiskJob};
 use heronfs_peer::{PeerInput, RequestToken};
 use heronfs_proto::admin::ScrubProgress;
+use heronfs_proto::transfer::TrafficClass;
 use heronfs_proto::{ChunkBitmap, ChunkId, SegmentId};
 use heronfs_replica::VerifyId;
 
 use crate::calls::{CallReply, CallToken};
+use crate::campus::PRELOADED_EPOCH;
 use crate::event::LocalEvent;
 use crate::{HostId, RetirementStart, Simulation};
+
+/// The daemon's witness confirms the chunks that it has started to read within this time.
+const VERIFY_TIME_LIMIT: Duration = Duration::from_secs(6);
+
+/// The re-hash of a witness, which reads one chunk at a time.
+#[derive(Debug)]
+pub(crate) struct Verification {
+    verify_id: VerifyId,
+    segment_id: SegmentId,
+    chunks: ChunkBitmap,
+    read_chunks: ChunkBitmap,
+    deadline: Duration,
+}
 
 /// The reason for which a chunk is written.
 #[derive(Clone, Copy, Debug)]
@@ -37,14 +55,26 @@ impl Simulation {
             Ok(()) => {
                 self.get_process(host_id).upload_count += 1;
                 let event = LocalEvent::Write(chunk_id, WriteOrigin::Upload(token));
-                self.schedule_disk_event(host_id, event);
+                self.submit_chunk_job(host_id, DiskClass::Upload, event);
                 if self.hosts[host_id.0].retirement.is_some() {
                     self.retire_and_wipe(host_id, RetirementStart::Now);
                 }
             }
-            Err(_) => self.send_reply(host_id, token, CallReply::Absent),
+            Err(_) => self.send_reply(host_id, token, CallReply::Refused),
         }
         self.drain_peer_outputs(host_id);
+    }
+
+    /// Queues `event` after the disk has written one chunk, for a `Write`, or else read one.
+    pub(super) fn submit_chunk_job(
+        &mut self,
+        host_id: HostId,
+        class: DiskClass,
+        event: LocalEvent,
+    ) {
+        let byte_count = self.config.parameters.chunk_size.bytes();
+        let job = DiskJob { class, byte_count, is_write: matches!(event, LocalEvent::Write(..)) };
+        self.data_plane.submit_peer_job(host_id, job, event);
     }
 
     pub(super) fn write_chunk(&mut self, host_id: HostId, chunk_id: ChunkId, origin: WriteOrigin) {
@@ -54,7 +84,10 @@ impl Simulation {
         if is_stored {
             self.insert_chunks(host_id, chunk_id.segment_id(), chunk_id.bit());
             self.get_process(host_id).missing_chunks.remove(&chunk_id);
-            self.counters.pulled_chunk_count += u64::from(matches!(origin, WriteOrigin::Pull));
+            let is_pull = matches!(origin, WriteOrigin::Pull);
+            self.counters.pulled_chunk_count += u64::from(is_pull);
+            self.counters.pulled_preloaded_chunk_count +=
+                u64::from(is_pull && chunk_id.blob_id.epoch == PRELOADED_EPOCH);
         }
         self.schedule_disk_event(host_id, LocalEvent::WriteFinished(chunk_id, origin, is_stored));
     }
@@ -78,7 +111,7 @@ impl Simulation {
                 self.send_reply(
                     host_id,
                     token,
-                    if is_stored { CallReply::Stored } else { CallReply::Absent },
+                    if is_stored { CallReply::Stored } else { CallReply::Refused },
                 );
             }
         }
@@ -139,15 +172,29 @@ impl Simulation {
         self.queue_peer_input(host_id, PeerInput::ScrubProgress(progress));
     }
 
-    pub(super) fn verify_chunks(
+    pub(super) fn begin_verification(
         &mut self,
         host_id: HostId,
         verify_id: VerifyId,
         segment_id: SegmentId,
         chunks: ChunkBitmap,
     ) {
-        let intact_ids =
-            segment_id.list_chunks(chunks).filter(|&chunk_id| self.read_chunk(host_id, chunk_id));
+        let deadline = self.now + VERIFY_TIME_LIMIT;
+        let verification = Verification { verify_id, segment_id, chunks, read_chunks: 0, deadline };
+        self.continue_verification(host_id, Box::new(verification));
+    }
+
+    pub(super) fn continue_verification(&mut self, host_id: HostId, mut state: Box<Verification>) {
+        let Verification { verify_id, segment_id, chunks, read_chunks, deadline } = *state;
+        let next_id = segment_id.list_chunks(chunks & !read_chunks).next();
+        if let Some(chunk_id) = next_id.filter(|_| self.now < deadline) {
+            state.read_chunks |= chunk_id.bit();
+            let class = DiskClass::Replication(TrafficClass::Repair);
+            return self.submit_chunk_job(host_id, class, LocalEvent::Verify(state));
+        }
+        let intact_ids = segment_id
+            .list_chunks(read_chunks)
+            .filter(|&chunk_id| self.read_chunk(host_id, chunk_id));
         let intact = intact_ids.fold(0, |bitmap, chunk_id| bitmap | chunk_id.bit());
         self.schedule_disk_event(
             host_id,

@@ -1,44 +1,20 @@
 //! Repairs whose sources fail while they run.
 
-use std::cell::RefCell;
-use std::collections::BTreeSet;
-use std::rc::Rc;
-use std::time::Duration;
-
-use heronfs_proto::transfer::TrafficClass;
-use heronfs_sim::{FileVersion, HostId, LinkModel, Simulation, Transfer};
+use heronfs_sim::{FileVersion, HostId, Simulation};
 
 use crate::fixture::{Cluster, SECOND};
 
 const CHUNK_COUNT: usize = 4;
 
-/// Links on which only last copies make progress. It has the transfers that wait.
-#[derive(Clone, Default)]
-struct BlockedLinks(Rc<RefCell<BTreeSet<Transfer>>>);
-
-impl LinkModel for BlockedLinks {
-    fn begin_transfer(&mut self, transfer: Transfer) -> Option<Duration> {
-        if transfer.priority.class == TrafficClass::LastCopy {
-            return Some(SECOND / 100);
-        }
-        self.0.borrow_mut().insert(transfer);
-        None
-    }
-
-    fn end_transfer(&mut self, transfer: Transfer) {
-        self.0.borrow_mut().remove(&transfer);
-    }
-}
-
 /// Returns a cluster in which every chunk of a file has a blocked repair, and the two holders.
 fn start_blocked_repair(seed: u64) -> (Cluster, FileVersion, Vec<HostId>) {
-    let (mut cluster, links) = (Cluster::start(seed, 24), BlockedLinks::default());
+    let mut cluster = Cluster::start(seed, 24);
     let file = cluster.put_and_settle("file", CHUNK_COUNT as u32);
-    cluster.set_link_model(Box::new(links.clone()));
+    cluster.data_plane.block_repairs();
     let mut holders = cluster.list_file_holders(file);
     cluster.apply_to_each(&holders.split_off(2), Simulation::power_off);
     cluster.advance_time(8 * SECOND);
-    assert_eq!(links.0.borrow().len(), CHUNK_COUNT);
+    assert_eq!(cluster.data_plane.count_transfers(), CHUNK_COUNT);
     (cluster, file, holders)
 }
 

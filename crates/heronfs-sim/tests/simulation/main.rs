@@ -7,5 +7,6 @@ mod hosts;
 mod index;
 mod last_copies;
 mod random_runs;
+mod reads;
 mod reclaim;
 mod replicas;

@@ -7,7 +7,7 @@ use std::time::Duration;
 use heronfs_proto::ChunkSize;
 use heronfs_proto::control::{Answer, PeerMessage, Subject};
 use heronfs_proto::replica::{ReplicaBody, ReplicaMessage};
-use heronfs_sim::{FairShareLinks, PeerSettings, Simulation};
+use heronfs_sim::{PeerSettings, Simulation};
 use rand::RngExt;
 
 use crate::fixture::{Cluster, SECOND, get_first_chunk};
@@ -112,7 +112,7 @@ fn new_swarm_members_do_not_refill_absent_copies() {
 fn no_copy_is_advertised_before_it_is_durable_while_sources_and_targets_of_a_repair_die() {
     for seed in 0..3 {
         let mut cluster = Cluster::start(seed, 16);
-        cluster.set_link_model(Box::new(FairShareLinks::new(20e6)));
+        cluster.data_plane.set_link_rate(20e6);
         let file = cluster.put_and_settle("file", 32);
         let (holders, segment_id) =
             (cluster.list_file_holders(file), get_first_chunk(file).segment_id());
@@ -185,7 +185,7 @@ fn leaving_holders_hand_over_every_chunk() {
 fn peer_that_withdraws_its_queued_claims_drops_its_partial_surplus() {
     // With five peers the files stay below their target, so a sixth pulls in the background.
     let mut cluster = Cluster::start(5, 5);
-    cluster.set_link_model(Box::new(FairShareLinks::new(40e6)));
+    cluster.data_plane.set_link_rate(40e6);
     let files: Vec<_> =
         (0..4).map(|index| cluster.put(&format!("file{index}"), 64).unwrap()).collect();
     let start_holder = |cluster: &mut Cluster, chunks| {

@@ -1,11 +1,52 @@
-//! The reader swarm on modelled links. Times are virtual, so they do not depend on the machine.
+//! Many schedulers on a data plane alone. Times are virtual, so they do not depend on the machine.
 
 use std::time::Duration;
 
+use heronfs_proto::{BlobId, ChunkBitmap, ChunkId, SegmentId, VolumeId};
+use heronfs_sim::data_plane::{Catalog, DataPlane, FinishedRead, Profile};
 use rand::RngExt;
 use rand::seq::{IndexedRandom, IteratorRandom};
 
-use super::model::{Model, ModelFile, Profile, SEGMENT_BLOCKS};
+const SEGMENT_BLOCKS: u32 = 4096;
+const SCENARIO_TIMEOUT: Duration = Duration::from_secs(86_400);
+
+/// The hosts that hold each segment of each file.
+#[derive(Default)]
+struct Placement(Vec<Vec<Vec<usize>>>);
+
+impl Placement {
+    fn add_file(&mut self, plane: &mut DataPlane, block_count: u32, holder_hosts: Vec<Vec<usize>>) {
+        let blob_id = BlobId { volume_id: VolumeId(1), epoch: 0, sequence: self.0.len() as u64 };
+        plane.files.push((blob_id, block_count));
+        self.0.push(holder_hosts);
+    }
+
+    fn finish_next_read(&self, plane: &mut DataPlane) -> FinishedRead {
+        loop {
+            if let Some(read) = plane.finished_reads.pop_front() {
+                return read;
+            }
+            assert!(plane.handle_next_event(SCENARIO_TIMEOUT, self), "no read finishes");
+        }
+    }
+}
+
+impl Catalog for Placement {
+    fn list_copies(&self, segment_id: SegmentId) -> Vec<(usize, ChunkBitmap)> {
+        let hosts = &self.0[segment_id.blob_id.sequence as usize][segment_id.index as usize];
+        hosts.iter().map(|&host| (host, ChunkBitmap::MAX)).collect()
+    }
+
+    fn check_copy(&self, _: usize, _: ChunkId) -> Option<bool> {
+        Some(true)
+    }
+}
+
+fn create_plane(profile: Profile, host_count: usize, zone_count: usize, seed: u64) -> DataPlane {
+    let mut plane = DataPlane::new(profile, seed);
+    (0..host_count).for_each(|host| plane.add_host(&(host % zone_count).to_string()));
+    plane
+}
 
 /// Readers of one file, each on its own host.
 #[derive(Clone, Copy)]
@@ -40,22 +81,26 @@ impl Crowd {
     const UPLOADING: Self =
         Self { reader_count: 24, uplink_delay: Duration::from_millis(100), ..Self::STAGGERED };
 
-    fn run_reads(self, profile: Profile, seed: u64) -> (Model, Vec<f64>) {
+    fn run_reads(self, profile: Profile, seed: u64) -> (DataPlane, Vec<f64>) {
         let segment_count = self.block_count.div_ceil(SEGMENT_BLOCKS) as usize;
         let hosts = Vec::from_iter(
             self.reader_count..self.reader_count + self.holder_count * segment_count,
         );
-        let mut model = Model::new(profile, self.reader_count + hosts.len(), self.zone_count, seed);
+        let mut plane =
+            create_plane(profile, self.reader_count + hosts.len(), self.zone_count, seed);
+        let mut placement = Placement::default();
         let holder_hosts = hosts.chunks(self.holder_count).map(Vec::from).collect();
-        model.files.push(ModelFile { block_count: self.block_count, holder_hosts });
+        placement.add_file(&mut plane, self.block_count, holder_hosts);
         let spread = (profile.block_time * self.block_count).mul_f64(self.start_spread);
         for host in 0..self.reader_count {
-            let delay = spread.mul_f64(model.rng.random());
-            model.delay_uplink(host, self.uplink_delay * u32::from(host % 4 == 0));
-            model.start_read(host, 0, delay);
+            let delay = spread.mul_f64(plane.rng.random());
+            plane.delay_uplink(host, self.uplink_delay * u32::from(host % 4 == 0));
+            plane.start_read(host, 0, delay);
         }
-        let slowdowns = (0..self.reader_count).map(|_| model.finish_next_read().slowdown).collect();
-        (model, slowdowns)
+        let slowdowns = (0..self.reader_count)
+            .map(|_| placement.finish_next_read(&mut plane).slowdown)
+            .collect();
+        (plane, slowdowns)
     }
 }
 
@@ -88,51 +133,52 @@ impl MassShutdown {
     };
     const OWNERS: Self = Self { reader_count: 15, busy_disk_count: 12, ..Self::DISKS };
 
-    fn run_reads(self, profile: Profile, seed: u64) -> (Model, Vec<f64>) {
-        let mut model = Model::new(profile, self.host_count, self.zone_count, seed);
+    fn run_reads(self, profile: Profile, seed: u64) -> (DataPlane, Vec<f64>) {
+        let mut plane = create_plane(profile, self.host_count, self.zone_count, seed);
+        let mut placement = Placement::default();
         let off_hosts =
-            (self.reader_count..self.host_count).sample(&mut model.rng, self.host_count / 5);
+            (self.reader_count..self.host_count).sample(&mut plane.rng, self.host_count / 5);
         let read_time = profile.block_time * self.min_block_count;
         for &host in &off_hosts {
-            let delay = (read_time * self.reads_per_reader / 2).mul_f64(model.rng.random());
-            model.power_off(host, delay);
+            let delay = (read_time * self.reads_per_reader / 2).mul_f64(plane.rng.random());
+            plane.power_off(host, delay);
         }
         for _ in 0..self.file_count {
             let block_count =
-                model.rng.random_range(self.min_block_count..2 * self.min_block_count);
+                plane.rng.random_range(self.min_block_count..2 * self.min_block_count);
             // Repair keeps at least 3 copies.
             let holder_hosts =
-                std::iter::repeat_with(|| (0..self.host_count).sample(&mut model.rng, 6))
+                std::iter::repeat_with(|| (0..self.host_count).sample(&mut plane.rng, 6))
                     .filter(|hosts| {
                         hosts.iter().filter(|host| off_hosts.contains(host)).count() <= 3
                     })
                     .take(block_count.div_ceil(SEGMENT_BLOCKS) as usize)
                     .collect();
-            model.files.push(ModelFile { block_count, holder_hosts });
+            placement.add_file(&mut plane, block_count, holder_hosts);
         }
-        for host in (0..self.host_count).sample(&mut model.rng, self.busy_disk_count) {
-            model.start_owner_load(host);
+        for host in (0..self.host_count).sample(&mut plane.rng, self.busy_disk_count) {
+            plane.start_owner_load(host);
         }
         if self.busy_disk_count > 0 {
-            model.stall_disk(0, read_time, Duration::from_secs(5));
+            plane.stall_disk(0, read_time, Duration::from_secs(5));
         }
         let mut next_indexes = (0..self.file_count).cycle();
         let ranks = Vec::from_iter(0..self.file_count);
-        let mut start_read = |model: &mut Model, host: usize, max_delay: Duration| {
-            let rank = ranks.choose_weighted(&mut model.rng, |&rank| 1.0 / (rank + 1) as f64);
-            let delay = max_delay.mul_f64(model.rng.random());
+        let mut start_read = |plane: &mut DataPlane, host: usize, max_delay: Duration| {
+            let rank = ranks.choose_weighted(&mut plane.rng, |&rank| 1.0 / (rank + 1) as f64);
+            let delay = max_delay.mul_f64(plane.rng.random());
             let file_index = next_indexes.next().filter(|_| self.is_round_robin);
-            model.start_read(host, file_index.unwrap_or(*rank.unwrap()), delay);
+            plane.start_read(host, file_index.unwrap_or(*rank.unwrap()), delay);
         };
-        (0..self.reader_count).for_each(|host| start_read(&mut model, host, read_time));
+        (0..self.reader_count).for_each(|host| start_read(&mut plane, host, read_time));
         let finish_and_restart = |_| {
-            let read = model.finish_next_read();
-            start_read(&mut model, read.host, Duration::from_millis(40));
+            let read = placement.finish_next_read(&mut plane);
+            start_read(&mut plane, read.host, Duration::from_millis(40));
             read.slowdown
         };
         let read_count = self.reader_count as u32 * self.reads_per_reader;
         let slowdowns = (0..read_count).map(finish_and_restart).collect();
-        (model, slowdowns)
+        (plane, slowdowns)
     }
 }
 
@@ -140,19 +186,23 @@ fn find_worst(slowdowns: Vec<f64>) -> f64 {
     slowdowns.into_iter().fold(0.0, f64::max)
 }
 
-fn get_disk_ratio(model: &Model) -> f64 {
-    model.disk_block_count as f64 / model.delivered_block_count as f64
+fn get_disk_ratio(plane: &DataPlane) -> f64 {
+    plane.traffic.disk_block_count as f64 / plane.traffic.delivered_block_count as f64
 }
 
 /// Returns the average number of disks that served their owners.
-fn count_owner_disks(model: &Model) -> f64 {
-    model.owner_disk_time.div_duration_f64(model.get_elapsed_time())
+fn count_owner_disks(plane: &DataPlane) -> f64 {
+    plane.traffic.owner_disk_time.div_duration_f64(plane.get_elapsed_time())
 }
 
 #[test]
 fn flash_crowd_is_served_mostly_by_its_readers() {
-    let (model, slowdowns) = Crowd::FLASH.run_reads(Profile::SHORT_QUEUES, 0);
-    assert!(model.holder_block_count < 8 * 1024, "holders sent {}", model.holder_block_count);
+    let (plane, slowdowns) = Crowd::FLASH.run_reads(Profile::SHORT_QUEUES, 0);
+    assert!(
+        plane.traffic.holder_block_count < 8 * 1024,
+        "holders sent {}",
+        plane.traffic.holder_block_count
+    );
     let worst_slowdown = find_worst(slowdowns);
     assert!(worst_slowdown < 1.5, "holders alone give 6.7; the swarm gave {worst_slowdown}");
 }
@@ -160,23 +210,23 @@ fn flash_crowd_is_served_mostly_by_its_readers() {
 #[test]
 fn half_of_the_hosts_read_cold_disks_through_a_shutdown_and_each_chunk_about_once() {
     let shutdown = MassShutdown { reads_per_reader: 2, ..MassShutdown::DISKS };
-    let (model, slowdowns) = shutdown.run_reads(Profile::SHORT_QUEUES.with_disks(0.76), 0);
-    let (worst_slowdown, disk_ratio) = (find_worst(slowdowns), get_disk_ratio(&model));
+    let (plane, slowdowns) = shutdown.run_reads(Profile::SHORT_QUEUES.with_disks(0.76), 0);
+    let (worst_slowdown, disk_ratio) = (find_worst(slowdowns), get_disk_ratio(&plane));
     assert!(worst_slowdown < 1.2 && disk_ratio < 1.15, "{worst_slowdown}, {disk_ratio}");
 }
 
 #[test]
 fn owners_keep_their_disks_under_overload() {
     let shutdown = MassShutdown { reader_count: 48, reads_per_reader: 1, ..MassShutdown::OWNERS };
-    let (model, _) = shutdown.run_reads(Profile::SHORT_QUEUES.with_disks(2.0), 0);
-    let (owner_fraction, disk_ratio) = (count_owner_disks(&model) / 12.0, get_disk_ratio(&model));
+    let (plane, _) = shutdown.run_reads(Profile::SHORT_QUEUES.with_disks(2.0), 0);
+    let (owner_fraction, disk_ratio) = (count_owner_disks(&plane) / 12.0, get_disk_ratio(&plane));
     assert!(owner_fraction > 0.8 && disk_ratio < 1.2, "{owner_fraction}, {disk_ratio}");
 }
 
 #[test]
 fn flash_crowd_mostly_stays_within_its_zones() {
-    let (model, _) = Crowd { zone_count: 4, ..Crowd::FLASH }.run_reads(Profile::SHORT_QUEUES, 0);
-    let copy_count = model.cross_zone_block_count as f64 / 1024.0;
+    let (plane, _) = Crowd { zone_count: 4, ..Crowd::FLASH }.run_reads(Profile::SHORT_QUEUES, 0);
+    let copy_count = plane.traffic.cross_zone_block_count as f64 / 1024.0;
     assert!(copy_count < 15.0, "{copy_count} copies crossed zones; random sources give 30");
 }
 
@@ -196,20 +246,20 @@ fn readers_keep_their_rate_behind_a_full_uplink() {
 
 /// Prints a row for each scenario whose name matches one of the words in `$SCENARIOS`, or for all.
 #[test]
-#[ignore = "a benchmark: cargo test --release -p heronfs-exchange -- --ignored --nocapture"]
+#[ignore = "a benchmark: cargo test --release -p heronfs-sim report_slowdowns -- --ignored --nocapture"]
 fn report_slowdowns() {
     let words = std::env::var("SCENARIOS").unwrap_or_default();
-    let report = |name: String, seed_count: u64, run: &dyn Fn(u64) -> (Model, Vec<f64>)| {
+    let report = |name: String, seed_count: u64, run: &dyn Fn(u64) -> (DataPlane, Vec<f64>)| {
         if !words.split(' ').any(|word| name.contains(word)) {
             return;
         }
         let (mut slowdowns, mut crossing_count) = (Vec::new(), 0);
         let (mut disk_ratio, mut owner_count) = (0.0, 0.0);
-        for (model, run_slowdowns) in (0..seed_count).map(run) {
+        for (plane, run_slowdowns) in (0..seed_count).map(run) {
             slowdowns.extend(run_slowdowns);
-            crossing_count += model.cross_zone_block_count;
-            disk_ratio += get_disk_ratio(&model) / seed_count as f64;
-            owner_count += count_owner_disks(&model) / seed_count as f64;
+            crossing_count += plane.traffic.cross_zone_block_count;
+            disk_ratio += get_disk_ratio(&plane) / seed_count as f64;
+            owner_count += count_owner_disks(&plane) / seed_count as f64;
         }
         slowdowns.sort_by(f64::total_cmp);
         let [p50, p99] = [50, 99].map(|percent| slowdowns[slowdowns.len() * percent / 100]);
@@ -259,7 +309,7 @@ fn report_slowdowns() {
         ] {
             report(format!("{links}/{name}"), seed_count, &|seed| crowd.run_reads(profile, seed));
         }
-        let zone_profile = Profile { zone_link_count: 1, ..profile };
+        let zone_profile = Profile { zone_link_count: Some(1), ..profile };
         let zones = Crowd { zone_count: 4, ..flash };
         report(format!("{links}/zones"), 2, &|seed| zones.run_reads(zone_profile, seed));
         report(format!("{links}/brief"), 4, &|seed| short_reads.run_reads(profile, seed));

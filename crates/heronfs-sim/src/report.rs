@@ -10,22 +10,30 @@ pub type Histogram = [u64; MAX_COPIES as usize + 2];
 /// The state of the campus at one time.
 #[derive(Clone, Copy, Debug)]
 pub struct Sample {
+    /// The time since the start.
     pub seconds: u64,
+    /// The number of peers that run.
     pub running_peer_count: usize,
     /// The total since the start.
     pub pulled_bytes: u64,
+    /// The copy counts of all chunks.
     pub histogram: Histogram,
 }
 
+/// The results of one run.
 #[derive(Debug, Default)]
 pub struct Report {
     figures: Vec<(String, f64)>,
     /// The figures that exceed their limits.
     pub violations: Vec<String>,
+    /// The samples of the run.
     pub timeline: Vec<Sample>,
+    /// The slowdown of each measured read, in ascending order. That of a failed one is infinite.
+    pub slowdowns: Vec<f64>,
 }
 
 impl Report {
+    /// Adds a figure without a limit.
     pub fn add_figure(&mut self, name: &str, value: f64) {
         self.figures.push((name.to_owned(), value));
     }
@@ -38,10 +46,18 @@ impl Report {
         }
     }
 
+    /// Returns the figure called `name`, or NaN.
     pub fn get_figure(&self, name: &str) -> f64 {
         self.figures.iter().find(|figure| figure.0 == name).map_or(f64::NAN, |figure| figure.1)
     }
 
+    /// Returns the slowdown at `quantile`, from 0 to 1, or NaN without any.
+    pub fn get_slowdown(&self, quantile: f64) -> f64 {
+        let slowdown = self.slowdowns.get((self.slowdowns.len() as f64 * quantile) as usize);
+        slowdown.or(self.slowdowns.last()).copied().unwrap_or(f64::NAN)
+    }
+
+    /// Formats `timeline` as CSV.
     pub fn format_timeline(&self) -> String {
         let mut text = "seconds,running_peers,pulled_bytes".to_owned();
         text.extend((0..Histogram::default().len()).map(|count| format!(",copies_{count}")));
@@ -81,6 +97,13 @@ pub fn format_summary(reports: &[Report]) -> String {
         let positive_count = values.iter().filter(|&&value| value > 0.0).count();
         let mean = round_figure(values.iter().sum::<f64>() / values.len() as f64);
         let _ = writeln!(text, "| {name} | {min} | {median} | {max} | {mean} | {positive_count} |");
+    }
+    let mut pooled = Report::default();
+    pooled.slowdowns.extend(reports.iter().flat_map(|report| &report.slowdowns));
+    pooled.slowdowns.sort_by(f64::total_cmp);
+    if let read_count @ 1.. = pooled.slowdowns.len() {
+        let values = [0.5, 0.99, 0.999, 1.0].map(|quantile| pooled.get_slowdown(quantile));
+        let _ = writeln!(text, "\np50, p99, p99.9 and maximum of {read_count} reads: {values:.3?}");
     }
     let failure_count = reports.iter().filter(|report| !report.violations.is_empty()).count();
     text + &format!("\n{failure_count} of {} runs have a violation.\n", reports.len())

@@ -3,10 +3,10 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use heronfs_proto::{CHUNKS_PER_SEGMENT, ChunkBitmap, MAX_COPIES, MIN_COPIES};
-use heronfs_sim::{HostId, Simulation};
 
 use super::dataset::Dataset;
 use crate::report::Histogram;
+use crate::{HostId, Simulation};
 
 pub struct Census {
     /// The count of each chunk, by segment index.
@@ -72,9 +72,9 @@ impl Census {
         file_counts.filter(|&(_, file_count)| file_count > 0).collect()
     }
 
-    /// Applies the changes since the last call, the additions first.
+    /// Counts the copies of the segments that have changed on any peer since the last call.
     pub fn update_counts(&mut self, simulation: &Simulation, dataset: &Dataset) {
-        let mut removals = Vec::new();
+        let mut changed_indexes = BTreeSet::new();
         for host_id in (0..self.hosts.len()).map(HostId) {
             let core = simulation.get_core(host_id);
             let version = core.map(|core| {
@@ -89,41 +89,31 @@ impl Census {
                     Some((dataset.find_segment(segment_id)?, chunks))
                 })
                 .collect();
-            let previous = std::mem::take(&mut self.hosts[host_id.0].segments);
-            for (index, chunks) in subtract_segments(&segments, &previous) {
-                self.add_copies(dataset, index, chunks, 1);
-            }
-            removals.extend(subtract_segments(&previous, &segments));
+            let previous = &self.hosts[host_id.0].segments;
+            let indexes = segments.keys().chain(previous.keys());
+            changed_indexes.extend(indexes.filter(|it| segments.get(it) != previous.get(it)));
             self.hosts[host_id.0] = HostSnapshot { version, segments };
         }
-        for (index, chunks) in removals {
-            self.add_copies(dataset, index, chunks, -1);
+        for index in changed_indexes {
+            self.recount_segment(simulation, dataset, index);
         }
     }
 
-    fn add_copies(&mut self, dataset: &Dataset, index: usize, chunks: ChunkBitmap, change: i8) {
+    fn recount_segment(&mut self, simulation: &Simulation, dataset: &Dataset, index: usize) {
         let get_bucket = |count: u8| usize::from(count.min(MAX_COPIES + 1));
-        for (_, count) in
-            self.counts[index].iter_mut().enumerate().filter(|(bit, _)| chunks >> bit & 1 == 1)
-        {
-            self.histogram[get_bucket(*count)] -= 1;
-            *count = count.strict_add_signed(change);
-            self.histogram[get_bucket(*count)] += 1;
-            self.missing_copy_count += u64::from(change < 0 && *count < self.repair_threshold);
-            if *count == 0 {
-                self.unreadable_files.insert(dataset.segments[index].0.blob_id.sequence);
-            } else if *count == 1 && change < 0 {
+        let segment_id = dataset.segments[index].0;
+        let counts = simulation.count_segment_copies(segment_id);
+        let previous_counts = std::mem::replace(&mut self.counts[index], counts);
+        for (count, previous) in counts.into_iter().zip(previous_counts).filter(|it| it.0 != it.1) {
+            self.histogram[get_bucket(previous)] -= 1;
+            self.histogram[get_bucket(count)] += 1;
+            self.missing_copy_count +=
+                u64::from(previous.min(self.repair_threshold).saturating_sub(count));
+            if count == 0 {
+                self.unreadable_files.insert(segment_id.blob_id.sequence);
+            } else if count == 1 {
                 self.endangered_segments.insert(index);
             }
         }
     }
-}
-
-fn subtract_segments(
-    segments: &BTreeMap<usize, ChunkBitmap>,
-    others: &BTreeMap<usize, ChunkBitmap>,
-) -> impl Iterator<Item = (usize, ChunkBitmap)> {
-    let differences =
-        segments.iter().map(|(&index, chunks)| (index, chunks & !others.get(&index).unwrap_or(&0)));
-    differences.filter(|&(_, chunks)| chunks != 0)
 }

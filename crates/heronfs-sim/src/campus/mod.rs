@@ -1,11 +1,10 @@
-//! Scenarios that run the product's `PeerCore` in the simulator.
+//! Scenarios of thousands of peers with full-size data: nights, mornings and days.
 
-mod campus;
 mod census;
+mod cluster;
 mod dataset;
 mod day;
 mod idle;
-mod links;
 mod night;
 mod options;
 mod probes;
@@ -14,6 +13,7 @@ mod readers;
 use rayon::prelude::*;
 
 use crate::report::Report;
+pub(crate) use dataset::PRELOADED_EPOCH;
 pub use options::Options;
 use options::Scenario;
 
@@ -48,7 +48,7 @@ mod tests {
     use super::*;
 
     fn run_command(arguments: &str) -> Report {
-        let common = "heronfs-scale --peers 60 --files 30 --readers 4";
+        let common = "campus --peers 60 --files 30 --readers 4";
         run_scenario(&Options::parse_from(common.split(' ').chain(arguments.split(' '))), 1)
     }
 

@@ -4,13 +4,13 @@ use std::collections::BTreeSet;
 use std::ops::Range;
 use std::time::Duration;
 
-use heronfs_sim::{HostId, SimulationConfig};
 use rand::seq::IteratorRandom;
 
-use super::campus::Campus;
+use super::cluster::Campus;
 use super::options::{CampusOptions, DayOptions};
 use super::probes::Probes;
 use crate::report::Report;
+use crate::{HostId, SimulationConfig};
 
 /// A laptop is present, and then absent, for a time in this range.
 const PHASE_DURATION: Range<Duration> = Duration::from_secs(120)..Duration::from_secs(480);
@@ -24,6 +24,7 @@ pub fn run_day(options: &CampusOptions, day: &DayOptions, seed: u64) -> Report {
     let laptop_count = (day.share * f64::from(options.peers)) as usize;
     let laptop_ids =
         (0..campus.count_peers()).map(HostId).sample(campus.simulation.random(), laptop_count);
+    campus.start_jobs(options, &laptop_ids);
     let start_time = campus.simulation.now();
     let mut schedule = BTreeSet::new();
     for host_id in laptop_ids {

@@ -5,13 +5,14 @@ use std::time::Duration;
 
 use anyhow::Context;
 use clap::{Args, Parser, Subcommand, ValueEnum};
-use heronfs_sim::HostId;
 
-/// Simulates peers with full-size data, modelled link rates and no payload.
+use crate::HostId;
+
+/// Simulates a campus with full-size data. Exits with 1 if a run misses a target.
 #[derive(Debug, Parser)]
 pub struct Options {
     #[command(flatten)]
-    pub campus: CampusOptions,
+    pub(super) campus: CampusOptions,
     /// The number of runs, with consecutive seeds.
     #[arg(long, default_value_t = 1)]
     pub seeds: u64,
@@ -25,7 +26,7 @@ pub struct Options {
     #[arg(long)]
     pub timeline: Option<PathBuf>,
     #[command(subcommand)]
-    pub scenario: Scenario,
+    pub(super) scenario: Scenario,
 }
 
 #[derive(Debug, Args)]
@@ -39,6 +40,13 @@ pub struct CampusOptions {
     /// The number of jobs that read at the full rate of a peer's link.
     #[arg(long, default_value_t = 300)]
     pub readers: usize,
+    /// How many of them run the read scheduler, so that their slowdown in a night is reported. Each
+    /// takes as much CPU time as 100 of the others, which transfer whole chunks.
+    #[arg(long, default_value_t = 0)]
+    pub measured_readers: usize,
+    /// The time that a disk needs to read a chunk. The default is that of 150 IOPS and 150 MiB/s.
+    #[arg(long, default_value_t = 26_667, value_parser = clap::value_parser!(u64).range(1..))]
+    pub chunk_read_micros: u64,
     /// The number of buildings, each a zone with a 10 Gbit/s uplink; 0 for a flat network.
     #[arg(long, default_value_t = 0)]
     pub buildings: usize,

@@ -5,11 +5,11 @@ use std::rc::Rc;
 use std::time::Duration;
 
 use heronfs_proto::ChunkId;
-use heronfs_sim::{ClientIo, OperationHandle, Simulation};
 use rand::seq::IndexedRandom;
 
-use super::campus::Campus;
+use super::cluster::Campus;
 use crate::report::Report;
+use crate::{ClientIo, OperationHandle, Simulation};
 
 pub const VOLUME_NAMES: [&str; 4] = ["optics", "genomics", "seismic", "imaging"];
 const RETENTION: Duration = Duration::from_secs(7 * 24 * 3600);

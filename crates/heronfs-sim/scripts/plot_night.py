@@ -1,4 +1,4 @@
-"""Plots copy counts and repair traffic from the timelines of `heronfs-scale simulate`.
+"""Plots copy counts and repair traffic from the timelines of `heronfs-sim campus`.
 
 Requires matplotlib.
 """

@@ -1,22 +1,32 @@
-//! The driver of one scheduler in the model.
+//! The driver of the product's `Scheduler`, for one read of a whole file.
 
+use std::collections::BTreeMap;
 use std::net::SocketAddr;
+use std::time::Duration;
 
+use heronfs_exchange::{MAX_READ_AHEAD_BLOCKS, Output, Scheduler, SourceId, Uplink};
 use heronfs_proto::control::Holder;
-use heronfs_proto::{Contact, PeerId};
+use heronfs_proto::{BootTime, CHUNKS_PER_SEGMENT, ChunkSize, Contact, PeerId, SegmentId};
 use rand::RngExt;
 
-use super::source::CHUNK_HASH;
-use super::{FinishedRead, Model, SEGMENT_BLOCKS, get_address, get_blob_id};
-use crate::scheduler::*;
-use crate::server::Uplink;
+use super::{Catalog, DataPlane};
+use crate::content::{CHUNK_BLOCKS, build_extent, check_delivered_block};
 
+const SEGMENT_BLOCKS: u32 = CHUNKS_PER_SEGMENT * CHUNK_BLOCKS;
 /// The consumer takes 1 GB/s.
 const CONSUME_TIME: Duration = Duration::from_micros(65);
 /// The capacity that a peer measures, relative to the payload rate of its link.
 const CAPACITY_FACTOR: f64 = 1.07;
 /// A lookup omits the holders that have been off for this long.
 const FAILURE_DETECTION_TIME: Duration = Duration::from_secs(3);
+
+/// The result of [`DataPlane::start_read`].
+pub struct FinishedRead {
+    /// The reader's host.
+    pub host: usize,
+    /// The duration, divided by the file's time on an idle link.
+    pub slowdown: f64,
+}
 
 pub(super) struct Reader {
     pub host: usize,
@@ -32,37 +42,37 @@ pub(super) struct Reader {
     timer_at: Option<BootTime>,
 }
 
-impl Model {
+/// Returns the address of the holder on a host, or of a reader, by `index`.
+fn get_address(index: usize, is_holder: bool) -> SocketAddr {
+    SocketAddr::from(((index as u32 + 1).to_be_bytes(), 1 + u16::from(is_holder)))
+}
+
+impl DataPlane {
+    /// Starts to read `files[file_index]` on `host` after `delay`, as a new process.
     pub fn start_read(&mut self, host: usize, file_index: usize, delay: Duration) {
-        self.schedule(self.now + delay, move |model| {
-            let (id, block_count) = (model.readers.len(), model.files[file_index].block_count);
-            let zone = model.hosts[host].zone.to_string();
-            let mut scheduler = Scheduler::new(ChunkSize::DEFAULT, zone, model.rng.random());
-            scheduler.cache_mut().set_reduced(true);
+        self.schedule(self.now + delay, move |plane| {
+            let (id, (blob_id, block_count)) = (plane.readers.len(), plane.files[file_index]);
+            let zone = plane.hosts[host].zone.to_string();
+            let mut scheduler = Scheduler::new(ChunkSize::DEFAULT, zone, plane.rng.random());
+            scheduler.reduce_cache();
             scheduler.set_share_address(get_address(id, false));
             let stream_id = scheduler.open_stream(block_count.into());
-            model.readers.push(Some(Reader {
+            plane.readers.push(Some(Box::new(Reader {
                 host,
                 file_index,
                 scheduler,
                 uplink: Uplink::default(),
                 served_indexes: Vec::new(),
-                started_at: model.now,
+                started_at: plane.now,
                 consumed_count: 0,
-                consumed_at: model.now,
+                consumed_at: plane.now,
                 connections: BTreeMap::new(),
                 timer_at: None,
-            }));
-            model.update_reader(id, |scheduler, now| {
-                for index in 0..block_count.div_ceil(SEGMENT_BLOCKS) {
-                    let extent = Extent {
-                        segment_id: SegmentId { blob_id: get_blob_id(file_index), index },
-                        blob_length: u64::from(block_count) * BLOCK_BYTES as u64,
-                        blocks: index * SEGMENT_BLOCKS
-                            ..block_count.min((index + 1) * SEGMENT_BLOCKS),
-                        chunk_hashes: vec![CHUNK_HASH; 64],
-                        capability: Capability::default(),
-                    };
+            })));
+            plane.update_reader(id, |scheduler, now| {
+                for start in (0..block_count).step_by(SEGMENT_BLOCKS as usize) {
+                    let blocks = start..block_count.min(start + SEGMENT_BLOCKS);
+                    let extent = build_extent(blob_id, block_count, blocks);
                     scheduler.push_extent(now, stream_id, extent);
                 }
                 scheduler.advance_stream(now, stream_id, 0, MAX_READ_AHEAD_BLOCKS);
@@ -88,12 +98,12 @@ impl Model {
         {
             let (host, deadline) = (reader.host, deadline.max(self.now));
             reader.timer_at = Some(deadline);
-            self.schedule_on_host(host, deadline, move |model| {
-                let reader = model.readers[id].as_mut();
+            self.schedule_on_host(host, deadline, move |plane| {
+                let reader = plane.readers[id].as_mut();
                 if reader.is_some_and(|reader| {
                     reader.timer_at.take_if(|time| *time == deadline).is_some()
                 }) {
-                    model.update_reader(id, Scheduler::handle_timeout);
+                    plane.update_reader(id, Scheduler::handle_timeout);
                 }
             });
         }
@@ -103,11 +113,14 @@ impl Model {
         let reader = self.readers[id].as_mut().expect("the reader gave the output");
         match output {
             Output::Locate { segment_id, .. } => {
-                let rate = BLOCK_BYTES as f64 / self.profile.block_time.as_secs_f64();
+                let rate = self.profile.get_link_rate();
                 if self.profile.has_local_peers {
                     reader.scheduler.set_link_capacity((rate * CAPACITY_FACTOR) as u64);
                 }
-                self.locate_segment(id, segment_id);
+                let host = reader.host;
+                self.schedule_with_catalog(self.now, move |plane, catalog| {
+                    plane.locate_segment(id, host, segment_id, catalog)
+                });
             }
             Output::Connect(source_id, target) => {
                 reader.connections.insert(source_id, self.connections.len());
@@ -124,35 +137,42 @@ impl Model {
                 self.close_connection(index);
             }
             Output::Deliver(stream_id, batch) => {
-                self.delivered_block_count += batch.len() as u64;
+                for (delivered, index) in batch.iter().zip(reader.consumed_count as u32..) {
+                    check_delivered_block(&delivered.block.data, Some(index));
+                }
+                self.traffic.delivered_block_count += batch.len() as u64;
                 reader.consumed_count += batch.len() as u64;
                 reader.consumed_at =
                     reader.consumed_at.max(self.now) + CONSUME_TIME * batch.len() as u32;
                 let count = reader.consumed_count;
                 reader.scheduler.advance_stream(self.now, stream_id, count, MAX_READ_AHEAD_BLOCKS);
-                if count == u64::from(self.files[reader.file_index].block_count) {
+                if count == u64::from(self.files[reader.file_index].1) {
                     self.finish_read(id);
                 }
             }
         }
     }
 
-    fn locate_segment(&mut self, id: usize, segment_id: SegmentId) {
-        let reader = self.readers[id].as_ref().expect("the reader gave the output");
-        let hosts = &self.files[reader.file_index].holder_hosts[segment_id.index as usize];
-        let is_listed = |&&host: &&usize| {
+    fn locate_segment(
+        &mut self,
+        id: usize,
+        host: usize,
+        segment_id: SegmentId,
+        catalog: &dyn Catalog,
+    ) {
+        let copies = catalog.list_copies(segment_id);
+        let round_trip = self.get_round_trip(host, copies.first().map_or(host, |copy| copy.0));
+        let is_listed = |&(host, _): &(usize, _)| {
             self.hosts[host].off_at.is_none_or(|off_at| self.now - off_at < FAILURE_DETECTION_TIME)
         };
-        let describe_holder = |&host: &usize| Holder {
+        let describe_holder = |(host, held): (usize, _)| Holder {
             contact: Contact { peer_id: PeerId(host as u128), address: get_address(host, true) },
             zone: self.hosts[host].zone.to_string(),
-            held: u64::MAX,
+            held,
         };
-        let holders = hosts.iter().filter(is_listed).map(describe_holder).collect();
-        let round_trip =
-            self.get_delay(reader.host, hosts[0]) + self.get_delay(hosts[0], reader.host);
-        self.schedule_on_host(reader.host, self.now + round_trip * 3, move |model| {
-            model.update_reader(id, |scheduler, now| {
+        let holders = copies.into_iter().filter(is_listed).map(describe_holder).collect();
+        self.schedule_on_host(host, self.now + round_trip * 3, move |plane| {
+            plane.update_reader(id, |scheduler, now| {
                 scheduler.handle_holders(now, segment_id, holders)
             });
         });
@@ -162,7 +182,7 @@ impl Model {
         let reader = self.readers[id].take().expect("a read finishes once");
         let link_time = self.profile.block_time * reader.consumed_count as u32;
         let slowdown = (reader.consumed_at - reader.started_at).div_duration_f64(link_time);
-        self.finished.push_back(FinishedRead { host: reader.host, slowdown });
+        self.finished_reads.push_back(FinishedRead { host: reader.host, slowdown });
         reader.connections.into_values().for_each(|index| self.close_connection(index));
         reader.served_indexes.into_iter().for_each(|index| self.close_served_connection(index));
     }

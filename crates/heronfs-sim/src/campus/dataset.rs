@@ -5,12 +5,13 @@ use std::ops::Range;
 use heronfs_proto::{BlobId, CHUNKS_PER_SEGMENT, ChunkBitmap, ChunkSize, SegmentId, VolumeId};
 use heronfs_replica::rank_for_placement;
 use heronfs_ring::{PeerInfo, SWARM_PEERS_PER_SIDE};
-use heronfs_sim::{HostId, Simulation};
 use rand::{Rng, RngExt};
+
+use crate::{HostId, Simulation};
 
 const FILE_BYTES: Range<u64> = 1_000_000_000..4_000_000_000;
 /// The epoch of the preloaded blobs. No index has allocated them, so none declares them dead.
-const PRELOADED_EPOCH: u64 = u64::MAX;
+pub const PRELOADED_EPOCH: u64 = u64::MAX;
 
 /// Each file is one blob, whose sequence number is the index of the file.
 pub struct Dataset {
@@ -43,6 +44,16 @@ impl Dataset {
         let BlobId { epoch, sequence, .. } = segment_id.blob_id;
         (epoch == PRELOADED_EPOCH)
             .then(|| self.files[sequence as usize].start + segment_id.index as usize)
+    }
+
+    /// Returns the blob and the number of blocks of each file.
+    pub fn list_blobs(&self) -> Vec<(BlobId, u32)> {
+        let describe_file = |indexes: &Range<usize>| {
+            let segments = &self.segments[indexes.clone()];
+            let chunk_count: u32 = segments.iter().map(|(_, chunks)| chunks.count_ones()).sum();
+            (segments[0].0.blob_id, chunk_count * ChunkSize::DEFAULT.block_count())
+        };
+        self.files.iter().map(describe_file).collect()
     }
 
     pub fn count_chunks(&self) -> u64 {

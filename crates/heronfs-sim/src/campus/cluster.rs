@@ -1,23 +1,27 @@
 //! A running cluster with its data, its readers and its links.
 
-use std::cell::RefCell;
-use std::rc::Rc;
 use std::time::Duration;
 
 use heronfs_proto::{ChunkSize, Incarnation, MIN_COPIES, VolumeId};
 use heronfs_replica::{Policy, ReplicaConfig};
 use heronfs_ring::{NEAR_NEIGHBORS_PER_SIDE, PeerInfo};
-use heronfs_sim::{HostId, PeerSettings, Simulation, SimulationConfig};
 
 use super::census::Census;
 use super::dataset::Dataset;
-use super::links::{LINK_TICK, Links, Outcome, SharedLinks};
 use super::options::{CampusOptions, PolicyName};
 use super::probes::{VOLUME_NAMES, create_volumes};
-use super::readers::Reader;
+use super::readers::MeasuredJobs;
+use crate::data_plane::Profile;
 use crate::report::{Histogram, Sample};
+use crate::{HostId, PeerSettings, Simulation, SimulationConfig};
 
 pub const STEP: Duration = Duration::from_secs(1);
+/// A measured job starts its next read at a multiple of this.
+const TICK: Duration = Duration::from_millis(100);
+/// This is less than the time of a chunk on a link or on a spinning disk.
+const PULL_TICK: Duration = Duration::from_millis(25);
+/// The capacity of a building's uplink, in host links.
+const BUILDING_LINK_COUNT: u32 = 10;
 const SAMPLE_INTERVAL_SECONDS: u64 = 5;
 const MIN_CAPACITY_BYTES: f64 = 100e9;
 /// The peers start in ring order within this time, so that few snapshots are in memory at once.
@@ -29,7 +33,7 @@ pub struct Campus {
     pub simulation: Simulation,
     pub dataset: Dataset,
     pub census: Census,
-    pub links: SharedLinks,
+    pub jobs: MeasuredJobs,
     /// The samples since the scenario started.
     pub timeline: Vec<Sample>,
     /// The last step at which a chunk with a live copy had fewer than 3, or any count was outside 3 to 6.
@@ -41,11 +45,7 @@ pub struct Campus {
     pub chunk_seconds: Histogram,
     /// Each step's time, and the result of [`Census::count_endangered_files`] if it is not empty.
     pub exposures: Vec<(Duration, Vec<(HostId, usize)>)>,
-    /// The complete transfers of the dataset's chunks. Those of the probes' files are not counted,
-    /// because the census does not count their missing copies.
-    pub dataset_pull_count: u64,
     change_count: u64,
-    readers: Vec<Reader>,
     busy_links: Vec<bool>,
     next_tick_time: Duration,
 }
@@ -59,6 +59,13 @@ impl Campus {
         get_stability: impl Fn(HostId) -> u8,
     ) -> Self {
         config.parameters.target_copies = options.copies;
+        config.hardware = Profile {
+            zone_link_count: Some(BUILDING_LINK_COUNT),
+            has_local_peers: true,
+            disk_time: Duration::from_micros(options.chunk_read_micros),
+            pull_tick: PULL_TICK,
+            ..Profile::GIGABIT
+        };
         config.configure_replica = match options.policy {
             PolicyName::PullBelowThree => |_| {},
             PolicyName::PullBelowFour => {
@@ -87,26 +94,22 @@ impl Campus {
         let ring_order: Vec<_> = peers.iter().map(|peer| HostId(peer.host_id as usize)).collect();
         dataset.place_copies(&mut simulation, peers, options.copies);
 
-        let links =
-            SharedLinks(Rc::new(RefCell::new(Links::new(STEP, peer_count, options.buildings))));
-        simulation.set_link_model(Box::new(links.clone()));
+        simulation.data_plane.files = dataset.list_blobs();
         simulation.advance_time(STEP);
         let repair_threshold = MIN_COPIES + u8::from(options.policy == PolicyName::PullBelowFour);
         let mut campus = Self {
             census: Census::new(&dataset, peer_count, repair_threshold),
-            next_tick_time: simulation.now() + LINK_TICK,
+            next_tick_time: simulation.now() + TICK,
             simulation,
             dataset,
-            links,
+            jobs: MeasuredJobs::default(),
             timeline: Vec::new(),
             last_shortage_time: Duration::ZERO,
             last_out_of_range_time: Duration::ZERO,
             last_change_time: Duration::ZERO,
             chunk_seconds: Histogram::default(),
             exposures: Vec::new(),
-            dataset_pull_count: 0,
             change_count: 0,
-            readers: vec![Reader::default(); options.readers],
             busy_links: vec![false; peer_count],
         };
         for (index, host_id) in (0..).zip(ring_order) {
@@ -129,18 +132,26 @@ impl Campus {
     pub fn advance_to(&mut self, time: Duration) {
         while self.next_tick_time <= time {
             self.simulation.advance_time(self.next_tick_time - self.simulation.now());
-            self.next_tick_time += LINK_TICK;
-            self.advance_transfers();
+            self.next_tick_time += TICK;
+            self.jobs.restart_reads(&mut self.simulation.data_plane);
             if self.simulation.now().as_nanos().is_multiple_of(STEP.as_nanos()) {
-                self.update_reader_load();
+                self.report_busy_links();
                 self.record_step();
             }
         }
         self.simulation.advance_time(time.saturating_sub(self.simulation.now()));
     }
 
+    /// Advances in steps until `condition` holds, or until `deadline`.
+    pub fn advance_until(&mut self, deadline: Duration, condition: impl Fn(&Self) -> bool) {
+        while self.simulation.now() < deadline && !condition(self) {
+            self.advance_to(deadline.min(self.simulation.now() + STEP));
+        }
+    }
+
     /// Cuts a peer's power. The census runs at that instant, so it misses no outage of a chunk.
     pub fn power_off(&mut self, host_id: HostId) {
+        self.census.update_counts(&self.simulation, &self.dataset);
         self.simulation.power_off(host_id);
         self.census.update_counts(&self.simulation, &self.dataset);
     }
@@ -155,32 +166,10 @@ impl Campus {
         counters.pulled_chunk_count + counters.dropped_chunk_count
     }
 
-    fn advance_transfers(&mut self) {
-        let is_running = |host_id| self.simulation.is_running(host_id);
-        let outcomes = self.links.0.borrow_mut().move_bytes(self.simulation.now(), is_running);
-        for (transfer, outcome) in outcomes {
-            match outcome {
-                Outcome::Ended => {
-                    let is_counted = self.simulation.is_running(transfer.source)
-                        && self.dataset.find_segment(transfer.chunk_id.segment_id()).is_some();
-                    self.dataset_pull_count += u64::from(is_counted);
-                    self.simulation.complete_transfer(transfer);
-                }
-                Outcome::Throttled => self.simulation.throttle_transfer(transfer),
-            }
-        }
-    }
-
-    fn update_reader_load(&mut self) {
-        let peer_count = self.count_peers();
-        let readers = self.readers.iter_mut();
-        let flows: Vec<_> = readers
-            .flat_map(|reader| reader.advance_job(&mut self.simulation, &self.dataset, peer_count))
-            .collect();
-        let mut links = self.links.0.borrow_mut();
-        links.set_reader_flows(self.simulation.now(), &flows);
+    fn report_busy_links(&mut self) {
         for (index, is_busy) in self.busy_links.iter_mut().enumerate() {
-            if std::mem::replace(is_busy, links.is_link_busy(HostId(index))) != *is_busy {
+            if std::mem::replace(is_busy, self.simulation.data_plane.sample_link(index)) != *is_busy
+            {
                 self.simulation
                     .update_settings(HostId(index), |settings| settings.is_link_busy = *is_busy);
             }
@@ -212,6 +201,7 @@ impl Campus {
                 pulled_bytes: self.count_pulled_bytes(),
                 histogram: self.census.histogram,
             });
+            tracing::info!(sample = ?self.timeline.last());
         }
     }
 }

@@ -3,15 +3,16 @@
 use std::time::Duration;
 
 use heronfs_proto::ChunkSize;
-use heronfs_sim::{HostId, SimulationConfig};
 use rand::seq::SliceRandom;
 use rand::{RngExt, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 
-use super::campus::{Campus, STEP};
+use super::cluster::{Campus, STEP};
 use super::options::{CampusOptions, Departures, NightOptions, Schedule};
 use super::probes::Probes;
+use super::readers::START_SPREAD;
 use crate::report::Report;
+use crate::{HostId, SimulationConfig};
 
 /// Counts must be in range this long after the last departure, and after the last return.
 const SETTLE_TIMEOUT: Duration = Duration::from_secs(300);
@@ -105,6 +106,8 @@ pub fn run_night(options: &CampusOptions, night: &NightOptions, seed: u64) -> Re
     if night.schedule.is_some() {
         host_ids = schedule.iter().map(|&(_, host_id)| host_id).collect();
     }
+    campus.start_jobs(options, &host_ids);
+    campus.advance_to(campus.simulation.now() + START_SPREAD);
     let start_time = campus.simulation.now();
     let last_departure_time =
         run_schedule(&mut campus, schedule, |campus, host_id| match night.departures {
@@ -114,8 +117,21 @@ pub fn run_night(options: &CampusOptions, night: &NightOptions, seed: u64) -> Re
     if matches!(night.departures, Departures::Random | Departures::Habit) {
         report_risk(&campus, night, start_time, &mut report);
     }
-    campus.advance_to(last_departure_time + SETTLE_TIMEOUT);
+    let settle_deadline = last_departure_time + SETTLE_TIMEOUT;
+    // A peer that got a notice still runs for a time.
+    let min_running_count = campus.count_peers() - host_ids.len();
+    campus.advance_until(settle_deadline, |Campus { census, .. }| {
+        census.count_running_peers() == min_running_count && census.count_below_minimum() == 0
+    });
+    let unrepaired_count = campus.census.count_below_minimum();
+    campus.finish_measurement(options, &mut report);
+    if night.no_morning {
+        campus.simulation.data_plane.stop_chunk_readers();
+    }
+    campus.advance_to(settle_deadline);
     report_night(&campus, night, last_departure_time, &mut report);
+    let unrepaired_count = unrepaired_count.max(campus.census.count_below_minimum());
+    report.check_figure("chunks_below_three_after_5_min", unrepaired_count as f64, 0.0);
     if !night.no_morning {
         run_morning(&mut campus, &host_ids, window, &mut random, &mut report);
     }
@@ -170,14 +186,14 @@ fn report_night(
 ) {
     let dataset_tb = (campus.dataset.count_chunks() * ChunkSize::DEFAULT.bytes()) as f64 / 1e12;
     let scale = (night.share / 0.2).powi(4).max(1.0);
-    let links = campus.links.0.borrow();
+    let traffic = campus.simulation.data_plane.traffic;
     report.check_figure(
         "repair_tb",
-        links.started_bytes as f64 / 1e12,
+        traffic.started_pull_bytes as f64 / 1e12,
         dataset_tb * MAX_REPAIR_SHARE * scale,
     );
-    report.add_figure("moved_tb", links.moved_bytes / 1e12);
-    report.add_figure("uplink_tb", links.uplink_bytes / 1e12);
+    report.add_figure("moved_tb", traffic.pull_bytes / 1e12);
+    report.add_figure("uplink_tb", traffic.cross_zone_pull_bytes / 1e12);
     let get_rate = |pair: &[crate::report::Sample]| {
         (pair[1].pulled_bytes - pair[0].pulled_bytes) / (pair[1].seconds - pair[0].seconds)
     };
@@ -187,19 +203,14 @@ fn report_night(
     );
     // With a notice, a copy is replaced before it goes missing.
     if night.departures != Departures::Notice {
-        let ratio =
-            campus.dataset_pull_count as f64 / campus.census.missing_copy_count.max(1) as f64;
+        let pull_count = campus.simulation.counters().pulled_preloaded_chunk_count;
+        let ratio = pull_count as f64 / campus.census.missing_copy_count.max(1) as f64;
         report.check_figure("pulls_per_missing_copy", ratio, MAX_PULLS_PER_MISSING_COPY);
     }
     report.add_figure("chunk_hours_at_one_copy", campus.chunk_seconds[1] as f64 / 3600.0);
     report.add_figure("chunk_hours_at_two_copies", campus.chunk_seconds[2] as f64 / 3600.0);
     let repair_time = campus.last_shortage_time.saturating_sub(last_departure_time);
     report.add_figure("seconds_to_three_copies", repair_time.as_secs_f64().ceil());
-    report.check_figure(
-        "chunks_below_three_after_5_min",
-        campus.census.count_below_minimum() as f64,
-        0.0,
-    );
 }
 
 fn run_morning(

@@ -1,15 +1,15 @@
 //! The connections between readers and the product's sessions, at holders and at sharing readers.
 
+use std::collections::VecDeque;
+
 use bytes::Bytes;
-use heronfs_proto::Hash;
-use heronfs_proto::read::BlockHeader;
+use heronfs_exchange::{BlockProvider, Reply, Scheduler, Session, SourceId};
+use heronfs_proto::BootTime;
+use heronfs_proto::read::{BlockHeader, ReaderMessage};
 
-use super::network::Flow;
-use super::{Model, get_blob_id};
-use crate::scheduler::*;
-use crate::server::{BlockProvider, Reply, Session};
-
-pub(super) const CHUNK_HASH: Hash = Hash([0; 32]);
+use super::tcp::Flow;
+use super::{DataPlane, HolderClient};
+use crate::content::hash_received_block;
 
 #[derive(Default)]
 pub(super) struct Connection {
@@ -23,7 +23,7 @@ pub(super) struct Connection {
     /// `None` for a holder.
     source_reader: Option<usize>,
     holder_connection_id: u64,
-    session: Option<Session>,
+    pub session: Option<Session>,
     has_timer: bool,
     /// These keep the messages of each direction in order, and behind the handshake.
     last_request_at: BootTime,
@@ -34,7 +34,7 @@ pub(super) struct Connection {
     header_received_at: Option<BootTime>,
 }
 
-impl Model {
+impl DataPlane {
     /// Connects to the holder on the host `target_index`, or to the reader with that index.
     pub(super) fn connect_source(
         &mut self,
@@ -47,14 +47,11 @@ impl Model {
         let host = get_host(id).expect("the reader gave the output");
         let source_host = if is_holder { Some(target_index) } else { get_host(target_index) };
         let (is_closed, source_host) = (source_host.is_none(), source_host.unwrap_or(0));
-        let round_trip = self.get_delay(host, source_host) + self.get_delay(source_host, host);
-        let connected_at = self.now + round_trip * 2;
+        let connected_at = self.now + self.get_round_trip(host, source_host) * 2;
         let (index, mut holder_connection_id) = (self.connections.len(), 0);
         let uplink = if is_holder {
-            let peer = &mut self.peers[source_host];
-            holder_connection_id = peer.holder.open_connection();
-            peer.connection_indexes.insert(holder_connection_id, index);
-            Some(peer.uplink.clone())
+            holder_connection_id = self.connect_to_holder(source_host, HolderClient::Reader(index));
+            Some(self.hosts[source_host].server.uplink.clone())
         } else {
             self.readers[target_index].as_mut().map(|source| {
                 source.served_indexes.push(index);
@@ -75,8 +72,8 @@ impl Model {
             ..Connection::default()
         });
         if !self.is_off(source_host) {
-            self.schedule_on_host(host, connected_at, move |model| {
-                model.update_reader(id, |scheduler, now| match is_closed {
+            self.schedule_on_host(host, connected_at, move |plane| {
+                plane.update_reader(id, |scheduler, now| match is_closed {
                     true => scheduler.handle_disconnected(now, source_id),
                     false => scheduler.handle_connected(now, source_id, source_host == host),
                 });
@@ -85,11 +82,12 @@ impl Model {
     }
 
     pub(super) fn close_connection(&mut self, index: usize) {
-        let Connection { file_index, source_host, holder_connection_id, .. } =
-            self.connections[index];
-        self.update_session(index, |_, provider, _| provider.close_blob(get_blob_id(file_index)));
-        self.peers[source_host].holder.close_connection(holder_connection_id);
-        (self.connections[index].is_closed, self.connections[index].session) = (true, None);
+        let connection = &mut self.connections[index];
+        let Connection { file_index, source_host, holder_connection_id: id, .. } = *connection;
+        connection.is_closed = true;
+        if connection.session.take().is_some() && connection.source_reader.is_none() {
+            self.disconnect_from_holder(source_host, id, self.files[file_index].0);
+        }
     }
 
     pub(super) fn close_served_connection(&mut self, index: usize) {
@@ -107,8 +105,8 @@ impl Model {
         let Some(mut session) = self.connections[index].session.take() else { return };
         match source_reader {
             Some(id) => self.update_reader(id, |it, now| update(&mut session, it, now)),
-            None => self.update_holder(source_host, |holder, now| {
-                update(&mut session, &mut holder.get_provider(holder_connection_id), now)
+            None => self.update_provider(source_host, holder_connection_id, |provider, now| {
+                update(&mut session, provider, now)
             }),
         }
         self.connections[index].session = Some(session);
@@ -118,11 +116,11 @@ impl Model {
         let Connection { reader_host, source_host, last_request_at, .. } = self.connections[index];
         let arrival = last_request_at.max(self.now + self.get_delay(reader_host, source_host));
         self.connections[index].last_request_at = arrival;
-        self.schedule_on_host(source_host, arrival, move |model| {
-            model.update_session(index, |session, provider, now| {
-                session.handle_message(now, provider, message).unwrap()
+        self.schedule_on_host(source_host, arrival, move |plane| {
+            plane.update_session(index, |session, provider, now| {
+                session.handle_message(now, provider, message).expect("a reader keeps the limits")
             });
-            model.write_replies(index);
+            plane.write_replies(index);
         });
     }
 
@@ -135,8 +133,8 @@ impl Model {
             self.connections[index];
         let arrival = last_reply_at.max(self.now + self.get_delay(source_host, reader_host));
         self.connections[index].last_reply_at = arrival;
-        self.schedule_on_host(reader_host, arrival, move |model| {
-            model.update_reader(reader, |scheduler, now| reply(scheduler, now, source_id));
+        self.schedule_on_host(reader_host, arrival, move |plane| {
+            plane.update_reader(reader, |scheduler, now| reply(scheduler, now, source_id));
         });
     }
 
@@ -144,7 +142,7 @@ impl Model {
     pub(super) fn refill_socket(&mut self, index: usize) {
         let Connection { flow, source_host, .. } = &self.connections[index];
         if flow.written_count - flow.sent_count == self.profile.packets_per_block / 2 {
-            self.schedule_on_host(*source_host, self.now, move |model| model.write_replies(index));
+            self.schedule_on_host(*source_host, self.now, move |plane| plane.write_replies(index));
         }
     }
 
@@ -175,9 +173,9 @@ impl Model {
         if let Some(deadline) = deadline
             && !std::mem::replace(&mut self.connections[index].has_timer, true)
         {
-            self.schedule_on_host(source_host, deadline, move |model| {
-                model.connections[index].has_timer = false;
-                model.write_replies(index);
+            self.schedule_on_host(source_host, deadline, move |plane| {
+                plane.connections[index].has_timer = false;
+                plane.write_replies(index);
             });
         }
         if has_more {
@@ -189,31 +187,25 @@ impl Model {
     pub(super) fn receive_blocks(&mut self, index: usize) {
         let Connection { reader, reader_host, source_id, source_host, .. } =
             self.connections[index];
-        self.schedule_on_host(reader_host, self.now, move |model| {
+        self.schedule_on_host(reader_host, self.now, move |plane| {
             loop {
-                let connection = &mut model.connections[index];
+                let connection = &mut plane.connections[index];
                 let packet_count =
                     connection.flow.received_count - connection.delivered_packet_count;
                 if packet_count > 0 {
-                    connection.header_received_at.get_or_insert(model.now);
+                    connection.header_received_at.get_or_insert(plane.now);
                 }
-                if packet_count < model.profile.packets_per_block {
+                if packet_count < plane.profile.packets_per_block {
                     return;
                 }
-                connection.delivered_packet_count += model.profile.packets_per_block;
+                connection.delivered_packet_count += plane.profile.packets_per_block;
                 let (header, data) = connection.written.pop_front().expect("the block was written");
                 let header_received_at = connection.header_received_at.take().expect("set above");
-                let received = ReceivedBlock {
-                    header,
-                    header_received_at,
-                    data,
-                    block_hash: CHUNK_HASH,
-                    chunk_hash: Some(CHUNK_HASH),
-                };
-                model.holder_block_count += u64::from(connection.source_reader.is_none());
-                model.cross_zone_block_count +=
-                    u64::from(model.hosts[reader_host].zone != model.hosts[source_host].zone);
-                model.update_reader(reader, |scheduler, now| {
+                let received = hash_received_block(header, header_received_at, data);
+                plane.traffic.holder_block_count += u64::from(connection.source_reader.is_none());
+                plane.traffic.cross_zone_block_count +=
+                    u64::from(plane.hosts[reader_host].zone != plane.hosts[source_host].zone);
+                plane.update_reader(reader, |scheduler, now| {
                     scheduler.handle_block(now, source_id, received)
                 });
             }

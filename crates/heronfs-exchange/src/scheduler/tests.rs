@@ -8,7 +8,7 @@ use heronfs_proto::hash_tree::{ChunkTree, evaluate_proof, hash_block, hash_block
 use heronfs_proto::read::{BufferState, LoadRequest, MissingCause, SourceMessage};
 use heronfs_proto::{Contact, PeerId, VolumeId};
 
-use super::super::*;
+use super::*;
 use crate::block::{Block, BlockId};
 
 const BLOB_ID: BlobId = BlobId { volume_id: VolumeId(1), epoch: 1, sequence: 1 };

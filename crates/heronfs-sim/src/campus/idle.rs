@@ -3,11 +3,11 @@
 use std::time::Duration;
 
 use heronfs_ring::MAX_NEIGHBOR_COUNT;
-use heronfs_sim::{HostId, SimulationConfig};
 
-use super::campus::Campus;
+use super::cluster::Campus;
 use super::options::CampusOptions;
 use crate::report::Report;
+use crate::{HostId, SimulationConfig};
 
 const SETTLE_DURATION: Duration = Duration::from_secs(60);
 const MEASUREMENT_DURATION: Duration = Duration::from_secs(120);
@@ -16,6 +16,7 @@ const MAX_GOSSIP_BYTES_PER_SECOND: f64 = 10_000.0;
 pub fn run_idle(options: &CampusOptions, seed: u64) -> Report {
     let config = SimulationConfig { counts_message_bytes: true, ..SimulationConfig::new(seed) };
     let mut campus = Campus::start(options, config, |_| 100);
+    campus.start_jobs(options, &[]);
     campus.advance_to(campus.simulation.now() + SETTLE_DURATION);
     let before = campus.simulation.counters();
     campus.advance_to(campus.simulation.now() + MEASUREMENT_DURATION);

@@ -1,5 +1,0 @@
-//! Tests of the scheduler in virtual time.
-
-mod model;
-mod scripted_holders;
-mod swarm;
