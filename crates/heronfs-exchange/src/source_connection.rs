@@ -107,6 +107,11 @@ impl SourceConnection {
                     });
                 }
                 SourceMessage::Denied(cause) => return Err(SourceError::Denied(cause)),
+                SourceMessage::RelayNeeded(blob_id) => {
+                    if let Some(exchange) = self.exchange.upgrade() {
+                        exchange.report_relay_need(blob_id);
+                    }
+                }
                 message => self.update_scheduler(|scheduler, now| {
                     scheduler.handle_message(now, source_id, message)
                 }),

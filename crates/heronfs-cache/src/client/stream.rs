@@ -15,9 +15,7 @@ use super::transfer::Transfer;
 /// trip. The consumers of a process share 16 MiB for that.
 const TOTAL_WINDOW_BLOCKS: u64 = 256;
 const MIN_WINDOW_BLOCKS: u64 = 2;
-const MAX_WINDOW_BLOCKS: u64 = 64;
-/// The blocks of a prefetch are in the exchange's cache, which has its own limit.
-const PREFETCH_WINDOW_BLOCKS: u64 = 128;
+const MAX_WINDOW_BLOCKS: u64 = 128;
 /// A longer wait for the next block is a stall.
 const STALL_DURATION: Duration = Duration::from_millis(200);
 
@@ -89,7 +87,8 @@ impl CachedStream {
     pub fn advance(&self, consumed_count: u64, read_ahead_count: u64) {
         let (demand, window) = match &self.route {
             Route::Direct(stream) => return stream.advance(consumed_count, read_ahead_count),
-            Route::Cache { demand, events: None } => (demand, PREFETCH_WINDOW_BLOCKS),
+            // The blocks of a prefetch are in the exchange's cache, which has its own limit.
+            Route::Cache { demand, events: None } => (demand, MAX_WINDOW_BLOCKS),
             Route::Cache { demand, .. } => {
                 let share =
                     TOTAL_WINDOW_BLOCKS / self.shared.consumer_count.load(Ordering::Relaxed);

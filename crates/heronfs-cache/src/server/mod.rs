@@ -3,6 +3,7 @@
 mod disk_read;
 mod inventory;
 mod page_cache;
+mod relay;
 mod session;
 mod sharing;
 mod store;
@@ -20,9 +21,9 @@ use futures::future::BoxFuture;
 use heronfs_exchange::{Exchange, Locator, Uplink};
 use heronfs_net::Network;
 use heronfs_proto::index::MAX_PAGE_LENGTH;
-use heronfs_proto::{BlobId, BootTime, ChunkSize};
+use heronfs_proto::{BlobId, BootTime, ChunkSize, Contact};
 use parking_lot::Mutex;
-use tokio::sync::{Notify, Semaphore};
+use tokio::sync::{Notify, Semaphore, watch};
 use tokio::time::{sleep, timeout};
 
 use self::store::Store;
@@ -80,10 +81,20 @@ pub trait Host: Send + Sync + 'static {
         0
     }
 
+    /// Returns the neighbors in this zone whose links seem to be idle.
+    fn list_relay_candidates(&self) -> BoxFuture<'_, Vec<Contact>> {
+        async { Vec::new() }.boxed()
+    }
+
+    /// Returns whether this host's link may be used to relay for others.
+    fn has_spare_bandwidth(&self) -> bool {
+        false
+    }
+
     /// Called periodically with the space that the cache would give up to other files.
     fn record_used_bytes(&self, _used_bytes: u64) {}
 
-    /// Called when a long read has received blocks from the network.
+    /// Called when a long read uses the network.
     fn record_download(&self) {}
 
     /// Completes when `byte_count` more bytes may be sent to other hosts.
@@ -106,6 +117,10 @@ pub struct HostCache {
     downloaded: Notify,
     reader_permits: Semaphore,
     uplink: Uplink,
+    /// When a long read of this host last needed the network.
+    local_download_at: watch::Sender<Option<BootTime>>,
+    /// Taken while this peer is a relay.
+    relay_permit: Semaphore,
 }
 
 async fn run_blocking<T: Send + 'static>(job: impl FnOnce() -> T + Send + 'static) -> T {
@@ -136,6 +151,8 @@ impl HostCache {
             downloaded: Notify::new(),
             reader_permits: Semaphore::new(sharing::MAX_SERVED_READERS),
             uplink: Uplink::default(),
+            local_download_at: watch::Sender::default(),
+            relay_permit: Semaphore::new(1),
         }))
     }
 
@@ -203,7 +220,9 @@ impl HostCache {
     async fn release_idle_memory(&self) {
         loop {
             self.downloaded.notified().await;
-            while timeout(MEMORY_RELEASE_DELAY, self.downloaded.notified()).await.is_ok() {}
+            while timeout(MEMORY_RELEASE_DELAY, self.downloaded.notified()).await.is_ok()
+                || self.relay_permit.available_permits() == 0
+            {}
             self.exchange.clear_cache();
         }
     }

@@ -11,8 +11,9 @@ use std::thread;
 use heronfs_cache::CachedExchange;
 use heronfs_exchange::{Exchange, ExchangeConfig, Extent, Locator};
 use heronfs_local::LocalPeer;
-use heronfs_net::{ControlPool, Credential, Network};
+use heronfs_net::{ConnectionKind, ControlPool, Credential, Network};
 use heronfs_proto::hash_tree::{hash_blocks, merge_hashes};
+use heronfs_proto::{BlobId, ChunkId, ChunkSize};
 use serde_json::Value;
 use tempfile::TempDir;
 
@@ -26,6 +27,7 @@ fn start_cluster() -> (TempDir, TestCluster, Vec<u8>) {
     let directory = TempDir::with_prefix_in("heronfs-test-", "/dev/shm").unwrap();
     let cluster = TestCluster::start_with(6, |options| {
         options.directory = directory.path().join("cluster");
+        options.zone_count = 6;
         options.peer_arguments = vec!["--cache-size=64MiB".to_owned()];
     });
     let content = generate_content("cached", FILE_BYTES);
@@ -36,12 +38,22 @@ fn start_cluster() -> (TempDir, TestCluster, Vec<u8>) {
 /// Asserts that `cat` with `arguments` gives `expected`, and returns the bytes from the cache.
 #[track_caller]
 fn count_hit_bytes(cluster: &TestCluster, arguments: &[&str], expected: &[u8]) -> usize {
+    count_source_bytes(cluster, "cache", arguments, expected)
+}
+
+#[track_caller]
+fn count_source_bytes(
+    cluster: &TestCluster,
+    kind: &str,
+    arguments: &[&str],
+    expected: &[u8],
+) -> usize {
     let finished = cluster.run(&[&["cat", "--stats", "--json"], arguments].concat());
     let stderr = finished.get_stderr();
     assert!(finished.expect_success() == expected, "cat {arguments:?} returned wrong bytes");
-    let mut sources = stderr.lines().filter_map(|line| serde_json::from_str::<Value>(line).ok());
-    let cache = sources.find(|record| record["source"] == "cache");
-    cache.map_or(0, |record| record["bytes"].as_u64().unwrap() as usize)
+    let sources = stderr.lines().filter_map(|line| serde_json::from_str::<Value>(line).ok());
+    let selected = sources.filter(|record| record["source"] == kind);
+    selected.map(|record| record["bytes"].as_u64().unwrap() as usize).sum()
 }
 
 fn get_used_bytes(cluster: &TestCluster) -> usize {
@@ -138,6 +150,74 @@ fn read_continues_when_the_local_peer_is_paused_or_killed() {
 }
 
 #[test]
+fn holders_refer_a_later_reader_to_the_cache_of_its_zone() {
+    let (_directory, cluster, content) = start_cluster();
+    let peer = warm_cache(&cluster);
+    let index = cluster.peers().iter().position(|other| other.address() == peer.address()).unwrap();
+    // After a restart the blocks are only in its files.
+    peer.kill();
+    peer.start().unwrap();
+    let zone = format!("--zone=zone-{index}");
+    wait_until(|| {
+        let arguments = [PATH, "--cache-size=0", &zone];
+        let byte_count = count_source_bytes(&cluster, "reader", &arguments, &content);
+        (byte_count > 0).then_some(()).ok_or("no block came from the cache".into())
+    });
+}
+
+#[test]
+fn idle_peer_relays_its_stripe_for_a_peer_but_not_for_a_client() {
+    let (_directory, cluster, content) = start_cluster();
+    let runtime = tokio::runtime::Runtime::new().unwrap();
+    let recruit_relay = async |name: &str| {
+        let credential = Credential::load(cluster.admin_credential_path().with_file_name(name));
+        let network = Network::new(&credential.unwrap()).unwrap();
+        let target = cluster.peers()[0].address().into();
+        let mut connection = network.connect(target, ConnectionKind::Relay).await.unwrap();
+        Some((connection.read_frame::<Acceptance>().await.ok()?.stripe_index, connection))
+    };
+    assert!(runtime.block_on(recruit_relay("admin.pem")).is_none());
+    let (stripe_index, mut connection) = runtime.block_on(recruit_relay("peer.pem")).unwrap();
+    assert!(runtime.block_on(recruit_relay("peer.pem")).is_none(), "a relay has one recruiter");
+    let blob_id = get_blob_id(&cluster);
+    for chunk_index in (stripe_index..(FILE_BYTES / CHUNK_BYTES) as u32).step_by(4) {
+        runtime
+            .block_on(connection.write_frame(&build_extent(blob_id, chunk_index, &content)))
+            .unwrap();
+    }
+    wait_until(|| {
+        let byte_count =
+            count_source_bytes(&cluster, "reader", &[PATH, "--cache-size=0"], &content);
+        assert!(byte_count <= FILE_BYTES / 4);
+        (byte_count > 0).then_some(()).ok_or("no block came from the relay".into())
+    });
+    assert!(list_cache_files(&cluster.peers()[0]).is_empty());
+}
+
+#[derive(serde::Deserialize)]
+struct Acceptance {
+    stripe_index: u32,
+}
+
+fn get_blob_id(cluster: &TestCluster) -> BlobId {
+    let entry = cluster.run(&["stat", "--json", PATH]).expect_json();
+    entry["blobs"][0].as_str().unwrap().parse().unwrap()
+}
+
+/// Returns the extent of a full chunk of [`PATH`], without a capability.
+fn build_extent(blob_id: BlobId, index: u32, content: &[u8]) -> Extent {
+    let chunk_size = ChunkSize::try_from(CHUNK_BYTES as u64).unwrap();
+    let data = content.chunks(CHUNK_BYTES).nth(index as usize).unwrap();
+    Extent {
+        segment_id: ChunkId { blob_id, index }.segment_id(),
+        blob_length: FILE_BYTES as u64,
+        blocks: index * chunk_size.block_count()..(index + 1) * chunk_size.block_count(),
+        chunk_hashes: vec![merge_hashes(&hash_blocks(chunk_size, index, data))],
+        capability: Default::default(),
+    }
+}
+
+#[test]
 fn cache_survives_a_restart_and_loses_a_deleted_blob() {
     let (_directory, cluster, content) = start_cluster();
     let peer = warm_cache(&cluster);
@@ -190,24 +270,16 @@ fn hit_and_command_need_the_capability_of_the_requester() {
     });
 }
 
-/// Asks the cache for the first block of [`PATH`], and for its cached length, as a client that knows
+/// Asks the cache for the first chunk of [`PATH`], and for its cached length, as a client that knows
 /// the blob's ID and hash. Returns whether each was served.
 fn request_without_capability(
     cluster: &TestCluster,
     credential_path: PathBuf,
     content: &[u8],
 ) -> [bool; 2] {
-    let entry = cluster.run(&["stat", "--json", PATH]).expect_json();
-    let blob_id = entry["blobs"][0].as_str().unwrap().parse().unwrap();
+    let blob_id = get_blob_id(cluster);
     let network = Network::new(&Credential::load(credential_path).unwrap()).unwrap();
-    let chunk_size = network.parameters().chunk_size;
-    let extent = Extent {
-        segment_id: heronfs_proto::SegmentId { blob_id, index: 0 },
-        blob_length: FILE_BYTES as u64,
-        blocks: 0..1,
-        chunk_hashes: vec![merge_hashes(&hash_blocks(chunk_size, 0, &content[..CHUNK_BYTES]))],
-        capability: Default::default(),
-    };
+    let extent = build_extent(blob_id, 0, content);
     tokio::runtime::Runtime::new().unwrap().block_on(async {
         let config = ExchangeConfig { zone: String::new(), share_address: None };
         let exchange = Exchange::new(ControlPool::new(network.clone()).0, config);
