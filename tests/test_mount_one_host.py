@@ -141,6 +141,24 @@ def test_synchronous_write_is_acknowledged(directory, open_flags, write_flags):
     os.close(descriptor)
 
 
+def test_synchronous_copy_is_acknowledged(directory, second_directory):
+    directory.write_remote("source", bytes(5 * MIB))
+    descriptor = os.open(directory / "copy", os.O_WRONLY | os.O_CREAT | os.O_DSYNC)
+    with open(directory / "source", "rb") as source:
+        os.copy_file_range(source.fileno(), descriptor, MIB)
+    assert (second_directory / "copy").stat().st_size == MIB
+    os.close(descriptor)
+
+
+def test_listing_during_a_commit_keeps_the_inode_number(directory):
+    path = directory / "file"
+    path.write_bytes(b"first")
+    with ThreadPoolExecutor(1) as pool:
+        writes = [pool.submit(path.write_text, str(index)) for index in range(50)]
+        while not writes[-1].done():
+            assert [entry.inode() for entry in os.scandir(directory.path)] == [path.stat().st_ino]
+
+
 def test_close_of_a_duplicate_acknowledges_the_writes_of_its_process(directory):
     with open(directory / "file", "wb", buffering=0) as file, ThreadPoolExecutor(1) as pool:
         pool.submit(file.write, b"by a thread").result()

@@ -70,6 +70,8 @@ pub(crate) struct Handle {
     pub is_readable: bool,
     /// It can write, or its `open` created or truncated the file.
     pub is_writer: bool,
+    /// It was opened with `O_SYNC` or `O_DSYNC`.
+    pub is_synchronous: bool,
     /// [`InodeState::file`] with a read-ahead of its own.
     pub reader: Option<File>,
     /// It may have returned bytes that only the present draft has.

@@ -9,6 +9,7 @@ use futures::stream::{self, BoxStream};
 use futures::{StreamExt, TryStreamExt};
 use heronfs_client::{Error, RemotePath, VersionId};
 use heronfs_proto::BootTime;
+use heronfs_proto::index::ListedEntry;
 use indexmap::IndexSet;
 
 use super::attributes::get_file_type;
@@ -162,6 +163,19 @@ impl FileSystem {
         Ok(items.fuse().boxed())
     }
 
+    /// A page can show a commit of this mount before its reply arrives. That version would be taken
+    /// for another client's replacement, and so get another inode number.
+    async fn wait_for_listed_commits(&self, directory: &RemotePath, items: &[ListedEntry]) {
+        for ListedEntry { entry, .. } in items {
+            let inode = self.lock_inodes().find_by_node(&directory.volume, entry);
+            if let Some(inode) =
+                inode.filter(|inode| inode.lock_state().entry.version < entry.version)
+            {
+                drop(inode.lock_content().await);
+            }
+        }
+    }
+
     fn list_volumes(&self) -> BoxStream<'static, Result<Item>> {
         let volumes = self.client.list_volumes().try_filter(|volume| ready(volume.is_founded));
         let items = volumes.map_ok(|volume| Item {
@@ -190,6 +204,7 @@ impl FileSystem {
                     requested_at,
                     &page.items,
                 );
+                file_system.wait_for_listed_commits(&directory, &page.items).await;
                 let inodes = file_system.lock_inodes();
                 let items = Vec::from_iter(page.items.iter().map(|listed| {
                     let name = listed.path.file_name().unwrap_or_default();

@@ -124,7 +124,9 @@ impl FileSystem {
             draft.openers.insert(handle_id, Opener::new(thread_id));
         }
         let (is_readable, is_writer) = (!flags.contains(OFlags::WRONLY), is_writing(flags));
-        state.handles.insert(handle_id, Handle { is_readable, is_writer, ..Handle::default() });
+        let is_synchronous = flags.intersects(OFlags::SYNC);
+        let handle = Handle { is_readable, is_writer, is_synchronous, ..Handle::default() };
+        state.handles.insert(handle_id, handle);
         if is_readable && state.pages.served_bytes > 0 {
             let expiry = state.validated_at + LEASE_DURATION;
             self.extend_page_lease(inode, &mut state, expiry);

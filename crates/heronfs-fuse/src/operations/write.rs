@@ -166,15 +166,23 @@ impl FileSystem {
         }
         let inode = self.get_inode(destination.inode_number)?;
         let mut locked = inode.lock_content().await;
-        let mut state = locked.lock_state();
-        state.get_handle(destination.handle_id)?;
         let end = offset.saturating_add(length).min(file.entry().size);
-        let content = self.prepare_content(&mut locked, &state);
-        if offset != state.get_length() || offset >= end || !content.extend_base(&file, offset..end)
-        {
-            return Err(Errno::EOPNOTSUPP);
+        let is_synchronous = {
+            let mut state = locked.lock_state();
+            let is_synchronous = state.get_handle(destination.handle_id)?.is_synchronous;
+            let content = self.prepare_content(&mut locked, &state);
+            if offset != state.get_length()
+                || offset >= end
+                || !content.extend_base(&file, offset..end)
+            {
+                return Err(Errno::EOPNOTSUPP);
+            }
+            record_anonymous_edit(&mut state, content, end);
+            is_synchronous
+        };
+        if is_synchronous {
+            self.commit_draft(&mut locked).await?;
         }
-        record_anonymous_edit(&mut state, content, end);
         Ok(end - offset)
     }
 
