@@ -4,22 +4,25 @@ mod audit;
 mod clients;
 mod counters;
 mod disk;
+mod fault_commands;
 mod host;
 mod index_load;
 mod local_job;
 mod microbenchmarks;
 mod report;
 mod sample;
+mod scale;
 mod tcp;
 
+use std::path::PathBuf;
 use std::process::ExitCode;
 
 use clap::Parser;
 
 /// Benchmarks of heronfs that run its real binary, check every byte and record every operation.
 ///
-/// `run`, `loopback` and `index` start their own cluster. The per-host subcommands use an existing one;
-/// each appends JSON lines to --output, and `report` merges those files.
+/// `run`, `loopback`, `index`, `faults` and `scale` start their own cluster. The per-host subcommands
+/// use an existing one; each appends JSON lines to --output, and `report` merges those files.
 #[derive(Parser)]
 #[command(version)]
 enum Command {
@@ -29,6 +32,12 @@ enum Command {
     Loopback(microbenchmarks::Arguments),
     /// Measure a volume's index under load, on a cluster on this machine
     Index(index_load::Arguments),
+    /// Inject faults under load on this machine, save DIRECTORY/history.json and check it
+    Faults(fault_commands::RunArguments),
+    /// Check a history that `faults` saved
+    CheckHistory { history_path: PathBuf },
+    /// Run up to thousands of peers on this machine through a mass shutdown, growth or an idle period
+    Scale(scale::Options),
     /// Store the files that `index-load` opens
     IndexPrepare(index_load::VolumeArguments),
     /// Per host: open files from many clients, and print the completions of each second as JSON
@@ -65,6 +74,11 @@ fn main() -> ExitCode {
         Command::Run(arguments) => local_job::run(arguments),
         Command::Loopback(arguments) => microbenchmarks::run(arguments),
         Command::Index(arguments) => index_load::run_benchmark(arguments),
+        Command::Faults(arguments) => fault_commands::run_faults(arguments),
+        Command::CheckHistory { history_path } => {
+            fault_commands::check_saved_history(&history_path)
+        }
+        Command::Scale(options) => scale::run_scenario(&options),
         Command::IndexPrepare(arguments) => index_load::prepare_volume(arguments),
         Command::IndexLoad(arguments) => index_load::generate_load(arguments),
         Command::Preload(arguments) => clients::preload_files(arguments),

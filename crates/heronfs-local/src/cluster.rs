@@ -9,7 +9,9 @@ use std::os::unix::process::CommandExt;
 use std::path::{self, Path, PathBuf};
 use std::process::{Command, Stdio};
 
+use heronfs_check::CopyTable;
 use heronfs_proto::{ChunkId, MIN_COPIES};
+use heronfs_store::StoredChunk;
 use heronfs_store::{create_private_directory, write_file_atomically};
 use rustix::process::Signal;
 
@@ -170,13 +172,22 @@ impl LocalCluster {
 
     /// Counts the copies of each chunk on the disks of the peers that are running and not paused.
     pub fn count_copies(&self) -> Result<BTreeMap<ChunkId, usize>, LocalError> {
-        let mut copy_counts = BTreeMap::new();
-        for peer in self.peers.iter().filter(|peer| peer.is_live()) {
-            for chunk in peer.list_chunks()? {
-                *copy_counts.entry(chunk.chunk_id).or_default() += 1;
+        let table = self.scan_copies(|_| true)?;
+        Ok(table.list_chunks().map(|chunk_id| (chunk_id, table.count_copies(chunk_id))).collect())
+    }
+
+    /// Finds the copies on the disks of the live peers for which `is_counted` holds.
+    pub fn scan_copies(
+        &self,
+        is_counted: impl Fn(&StoredChunk) -> bool,
+    ) -> Result<CopyTable, LocalError> {
+        let mut table = CopyTable::default();
+        for (index, peer) in self.peers().iter().enumerate().filter(|(_, peer)| peer.is_live()) {
+            for chunk in peer.list_chunks()?.into_iter().filter(&is_counted) {
+                table.add_copies(index, chunk.chunk_id.segment_id(), chunk.chunk_id.bit());
             }
         }
-        Ok(copy_counts)
+        Ok(table)
     }
 
     fn build_peer(&self, index: usize) -> LocalPeer {

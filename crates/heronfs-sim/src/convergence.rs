@@ -2,7 +2,8 @@
 
 use std::time::Duration;
 
-use heronfs_proto::{BlobId, CHUNKS_PER_SEGMENT, ChunkId, MAX_COPIES, MIN_COPIES, SegmentId};
+use heronfs_check::{SETTLED_COPY_COUNTS, count_segment_copies};
+use heronfs_proto::{BlobId, CHUNKS_PER_SEGMENT, ChunkId, SegmentId};
 
 use crate::{FileVersion, HostId, Simulation};
 
@@ -14,7 +15,7 @@ const QUIET_PERIOD: Duration = Duration::from_secs(30);
 impl Simulation {
     /// Panics unless the calls of all clients so far are linearizable.
     pub fn check_history(&self) {
-        self.history.check_linearizability();
+        self.history.check_operations();
     }
 
     /// Returns the hosts, running or not, that have an intact copy of the first chunk of `file`.
@@ -36,14 +37,9 @@ impl Simulation {
 
     /// Returns the number of peers in service that have an intact copy of each chunk of a segment.
     pub fn count_segment_copies(&self, segment_id: SegmentId) -> [u8; CHUNKS_PER_SEGMENT as usize] {
-        let mut counts = [0; CHUNKS_PER_SEGMENT as usize];
         let copies = self.list_segment_copies(segment_id);
-        for (_, chunks) in copies.filter(|&(host_id, _)| self.is_in_service(host_id)) {
-            for (count, bit) in counts.iter_mut().zip(0..) {
-                *count += (chunks >> bit & 1) as u8;
-            }
-        }
-        counts
+        let live_copies = copies.filter(|&(host_id, _)| self.is_in_service(host_id));
+        count_segment_copies(live_copies.map(|(_, chunks)| chunks))
     }
 
     /// Returns the result of [`Self::count_segment_copies`] for each chunk of `file`.
@@ -77,8 +73,7 @@ impl Simulation {
         while self.now - quiet_since < QUIET_PERIOD {
             let change_count = count_changes(self);
             self.advance_time(Duration::from_secs(1));
-            let is_in_range =
-                |count: &usize| (MIN_COPIES.into()..=MAX_COPIES.into()).contains(count);
+            let is_in_range = |count: &usize| SETTLED_COPY_COUNTS.contains(count);
             let outlier =
                 files.iter().find(|&&file| !self.count_live_copies(file).iter().all(is_in_range));
             if let Some(&file) = outlier {

@@ -1,82 +1,35 @@
-//! The calls that clients made and their results, and the check that they are linearizable.
+//! Records the calls of the clients and their results for the history checker.
 //!
-//! Each path is a register whose value is the blob that its last write uploaded. A refused write is
-//! omitted, so a read of it fails the check. A write whose outcome is unknown may take effect at
-//! any later time. A stale read, a lost write and a deleted file that reappears all fail it too.
+//! Each path is a directory with one name, whose content is the blob that its last write uploaded.
 
 use std::cell::RefCell;
 use std::collections::{BTreeMap, BTreeSet};
 use std::rc::Rc;
 use std::time::Duration;
 
+use heronfs_check::find_violations;
+use heronfs_check::history::{
+    self, Condition, ContentId, Interface, MAX_STALENESS, Operation, Request, Response,
+};
 use heronfs_proto::path::RemotePath;
 use heronfs_proto::{BlobId, ChunkId};
-use porcupine_rs::{Model, Operation};
-
-type Value = Option<BlobId>;
-
-/// What a write requires of the value that it replaces.
-#[derive(Clone, Copy, Debug)]
-pub(crate) enum Expectation {
-    Any,
-    Present,
-    Exactly(Value),
-}
-
-impl Expectation {
-    fn is_met(self, value: Value) -> bool {
-        match self {
-            Self::Any => true,
-            Self::Present => value.is_some(),
-            Self::Exactly(expected) => value == expected,
-        }
-    }
-}
-
-#[derive(Clone, Copy, Debug)]
-pub(crate) enum Action {
-    Read(Value),
-    AcknowledgedWrite(Expectation, Value),
-    /// The index said that the expectation was not met.
-    RejectedWrite(Expectation),
-    UnknownWrite(Expectation, Value),
-}
-
-#[derive(Clone)]
-struct Register;
-
-impl Model for Register {
-    type State = Value;
-    type Op = Action;
-    type Metadata = ();
-
-    fn init() -> Value {
-        None
-    }
-
-    fn step(&value: &Value, action: &Action) -> (bool, Value) {
-        match *action {
-            Action::Read(result) => (result == value, value),
-            Action::AcknowledgedWrite(expectation, new_value) => {
-                (expectation.is_met(value), new_value)
-            }
-            Action::RejectedWrite(expectation) => (!expectation.is_met(value), value),
-            Action::UnknownWrite(expectation, new_value) => {
-                (true, if expectation.is_met(value) { new_value } else { value })
-            }
-        }
-    }
-}
 
 #[derive(Default)]
 struct Records {
-    /// `None` is a write that was refused.
-    calls: Vec<Option<(RemotePath, Operation<Register>)>>,
+    history: history::History,
+    directory_indexes: BTreeMap<RemotePath, u64>,
+    content_ids: BTreeMap<BlobId, ContentId>,
     allocated_blob_ids: BTreeSet<BlobId>,
     /// The chunks of the file that each write intended, by the blob that it uploaded.
     contents: BTreeMap<BlobId, Vec<ChunkId>>,
-    /// The simulation time in nanoseconds, increased where necessary to make each value unique.
-    timestamp: i64,
+    /// The simulation time, increased where necessary to make each value unique.
+    timestamp: Duration,
+}
+
+/// Returns the number of `key` in `numbers`, which assigns them in order of first use.
+fn assign_number<Key: Ord>(numbers: &mut BTreeMap<Key, u64>, key: Key) -> u64 {
+    let next_number = numbers.len() as u64;
+    *numbers.entry(key).or_insert(next_number)
 }
 
 /// Clones refer to one history.
@@ -86,12 +39,12 @@ pub(crate) struct History(Rc<RefCell<Records>>);
 impl History {
     pub fn advance_clock(&self, now: Duration) {
         let mut records = self.0.borrow_mut();
-        records.timestamp = records.timestamp.max(now.as_nanos() as i64);
+        records.timestamp = records.timestamp.max(now);
     }
 
-    pub fn take_timestamp(&self) -> i64 {
+    pub fn take_timestamp(&self) -> Duration {
         let mut records = self.0.borrow_mut();
-        records.timestamp += 1;
+        records.timestamp += Duration::from_nanos(1);
         records.timestamp
     }
 
@@ -111,66 +64,104 @@ impl History {
         self.0.borrow().contents[&blob_id].clone()
     }
 
-    /// Records a call that began at `call_time` and, unless its outcome is unknown, returns now.
-    pub fn record_call(&self, path: &RemotePath, call_time: i64, op: Action) -> usize {
-        tracing::debug!(%path, call_time, ?op, "call");
-        let return_time =
-            if matches!(op, Action::UnknownWrite(..)) { i64::MAX } else { self.take_timestamp() };
-        let calls = &mut self.0.borrow_mut().calls;
-        calls.push(Some((
-            path.clone(),
-            Operation { client_id: None, call_time, return_time, op, metadata: None },
-        )));
-        calls.len() - 1
+    fn get_content_id(&self, blob_id: BlobId) -> ContentId {
+        assign_number(&mut self.0.borrow_mut().content_ids, blob_id)
     }
 
-    /// Records a write, whose outcome is unknown until one of the next three methods is called.
-    pub fn begin_write(&self, path: &RemotePath, expectation: Expectation, value: Value) -> usize {
-        self.record_call(path, self.take_timestamp(), Action::UnknownWrite(expectation, value))
+    /// Records a call whose outcome is unknown until [`Self::end_call`], and returns its index.
+    fn begin_call(&self, path: &RemotePath, start: Duration, request: Request) -> usize {
+        let Records { history, directory_indexes, .. } = &mut *self.0.borrow_mut();
+        tracing::debug!(call = history.operations.len(), %path, ?start, ?request, "call");
+        history.operations.push(Operation {
+            client_index: 0,
+            interface: Interface::Library,
+            directory_index: assign_number(directory_indexes, path.clone()),
+            start,
+            end: start,
+            may_fail: true,
+            max_staleness: Duration::ZERO,
+            request,
+            response: Response::Unknown(String::new()),
+        });
+        history.operations.len() - 1
     }
 
-    pub fn acknowledge_write(&self, call: usize) {
-        self.end_write(call, Action::AcknowledgedWrite);
+    pub fn end_call(&self, call: usize, response: Response) {
+        tracing::debug!(call, ?response, "return");
+        let end = self.take_timestamp();
+        let operation = &mut self.0.borrow_mut().history.operations[call];
+        (operation.end, operation.response) = (end, response);
     }
 
-    pub fn reject_write(&self, call: usize) {
-        self.end_write(call, |expectation, _| Action::RejectedWrite(expectation));
+    /// Records a read that began at `start` and now returns `blob_id`, or no file.
+    pub fn record_read(
+        &self,
+        path: &RemotePath,
+        start: Duration,
+        blob_id: Option<BlobId>,
+    ) -> usize {
+        let call = self.begin_call(path, start, Request::Stat { name_index: 0 });
+        let content_id = blob_id.map(|blob_id| self.get_content_id(blob_id));
+        self.end_call(call, content_id.map_or(Response::NotFound, |id| Response::Found(vec![id])));
+        call
     }
 
-    pub fn discard_write(&self, call: usize) {
-        self.0.borrow_mut().calls[call] = None;
+    /// Records that a client serves `blob_id` from its cache now.
+    pub fn record_cached_read(&self, path: &RemotePath, blob_id: BlobId) {
+        let call = self.record_read(path, self.take_timestamp(), Some(blob_id));
+        self.0.borrow_mut().history.operations[call].max_staleness = MAX_STALENESS;
     }
 
-    fn end_write(&self, call: usize, build_action: fn(Expectation, Value) -> Action) {
-        let record = self.0.borrow_mut().calls[call].take();
-        let Some((path, Operation { op: Action::UnknownWrite(expectation, value), call_time, .. })) =
-            record
-        else {
-            unreachable!("a write ends once");
+    /// If `expected` is set, the write requires that blob at `path`, or no file.
+    pub fn begin_put(
+        &self,
+        path: &RemotePath,
+        blob_id: BlobId,
+        expected: Option<Option<BlobId>>,
+    ) -> usize {
+        let condition = match expected {
+            None => Condition::Always,
+            Some(None) => Condition::Absent,
+            Some(Some(expected_id)) => Condition::Content(self.get_content_id(expected_id)),
         };
-        self.record_call(&path, call_time, build_action(expectation, value));
+        let request =
+            Request::Put { name_index: 0, content_id: self.get_content_id(blob_id), condition };
+        self.begin_call(path, self.take_timestamp(), request)
+    }
+
+    pub fn begin_delete(&self, path: &RemotePath) -> usize {
+        self.begin_call(path, self.take_timestamp(), Request::Delete { name_index: 0 })
+    }
+
+    /// Ends a write whose condition the index found unmet, or a delete of a missing file.
+    pub fn reject_write(&self, call: usize) {
+        let request = self.0.borrow().history.operations[call].request;
+        let is_delete = matches!(request, Request::Delete { .. });
+        self.end_call(call, if is_delete { Response::NotFound } else { Response::ConditionFailed });
+    }
+
+    /// Ends a write that must never take effect.
+    pub fn refuse_write(&self, call: usize) {
+        self.end_call(call, Response::Unavailable(String::new()));
     }
 
     pub fn list_paths(&self) -> BTreeSet<RemotePath> {
-        self.0.borrow().calls.iter().flatten().map(|(path, _)| path.clone()).collect()
+        self.0.borrow().directory_indexes.keys().cloned().collect()
     }
 
-    /// Panics unless the calls of each path are linearizable.
-    pub fn check_linearizability(&self) {
-        let records = self.0.borrow();
-        let mut operations_by_path = BTreeMap::<_, Vec<_>>::new();
-        for (path, operation) in records.calls.iter().flatten() {
-            operations_by_path.entry(path).or_default().push(operation.clone());
-        }
-        for (path, operations) in operations_by_path {
-            if !porcupine_rs::check_operations(&operations) {
-                let describe = |call: &Operation<_>| {
-                    format!("{}..{} {:?}", call.call_time, call.return_time, call.op)
-                };
-                let lines: Vec<_> = operations.iter().map(describe).collect();
-                panic!("the history of {path} is not linearizable:\n{}", lines.join("\n"));
-            }
-        }
+    /// Panics at the first violation, with all calls on its path.
+    pub fn check_operations(&self) {
+        let Records { history, directory_indexes, .. } = &*self.0.borrow();
+        let Some(violation) = find_violations(history).into_iter().next() else { return };
+        let index = violation.operation.directory_index;
+        let (path, _) =
+            directory_indexes.iter().find(|(_, it)| **it == index).expect("each call has a path");
+        let calls = history.operations.iter().filter(|call| call.directory_index == index);
+        let lines =
+            Vec::from_iter(calls.map(|it| {
+                format!("{:?}..{:?} {:?} {:?}", it.start, it.end, it.request, it.response)
+            }));
+        panic!("{path}: {violation}\n{}", lines.join("\n"));
     }
 }
 
@@ -180,19 +171,31 @@ mod tests {
 
     use super::*;
 
-    fn build_value(sequence: u64) -> Value {
+    fn build_value(sequence: u64) -> Option<BlobId> {
         Some(BlobId { volume_id: VolumeId(0), epoch: 0, sequence })
     }
 
     /// Writes 1, then starts to write `value` and ends that with `end_write`, then reads `results`.
-    fn check_reads(value: Value, end_write: fn(&History, usize), results: &[Value]) {
+    fn check_reads(
+        value: Option<BlobId>,
+        end_write: fn(&History, usize),
+        results: &[Option<BlobId>],
+    ) {
         let (history, path) = (History::default(), "/data/file".parse().unwrap());
-        history.acknowledge_write(history.begin_write(&path, Expectation::Any, build_value(1)));
-        end_write(&history, history.begin_write(&path, Expectation::Present, value));
+        let begin_write = |value| match value {
+            Some(blob_id) => history.begin_put(&path, blob_id, None),
+            None => history.begin_delete(&path),
+        };
+        acknowledge_write(&history, begin_write(build_value(1)));
+        end_write(&history, begin_write(value));
         for &result in results {
-            history.record_call(&path, history.take_timestamp(), Action::Read(result));
+            history.record_read(&path, history.take_timestamp(), result);
         }
-        history.check_linearizability();
+        history.check_operations();
+    }
+
+    fn acknowledge_write(history: &History, call: usize) {
+        history.end_call(call, Response::Acknowledged);
     }
 
     #[test]
@@ -203,13 +206,13 @@ mod tests {
     #[test]
     #[should_panic(expected = "not linearizable")]
     fn stale_read_is_a_violation() {
-        check_reads(build_value(2), History::acknowledge_write, &[build_value(1)]);
+        check_reads(build_value(2), acknowledge_write, &[build_value(1)]);
     }
 
     #[test]
     #[should_panic(expected = "not linearizable")]
     fn visible_refused_write_is_a_violation() {
-        check_reads(build_value(2), History::discard_write, &[build_value(2)]);
+        check_reads(build_value(2), History::refuse_write, &[build_value(2)]);
     }
 
     #[test]

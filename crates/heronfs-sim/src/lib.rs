@@ -22,7 +22,6 @@ mod network;
 mod peer;
 mod random_faults;
 mod random_run;
-pub mod report;
 mod simulation;
 
 pub use client::{CachedFile, ClientIo, FileVersion, OperationHandle};

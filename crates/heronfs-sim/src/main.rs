@@ -7,7 +7,7 @@ use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::Duration;
 
 use clap::{Parser, Subcommand};
-use heronfs_sim::report::format_summary;
+use heronfs_check::figures::format_summary;
 use heronfs_sim::{RunReport, campus, run_seed};
 use parking_lot::Mutex;
 use tracing_subscriber::EnvFilter;

@@ -3,22 +3,22 @@
 //! Clients run the real `heronfs` binary. All content derives from a seed, so any host can check
 //! any file, and the records of all hosts merge into one [`Report`].
 
-mod census;
 mod clients;
 mod content;
+mod copy_counts;
 mod dataset;
+mod history;
 mod main_job;
 mod parallel;
-mod promises;
 mod record;
 mod report;
 mod runner;
 mod sources;
 mod statistics;
 
-pub use census::{build_inventory, list_blobs};
 pub use clients::{ShouldContinue, Workload, WriteResult, sleep_while};
 pub use content::{Content, derive_number};
+pub use copy_counts::{build_inventory, list_blobs};
 pub use dataset::{DataFile, Dataset};
 pub use main_job::{JobError, JobOptions, run_main_job};
 pub use parallel::run_in_parallel;

@@ -11,7 +11,7 @@ use rand::SeedableRng;
 use rand::seq::SliceRandom;
 use rand_chacha::ChaCha8Rng;
 
-use crate::census::count_copies;
+use crate::copy_counts::count_copies;
 use crate::{
     CommandRunner, Dataset, Event, Outcome, Phase, Record, Recorder, Report, ReportOptions,
     ShouldContinue, Workload, build_inventory, get_unix_time, list_blobs, run_in_parallel,

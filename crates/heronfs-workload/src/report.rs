@@ -3,11 +3,12 @@
 use std::collections::BTreeMap;
 use std::fmt;
 
+use heronfs_check::{CopyHistogram, SETTLED_COPY_COUNTS};
 use heronfs_proto::{MAX_COPIES, MIN_COPIES};
 use serde::Serialize;
 
-use crate::census::{CopyHistogram, count_copies};
-use crate::promises::Checker;
+use crate::copy_counts::count_copies;
+use crate::history::MergedRecords;
 use crate::{Event, Operation, Outcome, Percentiles, Record, SourceBytes};
 
 /// The text report prints this many violations and failures of each phase; JSON has all.
@@ -84,11 +85,12 @@ pub struct Report {
 impl Report {
     /// Builds the report. Each host's `records` must be in the order in which it wrote them.
     pub fn build(records: &[Record], options: &ReportOptions) -> Self {
-        let checker = Checker::new(records, options.clock_skew_seconds);
+        let merged = MergedRecords::new(records);
+        let mut violations_by_record = merged.describe_violations(options.clock_skew_seconds);
         let mut violations = Vec::new();
         let mut operations = Vec::new();
-        for record in records {
-            let record_violations = checker.find_violations(record);
+        for (index, record) in records.iter().enumerate() {
+            let record_violations = violations_by_record.remove(&index).unwrap_or_default();
             let (kind, operation) = match &record.event {
                 Event::Read(operation) => ("read", Some(operation)),
                 Event::Audit(operation) => ("audit", Some(operation)),
@@ -98,7 +100,7 @@ impl Report {
             // A deleted file that is correctly not found is neither a transfer nor a failure.
             let is_expected_absence = |operation: &&Operation| {
                 operation.outcome == Outcome::NotFound
-                    && checker.has_history(&operation.path)
+                    && merged.has_history(&operation.path)
                     && record_violations.is_empty()
             };
             operations.extend(
@@ -108,10 +110,9 @@ impl Report {
         }
         let reads = || operations.iter().filter(|(kind, _)| *kind != "tcp").map(|(_, read)| read);
         let failed_read_count = reads().filter(|read| !read.outcome.is_ok()).count();
-        let reads_without_history = reads().filter(|read| !checker.has_history(&read.path)).count();
-        let mutations = checker
-            .list_mutations()
-            .filter(|(_, operation)| operation.outcome != Outcome::NotFound);
+        let reads_without_history = reads().filter(|read| !merged.has_history(&read.path)).count();
+        let mutations =
+            merged.list_mutations().filter(|(_, operation)| operation.outcome != Outcome::NotFound);
         operations.extend(
             mutations.map(|(is_delete, operation)| {
                 (if is_delete { "delete" } else { "write" }, operation)
@@ -140,9 +141,8 @@ fn check_census(censuses: &[Census], label: &str) -> Option<String> {
     let Some(census) = census.filter(|census| !census.chunks_by_copy_count.is_empty()) else {
         return Some(format!("census {label} has no inventory or no list of blobs"));
     };
-    let is_settled =
-        |copy_count: &usize| (MIN_COPIES.into()..=MAX_COPIES.into()).contains(copy_count);
-    let is_violated = !census.chunks_by_copy_count.keys().all(is_settled);
+    let is_violated =
+        !census.chunks_by_copy_count.keys().all(|count| SETTLED_COPY_COUNTS.contains(count));
     is_violated
         .then(|| format!("census {label} is outside {MIN_COPIES} to {MAX_COPIES} copies: {census}"))
 }

@@ -2,10 +2,10 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
+use heronfs_check::figures::Histogram;
 use heronfs_proto::{CHUNKS_PER_SEGMENT, ChunkBitmap, MAX_COPIES, MIN_COPIES};
 
 use super::dataset::Dataset;
-use crate::report::Histogram;
 use crate::{HostId, Simulation};
 
 pub struct Census {

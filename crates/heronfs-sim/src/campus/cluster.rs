@@ -2,6 +2,7 @@
 
 use std::time::Duration;
 
+use heronfs_check::figures::{Histogram, Sample};
 use heronfs_proto::{ChunkSize, Incarnation, MIN_COPIES, VolumeId};
 use heronfs_replica::{Policy, ReplicaConfig};
 use heronfs_ring::{NEAR_NEIGHBORS_PER_SIDE, PeerInfo};
@@ -12,7 +13,6 @@ use super::options::{CampusOptions, PolicyName};
 use super::probes::{VOLUME_NAMES, create_volumes};
 use super::readers::MeasuredJobs;
 use crate::data_plane::Profile;
-use crate::report::{Histogram, Sample};
 use crate::{HostId, PeerSettings, Simulation, SimulationConfig};
 
 pub const STEP: Duration = Duration::from_secs(1);

@@ -4,12 +4,12 @@ use std::collections::BTreeSet;
 use std::ops::Range;
 use std::time::Duration;
 
+use heronfs_check::figures::Report;
 use rand::seq::IteratorRandom;
 
 use super::cluster::Campus;
 use super::options::{CampusOptions, DayOptions};
 use super::probes::Probes;
-use crate::report::Report;
 use crate::{HostId, SimulationConfig};
 
 /// A laptop is present, and then absent, for a time in this range.

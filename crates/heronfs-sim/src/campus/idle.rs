@@ -2,11 +2,11 @@
 
 use std::time::Duration;
 
+use heronfs_check::figures::Report;
 use heronfs_ring::MAX_NEIGHBOR_COUNT;
 
 use super::cluster::Campus;
 use super::options::CampusOptions;
-use crate::report::Report;
 use crate::{HostId, SimulationConfig};
 
 const SETTLE_DURATION: Duration = Duration::from_secs(60);

@@ -10,9 +10,9 @@ mod options;
 mod probes;
 mod readers;
 
+use heronfs_check::figures::Report;
 use rayon::prelude::*;
 
-use crate::report::Report;
 pub(crate) use dataset::PRELOADED_EPOCH;
 pub use options::Options;
 use options::Scenario;

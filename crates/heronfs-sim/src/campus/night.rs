@@ -2,6 +2,7 @@
 
 use std::time::Duration;
 
+use heronfs_check::figures::Report;
 use heronfs_proto::ChunkSize;
 use rand::seq::SliceRandom;
 use rand::{RngExt, SeedableRng};
@@ -11,7 +12,6 @@ use super::cluster::{Campus, STEP};
 use super::options::{CampusOptions, Departures, NightOptions, Schedule};
 use super::probes::Probes;
 use super::readers::START_SPREAD;
-use crate::report::Report;
 use crate::{HostId, SimulationConfig};
 
 /// Counts must be in range this long after the last departure, and after the last return.
@@ -194,7 +194,7 @@ fn report_night(
     );
     report.add_figure("moved_tb", traffic.pull_bytes / 1e12);
     report.add_figure("uplink_tb", traffic.cross_zone_pull_bytes / 1e12);
-    let get_rate = |pair: &[crate::report::Sample]| {
+    let get_rate = |pair: &[heronfs_check::figures::Sample]| {
         (pair[1].pulled_bytes - pair[0].pulled_bytes) / (pair[1].seconds - pair[0].seconds)
     };
     report.add_figure(

@@ -4,11 +4,11 @@ use std::cell::RefCell;
 use std::rc::Rc;
 use std::time::Duration;
 
+use heronfs_check::figures::Report;
 use heronfs_proto::ChunkId;
 use rand::seq::IndexedRandom;
 
 use super::cluster::Campus;
-use crate::report::Report;
 use crate::{ClientIo, OperationHandle, Simulation};
 
 pub const VOLUME_NAMES: [&str; 4] = ["optics", "genomics", "seismic", "imaging"];

@@ -2,6 +2,7 @@
 
 use std::time::Duration;
 
+use heronfs_check::figures::Report;
 use heronfs_proto::BLOCK_BYTES;
 use rand::RngExt;
 use rand::seq::SliceRandom;
@@ -10,7 +11,6 @@ use super::cluster::Campus;
 use super::options::CampusOptions;
 use crate::HostId;
 use crate::data_plane::DataPlane;
-use crate::report::Report;
 
 /// The jobs start at random within this time.
 pub const START_SPREAD: Duration = Duration::from_secs(3);

@@ -1,16 +1,10 @@
 //! A reader that serves a cached version for as long as the product's `Lease` permits.
 
-use std::time::Duration;
-
 use heronfs_client::{Lease, Result};
 use heronfs_proto::index::{Query, Reply, VersionStatus};
 use heronfs_proto::path::RemotePath;
 
 use super::{ClientIo, FileVersion};
-use crate::history::Action;
-
-/// A read that starts this long after an acknowledgement must not return an older version.
-const PROMISED_STALENESS: Duration = Duration::from_secs(10);
 
 /// One path as a mount caches it.
 pub struct CachedFile {
@@ -24,17 +18,14 @@ impl CachedFile {
         Self { path, cached: None }
     }
 
-    /// Returns the version that the client would serve now. The history records that as a read
-    /// that began [`PROMISED_STALENESS`] earlier.
+    /// Returns the version that the client would serve now.
     pub async fn read(&mut self, io: &ClientIo) -> Result<Option<FileVersion>> {
         loop {
             let requested_at = io.now();
             let status = self.cached.map(|(file, lease)| (file, lease.get_status(requested_at)));
             let (file, status) = match status {
                 Some((file, Some(VersionStatus::Current))) => {
-                    let call_time =
-                        io.history.take_timestamp() - PROMISED_STALENESS.as_nanos() as i64;
-                    io.history.record_call(&self.path, call_time, Action::Read(Some(file.blob_id)));
+                    io.history.record_cached_read(&self.path, file.blob_id);
                     return Ok(Some(file));
                 }
                 Some((file, None)) => {

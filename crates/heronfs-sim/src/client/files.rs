@@ -2,6 +2,7 @@
 
 use std::collections::BTreeSet;
 
+use heronfs_check::history::Response;
 use heronfs_client::sequence::{Splice, StoredBlob};
 use heronfs_client::{Error, ErrorKind, Result};
 use heronfs_proto::index::{
@@ -14,7 +15,6 @@ use heronfs_proto::{BlobId, ChunkId};
 use super::ClientIo;
 use super::io::Command;
 use crate::content::derive_hash;
-use crate::history::{Action, Expectation};
 
 /// A version of a simulated file. It consists of full chunks: those of one new blob and, after an
 /// edit, reused ones of earlier blobs.
@@ -83,12 +83,10 @@ impl ClientIo {
         expected: Option<Option<FileVersion>>,
     ) -> Result<FileVersion> {
         let blob_id = blob.manifest.chunk_hashes.blob_id;
-        let (condition, expectation) = match expected {
-            None => (Condition::Always, Expectation::Any),
-            Some(None) => (Condition::Absent, Expectation::Exactly(None)),
-            Some(Some(file)) => {
-                (Condition::Version(file.version), Expectation::Exactly(Some(file.blob_id)))
-            }
+        let condition = match expected {
+            None => Condition::Always,
+            Some(None) => Condition::Absent,
+            Some(Some(file)) => Condition::Version(file.version),
         };
         let destination = Destination { condition, ..path.path.clone().into() };
         let content = Content { blobs: vec![blob.manifest], blake3: None, etag: None };
@@ -100,13 +98,15 @@ impl ClientIo {
             }
             None => Mutation::Commit { destination, content, attributes },
         };
-        let (started_at, call) =
-            (self.now(), self.history.begin_write(path, expectation, Some(blob_id)));
+        let (started_at, call) = (
+            self.now(),
+            self.history.begin_put(path, blob_id, expected.map(|it| it.map(|file| file.blob_id))),
+        );
         match self.mutate_with_copies((&path.volume).into(), mutation, blob.copies).await {
             Ok(Outcome::Entry(entry)) => {
                 let file = self.convert_entry(&entry);
                 assert_eq!(file.blob_id, blob_id, "the commit returned another write's entry");
-                self.history.acknowledge_write(call);
+                self.history.end_call(call, Response::Acknowledged);
                 self.push_command(Command::CheckAcknowledgement { blob_id, started_at });
                 Ok(file)
             }
@@ -123,14 +123,14 @@ impl ClientIo {
 
     /// Removes the file at `path`.
     pub async fn remove(&self, path: &RemotePath) -> Result<()> {
-        let call = self.history.begin_write(path, Expectation::Present, None);
+        let call = self.history.begin_delete(path);
         let mutation = Mutation::Remove {
             path: path.path.clone(),
             condition: Condition::Always,
             mode: RemoveMode::File,
         };
         match self.mutate(&path.volume, mutation).await {
-            Ok(_) => self.history.acknowledge_write(call),
+            Ok(_) => self.history.end_call(call, Response::Acknowledged),
             Err(error) => return Err(self.record_failed_write(call, error)),
         }
         Ok(())
@@ -146,8 +146,8 @@ impl ClientIo {
                 | IndexError::VersionMismatch { .. },
             ) => self.history.reject_write(call),
             // The base of an edit is no longer retained.
-            Error::Index(IndexError::NoSuchVersion { .. }) => self.history.discard_write(call),
-            _ if error.kind() == ErrorKind::Unavailable => self.history.discard_write(call),
+            Error::Index(IndexError::NoSuchVersion { .. }) => self.history.refuse_write(call),
+            _ if error.kind() == ErrorKind::Unavailable => self.history.refuse_write(call),
             _ => panic!("a write failed with {error:?}"),
         }
         error
@@ -190,7 +190,7 @@ impl ClientIo {
         let opened = match self.query(&path.volume, query).await {
             Ok(Reply::Opened(opened)) => opened,
             Err(Error::Index(IndexError::NotFound(_))) => {
-                self.history.record_call(path, call_time, Action::Read(None));
+                self.history.record_read(path, call_time, None);
                 return Ok(None);
             }
             Err(error) if error.kind() == ErrorKind::Unavailable => return Err(error),
@@ -198,7 +198,7 @@ impl ClientIo {
         };
         let blob_id = self.convert_entry(&opened.entry).blob_id;
         self.push_command(Command::CheckOpen { blob_id, started_at });
-        self.history.record_call(path, call_time, Action::Read(Some(blob_id)));
+        self.history.record_read(path, call_time, Some(blob_id));
         self.check_hashes(blob_id, opened.chunk_hashes).await;
         Ok(Some(opened.entry))
     }
@@ -240,11 +240,7 @@ impl ClientIo {
         paths.extend(files.iter().map(|(path, _)| root.with_path(path.clone())));
         for path in &paths {
             let file = files.iter().find(|(listed_path, _)| *listed_path == path.path);
-            self.history.record_call(
-                path,
-                call_time,
-                Action::Read(file.map(|(_, file)| file.blob_id)),
-            );
+            self.history.record_read(path, call_time, file.map(|(_, file)| file.blob_id));
         }
         Ok(files)
     }

@@ -107,13 +107,8 @@ impl TestCluster {
 
     /// Returns the indexes of the live peers that have each chunk on disk.
     pub fn list_holders(&self) -> BTreeMap<ChunkId, Vec<usize>> {
-        let mut holders: BTreeMap<_, Vec<_>> = BTreeMap::new();
-        for (index, peer) in self.peers().iter().enumerate().filter(|(_, peer)| peer.is_live()) {
-            for chunk in peer.list_chunks().unwrap() {
-                holders.entry(chunk.chunk_id).or_default().push(index);
-            }
-        }
-        holders
+        let table = self.scan_copies(|_| true).unwrap();
+        table.list_chunks().map(|id| (id, Vec::from_iter(table.list_holders(id)))).collect()
     }
 
     /// Waits until the live peers have `chunk_count` chunks, each with a count in `copy_counts`.
@@ -124,11 +119,9 @@ impl TestCluster {
         copy_counts: std::ops::RangeInclusive<usize>,
     ) {
         wait_until(|| {
-            let mut histogram: BTreeMap<usize, usize> = BTreeMap::new();
-            for copy_count in self.count_copies().unwrap().into_values() {
-                *histogram.entry(copy_count).or_default() += 1;
-            }
-            let is_settled = histogram.values().sum::<usize>() == chunk_count
+            let table = self.scan_copies(|_| true).unwrap();
+            let histogram = table.build_histogram(table.list_chunks());
+            let is_settled = table.list_chunks().count() == chunk_count
                 && histogram.keys().all(|count| copy_counts.contains(count));
             is_settled.then_some(()).ok_or_else(|| {
                 format!("expected {chunk_count} chunks with {copy_counts:?} copies, found {histogram:?} by copy count")

@@ -2,7 +2,8 @@
 
 use std::time::Duration;
 
-use heronfs_testkit::{RunOptions, check_history, record_history};
+use heronfs_bench::{RunOptions, record_history};
+use heronfs_check::check_history;
 use tempfile::TempDir;
 
 use crate::fixture::PROGRAM;

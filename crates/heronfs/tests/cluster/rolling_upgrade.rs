@@ -7,8 +7,9 @@ use std::path::{Path, PathBuf};
 use std::process::Command;
 use std::time::{Duration, SystemTime};
 
+use heronfs_bench::{RunOptions, record_history_during};
+use heronfs_check::check_history;
 use heronfs_local::LocalCluster;
-use heronfs_testkit::{RunOptions, check_history, record_history_during};
 use tempfile::TempDir;
 
 use crate::fixture::{

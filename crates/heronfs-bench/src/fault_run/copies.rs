@@ -1,0 +1,117 @@
+//! Waits until the chunks of all listed files have the promised copy counts on the peers' disks.
+
+use std::collections::BTreeSet;
+use std::thread;
+use std::time::Duration;
+
+use anyhow::Result;
+use heronfs_check::CopyTable;
+use heronfs_check::history::History;
+use heronfs_local::{LocalCluster, VOLUME};
+use heronfs_proto::{BlobId, ChunkId, MIN_COPIES};
+
+use crate::fault_run::clients::parse_listing;
+use crate::fault_run::{CHUNK_BYTES, wait_until};
+
+const MAX_COPIES: usize = heronfs_proto::MAX_COPIES as usize;
+/// The promised time from the end of churn until every chunk has 3 to 6 copies.
+const CONVERGENCE_TIMEOUT: Duration = Duration::from_secs(15 * 60);
+const SAMPLE_INTERVAL: Duration = Duration::from_millis(500);
+
+/// The chunks of the listed files, and their copies.
+struct ListedCopies {
+    chunk_ids: BTreeSet<ChunkId>,
+    table: CopyTable,
+}
+
+/// Returns `None` if the volume cannot be listed. With `should_verify`, corrupt copies do not count.
+fn scan_listed_copies(cluster: &LocalCluster, should_verify: bool) -> Result<Option<ListedCopies>> {
+    let mut command = cluster.build_client_command();
+    let output = command.args(["ls", "-R", "--json", &format!("/{VOLUME}")]).output()?;
+    if !output.status.success() {
+        return Ok(None);
+    }
+    let mut chunk_ids = BTreeSet::new();
+    for file in parse_listing(&output.stdout)? {
+        let Some(blob_id) = file.blobs.first() else { continue };
+        let blob_id: BlobId = blob_id.parse()?;
+        let indexes = 0..file.size.div_ceil(CHUNK_BYTES) as u32;
+        chunk_ids.extend(indexes.map(|index| ChunkId { blob_id, index }));
+    }
+    let table = cluster.scan_copies(|chunk| {
+        chunk_ids.contains(&chunk.chunk_id) && (!should_verify || chunk.verify().is_ok())
+    })?;
+    Ok(Some(ListedCopies { chunk_ids, table }))
+}
+
+fn wait_for_copies(
+    cluster: &LocalCluster,
+    max_copies: usize,
+    should_verify: bool,
+) -> Result<Result<ListedCopies, String>> {
+    let expected = usize::from(MIN_COPIES)..=max_copies;
+    let mut failure_cause = String::new();
+    let copies = wait_until(CONVERGENCE_TIMEOUT, || {
+        let Some(copies) = scan_listed_copies(cluster, should_verify)? else {
+            failure_cause = "the volume cannot be listed".to_owned();
+            return Ok(None);
+        };
+        let mut chunk_ids = copies.chunk_ids.iter().copied();
+        let Some(chunk_id) =
+            chunk_ids.find(|id| !expected.contains(&copies.table.count_copies(*id)))
+        else {
+            return Ok(Some(copies));
+        };
+        let next_failure_cause =
+            format!("chunk {chunk_id} is on peers {:?}", copies.table.list_holders(chunk_id));
+        if next_failure_cause != failure_cause {
+            eprintln!("waiting: {next_failure_cause}");
+        }
+        failure_cause = next_failure_cause;
+        thread::sleep(SAMPLE_INTERVAL);
+        Ok(None)
+    })?;
+    Ok(copies.ok_or(format!("{CONVERGENCE_TIMEOUT:?} after a fault, {failure_cause}")))
+}
+
+/// Waits until every chunk has at least 3 copies. Returns a violation if that takes too long.
+pub(crate) fn wait_for_repair(cluster: &LocalCluster) -> Result<Option<String>> {
+    Ok(wait_for_copies(cluster, usize::MAX, false)?.err())
+}
+
+/// Waits for 3 to 6 intact copies of every chunk, and checks for `duration` that no copy is
+/// removed and no count exceeds 6. A background copy towards the target may still arrive.
+pub(crate) fn check_convergence(
+    cluster: &LocalCluster,
+    duration: Duration,
+    history: &mut History,
+) -> Result<()> {
+    let mut previous = match wait_for_copies(cluster, MAX_COPIES, true)? {
+        Ok(copies) => copies,
+        Err(violation) => {
+            history.cluster_violations.push(violation);
+            return Ok(());
+        }
+    };
+    for _ in 0..duration.div_duration_f64(SAMPLE_INTERVAL) as usize {
+        thread::sleep(SAMPLE_INTERVAL);
+        let Some(copies) = scan_listed_copies(cluster, false)? else {
+            history.cluster_violations.push("the volume cannot be listed without a fault".into());
+            return Ok(());
+        };
+        for &chunk_id in copies.chunk_ids.intersection(&previous.chunk_ids) {
+            let [before, peer_indexes] =
+                [&previous, &copies].map(|it| it.table.list_holders(chunk_id));
+            if before != peer_indexes
+                && (!peer_indexes.is_superset(&before) || peer_indexes.len() > MAX_COPIES)
+            {
+                history.cluster_violations.push(format!(
+                    "chunk {chunk_id} moved from peers {before:?} to {peer_indexes:?} after convergence"
+                ));
+            }
+        }
+        previous = copies;
+    }
+    history.copy_histogram = previous.table.build_histogram(previous.chunk_ids);
+    Ok(())
+}

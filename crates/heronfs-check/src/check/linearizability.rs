@@ -1,0 +1,124 @@
+//! Linearizability of one directory, as a map from names to contents.
+
+use std::time::Duration;
+
+use porcupine_rs::{CheckResult, Model, check_operations_timeout};
+
+use super::Violation;
+use crate::history::{Condition, Files, Operation, Request, Response};
+
+const CHECK_TIMEOUT: Duration = Duration::from_secs(60);
+
+#[derive(Clone, Debug)]
+struct DirectoryModel;
+
+impl Model for DirectoryModel {
+    type State = Files;
+    type Op = (Request, Response);
+    type Metadata = ();
+
+    fn init() -> Files {
+        Files::default()
+    }
+
+    fn step(files: &Files, (request, response): &Self::Op) -> (bool, Files) {
+        let (expected, next_files) = apply_request(files.clone(), *request);
+        let is_legal = match (response, &expected) {
+            // Such a request never returns, so the search can also order it after all others.
+            (Response::Unknown(_) | Response::DeletedOrAbsent, _) => true,
+            (Response::Found(candidates), Response::Found(found)) => candidates.contains(&found[0]),
+            (Response::Names(names), _) => names.iter().eq(files.keys()),
+            _ => *response == expected,
+        };
+        (is_legal, next_files)
+    }
+}
+
+/// The sequential specification.
+fn apply_request(mut files: Files, request: Request) -> (Response, Files) {
+    let response = match request {
+        Request::Put { name_index, content_id, condition } => {
+            let is_met = match condition {
+                Condition::Always => true,
+                Condition::Absent => !files.contains_key(&name_index),
+                Condition::Content(expected_id) => files.get(&name_index) == Some(&expected_id),
+            };
+            if !is_met {
+                return (Response::ConditionFailed, files);
+            }
+            files.insert(name_index, content_id);
+            Response::Acknowledged
+        }
+        Request::Delete { name_index } => {
+            files.remove(&name_index).map_or(Response::NotFound, |_| Response::Acknowledged)
+        }
+        Request::Rename { source_index, destination_index } => match files.remove(&source_index) {
+            Some(content_id) => {
+                files.insert(destination_index, content_id);
+                Response::Acknowledged
+            }
+            None => Response::NotFound,
+        },
+        Request::List => Response::Listing(files.clone()),
+        Request::Stat { name_index } | Request::Read { name_index, .. } => {
+            files.get(&name_index).map_or(Response::NotFound, |&found| Response::Found(vec![found]))
+        }
+        Request::CreateDirectory | Request::ReadHandle { .. } => Response::Acknowledged,
+    };
+    (response, files)
+}
+
+/// Leaves out the operations that neither have an effect nor observe the current state.
+fn convert_operation(operation: &Operation) -> Option<porcupine_rs::Operation<DirectoryModel>> {
+    let Operation { request, response, .. } = operation;
+    let return_time = match (request, response) {
+        (Request::CreateDirectory | Request::ReadHandle { .. }, _) => return None,
+        (_, Response::Unknown(_) | Response::Invalid(_)) if request.is_mutation() => i64::MAX,
+        (_, Response::Unknown(_) | Response::Invalid(_)) => return None,
+        (_, Response::Unavailable(_) | Response::Stale) => return None,
+        _ => operation.end.as_nanos() as i64,
+    };
+    let is_pending = return_time == i64::MAX;
+    Some(porcupine_rs::Operation {
+        client_id: None,
+        call_time: operation.start.saturating_sub(operation.max_staleness).as_nanos() as i64,
+        return_time,
+        op: (
+            *request,
+            if is_pending { Response::Unknown(String::new()) } else { response.clone() },
+        ),
+        metadata: None,
+    })
+}
+
+fn check_prefix(operations: &[&Operation], end: Duration) -> CheckResult {
+    let convert = |operation: &&Operation| {
+        let mut operation = (operation.start <= end).then(|| (*operation).clone())?;
+        if operation.end > end && !matches!(operation.response, Response::Unavailable(_)) {
+            operation.response = Response::Unknown(String::new());
+        }
+        convert_operation(&operation)
+    };
+    let history: Vec<_> = operations.iter().filter_map(convert).collect();
+    check_operations_timeout(&history, CHECK_TIMEOUT)
+}
+
+/// Describes the first response that no order of the operations explains. A search that times
+/// out is reported too.
+pub(super) fn check_directory<'a>(operations: &[&'a Operation]) -> Option<Violation<'a>> {
+    match check_prefix(operations, Duration::MAX) {
+        CheckResult::Ok => None,
+        CheckResult::Unknown => Some(Violation::new(
+            operations[0],
+            format!("the linearizability of the directory is undecided after {CHECK_TIMEOUT:?}"),
+        )),
+        CheckResult::Illegal => {
+            let mut by_end = operations.to_vec();
+            by_end.sort_by_key(|operation| operation.end);
+            let index = by_end.partition_point(|operation| {
+                check_prefix(operations, operation.end) != CheckResult::Illegal
+            });
+            Some(Violation::new(by_end[index.min(by_end.len() - 1)], "not linearizable"))
+        }
+    }
+}
