@@ -1,4 +1,4 @@
-"""Short runs of the two randomized checks of the mount, and of the checks against wrong results."""
+"""Short runs of the randomized checks, and tests that they reject wrong results."""
 
 import os
 import subprocess
@@ -13,6 +13,8 @@ from local_cluster import BINARY, REPOSITORY
 
 RUN_TIMEOUT_S = 600
 
+requires_root = pytest.mark.skipif(os.geteuid() != 0, reason="a network namespace needs root")
+
 
 def run_module(*arguments):
     argv = [sys.executable, "-m", *map(str, arguments)]
@@ -23,7 +25,12 @@ def test_mount_agrees_with_a_local_directory():
     run_module("differential", "--sequences", 100, "--minimize-s", 5)
 
 
-@pytest.mark.skipif(os.geteuid() != 0, reason="a network namespace needs root")
+@requires_root
+def test_edited_and_copied_files_keep_their_bytes_under_faults(tmp_path):
+    run_module("audit", "run", tmp_path, "--program", BINARY, "--peers", 12, "--duration-s", 10)
+
+
+@requires_root
 def test_two_mounts_lose_no_acknowledged_byte_under_faults(tmp_path):
     run_module("audit", "mounts", tmp_path, "--program", BINARY, "--peers", 7, "--duration-s", 10)
 
