@@ -153,7 +153,7 @@ impl Store {
 
     fn write_run(&self, chunk_id: ChunkId, run: &[(u32, &Block)]) -> io::Result<()> {
         let is_known = self.lock_inventory().contains_chunk(chunk_id);
-        let flags = if is_known { OFlags::empty() } else { OFlags::CREATE };
+        let flags = if is_known { OFlags::empty() } else { OFlags::CREATE | OFlags::TRUNC };
         let file = self.open_file(chunk_id, OFlags::WRONLY | flags)?;
         let headers: Vec<_> = run.iter().map(|(_, block)| encode_header(block)).collect();
         let slices: Vec<_> = (headers.iter().zip(run))

@@ -1,0 +1,39 @@
+"""The cache of a mount on a host whose peers have none."""
+
+import os
+import stat
+
+from local_cluster import wait_until
+
+FILE_BYTES = 12 << 20
+
+
+def test_private_cache_serves_a_later_mount_and_survives_corruption(cluster, prefix, tmp_path):
+    content, mount_point = os.urandom(FILE_BYTES), tmp_path / "mount"
+    cluster.run("put", "-", f"/data/{prefix}", input=content)
+    arguments = (mount_point, "--cache-dir", tmp_path, "--cache-size", "64MiB")
+
+    def list_cache_files():
+        return sorted(tmp_path.glob("heronfs-cache-*/*"))
+
+    def read_until_cached():
+        with cluster.start_mount(*arguments):
+            assert (mount_point / "data" / prefix).read_bytes() == content
+            wait_until(
+                lambda: (
+                    sum(path.stat().st_blocks * 512 for path in list_cache_files()) > FILE_BYTES
+                ),
+                "the whole file in the cache",
+            )
+        return [path.stat().st_mtime_ns for path in list_cache_files()]
+
+    write_times = read_until_cached()
+    assert stat.S_IMODE(list_cache_files()[0].parent.stat().st_mode) == 0o700
+    assert read_until_cached() == write_times, "the second mount fetched blocks again"
+
+    with list_cache_files()[0].open("r+b") as file:
+        file.seek(1000)
+        file.write(b"corrupt data")
+    with cluster.start_mount(*arguments):
+        assert (mount_point / "data" / prefix).read_bytes() == content
+    assert all(b"corrupt data" not in path.read_bytes() for path in list_cache_files())
