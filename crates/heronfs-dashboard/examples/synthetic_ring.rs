@@ -46,7 +46,7 @@ async fn run_stub(network: Network, mut listener: Listener, status: Arc<PeerStat
     let (pool, mut events) = ControlPool::new(network);
     loop {
         tokio::select! {
-            connection = listener.accept() => pool.adopt(connection),
+            connection = listener.accept() => pool.adopt_connection(connection),
             Some(ControlEvent::Request { request, responder, .. }) = events.recv() => {
                 responder.reply(answer_request(&request, &status));
             }

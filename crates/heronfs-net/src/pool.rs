@@ -144,7 +144,7 @@ impl ControlPool {
     }
 
     /// Serves an accepted connection of kind `Control` or `Client`.
-    pub fn adopt(&self, connection: Connection) {
+    pub fn adopt_connection(&self, connection: Connection) {
         let link = Link::new(false);
         let driver = LinkDriver { pool: self.state.clone(), link: link.clone() };
         self.spawn_driver(link, driver.serve_connection(connection, None));

@@ -13,7 +13,7 @@ use heronfs_proto::{BlobId, Capability};
 use tokio_util::task::AbortOnDropHandle;
 
 use super::File;
-use super::feeder::create_locator;
+use super::extent_producer::create_locator;
 use crate::{Client, Error, ErrorKind, Result};
 
 /// The number of processes with one credential that can have a private cache in one directory.

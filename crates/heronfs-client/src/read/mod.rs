@@ -2,7 +2,7 @@
 
 mod access_pattern;
 mod cache;
-mod feeder;
+mod extent_producer;
 mod file;
 mod lease;
 mod node;

@@ -17,7 +17,7 @@ use tokio::time::timeout;
 use tokio_util::task::AbortOnDropHandle;
 
 use super::access_pattern::{AccessPattern, MAX_PREDICTED_RECORDS, MAX_RUNS, Prediction};
-use super::feeder::Feeder;
+use super::extent_producer::ExtentProducer;
 use super::file::PinnedVersion;
 
 /// A reader is handed this much of the read-ahead at most.
@@ -73,19 +73,21 @@ async fn follow_window(
     end: u64,
     prefetched: Arc<Mutex<PrefetchedBytes>>,
 ) {
-    let (mut open_feeder, last_offset) = (None, end);
+    let (mut open_producer, last_offset) = (None, end);
     loop {
         let Range { start, end } = windows.borrow_and_update().clone();
-        let feeder = open_feeder
-            .get_or_insert_with(|| Feeder::new(version.clone(), start..last_offset, true));
+        let producer = open_producer
+            .get_or_insert_with(|| ExtentProducer::new(version.clone(), start..last_offset, true));
         if let Some(pieces) =
             version.get_cached_pieces(start..end.min(start + MAX_PREFETCHED_BYTES))
         {
             *prefetched.lock() = PrefetchedBytes { offset: start, pieces };
         }
-        while feeder.position() + BLOCK_BYTES as u64 <= start && feeder.consume_block().is_some() {}
+        while producer.position() + BLOCK_BYTES as u64 <= start
+            && producer.consume_block().is_some()
+        {}
         let block_count = end.div_ceil(BLOCK_BYTES as u64) - start / BLOCK_BYTES as u64;
-        if let Err(error) = feeder.feed_extents(block_count.min(MAX_READ_AHEAD_BLOCKS)).await {
+        if let Err(error) = producer.feed_extents(block_count.min(MAX_READ_AHEAD_BLOCKS)).await {
             tracing::debug!(%error, "the read-ahead failed");
         }
         let mut change = timeout(PREFETCHED_BYTES_LIFETIME, windows.changed()).await;
@@ -94,7 +96,7 @@ async fn follow_window(
             change = timeout(IDLE_STREAM_TIMEOUT, windows.changed()).await;
         }
         if change.is_err() {
-            open_feeder = None;
+            open_producer = None;
             change = Ok(windows.changed().await);
         }
         let Ok(Ok(())) = change else { return };

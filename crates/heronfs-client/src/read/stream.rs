@@ -11,7 +11,7 @@ use heronfs_proto::index::{Entry, VersionStatus};
 use tokio::time::{Instant, timeout_at};
 
 use super::File;
-use super::feeder::Feeder;
+use super::extent_producer::ExtentProducer;
 use super::file::PinnedVersion;
 use crate::{Error, Result};
 
@@ -20,18 +20,18 @@ const WAIT_STEP: Duration = Duration::from_millis(500);
 
 /// The verified bytes of a range of one version, in order.
 pub struct ReadStream {
-    feeder: Feeder,
+    producer: ExtentProducer,
     ready: VecDeque<Bytes>,
 }
 
 impl ReadStream {
     pub(super) fn new(version: Arc<PinnedVersion>, range: Range<u64>) -> Self {
-        Self { feeder: Feeder::new(version, range, false), ready: VecDeque::new() }
+        Self { producer: ExtentProducer::new(version, range, false), ready: VecDeque::new() }
     }
 
     /// Returns the version's attributes.
     pub fn entry(&self) -> &Entry {
-        &self.feeder.version.entry
+        &self.producer.version.entry
     }
 
     /// Returns the next bytes, at most 64 KiB, or `None` at the end. This is cancel safe.
@@ -47,13 +47,13 @@ impl ReadStream {
     }
 
     pub(super) async fn start_fetching(&mut self) -> Result<()> {
-        self.feeder.feed_extents(MAX_READ_AHEAD_BLOCKS).await
+        self.producer.feed_extents(MAX_READ_AHEAD_BLOCKS).await
     }
 
     /// Continues a tentative read under the lease of `file`, unless that has other content.
     pub(super) fn confirm_version(mut self, file: &File) -> Option<Self> {
         let is_same = has_same_content(self.entry(), file.entry());
-        self.feeder.version = file.pinned_version().clone();
+        self.producer.version = file.pinned_version().clone();
         is_same.then_some(self)
     }
 
@@ -63,14 +63,14 @@ impl ReadStream {
         // A denial does not restart the step, or holders that keep refusing would end no step.
         let mut step_end = Instant::now() + WAIT_STEP;
         while self.ready.is_empty() {
-            if self.feeder.is_finished() {
+            if self.producer.is_finished() {
                 return Ok(());
             }
             self.start_fetching().await?;
-            match timeout_at(step_end, self.feeder.blocks.receive_event()).await {
+            match timeout_at(step_end, self.producer.blocks.receive_event()).await {
                 Ok(Some(StreamEvent::Blocks(blocks))) => {
                     for delivered in blocks {
-                        let range = self.feeder.consume_block().expect("the block was pushed");
+                        let range = self.producer.consume_block().expect("the block was pushed");
                         self.ready.push_back(delivered.block.data.slice(range));
                     }
                 }
@@ -80,27 +80,27 @@ impl ReadStream {
                     waited += WAIT_STEP;
                     // One holder can be wrong, as by its clock, so the index decides. A renewal
                     // fails if access has ended, and replaces an expired capability.
-                    self.feeder.version.check_access(denial.is_some())?;
-                    if waited >= self.feeder.version.client.timeout() {
+                    self.producer.version.check_access(denial.is_some())?;
+                    if waited >= self.producer.version.client.timeout() {
                         return Err(self.describe_stall(waited, denial));
                     }
                     step_end = Instant::now() + WAIT_STEP;
                 }
             }
-            let client = &self.feeder.version.client;
+            let client = &self.producer.version.client;
             let byte_count = self.ready.iter().map(|bytes| bytes.len() as u64).sum();
             client
                 .progress()
                 .add_downloaded_bytes(byte_count, client.exchange().count_busy_sources());
         }
-        match self.feeder.version.get_status().await? {
-            VersionStatus::Dead => Err(self.feeder.version.describe_reclaim()),
+        match self.producer.version.get_status().await? {
+            VersionStatus::Dead => Err(self.producer.version.describe_reclaim()),
             VersionStatus::Current | VersionStatus::Retained => Ok(()),
         }
     }
 
     fn describe_stall(&self, waited: Duration, denial: Option<String>) -> Error {
-        let (path, offset) = (&self.feeder.version.path, self.feeder.position());
+        let (path, offset) = (&self.producer.version.path, self.producer.position());
         let refusal =
             denial.map(|cause| format!("; a holder refused: {cause}")).unwrap_or_default();
         Error::Unavailable(format!(

@@ -32,7 +32,7 @@ impl TestPeer {
         let accepting_pool = pool.clone();
         let accept_task = AbortOnDropHandle::new(tokio::spawn(async move {
             loop {
-                accepting_pool.adopt(listener.accept().await);
+                accepting_pool.adopt_connection(listener.accept().await);
             }
         }));
         Self { contact, pool, events, _accept_task: accept_task }

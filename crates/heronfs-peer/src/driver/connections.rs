@@ -88,13 +88,13 @@ pub(super) async fn accept_connections(
             (ConnectionKind::Control, Role::Peer) => {
                 let _context = pools.control_runtime.enter();
                 match connection.reregister() {
-                    Ok(()) => pools.peers.adopt(connection),
+                    Ok(()) => pools.peers.adopt_connection(connection),
                     Err(error) => tracing::warn!(%error, "cannot serve a peer's connection"),
                 }
                 continue;
             }
             (ConnectionKind::Control | ConnectionKind::Client, _) => {
-                pools.clients.adopt(connection);
+                pools.clients.adopt_connection(connection);
                 continue;
             }
             _ => {}

@@ -30,7 +30,7 @@ struct PushedExtent {
     remaining_bytes: u64,
 }
 
-pub(super) struct Feeder {
+pub(super) struct ExtentProducer {
     pub version: Arc<PinnedVersion>,
     pub blocks: CachedStream,
     /// The bytes of the file that are not yet pushed.
@@ -42,7 +42,7 @@ pub(super) struct Feeder {
     position: u64,
 }
 
-impl Feeder {
+impl ExtentProducer {
     pub fn new(version: Arc<PinnedVersion>, range: Range<u64>, is_prefetch: bool) -> Self {
         let end = range.end.min(version.entry.size);
         let unpushed = range.start.min(end)..end;
