@@ -48,3 +48,22 @@ holder, replies to any earlier request, duplicates, loss, timeouts, restarts bef
 The search finds a violation for each of three defects: a reused nonce, unmarking while the unlink is queued, and a marked
 copy that acts as a witness. The model covers the decision rule. The code around it (marking, the witness's reply) is
 covered by `tests/replica/drops.rs`, with replies delayed by up to 40 s and unlinks by 100 s.
+
+## Bounded work in each turn
+
+With 500,000 files on 20 peers, the return of 4 blocked a survivor's control thread for 2.4 s of CPU time. Snapshots were built at
+once, and every affected segment was evaluated in the same turn.
+
+Pacing snapshots at the sender would not protect a peer that receives 19 of them, so the subscriber requests each page. At first it
+did so by repeating `Subscribe`; every retry then started another chain of pages. A request now names its page.
+
+Measured in a development build at a load average of 80 to 200 on 32 cores, so the figures are CPU time, from one run each. The
+chunk files of the real processes were placeholders.
+
+| version | longest turn, in one process | control thread during one `/metrics` reply: 4 peers fail, return |
+|---|---|---|
+| Pages, and batches of 1,024 segments | 217 ms | 264 ms, 64 ms |
+| Also a sharded hash table, and status totals that each evaluation updates | 38 ms | 132 ms, 22 ms |
+| Batches of 256 | not run | 31 ms, 22 ms |
+
+The first column is `cargo test -p heronfs-replica --test replica -- --ignored --nocapture`.

@@ -39,8 +39,8 @@ const NEWS_DELAY: Duration = Duration::from_millis(20);
 const MIN_LEAVE_DURATION: Duration = Duration::from_millis(200);
 /// Work that no message bounds is done for this many segments at a time, and at this interval, so
 /// that the thread also serves probes and Raft.
-const BATCH_SEGMENT_COUNT: usize = 1024;
-const BATCH_INTERVAL: Duration = Duration::from_millis(8);
+const BATCH_SEGMENT_COUNT: usize = 256;
+const BATCH_INTERVAL: Duration = Duration::from_millis(2);
 
 /// Bitmap gossip and replica control for one peer.
 ///
