@@ -104,6 +104,8 @@ pub(super) struct Blob {
     /// The streams that have read the blob. Closed ones are removed with the unused state.
     pub stream_ids: BTreeSet<StreamId>,
     pub loads: Vec<Load>,
+    /// Whether any holder has needed its disk for the blob.
+    pub is_cold: bool,
     /// The blocks of `loads` that have not arrived.
     pub assigned: BlockSet,
 }

@@ -249,7 +249,11 @@ impl Scheduler {
             };
             let remaining_seconds = loads.map(estimate_seconds).fold(f64::INFINITY, f64::min);
             let Some((source_id, cost)) = self.choose_holder(now, blob, &blocks) else { continue };
-            let waste = self.estimate_read_seconds(source_id, &blocks) * DISK_TIME_WEIGHT;
+            // A disk that was idle has no estimate, or that of a burst.
+            let min_seconds =
+                f64::from(blob.is_cold) * blocks.len() as f64 * self.window.get_block_seconds();
+            let waste =
+                self.estimate_read_seconds(source_id, &blocks).max(min_seconds) * DISK_TIME_WEIGHT;
             if cost + waste + HEDGE_MARGIN_SECONDS < remaining_seconds {
                 self.start_load(now, source_id, blob_id, blocks);
             }
@@ -278,6 +282,7 @@ impl Scheduler {
         link.available.set_range(blocks.clone(), matches!(state, BufferState::Loaded { .. }));
         match state {
             BufferState::Queued { delay_micros } => {
+                blob.is_cold = true;
                 for load in blob.loads.iter_mut().filter(|load| is_own(load) && !load.is_loaded) {
                     load.ready_at = now + Duration::from_micros(delay_micros.into());
                 }

@@ -97,8 +97,8 @@ impl Window {
 
     /// Returns the time that the link needs for one block.
     pub fn get_block_seconds(&self) -> f64 {
-        let rate = self.blocks_per_second.max(self.floor.get_target_rate());
-        if rate > 0.0 { rate.recip() } else { self.get_block_time().as_secs_f64() }
+        let rate = self.floor.get_target_rate();
+        if rate > 0.0 { rate.recip() } else { INITIAL_LATENCY.as_secs_f64() / MIN_BLOCKS }
     }
 
     /// Returns the queueing delay at which the window settles.
