@@ -13,6 +13,7 @@ use heronfs_proto::{BlobId, BootTime};
 use super::Scheduler;
 use super::blob::{Blob, Load};
 use super::source::SourceId;
+use super::stream::StreamId;
 use crate::block::{BlockId, to_saturated_micros};
 use crate::block_set::{BlockSet, iter_indexes};
 
@@ -35,44 +36,59 @@ const REFUSAL_DELAY: Duration = Duration::from_millis(200);
 impl Scheduler {
     /// Assigns the next chunks of every stream.
     pub(super) fn assign_loads(&mut self, now: BootTime) {
-        let fetches = self.streams.iter().flat_map(|(&stream_id, stream)| {
-            let fetches = stream.fetches.iter().enumerate();
-            fetches
-                .filter(|(_, it)| !it.needed.is_empty())
-                .map(move |(index, _)| (stream_id, index))
-        });
-        for (stream_id, fetch_index) in Vec::from_iter(fetches) {
+        for stream_id in Vec::from_iter(self.streams.keys().copied()) {
+            self.assign_stream_loads(now, stream_id);
+        }
+    }
+
+    /// Assigns the next chunks of the streams that read `blob_id`.
+    pub(super) fn assign_blob_loads(&mut self, now: BootTime, blob_id: BlobId) {
+        for stream_id in
+            self.blobs.get(&blob_id).map(|it| it.stream_ids.clone()).unwrap_or_default()
+        {
+            self.assign_stream_loads(now, stream_id);
+        }
+    }
+
+    pub(super) fn assign_stream_loads(&mut self, now: BootTime, stream_id: StreamId) {
+        let fetch_count = self.streams.get(&stream_id).map_or(0, |stream| stream.fetches.len());
+        for fetch_index in 0..fetch_count {
             let mut start = 0;
-            loop {
-                let stream = &self.streams[&stream_id];
-                let fetch = &stream.fetches[fetch_index];
-                let blob_id = fetch.extent.segment_id.blob_id;
+            while let Some((blob_id, blocks)) = self.find_next_load(stream_id, fetch_index, start) {
                 let blob = &self.blobs[&blob_id];
-                if stream.count_assigned_blocks(&self.blobs) >= MAX_ASSIGNED_BLOCKS {
-                    break;
-                }
-                let Some(mut blocks) =
-                    fetch.find_unassigned_blocks(&blob.assigned, start, self.chunk_size)
-                else {
-                    break;
-                };
-                if stream.is_sequential(self.chunk_size) {
-                    blocks.end = fetch.extend_to_chunk_end(blocks.end, self.chunk_size);
-                }
                 start = blocks.end;
                 let Some((source_id, _)) = self.choose_holder(now, blob, &blocks) else { continue };
-                let is_shared =
-                    self.collect_shared_blocks(blob).count_range(&blocks) as usize == blocks.len();
-                if !self.can_load_now(blob, source_id, &blocks) {
-                    if is_shared { continue } else { break }
-                }
+                let shared_count = self.collect_shared_blocks(blob).count_range(&blocks);
+                let is_shared = shared_count as usize == blocks.len();
+                let can_load = self.can_load_now(blob, source_id, &blocks);
                 let is_in_zone = self.sources[&source_id].is_other_zone
                     && self.get_zone_word(now, blob, blocks.start / u64::BITS) != 0;
-                if !is_shared || (self.is_holder_idle(source_id) && !is_in_zone) {
+                if can_load && (!is_shared || (self.is_holder_idle(source_id) && !is_in_zone)) {
                     self.start_load(now, source_id, blob_id, blocks);
+                } else if !is_shared {
+                    break;
                 }
             }
         }
+    }
+
+    /// Returns the next blocks of an extent to assign, from `start`, if its stream may have more.
+    fn find_next_load(
+        &self,
+        stream_id: StreamId,
+        fetch_index: usize,
+        start: u32,
+    ) -> Option<(BlobId, Range<u32>)> {
+        let stream = &self.streams[&stream_id];
+        let fetch = &stream.fetches[fetch_index];
+        let blob_id = fetch.extent.segment_id.blob_id;
+        let assigned = &self.blobs[&blob_id].assigned;
+        let mut blocks = fetch.find_unassigned_blocks(assigned, start, self.chunk_size)?;
+        if stream.is_sequential(self.chunk_size) {
+            blocks.end = fetch.extend_to_chunk_end(blocks.end, self.chunk_size);
+        }
+        (stream.count_assigned_blocks(&self.blobs) < MAX_ASSIGNED_BLOCKS)
+            .then_some((blob_id, blocks))
     }
 
     /// A holder gets one disk read of a blob at a time. The next is assigned when that has ended,

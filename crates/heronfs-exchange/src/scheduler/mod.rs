@@ -280,7 +280,8 @@ impl Scheduler {
         stream.admit_blocks(&self.cache);
         self.deliver_blocks(now, stream_id);
         self.maintain_links(now, stream_id);
-        self.assign_work(now);
+        self.assign_stream_loads(now, stream_id);
+        self.assign_requests(now);
     }
 
     fn assign_work(&mut self, now: BootTime) {

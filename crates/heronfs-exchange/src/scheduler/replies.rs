@@ -50,8 +50,13 @@ impl Scheduler {
             }
             SourceMessage::SlotGranted(blob_id) => self.handle_slot(source_id, blob_id),
             SourceMessage::Buffer { blob_id, blocks, state } => {
+                let is_requested = (self.blobs.get(&blob_id))
+                    .is_none_or(|blob| blocks.clone().all(|index| blob.requested.contains(index)));
                 self.handle_buffer(now, source_id, blob_id, blocks, state);
-                self.assign_work(now);
+                self.assign_blob_loads(now, blob_id);
+                if !is_requested {
+                    self.assign_requests(now);
+                }
             }
             SourceMessage::Status(status) => {
                 let is_first = source.status.replace(status).is_none();
@@ -215,7 +220,7 @@ impl Scheduler {
         }
         self.cache.insert_block(block_id, delivered.block);
         if self.record_loaded_block(source_id, block_id) {
-            self.assign_loads(now);
+            self.assign_blob_loads(now, block_id.blob_id);
         }
     }
 
