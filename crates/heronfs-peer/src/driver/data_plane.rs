@@ -126,7 +126,7 @@ impl DataPlane {
         chunks: ChunkBitmap,
     ) {
         let (mut intact, deadline) = (0, BootTime::now() + VERIFY_TIME_LIMIT);
-        let class = DiskClass::Replication(TrafficClass::Repair);
+        let class = DiskClass::Replication(TrafficClass::Background);
         for chunk_id in segment_id.list_chunks(chunks).take_while(|_| BootTime::now() < deadline) {
             if self.verify_chunk(class, chunk_id).await == VerifyOutcome::Intact {
                 intact |= chunk_id.bit();
