@@ -51,7 +51,7 @@ macro_rules! define_hex_id {
     ($(#[$documentation:meta])* $name:ident) => {
         $(#[$documentation])*
         #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
-        pub struct $name(pub u128);
+        pub struct $name(#[serde(with = "crate::codec::id_bytes")] pub u128);
 
         impl $name {
             /// Returns the ring position: the upper 64 bits.

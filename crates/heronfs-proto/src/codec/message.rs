@@ -5,9 +5,10 @@
 
 use std::cell::Cell;
 
+use bytes::Bytes;
 use postbag::cfg::{Slim, Version};
-use serde::Serialize;
-use serde::de::DeserializeOwned;
+use serde::de::{DeserializeOwned, Error};
+use serde::{Deserialize, Deserializer, Serialize};
 
 use super::DecodeError;
 
@@ -66,14 +67,20 @@ pub fn has_unknown_variant<T: DeserializeOwned>(bytes: &[u8]) -> bool {
     })
 }
 
+fn deserialize_byte_string<'de, D: Deserializer<'de>, const LENGTH: usize>(
+    deserializer: D,
+) -> Result<[u8; LENGTH], D::Error> {
+    let bytes = Bytes::deserialize(deserializer)?;
+    let build_error = |_| Error::invalid_length(bytes.len(), &format!("{LENGTH} bytes").as_str());
+    (*bytes).try_into().map_err(build_error)
+}
+
 /// Encodes a hash as one byte string in a message, which is about 10 times as fast as 32 separate
 /// elements, and as a plain array in every other format.
 pub(crate) mod hash_bytes {
-    use bytes::Bytes;
-    use serde::de::Error;
     use serde::{Deserialize, Deserializer, Serialize, Serializer};
 
-    use super::IS_MESSAGE_FORMAT;
+    use super::{IS_MESSAGE_FORMAT, deserialize_byte_string};
 
     pub fn serialize<S: Serializer>(hash: &[u8; 32], serializer: S) -> Result<S::Ok, S::Error> {
         if IS_MESSAGE_FORMAT.get() {
@@ -87,17 +94,37 @@ pub(crate) mod hash_bytes {
         if !IS_MESSAGE_FORMAT.get() {
             return Deserialize::deserialize(deserializer);
         }
-        let bytes = Bytes::deserialize(deserializer)?;
-        (*bytes).try_into().map_err(|_| Error::invalid_length(bytes.len(), &"32 bytes"))
+        deserialize_byte_string(deserializer)
+    }
+}
+
+/// Encodes a random ID as one byte string in a message, and as an integer in every other format.
+/// postbag reads each of a varint's 19 bytes through every enclosing struct.
+pub(crate) mod id_bytes {
+    use serde::{Deserialize, Deserializer, Serializer};
+
+    use super::{IS_MESSAGE_FORMAT, deserialize_byte_string};
+
+    pub fn serialize<S: Serializer>(id: &u128, serializer: S) -> Result<S::Ok, S::Error> {
+        if IS_MESSAGE_FORMAT.get() {
+            serializer.serialize_bytes(&id.to_be_bytes())
+        } else {
+            serializer.serialize_u128(*id)
+        }
+    }
+
+    pub fn deserialize<'de, D: Deserializer<'de>>(deserializer: D) -> Result<u128, D::Error> {
+        if !IS_MESSAGE_FORMAT.get() {
+            return Deserialize::deserialize(deserializer);
+        }
+        deserialize_byte_string(deserializer).map(u128::from_be_bytes)
     }
 }
 
 #[cfg(test)]
 mod tests {
-    use serde::Deserialize;
-
     use super::*;
-    use crate::Hash;
+    use crate::{Hash, PeerId};
     use crate::codec::encode;
 
     #[derive(Debug, PartialEq, Serialize, Deserialize)]
@@ -142,5 +169,14 @@ mod tests {
         assert_eq!(decode_message::<Hash>(&encode_message(&hash)).unwrap(), hash);
         assert!(decode_message::<Hash>(&[1, 7]).is_err());
         assert_eq!(encode(&hash), hash.0);
+    }
+
+    #[test]
+    fn id_is_a_byte_string_in_a_message_only() {
+        let id = PeerId(u128::MAX - 7);
+        assert_eq!(encode_message(&id), [&[16], id.0.to_be_bytes().as_slice()].concat());
+        assert_eq!(decode_message::<PeerId>(&encode_message(&id)).unwrap(), id);
+        assert!(decode_message::<PeerId>(&[1, 7]).is_err());
+        assert_eq!(encode(&id), encode(&id.0));
     }
 }
