@@ -3,7 +3,7 @@
 //! A commit is visible at once, and never waits for the disk. Numbered syncs make all earlier
 //! commits durable, so the groups share each fsync.
 
-use std::cell::{Cell, OnceCell};
+use std::cell::{Cell, OnceCell, RefCell};
 use std::io::ErrorKind;
 
 use heronfs_namespace::StorageError;
@@ -25,6 +25,8 @@ const MAX_UNSYNCED_PAGE_COUNT: usize = 256;
 pub(crate) type SyncNumber = u64;
 
 pub(crate) type StorageResult<T = ()> = Result<T, StorageError>;
+
+type DeferredWrite = Box<dyn Fn(&WriteTransaction) -> StorageResult + Send>;
 
 /// Converts any of redb's error types.
 pub(crate) fn convert_error(error: impl Into<redb::Error>) -> StorageError {
@@ -55,6 +57,8 @@ pub(crate) fn is_unreadable(error: &StorageError) -> bool {
 pub(crate) struct Database {
     pub(crate) storage: Box<dyn IndexStorage>,
     handle: OnceCell<(redb::Database, WriteBehindBackend)>,
+    /// The writes that the next transaction starts with, the oldest first.
+    deferred_writes: RefCell<Vec<DeferredWrite>>,
     is_sync_requested: Cell<bool>,
     last_started_sync: SyncNumber,
     last_finished_sync: SyncNumber,
@@ -67,6 +71,7 @@ impl Database {
         Self {
             storage,
             handle: OnceCell::new(),
+            deferred_writes: RefCell::default(),
             is_sync_requested: Cell::new(false),
             last_started_sync: 0,
             last_finished_sync: 0,
@@ -96,6 +101,8 @@ impl Database {
 
     /// Closes the database. The next use opens it again and checks its integrity.
     pub(crate) fn close(&mut self) {
+        // No sync has covered them, so their loss equals that in a crash.
+        self.deferred_writes.get_mut().clear();
         let Some((handle, backend)) = self.handle.take() else { return };
         drop(handle);
         if let Err(error) = backend.flush() {
@@ -122,10 +129,32 @@ impl Database {
         &self,
         update: impl FnOnce(&WriteTransaction) -> StorageResult<T>,
     ) -> StorageResult<T> {
+        self.run_transaction(Durability::None, update)
+    }
+
+    /// Runs `update` at the start of the next write or sync, which saves a transaction. Reads do
+    /// not see it until then.
+    pub(crate) fn defer_write(
+        &self,
+        update: impl Fn(&WriteTransaction) -> StorageResult + Send + 'static,
+    ) -> StorageResult {
+        // A sync starts only if the database is open.
+        self.get_handle()?;
+        self.deferred_writes.borrow_mut().push(Box::new(update));
+        Ok(())
+    }
+
+    fn run_transaction<T>(
+        &self,
+        durability: Durability,
+        update: impl FnOnce(&WriteTransaction) -> StorageResult<T>,
+    ) -> StorageResult<T> {
         let mut transaction = self.get_handle()?.begin_write().map_err(convert_error)?;
-        transaction.set_durability(Durability::None).map_err(convert_error)?;
+        transaction.set_durability(durability).map_err(convert_error)?;
+        self.deferred_writes.borrow().iter().try_for_each(|write| write(&transaction))?;
         let value = update(&transaction)?;
         transaction.commit().map_err(convert_error)?;
+        self.deferred_writes.borrow_mut().clear();
         Ok(value)
     }
 
@@ -150,7 +179,7 @@ impl Database {
     pub(crate) fn begin_sync(&mut self) -> StorageResult {
         self.is_sync_requested.set(false);
         self.last_started_sync += 1;
-        self.get_handle()?.begin_write().map_err(convert_error)?.commit().map_err(convert_error)
+        self.run_transaction(Durability::Immediate, |_| Ok(()))
     }
 
     /// Records the success of a flush that started after the latest [`Self::begin_sync`].

@@ -187,17 +187,17 @@ impl Store {
         let key = self.get_key();
         let is_truncation = first_index <= self.log.get_last_position().index;
         let has_configuration = entries.iter().any(|entry| entry.is_configuration);
-        database.write(|transaction| {
+        self.log.append(first_index, entries.clone());
+        // Only `load_all` reads the stored entries.
+        database.defer_write(move |transaction| {
             if is_truncation {
                 tables::delete_entries(transaction, key, first_index..=u64::MAX)?;
             }
-            tables::write_entries(transaction, key, first_index, &entries)?;
-            self.log.append(first_index, entries);
-            if self.log.compact(self.record.applied.index, required_index, RETAINED_BYTES) {
-                self.write_compaction(transaction)?;
-            }
-            Ok(())
+            tables::write_entries(transaction, key, first_index, &entries)
         })?;
+        if self.log.compact(self.record.applied.index, required_index, RETAINED_BYTES) {
+            database.write(|transaction| self.write_compaction(transaction))?;
+        }
         self.durability.truncate_log(first_index - 1);
         self.request_sync(database);
         if is_truncation || has_configuration { self.update_last_configuration() } else { Ok(()) }

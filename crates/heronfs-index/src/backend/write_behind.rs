@@ -35,11 +35,12 @@ impl Batch {
     /// Writes the batch durably. A repeat after an error writes every page again, because Linux
     /// does not retry the pages of a failed fsync.
     fn write_to(&self, file: &ChecksummedBackend) -> io::Result<()> {
-        if file.len()? < self.min_length {
+        let mut file_length = file.len()?;
+        if file_length < self.min_length {
             return Err(io::Error::new(io::ErrorKind::UnexpectedEof, "the file was truncated"));
         }
         for length in [self.min_length, self.length] {
-            if file.len()? != length {
+            if std::mem::replace(&mut file_length, length) != length {
                 file.set_len(length)?;
             }
         }
