@@ -7,12 +7,16 @@ use std::path::PathBuf;
 use heronfs_proto::codec::encode_record;
 use heronfs_proto::hash_tree::{hash_blocks, merge_hashes};
 use heronfs_proto::{BLOCK_BYTES, ChunkId, Hash};
+use rustix::fs::{FallocateFlags, fallocate};
 
 use crate::chunk_file::Trailer;
 use crate::error::IoContext;
 use crate::files::{open_private_file, remove_optional_file};
 use crate::store::get_footprint;
 use crate::{Store, StoreError};
+
+/// A chunk of at least this length is allocated before it is written.
+const MIN_PREALLOCATED_BYTES: usize = 1 << 20;
 
 /// The file and the reserved space of a chunk that is not committed. Dropping it frees both.
 struct PartialChunk<'a> {
@@ -62,6 +66,10 @@ impl Store {
         let path = self.allocate_partial_path();
         let mut partial = PartialChunk { store: self, path, reserved_bytes, is_renamed: false };
         let mut file = open_private_file(&partial.path, true)?;
+        if byte_count >= MIN_PREALLOCATED_BYTES {
+            // This saves one of 5 disk requests on ext4. The write reports a lack of space.
+            let _ = fallocate(&file, FallocateFlags::empty(), 0, (byte_count + trailer.len()) as u64);
+        }
         write_slices(&mut file, &mut slices).with_context("write", &partial.path)?;
         file.sync_data().with_context("fsync", &partial.path)?;
         fs::rename(&partial.path, self.get_chunk_path(chunk_id, length))
