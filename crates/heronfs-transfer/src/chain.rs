@@ -76,24 +76,48 @@ impl Chain {
 /// [`SLOW_PENALTY`].
 #[derive(Debug, Default)]
 pub(crate) struct Penalties {
-    expiries: BTreeMap<PeerId, BootTime>,
+    expiries: BTreeMap<PeerId, Expiry>,
     /// The sender and the receiver of the last hop that was slow.
     last_slow_hop: Option<(PeerId, PeerId)>,
 }
 
+#[derive(Debug, Default)]
+struct Expiry {
+    /// Until then, new chunks prefer other holders.
+    penalty: BootTime,
+    /// Until then, chunks in flight skip the holder. It is at most `penalty`.
+    bypass: BootTime,
+}
+
 impl Penalties {
     pub(crate) fn is_penalized(&self, now: BootTime, peer_id: PeerId) -> bool {
-        self.expiries.get(&peer_id).is_some_and(|expiry| now < *expiry)
+        self.expiries.get(&peer_id).is_some_and(|expiry| now < expiry.penalty)
+    }
+
+    pub(crate) fn is_bypassed(&self, now: BootTime, peer_id: PeerId) -> bool {
+        self.expiries.get(&peer_id).is_some_and(|expiry| now < expiry.bypass)
+    }
+
+    fn add_penalty(&mut self, now: BootTime, peer_id: PeerId, penalty: Duration) -> &mut Expiry {
+        self.expiries.retain(|_, expiry| now < expiry.penalty);
+        let expiry = self.expiries.entry(peer_id).or_default();
+        expiry.penalty = expiry.penalty.max(now + penalty);
+        expiry
+    }
+
+    /// A holder with a slow disk forwards at full rate, so it is not bypassed. A bypass would send
+    /// each chunk again to the holders behind it, which would write it twice.
+    pub(crate) fn add_slow_disk(&mut self, now: BootTime, peer_id: PeerId) {
+        self.add_penalty(now, peer_id, SLOW_PENALTY);
     }
 
     pub(crate) fn add_failure(&mut self, now: BootTime, peer_id: PeerId, failure: UploadFailure) {
-        self.expiries.retain(|_, expiry| now < *expiry);
         let penalty = match failure {
             UploadFailure::Slow | UploadFailure::Unreachable => SLOW_PENALTY,
             _ => FAILURE_PENALTY,
         };
-        let expiry = self.expiries.entry(peer_id).or_default();
-        *expiry = (*expiry).max(now + penalty);
+        let expiry = self.add_penalty(now, peer_id, penalty);
+        expiry.bypass = expiry.bypass.max(now + penalty);
     }
 
     /// Penalizes the receiver of a slow hop, or its sender if that was slow to another one too.
@@ -185,7 +209,7 @@ impl Penalties {
             let head_index = rotation % holders.len();
             holders.rotate_left(head_index);
         }
-        penalized.sort_by_key(|contact| self.expiries[&contact.peer_id]);
+        penalized.sort_by_key(|contact| self.expiries[&contact.peer_id].penalty);
         holders.extend(local_holders.into_iter().chain(penalized));
         holders.truncate(missing_count);
         holders

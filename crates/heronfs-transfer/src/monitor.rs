@@ -22,6 +22,9 @@ const BACKLOG_FACTOR: u32 = 3;
 const MIN_RATE_SHARE: f64 = 0.6;
 /// A head is expected to take at most this many times as long as recent heads did.
 const HEAD_FACTOR: u32 = 2;
+/// A disk is slow once it is later than the others by this many times what they took. A saturated
+/// disk completes its queue in any order, so a fixed lag says nothing.
+const DISK_FACTOR: u32 = 2;
 /// A chunk that waits this long for a holder skips it, even if the write then fails.
 const MAX_LAG: Duration = Duration::from_secs(20);
 /// A chunk does not wait for slow disks once this many others have stored it.
@@ -99,10 +102,7 @@ impl Attempt {
         mut send_bypass: impl FnMut(Bypass) -> bool,
     ) {
         for bypass in chain.list_replacements().into_iter().skip(self.earlier_replacement_count) {
-            let is_receiving = self
-                .holders
-                .iter()
-                .any(|(it, state)| it.peer_id == bypass.peer_id && state.is_none());
+            let is_receiving = self.is_receiving(bypass.peer_id);
             let is_spare_used = self
                 .list_holders()
                 .chain(self.list_stored())
@@ -128,6 +128,10 @@ impl Attempt {
         {
             self.holders.insert(index + 1, (spare, None));
         }
+    }
+
+    fn is_receiving(&self, peer_id: PeerId) -> bool {
+        self.holders.iter().any(|(it, state)| it.peer_id == peer_id && state.is_none())
     }
 
     fn list_pending(&self) -> impl Iterator<Item = PeerId> {
@@ -277,6 +281,21 @@ impl ChainMonitor {
         });
     }
 
+    /// Penalizes the holders whose disks alone delay `attempt`, and returns whether it should end
+    /// without them. They still store the chunk.
+    pub(crate) fn penalize_slow_disks(&mut self, now: BootTime, attempt: &Attempt) -> bool {
+        let threshold = MIN_LAG.max(DISK_FACTOR * (attempt.last_event - attempt.start));
+        // If the disks of most holders lag, other holders are unlikely to be faster.
+        let is_slow = now - attempt.last_event >= threshold
+            && attempt.find_open_hop().is_none()
+            && attempt.list_stored().count() >= MIN_COPIES.into();
+        for peer_id in attempt.list_pending().filter(|_| is_slow) {
+            tracing::debug!(%peer_id, ?threshold, "the disk of a holder is slower than the others");
+            self.penalties.add_slow_disk(now, peer_id);
+        }
+        is_slow
+    }
+
     /// Penalizes a holder that delays `attempt`, and returns the holders to bypass.
     pub(crate) fn check_attempt(
         &mut self,
@@ -298,12 +317,12 @@ impl ChainMonitor {
                 .for_each(|id| self.penalties.add_failure(now, *id, UploadFailure::Slow));
             return blocking_ids;
         }
-        self.penalize_slow_holder(now, attempt);
+        self.penalize_slow_link(now, attempt);
         let (mut penalized_ids, other_ids): (Vec<_>, Vec<_>) =
-            attempt.list_pending().partition(|id| self.penalties.is_penalized(now, *id));
+            attempt.list_pending().partition(|id| attempt.is_receiving(*id) && self.penalties.is_bypassed(now, *id));
         // A holder with a slow uplink has stored the chunk, and still delays those behind it.
         let sender_id = attempt.find_open_hop().and_then(|(sender_id, _)| sender_id);
-        penalized_ids.extend(sender_id.filter(|id| self.penalties.is_penalized(now, *id)));
+        penalized_ids.extend(sender_id.filter(|id| self.penalties.is_bypassed(now, *id)));
         let used_ids: Vec<_> =
             attempt.list_holders().chain(attempt.list_stored()).map(|it| it.peer_id).collect();
         let spare_count = self.penalties.count_spares(now, chain, &used_ids);
@@ -311,7 +330,7 @@ impl ChainMonitor {
         if possible_count >= MIN_COPIES.into() { penalized_ids } else { Vec::new() }
     }
 
-    fn penalize_slow_holder(&mut self, now: BootTime, attempt: &Attempt) {
+    fn penalize_slow_link(&mut self, now: BootTime, attempt: &Attempt) {
         let typical_head = self.typical_head.filter(|(_, length)| *length >= attempt.chunk.length);
         let expected = match (attempt.head_duration, typical_head) {
             (Some(duration), typical) => duration.max(typical.unwrap_or_default().0),
@@ -323,11 +342,6 @@ impl ChainMonitor {
             return;
         }
         let Some((sender_id, receiver_id)) = attempt.find_open_hop() else {
-            // If the disks of most holders lag, other holders are unlikely to be faster.
-            if attempt.list_stored().count() >= MIN_COPIES.into() {
-                let add_penalty = |id| self.penalties.add_failure(now, id, UploadFailure::Disk);
-                attempt.list_pending().for_each(add_penalty);
-            }
             return;
         };
         let receipts = self.get_receipts(attempt);
@@ -339,7 +353,7 @@ impl ChainMonitor {
         let is_known = sender_id
             .into_iter()
             .chain([receiver_id])
-            .any(|id| self.penalties.is_penalized(now, id));
+            .any(|id| self.penalties.is_bypassed(now, id));
         if is_tolerated || is_known {
             return;
         }

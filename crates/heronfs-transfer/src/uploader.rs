@@ -198,13 +198,16 @@ impl UploaderState {
                 outcome.failures.push(failure);
             }
         };
-        let bypass_slow_holders = async {
+        let monitor_holders = async {
             loop {
                 let _ = timeout(HEARTBEAT_INTERVAL, chain.holder_replaced.notified()).await;
                 let mut attempt = attempt.lock();
                 attempt.request_replacements(chain, |bypass| add_bypass(&bypass_sender, bypass));
                 let mut monitor = self.monitor.lock();
                 monitor.last_link_progress = self.pool.get_last_progress();
+                if monitor.penalize_slow_disks(BootTime::now(), &attempt) {
+                    return;
+                }
                 for peer_id in monitor.check_attempt(BootTime::now(), chain, &attempt) {
                     add_bypass(&bypass_sender, Bypass { peer_id, replacement: None });
                 }
@@ -222,7 +225,7 @@ impl UploaderState {
             biased;
             () = send_chunk => {}
             () = early_end.notified() => {}
-            () = bypass_slow_holders => {}
+            () = monitor_holders => {}
         }
         outcome.stored = attempt.lock().list_stored().collect();
         outcome.has_replacements = attempt.lock().has_replacements();

@@ -128,12 +128,47 @@ fn head_has_no_timeout_while_blocks_arrive() {
 }
 
 #[test]
-fn slow_disk_is_bypassed_only_once_three_copies_are_stored() {
+fn slow_disk_is_avoided_only_once_three_copies_are_stored() {
     let mut writer = Writer::new(6);
     let attempt = writer.send_chunk(0, &[Stored, Received, Stored, Received]);
-    assert_eq!(writer.list_bypassed(9, &attempt), []);
+    assert!(!writer.monitor.penalize_slow_disks(get_time(9), &attempt));
     let attempt = writer.send_chunk(0, &[Stored, Received, Stored, Stored]);
-    assert_eq!(writer.list_bypassed(9, &attempt), [1]);
+    assert!(writer.monitor.penalize_slow_disks(get_time(9), &attempt));
+    let holders = Vec::from_iter(writer.send_chunk(9, &[]).list_holders());
+    assert_eq!(holders, [0, 2, 3, 4].map(build_contact));
+}
+
+#[test]
+fn slow_disk_keeps_its_position_for_chunks_in_flight() {
+    let mut writer = Writer::new(6);
+    let oldest = writer.send_chunk(0, &[Stored, Received, Stored, Stored]);
+    let attempts = [1, 2, 4].map(|count| writer.send_chunk(7, &vec![Received; count]));
+    assert!(writer.monitor.penalize_slow_disks(get_time(9), &oldest));
+    for attempt in attempts {
+        assert_eq!(writer.list_bypassed(9, &attempt), []);
+    }
+}
+
+#[test]
+fn disk_may_lag_in_proportion_to_the_queues_of_the_others() {
+    let mut writer = Writer::new(6);
+    let mut attempt = writer.send_chunk(0, &[Received; 4]);
+    for peer_id in [0, 2, 3].map(PeerId) {
+        let event = HolderEvent { peer_id, state: Stored };
+        writer.monitor.handle_event(get_time(6), &mut attempt, event);
+    }
+    assert!(!writer.monitor.penalize_slow_disks(get_time(17), &attempt));
+    assert_eq!(writer.list_bypassed(17, &attempt), []);
+    assert!(writer.monitor.penalize_slow_disks(get_time(18), &attempt));
+}
+
+#[test]
+fn slow_link_is_not_bypassed_for_a_chunk_that_has_crossed_it() {
+    let mut writer = Writer::new(6);
+    let crossed = writer.send_chunk(0, &[Received; 4]);
+    let waiting = writer.send_chunk(0, &[Received; 2]);
+    assert_eq!(writer.list_bypassed(4, &waiting), [2]);
+    assert_eq!(writer.list_bypassed(4, &crossed), []);
 }
 
 #[test]
