@@ -40,6 +40,8 @@ class Trial:
         self.injector = FaultInjector(self.cluster, adapter)
         self.size_mib = size_mib
         self.roofline = measure_roofline(self.host, self.others[0])
+        disk_rate = self.cluster.workload.cluster.disk_mib_s * MIB
+        self.put_roofline = min(self.roofline, disk_rate or self.roofline)
         adapter.start_cluster()
 
     def time_command(self, argv: list[str]) -> float:
@@ -58,7 +60,7 @@ class Trial:
         duration_s = self.time_command(self.adapter.build_put_argv(self.host, "large", source))
         return {
             "duration_s": duration_s,
-            "slowdown": duration_s * self.roofline / source.stat().st_size,
+            "slowdown": duration_s * self.put_roofline / source.stat().st_size,
             **self.summarize_copies(),
         }
 
@@ -82,7 +84,7 @@ def put_concurrently(trial: Trial) -> dict[str, float]:
     def measure_slowdown(host: Host) -> float:
         argv, start = trial.adapter.build_put_argv(host, f"{host.index}", source), time.monotonic()
         host.run_command(argv, TIMEOUT_S)
-        return (time.monotonic() - start) * trial.roofline / source.stat().st_size
+        return (time.monotonic() - start) * trial.put_roofline / source.stat().st_size
 
     with ThreadPoolExecutor(len(hosts)) as pool:
         slowdowns = list(pool.map(measure_slowdown, hosts))
