@@ -10,8 +10,8 @@ mod message;
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 
-pub(crate) use self::message::{hash_bytes, id_bytes};
 pub use self::message::{decode_message, encode_message, encode_message_into, has_unknown_variant};
+pub(crate) use self::message::{hash_bytes, id_bytes};
 
 /// The wire protocol version, negotiated in the TLS handshake. New fields and variants keep it.
 pub const PROTOCOL_VERSION: u8 = 5;

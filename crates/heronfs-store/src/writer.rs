@@ -68,7 +68,8 @@ impl Store {
         let mut file = open_private_file(&partial.path, true)?;
         if byte_count >= MIN_PREALLOCATED_BYTES {
             // This saves one of 5 disk requests on ext4. The write reports a lack of space.
-            let _ = fallocate(&file, FallocateFlags::empty(), 0, (byte_count + trailer.len()) as u64);
+            let _ =
+                fallocate(&file, FallocateFlags::empty(), 0, (byte_count + trailer.len()) as u64);
         }
         write_slices(&mut file, &mut slices).with_context("write", &partial.path)?;
         file.sync_data().with_context("fsync", &partial.path)?;

@@ -318,8 +318,9 @@ impl ChainMonitor {
             return blocking_ids;
         }
         self.penalize_slow_link(now, attempt);
-        let (mut penalized_ids, other_ids): (Vec<_>, Vec<_>) =
-            attempt.list_pending().partition(|id| attempt.is_receiving(*id) && self.penalties.is_bypassed(now, *id));
+        let (mut penalized_ids, other_ids): (Vec<_>, Vec<_>) = attempt
+            .list_pending()
+            .partition(|id| attempt.is_receiving(*id) && self.penalties.is_bypassed(now, *id));
         // A holder with a slow uplink has stored the chunk, and still delays those behind it.
         let sender_id = attempt.find_open_hop().and_then(|(sender_id, _)| sender_id);
         penalized_ids.extend(sender_id.filter(|id| self.penalties.is_bypassed(now, *id)));

@@ -124,8 +124,8 @@ pub(crate) mod id_bytes {
 #[cfg(test)]
 mod tests {
     use super::*;
-    use crate::{Hash, PeerId};
     use crate::codec::encode;
+    use crate::{Hash, PeerId};
 
     #[derive(Debug, PartialEq, Serialize, Deserialize)]
     enum Old {
