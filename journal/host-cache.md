@@ -81,3 +81,9 @@ has the chunk hashes and knows its position, and 6 holders know only a few dozen
 |---|---|---|
 | 120 readers among 240 peers, 48 MiB at 15 Mbit/s | 1.105, 1.177 | 1.081, 1.116 |
 | `crowd_idle`, short of CPU and so inconclusive | 1.333, 1.544 | 1.285, 1.658 |
+
+## What was not reached
+
+`reuse` ran at 639 and 718 MB/s against a goal of 800, and the first reads of `skew` had a p99 of 1.45 (1.53 without the cache).
+In both the harness, which checksums every read, got about one core: a hit of 40 MiB took 1 to 4 s. The slowest zone of `reuse` has 6
+readers. Its uplink was the limit for about 50 s, where 12 files need 42 s, and then the link of the host that had fallen behind.
