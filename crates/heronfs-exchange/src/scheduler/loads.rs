@@ -18,8 +18,8 @@ use crate::block::{BlockId, to_saturated_micros};
 use crate::block_set::{BlockSet, iter_indexes};
 
 /// This many blocks of a blob are assigned at a time. More would be assigned with older knowledge
-/// of the holders' queues, and take more of their memory.
-const MAX_ASSIGNED_BLOCKS: u32 = 256;
+/// of the holders' queues. Fewer leave too few connections where one cannot fill the link.
+const MAX_ASSIGNED_BLOCKS: u32 = 512;
 /// A holder gets no further load of a blob while this many blocks of it wait for its disk.
 const MAX_PENDING_BLOCKS: usize = 48;
 /// The blocks of a load up to this length are requested without waiting for its reply.
