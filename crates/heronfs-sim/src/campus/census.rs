@@ -111,7 +111,7 @@ impl Census {
                 u64::from(previous.min(self.repair_threshold).saturating_sub(count));
             if count == 0 {
                 self.unreadable_files.insert(segment_id.blob_id.sequence);
-            } else if count == 1 {
+            } else if count == 1 && previous > 1 {
                 self.endangered_segments.insert(index);
             }
         }
