@@ -148,7 +148,8 @@ pub struct RepairRateLimiter {
     directions: [DirectionState; 2],
     last_sample: Option<(BootTime, LinkCounters)>,
     next_sample_time: BootTime,
-    is_link_busy: bool,
+    /// By direction.
+    busy_flags: [bool; 2],
 }
 
 impl Default for RepairRateLimiter {
@@ -158,7 +159,7 @@ impl Default for RepairRateLimiter {
             directions,
             last_sample: None,
             next_sample_time: BootTime::ZERO,
-            is_link_busy: false,
+            busy_flags: [false; 2],
         }
     }
 }
@@ -180,7 +181,12 @@ impl RepairRateLimiter {
 
     /// Returns whether foreground traffic uses much of the link in either direction.
     pub fn is_link_busy(&self) -> bool {
-        self.is_link_busy
+        self.busy_flags.contains(&true)
+    }
+
+    /// Returns whether foreground traffic uses much of the receiving direction.
+    pub fn is_downlink_busy(&self) -> bool {
+        self.busy_flags[Direction::Receive as usize]
     }
 
     /// Returns whether [`SAMPLE_INTERVAL`] has passed since the last sample.
@@ -220,10 +226,12 @@ impl RepairRateLimiter {
             state.foreground_rate =
                 decay(state.foreground_rate, elapsed, FOREGROUND_DECAY).max(rate);
         }
-        let threshold = if self.is_link_busy { BUSY_SHARES.1 } else { BUSY_SHARES.0 };
         // A direction that no repair has probed would be busy with any steady stream.
-        let busy_rate = threshold * self.capacity();
-        self.is_link_busy = self.directions.iter().any(|state| state.foreground_rate > busy_rate);
+        let capacity = self.capacity();
+        for (is_busy, state) in self.busy_flags.iter_mut().zip(&self.directions) {
+            let threshold = if *is_busy { BUSY_SHARES.1 } else { BUSY_SHARES.0 };
+            *is_busy = state.foreground_rate > threshold * capacity;
+        }
     }
 
     fn is_idle(&self, direction: Direction) -> bool {

@@ -249,6 +249,7 @@ fn small_change_in_used_space_is_announced_late_and_a_threshold_at_once() {
             capacity_bytes: 10_000,
             stability: 0,
             is_link_busy: false,
+            is_downlink_busy: false,
         };
         cluster.send_input(0, PeerInput::HostState(host));
         cluster.advance_time(Duration::from_secs(2));
@@ -271,7 +272,14 @@ fn new_address_reaches_the_index_and_the_voter_records_of_neighbors() {
     cluster.host_group(0, group, true);
     let address = SocketAddr::from(([127, 0, 0, 2], 0));
     let (used_bytes, capacity_bytes) = (0, u64::MAX);
-    let host = HostState { address, used_bytes, capacity_bytes, stability: 0, is_link_busy: false };
+    let host = HostState {
+        address,
+        used_bytes,
+        capacity_bytes,
+        stability: 0,
+        is_link_busy: false,
+        is_downlink_busy: false,
+    };
     cluster.send_input(0, PeerInput::HostState(host));
     cluster.advance_time(Duration::from_secs(2));
     let is_notice = |action: &_| matches!(action, PeerOutput::Index(IndexInput::SetAddress(_)));

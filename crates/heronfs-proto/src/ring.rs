@@ -38,6 +38,9 @@ pub struct PeerInfo {
     pub disk_failed: bool,
     /// It has given up its position on the ring, so it is no peer's neighbor and in no swarm.
     pub detached: bool,
+    /// `link_busy` holds for the receiving direction, as it does on the host of a reader.
+    #[serde(default)]
+    pub downlink_busy: bool,
 }
 
 impl PeerInfo {
@@ -58,6 +61,7 @@ impl PeerInfo {
             unreachable: false,
             disk_failed: false,
             detached: false,
+            downlink_busy: false,
         }
     }
 

@@ -75,12 +75,17 @@ pub struct PeerSettings {
     pub capacity_bytes: u64,
     /// The overnight uptime in percent.
     pub stability: u8,
-    /// Foreground traffic uses much of the link.
-    pub is_link_busy: bool,
+    /// Foreground traffic uses much of the link in any direction, and in the receiving one.
+    pub busy_flags: [bool; 2],
 }
 
 impl Default for PeerSettings {
     fn default() -> Self {
-        Self { zone: String::new(), capacity_bytes: 1 << 40, stability: 100, is_link_busy: false }
+        Self {
+            zone: String::new(),
+            capacity_bytes: 1 << 40,
+            stability: 100,
+            busy_flags: [false; 2],
+        }
     }
 }

@@ -65,9 +65,10 @@ impl HostMonitor {
                 });
             }
             let Usage { used_bytes, capacity_bytes, .. } = self.plane.disk.store().get_usage();
-            let is_link_busy = self.plane.limiter.measure_link().is_busy;
+            let link = self.plane.limiter.measure_link();
+            (host.is_link_busy, host.is_downlink_busy) = (link.is_busy, link.is_downlink_busy);
             let address = *address.borrow();
-            host = HostState { address, used_bytes, capacity_bytes, is_link_busy, ..host };
+            host = HostState { address, used_bytes, capacity_bytes, ..host };
             // The core holds small changes back, and needs a later report to announce them.
             if host != previous || running_seconds >= ADDRESS_INTERVAL.as_secs() {
                 self.plane.core.send_input(PeerInput::HostState(host)).await;

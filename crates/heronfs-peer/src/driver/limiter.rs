@@ -50,6 +50,7 @@ pub(super) struct PullTicket {
 #[derive(Clone, Copy, Debug, Default)]
 pub(super) struct LinkState {
     pub is_busy: bool,
+    pub is_downlink_busy: bool,
     /// In bytes per second.
     pub capacity: f64,
 }
@@ -99,6 +100,7 @@ impl Limiter {
         let control = state.sample_link(BootTime::now());
         control.map_or_else(LinkState::default, |control| LinkState {
             is_busy: control.is_link_busy(),
+            is_downlink_busy: control.is_downlink_busy(),
             capacity: control.capacity(),
         })
     }

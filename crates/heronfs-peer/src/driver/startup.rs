@@ -90,7 +90,14 @@ impl Resources {
             .unwrap_or((Ipv4Addr::LOCALHOST, bound_address.port()).into());
         let usage = self.store.get_usage();
         let (used_bytes, capacity_bytes) = (usage.used_bytes, usage.capacity_bytes);
-        HostState { address, used_bytes, capacity_bytes, stability, is_link_busy: false }
+        HostState {
+            address,
+            used_bytes,
+            capacity_bytes,
+            stability,
+            is_link_busy: false,
+            is_downlink_busy: false,
+        }
     }
 
     /// Returns the address at which the peer first ran. A peer that has had no neighbor records `address`.

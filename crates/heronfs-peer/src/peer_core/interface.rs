@@ -43,6 +43,8 @@ pub struct HostState {
     pub stability: u8,
     /// Foreground traffic uses much of the link.
     pub is_link_busy: bool,
+    /// `is_link_busy` holds for the receiving direction.
+    pub is_downlink_busy: bool,
 }
 
 /// An event for [`super::PeerCore::handle_input`].

@@ -54,6 +54,7 @@ impl PeerCore {
             || PeerClass::from_usage(host.used_bytes, host.capacity_bytes)
                 != PeerClass::from_usage(local.used_bytes, local.capacity_bytes)
             || host.is_link_busy != local.link_busy
+            || host.is_downlink_busy != local.downlink_busy
             || host.stability != local.stability
             || host.capacity_bytes.abs_diff(local.capacity_bytes) > tolerance
             || host.used_bytes.abs_diff(local.used_bytes)
@@ -68,6 +69,7 @@ impl PeerCore {
             local.capacity_bytes = host.capacity_bytes;
             local.stability = host.stability;
             local.link_busy = host.is_link_busy;
+            local.downlink_busy = host.is_downlink_busy;
         });
         if is_moved {
             tracing::info!(address = %host.address, "advertised address changed");

@@ -92,6 +92,7 @@ impl PeerCore {
                 capacity_bytes: local.capacity_bytes,
                 stability: local.stability,
                 is_link_busy: local.link_busy,
+                is_downlink_busy: local.downlink_busy,
             },
             usage_announced_at: now,
             started_at: now,

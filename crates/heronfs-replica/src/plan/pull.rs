@@ -194,7 +194,7 @@ impl Planner<'_> {
             since
         };
         if deficit != 0 && !schedule.deadline.wait_until(*now, start_time) {
-            let is_slow = view.local().link_busy && deficit & self.last_copies == 0;
+            let is_slow = view.local().downlink_busy && deficit & self.last_copies == 0;
             let rank_delay = if is_slow { BUSY_RANK_DELAY } else { RANK_DELAY };
             let round = (*now - start_time).div_duration_f64(rank_delay) as u32;
             claimed |= self.select_own_share(deficit, round, class) & !declined;

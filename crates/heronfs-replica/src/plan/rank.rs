@@ -108,7 +108,8 @@ struct Candidate<'a> {
     tier: u8,
     host_copy_count: u8,
     zone_copy_count: u8,
-    is_link_busy: bool,
+    /// 1 if only the uplink is busy, which delays no pull, and 2 if the downlink is.
+    link_load: u8,
     score: u64,
 }
 
@@ -142,23 +143,23 @@ impl<'a> Ranking<'a> {
         let uniform = (hash >> 11) as f64 / (1u64 << 53) as f64;
         // The bits of non-negative floats have the same order as their values.
         let score = ((-uniform).ln_1p().abs() / weight).to_bits();
-        self.push(peer, tier, peer.link_busy, score);
+        self.push(peer, tier, u8::from(peer.link_busy) + u8::from(peer.downlink_busy), score);
     }
 
     /// Adds a holder that may keep its copy. Only facts that change rarely affect its rank, so
     /// that the holders agree on which one drops.
     pub fn add_keeper(&mut self, peer: &'a PeerInfo, tier: u8) {
-        self.push(peer, tier, false, compute_rendezvous_hash(self.key, peer.peer_id()));
+        self.push(peer, tier, 0, compute_rendezvous_hash(self.key, peer.peer_id()));
     }
 
-    fn push(&mut self, peer: &'a PeerInfo, tier: u8, is_link_busy: bool, score: u64) {
+    fn push(&mut self, peer: &'a PeerInfo, tier: u8, link_load: u8, score: u64) {
         let (host_copy_count, zone_copy_count) = (0, 0);
         self.candidates.push(Candidate {
             peer,
             tier,
             host_copy_count,
             zone_copy_count,
-            is_link_busy,
+            link_load,
             score,
         });
     }
@@ -183,11 +184,11 @@ impl<'a> Iterator for Ranking<'a> {
     fn next(&mut self) -> Option<Self::Item> {
         let needs_stable = self.stable_count < STABLE_COPY_COUNT;
         let (position, _) = self.candidates.iter().enumerate().min_by_key(|(_, candidate)| {
-            let Candidate { peer, tier, host_copy_count, zone_copy_count, is_link_busy, score } =
+            let Candidate { peer, tier, host_copy_count, zone_copy_count, link_load, score } =
                 candidate;
             let is_unstable = needs_stable && peer.stability < STABLE_UPTIME_PERCENT;
             // A second copy in a zone costs less than a transfer at the floor of storm control.
-            let zone_and_link = (zone_copy_count.saturating_sub(1), is_link_busy, zone_copy_count);
+            let zone_and_link = (zone_copy_count.saturating_sub(1), link_load, zone_copy_count);
             (tier, host_copy_count, zone_and_link, is_unstable, score)
         })?;
         let peer = self.candidates.swap_remove(position).peer;

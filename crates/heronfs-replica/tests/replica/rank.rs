@@ -67,12 +67,15 @@ fn uploads_prefer_the_edges_of_the_swarm() {
 }
 
 #[test]
-fn peer_with_an_idle_link_repairs_first() {
-    for seed in 0..10 {
+fn peer_with_an_idle_link_or_else_an_idle_downlink_repairs_first() {
+    for (seed, is_uplink_busy) in (0..10).flat_map(|seed| [(seed, false), (seed, true)]) {
         let (mut cluster, segment_id, holders) = start_with_segment(seed, 12, 3);
         let idle_index = (0..12).find(|index| !holders.contains(index)).unwrap();
         (0..12).for_each(|index| {
-            cluster.update_peer(index, |info| info.link_busy = index != idle_index)
+            cluster.update_peer(index, |info| {
+                info.link_busy = is_uplink_busy || index != idle_index;
+                info.downlink_busy = is_uplink_busy && index != idle_index;
+            })
         });
         cluster.stop_peers([holders[0]]);
         cluster.advance_time(seconds(10));

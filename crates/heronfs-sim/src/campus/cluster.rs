@@ -46,7 +46,7 @@ pub struct Campus {
     /// Each step's time, and the result of [`Census::count_endangered_files`] if it is not empty.
     pub exposures: Vec<(Duration, Vec<(HostId, usize)>)>,
     change_count: u64,
-    busy_links: Vec<bool>,
+    busy_links: Vec<[bool; 2]>,
     next_tick_time: Duration,
 }
 
@@ -110,7 +110,7 @@ impl Campus {
             chunk_seconds: Histogram::default(),
             exposures: Vec::new(),
             change_count: 0,
-            busy_links: vec![false; peer_count],
+            busy_links: vec![[false; 2]; peer_count],
         };
         for (index, host_id) in (0..).zip(ring_order) {
             campus.advance_to(STEP + START_DURATION * index / options.peers);
@@ -167,11 +167,10 @@ impl Campus {
     }
 
     fn report_busy_links(&mut self) {
-        for (index, is_busy) in self.busy_links.iter_mut().enumerate() {
-            if std::mem::replace(is_busy, self.simulation.data_plane.sample_link(index)) != *is_busy
-            {
+        for (index, flags) in self.busy_links.iter_mut().enumerate() {
+            if std::mem::replace(flags, self.simulation.data_plane.sample_link(index)) != *flags {
                 self.simulation
-                    .update_settings(HostId(index), |settings| settings.is_link_busy = *is_busy);
+                    .update_settings(HostId(index), |settings| settings.busy_flags = *flags);
             }
         }
     }
@@ -236,6 +235,6 @@ fn build_settings(
         zone: zone.unwrap_or_default(),
         capacity_bytes: capacity_bytes as u64,
         stability,
-        is_link_busy: false,
+        busy_flags: [false; 2],
     }
 }

@@ -132,8 +132,9 @@ impl DataPlane {
         }
     }
 
-    /// Gives storm control the counters of `host`, and returns whether its link is busy.
-    pub(crate) fn sample_link(&mut self, host: usize) -> bool {
+    /// Gives storm control the counters of `host`, and returns whether its link is busy, and whether
+    /// its downlink is.
+    pub(crate) fn sample_link(&mut self, host: usize) -> [bool; 2] {
         let (now, link_rate, host) =
             (self.now, self.profile.get_link_rate(), &mut self.hosts[host]);
         let limiter = &mut host.limiter;
@@ -147,7 +148,7 @@ impl DataPlane {
             }
             limiter.control.handle_sample(now, limiter.counters);
         }
-        limiter.control.is_link_busy()
+        [limiter.control.is_link_busy(), limiter.control.is_downlink_busy()]
     }
 
     pub(super) fn end_transfers_from(&mut self, source: usize) {

@@ -63,8 +63,9 @@ impl Simulation {
             return;
         }
         tracing::info!(time = ?self.now, host = host_id.0, "start");
-        let HostState { used_bytes, capacity_bytes, stability, is_link_busy, .. } =
-            self.measure_host(host_id);
+        let HostState {
+            used_bytes, capacity_bytes, stability, is_link_busy, is_downlink_busy, ..
+        } = self.measure_host(host_id);
         let host = &mut self.hosts[host_id.0];
         let content = &host.disk.content;
         let local = PeerInfo {
@@ -75,6 +76,7 @@ impl Simulation {
             capacity_bytes,
             stability,
             link_busy: is_link_busy,
+            downlink_busy: is_downlink_busy,
             ..PeerInfo::new(host.contact, Incarnation(self.random.random()))
         };
         let (seeds, recent_neighbors) = (self.seeds.clone(), content.recent_neighbors.clone());
@@ -159,7 +161,8 @@ impl Simulation {
                 host.settings.capacity_bytes
             },
             stability: host.settings.stability,
-            is_link_busy: host.settings.is_link_busy,
+            is_link_busy: host.settings.busy_flags[0],
+            is_downlink_busy: host.settings.busy_flags[1],
         }
     }
 
