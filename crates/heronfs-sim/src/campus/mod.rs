@@ -77,6 +77,17 @@ mod tests {
     }
 
     #[test]
+    fn half_of_the_hosts_read_at_link_rate_while_repair_shares_their_disks() {
+        let arguments = "campus --peers 30 --files 180 --readers 15 --measured-readers 1 \
+                         night --window-seconds 30 --no-morning";
+        let report = run_scenario(&Options::parse_from(arguments.split(' ')), 1);
+        assert!(report.get_figure("p99_slowdown") <= 1.15, "{report}");
+        assert!(report.get_figure("read_gb_per_s") > 15.0 * 0.115, "{report}");
+        assert!(report.get_figure("repair_tb") > 0.0, "{report}");
+        assert_eq!(report.get_figure("chunks_below_three_after_5_min"), 0.0, "{report}");
+    }
+
+    #[test]
     fn notice_keeps_every_file_readable_when_half_of_the_peers_leave_at_once() {
         let report =
             run_command("night --departures notice --share 0.5 --window-seconds 1 --no-morning");

@@ -41,7 +41,7 @@ pub struct CampusOptions {
     #[arg(long, default_value_t = 300)]
     pub readers: usize,
     /// How many of them run the read scheduler, so that their slowdown in a night is reported. Each
-    /// takes as much CPU time as 100 of the others, which transfer whole chunks.
+    /// takes as much CPU time as 50 of the others, which transfer whole chunks.
     #[arg(long, default_value_t = 0)]
     pub measured_readers: usize,
     /// The time that a disk needs to read a chunk. The default is that of 150 IOPS and 150 MiB/s.

@@ -1,4 +1,4 @@
-//! A job that reads random files without a scheduler, at about a hundredth of the CPU time.
+//! A job that reads random files without a scheduler, at about 2% of the CPU time.
 //!
 //! It puts the same load on holders, disks and links: it assigns whole chunks by the cost that the
 //! scheduler uses, and transfers each as one unit. It never hedges or shares, and its own slowdown
