@@ -1,10 +1,10 @@
 use std::time::Duration;
 
 use heronfs_net::{
-    ConnectError, ConnectionKind, FrameError, MAX_CLIENT_CONNECTIONS, MAX_FRAME_BYTES,
+    ConnectError, ConnectionKind, ControlPool, FrameError, MAX_CLIENT_CONNECTIONS, MAX_FRAME_BYTES,
     MAX_PENDING_HANDSHAKES, Network,
 };
-use heronfs_proto::control::Target;
+use heronfs_proto::control::{Request, Target};
 use heronfs_proto::{PeerId, Revocations, Role};
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::TcpStream;
@@ -186,6 +186,18 @@ async fn users_at_their_connection_limit_do_not_exclude_peers() {
     connect_pair(&peer, &mut listener).await;
     accepted.pop();
     connect_pair(&user, &mut listener).await;
+
+    accepted.clear();
+    let mut listener = peer.listen(ANY_PORT).unwrap();
+    for _ in 0..MAX_CLIENT_CONNECTIONS {
+        let _caller = user.connect(listener.local_address().into(), ConnectionKind::Client).await;
+        accepted.push(await_with_timeout(listener.accept()).await);
+    }
+    let (pool, _) = ControlPool::new(user.clone());
+    let call = pool.call(listener.local_address(), Request::GetStatus);
+    let call_error = await_with_timeout(call).await.unwrap_err();
+    assert!(call_error.to_string().contains(&expected), "{call_error}");
+    connect_pair(&peer, &mut listener).await;
 }
 
 #[tokio::test]
