@@ -49,7 +49,8 @@ impl Scheduler {
                 self.handle_bitmap(now, source_id, blob_id, &words);
             }
             SourceMessage::SlotGranted(blob_id) => self.handle_slot(source_id, blob_id),
-            SourceMessage::Buffer { blob_id, blocks, state } => {
+            // A sharing reader can be any user's process, and could grow `Link::buffered` without bound.
+            SourceMessage::Buffer { blob_id, blocks, state } if source.is_holder() => {
                 let is_requested = (self.blobs.get(&blob_id))
                     .is_none_or(|blob| blocks.clone().all(|index| blob.requested.contains(index)));
                 self.handle_buffer(now, source_id, blob_id, blocks, state);

@@ -134,18 +134,23 @@ impl DiskQueue {
 
     /// Returns a job that may start now. Call it until `None` after every input.
     pub fn poll_start(&mut self, now: BootTime) -> Option<DiskTicket> {
-        let (&ticket, &job) = self.waiting.first_key_value()?;
-        let jobs = self.running.values().filter(|(other, _)| other.is_write == job.is_write);
-        let running_cost: u64 = jobs.map(|(other, _)| other.get_cost()).sum();
-        let max_cost = if job.is_write { MAX_WRITE_COST } else { MAX_READ_COST };
-        let is_paused = now < self.paused_until && !job.class.is_urgent();
-        if is_paused || (running_cost > 0 && running_cost + job.get_cost() > max_cost) {
-            return None;
-        }
+        // Uploads precede every deadline, so in one queue their backlog would starve the others.
+        let mut first_jobs = [true, false].into_iter().filter_map(|is_upload| {
+            self.waiting.iter().find(|(_, job)| (job.class == DiskClass::Upload) == is_upload)
+        });
+        let (&ticket, &job) = first_jobs.find(|(_, job)| self.can_start_job(now, job))?;
         self.update_busy_fraction(now);
         self.waiting.remove(&ticket);
         self.running.insert(ticket, (job, now));
         Some(ticket)
+    }
+
+    fn can_start_job(&self, now: BootTime, job: &DiskJob) -> bool {
+        let jobs = self.running.values().filter(|(other, _)| other.is_write == job.is_write);
+        let running_cost: u64 = jobs.map(|(other, _)| other.get_cost()).sum();
+        let max_cost = if job.is_write { MAX_WRITE_COST } else { MAX_READ_COST };
+        let is_paused = now < self.paused_until && !job.class.is_urgent();
+        !is_paused && (running_cost == 0 || running_cost + job.get_cost() <= max_cost)
     }
 
     /// Ends a running job, or withdraws a waiting one.

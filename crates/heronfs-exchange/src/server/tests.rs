@@ -174,3 +174,14 @@ fn stalled_read_shows_in_the_status_and_delays_no_upload() {
     let upload = queue.submit_job(now, DiskJob { is_write: true, ..build_read(DiskClass::Upload) });
     assert_eq!(queue.poll_start(now), Some(upload));
 }
+
+#[test]
+fn backlog_of_uploads_delays_no_read() {
+    let (mut queue, now) = (DiskQueue::default(), BootTime::ZERO);
+    for _ in 0..64 {
+        queue.submit_job(now, DiskJob { is_write: true, ..build_read(DiskClass::Upload) });
+    }
+    assert!(std::iter::from_fn(|| queue.poll_start(now)).count() < 64);
+    let read = queue.submit_job(now, build_read(DiskClass::Reader(Duration::ZERO)));
+    assert_eq!(queue.poll_start(now), Some(read));
+}
