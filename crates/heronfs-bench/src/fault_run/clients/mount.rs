@@ -91,8 +91,9 @@ impl MountClient {
                 return Ok(match read_range(directory, file, offset, length) {
                     Response::Found(ids) if ids.contains(&content_id) => {
                         // The 10 s do not apply to a file that this mount itself has unlinked.
-                        match file.metadata()?.nlink() {
-                            0 => Response::Stale,
+                        // An `ESTALE` from `fstat` must not hide the bytes that were returned.
+                        match file.metadata().map(|metadata| metadata.nlink()) {
+                            Ok(0) => Response::Stale,
                             _ => Response::Found(vec![content_id]),
                         }
                     }
