@@ -70,10 +70,10 @@ fn records_of_several_hosts_merge_into_a_report_that_detects_a_lost_file() {
     fs::write(directory.path().join("records.jsonl"), records + "{\"host\":0,\"wri").unwrap();
     let output = run_bench(&cluster, "verify records.jsonl");
     assert!(!output.status.success());
-    assert!(
-        String::from_utf8_lossy(&output.stderr).contains("/data/files/2: not found"),
-        "{output:?}"
-    );
+    let is_expected = |line: &str| {
+        line.starts_with("violation: host 0: /data/files/2") && line.contains("NotFound")
+    };
+    assert!(String::from_utf8_lossy(&output.stderr).lines().any(is_expected), "{output:?}");
 }
 
 #[test]
