@@ -6,7 +6,7 @@ use bytesize::ByteSize;
 use clap::Args;
 use heronfs_local::{ClusterOptions, LocalCluster};
 use heronfs_proto::{ChunkSize, ClusterParameters};
-use heronfs_workload::{JobOptions, Recorder, run_main_job};
+use heronfs_workload::{JobOptions, Recorder, run_shutdown_benchmark};
 use tempfile::TempDir;
 
 use crate::host::{DatasetArguments, ProgramArgument, open_record_file};
@@ -92,8 +92,9 @@ pub fn run(arguments: Arguments) -> anyhow::Result<()> {
     };
     let recorder = Recorder::new(0, arguments.output.as_deref().map(open_record_file).transpose()?);
     arguments.cluster.run_with_cluster(|cluster| {
-        let report =
-            run_main_job(cluster, &options, &recorder, &|| true, &|phase| eprintln!("{phase}"))?;
+        let report = run_shutdown_benchmark(cluster, &options, &recorder, &|| true, &|phase| {
+            eprintln!("{phase}")
+        })?;
         print_report(&report, arguments.json)
     })
 }

@@ -4,11 +4,11 @@ use std::time::Duration;
 
 use heronfs_proto::read::ADVERTISED_WORD_COUNT;
 
-/// The shortest interval between `Have` messages that travel alone. Each costs both ends a wake-up
+/// The shortest interval between `Have` messages sent without a block. Each costs both ends a wake-up
 /// and a packet, whereas the one that is sent with every block is free.
 pub(crate) const ADVERTISE_INTERVAL: Duration = Duration::from_millis(64);
 
-/// Except for the first, a `Have` travels alone only with this many new blocks, or after this many
+/// Except for the first, a `Have` without a block needs this many new blocks, or this many
 /// intervals. Slow links would otherwise spend more on these messages than on their blocks.
 const MIN_NEW_BLOCKS: u32 = 32;
 const MAX_WITHHELD_INTERVALS: u32 = 3;

@@ -136,7 +136,12 @@ impl LeaderMonitor {
     }
 
     /// Pings, reports and campaigns as due. `needs_leader` starts a silence.
-    pub(crate) fn advance(&mut self, context: &mut Context, node: &mut Node, needs_leader: bool) {
+    pub(crate) fn check_leader(
+        &mut self,
+        context: &mut Context,
+        node: &mut Node,
+        needs_leader: bool,
+    ) {
         let now = context.now;
         if needs_leader
             || node.raft.leader_id == raft::INVALID_ID

@@ -37,7 +37,7 @@ const PAUSE_THRESHOLD: Duration = Duration::from_millis(100);
 pub(crate) struct Group {
     pub(crate) id: VolumeId,
     pub(crate) member_id: MemberId,
-    /// The next time at which [`Self::advance`] is due. The service maintains it.
+    /// The next time at which [`Self::run_due_work`] is due. The service maintains it.
     pub(crate) deadline: Option<BootTime>,
     /// When the group last received an input.
     pub(crate) last_input: BootTime,
@@ -203,7 +203,7 @@ impl Group {
     }
 
     /// Does all work that is due, and registers the next deadline.
-    pub(crate) fn advance(&mut self, context: &mut Context) -> StorageResult {
+    pub(crate) fn run_due_work(&mut self, context: &mut Context) -> StorageResult {
         self.poll_syncs(context);
         self.answer_reservations(context);
         self.send_promise(context);
@@ -213,10 +213,10 @@ impl Group {
             if lateness > PAUSE_THRESHOLD {
                 instance.skip_pause(context.now, lateness);
             }
-            instance.advance(context, needs_leader)?;
+            instance.run_due_work(context, needs_leader)?;
         }
         self.abandon_empty_instance(context)?;
-        self.requests.advance(context, self.instance.as_ref())?;
+        self.requests.process_pending(context, self.instance.as_ref())?;
         self.advance_recovery(context)?;
         self.advance_deletion_checks(context.host);
         self.update_hosting(context);
@@ -243,7 +243,7 @@ impl Group {
         }
         let delay = if self.instance.is_some() { ELECTION_ALLOWANCE } else { Duration::ZERO };
         let mut recovery = self.recovery.take().unwrap_or_else(|| Recovery::new(now, delay));
-        match recovery.advance(context, self.store(), self.describe_state(context)) {
+        match recovery.poll_decision(context, self.store(), self.describe_state(context)) {
             Some(decision) => {
                 recovery.finish(context.host, GroupResponse::NotRequired);
                 self.found_generation(context, decision)

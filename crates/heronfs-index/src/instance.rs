@@ -147,16 +147,20 @@ impl Instance {
     }
 
     /// Does the work that is due. `needs_leader` says that this member waits for the leader.
-    pub(crate) fn advance(&mut self, context: &mut Context, needs_leader: bool) -> StorageResult {
+    pub(crate) fn run_due_work(
+        &mut self,
+        context: &mut Context,
+        needs_leader: bool,
+    ) -> StorageResult {
         self.store_entries(context)?;
         self.node.update_own_progress();
         self.apply_committed_entries(context)?;
         match &mut self.leader {
-            Some(leader) => leader.advance(context, &mut self.node)?,
-            None => self.monitor.advance(context, &mut self.node, needs_leader),
+            Some(leader) => leader.run_due_work(context, &mut self.node)?,
+            None => self.monitor.check_leader(context, &mut self.node, needs_leader),
         }
         self.update_role(context);
-        self.snapshot_receiver.advance(context, &self.node)?;
+        self.snapshot_receiver.acknowledge_pages(context, &self.node)?;
         if context.now - self.last_append >= IDLE_DELAY {
             let required_index = self.get_required_index(context.now);
             self.node.store_mut().compact_idle_log(&context.host.database, required_index)?;

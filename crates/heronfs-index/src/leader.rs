@@ -159,7 +159,7 @@ impl Leader {
         contact: Contact,
     ) -> StorageResult {
         let mut sender = SnapshotSender::new(context, node, member_id, contact)?;
-        sender.advance(context)?;
+        sender.send_pages(context)?;
         self.snapshots.insert(member_id, sender);
         Ok(())
     }
@@ -177,20 +177,20 @@ impl Leader {
         }
     }
 
-    pub(crate) fn advance(&mut self, context: &mut Context, node: &mut Node) -> StorageResult {
+    pub(crate) fn run_due_work(&mut self, context: &mut Context, node: &mut Node) -> StorageResult {
         if self.followers.has_lost_quorum(context, node) {
             tracing::warn!(group = %context.group_id, "the index leader has lost its quorum");
             node.raft.become_follower(self.term, raft::INVALID_ID);
             return Ok(());
         }
         self.advance_snapshots(context, node)?;
-        self.membership.advance(context, node, &mut self.followers);
+        self.membership.propose_changes(context, node, &mut self.followers);
         if let Some(voter) = find_blocking_voter(context.now, node, &self.followers)
             && context.poll_interval(&mut self.next_address_lookup, HEARTBEAT_INTERVAL)
         {
             context.find_address(voter.peer_id);
         }
-        self.proposals.advance(context, node, &mut self.followers)?;
+        self.proposals.process_pending(context, node, &mut self.followers)?;
         self.propose_maintenance(context, node)?;
         self.followers.send_heartbeats(context, node);
         Ok(())
@@ -198,7 +198,7 @@ impl Leader {
 
     fn advance_snapshots(&mut self, context: &mut Context, node: &mut Node) -> StorageResult {
         for (member_id, mut sender) in std::mem::take(&mut self.snapshots) {
-            match sender.advance(context)? {
+            match sender.send_pages(context)? {
                 TransferStatus::Running => drop(self.snapshots.insert(member_id, sender)),
                 status => {
                     let is_failure = status == TransferStatus::Failed;

@@ -174,7 +174,7 @@ impl Recovery {
     }
 
     /// `own_state` describes `store`, which has a log. It names a leader only if that is this peer.
-    pub(crate) fn advance(
+    pub(crate) fn poll_decision(
         &mut self,
         context: &mut Context,
         store: &Store,
@@ -182,7 +182,7 @@ impl Recovery {
     ) -> Option<Decision> {
         let configuration = store.get_last_configuration()?;
         if self.attempt.is_none() {
-            self.poll(context, configuration, &own_state);
+            self.poll_peers(context, configuration, &own_state);
             let own = Sender {
                 member_id: context.member_id,
                 contact: context.local,
@@ -198,7 +198,7 @@ impl Recovery {
         }
         let sync_latency = self.get_sync_latency(context, configuration);
         let attempt = self.attempt.as_mut()?;
-        match attempt.advance(context, store, sync_latency) {
+        match attempt.poll_status(context, store, sync_latency) {
             AttemptStatus::Running => None,
             AttemptStatus::Failed => {
                 self.earliest_attempt = self.earliest_attempt.max(context.draw_deadline(BACKOFF));
@@ -217,7 +217,7 @@ impl Recovery {
         }
     }
 
-    fn poll(
+    fn poll_peers(
         &mut self,
         context: &mut Context,
         configuration: &Configuration,

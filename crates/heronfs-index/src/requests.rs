@@ -187,7 +187,7 @@ impl Requests {
     }
 
     /// Answers, forwards and expires the requests that are due.
-    pub(crate) fn advance(
+    pub(crate) fn process_pending(
         &mut self,
         context: &mut Context,
         instance: Option<&Instance>,

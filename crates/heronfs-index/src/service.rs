@@ -286,7 +286,7 @@ impl IndexService {
         Ok(())
     }
 
-    /// Runs `update` on a group and schedules [`Group::advance`]. Returns `None` if there is no such
+    /// Runs `update` on a group and schedules [`Group::run_due_work`]. Returns `None` if there is no such
     /// group or if its storage fails.
     fn update_group<T>(
         &mut self,
@@ -312,7 +312,7 @@ impl IndexService {
     fn advance_group(&mut self, key: RingKey) {
         let Some(group) = self.groups.get_mut(&key) else { return };
         let mut context = Context::new(&mut self.host, group.id, group.member_id);
-        if let Err(error) = group.advance(&mut context) {
+        if let Err(error) = group.run_due_work(&mut context) {
             return self.handle_storage_error(&error);
         }
         if let Some(previous) = std::mem::replace(&mut group.deadline, context.next_deadline) {

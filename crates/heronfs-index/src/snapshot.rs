@@ -87,7 +87,7 @@ impl SnapshotSender {
     }
 
     /// Fills the window.
-    pub(crate) fn advance(&mut self, context: &mut Context) -> StorageResult<TransferStatus> {
+    pub(crate) fn send_pages(&mut self, context: &mut Context) -> StorageResult<TransferStatus> {
         if context.is_due(self.last_progress + PROGRESS_TIMEOUT) {
             return Ok(TransferStatus::Failed);
         }
@@ -167,7 +167,11 @@ impl SnapshotReceiver {
     }
 
     /// Sends the acknowledgement, and deletes an import that was abandoned or that Raft did not need.
-    pub(crate) fn advance(&mut self, context: &mut Context, node: &Node) -> StorageResult {
+    pub(crate) fn acknowledge_pages(
+        &mut self,
+        context: &mut Context,
+        node: &Node,
+    ) -> StorageResult {
         while self.page_syncs.pop_front_if(|sync_number| context.is_synced(*sync_number)).is_some()
         {
         }

@@ -284,7 +284,7 @@ impl Lookup {
     }
 
     /// Finishes if the answers suffice, and otherwise issues the calls that are due.
-    fn advance(&mut self, now: BootTime) {
+    fn run_due_work(&mut self, now: BootTime) {
         let useful_count = self.answers.iter().filter(|(_, answer)| !answer.is_empty()).count();
         let is_complete = useful_count >= self.required_answer_count
             || self.answers.len() >= EMPTY_ANSWER_QUORUM.max(self.required_answer_count);
@@ -376,7 +376,7 @@ impl Procedure for Lookup {
         } else if self.is_relaying && self.answers.iter().all(|(_, answer)| answer.is_empty()) {
             self.start_round(now);
         }
-        self.advance(now);
+        self.run_due_work(now);
     }
 
     fn handle_timeout(&mut self, now: BootTime) {
@@ -386,7 +386,7 @@ impl Procedure for Lookup {
         if self.hedge_timer.due_at <= now && now < self.deadline {
             self.hedge_calls(now);
         }
-        self.advance(now);
+        self.run_due_work(now);
     }
 
     fn poll_timeout(&self) -> Option<BootTime> {

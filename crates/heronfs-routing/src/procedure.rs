@@ -62,7 +62,7 @@ pub enum RoutingError {
     /// The timeout expired.
     #[error("{cause}")]
     Unavailable {
-        /// The most recent obstacle.
+        /// The cause of the latest failure.
         cause: String,
         /// False if no voter can have received the index request, so that it will never be applied.
         may_be_delivered: bool,

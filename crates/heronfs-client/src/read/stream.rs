@@ -60,7 +60,7 @@ impl ReadStream {
     /// Waits for bytes unless the range is finished, and then for a lease that permits serving them.
     async fn fill_ready(&mut self) -> Result<()> {
         let (mut waited, mut denial) = (Duration::ZERO, None);
-        // A denial does not restart the step, or holders that keep refusing would end no step.
+        // A denial does not reset `step_end`, so repeated denials still reach the timeout.
         let mut step_end = Instant::now() + WAIT_STEP;
         while self.ready.is_empty() {
             if self.producer.is_finished() {

@@ -151,14 +151,14 @@ impl BlobUpload {
         self.manifest.chunk_hashes.hashes.push(chunk_hash);
         self.manifest.length += length;
         self.queue_chunk(chunk_id, now);
-        self.advance(now);
+        self.run_due_work(now);
         chunk_id
     }
 
     /// Declares that no chunk follows.
     pub fn end_input(&mut self, now: BootTime) {
         self.is_input_complete = true;
-        self.advance(now);
+        self.run_due_work(now);
     }
 
     /// Returns the next chunk to send.
@@ -205,7 +205,7 @@ impl BlobUpload {
                 self.queue_chunk(chunk_id, self.draw_retry_time(now));
             }
         }
-        self.advance(now);
+        self.run_due_work(now);
     }
 
     /// Reports that a holder received bytes of any upload at `received_at`. Unless this upload is failing,
@@ -339,7 +339,7 @@ impl BlobUpload {
         }
     }
 
-    fn advance(&mut self, now: BootTime) {
+    fn run_due_work(&mut self, now: BootTime) {
         if self.calls.is_finished() {
             return;
         }
@@ -407,7 +407,7 @@ impl Procedure for BlobUpload {
         for call in self.keep_alive.iter_mut().chain(&mut self.hash_append) {
             call.handle_response(now, call_id, result.clone());
         }
-        self.advance(now);
+        self.run_due_work(now);
     }
 
     fn handle_timeout(&mut self, now: BootTime) {
@@ -417,7 +417,7 @@ impl Procedure for BlobUpload {
         for call in self.keep_alive.iter_mut().chain(&mut self.hash_append) {
             call.handle_timeout(now);
         }
-        self.advance(now);
+        self.run_due_work(now);
     }
 
     fn poll_timeout(&self) -> Option<BootTime> {

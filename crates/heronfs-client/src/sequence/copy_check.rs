@@ -96,7 +96,7 @@ impl CopyCheck {
             deadline,
         };
         check.ask_holders(now);
-        check.advance(now);
+        check.run_due_work(now);
         check
     }
 
@@ -186,7 +186,7 @@ impl CopyCheck {
         });
     }
 
-    fn advance(&mut self, now: BootTime) {
+    fn run_due_work(&mut self, now: BootTime) {
         if self.calls.is_finished() {
             return;
         }
@@ -225,7 +225,7 @@ impl Procedure for CopyCheck {
             for lookup in self.lookups.values_mut().flatten() {
                 lookup.handle_response(now, call_id, result.clone());
             }
-            return self.advance(now);
+            return self.run_due_work(now);
         };
         let segment_ids = self.questions.remove(&call.target).unwrap_or_default();
         let bitmaps = match result {
@@ -242,7 +242,7 @@ impl Procedure for CopyCheck {
                 call.target.peer_id.map(|peer_id| (peer_id, (call.started_at, held)));
             self.confirmations.entry(segment_id).or_default().extend(confirmation);
         }
-        self.advance(now);
+        self.run_due_work(now);
     }
 
     fn handle_timeout(&mut self, now: BootTime) {
@@ -255,7 +255,7 @@ impl Procedure for CopyCheck {
         if self.round_started_at + self.round_interval <= now && now < self.deadline {
             self.start_round(now);
         }
-        self.advance(now);
+        self.run_due_work(now);
     }
 
     fn poll_timeout(&self) -> Option<BootTime> {

@@ -78,7 +78,7 @@ impl MutateCall {
             Some(_) => call.start_confirmation(now),
             None => call.start_probe(now),
         };
-        call.advance(now);
+        call.run_due_work(now);
         call
     }
 
@@ -114,7 +114,7 @@ impl MutateCall {
     }
 
     /// Moves through the phases whose procedures have finished.
-    fn advance(&mut self, now: BootTime) {
+    fn run_due_work(&mut self, now: BootTime) {
         while let Some(next_phase) = self.poll_phase(now) {
             self.phase = next_phase;
         }
@@ -177,7 +177,7 @@ impl Procedure for MutateCall {
             Phase::Confirm(check) => check.handle_response(now, call_id, result),
             Phase::Finished => {}
         }
-        self.advance(now);
+        self.run_due_work(now);
     }
 
     fn handle_timeout(&mut self, now: BootTime) {
@@ -188,7 +188,7 @@ impl Procedure for MutateCall {
             Phase::Confirm(check) => check.handle_timeout(now),
             Phase::Finished => {}
         }
-        self.advance(now);
+        self.run_due_work(now);
     }
 
     fn poll_timeout(&self) -> Option<BootTime> {

@@ -25,7 +25,7 @@ const BUSY_HOLDER_DELAY: Duration = Duration::from_secs(2);
 const LOOKUP_RETRY_DELAY: Duration = Duration::from_millis(100);
 const MAX_LOOKUP_RETRY_DOUBLINGS: u32 = 4;
 const RECONNECT_DELAY: Duration = Duration::from_millis(500);
-/// A reader dials this many referred readers, and those that dial it up to the second limit.
+/// A reader dials this many referred readers, and links incoming ones up to [`MAX_LINKED_READERS`].
 const MAX_REFERRED_READERS: usize = 8;
 const MAX_LINKED_READERS: usize = 18;
 /// At either limit, a reader that has delivered nothing for this long is replaced.

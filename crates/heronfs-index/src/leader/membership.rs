@@ -114,7 +114,7 @@ impl Membership {
         }
     }
 
-    pub(super) fn advance(
+    pub(super) fn propose_changes(
         &mut self,
         context: &mut Context,
         node: &mut Node,

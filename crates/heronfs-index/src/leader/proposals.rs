@@ -117,7 +117,7 @@ impl Proposals {
         }
     }
 
-    pub(super) fn advance(
+    pub(super) fn process_pending(
         &mut self,
         context: &mut Context,
         node: &mut Node,

@@ -88,7 +88,7 @@ impl Attempt {
         replies.insert(contact.peer_id, reply);
     }
 
-    pub(super) fn advance(
+    pub(super) fn poll_status(
         &mut self,
         context: &mut Context,
         store: &Store,

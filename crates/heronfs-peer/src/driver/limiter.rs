@@ -35,8 +35,8 @@ struct LimiterState {
     /// complete one after the other instead of all at the end.
     waiters: [BTreeSet<PullTicket>; 2],
     ticket_count: u64,
-    /// The time at which the bandwidth limit has paid for all granted bytes, by direction.
-    paid_until: [BootTime; 2],
+    /// The time at which all granted bytes are sent at the bandwidth limit, by direction.
+    next_grant_times: [BootTime; 2],
 }
 
 /// The priority of one chunk's pull.
@@ -167,10 +167,10 @@ impl Limiter {
         let Some(limit) = self.bandwidth_limit else { return };
         let now = BootTime::now();
         let delay = {
-            let paid_until = &mut self.state.lock().paid_until[direction as usize];
+            let next_grant_time = &mut self.state.lock().next_grant_times[direction as usize];
             let duration = Duration::from_secs_f64(byte_count as f64 / limit.max(1) as f64);
-            *paid_until = now.max(*paid_until) + duration;
-            (*paid_until - now).saturating_sub(BANDWIDTH_BURST)
+            *next_grant_time = now.max(*next_grant_time) + duration;
+            (*next_grant_time - now).saturating_sub(BANDWIDTH_BURST)
         };
         if !delay.is_zero() {
             tokio::time::sleep(delay).await;

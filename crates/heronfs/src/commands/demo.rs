@@ -9,7 +9,7 @@ use anyhow::{Context as _, ensure};
 use clap::Args;
 use heronfs_local::{ClusterOptions, LocalCluster, VOLUME};
 use heronfs_proto::{ChunkSize, ClusterParameters};
-use heronfs_workload::{Dataset, JobOptions, Recorder, Report, run_main_job};
+use heronfs_workload::{Dataset, JobOptions, Recorder, Report, run_shutdown_benchmark};
 
 use super::dev::parse_peer_count;
 use crate::context::Context;
@@ -79,5 +79,11 @@ fn run_job(arguments: &Arguments, is_stopped: &AtomicBool) -> anyhow::Result<Rep
     };
     let should_continue = || !is_stopped.load(Ordering::Relaxed);
     let announce = |description: &str| print_message(description);
-    Ok(run_main_job(&cluster, &options, &Recorder::new(0, None), &should_continue, &announce)?)
+    Ok(run_shutdown_benchmark(
+        &cluster,
+        &options,
+        &Recorder::new(0, None),
+        &should_continue,
+        &announce,
+    )?)
 }

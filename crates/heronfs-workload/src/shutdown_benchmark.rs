@@ -1,4 +1,4 @@
-//! The main job on a local cluster: verified reads while a fifth of the peers stop and return.
+//! A benchmark on a local cluster: verified reads while a fifth of the peers stop and return.
 
 use std::io;
 use std::sync::atomic::{AtomicBool, Ordering};
@@ -28,7 +28,7 @@ const CHANGE_INTERVAL: Duration = Duration::from_millis(500);
 const CHANGING_FILE_COUNT: u64 = 2;
 const CHANGING_FILE_BYTES: u64 = 100_000;
 
-/// The settings of [`run_main_job`].
+/// The settings of [`run_shutdown_benchmark`].
 #[derive(Clone, Debug)]
 pub struct JobOptions {
     /// The files. Its seed also determines the order of reads and the peers that stop.
@@ -62,7 +62,7 @@ pub enum JobError {
 /// Stores files, then reads them with uneven popularity beside one writer while a fifth of the
 /// peers stop, stay off and return, and finally audits every file. Calls `announce` with a
 /// description of each phase as it starts.
-pub fn run_main_job(
+pub fn run_shutdown_benchmark(
     cluster: &LocalCluster,
     options: &JobOptions,
     recorder: &Recorder,
