@@ -14,6 +14,7 @@ use std::collections::BTreeSet;
 use std::io;
 use std::path::PathBuf;
 use std::sync::Arc;
+use std::sync::atomic::AtomicBool;
 use std::time::Duration;
 
 use futures::FutureExt;
@@ -119,6 +120,8 @@ pub struct HostCache {
     uplink: Uplink,
     /// When a long read of this host last needed the network.
     local_download_at: watch::Sender<Option<BootTime>>,
+    /// Whether this peer has the host's socket. Other peers of the host do not see its downloads.
+    is_serving_host: AtomicBool,
     /// Taken while this peer is a relay.
     relay_permit: Semaphore,
 }
@@ -152,6 +155,7 @@ impl HostCache {
             reader_permits: Semaphore::new(sharing::MAX_SERVED_READERS),
             uplink: Uplink::default(),
             local_download_at: watch::Sender::default(),
+            is_serving_host: AtomicBool::new(false),
             relay_permit: Semaphore::new(1),
         }))
     }

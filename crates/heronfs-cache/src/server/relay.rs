@@ -7,6 +7,7 @@
 use std::convert::Infallible;
 use std::io;
 use std::sync::Arc;
+use std::sync::atomic::Ordering;
 use std::time::Duration;
 
 use heronfs_exchange::{Extent, MAX_READ_AHEAD_BLOCKS};
@@ -78,6 +79,7 @@ impl HostCache {
         let is_idle =
             local_downloads.borrow().is_none_or(|time| BootTime::now() - time > IDLE_DELAY);
         if connection.remote_identity().role == Role::Peer
+            && self.is_serving_host.load(Ordering::Relaxed)
             && is_idle
             && self.host.has_spare_bandwidth()
             && let Ok(_permit) = self.relay_permit.try_acquire()

@@ -5,6 +5,7 @@ use std::convert::Infallible;
 use std::io;
 use std::net::SocketAddr;
 use std::sync::Arc;
+use std::sync::atomic::Ordering;
 use std::time::Duration;
 
 use heronfs_proto::{Access, BlobId, Capability, Identity, Role};
@@ -40,6 +41,7 @@ impl HostCache {
             }
             binding = bind_listener(&self.network);
         };
+        self.is_serving_host.store(true, Ordering::Relaxed);
         let mut sessions = JoinSet::new();
         loop {
             let accepted = tokio::select! {

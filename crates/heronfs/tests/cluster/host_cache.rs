@@ -169,16 +169,22 @@ fn holders_refer_a_later_reader_to_the_cache_of_its_zone() {
 fn idle_peer_relays_its_stripe_for_a_peer_but_not_for_a_client() {
     let (_directory, cluster, content) = start_cluster();
     let runtime = tokio::runtime::Runtime::new().unwrap();
-    let recruit_relay = async |name: &str| {
+    let recruit_relay = async |name: &str, peer: &LocalPeer| {
         let credential = Credential::load(cluster.admin_credential_path().with_file_name(name));
         let network = Network::new(&credential.unwrap()).unwrap();
-        let target = cluster.peers()[0].address().into();
+        let target = peer.address().into();
         let mut connection = network.connect(target, ConnectionKind::Relay).await.unwrap();
         Some((connection.read_frame::<Acceptance>().await.ok()?.stripe_index, connection))
     };
-    assert!(runtime.block_on(recruit_relay("admin.pem")).is_none());
-    let (stripe_index, mut connection) = runtime.block_on(recruit_relay("peer.pem")).unwrap();
-    assert!(runtime.block_on(recruit_relay("peer.pem")).is_none(), "a relay has one recruiter");
+    let recruit_all = |name: &str| -> Vec<_> {
+        let recruit_peer = |peer| Some((peer, runtime.block_on(recruit_relay(name, peer))?));
+        cluster.peers().iter().filter_map(recruit_peer).collect()
+    };
+    assert!(recruit_all("admin.pem").is_empty());
+    let mut relays = recruit_all("peer.pem");
+    assert_eq!(relays.len(), 1, "only the peer that sees the host's downloads may relay");
+    let (relay, (stripe_index, mut connection)) = relays.remove(0);
+    assert!(recruit_all("peer.pem").is_empty(), "a relay has one recruiter");
     let blob_id = get_blob_id(&cluster);
     for chunk_index in (stripe_index..(FILE_BYTES / CHUNK_BYTES) as u32).step_by(4) {
         runtime
@@ -191,7 +197,7 @@ fn idle_peer_relays_its_stripe_for_a_peer_but_not_for_a_client() {
         assert!(byte_count <= FILE_BYTES / 4);
         (byte_count > 0).then_some(()).ok_or("no block came from the relay".into())
     });
-    assert!(list_cache_files(&cluster.peers()[0]).is_empty());
+    assert!(list_cache_files(relay).is_empty());
 }
 
 #[derive(serde::Deserialize)]
