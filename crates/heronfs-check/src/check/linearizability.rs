@@ -12,6 +12,8 @@ const CHECK_TIMEOUT: Duration = Duration::from_secs(60);
 #[derive(Clone, Debug)]
 struct DirectoryModel;
 
+type Call = porcupine_rs::Operation<DirectoryModel>;
+
 impl Model for DirectoryModel {
     type State = Files;
     type Op = (Request, Response);
@@ -69,7 +71,7 @@ fn apply_request(mut files: Files, request: Request) -> (Response, Files) {
 }
 
 /// Leaves out the operations that neither have an effect nor observe the current state.
-fn convert_operation(operation: &Operation) -> Option<porcupine_rs::Operation<DirectoryModel>> {
+fn convert_operation(operation: &Operation) -> Option<Call> {
     let Operation { request, response, .. } = operation;
     let return_time = match (request, response) {
         (Request::CreateDirectory | Request::ReadHandle { .. }, _) => return None,
@@ -79,7 +81,7 @@ fn convert_operation(operation: &Operation) -> Option<porcupine_rs::Operation<Di
         _ => operation.end.as_nanos() as i64,
     };
     let is_pending = return_time == i64::MAX;
-    Some(porcupine_rs::Operation {
+    Some(Call {
         client_id: None,
         call_time: operation.start.saturating_sub(operation.max_staleness).as_nanos() as i64,
         return_time,
@@ -91,6 +93,22 @@ fn convert_operation(operation: &Operation) -> Option<porcupine_rs::Operation<Di
     })
 }
 
+/// Removes each read whose interval contains that of an equal read, because it can be ordered
+/// directly after that one. The search would try every subset of such reads, and cached reads
+/// overlap by the dozen.
+fn remove_implied_reads(mut history: Vec<Call>) -> Vec<Call> {
+    history.sort_by_key(|call| call.return_time);
+    let mut kept: Vec<Call> = Vec::new();
+    for call in history {
+        let mut overlapping = kept.iter().rev().take_while(|it| it.return_time >= call.call_time);
+        let implies_call = |other: &Call| other.call_time >= call.call_time && other.op == call.op;
+        if call.op.0.is_mutation() || !overlapping.any(implies_call) {
+            kept.push(call);
+        }
+    }
+    kept
+}
+
 fn check_prefix(operations: &[&Operation], end: Duration) -> CheckResult {
     let convert = |operation: &&Operation| {
         let mut operation = (operation.start <= end).then(|| (*operation).clone())?;
@@ -99,7 +117,7 @@ fn check_prefix(operations: &[&Operation], end: Duration) -> CheckResult {
         }
         convert_operation(&operation)
     };
-    let history: Vec<_> = operations.iter().filter_map(convert).collect();
+    let history = remove_implied_reads(operations.iter().filter_map(convert).collect());
     check_operations_timeout(&history, CHECK_TIMEOUT)
 }
 

@@ -54,6 +54,16 @@ fn old_version_is_legal_only_during_the_overwrite() {
 }
 
 #[test]
+fn stale_read_is_found_among_many_overlapping_reads() {
+    let read = |start, end| (start, end, STAT, Response::Found(vec![1]));
+    let mut steps = Vec::from_iter((4..64).map(|end| read(2, end)));
+    steps.push((5, 6, build_put(2, Condition::Always), Response::Acknowledged));
+    assert_correct(&build_history(&steps));
+    steps.push(read(7, 8));
+    assert_violation(&build_history(&steps), "not linearizable");
+}
+
+#[test]
 fn only_one_conditional_write_replaces_a_version() {
     let build_step = |id, response| (2, 5, build_put(id, Condition::Content(1)), response);
     let winner = build_step(2, Response::Acknowledged);

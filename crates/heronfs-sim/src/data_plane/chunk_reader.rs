@@ -15,7 +15,7 @@ use super::link::LAST_HOP;
 use super::{Catalog, DataPlane, HolderClient};
 use crate::content::{CHUNK_BLOCKS, get_chunk_blocks};
 
-/// The scheduler has this many chunks assigned at a time.
+/// This many assigned chunks keep the link full.
 pub(super) const ASSIGNED_CHUNK_COUNT: u32 = 4;
 /// The time until another chunk replaces one that its holder does not deliver.
 const RETRY_DELAY: Duration = Duration::from_millis(200);
