@@ -111,6 +111,7 @@ def test_job_stays_in_a_directory_that_another_client_renames(directory, second_
         lambda path: (path / "both").stat().st_size == 5,
         lambda path: (path / "new").exists(),
         lambda path: "new" in os.listdir(path),
+        lambda path: run_shell("test -e new", path).returncode == 0,
         lambda path: stat.S_IMODE(path.stat().st_mode) == 0o700,
     ],
 )
@@ -123,6 +124,40 @@ def test_path_reaches_a_replaced_directory_at_once(directory, second_directory, 
     (second_directory / "current").rename(second_directory / "archived")
     (second_directory / "next").rename(second_directory / "current")
     assert uses_new_directory(directory / "current/sub")
+
+
+def test_creation_in_a_removed_directory_fails_at_the_open(directory, second_directory):
+    (directory / "job").mkdir()
+    result = run_shell(f"rmdir {second_directory}/job && echo result > output", directory / "job")
+    assert (result.returncode, b"cannot create output" in result.stderr) == (2, True)
+
+
+def test_ftruncate_to_the_known_length_removes_another_mounts_append(directory, second_directory):
+    directory.write_remote("file", b"kept")
+    descriptor = os.open(directory / "file", os.O_WRONLY)
+    append_bytes(second_directory / "file", b" and removed")
+    os.ftruncate(descriptor, 4)
+    os.close(descriptor)
+    assert directory.read_remote("file") == b"kept"
+
+
+def test_lock_file_excludes_another_mount_from_its_open(directory, second_directory):
+    with open(directory / "index.lock", "xb") as lock_file:
+        with expect_errno(errno.EEXIST):
+            os.open(second_directory / "index.lock", os.O_WRONLY | os.O_CREAT | os.O_EXCL)
+        lock_file.write(b"content")
+    (directory / "index.lock").rename(directory / "index")
+    assert directory.read_remote("index") == b"content"
+
+
+def test_fsync_reports_a_failed_commit_whose_error_the_shell_discarded(cluster, mount, prefix):
+    cluster.run("volume", "create", prefix)
+    cluster.run("volume", "quota", prefix, 10)
+    assert run_shell("echo old > file && sync file", mount / prefix).returncode == 0
+    result = run_shell("echo more than the quota > file; sync file", mount / prefix)
+    assert (result.returncode, b"quota" in result.stderr) == (1, True)
+    script = "echo more than the quota > file; echo new > file; sync file && cat file"
+    assert run_shell(script, mount / prefix).stdout == b"new\n"
 
 
 def test_inode_number_changes_only_with_another_clients_replacement(directory, second_directory):

@@ -375,9 +375,11 @@ impl Filesystem for Dispatcher {
         reply.ok();
     }
 
-    /// Access is granted by volume. The permission bits are stored and not enforced.
-    fn access(&self, _: &Request, _: INodeNo, _: AccessFlags, reply: ReplyEmpty) {
-        reply.error(Errno::ENOSYS);
+    fn access(&self, request: &Request, inode: INodeNo, _: AccessFlags, reply: ReplyEmpty) {
+        let thread_id = request.pid();
+        self.dispatch_query(request, reply, async move |fs| {
+            fs.check_access(inode.0, thread_id).await
+        });
     }
 
     fn statfs(&self, request: &Request, inode: INodeNo, reply: ReplyStatfs) {

@@ -44,10 +44,13 @@ pub(crate) struct InodeState {
     pub file: Option<File>,
     /// `file` stays readable although the index has removed it.
     pub is_held: bool,
-    /// It lost its name through this mount, so its draft is never committed.
+    /// A file that lost its name through this mount, so that its draft is never committed, or a
+    /// directory that any client has removed.
     pub is_unlinked: bool,
     /// No lookup returns it: it was never committed, or has appended to a replacement.
     pub is_detached: bool,
+    /// The error of the last commit, until an `fsync` reports it. A shell discards that of a `close`.
+    pub sync_error: Option<Errno>,
     /// `ctime`, which never decreases.
     pub changed: UnixTime,
     pub handles: BTreeMap<u64, Handle>,
@@ -110,6 +113,7 @@ impl Inode {
             is_held: false,
             is_unlinked: false,
             is_detached: false,
+            sync_error: None,
             handles: BTreeMap::new(),
             writers: Writers::default(),
             read_bytes: 0,

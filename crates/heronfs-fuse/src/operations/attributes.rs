@@ -64,6 +64,14 @@ impl FileSystem {
         Ok(reply)
     }
 
+    /// Serves `chdir` and `access`. Access is granted by volume, so the mode is not enforced.
+    pub(crate) async fn check_access(&self, inode_number: u64, thread_id: u32) -> Result<()> {
+        match inode_number {
+            ROOT_INODE => Ok(()),
+            _ => self.check_path(&*self.get_inode(inode_number)?, thread_id).await,
+        }
+    }
+
     /// Restarts a system call that has reached `inode` through an outdated directory name. A call
     /// on a descriptor cannot be restarted, and the kernel does not say which kind it is.
     async fn check_path(&self, inode: &Inode, thread_id: u32) -> Result<()> {
@@ -115,7 +123,13 @@ impl FileSystem {
             return Err(Errno::ESTALE);
         }
         if let Some(length) = changes.size {
-            if handle_id.is_none() && inode.lock_state().creation.is_none() {
+            // A truncation to the known length commits nothing, so that length must be current.
+            let needs_refresh = {
+                let state = inode.lock_state();
+                let starts_draft = state.draft.is_none() && !state.is_unlinked;
+                state.creation.is_none() && (handle_id.is_none() || starts_draft)
+            };
+            if needs_refresh {
                 self.refresh_version(&inode, &inode.get_path()).await?;
             }
             self.resize_file(&inode, handle_id, |_| length).await?;

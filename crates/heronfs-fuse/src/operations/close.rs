@@ -69,8 +69,11 @@ impl FileSystem {
     pub(crate) async fn sync_file(&self, descriptor: Descriptor) -> Result<()> {
         let inode = self.get_inode(descriptor.inode_number)?;
         let mut locked = inode.lock_content().await;
-        locked.lock_state().get_handle(descriptor.handle_id)?;
-        self.commit_draft(&mut locked).await
+        let mut result = locked.lock_state().get_handle(descriptor.handle_id).map(drop);
+        if result.is_ok() {
+            result = self.commit_draft(&mut locked).await;
+        }
+        result.and(locked.lock_state().sync_error.take().map_or(Ok(()), Err))
     }
 
     /// Follows the last `close` and the last `munmap` of a handle, which do not wait for it.

@@ -68,7 +68,7 @@ impl FileSystem {
         *locked.content = None;
         self.set_version(locked, entry, started_at);
         let mut state = locked.lock_state();
-        state.draft = None;
+        (state.draft, state.sync_error) = (None, None);
         state.handles.values_mut().for_each(|handle| handle.has_read_draft = false);
         Ok(())
     }
@@ -194,6 +194,7 @@ impl FileSystem {
             },
         }
         let errno = translate_node_error(error);
+        locked.lock_state().sync_error = Some(errno);
         for handle in locked.lock_state().handles.values_mut().filter(|handle| handle.is_writer) {
             handle.commit_error.get_or_insert(errno);
         }

@@ -114,7 +114,11 @@ impl FileSystem {
         let expects_read = self.expects_read.swap(false, Ordering::Relaxed);
         let range = 0..if expects_read { PREFETCH_BYTES } else { u64::MAX };
         let result = self.client.prefetch_during(path, OpenOptions { version: None, range }, query);
-        let (entry, file) = result.await.map_err(translate_error)?;
+        let result = result.await;
+        if let Err(Error::Index(IndexError::NoSuchNode(_))) = result {
+            self.get_inode(lookup.location.parent)?.lock_state().is_unlinked = true;
+        }
+        let (entry, file) = result.map_err(translate_error)?;
         lookup.file = file;
         Ok(entry)
     }

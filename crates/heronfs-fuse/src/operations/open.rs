@@ -18,6 +18,10 @@ use crate::processes::Opener;
 use crate::replies::{InodeAttributes, OpenedFile};
 use crate::thread_lookups::ThreadLookup;
 
+/// An exclusive creation of such a name is committed at once, because its program relies on the
+/// `open`. `cp` and `tar` pass `O_EXCL` too, and must not publish an empty file first.
+const LOCK_FILE_SUFFIX: &str = ".lock";
+
 /// Returns the entry of a new file that has no version yet.
 pub(crate) fn build_placeholder(mode: u32) -> Entry {
     let now = UnixTime::now();
@@ -48,13 +52,23 @@ impl FileSystem {
         mode: u32,
         flags: OFlags,
     ) -> Result<(InodeAttributes, OpenedFile)> {
+        let (is_exclusive, thread_id) = (flags.contains(OFlags::EXCL), requested.thread_id);
+        if is_exclusive && requested.name.to_string_lossy().ends_with(LOCK_FILE_SUFFIX) {
+            let created = Box::pin(self.create_empty_file(requested, mode)).await?;
+            let inode = self.get_inode(created.attributes.ino.0)?;
+            let flags = flags - OFlags::CREATE - OFlags::TRUNC;
+            let opened = self.add_handle(&inode, flags, thread_id).await?;
+            return Ok((self.build_attributes(&inode), opened));
+        }
         let (location, path) = self.resolve_mutable_name(&requested)?;
+        if self.get_inode(location.parent)?.lock_state().is_unlinked {
+            return Err(Errno::ENOENT);
+        }
         self.require_write_access(&path.volume).await?;
         self.listed_entries.lock().record_change(BootTime::now(), &location);
-        let is_exclusive = flags.contains(OFlags::EXCL);
         let creation = Creation { location: location.clone(), path, is_exclusive };
         let inode = self.lock_inodes().insert_new_file(creation, build_placeholder(mode));
-        let opened = self.add_handle(&inode, flags | OFlags::CREATE, requested.thread_id).await?;
+        let opened = self.add_handle(&inode, flags | OFlags::CREATE, thread_id).await?;
         Ok((self.publish_inode(&mut self.lock_inodes(), inode, &location), opened))
     }
 
