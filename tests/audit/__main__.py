@@ -3,10 +3,14 @@
 import argparse
 import os
 import sys
+from functools import partial
 from pathlib import Path
 
 from audit.check import load_history, print_report
 from audit.cluster import start_cluster
+from audit.faults import generate_faults
+from audit.host_faults import generate_host_faults
+from audit.hosts import start_hosts
 from audit.mount_check import print_mount_report
 from audit.mount_history import record_mount_history
 from audit.record import record_history
@@ -24,9 +28,10 @@ def enter_private_namespaces() -> None:
 
 def main() -> int:
     parser = argparse.ArgumentParser(description=__doc__)
-    parser.add_argument("command", choices=["run", "check", "scenarios", "mounts"])
+    parser.add_argument("command", choices=["run", "check", "scenarios", "mounts", "hosts"])
     parser.add_argument("directory", type=Path, help="a new directory, which is kept")
     parser.add_argument("--program", type=Path, default="../target/release/heronfs")
+    parser.add_argument("--next-program", type=Path, help="to which `hosts` upgrades its peers")
     parser.add_argument("--seed", type=int, default=0)
     parser.add_argument("--peers", type=int, default=30, help="a swarm has 20")
     parser.add_argument("--chunk-bytes", type=int, default=256 << 10)
@@ -48,7 +53,13 @@ def main() -> int:
         with start_cluster(
             program, directory, options.peers, options.chunk_bytes, *limit
         ) as cluster:
-            record_history(cluster, options.seed, options.duration_s)
+            faults = partial(generate_faults, cluster)
+            record_history(cluster, options.seed, options.duration_s, faults)
+    if options.command == "hosts":
+        with start_hosts(program, directory, options.peers, options.chunk_bytes) as hosts:
+            hosts.next_program = options.next_program
+            faults = partial(generate_host_faults, hosts)
+            record_history(hosts, options.seed, options.duration_s, faults)
     return int(print_report(load_history(directory)) > 0)
 
 

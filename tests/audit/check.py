@@ -10,6 +10,7 @@ from pathlib import Path
 from audit.cluster import Record
 
 STALENESS_BOUND_S = 10
+ACCESS_BOUND_S = 60
 # A lookup can be answered from a listing of this age.
 LISTED_ENTRY_LIFETIME_S = 1
 ALLOWED_COPY_COUNTS = range(3, 7)
@@ -62,19 +63,19 @@ def is_excused(request: Record, faults: list[Record]) -> bool:
         fault["start"] <= request["end"]
         and request["start"] <= fault["end"]
         and (len(fault["targets"]) > 2 or request["interface"] == "reader-mount")
-        and len(fault["targets"]) != 2
+        and len(fault["targets"]) not in (1, 2)
         for fault in faults
     )
 
 
 def count_erased_disks(request: Record, faults: list[Record]) -> int:
-    """These disks can have lost a confirmed copy before `request` counted it."""
+    """These disks can have lost a confirmed copy, or been unreadable, when `request` counted it."""
     return sum(
         len(fault["targets"])
         for fault in faults
         if fault["start"] <= request["end"]
         and request["start"] <= fault["end"]
-        and fault["kind"] in ("wipe", "rollback", "corrupt")
+        and fault["kind"] in ("wipe", "rollback", "corrupt", "failed_disk", "power_cut")
     )
 
 

@@ -65,11 +65,15 @@ class Cluster:
             "HERONFS_SEEDS": ",".join(map(get_peer_address, range(seed_count))),
         }
 
+    def build_command(self, peer_index: int | None) -> list[str]:
+        """Return the start of the command line of a peer, or with `None` that of a client."""
+        return [str(self.program)]
+
     def run_command(
         self, *arguments: object, input: bytes = b"", credential: str = "admin"
     ) -> subprocess.CompletedProcess[bytes]:
         return subprocess.run(
-            [self.program, *map(str, arguments)],
+            [*self.build_command(None), *map(str, arguments)],
             env=self.build_environment(credential),
             input=input,
             capture_output=True,
@@ -97,10 +101,11 @@ class Cluster:
         credential: str = "admin",
         group_id: int | None = None,
         has_pipe: bool = False,
+        peer_index: int | None = None,
     ) -> Process:
         with (self.directory / f"{name}.log").open("ab") as log:
             return subprocess.Popen(
-                [self.program, *map(str, arguments)],
+                [*self.build_command(peer_index), *map(str, arguments)],
                 env=self.build_environment(credential),
                 stdout=subprocess.PIPE if has_pipe else log,
                 stderr=log,
@@ -117,6 +122,7 @@ class Cluster:
             *("--listen", get_peer_address(index), *self.peer_options),
             credential="peer",
             group_id=FIRST_GROUP_ID + index,
+            peer_index=index,
         )
 
     def stop_peer(self, index: int, signal_number: int = signal.SIGKILL) -> None:
@@ -153,24 +159,30 @@ class Cluster:
 
 
 @contextmanager
-def start_cluster(
-    program: Path, directory: Path, peer_count: int, chunk_bytes: int, *peer_options: str
-) -> Iterator[Cluster]:
-    """Start peers with the volume /data, or reopen the data directories in `directory`."""
-    cluster = Cluster(program, directory, peer_count, chunk_bytes, peer_options=list(peer_options))
-    is_new = not (directory / "peers").exists()
-    directory.mkdir(parents=True, exist_ok=True)
+def run_cluster(cluster: Cluster) -> Iterator[None]:
+    """Start peers with the volume /data, or reopen their data directories."""
+    is_new = not cluster.get_data_directory(0).exists()
+    cluster.directory.mkdir(parents=True, exist_ok=True)
     try:
-        commands = (f"address replace {get_peer_ip(i)}/24 dev lo\n" for i in range(peer_count))
-        subprocess.run(["ip", "-batch", "-"], input="".join(commands), text=True, check=True)
-        cluster.run_checked("init", directory, "--chunk-size", chunk_bytes)
-        for index in range(peer_count):
+        cluster.run_checked("init", cluster.directory, "--chunk-size", cluster.chunk_bytes)
+        for index in range(cluster.peer_count):
             cluster.start_peer(index)
         if is_new:
-            cluster.run_checked("bootstrap", "--min-peers", peer_count, "--timeout", "120s")
+            cluster.run_checked("bootstrap", "--min-peers", cluster.peer_count, "--timeout", "120s")
             cluster.run_checked("volume", "create", "data")
-        yield cluster
+        yield
     finally:
         for process in [*cluster.daemons.values(), *cluster.peers.values()]:
             process.kill()
             process.wait()
+
+
+@contextmanager
+def start_cluster(
+    program: Path, directory: Path, peer_count: int, chunk_bytes: int, *peer_options: str
+) -> Iterator[Cluster]:
+    cluster = Cluster(program, directory, peer_count, chunk_bytes, peer_options=list(peer_options))
+    commands = (f"address replace {get_peer_ip(i)}/24 dev lo\n" for i in range(peer_count))
+    subprocess.run(["ip", "-batch", "-"], input="".join(commands), text=True, check=True)
+    with run_cluster(cluster):
+        yield cluster

@@ -171,29 +171,33 @@ def restart_peers(cluster: Cluster, kind: str, targets: list[int], duration_s: f
         if kind in ("wipe", "rollback"):
             shutil.rmtree(directory)
             directory.with_name("backup").rename(directory)
+            # A later power cut must not empty the copied files.
+            subprocess.run(["sync", "--file-system", directory], check=True)
     time.sleep(0 if kind == "rollback" else duration_s)
     for index in targets:
         cluster.start_peer(index)
 
 
-def inject_fault(cluster: Cluster, generator: random.Random, kind: str) -> Record:
-    target_counts = {"mount": 0, "many": cluster.peer_count // 2, "all": cluster.peer_count}
-    targets = select_targets(cluster, generator, target_counts.get(kind.partition("_")[2], 2))
+def wait_for_recovery(cluster: Cluster) -> Record:
     start = time.monotonic()
-    run_fault(cluster, kind, targets, generator.uniform(1, 8))
-    end = time.monotonic()
     has_recovered = wait_until(lambda: is_repaired(cluster), REPAIR_TIMEOUT_S)
     processes = {**{str(index): peer for index, peer in cluster.peers.items()}, **cluster.daemons}
     return {
-        "type": "fault",
-        "kind": kind,
-        "targets": targets,
-        "start": start,
-        "end": end,
-        "repair_s": time.monotonic() - end if has_recovered else None,
+        "repair_s": time.monotonic() - start if has_recovered else None,
         "exited": {
             name: code
             for name, process in processes.items()
             if (code := process.poll()) is not None
         },
     }
+
+
+def generate_faults(cluster: Cluster, generator: random.Random) -> Iterator[list[Record]]:
+    target_counts = {"mount": 0, "many": cluster.peer_count // 2, "all": cluster.peer_count}
+    while True:
+        for kind in reversed(generator.sample(FAULT_KINDS, len(FAULT_KINDS))):
+            target_count = target_counts.get(kind.partition("_")[2], 2)
+            targets = select_targets(cluster, generator, target_count)
+            fault = {"type": "fault", "kind": kind, "targets": targets, "start": time.monotonic()}
+            run_fault(cluster, kind, targets, generator.uniform(1, 8))
+            yield [fault | {"end": time.monotonic()} | wait_for_recovery(cluster)]

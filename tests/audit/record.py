@@ -5,7 +5,7 @@ import os
 import random
 import time
 from collections import Counter
-from collections.abc import Callable
+from collections.abc import Callable, Iterator
 from functools import partial
 
 from audit import workloads
@@ -13,7 +13,7 @@ from audit.check import ALLOWED_COPY_COUNTS, build_versions, load_history
 from audit.clients import append_record, record_read, record_request, send_command
 from audit.cluster import Cluster, Record, wait_until
 from audit.editor import WRITER_MOUNTS, Editor, run_steps
-from audit.faults import FAULT_KINDS, READER_MOUNT, READER_MOUNT_GROUP_ID, inject_fault
+from audit.faults import READER_MOUNT, READER_MOUNT_GROUP_ID
 from audit.uploads import find_holders, run_uploader
 
 LARGE_FILE_BYTES = 48 << 20
@@ -105,7 +105,13 @@ def record_final_state(cluster: Cluster) -> None:
     append_record(cluster, count_copies(cluster))
 
 
-def record_history(cluster: Cluster, seed: int, duration_s: float) -> None:
+def record_history(
+    cluster: Cluster,
+    seed: int,
+    duration_s: float,
+    generate_faults: Callable[[random.Random], Iterator[list[Record]]],
+) -> None:
+    """Each step of `generate_faults` injects faults, undoes them and waits for the repair."""
     generator = random.Random(seed)
     cluster.run_checked("volume", "retention", "data", "0s")
     cluster.start_s3()
@@ -131,13 +137,12 @@ def record_history(cluster: Cluster, seed: int, duration_s: float) -> None:
     ]
     for process in processes:
         process.start()
-    kinds: list[str] = []
+    rounds = generate_faults(generator)
     while time.monotonic() < deadline:
         time.sleep(generator.uniform(0, 2))
-        kinds = kinds or generator.sample(FAULT_KINDS, len(FAULT_KINDS))
-        fault = inject_fault(cluster, generator, kinds.pop())
-        print(fault, flush=True)
-        append_record(cluster, fault)
+        for fault in next(rounds):
+            print(fault, flush=True)
+            append_record(cluster, fault)
     for process in processes:
         process.join()
         assert process.exitcode == 0, f"a client process exited with {process.exitcode}"

@@ -14,7 +14,7 @@ from concurrent.futures import ThreadPoolExecutor
 from functools import partial
 from pathlib import Path
 
-from audit.check import STALENESS_BOUND_S
+from audit.check import ACCESS_BOUND_S, STALENESS_BOUND_S
 from audit.clients import (
     RANGES,
     RequestError,
@@ -26,6 +26,7 @@ from audit.clients import (
     upload_parts,
 )
 from audit.cluster import Cluster, start_cluster, wait_until
+from audit.hosts import start_hosts
 from audit.record import wait_for_reclaim
 from audit.ring_faults import check_departures_during_repair, check_split_ring
 from audit.shared_copies import check_sharing_without_copies
@@ -34,10 +35,10 @@ from audit.upload_faults import (
     check_loss_of_holders_before_commit,
     check_return_of_absent_peers,
 )
+from audit.warm_caches import HOST_SCENARIOS
 from write_cluster_archive import build_content
 
 MIB = 1 << 20
-ACCESS_BOUND_S = 60
 FORMAT_2_ARCHIVE = Path(__file__).parents[2] / "crates/heronfs/tests/fixtures/format-2.tar.gz"
 
 
@@ -165,10 +166,13 @@ def check_truncation_after_listing(cluster: Cluster) -> None:
 
 
 def check_local_replacement(cluster: Cluster) -> None:
-    """After a change by its own mount, a reader is stale at once and a writer within 10 s."""
+    """Descriptors follow a rewrite by their own mount, and outlast its unlink and a lease."""
     path = cluster.start_mount("mount") / "data/file"
-    changes: list[Callable[[], object]] = [partial(path.write_text, "new"), path.unlink]
-    for change in changes:
+    changes: dict[bytes, Callable[[], object]] = {
+        b"new": partial(path.write_text, "new"),
+        b"old": path.unlink,
+    }
+    for expected, change in changes.items():
         path.write_text("old")
         with (
             open_descriptor(path, os.O_RDONLY) as reader,
@@ -176,9 +180,9 @@ def check_local_replacement(cluster: Cluster) -> None:
         ):
             assert os.pread(reader, 3, 0) == os.pread(writer, 3, 0) == b"old"
             change()
-            assert get_outcome(cluster, partial(os.pread, reader, 3, 0)) == "stale"
-            time.sleep(STALENESS_BOUND_S)
-            assert get_outcome(cluster, partial(os.pread, writer, 3, 0)) == "stale"
+            for delay_s in (0, STALENESS_BOUND_S):
+                time.sleep(delay_s)
+                assert os.pread(reader, 3, 0) == os.pread(writer, 3, 0) == expected
 
 
 def check_copy_of_replaced_source(cluster: Cluster) -> None:
@@ -270,7 +274,8 @@ def check_upgrade(cluster: Cluster) -> None:
     wait_for_reclaim(cluster)
 
 
-SCENARIOS = [
+SCENARIOS: list[Callable[..., None]] = [
+    *HOST_SCENARIOS,
     check_truncation_after_listing,
     check_cached_attributes,
     check_quota,
@@ -299,7 +304,8 @@ def run_scenarios(program: Path, root: Path, peer_count: int, name_filter: str) 
         directory.mkdir(parents=True)
         if is_upgrade:
             subprocess.run(["tar", "-xzf", FORMAT_2_ARCHIVE, "-C", directory], check=True)
-        with start_cluster(
+        start_peers = start_hosts if scenario in HOST_SCENARIOS else start_cluster
+        with start_peers(
             program, directory, *((5, 4 << 20) if is_upgrade else (peer_count, 64 << 10))
         ) as cluster:
             try:

@@ -40,8 +40,8 @@ def find_holders(cluster: Cluster, indexes: Iterable[int]) -> dict[str, set[int]
     """Map `<blob id>.<chunk index>` to the peers that have its file. Faster than `inspect`."""
     holders = defaultdict(set)
     for index in indexes:
-        # A fault can remove the directory at any time.
-        with suppress(FileNotFoundError):
+        # A fault can remove the directory, or fail its disk, at any time.
+        with suppress(OSError):
             for path in (cluster.get_data_directory(index) / "chunks").iterdir():
                 if path.suffix != ".partial":
                     holders[path.stem].add(index)
