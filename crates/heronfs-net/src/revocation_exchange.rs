@@ -14,14 +14,14 @@ use heronfs_proto::control::{CallError, Request, Response, Target};
 use heronfs_proto::index::{MAX_GRANT_REMOVALS, MAX_REVOCATIONS};
 use heronfs_proto::{Contact, Identity, Revocations, Role};
 use serde::de::DeserializeOwned;
-use tokio::sync::Notify;
+use tokio::sync::{Mutex, Notify};
 use tokio::task::spawn_blocking;
 use tokio::time::{sleep, timeout};
 
 use crate::authority::validate_credential_name;
 use crate::credential::replace_private_file;
 use crate::network::Network;
-use crate::pool::ControlPool;
+use crate::pool::{ControlPool, Responder};
 use crate::revocation::ALL_USERS;
 
 /// A peer or a sharing reader compares its list with a peer's this often.
@@ -56,6 +56,8 @@ pub struct RevocationExchange {
     pool: ControlPool,
     data_directory: PathBuf,
     list_grew: Arc<Notify>,
+    /// The list that the files have. It is locked while they are written.
+    stored_list: Arc<Mutex<Revocations>>,
 }
 
 impl RevocationExchange {
@@ -65,11 +67,44 @@ impl RevocationExchange {
             names: load_list(&data_directory.join(NAMES_FILE_NAME)),
             grant_removals: load_list(&data_directory.join(GRANT_REMOVALS_FILE_NAME)),
         });
-        Self { pool, data_directory: data_directory.to_owned(), list_grew: Arc::default() }
+        let stored_list = Arc::new(Mutex::new(pool.network().list_revocations()));
+        Self {
+            pool,
+            data_directory: data_directory.to_owned(),
+            list_grew: Arc::default(),
+            stored_list,
+        }
     }
 
-    /// Returns the response to `request` if it concerns revocations.
-    pub fn handle_request(&self, caller: &Identity, request: &Request) -> Option<Response> {
+    /// Answers `request` if it concerns revocations, and otherwise returns `responder`.
+    pub fn handle_request(
+        &self,
+        caller: &Identity,
+        request: &Request,
+        responder: Responder,
+    ) -> Option<Responder> {
+        match (request, self.apply_request(caller, request)) {
+            (_, None) => return Some(responder),
+            (Request::AddRevocations(list), Some(Response::Revocations(_))) => {
+                tokio::spawn(self.clone().reply_when_stored(list.clone(), responder));
+            }
+            (_, Some(response)) => responder.reply(response),
+        }
+        None
+    }
+
+    /// Capabilities have no expiry, so a power cut must not lose acknowledged `additions`. A full
+    /// disk does not fail the revocation of a name, which the root group also records.
+    async fn reply_when_stored(self, additions: Revocations, responder: Responder) {
+        responder.reply(match self.store_list().await {
+            Err(error) if !additions.grant_removals.is_empty() => {
+                Response::Failed(format!("cannot store the removal of a grant: {error}"))
+            }
+            _ => Response::Revocations(Revocations::default()),
+        });
+    }
+
+    fn apply_request(&self, caller: &Identity, request: &Request) -> Option<Response> {
         let network = self.pool.network();
         Some(match request {
             Request::ListRevocations { digest } => {
@@ -115,17 +150,31 @@ impl RevocationExchange {
                     async move { timeout(CALL_TIMEOUT, pool.call(neighbor, request)).await },
                 );
             }
-            self.store_record(NAMES_FILE_NAME, encode_record(&list.names)).await;
-            self.store_record(GRANT_REMOVALS_FILE_NAME, encode_record(&list.grant_removals)).await;
+            if let Err(error) = self.store_list().await {
+                tracing::warn!(%error, "cannot store revocations");
+            }
             known = list;
         }
     }
 
-    async fn store_record(&self, file_name: &str, record: Vec<u8>) {
-        let path = self.data_directory.join(file_name);
-        if let Ok(Err(error)) = spawn_blocking(move || replace_private_file(&path, &record)).await {
-            tracing::warn!(file_name, %error, "cannot store revocations");
+    /// Rewrites the files whose part of the list has changed.
+    async fn store_list(&self) -> io::Result<()> {
+        let mut stored_list = self.stored_list.lock().await;
+        let list = self.pool.network().list_revocations();
+        if list.names != stored_list.names {
+            self.store_record(NAMES_FILE_NAME, encode_record(&list.names)).await?;
         }
+        if list.grant_removals != stored_list.grant_removals {
+            self.store_record(GRANT_REMOVALS_FILE_NAME, encode_record(&list.grant_removals))
+                .await?;
+        }
+        *stored_list = list;
+        Ok(())
+    }
+
+    async fn store_record(&self, file_name: &str, record: Vec<u8>) -> io::Result<()> {
+        let path = self.data_directory.join(file_name);
+        spawn_blocking(move || replace_private_file(&path, &record)).await?
     }
 
     async fn poll_neighbors<F: Future<Output = Vec<Contact>>>(

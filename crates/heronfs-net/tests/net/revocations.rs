@@ -34,7 +34,7 @@ impl ExchangingPeer {
                 if let ControlEvent::Request { identity, request, responder, .. } =
                     peer.receive_event().await
                 {
-                    responder.reply(exchange.handle_request(&identity, &request).unwrap());
+                    assert!(exchange.handle_request(&identity, &request, responder).is_none());
                 }
             }
         });
@@ -78,6 +78,25 @@ async fn revocation_spreads_along_neighbors_reaches_late_peers_and_survives_a_re
     wait_until(|| directory.path().join("20/grant-removals").exists()).await;
     drop((peers, late_peer));
     assert_eq!(start_peer(20).network.list_revocations(), list);
+}
+
+#[tokio::test]
+async fn grant_removal_is_acknowledged_only_once_it_is_stored() {
+    let (cluster, parent) = (Cluster::new(), tempfile::tempdir().unwrap());
+    let [directory, moved_directory] = ["data", "moved"].map(|name| parent.path().join(name));
+    let peer = ExchangingPeer::start(&cluster, &directory);
+    let grant_removals = vec![build_grant_removal("former", Access::None, 5)];
+    let list = Revocations { grant_removals, names: Vec::new() };
+    let request_removal =
+        || request_revocation(Network::new(&cluster.admin).unwrap(), &peer, list.clone());
+
+    std::fs::rename(&directory, &moved_directory).unwrap();
+    assert!(
+        matches!(request_removal().await, Response::Failed(cause) if cause.contains("cannot store"))
+    );
+    std::fs::rename(&moved_directory, &directory).unwrap();
+    assert!(matches!(request_removal().await, Response::Revocations(_)));
+    assert_eq!(ExchangingPeer::start(&cluster, &directory).network.list_revocations(), list);
 }
 
 #[tokio::test]

@@ -148,9 +148,11 @@ impl ControlLoop {
                 PeerInput::Message(sender.peer_id, message)
             }
             ControlEvent::Request { identity, request, responder, .. } => {
-                if let Some(response) = self.revocations.handle_request(&identity, &request) {
-                    return responder.reply(response);
-                }
+                let Some(responder) =
+                    self.revocations.handle_request(&identity, &request, responder)
+                else {
+                    return;
+                };
                 let token = self.register_caller(Caller::Remote(identity.clone(), responder));
                 PeerInput::Request(token, identity, request)
             }
