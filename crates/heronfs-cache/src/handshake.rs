@@ -12,7 +12,7 @@ use std::time::Duration;
 use std::{fs, io};
 
 use bytes::Bytes;
-use heronfs_net::Network;
+use heronfs_net::{CredentialCheck, Network};
 use heronfs_proto::{Contact, Identity, RingKey, Role};
 use serde::{Deserialize, Serialize};
 use socket2::{Domain, SockAddr, SockRef, Socket, Type};
@@ -100,7 +100,7 @@ pub(crate) async fn authenticate_client(
     network: &Network,
     socket: &mut UnixStream,
     address: SocketAddr,
-) -> io::Result<Identity> {
+) -> io::Result<(Identity, CredentialCheck)> {
     let expected = ChannelBinding::new(&SockRef::from(&*socket).peer_addr()?, rand::random())?;
     write_frame(socket, &network.sign(SERVER_CONTEXT, &(&expected, address))).await?;
     let answer: Bytes = read_frame(socket).await?;
@@ -109,7 +109,7 @@ pub(crate) async fn authenticate_client(
     if binding != expected {
         return Err(io::Error::other("the client's signature is for another socket"));
     }
-    Ok(client)
+    Ok((client, network.create_signer_check(&answer).map_err(io::Error::other)?))
 }
 
 #[cfg(test)]
@@ -137,7 +137,7 @@ mod tests {
     ) -> (bool, Option<Identity>) {
         tokio::join!(
             async move { authenticate_peer(client, &mut client_socket).await.is_ok() },
-            async move { authenticate_client(server, &mut server_socket, ADDRESS).await.ok() },
+            async move { Some(authenticate_client(server, &mut server_socket, ADDRESS).await.ok()?.0) },
         )
     }
 

@@ -12,7 +12,7 @@ use crate::revocation::RevocationList;
 const EXPIRY_RESOLUTION: Duration = Duration::from_secs(1);
 
 /// Fails the I/O of an open connection once the remote credential is revoked or has expired.
-pub(crate) struct CredentialCheck {
+pub struct CredentialCheck {
     revocations: Arc<RevocationList>,
     remote_name: String,
     invalid_from: SystemTime,
@@ -20,7 +20,7 @@ pub(crate) struct CredentialCheck {
 }
 
 impl CredentialCheck {
-    pub fn new(
+    pub(crate) fn new(
         revocations: Arc<RevocationList>,
         remote_name: String,
         expires_at: SystemTime,

@@ -34,6 +34,7 @@ pub use connection::{
     Connection, ConnectionKind, ConnectionReader, ConnectionWriter, FrameError, MAX_FRAME_BYTES,
 };
 pub use credential::{Credential, CredentialError, EXPIRY_WARNING_PERIOD, write_private_file};
+pub use credential_check::CredentialCheck;
 pub use descriptors::prepare_descriptor_table;
 pub use listener::{
     Listener, MAX_CLIENT_CONNECTIONS, MAX_PEER_CONNECTIONS, MAX_PENDING_HANDSHAKES,

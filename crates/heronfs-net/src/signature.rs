@@ -9,7 +9,9 @@ use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 use webpki::EndEntityCert;
 
+use crate::credential_check::CredentialCheck;
 use crate::network::Network;
+use crate::trust::parse_identity_and_expiry;
 
 /// A signed statement is not valid in this cluster.
 #[derive(Debug, thiserror::Error)]
@@ -31,6 +33,12 @@ struct SignedStatement {
     signature: Bytes,
     leaf: Bytes,
     intermediate: Option<Bytes>,
+}
+
+impl SignedStatement {
+    fn get_chain(&self) -> (CertificateDer<'_>, Option<CertificateDer<'_>>) {
+        (CertificateDer::from(&*self.leaf), self.intermediate.as_deref().map(CertificateDer::from))
+    }
 }
 
 impl Network {
@@ -57,8 +65,7 @@ impl Network {
         signed_bytes: &[u8],
     ) -> Result<(Identity, T), SignatureError> {
         let statement: SignedStatement = codec::decode(signed_bytes)?;
-        let leaf = CertificateDer::from(&*statement.leaf);
-        let intermediate = statement.intermediate.as_deref().map(CertificateDer::from);
+        let (leaf, intermediate) = statement.get_chain();
         let trust_store = self.trust_store();
         let signer = trust_store
             .verify_chain(&leaf, intermediate.as_slice(), UnixTime::now())
@@ -70,6 +77,19 @@ impl Network {
             })
             .map_err(|_| SignatureError::Mismatch)?;
         Ok((signer, codec::decode(&statement.payload)?))
+    }
+
+    /// Returns the check for a connection without TLS, whose remote end is authenticated by
+    /// `signed_bytes`. Those must have passed [`Self::verify`].
+    pub fn create_signer_check(
+        &self,
+        signed_bytes: &[u8],
+    ) -> Result<CredentialCheck, SignatureError> {
+        let statement: SignedStatement = codec::decode(signed_bytes)?;
+        let (leaf, intermediate) = statement.get_chain();
+        let (signer, expires_at) = parse_identity_and_expiry(&leaf, intermediate.as_slice())
+            .map_err(SignatureError::UntrustedSigner)?;
+        Ok(CredentialCheck::new(self.trust_store().revocations.clone(), signer.name, expires_at))
     }
 }
 

@@ -8,6 +8,7 @@ use std::sync::Arc;
 use std::sync::atomic::Ordering;
 use std::time::Duration;
 
+use heronfs_net::CredentialCheck;
 use heronfs_proto::{Access, BlobId, Capability, Identity, Role};
 use socket2::SockRef;
 use tokio::io::BufReader;
@@ -25,6 +26,14 @@ const MAX_CONNECTIONS: usize = 1024;
 const RETRY_DELAY: Duration = Duration::from_secs(1);
 /// Holds a whole batch, unless `net.core.wmem_max` is lower.
 const SEND_BUFFER_BYTES: usize = 1 << 20;
+const CREDENTIAL_CHECK_INTERVAL: Duration = Duration::from_secs(1);
+
+/// Completes once the client's credential has expired or is revoked. A capability has no expiry.
+async fn wait_for_invalid_credential(mut check: CredentialCheck) {
+    while check.verify_remote().is_ok() {
+        sleep(CREDENTIAL_CHECK_INTERVAL).await;
+    }
+}
 
 impl HostCache {
     /// Serves the clients on this host until the future is dropped. Of several peers on one host,
@@ -64,7 +73,10 @@ impl HostCache {
     async fn authenticate_and_serve(self: Arc<Self>, mut socket: UnixStream, address: SocketAddr) {
         let handshake = authenticate_client(&self.network, &mut socket, address);
         match timeout(IDLE_TIMEOUT, handshake).await.unwrap_or_else(|error| Err(error.into())) {
-            Ok(client) => self.serve_client(socket, client).await,
+            Ok((client, check)) => tokio::select! {
+                () = self.serve_client(socket, client) => {}
+                () = wait_for_invalid_credential(check) => {}
+            },
             Err(error) => tracing::debug!(%error, "refused a connection to the cache"),
         }
     }
@@ -143,5 +155,61 @@ impl HostCache {
             result.map(|_| blob_id).map_err(|error| error.to_string())
         };
         blob_ids.into_iter().map(authorize_blob).collect()
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use futures::future::BoxFuture;
+    use heronfs_exchange::{Exchange, ExchangeConfig, Locator};
+    use heronfs_net::{ControlPool, Network};
+
+    use super::*;
+    use crate::handshake::{authenticate_peer, connect_socket};
+    use crate::{CacheConfig, Host};
+
+    struct OfflineHost;
+
+    impl Host for OfflineHost {
+        fn create_locator(&self) -> Locator {
+            Arc::new(|_, _| Box::pin(std::future::pending()))
+        }
+
+        fn list_dead_blobs(&self, _: Vec<BlobId>) -> BoxFuture<'_, Vec<BlobId>> {
+            Box::pin(std::future::pending())
+        }
+
+        fn get_sweep_interval(&self, _: u32) -> BoxFuture<'_, Duration> {
+            Box::pin(std::future::pending())
+        }
+    }
+
+    #[tokio::test]
+    async fn active_connection_ends_when_its_credential_expires() {
+        let cluster = heronfs_net::create_cluster(Default::default()).unwrap();
+        let (peer, parent) = (Network::new(&cluster.peer).unwrap(), tempfile::tempdir().unwrap());
+        let config = ExchangeConfig { zone: String::new(), share_address: None };
+        let exchange = Arc::new(Exchange::new(ControlPool::new(peer.clone()).0, config));
+        let directory = parent.path().join("cache");
+        let config = CacheConfig { directory, size_bytes: None, reserve_bytes: 0 };
+        let cache = HostCache::open(&config, peer, exchange, OfflineHost).unwrap();
+        tokio::spawn(cache.serve_host(([127, 0, 0, 1], 1).into()));
+        tokio::task::yield_now().await;
+
+        let validity = Duration::from_secs(4);
+        let credential =
+            cluster.admin.issue_with_validity(Role::User, "visitor", validity).unwrap();
+        let user = Network::new(&credential).unwrap();
+        let mut socket = UnixStream::from_std(connect_socket(&user).unwrap()).unwrap();
+        authenticate_peer(&user, &mut socket).await.unwrap();
+        let request_until_closed = async {
+            while write_frame(&mut socket, &Request::GetStatus).await.is_ok()
+                && read_frame::<Reply>(&mut socket).await.is_ok()
+            {
+                sleep(Duration::from_millis(100)).await;
+            }
+        };
+        timeout(5 * validity, request_until_closed).await.expect("the connection stayed open");
+        assert!(credential.expires_at().elapsed().is_ok(), "the connection ended early");
     }
 }
