@@ -150,6 +150,8 @@ impl CacheFiles {
         }
         if self.opening.is_none() {
             let range = self.cache.store.lock_inventory().find_run(chunk_id, leaf_index);
+            // After a crash an earlier record can be short, and the run then ends before `offset`.
+            let range = range.filter(|range| range.contains(&offset));
             let Some(range) = range.filter(|_| now >= self.refused_until) else {
                 return Poll::Ready(None);
             };

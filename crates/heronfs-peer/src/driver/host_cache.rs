@@ -12,7 +12,7 @@ use heronfs_net::{CallDriver, ControlPool};
 use heronfs_proto::control::{Answer, Subject};
 use heronfs_proto::index::{BlobStatus, Consistency, IndexRequest, Query, Reply};
 use heronfs_proto::{BlobId, BootTime, Contact};
-use heronfs_routing::{IndexCall, Lookup, Procedure, Router};
+use heronfs_routing::{Group, IndexCall, Lookup, Procedure, Router};
 
 use super::data_plane::DataPlane;
 use crate::PeerConfig;
@@ -78,6 +78,12 @@ impl PeerHost {
     async fn run_procedure<P: Procedure>(&self, procedure: P) -> P::Outcome {
         CallDriver::new(&self.pool, &self.router).run_procedure(procedure).await
     }
+
+    async fn query_group(&self, group: Group, query: Query) -> Option<Reply> {
+        let request = IndexRequest::Query { query, consistency: Consistency::Tentative };
+        let call = IndexCall::new(BootTime::now(), &self.router, group, request, CALL_TIMEOUT);
+        self.run_procedure(call).await.ok()?.result.ok()
+    }
 }
 
 impl Host for PeerHost {
@@ -100,13 +106,16 @@ impl Host for PeerHost {
     }
 
     fn list_dead_blobs(&self, blob_ids: Vec<BlobId>) -> BoxFuture<'_, Vec<BlobId>> {
-        let (group, query) =
-            (blob_ids[0].volume_id.into(), Query::GetBlobStatuses(blob_ids.clone()));
-        let request = IndexRequest::Query { query, consistency: Consistency::Tentative };
-        let call = IndexCall::new(BootTime::now(), &self.router, group, request, CALL_TIMEOUT);
-        async {
-            let result = self.run_procedure(call).await.map(|response| response.result);
-            let Ok(Ok(Reply::BlobStatuses(statuses))) = result else { return Vec::new() };
+        let (volume_id, query) = (blob_ids[0].volume_id, Query::GetBlobStatuses(blob_ids.clone()));
+        async move {
+            let Some(Reply::BlobStatuses(statuses)) =
+                self.query_group(volume_id.into(), query).await
+            else {
+                // A deleted volume has no voters.
+                let reply = self.query_group(Group::Root, Query::GetDeletedVolume(volume_id)).await;
+                let is_deleted = matches!(reply, Some(Reply::DeletedVolume(Some(_))));
+                return if is_deleted { blob_ids } else { Vec::new() };
+            };
             let blobs = blob_ids.into_iter().zip(statuses);
             blobs.filter_map(|(id, status)| (status == BlobStatus::Dead).then_some(id)).collect()
         }

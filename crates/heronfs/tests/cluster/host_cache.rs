@@ -245,6 +245,16 @@ fn cache_survives_a_restart_and_loses_a_deleted_blob() {
 }
 
 #[test]
+fn cache_loses_the_blobs_of_a_deleted_volume() {
+    let (_directory, cluster, _) = start_cluster();
+    let peer = warm_cache(&cluster);
+    cluster.run(&["rm", PATH]).expect_success();
+    cluster.run(&["volume", "retention", "data", "0s"]).expect_success();
+    cluster.run(&["volume", "delete", "data"]).expect_success();
+    wait_until(|| list_cache_files(peer).is_empty().then_some(()).ok_or("files remain".into()));
+}
+
+#[test]
 fn hit_and_command_need_the_capability_of_the_requester() {
     let (_directory, cluster, content) = start_cluster();
     warm_cache(&cluster);
