@@ -12,6 +12,7 @@ use crate::revocation::RevocationList;
 const EXPIRY_RESOLUTION: Duration = Duration::from_secs(1);
 
 /// Fails the I/O of an open connection once the remote credential is revoked or has expired.
+#[derive(Debug)]
 pub struct CredentialCheck {
     revocations: Arc<RevocationList>,
     remote_name: String,
