@@ -15,11 +15,9 @@ use crate::head_rotation::HeadRotation;
 const FAILURE_PENALTY: Duration = Duration::from_secs(5);
 /// The same for a slow or silent holder, which takes about a second to detect again.
 const SLOW_PENALTY: Duration = Duration::from_secs(60);
-/// The holders of one segment that may be replaced for other uploads. Where that many collide, the
-/// spares are unlikely to be idle.
-const MAX_UPLOAD_REPLACEMENTS: usize = 4;
-/// The same for downloads. A spare may be on a reader's host too, so this exceeds the spares' number.
-const MAX_DOWNLOAD_REPLACEMENTS: usize = 32;
+/// The holders of one segment that may be replaced for each kind of contention. A spare may be
+/// contended too, so this exceeds the number of spares.
+const MAX_SEGMENT_REPLACEMENTS: usize = 32;
 /// A holder that was replaced for a download is no spare for this long.
 const DOWNLOAD_REUSE_DELAY: Duration = Duration::from_secs(3);
 /// The holders of one attempt at a chunk that may be replaced.
@@ -153,10 +151,6 @@ impl Penalties {
         mut is_local: impl FnMut(&Contact) -> bool,
     ) {
         let ChainState { candidates, replacements } = &mut *chain.state.lock();
-        let max_count = match contention {
-            Contention::Download => MAX_DOWNLOAD_REPLACEMENTS,
-            Contention::Upload => MAX_UPLOAD_REPLACEMENTS,
-        };
         let is_excluded = |id| {
             replacements.iter().filter(|it| it.bypass.peer_id == id).any(|it| {
                 let is_recent = now - it.time < DOWNLOAD_REUSE_DELAY;
@@ -165,7 +159,7 @@ impl Penalties {
             })
         };
         let count = replacements.iter().filter(|it| it.contention == contention).count();
-        if count >= max_count || is_excluded(peer_id) {
+        if count >= MAX_SEGMENT_REPLACEMENTS || is_excluded(peer_id) {
             return;
         }
         let mut usable =
@@ -269,20 +263,18 @@ pub(crate) mod tests {
         for id in 0..50 {
             penalties.replace_holder(BootTime::ZERO, &chain, PeerId(id), Download, |_| false);
         }
-        assert_eq!(chain.list_replacements().len(), MAX_DOWNLOAD_REPLACEMENTS);
+        assert_eq!(chain.list_replacements().len(), MAX_SEGMENT_REPLACEMENTS);
     }
 
     #[test]
-    fn contention_with_uploads_leaves_replacements_for_downloads() {
+    fn contention_with_uploads_tries_every_spare_and_leaves_replacements_for_downloads() {
         let (penalties, chain) =
             (Penalties::default(), Chain::new((0..20).map(build_contact).collect(), 4));
-        for (id, contention) in
-            [0, 1, 2, 3, 4].map(|id| (id, Upload)).into_iter().chain([(5, Download)])
-        {
+        for (id, contention) in (3..20).map(|id| (id, Upload)).chain([(0, Download)]) {
             penalties.replace_holder(BootTime::ZERO, &chain, PeerId(id), contention, |_| false);
         }
         let holders = penalties.select_holders(BootTime::ZERO, &chain, 0, &[], |_| false);
-        assert_eq!(holders, [4, 8, 6, 7].map(build_contact));
+        assert_eq!(holders, [3, 1, 2, 19].map(build_contact));
     }
 
     #[test]
