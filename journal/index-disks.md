@@ -44,6 +44,23 @@ A lookup that misses the cache still blocks all groups of its peer for the read.
 where an fsync is free, as on tmpfs. Flushing on the index thread while the disk is fast would save them, but a disk that then stalled would
 block the groups again.
 
+## The CPU cost of small operations
+
+Measured on 8 peers on tmpfs at a load average of about 250, with one cluster for each build and alternating batches of operations through a
+mount. Each cell is the CPU time of all peers. A build without LTO costs 20 to 45% more, so compare only builds of one profile.
+
+| | `stat`, ms | `mkdir`, ms | 4 KiB create, ms | `put -r` of 1,000 files, s |
+|---|---|---|---|---|
+| 8004884, without LTO | 1.34 | 10.2 | 22.4 | 4.16 |
+| Wire protocol 5, the client thread and the disk thread | 2.21 | 14.2 | 30.8 | 5.02 |
+| Entries are stored in their sync's transaction, and IDs are byte strings in messages | 2.04 | 13.5 | 30.4 | 5.16 |
+| 8004884, release profile | 0.92 | 7.5 | 17.8 | 3.46 |
+| The third row, release profile | 1.45 | 10.1 | 23.6 | 4.28 |
+
+The two changes were not measured alone. The rest has no single cause. Of the 2.6 ms that a `mkdir` gained, the disk thread has 0.8, the client
+thread 0.3, the index thread 0.6 and the control thread 0.9, where the tagged encoding is the largest item. Fewer Raft messages would gain more:
+each commit is sent to every follower and acknowledged. That was not tried, because reads on a follower wait for its commit index.
+
 ## Full disks
 
 Blocks that are preallocated in the database file do not help on btrfs, where an overwrite needs new space. `FS_NOCOW_FL` applies only to

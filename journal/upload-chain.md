@@ -181,6 +181,42 @@ the p99 of `writers.toml` was then 1.37 and 1.46, against 1.12. Each kind now ha
 | Without the rule for the uplink | 1.07, 1.09, 1.09 | 1.08, 1.09, 1.31 |
 | Both rules (kept) | 1.10, 1.10, 1.15 | 1.19, 1.12, 1.38 |
 
+## Rate-limited disks
+
+With disks of 30 IOPS and 30 MiB/s, 4 writers among 60 peers had a largest slowdown of 1.08 to 1.58, and sometimes 3 copies. The slowdown
+is now relative to the slower of link and disk. All runs are from a load average of 100 to 300. Timelines of each chunk showed three causes.
+
+**Requests.** I suspected the two fsyncs of each chunk, because the device counts 8.6 writes for it. But the limit is charged only for the
+data, since the journal is written by a kernel thread. Shared fsyncs would gain nothing here, and were not built; a real disk does pay for them.
+
+| one 4 MiB chunk on ext4, 30 IOPS | charged writes | device writes | ms |
+|---|---|---|---|
+| `writev`, `fdatasync`, rename, fsync of the directory | 5 | 8.5 to 9.0 | 159 to 166 |
+| Without the fsync of the directory | 5 | 6.5 to 6.8 | 169 to 195 |
+| `O_DIRECT` from huge pages | 5 | 8.7 to 9.0 | 160 to 166 |
+| `fallocate` first (kept) | 4 | 8.0 | 131 to 164 |
+
+The file has one extent either way; I did not find out why the kernel splits the write. On tmpfs the call adds 0.3 to 2.9 ms of CPU time.
+
+**Equal disks were taken for slow.** A saturated holder writes many chunks at once and finishes them in any order, so one chunk's copies are
+often over 1 s apart. The writer then bypassed that holder in all chunks in flight. The holders behind it received and wrote those chunks
+again, lagged, and were bypassed in turn. The threshold now grows with the time that the other disks took, and a slow disk is never bypassed.
+Comparing rates, as for links, cannot work: once the window is full, every disk runs at the rate of the slowest.
+
+**Four replacements were too few.** With 24 of 60 peers in a chain, a spare is often in use too, and two writers sometimes both leave a holder.
+In the slow run that I traced, two writers reached the bound and then shared holders for a whole segment. A writer now tries every spare once.
+
+| slowdown of the slowest writer | before | `fallocate` | and the disk rule | and every spare |
+|---|---|---|---|---|
+| 1 writer, 200 MiB, 200 Mbit/s, disks of 20 | 1.49 | 1.12 | 1.11 | |
+| 4 writers, 200 MiB, 200 Mbit/s, disks of 10 | 2.21 (4 copies) | 1.17 | 1.21 | 1.14 |
+| 4 writers, 512 MiB, 200 Mbit/s, disks of 30 | 1.08, 1.22, 1.45 (6, 5, 3 copies) | | 1.18, 1.42 (5, 6 copies) | 1.08, 1.11, 1.13 |
+| 4 writers, 512 MiB, 1 Gbit/s, disks of 30 | | 0.98, 1.29 | | 0.99, 1.00 |
+
+The other runs kept 6 copies. A figure can be below 1, because a new segment starts on idle disks while the previous one is still being
+written. These runs show no gain from the disk rule alone; it rests on the timelines. Two runs at 1 Gbit/s are not in the table: 3.58 before and 3.03
+with the disk rule. They ran side by side while the machine was running out of memory, and peers were silent for seconds.
+
 ## Left out
 
 A head that is only 2 to 3 times slower is found when the head changes, not before. A file of one chunk
