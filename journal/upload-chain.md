@@ -196,7 +196,7 @@ data, since the journal is written by a kernel thread. Shared fsyncs would gain 
 | `O_DIRECT` from huge pages | 5 | 8.7 to 9.0 | 160 to 166 |
 | `fallocate` first (kept) | 4 | 8.0 | 131 to 164 |
 
-The file has one extent either way; I did not find out why the kernel splits the write. On tmpfs the call adds 0.3 to 2.9 ms of CPU time.
+The file has one extent either way; I did not find out why the kernel splits the write. On tmpfs a chunk now takes 3.2 ms of CPU time instead of 2.9.
 
 **Equal disks were taken for slow.** A saturated holder writes many chunks at once and finishes them in any order, so one chunk's copies are
 often over 1 s apart. The writer then bypassed that holder in all chunks in flight. The holders behind it received and wrote those chunks
