@@ -1,7 +1,7 @@
 //! Reads blocks of a chunk with as few disk requests as possible.
 
 use std::fs::File;
-use std::io;
+use std::io::{self, IoSliceMut};
 use std::ops::Range;
 use std::os::unix::fs::FileExt;
 use std::path::PathBuf;
@@ -12,6 +12,7 @@ use heronfs_proto::hash_tree::hash_blocks;
 use heronfs_proto::{BLOCK_BYTES, ChunkId, Hash};
 use memmap2::MmapOptions;
 use rustix::fs::{Advice, CWD, Mode, OFlags, ResolveFlags, fadvise, fcntl_setfl, openat2};
+use rustix::io::{Errno, ReadWriteFlags, preadv2};
 
 use crate::chunk_file::{Trailer, open_chunk_file};
 use crate::error::IoContext;
@@ -95,18 +96,45 @@ impl BlockRead {
         else {
             return false;
         };
-        let mut flags = vec![0; length.div_ceil(page_size)];
-        // SAFETY: the mapping has `length` bytes, and `flags` has one byte for each of its pages.
-        let result =
-            unsafe { libc::mincore(mapping.as_mut_ptr().cast(), length, flags.as_mut_ptr()) };
-        let block_flags = &flags[..self.data.len().div_ceil(page_size)];
-        result == 0 && block_flags.iter().chain(flags.last()).all(|flag| flag & 1 == 1)
+        [0..self.data.len(), (length - 1) / page_size * page_size..length].into_iter().all(
+            |range| {
+                let mut flags = vec![0; range.len().div_ceil(page_size)];
+                let address = mapping.as_mut_ptr().wrapping_add(range.start).cast();
+                // SAFETY: `range` is within the mapping, and `flags` has a byte for each of its pages.
+                let result = unsafe { libc::mincore(address, range.len(), flags.as_mut_ptr()) };
+                result == 0 && flags.iter().all(|flag| flag & 1 == 1)
+            },
+        )
     }
 
     /// Returns the blocks, unverified, and the hashes of all blocks of the chunk.
     pub fn read_blocks(&self) -> Result<(Bytes, Vec<Hash>), StoreError> {
         let (data, trailer) = self.read_with_trailer(false)?;
         Ok((data, trailer.block_hashes))
+    }
+
+    /// Returns the hashes of all blocks of the chunk.
+    pub fn read_block_hashes(&self) -> Result<Vec<Hash>, StoreError> {
+        Ok(self.read_trailer()?.block_hashes)
+    }
+
+    /// Returns the block at `leaf_index` of the chunk if the page cache still has it.
+    pub fn read_cached_block(&self, leaf_index: u32) -> Option<Bytes> {
+        let offset = u64::from(leaf_index) * BLOCK_BYTES as u64;
+        let length = BLOCK_BYTES.min(u64::from(self.chunk_length).checked_sub(offset)? as usize);
+        let mut data = vec![0; length];
+        let flags = ReadWriteFlags::NOWAIT;
+        let read_bytes = match preadv2(&self.file, &mut [IoSliceMut::new(&mut data)], offset, flags)
+        {
+            // tmpfs has no such flag, and no disk.
+            Err(Errno::OPNOTSUPP) => self.file.read_at(&mut data, offset).ok()?,
+            result => result.ok()?,
+        };
+        (read_bytes == length).then(|| data.into())
+    }
+
+    fn read_trailer(&self) -> Result<Trailer, StoreError> {
+        Ok(ChunkFile::open(self.path.clone(), self.chunk_id, self.chunk_length)?.trailer)
     }
 
     /// Re-hashes a whole chunk as the disk has it, whatever the page cache has.
@@ -125,7 +153,7 @@ impl BlockRead {
         let trailer = match decode_record::<Trailer>(record) {
             Ok(trailer) if trailer.matches_chunk(self.chunk_id, self.chunk_length) => trailer,
             // The span does not include the trailer, or this names what is wrong with it.
-            _ => ChunkFile::open(self.path.clone(), self.chunk_id, self.chunk_length)?.trailer,
+            _ => self.read_trailer()?,
         };
         if bytes.len() < self.data.len() {
             return Err(self.build_error("its file is truncated".to_owned()));
@@ -137,9 +165,7 @@ impl BlockRead {
         let length = (self.end - self.data.start).next_multiple_of(DIRECT_ALIGNMENT);
         let is_long = length >= MIN_DIRECT_BYTES;
         // A file system that refuses the flag or the advice still returns the right bytes.
-        let is_direct = is_long
-            && (needs_disk || !self.is_cached())
-            && fcntl_setfl(&self.file, OFlags::DIRECT).is_ok();
+        let is_direct = is_long && fcntl_setfl(&self.file, OFlags::DIRECT).is_ok();
         if needs_disk && !is_direct {
             let _ = fadvise(&self.file, 0, None, Advice::DontNeed);
         }

@@ -12,7 +12,7 @@ mod tests;
 
 pub use connection::{Backend, serve_connection};
 pub use disk_queue::{DiskClass, DiskJob, DiskQueue, DiskStatus, DiskTicket};
-pub use holder::{BufferId, DiskRead, Holder, HolderOutput, LoadedBlocks};
+pub use holder::{BufferId, CachedBlocks, DiskRead, Holder, HolderOutput, LoadedBlocks};
 pub use holder_driver::{BlockServer, ChunkSource};
 pub use owner_load::DeviceCounters;
 pub use session::{BlockProvider, LimitExceeded, Reply, Session, Uplink};

@@ -131,6 +131,31 @@ fn full_memory_refuses_loads_until_a_reservation_is_unused() {
     assert_eq!(server.holder.poll_timeout(), None, "an idle holder keeps no buffer");
 }
 
+#[derive(Debug)]
+struct EvictedPages;
+
+impl CachedBlocks for EvictedPages {
+    fn read_block(&self, _leaf_index: u32) -> Option<bytes::Bytes> {
+        None
+    }
+}
+
+#[test]
+fn chunk_that_has_left_the_page_cache_is_read_again() {
+    let mut server = Server::new();
+    server.send_load(0, 0..64);
+    let id = server.take_reads().0[0].id;
+    let blocks = LoadedBlocks::from_page_cache(EvictedPages, 4 << 20, vec![Hash([0; 32]); 64]);
+    server.holder.handle_read(server.now, id, Some(blocks));
+    server.send_message(0, ReaderMessage::Get { blob_id: BLOB_ID, blocks: 0..1 });
+    assert!(matches!(
+        server.take_replies(0).pop(),
+        Some(Reply::Message(SourceMessage::Missing { cause: MissingCause::NotLoaded, .. }))
+    ));
+    server.send_load(0, 0..64);
+    assert_eq!(server.finish_reads(), 1);
+}
+
 #[test]
 fn invalid_ranges_are_refused() {
     let mut server = Server::new();

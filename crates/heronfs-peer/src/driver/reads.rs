@@ -5,10 +5,13 @@ use std::ops::ControlFlow;
 use std::sync::Arc;
 use std::time::Duration;
 
-use heronfs_exchange::{ChunkSource, DiskClass, DiskJob, DiskRead, DiskStatus, LoadedBlocks};
+use bytes::Bytes;
+use heronfs_exchange::{
+    CachedBlocks, ChunkSource, DiskClass, DiskJob, DiskRead, DiskStatus, LoadedBlocks,
+};
 use heronfs_proto::transfer::TrafficClass;
 use heronfs_proto::{BootTime, ChunkId};
-use heronfs_store::Store;
+use heronfs_store::{BlockRead, Store};
 use parking_lot::Mutex;
 
 use super::data_plane::DataPlane;
@@ -20,6 +23,15 @@ use crate::storm_control::Direction;
 const MAX_SUSPECT_COUNT: usize = 64;
 /// Copying this many blocks from the page cache takes less time than waking a disk thread.
 const MAX_INLINE_BLOCKS: usize = 8;
+
+#[derive(Debug)]
+struct CachedFile(BlockRead);
+
+impl CachedBlocks for CachedFile {
+    fn read_block(&self, leaf_index: u32) -> Option<Bytes> {
+        self.0.read_cached_block(leaf_index)
+    }
+}
 
 pub(super) struct StoredChunks {
     plane: Arc<DataPlane>,
@@ -49,7 +61,11 @@ impl ChunkSource for StoredChunks {
             return Some(LoadedBlocks::new(data, chunk_length, hashes));
         }
         let read_cached = move |store: &Store| match store.prepare_read(chunk_id, read.leaves) {
-            Ok(file) if file.is_cached() => ControlFlow::Break(file.read_blocks()),
+            Ok(file) if file.is_cached() => {
+                ControlFlow::Break(file.read_block_hashes().map(|hashes| {
+                    LoadedBlocks::from_page_cache(CachedFile(file), chunk_length, hashes)
+                }))
+            }
             Ok(file) => ControlFlow::Continue(file),
             Err(error) => ControlFlow::Break(Err(error)),
         };
@@ -59,12 +75,11 @@ impl ChunkSource for StoredChunks {
                 let (class, byte_count) = (read.class, file.byte_count());
                 on_queued(disk.get_status(BootTime::now(), class, byte_count).get_total_delay());
                 let job = DiskJob { class, byte_count, is_write: false };
-                disk.run_queued(job, move |_| file.read_blocks()).await
+                let result = disk.run_queued(job, move |_| file.read_blocks()).await;
+                result.map(|(data, hashes)| LoadedBlocks::new(data, chunk_length, hashes))
             }
         };
-        let (data, block_hashes) =
-            result.inspect_err(|_| self.report_suspect_chunk(chunk_id)).ok()?;
-        Some(LoadedBlocks::new(data, chunk_length, block_hashes))
+        result.inspect_err(|_| self.report_suspect_chunk(chunk_id)).ok()
     }
 
     fn get_disk_status(&self, now: BootTime) -> DiskStatus {

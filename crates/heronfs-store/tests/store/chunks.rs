@@ -173,6 +173,9 @@ fn ranges_of_a_large_chunk_are_the_same_from_the_disk_and_from_the_page_cache() 
                     [leaves.start, leaves.end].map(|leaf| length.min(leaf as usize * BLOCK_BYTES));
                 let read = store.prepare_read(chunk_id, leaves).unwrap();
                 assert!(is_cold || read.is_cached());
+                let expected_block = &data[start..length.min(start + BLOCK_BYTES)];
+                let block = read.read_cached_block((start / BLOCK_BYTES) as u32);
+                assert!(block.map_or(is_cold, |block| block == expected_block));
                 let (actual, actual_hashes) = read.read_blocks().unwrap();
                 assert!(actual == data[start..end], "{start}..{end} of {length}, cold: {is_cold}");
                 assert_eq!(actual_hashes, block_hashes);

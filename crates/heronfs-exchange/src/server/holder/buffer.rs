@@ -1,10 +1,12 @@
 //! The blocks of one disk read, and the connections that have reserved them.
 
+use std::fmt::Debug;
 use std::ops::Range;
+use std::sync::Arc;
 
 use bytes::Bytes;
 use heronfs_proto::hash_tree::ChunkTree;
-use heronfs_proto::read::BufferState;
+use heronfs_proto::read::{BufferState, MissingCause};
 use heronfs_proto::{BLOCK_BYTES, BootTime, ChunkId, Hash};
 
 use crate::block::{Block, to_saturated_micros};
@@ -17,10 +19,22 @@ pub struct BufferId {
     pub(super) sequence: u64,
 }
 
+/// Blocks that stay in the page cache until they are sent, which saves a pass through memory.
+pub trait CachedBlocks: Debug + Send + Sync {
+    /// Returns the block at `leaf_index` of the chunk, unless that would wait for the disk.
+    fn read_block(&self, leaf_index: u32) -> Option<Bytes>;
+}
+
+#[derive(Clone, Debug)]
+enum Data {
+    Owned(Bytes),
+    Cached(Arc<dyn CachedBlocks>),
+}
+
 /// Consecutive blocks of one chunk, with the hashes that prove them.
 #[derive(Clone, Debug)]
 pub struct LoadedBlocks {
-    data: Bytes,
+    data: Data,
     chunk_length: u32,
     tree: ChunkTree,
 }
@@ -28,17 +42,40 @@ pub struct LoadedBlocks {
 impl LoadedBlocks {
     /// `data` starts at the first block of the read. `block_hashes` are those of the whole chunk.
     pub fn new(data: Bytes, chunk_length: u32, block_hashes: Vec<Hash>) -> Self {
-        Self { data, chunk_length, tree: ChunkTree::new(block_hashes) }
+        Self { data: Data::Owned(data), chunk_length, tree: ChunkTree::new(block_hashes) }
+    }
+
+    /// Like [`Self::new`], for blocks that the page cache has.
+    pub fn from_page_cache(
+        blocks: impl CachedBlocks + 'static,
+        chunk_length: u32,
+        block_hashes: Vec<Hash>,
+    ) -> Self {
+        Self {
+            data: Data::Cached(Arc::new(blocks)),
+            chunk_length,
+            tree: ChunkTree::new(block_hashes),
+        }
     }
 
     /// Returns the block at `offset_count` blocks from the start of the data.
-    pub(super) fn get_block(&self, offset_count: u32, leaf_index: u32) -> Option<Block> {
+    pub(super) fn get_block(
+        &self,
+        offset_count: u32,
+        leaf_index: u32,
+    ) -> Result<Block, MissingCause> {
+        let leaf_count = self.chunk_length.div_ceil(BLOCK_BYTES as u32);
         let start = offset_count as usize * BLOCK_BYTES;
-        (start < self.data.len()).then(|| Block {
-            data: self.data.slice(start..self.data.len().min(start + BLOCK_BYTES)),
-            leaf_count: self.chunk_length.div_ceil(BLOCK_BYTES as u32),
-            proof: self.tree.build_proof(leaf_index),
-        })
+        let data = match &self.data {
+            Data::Owned(data) if start < data.len() => {
+                data.slice(start..data.len().min(start + BLOCK_BYTES))
+            }
+            Data::Cached(blocks) if leaf_index < leaf_count => {
+                blocks.read_block(leaf_index).ok_or(MissingCause::NotLoaded)?
+            }
+            _ => return Err(MissingCause::Absent),
+        };
+        Ok(Block { data, leaf_count, proof: self.tree.build_proof(leaf_index) })
     }
 }
 

@@ -14,7 +14,7 @@ use heronfs_proto::transfer::TrafficClass;
 use heronfs_proto::{BlobId, BootTime, ChunkId, ChunkSize};
 
 use self::buffer::{Buffer, Content, Reservation};
-pub use self::buffer::{BufferId, LoadedBlocks};
+pub use self::buffer::{BufferId, CachedBlocks, LoadedBlocks};
 use super::disk_queue::{DiskClass, DiskStatus};
 use crate::block::{BlockId, to_saturated_micros};
 use crate::tracker::ReaderTracker;

@@ -54,10 +54,10 @@ impl BlockProvider for HolderProvider<'_> {
         let (chunk_size, index) = (self.holder.chunk_size, block_id.index);
         let chunk_id = block_id.get_chunk_id(chunk_size);
         let buffers = self.holder.buffers.range_mut(get_chunk_range(chunk_id, chunk_id));
-        let buffer = (buffers.map(|(_, buffer)| buffer))
-            .filter(|buffer| buffer.blocks.contains(&index))
-            .max_by_key(|buffer| (buffer.is_loaded(), buffer.is_reserved_by(self.connection_id)));
-        let Some(buffer) = buffer else { return Poll::Ready(Err(MissingCause::NotLoaded)) };
+        let buffer = buffers.filter(|(_, buffer)| buffer.blocks.contains(&index)).max_by_key(
+            |(_, buffer)| (buffer.is_loaded(), buffer.is_reserved_by(self.connection_id)),
+        );
+        let Some((&id, buffer)) = buffer else { return Poll::Ready(Err(MissingCause::NotLoaded)) };
         let loaded = match &buffer.content {
             Content::Loaded(loaded) => loaded,
             // A short read sends `Get` directly after `Load`, and saves a round trip if the page
@@ -73,7 +73,10 @@ impl BlockProvider for HolderProvider<'_> {
             reservation.unsent_count -= u32::from(is_own && reservation.blocks.contains(&index));
             reservation.unsent_count > 0
         });
-        Poll::Ready(block.ok_or(MissingCause::Absent))
+        if matches!(block, Err(MissingCause::NotLoaded)) {
+            self.holder.remove_buffer(now, id, BufferState::Refused);
+        }
+        Poll::Ready(block)
     }
 
     fn load_blocks(&mut self, now: BootTime, request: LoadRequest) {
