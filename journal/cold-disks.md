@@ -1,0 +1,92 @@
+# Reads from cold spinning disks
+
+At commit 8004884 the testbed's `disks` had a p99 of 9.0 at 230 MB/s. All six holders read scattered blocks of every chunk,
+on their two async workers. "Measured" rows ran on an idle 32-core guest, once each, unless noted. "Model" rows are simulated with
+the product's scheduler, session, holder and disk queue.
+
+## Roofline: how to read one chunk
+
+Measured on one loop device at 30 IOPS and 30 MiB/s, 12 files of 4 MiB with a trailer, one `pread` each.
+
+| method | requests | ms |
+|---|---|---|
+| Buffered | 7.0 | 225 |
+| Buffered, after `FADV_SEQUENTIAL`; `RANDOM`; `WILLNEED` | 8.9; 8.9; 8.2 | 292; 292; 268 |
+| `O_DIRECT` into small pages | 9.0 | 292 |
+| **`O_DIRECT` into huge pages** | **4.0** | **134** |
+
+The guess had been that advice would help. Each kind made it worse. A request has at most 128 segments, so physical contiguity
+decides. With 30 readers on 48 disks, that is a utilization of 47% instead of 80%. In the model that alone moves the p99 from 1.16 to 1.12.
+
+## Design
+
+- **Not built: one request for a whole chunk, streamed by its holder.** It would replace a window and a swarm that already work, and
+  put disk time into every delay that they measure.
+- **Not built: the page cache as the buffer.** It needs no memory limit, but takes 7 requests, and a loaded chunk can be evicted
+  before it is sent.
+- **Built: a reservation step before the block protocol.** `Load` brings a chunk into one holder's memory, and blocks are
+  requested only from memory. The first real run had 1.12 through the shutdown at 693 MB/s, and `disks_flash` had 1.04.
+- **Not built: a deadline queue for the uplink.** The goal was met without it. The uplink is still shared by TCP, and repair by
+  its rate limit.
+
+## Hedges read too much
+
+The first runs read 1.14 to 1.33 bytes for each delivered byte, and most at the *lowest* load. The model had 1.06. A log of each hedge
+showed why: a disk that has been idle has no estimate, or that of the limiter's burst (2 to 5 ms), so a second read looked free. Charging
+a hedge its disk time twice, which had worked in the model (1.13 to 1.06), did nothing on the testbed. Charging at least the link's time, once a blob
+has needed any disk, took 16 peers on a loaded machine from 1.24 to 1.11.
+
+## How many chunks at a time
+
+| assigned blocks | model `cold-half` p99 | 20 of 40 real hosts, p50 and slowest | 40 of 40 |
+|---|---|---|---|
+| 200 to 256 | 1.09 | 1.16, 1.43 | 1.29, 1.52 |
+| 448 to 512 | 1.12 | **1.07, 1.20** | **1.18, 1.40** |
+
+The model favored few. On those hosts one TCP flow carries 0.3 to 1.0 of a link, so four chunks were too few connections.
+
+## The owner
+
+`ioprio` has no effect under mq-deadline or a cgroup limit, and `/proc/self/io` counts the journal's writes for the peer as foreign.
+Comparing the device's rate between jobs with its rate during jobs needs neither. Owners kept 83% or more in `disks_owners`.
+
+Under overload, owners in the model kept only 47%. The first guess was that the estimate aged too slowly. Fixing that alone gave 48%. The
+cause was an owner who seeks: its rate at saturation is two thirds of the peer's. Taking the device's busy time as a second bound gave over 80%.
+
+## Warm files
+
+Copying a cached chunk into a buffer halved `cat` on loopback (3.6 to 1.7 GB/s). The holders spent their time zeroing fresh huge pages.
+
+| change alone, 1 GiB on loopback | seconds |
+|---|---|
+| 8004884 | 0.29 |
+| Copy into a buffer, 256 blocks assigned | 0.62 |
+| 512 assigned; 1,024 and several reads at each holder | 0.54; 0.49 |
+| No preference for early chunks; no pacing of batches; a window of 256 | 0.58; 0.61; 0.61 |
+
+Assigning 1 MiB stripes of a warm file to all holders was slower still (loaded machine), because each stripe repeats `mincore` and the
+trailer. Cached chunks are now read block by block when they are sent.
+
+## What each rule of the scheduler still gains
+
+Model, p99, each rule removed alone. Differences below about 0.02 are noise. `small-300` is a p50.
+
+| removed | `cold-half` | `brief` | deep `staggered` | deep `uploading` | `small-300` | kept |
+|---|---|---|---|---|---|---|
+| Nothing | 1.08 | 1.06 | 1.06 | 1.07 | 1.08 | |
+| The rate floor | 1.08 | 1.13 | 1.24 | 1.34 | 1.09 | yes |
+| Its lower target at a high floor | 1.12 | 1.06 | 1.06 | 1.07 | 1.08 | yes |
+| Its allowance for a growing peak | 1.09 | 1.06 | 1.08 | 1.09 | 1.08 | **no** |
+| Its longer average at a high floor | 1.09 | 1.06 | 1.05 | 1.09 | 1.10 | yes |
+| The peer's link capacity | 1.08 | 1.06 | 1.07 | 1.12 | 1.08 | yes |
+| The backlog cost | 1.09 | 1.08 | 1.09 | 1.08 | 1.08 | yes |
+| Queueing delay as backlog | 1.10 | 1.06 | 1.10 | 1.09 | 1.09 | yes |
+| The holder's 12 slots | 1.08 | 1.05 | 1.06 | 1.07 | 2.60 | yes |
+| The random spread of blocks | 1.08 | 1.07 | 1.13 | 1.09 | 7.86 | yes |
+| The penalty for a block that a reader has | 1.10 | 1.09 | 1.05 | 1.08 | 1.09 | **no** |
+| The first request limit | 1.08 | 1.07 | 1.11 | 1.10 | 1.12 | yes |
+| Deadlines of loads | 1.09 | 1.08 | 1.06 | 1.09 | 1.09 | yes, for the classes |
+| Reserved blocks in a holder's cost | 1.10 | 1.07 | 1.06 | 1.09 | 1.09 | yes: warm chunks are loaded twice as often without |
+
+The design review expected the floor, the slots and the backlog cost to go. They did not, because they act on uplinks, and only the disk
+became scheduled. The division of the link between processes went with the host cache.
