@@ -47,6 +47,13 @@ MUTATIONS = [
         ("heronfs-sim", "heronfs-index"),
     ),
     Mutation(
+        "leader-fsync",
+        "heronfs-index/src/node.rs",
+        r"self\.store\(\)\.durability\.log_index",
+        "self.raft.raft_log.last_index()",
+        ("heronfs-sim", "heronfs-index"),
+    ),
+    Mutation(
         "seal-fsync",
         "heronfs-index/src/group/lifecycle.rs",
         r"if self\.store\(\)\.durability\.is_complete\(\)",
