@@ -5,7 +5,7 @@
 //! | the caller's | The core and the control connections of peers. It never blocks. |
 //! | 1 client thread | Inbound handshakes, and the calls of clients. |
 //! | 2 bulk workers | TLS and hashing for reads, uploads and pulls. |
-//! | 1 index thread, on voters only | The `IndexService` and its fsyncs. |
+//! | 2 index threads, on voters only | The `IndexService`; its writes and fsyncs. |
 //! | blocking threads, while in use | Chunk I/O, at normal or low priority. |
 
 mod client_service;
