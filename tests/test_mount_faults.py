@@ -4,6 +4,7 @@ import errno
 import os
 import re
 import select
+import shutil
 import signal
 import subprocess
 import time
@@ -184,6 +185,23 @@ def test_open_file_survives_an_outage_that_ends_before_its_close(prefix, tmp_pat
             directory.write_remote("probe", b"the cluster accepts writes again")
         assert hash(directory.read_remote("idle")) == hash(content)
         assert hash(directory.read_remote("busy")) == hash(2 * content)
+
+
+def test_mount_follows_an_index_that_returns_to_an_older_version(prefix, tmp_path):
+    cluster_directory, backup_directory = tmp_path / "cluster", tmp_path / "backup"
+    with start_cluster(cluster_directory) as cluster:
+        directory = create_directory(cluster, tmp_path / "mount", prefix)
+        directory.write_remote("file", b"old")
+    shutil.copytree(cluster_directory, backup_directory)
+    with ExitStack() as mounts:
+        with start_cluster(cluster_directory):
+            mounts.enter_context(cluster.start_mount(tmp_path / "mount", "--cache-dir", tmp_path))
+            (directory / "file").write_bytes(b"lost version")
+            assert [(directory / "file").read_bytes() for _ in range(3)] == [b"lost version"] * 3
+        shutil.rmtree(cluster_directory)
+        backup_directory.rename(cluster_directory)
+        with start_cluster(cluster_directory):
+            assert (directory / "file").read_bytes() == b"old"
 
 
 def test_lost_upload_is_sent_again_from_the_spool(prefix, tmp_path):

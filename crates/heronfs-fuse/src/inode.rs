@@ -164,16 +164,18 @@ impl InodeState {
         self.creation.is_some() || self.get_draft_kind() == Some(DraftKind::Replacement)
     }
 
-    /// Returns whether `entry`, of the same node, is the known version or an older one. The known
-    /// version takes its attributes, unless they are older than the present ones.
+    /// Returns whether `entry`, of the same node, is the known version or a delayed reply. The
+    /// known version takes its attributes, unless they are older than the present ones.
     pub(crate) fn merge_known_version(&mut self, entry: &Entry, requested_at: BootTime) -> bool {
+        // A forced recovery of the index can make an older version current again.
+        let is_rolled_back = entry.version < self.entry.version && requested_at > self.received_at;
         if entry.version == self.entry.version && !self.is_unlinked {
             self.validated_at = self.validated_at.max(requested_at);
             if requested_at > self.received_at || entry.changed() > self.entry.changed() {
                 self.set_entry(entry.clone(), self.validated_at);
             }
         }
-        entry.version <= self.entry.version
+        entry.version <= self.entry.version && !is_rolled_back
     }
 
     /// Returns whether `entry` starts with all the bytes of the known version.
