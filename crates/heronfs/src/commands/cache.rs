@@ -93,6 +93,13 @@ impl Selection {
 
 pub async fn run(command: Command, context: &Context) -> anyhow::Result<()> {
     let client = context.connect().await?;
+    // The cache closes the connection of a revoked credential, and only the index says why.
+    if let Command::Warm { remote }
+    | Command::Status { remote: Some(remote) }
+    | Command::Clear { remote: Some(remote) } = &command
+    {
+        client.stat(remote).await?;
+    }
     let status = client.get_cache_status().await?;
     match command {
         Command::Warm { remote } => {
