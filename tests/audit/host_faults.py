@@ -77,6 +77,9 @@ def throttle_disk(cluster: HostCluster, index: int) -> Iterator[None]:
             path = cluster.cgroup / f"blkio.throttle.{direction}_iops_device"
             path.write_text(f"{os.major(device)}:{os.minor(device)} {iops}")
 
+    for path in cluster.get_data_directory(index).glob("*/*"):
+        with suppress(FileNotFoundError), open_descriptor(path, os.O_RDONLY) as descriptor:
+            os.posix_fadvise(descriptor, 0, 0, os.POSIX_FADV_DONTNEED)
     set_limit(SLOW_DISK_IOPS)
     yield
     set_limit(0)

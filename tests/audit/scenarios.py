@@ -6,6 +6,7 @@ import random
 import re
 import signal
 import subprocess
+import sys
 import time
 import traceback
 from collections import Counter
@@ -40,6 +41,30 @@ from write_cluster_archive import build_content
 
 MIB = 1 << 20
 FORMAT_2_ARCHIVE = Path(__file__).parents[2] / "crates/heronfs/tests/fixtures/format-2.tar.gz"
+COPY_SOURCE = """
+import os, sys
+source, copy = os.open(sys.argv[1], os.O_RDONLY), os.open(sys.argv[2], os.O_WRONLY | os.O_CREAT)
+assert os.copy_file_range(source, copy, 1 << 30) == os.fstat(source).st_size
+print(flush=True)
+sys.stdin.read()
+os.close(copy)
+"""
+
+
+def start_copy(source: Path, destination: Path) -> Callable[[], bool]:
+    """Return a function that closes the copy, and returns whether that succeeds.
+
+    The copy has its own process, because each child of this one would commit it at its `exec`.
+    """
+    command, pipe = [sys.executable, "-c", COPY_SOURCE, source, destination], subprocess.PIPE
+    process = subprocess.Popen(list(map(str, command)), stdin=pipe, stdout=pipe, stderr=pipe)
+    assert process.stdout and process.stdout.readline(), process.communicate()
+
+    def close_copy() -> bool:
+        process.communicate()
+        return process.returncode == 0
+
+    return close_copy
 
 
 def check_grant_removal(cluster: Cluster) -> None:
@@ -53,9 +78,8 @@ def check_grant_removal(cluster: Cluster) -> None:
     stream = cluster.start_process("cat", "cat", "/data/file", credential="user", has_pipe=True)
     cluster.daemons["cat"] = stream
     reader, editor = os.open(volume / "file", os.O_RDONLY), os.open(volume / "file", os.O_RDWR)
-    copy = os.open(volume / "copy", os.O_WRONLY | os.O_CREAT)
     assert os.pread(reader, 10, 0) == os.pread(editor, 10, 0) == content[:10]
-    assert os.copy_file_range(reader, copy, len(content)) == len(content)
+    close_copy = start_copy(volume / "file", volume / "copy")
     assert stream.stdout and stream.stdout.read(10) == content[:10]
     cluster.stop_peer(0)
     cluster.peers[1].send_signal(signal.SIGSTOP)
@@ -75,7 +99,7 @@ def check_grant_removal(cluster: Cluster) -> None:
             assert time.monotonic() < removed_at + ACCESS_BOUND_S, f"{name} is not refused"
             time.sleep(0.2)
         print(f"  {name}: {outcome} by {time.monotonic() - removed_at:.1f} s")
-    assert get_outcome(cluster, partial(os.close, copy)) != "ok"
+    assert not close_copy()
     time.sleep(max(0, removed_at + ACCESS_BOUND_S - time.monotonic()))
     byte_count = len(stream.stdout.read())
     print(f"  cat: {byte_count} more bytes, exit code {stream.wait()}")
@@ -126,15 +150,13 @@ def check_copy_of_reclaimed_source(cluster: Cluster) -> None:
     """A close must not commit a reference to a blob that was reclaimed after the copy."""
     content, volume = random.randbytes(4 * MIB), cluster.start_mount("mount") / "data"
     cluster.run_checked("put", "-", "/data/source", input=content)
-    copy = os.open(volume / "copy", os.O_WRONLY | os.O_CREAT)
-    with open_descriptor(volume / "source", os.O_RDONLY) as source:
-        assert os.copy_file_range(source, copy, len(content)) == len(content)
+    close_copy = start_copy(volume / "source", volume / "copy")
     cluster.run_checked("rm", "/data/source")
     wait_for_reclaim(cluster)
-    outcome = get_outcome(cluster, partial(os.close, copy))
+    is_acknowledged = close_copy()
     result = cluster.run_command("cat", "/data/copy")
-    print(f"  close: {outcome}")
-    assert (result.returncode, result.stdout) == ((0, content) if outcome == "ok" else (3, b""))
+    print(f"  {is_acknowledged=}")
+    assert (result.returncode, result.stdout) == ((0, content) if is_acknowledged else (3, b""))
 
 
 def check_cached_attributes(cluster: Cluster) -> None:
