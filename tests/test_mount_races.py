@@ -46,3 +46,10 @@ def test_write_after_a_rename_race_is_committed(directory, second_directory):
             )
             (directory / "c").write_bytes(b"new")
         assert (second_directory / "c").read_bytes() == b"new"
+
+
+def test_open_sees_the_file_of_a_directory_that_another_client_recreated(directory):
+    for content in [b"first", b"second", b"third"]:
+        directory.write_remote("output/result", content)
+        assert (directory / "output/result").read_bytes() == content
+        directory.run("rm", "output", "-r")

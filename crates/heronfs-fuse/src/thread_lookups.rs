@@ -24,8 +24,9 @@ pub(crate) struct ThreadLookup {
     pub inode_number: Option<u64>,
     /// The result of the thread's last lookup of another name, which may be the source of a rename.
     pub preceding_number: Option<u64>,
-    /// It timed out for a name that the kernel has cached, so the kernel repeats it at once.
-    pub is_failed_revalidation: bool,
+    /// Its error, if the kernel has cached the name. The kernel then discards the error and repeats
+    /// the lookup at once.
+    pub revalidation_error: Option<Errno>,
     /// A listing answered it, so it can be older than the system call.
     pub is_listed: bool,
     /// A small file, which the same read of the index has opened.
@@ -36,11 +37,11 @@ pub(crate) struct ThreadLookup {
 
 impl ThreadLookup {
     /// Starts the lookup of `location` that follows `previous`. The repeat of a failed revalidation
-    /// fails with `EIO`, so that a system call waits for one timeout and not two.
+    /// fails with the same error, so that `ESTALE` restarts the system call and `EIO` takes one timeout.
     pub(crate) fn new(location: Location, previous: Option<Self>) -> Result<Self> {
         let preceding_number = match &previous {
             Some(previous) if previous.location != location => previous.inode_number,
-            Some(previous) if previous.is_failed_revalidation => return Err(Errno::EIO),
+            Some(Self { revalidation_error: Some(errno), .. }) => return Err(*errno),
             Some(previous) => previous.preceding_number,
             None => None,
         };
@@ -48,7 +49,7 @@ impl ThreadLookup {
             location,
             inode_number: None,
             preceding_number,
-            is_failed_revalidation: false,
+            revalidation_error: None,
             is_listed: false,
             file: None,
             needs_restart: previous.is_some_and(|previous| previous.needs_restart),

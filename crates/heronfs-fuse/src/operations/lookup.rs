@@ -37,6 +37,9 @@ impl FileSystem {
         let previous = self.thread_lookups.lock().take_lookup(requested.thread_id);
         let mut lookup = ThreadLookup::new(location, previous)?;
         let mut result = self.find_inode(&path, &mut lookup).await;
+        if matches!(result, Err(Errno::ENOENT)) && std::mem::take(&mut lookup.needs_restart) {
+            result = Err(Errno::ESTALE);
+        }
         match &mut result {
             Ok(reply) => {
                 // The kernel would complete a rename between two names of one inode by itself.
@@ -50,11 +53,11 @@ impl FileSystem {
                 }
                 lookup.inode_number = Some(reply.attributes.ino.0);
             }
-            Err(Errno::ENOENT) if lookup.needs_restart => return Err(Errno::ESTALE),
-            Err(errno) => {
-                lookup.is_failed_revalidation = *errno == Errno::EIO
-                    && self.lock_inodes().find_by_name(&lookup.location).is_some();
+            Err(errno @ (Errno::EIO | Errno::ESTALE)) => {
+                let is_cached = self.lock_inodes().find_by_name(&lookup.location).is_some();
+                lookup.revalidation_error = is_cached.then_some(*errno);
             }
+            Err(_) => {}
         }
         self.thread_lookups.lock().insert_lookup(requested.thread_id, lookup);
         result
