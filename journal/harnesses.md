@@ -27,3 +27,13 @@ Both were written from the model, without reading the mount's code. All figures 
 The first generator spent many steps on `ENOENT` and `EBADF`, and 46 of 100 sequences of 50 operations failed on 8004884. It now drops most
 operations that fail on the local directory. The first oracle was too strict in one case: it expected an `O_SYNC` write to save
 dirty pages of a mapping elsewhere in the file, which Linux does not promise.
+
+On the new mount, 10,000 sequences with 34,731 acknowledgements had one failure. Earlier partial runs had found three more.
+All four are fixed; the 10,000 were not repeated after the last fix. Four histories with 54 faults had no violation.
+
+| seed | defect |
+|---|---|
+| 432 | A close after an `ftruncate` to the unchanged length did not commit. |
+| 1547 | A listing during the mount's own commit gave the file a new inode number. |
+| 1913 | `copy_file_range` ignored `O_DSYNC`. |
+| 7032 | For 1 s, another mount got `ENOENT` below a directory that was removed and created again. |
