@@ -13,7 +13,7 @@ trade. Options marked as not built were only reasoned about.
 | Every flush that has writes (not built) | Each `subprocess.run` of a writing program would commit, and its child would consume the error. |
 | **The flush of a process that wrote** | Chosen. Direct writes and flushes both name the descriptor table, so it needs no `/proc`. |
 
-`/proc` remains only for a file without writes. Leaving all of those to the asynchronous release would let `touch done` exit
+`/proc` is required only for a file without writes. Leaving all of those to the asynchronous release would let `touch done` exit
 before other hosts can see the file. The search covers the processes that are younger than the open, not the opener's
 children: the job of `sh -c 'job &'` has no living parent.
 
@@ -46,6 +46,10 @@ duplicate: its blocked thread would otherwise keep the requests of a killed daem
   the same query, and restarts the system call on a mismatch.
 - **A lookup can see this mount's commit before the commit's reply arrives.** That was why a held `flock` stopped excluding: the
   unknown version got a new inode. A lookup now waits for the inode's commit before it compares versions.
+- **A lock owner does not identify a process.** It is a hash of the descriptor table's address, which the kernel reuses. In
+  `{ /bin/echo a; echo b; /bin/true; echo c; } > file`, the exit of `true` could so commit an extra version. The mount now also
+  compares the process IDs, where `/proc` has both. Forgetting the writers at each commit (not built) would need no `/proc`, but a
+  writer's `close` after its `fsync` would then leave the writes of other processes uncommitted.
 
 ## Costs
 

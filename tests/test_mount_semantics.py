@@ -48,6 +48,24 @@ def test_shell_redirection_commits_at_each_close_by_a_writer(directory, script, 
     assert directory.list_version_sizes("file") == list(map(len, versions))
 
 
+def test_process_that_reuses_the_lock_owner_of_a_writer_does_not_commit(directory):
+    # On one CPU, a child usually gets the descriptor table that an earlier child has freed.
+    script = "for index in {1..10}; do /bin/echo a; echo b; /bin/true; echo c; done > file"
+    argv = ["taskset", "--cpu-list", str(min(os.sched_getaffinity(0))), "bash", "-c", script]
+    subprocess.run(argv, cwd=directory.path, check=True)
+    assert directory.list_version_sizes("file") == [60, *range(56, 0, -6)]
+
+
+def test_close_commits_the_writes_of_a_thread_that_has_exited(directory):
+    directory.write_remote("file", b"old")
+    descriptor = os.open(directory / "file", os.O_WRONLY)
+    with ThreadPoolExecutor(1) as pool:
+        pool.submit(os.write, descriptor, b"new").result()
+    os.close(os.dup(descriptor))
+    assert directory.read_remote("file") == b"new"
+    os.close(descriptor)
+
+
 def test_open_file_is_visible_on_its_own_mount(directory):
     (directory / "sub").mkdir()
     with open(directory / "sub/new", "wb", buffering=0) as file:

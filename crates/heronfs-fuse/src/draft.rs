@@ -5,7 +5,7 @@ use std::collections::BTreeMap;
 use fuser::LockOwner;
 use heronfs_proto::index::UnixTime;
 
-use crate::processes::Opener;
+use crate::processes::{Opener, read_process_id};
 
 /// With more writers than this, every process counts as one.
 const MAX_WRITER_COUNT: usize = 64;
@@ -48,23 +48,39 @@ pub(crate) struct Caller {
     pub lock_owner: LockOwner,
 }
 
+struct Writer {
+    caller: Caller,
+    /// Read at the first write, because the thread can exit before its process closes the file.
+    process_id: Option<u32>,
+}
+
+impl Writer {
+    /// Returns whether `caller` may belong to the writer's process.
+    ///
+    /// The thread ID identifies a writer that has unshared its descriptor table since. A lock owner
+    /// is derived from the table's address, which the kernel reuses after the writer's exit.
+    fn matches_caller(&self, caller: Caller) -> bool {
+        let is_other_process = || {
+            let process_ids = self.process_id.zip(read_process_id(caller.thread_id));
+            process_ids.is_some_and(|(writer_id, caller_id)| writer_id != caller_id)
+        };
+        (self.caller.thread_id == caller.thread_id && caller.thread_id != 0)
+            || (self.caller.lock_owner == caller.lock_owner && !is_other_process())
+    }
+}
+
 /// The processes that have written to an inode since it last had no writable handle.
 #[derive(Default)]
-pub(crate) struct Writers(Vec<Caller>);
+pub(crate) struct Writers(Vec<Writer>);
 
 impl Writers {
     pub(crate) fn insert(&mut self, caller: Caller) {
-        if self.0.len() <= MAX_WRITER_COUNT && !self.0.contains(&caller) {
-            self.0.push(caller);
+        if self.0.len() <= MAX_WRITER_COUNT && self.0.iter().all(|writer| writer.caller != caller) {
+            self.0.push(Writer { caller, process_id: read_process_id(caller.thread_id) });
         }
     }
 
-    /// The thread ID identifies a writer that has unshared its descriptor table since.
     pub(crate) fn contains(&self, caller: Caller) -> bool {
-        self.0.len() > MAX_WRITER_COUNT
-            || self.0.iter().any(|writer| {
-                writer.lock_owner == caller.lock_owner
-                    || (writer.thread_id == caller.thread_id && caller.thread_id != 0)
-            })
+        self.0.len() > MAX_WRITER_COUNT || self.0.iter().any(|writer| writer.matches_caller(caller))
     }
 }

@@ -1,6 +1,6 @@
-//! What `/proc` tells about the callers: their pending signals and their descriptors.
+//! What `/proc` tells about the callers: their processes, pending signals and descriptors.
 //!
-//! No acknowledgement of written bytes depends on it.
+//! Every `close` by a process that wrote also commits where `/proc` is unavailable.
 
 use std::fs;
 use std::io::ErrorKind;
@@ -17,11 +17,27 @@ const SEARCH_TIMEOUT: Duration = Duration::from_millis(500);
 
 /// Returns whether one of `signals` is pending for `thread_id` and is not blocked.
 pub(crate) fn has_pending_signal(thread_id: u32, signals: &[Signal]) -> bool {
-    let status = fs::read(format!("/proc/{thread_id}/status")).unwrap_or_default();
-    let status = String::from_utf8_lossy(&status);
+    let status = read_status(thread_id);
     let parse_mask = |name| parse_field(&status, name, 16).unwrap_or(0);
     let pending = (parse_mask("SigPnd:") | parse_mask("ShdPnd:")) & !parse_mask("SigBlk:");
     signals.iter().any(|signal| pending >> (signal.as_raw() - 1) & 1 == 1)
+}
+
+/// Returns the ID of the process of `thread_id`, or `None` if `/proc` cannot tell.
+pub(crate) fn read_process_id(thread_id: u32) -> Option<u32> {
+    let process_id = parse_field(&read_status(thread_id), "Tgid:", 10)?;
+    is_own_namespace().then_some(process_id as u32)
+}
+
+/// Returns whether `/proc` shows the daemon's PID namespace, whose IDs the requests contain.
+fn is_own_namespace() -> bool {
+    fs::read_link("/proc/self").is_ok_and(|path| path == Path::new(&std::process::id().to_string()))
+}
+
+/// Returns an empty string if the status of `thread_id` is unreadable.
+fn read_status(thread_id: u32) -> String {
+    let status = fs::read(format!("/proc/{thread_id}/status")).unwrap_or_default();
+    String::from_utf8_lossy(&status).into_owned()
 }
 
 fn parse_field(text: &str, name: &str, radix: u32) -> Option<u64> {
@@ -63,9 +79,7 @@ struct DescriptorSearch {
 impl DescriptorSearch {
     fn search_processes(&mut self, opener: Opener, closer_id: u32) -> Option<bool> {
         // The kernel reports the ID 0 for threads outside the daemon's PID namespace.
-        let is_own_namespace =
-            fs::read_link("/proc/self").ok()? == Path::new(&std::process::id().to_string());
-        if !is_own_namespace || opener.thread_id == 0 || closer_id == 0 {
+        if !is_own_namespace() || opener.thread_id == 0 || closer_id == 0 {
             return None;
         }
         if self.search_process(closer_id)?
