@@ -4,6 +4,7 @@ import errno
 import os
 import stat
 from concurrent.futures import ThreadPoolExecutor
+from functools import partial
 
 import pytest
 
@@ -124,6 +125,31 @@ def test_path_reaches_a_replaced_directory_at_once(directory, second_directory, 
     (second_directory / "current").rename(second_directory / "archived")
     (second_directory / "next").rename(second_directory / "current")
     assert uses_new_directory(directory / "current/sub")
+
+
+@pytest.mark.parametrize("destination", ["claimed", "running/task"])
+def test_only_one_of_two_mounts_renames_a_directory(directory, second_directory, destination):
+    for name in "running", "task":
+        (directory / name).mkdir()
+    (second_directory / "task").rename(second_directory / destination)
+    with expect_errno(errno.ENOENT):
+        (directory / "task").rename(directory / destination)
+    assert (directory / destination).is_dir()
+    (second_directory / destination).rename(second_directory / "finished")
+    (directory / "finished/result").write_bytes(b"content")
+    (second_directory / "finished").rename(second_directory / "running")
+    assert (directory / "running/result").read_bytes() == b"content"
+
+
+@pytest.mark.parametrize("create_entry", [os.mkdir, partial(os.symlink, "target")])
+def test_entry_is_created_in_a_replaced_directory_at_once(
+    directory, second_directory, create_entry
+):
+    (directory / "current").mkdir()
+    (second_directory / "current").rename(second_directory / "archived")
+    (second_directory / "current").mkdir()
+    create_entry(directory / "current/entry")
+    assert os.listdir(second_directory / "current") == ["entry"]
 
 
 def test_creation_in_a_removed_directory_fails_at_the_open(directory, second_directory):

@@ -33,6 +33,10 @@ pub(crate) struct ThreadLookup {
     pub file: Option<File>,
     /// The system call has followed a cached directory name that is outdated.
     pub needs_restart: bool,
+    /// The restarted system call may find the name, even if this lookup does not.
+    pub may_exist_after_restart: bool,
+    /// The renamed directory because of which the thread last restarted a system call.
+    pub renamed_number: Option<u64>,
 }
 
 impl ThreadLookup {
@@ -45,6 +49,9 @@ impl ThreadLookup {
             Some(previous) => previous.preceding_number,
             None => None,
         };
+        let may_exist_after_restart = previous.as_ref().is_some_and(|previous| {
+            previous.may_exist_after_restart && previous.inode_number == Some(location.parent)
+        });
         Ok(Self {
             location,
             inode_number: None,
@@ -52,6 +59,8 @@ impl ThreadLookup {
             revalidation_error: None,
             is_listed: false,
             file: None,
+            may_exist_after_restart,
+            renamed_number: previous.as_ref().and_then(|previous| previous.renamed_number),
             needs_restart: previous.is_some_and(|previous| previous.needs_restart),
         })
     }

@@ -37,9 +37,11 @@ impl FileSystem {
         let previous = self.thread_lookups.lock().take_lookup(requested.thread_id);
         let mut lookup = ThreadLookup::new(location, previous)?;
         let mut result = self.find_inode(&path, &mut lookup).await;
-        if matches!(result, Err(Errno::ENOENT)) && std::mem::take(&mut lookup.needs_restart) {
+        // `mkdir` and `symlink` restart only after their own request, so `ENOENT` is preferred.
+        if matches!(result, Err(Errno::ENOENT)) && lookup.may_exist_after_restart {
             result = Err(Errno::ESTALE);
         }
+        lookup.needs_restart &= !matches!(result, Err(Errno::ESTALE));
         match &mut result {
             Ok(reply) => {
                 // The kernel would complete a rename between two names of one inode by itself.
@@ -96,7 +98,32 @@ impl FileSystem {
                 Err(_) => {}
             }
         }
-        Ok(self.publish_entry(location, path, result?, requested_at).await)
+        let entry = result?;
+        // The kernel would complete a rename from the cached name to this one by itself.
+        if let Some(number) = self.find_renamed_directory(location, path, &entry, now)
+            && lookup.renamed_number.replace(number) != Some(number)
+        {
+            return Err(Errno::ESTALE);
+        }
+        Ok(self.publish_entry(location, path, entry, requested_at).await)
+    }
+
+    /// Returns the inode number of `entry` if the kernel caches it under another name in the same
+    /// parent. With another parent, the kernel restarts a rename without being told.
+    fn find_renamed_directory(
+        &self,
+        location: &Location,
+        path: &RemotePath,
+        entry: &Entry,
+        requested_at: BootTime,
+    ) -> Option<u64> {
+        let inodes = entry.is_directory().then(|| self.lock_inodes())?;
+        let number = inodes.find_by_node(&path.volume, entry)?.number;
+        let record = inodes.iter_ancestors(number).next()?;
+        let is_renamed = record.location.parent == location.parent && record.location != *location;
+        // The revalidation of a known name can be part of a restart, and there is no second one.
+        let is_new_name = inodes.find_by_name(location).is_none();
+        (is_renamed && is_new_name && record.name_cached_until > requested_at).then_some(number)
     }
 
     async fn fetch_entry(&self, path: &RemotePath, lookup: &mut ThreadLookup) -> Result<Entry> {
@@ -109,6 +136,9 @@ impl FileSystem {
                     Err(Error::Index(IndexError::NoSuchNode(_))) => self.expire_walk(walk),
                     result => return result,
                 }
+                let current = self.client.stat(&walked_path).await;
+                lookup.may_exist_after_restart =
+                    !current.is_err_and(|error| error.kind() == ErrorKind::NotFound);
                 lookup.needs_restart = true;
             }
             self.client.stat_or_open(path).await
