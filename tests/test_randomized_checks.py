@@ -6,6 +6,7 @@ import sys
 
 import pytest
 
+from audit.hosts import BLKIO_ROOT
 from audit.mount_check import check_log, check_state
 from differential.compare import replay_trace
 from differential.generate import generate_trace
@@ -33,6 +34,13 @@ def test_edited_and_copied_files_keep_their_bytes_under_faults(tmp_path):
 @requires_root
 def test_two_mounts_lose_no_acknowledged_byte_under_faults(tmp_path):
     run_module("audit", "mounts", tmp_path, "--program", BINARY, "--peers", 7, "--duration-s", 10)
+
+
+@requires_root
+@pytest.mark.skipif(not BLKIO_ROOT.exists(), reason="the hosts need the blkio cgroup")
+def test_warm_caches_serve_no_replaced_or_removed_file(tmp_path):
+    options = ("--peers", 6, "--filter", "replacement_of_cached_files")
+    run_module("audit", "scenarios", tmp_path, "--program", BINARY, *options)
 
 
 def test_differential_check_detects_an_acknowledged_write_that_is_not_saved(tmp_path):
