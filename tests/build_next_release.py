@@ -8,6 +8,7 @@ the target directory, so only the workspace's own crates are compiled.
 import os
 import re
 import subprocess
+from contextlib import suppress
 from pathlib import Path
 from typing import NamedTuple
 
@@ -83,6 +84,11 @@ def apply_edit(sources: dict[str, bytes], edit: Edit) -> None:
 
 def write_changed_sources(sources: dict[str, bytes]) -> None:
     """Unchanged files keep their modification times, so that cargo does not compile them again."""
+    for path in list(SOURCE_COPY.rglob("*")):
+        if path.is_file() and str(path.relative_to(SOURCE_COPY)) not in sources:
+            path.unlink()
+            with suppress(OSError):
+                os.removedirs(path.parent)
     for name, content in sources.items():
         path = SOURCE_COPY / name
         if not path.exists() or path.read_bytes() != content:
