@@ -6,7 +6,7 @@ use heronfs_proto::BootTime;
 use heronfs_proto::transfer::{Contention, WriterId};
 use heronfs_transfer::BlockTraffic;
 
-use crate::storm_control::Direction;
+use crate::repair_rate::Direction;
 
 /// The minimum duration of a sample.
 const SAMPLE_INTERVAL: Duration = Duration::from_millis(150);

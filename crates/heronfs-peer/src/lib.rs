@@ -7,7 +7,7 @@ mod config;
 mod contention;
 mod driver;
 mod peer_core;
-pub mod storm_control;
+pub mod repair_rate;
 pub mod uptime;
 
 pub use config::{MAX_ZONE_BYTES, PeerConfig};

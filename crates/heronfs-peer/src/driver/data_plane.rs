@@ -18,7 +18,7 @@ use tokio::sync::{mpsc, oneshot};
 use super::disk::{Disk, Priority};
 use super::limiter::Limiter;
 use super::pull::PullConnections;
-use crate::storm_control::Direction;
+use crate::repair_rate::Direction;
 use crate::{PeerCore, PeerInput};
 
 /// A witness confirms the chunks that it has re-hashed by then. A slow disk could not finish a

@@ -8,7 +8,7 @@ use std::time::{SystemTime, UNIX_EPOCH};
 
 use heronfs_net::find_source_ip;
 
-use crate::storm_control::LinkCounters;
+use crate::repair_rate::LinkCounters;
 
 /// The number of addresses kept for one seed name.
 const MAX_ADDRESSES_PER_SEED: usize = 8;

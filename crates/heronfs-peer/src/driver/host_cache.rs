@@ -16,7 +16,7 @@ use heronfs_routing::{Group, IndexCall, Lookup, Procedure, Router};
 
 use super::data_plane::DataPlane;
 use crate::PeerConfig;
-use crate::storm_control::Direction;
+use crate::repair_rate::Direction;
 
 const CACHE_DIRECTORY: &str = "cache";
 /// A chunk that the cache reads or writes delays the next reader by up to its own time. Above this

@@ -11,7 +11,7 @@ use tokio::sync::Notify;
 
 use super::host::Interface;
 use crate::contention::ContentionMeter;
-use crate::storm_control::{Direction, PullPriority, RepairRateLimiter};
+use crate::repair_rate::{Direction, PullPriority, RepairRateLimiter};
 
 /// The bandwidth limit permits a burst of this duration.
 const BANDWIDTH_BURST: Duration = Duration::from_millis(50);

@@ -22,7 +22,7 @@ use tokio_util::sync::CancellationToken;
 use super::data_plane::DataPlane;
 use super::limiter::PullTicket;
 use crate::PeerInput;
-use crate::storm_control::Direction;
+use crate::repair_rate::Direction;
 
 /// A source that has a pending request and is silent for this long has failed.
 const SOURCE_TIMEOUT: Duration = Duration::from_secs(3);

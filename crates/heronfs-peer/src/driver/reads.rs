@@ -17,7 +17,7 @@ use parking_lot::Mutex;
 use super::data_plane::DataPlane;
 use super::disk::Priority;
 use super::limiter::PullTicket;
-use crate::storm_control::Direction;
+use crate::repair_rate::Direction;
 
 /// Further reports are ignored while this many re-hashes run. The next read repeats them.
 const MAX_SUSPECT_COUNT: usize = 64;

@@ -4,7 +4,7 @@
 
 use std::time::Duration;
 
-use heronfs_peer::storm_control::Direction::{Receive, Send};
+use heronfs_peer::repair_rate::Direction::{Receive, Send};
 use heronfs_proto::BootTime;
 
 use super::DataPlane;

@@ -7,7 +7,7 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use heronfs_exchange::BlockId;
-use heronfs_peer::storm_control::{
+use heronfs_peer::repair_rate::{
     Direction, LinkCounters, PullPriority, RepairRateLimiter, THROTTLE_NOTICE_INTERVAL,
 };
 use heronfs_proto::read::{BufferState, LoadRequest};

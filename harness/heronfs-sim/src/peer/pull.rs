@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use heronfs_exchange::DiskClass;
 use heronfs_peer::PeerInput;
-use heronfs_peer::storm_control::PullPriority;
+use heronfs_peer::repair_rate::PullPriority;
 use heronfs_proto::transfer::TrafficClass;
 use heronfs_proto::{ChunkId, Contact};
 
