@@ -150,3 +150,86 @@ were slower, or shared their processors.
 
 A correlation had misled once, so the last row of the first table is the experiment: the same hosts, files and readers on slower
 links. It had no writer and no plain TCP, and its departures were twice as frequent.
+
+# Half of the hosts reading from cold, capped disks
+
+These runs followed the block server and the cache. All are measured, with a user's credential and every byte checked. Disks were capped
+at about 150 IOPS and 150 MiB/s for each Gbit/s of the link, and chunks were evicted from the page cache every 2 to 5 s. **The cap is not
+a spinning disk:** it is a cgroup limit with no seek time, and reads and writes each have their own budget. Cache writes and repair
+therefore cost readers less here than on a real disk.
+
+## Power cuts on 10 hosts
+
+Commit f11449f. All hosts lost power and their unsynced writes 7 times. In 6 of the rounds each host had one writer with `put` and one on
+a mount. All 403 acknowledged files were intact, 164 of them acknowledged by `fsync` on a mount, and no interrupted write left a wrong file.
+
+## 40 hosts at 1 Gbit/s
+
+Four cores and one peer on each host, 40 files of 1 GiB, `run-host run-table`. Each disk delivered 1.25 Gbit/s, so their roofline is
+50 Gbit/s. The order was 8004884, default, no cache, and then the same again; the new code was 66fbd16 with 512 assigned blocks. There
+were two runs of each, not three. Cells are p50 / slowest, and no read failed.
+
+| readers | 8004884 | default | `cache-size = 0` |
+|---|---|---|---|
+| 4 | 0.93 / 0.97, 0.93 / 0.98 | 1.07 / 1.12, 0.99 / 1.11 | 0.99 / 1.11, 1.07 / 1.12 |
+| 10 | 1.11 / 1.21, 1.13 / 1.21 | 1.00 / 1.11, 0.99 / 1.10 | 0.97 / 1.11, 1.00 / 1.14 |
+| 10, through a shutdown (40 reads) | 1.13 / 1.25, 1.12 / 1.26 | 0.99 / 1.14, 0.97 / 1.13 | 0.98 / 1.14, 0.96 / 1.15 |
+| 20 | 1.76 / 1.92, 1.75 / 1.96 | 1.09 / **1.28**, 1.09 / **1.30** | 1.06 / **1.17**, 1.05 / **1.22** |
+| 40 | 3.82 / 4.14, 3.73 / 4.10 | 1.16 / 1.32, 1.16 / 1.31 | 1.17 / 1.32, 1.19 / 1.36 |
+| 20 on one file | 1.08 / 1.13, 1.07 / 1.11 | 1.04 / 1.19, 1.04 / 1.21 | 0.95 / 1.12, 1.00 / 1.14 |
+| Sum of the 40 readers' rates, Gbit/s | 11.4, 11.7 | 34.5, 34.6 | 34.3, 34.1 |
+| Disk bytes for each byte, 20 readers | 2.04, 2.05 | 1.14, 1.11 | 1.08, 1.09 |
+
+About 11% of the bytes came from the reader's own disk. Two rows got worse in the tail: 4 readers, and one file with the cache. The slowest
+of 20 readers misses 1.15. Plain TCP misses it too on these tunnels. With 20 pairs, one flow had 1.77 / 3.31, and four flows for each
+reader had 1.08 / 1.24; with 40 readers, four flows had 1.09 / 2.02. Why the cache adds 0.1 to the slowest read was not traced. It raised the
+busiest host's CPU from 62% to 75%.
+
+That one flow is slower than the link also explained the first results. With four chunks assigned, a reader has too few sources at a time.
+One run each without a cache, except for the first row:
+
+| change | 20 readers | 40 readers | disk bytes |
+|---|---|---|---|
+| 256 assigned blocks | 1.19 / 1.47, 1.16 / 1.43 | 1.27 / 1.66, 1.29 / 1.52 | 1.12 to 1.15 |
+| **512, which was kept** | 1.07 / 1.20 | 1.18 / 1.40 | 1.10 to 1.13 |
+| 512, and `LATER_WORD_COST` 0.1 | 1.08 / 1.18 | 1.17 / 1.51 | 1.10 |
+| 512, and a rate floor of up to 256 blocks | 1.07 / 1.16 | 1.17 / 1.30 | 1.23 to 1.26 |
+| 384, that floor, and hedges charged twice | 1.09 / 1.20 | 1.20 / 1.37 | 1.20 to 1.24 |
+
+The first guess for the slow single flow was BBR, and it was wrong: CUBIC gave 1.77 against 1.87.
+
+## 200 hosts at 130 Mbit/s
+
+One core and 4 peers on each host, disks of 19.5 MiB/s and 20 IOPS (measured: 162 Mbit/s), 80 files of 1 to 2 GB, 100 readers with Zipf
+popularity and 4 writers. Plain TCP on idle links had a p99 of 1.008.
+
+| phase | first run: reads, p50, p99 | second run |
+|---|---|---|
+| 100 readers of one file | 100, 1.145, **1.369** | 100, 1.062, 1.085 |
+| 40 hosts power off in 3 minutes | 280, 1.061, **1.175** | 244, 1.046, 1.116 |
+| The same, reads with under 10% from their own host | 277, 1.062, 1.175 | 225, 1.049, 1.116 |
+| Bytes from holders on other hosts | 83% | 69% |
+| Plain TCP meanwhile, from a host that also serves reads | 17, 1.35, 1.87 | 14, 1.35, 1.62 |
+| Return | 156, 1.072, 1.184 | |
+| 10 hosts paused, 20 cut off | 166, 1.052, 1.173 | |
+
+The first run was c06f5f7 with the cache scaled to 102 MiB. No read failed and no promise was violated, also among 41 writes, 13 deletes
+and 338 reads of small files. The shutdown left 8 chunks with 1 copy and 166 with 2; 30 s later 3 had 2. All 28,981 had 6 copies both 2 and
+4 minutes after the faults. The disk caps ended halfway through its audit.
+
+The second run had the default cache, 512 assigned blocks, the fix below, and peers that had been restarted under the link limit. Their
+effects were not separated. No read failed, every chunk had 3 to 6 copies 2 minutes after the shutdown, and a read from the host's own
+cache had a slowdown as low as 0.03. Release 8004884 was not run on 200 hosts.
+
+**The crowd's tail was a relay on the reader's own host.** The slowest readers received 129 Mbit/s throughout and still had 1.29. The
+suspects were hedges and spurious retransmissions, but the surplus was a quarter of the file, which is one relay's stripe. Only the peer
+with the cache's socket sees the host's downloads, so the other three thought that the host was idle. They now refuse to relay.
+
+The 4 peers of a host take each other for the disk's owner. That was left on, and the second run met the goal with it.
+
+## Open findings
+
+- On 10 hosts whose cores were saturated by 10 concurrent `put`s, 11% of the chunks had 7 to 15 copies. The disks were capped right
+  afterwards, and stayed saturated for over a minute with little traffic, most likely by the witnesses' re-hashes. Five reads in that time
+  had 1.76. The later change that keeps holders with saturated disks in the chain was not tried on this case.
+- A write of 1 to 8 MiB took 7 s (median) at 20 IOPS beside the readers.
