@@ -8,6 +8,7 @@ import shutil
 import signal
 import subprocess
 import time
+from concurrent.futures import ThreadPoolExecutor
 from contextlib import ExitStack
 from pathlib import Path
 
@@ -185,6 +186,21 @@ def test_open_file_survives_an_outage_that_ends_before_its_close(prefix, tmp_pat
             directory.write_remote("probe", b"the cluster accepts writes again")
         assert hash(directory.read_remote("idle")) == hash(content)
         assert hash(directory.read_remote("busy")) == hash(2 * content)
+
+
+def test_each_thread_verifies_a_directory_name_until_it_is_invalidated(cluster, prefix, tmp_path):
+    directory = create_directory(cluster, tmp_path / "mount", prefix)
+    directory.write_remote("current/file", b"old")
+    path = directory / "current/file"
+    with cluster.start_mount(tmp_path / "mount") as daemon, ThreadPoolExecutor(1) as pool:
+        assert path.read_bytes() == b"old"
+        descriptor = os.open(path.parent, os.O_RDONLY)
+        directory.run("mv", "current", f"{directory.remote_path}/archived")
+        directory.write_remote("current/file", b"new")
+        with pause_processes([find_watchdog(daemon)]):
+            os.stat("file", dir_fd=descriptor)
+            os.close(descriptor)
+            assert pool.submit(path.read_bytes).result() == b"new"
 
 
 def test_mount_follows_an_index_that_returns_to_an_older_version(prefix, tmp_path):

@@ -37,6 +37,8 @@ pub(crate) struct InodeRecord {
     pub location: Location,
     /// The kernel may resolve `location` without a lookup until this time.
     pub name_cached_until: BootTime,
+    /// The threads that have restarted a system call because that name is outdated.
+    pub restarted_thread_ids: Vec<u32>,
     lookup_count: u64,
 }
 
@@ -173,6 +175,7 @@ impl InodeTable {
             inode,
             location: location.clone(),
             name_cached_until: BootTime::ZERO,
+            restarted_thread_ids: Vec::new(),
             lookup_count: 0,
         });
         record.lookup_count += 1;
@@ -221,9 +224,12 @@ impl InodeTable {
         std::iter::successors(self.records.get(&number), find_parent).take(MAX_ANCESTOR_COUNT)
     }
 
-    /// Records that the kernel no longer caches the name of the inode `number`.
-    pub(crate) fn expire_name(&mut self, number: u64) {
-        self.records.entry(number).and_modify(|record| record.name_cached_until = BootTime::ZERO);
+    /// Records that `thread_id` no longer uses the cached name of the inode `number`. Other threads
+    /// may have followed it already.
+    pub(crate) fn expire_name(&mut self, number: u64, thread_id: u32) {
+        if let Some(record) = self.records.get_mut(&number) {
+            record.restarted_thread_ids.push(thread_id);
+        }
     }
 
     /// Returns the last known path of the inode `number`, for messages.

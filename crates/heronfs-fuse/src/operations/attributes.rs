@@ -76,7 +76,7 @@ impl FileSystem {
     /// on a descriptor cannot be restarted, and the kernel does not say which kind it is.
     async fn check_path(&self, inode: &Inode, thread_id: u32) -> Result<()> {
         let mut result = self.finish_lookups(thread_id).map(drop);
-        if let (Ok(()), Some(walk)) = (result, self.find_cached_walk(inode.number)) {
+        if let (Ok(()), Some(walk)) = (result, self.find_cached_walk(inode.number, thread_id)) {
             result = Box::pin(self.confirm_walk(inode, walk)).await;
         }
         match result {

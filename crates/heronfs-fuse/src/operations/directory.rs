@@ -73,7 +73,7 @@ impl FileSystem {
         let handle_id = self.allocate_handle_id();
         if inode_number != ROOT_INODE {
             let inode = self.get_inode(inode_number)?;
-            if let Some(walk) = self.find_cached_walk(inode_number) {
+            if let Some(walk) = self.find_cached_walk(inode_number, thread_id) {
                 self.confirm_walk(&inode, walk).await?;
             }
             inode.lock_state().handles.insert(handle_id, Handle::default());

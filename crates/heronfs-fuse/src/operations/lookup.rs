@@ -28,6 +28,7 @@ pub(super) struct CachedWalk {
     pub path: RemotePath,
     /// Their inode numbers and locations.
     links: Vec<(u64, Location)>,
+    thread_id: u32,
 }
 
 impl FileSystem {
@@ -36,7 +37,7 @@ impl FileSystem {
         let (location, path) = self.resolve_name(&requested)?;
         let previous = self.thread_lookups.lock().take_lookup(requested.thread_id);
         let mut lookup = ThreadLookup::new(location, previous)?;
-        let mut result = self.find_inode(&path, &mut lookup).await;
+        let mut result = self.find_inode(&path, &mut lookup, requested.thread_id).await;
         // `mkdir` and `symlink` restart only after their own request, so `ENOENT` is preferred.
         if matches!(result, Err(Errno::ENOENT)) && lookup.may_exist_after_restart {
             result = Err(Errno::ESTALE);
@@ -78,6 +79,7 @@ impl FileSystem {
         &self,
         path: &RemotePath,
         lookup: &mut ThreadLookup,
+        thread_id: u32,
     ) -> Result<InodeAttributes> {
         let now = BootTime::now();
         // Its first commit can overtake the query.
@@ -86,7 +88,7 @@ impl FileSystem {
         lookup.is_listed = listed.is_some();
         let (requested_at, result) = match listed {
             Some((listed_at, entry)) => (listed_at, Ok(entry)),
-            None => (now, self.fetch_entry(path, lookup).await),
+            None => (now, self.fetch_entry(path, lookup, thread_id).await),
         };
         let location = &lookup.location;
         if let Some(inode) = new_file {
@@ -126,8 +128,13 @@ impl FileSystem {
         (is_renamed && is_new_name && record.name_cached_until > requested_at).then_some(number)
     }
 
-    async fn fetch_entry(&self, path: &RemotePath, lookup: &mut ThreadLookup) -> Result<Entry> {
-        let walk = self.find_cached_walk(lookup.location.parent);
+    async fn fetch_entry(
+        &self,
+        path: &RemotePath,
+        lookup: &mut ThreadLookup,
+        thread_id: u32,
+    ) -> Result<Entry> {
+        let walk = self.find_cached_walk(lookup.location.parent, thread_id);
         let query = async {
             if let Some(walk) = walk
                 && let Ok(walked_path) = walk.path.join(&lookup.location.name)
@@ -157,22 +164,24 @@ impl FileSystem {
     }
 
     /// Returns the cached names that lead to the directory `inode_number`, if there are any.
-    pub(super) fn find_cached_walk(&self, inode_number: u64) -> Option<CachedWalk> {
+    pub(super) fn find_cached_walk(&self, inode_number: u64, thread_id: u32) -> Option<CachedWalk> {
         let (inodes, now, mut links) = (self.lock_inodes(), BootTime::now(), Vec::new());
         let anchor = inodes.iter_ancestors(inode_number).find(|record| {
-            let is_cached = record.name_cached_until > now && record.location.parent != ROOT_INODE;
+            let is_cached = record.name_cached_until > now
+                && record.location.parent != ROOT_INODE
+                && !record.restarted_thread_ids.contains(&thread_id);
             links.extend(is_cached.then(|| (record.inode.number, record.location.clone())));
             !is_cached
         })?;
         let mut names = links.iter().rev().map(|(_, location)| &location.name);
         let path = names.try_fold(anchor.inode.get_path(), |path, name| path.join(name)).ok()?;
-        (!links.is_empty()).then_some(CachedWalk { path, links })
+        (!links.is_empty()).then_some(CachedWalk { path, links, thread_id })
     }
 
     fn expire_walk(&self, walk: CachedWalk) {
         for (inode_number, location) in walk.links {
             self.watchdog.send_message(&Message::ExpireName(location));
-            self.lock_inodes().expire_name(inode_number);
+            self.lock_inodes().expire_name(inode_number, walk.thread_id);
         }
     }
 
@@ -236,6 +245,7 @@ impl FileSystem {
         let record = inodes.count_lookup(inode, location);
         let attributes = self.build_attributes(&record.inode);
         if attributes.is_directory() {
+            record.restarted_thread_ids = Vec::new();
             record.name_cached_until =
                 BootTime::now() + DIRECTORY_NAME_TIMEOUT + NAME_TIMEOUT_MARGIN;
         }
