@@ -29,7 +29,7 @@ operations that fail on the local directory. The first oracle was too strict in 
 dirty pages of a mapping elsewhere in the file, which Linux does not promise.
 
 On the new mount, 10,000 sequences with 34,731 acknowledgements had one failure. Earlier partial runs had found three more.
-All four are fixed; the 10,000 were not repeated after the last fix. Four histories with 54 faults had no violation.
+All four are fixed; on 1f4154f the same 10,000 had no failure. Four histories with 54 faults had no violation.
 
 | seed | defect |
 |---|---|

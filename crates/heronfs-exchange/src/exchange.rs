@@ -183,6 +183,18 @@ impl Exchange {
         })
     }
 
+    /// Returns those of `block_ids` that the cache has, with their proofs.
+    pub fn find_cached_blocks(
+        &self,
+        block_ids: impl IntoIterator<Item = BlockId>,
+    ) -> Vec<(BlockId, Block)> {
+        self.shared.inspect_scheduler(|scheduler| {
+            let find_block =
+                |block_id| Some((block_id, scheduler.cache().get_block(block_id)?.clone()));
+            block_ids.into_iter().filter_map(find_block).collect()
+        })
+    }
+
     /// Returns the number of holders and readers that have a pending request.
     pub fn count_busy_sources(&self) -> usize {
         self.shared.inspect_scheduler(Scheduler::count_busy_sources)

@@ -8,10 +8,11 @@
 use std::collections::VecDeque;
 use std::convert::Infallible;
 use std::io::{self, IoSlice};
+use std::sync::atomic::Ordering;
 use std::time::Duration;
 
 use heronfs_exchange::{
-    BlockId, BlockStream, DeliveredBlock, Extent, MAX_READ_AHEAD_BLOCKS, Origin, Scheduler,
+    Block, BlockId, BlockStream, DeliveredBlock, Extent, MAX_READ_AHEAD_BLOCKS, Origin, Scheduler,
     StreamEvent,
 };
 use heronfs_proto::{BootTime, Identity};
@@ -106,14 +107,21 @@ pub(super) async fn serve_stream(
     let fetch = cache.exchange.open_stream(block_count, false, locator);
     let is_long = Scheduler::is_long_stream(block_count);
     let stream = Stream { cache, client, is_long, is_warming, fetch, state: Default::default() };
-    tokio::select! {
+    let result = tokio::select! {
         biased;
         result = stream.receive_requests(reader) => result,
         never = stream.plan_runs() => match never {},
         Some(never) = stream.feed_relay() => match never {},
         Err(error) = stream.receive_blocks() => Err(error),
         Err(error) = stream.send_runs(writer) => Err(error),
+    };
+    // The reader of a private cache shares its exchange, so it can take blocks from there and
+    // close the stream before `receive_blocks` has seen them.
+    if !cache.is_serving_host.load(Ordering::Relaxed) {
+        let missing_ids = stream.update_state(|state| std::mem::take(&mut state.missing_ids));
+        stream.admit_blocks(&cache.exchange.find_cached_blocks(missing_ids)).await;
     }
+    result
 }
 
 impl Stream<'_> {
@@ -251,7 +259,6 @@ impl Stream<'_> {
     }
 
     async fn receive_blocks(&self) -> io::Result<Infallible> {
-        let chunk_size = self.cache.get_chunk_size();
         loop {
             // The blocks of a stalled client stay in the exchange, which limits their total.
             self.wait_until(|state| state.fetched_blocks.len() < MAX_BATCH_BLOCKS).await;
@@ -266,25 +273,31 @@ impl Stream<'_> {
                 }
             };
             self.record_download();
-            let blocks: Vec<_> = self.update_state(|state| {
-                state.missing_ids.drain(..blocks.len()).zip(blocks).collect()
+            let identified_blocks: Vec<_> = self.update_state(|state| {
+                let block_ids = state.missing_ids.drain(..blocks.len());
+                block_ids.zip(blocks.iter().map(|delivered| delivered.block.clone())).collect()
             });
-            let is_continued = |(left, _): &(BlockId, _), (right, _): &(BlockId, _)| {
-                left.index + 1 == right.index
-                    && left.get_chunk_id(chunk_size) == right.get_chunk_id(chunk_size)
-            };
-            let create_write = |run: &[(BlockId, DeliveredBlock)]| Write {
-                chunk_id: run[0].0.get_chunk_id(chunk_size),
-                first_leaf: run[0].0.get_leaf_index(chunk_size),
-                blocks: run.iter().map(|(_, delivered)| delivered.block.clone()).collect(),
-                is_warming: self.is_warming,
-            };
-            let writes: Vec<_> = blocks.chunk_by(is_continued).map(create_write).collect();
-            for write in writes {
-                self.cache.admit_blocks(write).await;
-            }
-            let blocks = blocks.into_iter().map(|(_, delivered)| delivered);
+            self.admit_blocks(&identified_blocks).await;
             self.update_state(|state| state.fetched_blocks.extend(blocks));
+        }
+    }
+
+    /// Queues one write for each sequence of consecutive `blocks` within a chunk.
+    async fn admit_blocks(&self, blocks: &[(BlockId, Block)]) {
+        let chunk_size = self.cache.get_chunk_size();
+        let is_continued = |(left, _): &(BlockId, _), (right, _): &(BlockId, _)| {
+            left.index + 1 == right.index
+                && left.get_chunk_id(chunk_size) == right.get_chunk_id(chunk_size)
+        };
+        let create_write = |run: &[(BlockId, Block)]| Write {
+            chunk_id: run[0].0.get_chunk_id(chunk_size),
+            first_leaf: run[0].0.get_leaf_index(chunk_size),
+            blocks: run.iter().map(|(_, block)| block.clone()).collect(),
+            is_warming: self.is_warming,
+        };
+        let writes: Vec<_> = blocks.chunk_by(is_continued).map(create_write).collect();
+        for write in writes {
+            self.cache.admit_blocks(write).await;
         }
     }
 
