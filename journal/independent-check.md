@@ -210,3 +210,73 @@ with the wider cuts. The other 14 scenarios passed before that change, and the s
 Not covered: lost unsynced writes, overlapping faults other than a shutdown, clock steps and suspend, one slow link among fast ones, files
 over 256 MiB, more than 50 peers, credential revocation, forced recovery, and the refill after 72 h. A failure during a fault of over two
 peers is excused, so the random shutdowns, splits and congestion check the answers and the recovery, not availability.
+
+# The fifth check: two mounts, warm caches and overlapping faults
+
+A model that wrote none of the system checked the promises of `docs/guarantees.md` and the mount's model in `docs/mount-and-s3.md`. It read
+most of the mount and the cache, `undelete` and `volume delete`. It ran the index, the wire and the read scheduler, but did not read them.
+No human has reviewed this, and nobody else has reviewed its fixes.
+
+It added `audit hosts`: each peer has a network namespace, an ext4 disk and a cache, and two failures, a slow disk and a corrupt cache
+overlap. It also ran shells, git, SQLite, make, vim and rsync on two mounts.
+
+## Runs (measured, at a load of 40 to 400 on 32 cores)
+
+| code | checker | seed | peers | chunk | operations | acknowledged | faults | violations |
+|---|---|---|---|---|---|---|---|---|
+| before e829e3a | hosts | 2 | 12 | 256 KiB | 19,823 | 2,947 | 66 | 0 |
+| before efd738c | hosts, with the next release | 3 | 12 | 4 MiB | 27,299 | 4,616 | 49 | 0 |
+| before efd738c | run | 11 | 30 | 256 KiB | | 2,681 | 21 | 0 |
+| 8a2f251 | hosts | 4 | 12 | 4 MiB | 21,073 | 3,508 | 20 | 0 |
+| 7619340 | hosts, with the next release | 5 | 12 | 256 KiB | 15,994 | 2,268 | 45 | **1** |
+| 7619340 | run | 12 | 30 | 256 KiB | 5,419 | 747 | 19 | 0 |
+| 7619340 | mounts | 12 | 9 | 256 KiB | | | 12 | 0 |
+
+| promise | result on 7619340, after the last fix |
+|---|---|
+| 3 copies at the acknowledgement | Held, counted on disk for 191 uploads. |
+| Durability | Held, also through a power cut of every host that discarded unsynced writes. |
+| 3 to 6 copies, then a steady count | Held. The longest repair took 10.8 s. |
+| Whole versions, the 10 s bound, no reappearance | Held in every history. |
+| Availability with two failed peers | **One append was refused**; see below. |
+| Access | Held, also with a warm cache whose peer was paused during the revocation. |
+
+15 of the 17 scenarios were repeated on 7619340 and pass, but the two for warm caches only at the second attempt (see below). Before the fixes,
+58 readers of one file on 68 hosts all got the right bytes while a relay was paused and a peer was killed.
+
+## Findings that are fixed
+
+| finding | cause | commit |
+|---|---|---|
+| git's lock protocol on two mounts lost 13 of 141 acknowledged updates; now 0 of 93. | `O_EXCL` was checked only at the commit. | e829e3a |
+| `cd current && echo > file` wrote to the directory that another client had just archived. | `chdir` sent no request. | e829e3a |
+| `echo > file` in a removed directory exited 0. | Only the `close` failed. | e829e3a |
+| `echo > file && sync file` exited 0 over quota. | A new descriptor did not learn of the failed commit. | e829e3a |
+| `ftruncate` and `fsync` succeeded without an effect. | The length was compared with an outdated one. | e829e3a |
+| After a forced recovery, a mount kept serving the lost version. | It took each older version for a delayed reply. | ba5b57c |
+| `cache status` told a revoked user that the host has no cache. | It asked the cache before the index. | 73168dd |
+| Two mounts both renamed one directory, in 30 of 30 trials. | The kernel completed the second rename by itself. | 16760e9 |
+| `mkdir` below a replaced directory failed with `ESTALE`. | The kernel does not restart it after its last lookup. | 16760e9 |
+| 7 of 1,264 concurrent opens reached a replaced directory; now 0. | The first thread ended the verification for all. | 8a2f251 |
+
+## Open
+
+- **An append failed with `EIO` after 30 s** while one peer accepted no connections and one had a frozen disk. It was refused, and its bytes were
+  kept for recovery. It had raced with another append at a retention of 0, so it may have waited for copies of a reclaimed base; that is not
+  confirmed. 195 plain uploads under the same two faults took at most 1.9 s. With two other reachability faults, uploads took up to 25 s.
+- **`cache warm` exits 4 if the local peer misses one greeting of 0.3 s.** That failed both cache scenarios once under load.
+- **Directory names are cached for 1 s.** In random sequences that alternate between two mounts, about 0.4% of the calls differ from a local
+  directory, mostly by their error. `cp FILE DIR` can write to the renamed directory. No caching would cost a quorum read for each path component.
+  One such run did not end within 98 s. Its stack was lost, and 54 further runs ended.
+- **`O_EXCL` excludes other hosts only for `NAME.lock`.** For every name, `cp` and `tar` would publish empty files. That needs an invisible
+  reservation in the index. `flock` and `fcntl` locks are still local.
+- A program that ignores `close` exits 0 after a failed commit. `..` does not follow another client's move, and `sendfile` does not see an
+  append by itself. `undelete -r` after an `rm -r` through a mount gives directories the time of that removal.
+- While a host's peer cannot dial out, reads took about 10 s, probably until they bypassed its cache.
+
+**Faults of the checker.** Four scenarios assumed the earlier mount or client. `check_local_replacement` expected `ESTALE` within one mount.
+Two kept a copy open in a process whose children now commit it. In `check_split_ring` the client reached the majority through its host's peer.
+Two runs of seed 1 are omitted: in one the machine ran out of memory, and in the other S3 was in the wrong namespace and a power cut
+emptied files that the checker had restored without a sync.
+
+Not covered: clock steps and suspend, a mount without root, files over 48 MiB in the histories, and `upgrade finalize` under faults.
