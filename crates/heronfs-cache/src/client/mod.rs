@@ -23,6 +23,8 @@ pub use self::stream::{CachedStream, SourceStatistics};
 use crate::protocol::{Reply, Request, read_frame, write_frame};
 use crate::{CacheStatus, HostCache};
 
+const DIAL_RETRY_DELAY: Duration = Duration::from_millis(100);
+
 /// A request to the cache on this host has failed.
 #[derive(Debug, thiserror::Error)]
 pub enum CacheError {
@@ -156,7 +158,19 @@ impl CachedExchange {
 
 impl SharedState {
     async fn call_cache(&self, request: &Request, timeout: Duration) -> Result<Reply, CacheError> {
-        let mut connection = self.connector.finish_dial(self.connector.dial()?).await?;
+        // Unlike a stream, a request has no other route, so it waits for a slow peer.
+        let dial_cache = async || self.connector.finish_dial(self.connector.dial()?).await;
+        let connecting = async {
+            loop {
+                match dial_cache().await {
+                    Err(error) if error.kind() == io::ErrorKind::TimedOut => {}
+                    result => return result,
+                }
+                tokio::time::sleep(DIAL_RETRY_DELAY).await;
+            }
+        };
+        let mut connection =
+            tokio::time::timeout(timeout, connecting).await.map_err(io::Error::from)??;
         let exchange_frames = async {
             write_frame(&mut connection.socket, request).await?;
             read_frame(&mut connection.socket).await
