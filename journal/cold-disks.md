@@ -90,3 +90,10 @@ Model, p99, each rule removed alone. Differences below about 0.02 are noise. `sm
 
 The design review expected the floor, the slots and the backlog cost to go. They did not, because they act on uplinks, and only the disk
 became scheduled. The division of the link between processes went with the host cache.
+
+## The final runs
+
+Reading cached blocks at send time took loopback from 1.9 to 2.3 GB/s, together with 512 assigned blocks. The rest of the gap to 3.6 is not
+traced. With 512 blocks and the dearer hedges, `disks` went from a p99 of 1.12 at 1.16 disk bytes per byte to 1.14 and 1.15 at 1.06; the two
+changes were not separated. The run of seed 2 was chained with two other workloads, exceeded a 350 s limit, and left no output. The sweep,
+`disks_owners`, `flash`, `dusk`, `gigabit` and `skew` ran before those two changes.

@@ -1,0 +1,312 @@
+# Figures up to release 0.1.0
+
+*Slowdown* is the time of a read, from process start to exit, divided by the time that the reader's link needs for the
+bytes. A failed read counts as infinite. Every byte is checked, every setting is the default, and caches are cold. A read
+can be below 1 if a peer on its own host holds part of the file.
+
+Figures are measured unless marked simulated. Those without a commit are of the current code for that path. "Idle" is a
+32-vCPU AMD EPYC guest that ran nothing else. "Loaded" is the same size of guest with a load average of 50 or more, which
+makes times worse and leaves counts unaffected.
+
+## The testbed
+
+Idle, 100 peers on 200 Mbit/s links, seeds 1, 2 and 3: `testbed/run testbed/workloads/NAME.toml --system heronfs --seed N`. No read
+failed and no check was violated; `--settle-timeout-s 0` skipped the check of copy counts. `night` ran alternately with commit
+8aaa6bb, which had 1.04, 1.06 and 1.03. The tag `baseline` and the other systems ran earlier.
+
+| p99 slowdown | goal | heronfs | `baseline` | libtorrent | MooseFS |
+|---|---|---|---|---|---|
+| `night`: the reads that overlap a shutdown of 20 peers | 1.15 | **1.04, 1.04, 1.03** | 1.09, 1.05, 1.07 | 1.39, 1.37, 1.47 | 13.0, 12.7, 13.4 |
+| `steady` (commit 06a7341) | 1.08 | 1.03, 1.03, 1.03 | | 1.38, 1.36, 1.32 | 2.01, 3.39, 2.51 |
+| `flash`: 40 readers of one file (commit 06a7341) | 1.2 | 1.03, 1.03, 1.03 | | 1.41, 1.42, 1.40 | 3.27, 3.86, 4.48 |
+
+The other systems keep 6 copies. They ran on other guests of the same size, under a harness that started client processes one
+after the other, which can lengthen their reads, most of all in `flash`. On another machine MooseFS had 3.4 to 4.4 for `night`
+([other-systems.md](other-systems.md)); the cause of the difference is not known.
+
+Other workloads, with every run listed. No read failed. The goal is 1.3. The first three ran alternately with commit 8aaa6bb,
+`writers` without its final check of the written files. A fourth run of it, with that check, passed at 1.06.
+
+| workload | reads | p50 | p99 |
+|---|---|---|---|
+| `dusk`: short reads through a shutdown | 370 | 1.02 | 1.05, 1.08, 1.09 |
+| `writers`: two writers beside 14 readers | 100 | 1.02 | 1.12, 1.06, 1.06 |
+| `crowd`: 300 readers of 64 MiB at once, on 20 Mbit/s links | 300 | 1.17 | 1.23, 1.23, 1.25 |
+| `pairs`: two readers on each host, against half its link, which understates the first 3 s | 196 | 0.94 | 1.17 |
+| `skew`: 40 readers, mostly of one file, through a shutdown | 240 | 1.06 | 1.13, **1.30** |
+| `full`: 36 of the 40 remaining hosts read | 314 | 1.05 | 1.16 |
+
+| at commit 8aaa6bb or 06a7341 | reads | p50 | p99 |
+|---|---|---|---|
+| `gigabit` | 50 | 1.01 | 1.06 |
+| `rates`: links of 50 to 500 Mbit/s | 166 | 1.03 | 1.10 |
+| `stagger`: 40 readers start one file within 8 s | 40 | 1.04 | 1.07, 1.08 |
+| `zones`: 24 readers of one file in 4 zones with narrow uplinks | 24 | 1.03 | 1.04 |
+| `slow`: a fifth of the links fall to 5% | 104 | 1.02 | 1.05 |
+| `crowd` with 40 readers | 40 | 1.07 | 1.09 |
+| Files of 8 to 16 MiB through a shutdown | | 1.08 | 1.27 |
+
+The slowest reads of `skew` have three or four holders left, whose uplinks are full once the readers ahead exit.
+
+## Separate hosts
+
+Single-core virtual machines with 4 peers each, in 7 zones, with a 2 ms round trip, reading files of 1 to 2 GB with
+`scripts/run-host` ([benchmarks.md](../docs/benchmarks.md)). Traffic passes through tunnels that use the machine's core, and processors
+differ by up to a factor of 2. Each row ran once, with no failed read and no violated promise.
+
+**200 hosts**, at commit 06a7341. 60 readers choose among 40 files with a Zipf exponent of 2.5, so over 40 read the same file at any time, as the most
+popular file has among 300 readers with an exponent of 1. Plain TCP runs between hosts whose peers also serve reads.
+
+| links, Mbit/s | phase | goal | reads | p50 | p99 | plain TCP: p50, p99 |
+|---|---|---|---|---|---|---|
+| 200 | 160 of 800 peers power off silently in 420 s | 1.15 | 489 | 1.10 | **1.28** | 1.45, 2.39 |
+| 200 | Quiet | | 157 | 1.07 | 1.22 | 1.21, 1.75 |
+| 130 | The same hosts power off in 190 s, with no writer and no plain TCP | 1.15 | 179 | 1.05 | **1.10** | |
+| 200 | 60 readers start one file at once | 1.3 | 60 | 1.06 | 1.07 | 1.01, 1.36 (idle hosts) |
+| 200 | 200 readers likewise | 1.3 | 200 | 1.20 | 1.21 | |
+
+**The goal is missed at 200 Mbit/s, where the one core is the limit, and met at 130.** At 200 Mbit/s the p99 was 1.15 on hosts whose
+core was below 70% busy during the read, and 1.30 on those above 90%, which made a third of the reads. On a smaller cluster, three quarters of
+a reading host's CPU time was the tunnel and the kernel.
+
+At 200 Mbit/s, every chunk had 3 to 6 copies within 90 s of the last departure, and 6 from the return on. An idle peer had at most 40 neighbors,
+and the largest on a host had 16 MiB resident (median).
+
+**1,000 hosts** ran only commit 4e3ed20, whose scheduler has neither the rate floor nor the count of requests in transit. 300 readers
+chose among 200 files with an exponent of 1, on 200 Mbit/s links.
+
+| phase | goal | reads | p50 | p99 | plain TCP: p50, p99 |
+|---|---|---|---|---|---|
+| 800 of 4,000 peers power off silently in 600 s | 1.15 | 3,169 | 1.03 | **1.42** | 1.07, 1.23 |
+| Quiet | | 686 | 1.04 | 1.34 | 1.06, 1.15 |
+| All 300 readers on one file | 1.3 | 300 | 1.30 | **1.31** | 1.01, 1.07 |
+
+Every chunk ended at 5 or 6 copies. The last reads of three lost machines are unknown. An idle peer had at most 40 neighbors, 19 MiB
+resident and 1.5 KB/s of traffic, against 18 MiB and 1.8 KB/s on 100 hosts.
+
+## Crowds
+
+Simulated, with the real scheduler and one file: `SCENARIOS="flash stag dense" cargo test --release -p heronfs-exchange --
+--ignored --nocapture`. Each figure is a p99. A crowd's slowdown still grows with its size, because its readers need nearly all of
+each other's uplinks, and a block needs more hops to reach them.
+
+| readers | 200 Mbit/s, 20 ms queues | 200 Mbit/s, 150 ms queues and busy hosts | 1 Gbit/s |
+|---|---|---|---|
+| 40 at once, 256 MiB | 1.02 | 1.06 | 1.04 |
+| 300 at once | 1.04 | 1.16 | 1.14 |
+| 50 that start within the time of one read, 512 MiB | 1.03 | 1.09 | 1.09 |
+| 120 likewise, with 3 holders instead of 6 | 1.21 | 1.30 | 1.23 |
+| 24 likewise, a quarter behind a 20 ms uplink queue (`lagging`) | 1.02 | 1.03 | 1.14 |
+| The same with 100 ms (`uploading`) | 1.13 | 1.10 | **3.3** |
+
+The 3.3 is a read whose link needs 4.5 s. It spends 1.1 s on its start, and loses packets in 5 ms downlink queues; with deep ones it is
+about 1.9. These readers have a peer on their host, which tells them the link's capacity. Without one, that figure is about 6.
+
+## One reader on loopback
+
+Idle, at commit 43a7a99, on a processor with VAES but without AVX-512, 8 peers on tmpfs, with TLS and verification. Each result
+is the median of 3 runs, with their range: `TMPDIR=/dev/shm heronfs-bench loopback --peers 8 --size 2GiB --range-reads 500`.
+
+| figure | goal | result |
+|---|---|---|
+| `cat` to `/dev/null` | 4 GB/s | 4.74 GB/s (3.98 to 4.81) |
+| Core-seconds per GB, reader | 0.75 | **0.97** (0.96 to 1.16) |
+| Core-seconds per GB, holders | 0.75 | **0.90** (0.88 to 0.99) |
+| `cat` into a pipe whose reader checks every byte | | 1.83 GB/s (1.71 to 1.86) |
+| First byte after process start | 20 ms | 9.2 ms (8.4 to 10.3) |
+| 256 KiB range through the library, p50 and p99 | 2 ms | 1.03 (0.98 to 1.06) and 1.80 ms (1.55 to 1.88) |
+| 256 KiB range as a process, p50 and p99, on three guests (commit 06a7341) | 10 ms | 7.4 and 9.8, 8.7 and **10.9**, 10.3 and **15.7** ms |
+| Bytes received for that range, library and process | 1.4 times | 1.27 and 1.32 times |
+| `put` of 2 GiB, 6 copies | | 0.66 GB/s (0.65 to 0.69), for 1.9 core-seconds per GB at the writer and 14.6 at the holders |
+| One 16 KiB file through the library, write and read | | 3.5 and 1.2 ms |
+
+The CPU goals are missed on this processor (Zen 3). AES-GCM, BLAKE3 and the system calls that move the bytes take 0.71 core-seconds
+per GB at the reader and 0.80 at the holders. On a Zen 5, with AVX-512, the totals are 0.65 (0.62 to 0.80) and 0.65 (0.60 to 0.70), on 6
+cores of a shared machine. The rate depends on the guest: commit 06a7341 read 3.4 and 3.9 GB/s on two slower ones. On the first of
+those, in one run, the first byte took 10.5 ms and the range through the library had a p50 of 1.3 and a p99 of **2.5** ms. A short `cat`
+is bound by process start, page faults and four handshakes.
+
+## Writes and small files
+
+16 peers on 200 Mbit/s links, 6 copies on tmpfs: `testbed/transfers SCENARIO`, before commit 9016425 changed the replacement of holders.
+Up to 12 clusters ran at once on the idle machine.
+Every run is listed.
+
+| slowdown | goal | idle | 6 cores of a loaded machine |
+|---|---|---|---|
+| `put`, 512 MiB | 1.15 | 1.02, 1.03, 1.03 | 1.12, 1.05, 1.02 |
+| 64 MiB | 1.15 | 1.03, 1.03, 1.03 | 1.04, 1.03, 1.05 |
+| 2 GiB | 1.15 | | 1.02 |
+| 512 MiB at 1 Gbit/s | 1.15 | 1.04, 1.14, 1.13 (load 12) | **1.60, 1.35**, 1.11, **1.18**, 1.07, 1.04 |
+| `put-concurrent --peer-count 100`: the slowest of 4 writers | 1.15 | 1.04 to 1.10 in 7 runs; **1.48 to 1.51** in 3, for an unknown reason | |
+| `put-slow`: a holder falls to 5% of its rate | | 1.12, 1.09, 1.09 | 1.10, 1.15, 1.09 |
+| `put-power-off`: a holder loses power | | | 1.05, 1.06, 1.02 |
+
+When 40 of the 200 hosts write at once, their 6 copies need 1.2 times the capacity of all links, and the median slowdown is 2.9.
+
+| `small-files`, 10,000 of 16 KiB, idle, commit 43a7a99 | heronfs | MooseFS |
+|---|---|---|
+| `put -r` | 7.5, 7.5, 7.9 s | 52.8, 56.3, 57.2 s |
+| `get -r` | 4.9, 4.8, 5.0 s | 12.6, 13.4, 13.8 s |
+
+The link needs 6.9 s for these files; `get -r` is faster because the peer on the reader's host has some of them.
+
+While every link is full, a repair slows other flows by 1.04 to 1.39, and by 5.3 without storm control (`repair-busy`, loaded, at
+commit de2a06d).
+
+## The mount and S3
+
+Idle, at commit 63343bb. `night`, seed 1, one run each, with `--system heronfs_mount` and `--system heronfs_s3`. The goal is to
+be within 5% of `cat`. No read failed.
+
+| reads that overlap the shutdown | p50 | p99 | slowest |
+|---|---|---|---|
+| Mount (399) | 1.02 | 1.08 | 1.09 |
+| S3 (405) | 1.02 | 1.05 | 1.06 |
+
+| loopback, three runs | goal | GB/s |
+|---|---|---|
+| Mount, `cat` of 2 GiB, which reads 256 KiB at a time | 1.5 | 1.57 to 1.98 |
+| Mount, `dd` with 1 MiB reads | 1.5 | 2.9 to 3.3 |
+| Mount, `dd` with 128 KiB reads | 1.5 | 1.27 to 1.44 |
+| S3 GET of 256 MiB (`tests/benchmark_s3.py`) | 1.5 | 1.57 (1.47 to 1.63) |
+| S3 PUT of 256 MiB; `put` of the same file | | 0.41 to 0.45; 0.56 to 0.64 |
+
+On 8 loopback peers with 6 copies, one run each: `TESTBED_COPY_COUNT=6 testbed/benchmark-mount --system NAME`. The other
+systems ran earlier, on another machine of the same size. A delete is a quorum read and a quorum commit. Small reads are
+now about 1.4 times as fast as in this table (loaded, 5 alternating runs).
+
+| workload | heronfs | MooseFS 3.0.117 | SeaweedFS 4.18 |
+|---|---|---|---|
+| Sequential write, MB/s | 461 | 324 | 284 |
+| Sequential read, MB/s | 1,060 | 284 | 283 |
+| Mapped read, MB/s | 1,284 | 759 | 685 |
+| 4 KiB random reads per second | 2,787 | 3,275 | 1,968 |
+| 4 KiB random writes per second | 11,450 | 4,250 | 3,156 |
+| Small files created per second | 183 | 202 | 153 |
+| Small files read per second | 525 | 1,106 | 425 |
+| Entries listed with `stat` per second | 15,959 | 21,470 | 26,916 |
+| Files deleted per second | 321 | 1,912 | 434 |
+
+## A night at campus scale
+
+Simulated, with the product's peer code at commit 3c58b08: 4,000 peers in 40 buildings, 24,000 files (60 TB), 300 readers, and 800 silent
+departures in 10 minutes: `heronfs-sim campus --buildings 40 --first-seed 101 --seeds 20 night`. The link model runs the product's
+storm control. The readers are a fixed load on it, so their slowdown is not simulated. Seeds 101 to 104 also meet every goal
+on the current code, whose moves do not ask the index.
+
+| figure, 20 seeds | goal | equal disks | disks sized 4:2:1 (seeds 1 to 20) |
+|---|---|---|---|
+| Chunks lost | 0 | 0 | 0 |
+| Files unreadable at any time | at most 1 | 1 on one night | 1 on two nights |
+| Every chunk with a live copy back at 3, after the last departure | 300 s | 10 to 61 s | 10 to 84 s |
+| Repair traffic, at 1.00 pulls for each missing copy | 1.6 TB | 1.03 to 1.47 TB | 0.97 to 1.47 TB |
+| Every count 3 to 6 after the last return; the last move | 300 s | 6 s; 68 s | 6 s; 64 s |
+| Moves in the morning | | 0.49 to 0.72 TB | 0.43 to 0.68 TB |
+| Pulls and drops in the next 30 minutes, with a 20 s restart | 0 | 0 | 0 |
+| Failed reads of 340,000; refused writes of 71,000 | 0; 0 | 0; 0 | 0; 0 |
+| Longest stall of an index; longest write | 2 s | 0.83 s; 1.0 s | 0.84 s; 1.7 s |
+
+**The limit of one file is not a guarantee.** From the time that peers are sole holders, about one night in 140 has more than one
+unreadable file, and one in 90 with uneven disks; the mean is 0.06 to 0.07 files a night. It happens where most neighbors of one stretch of
+the ring leave, and two of the rest lose power within seconds. Such a file is readable again when they return.
+
+| variant, without a morning | seeds | repair, TB | back at 3, s | unreadable files |
+|---|---|---|---|---|
+| A flat network (seeds 201 to 220) | 20 | 0.96 to 1.28 | 11 to 73 | 0 |
+| A shutdown notice | 20 | 0.98 to 1.38 | 0 to 36 | 0 |
+| Mostly the same machines (estimated: one file in 1,400 nights) | 20 | 0.18 to 0.36 | 3 to 67 | 0 |
+| One building at once | 20 | 0 | | 0 |
+| 10,000 peers, 150 TB | 1 | 2.83 | 16 | 1 |
+| Three neighbors within 6.2 s (`--schedule`) | 1 | 1.18 | 45 | 0 |
+| 5 copies (estimated: 0.18 files a night) | 2 | 4.1 | 30 to 34 | 0 |
+| Pull below 4 (estimated: one file in 800 nights) | 2 | 7.3 to 7.4 | 35 to 45 | 0 |
+
+A day with 15% laptops (`simulate --buildings 40 day`, one seed) moved 575, 109 and 44 GB in successive hours. None of 102,383 reads failed
+and none of 21,341 writes was refused.
+
+An idle peer with up to 100 chunks has at most 48 neighbors and sends 479, 468, 470 and 471 bytes of messages a second among 100, 1,000, 4,000
+and 10,000 peers (`simulate idle`).
+
+On one seed, the naive rule (whoever sees a shortage pulls, whoever sees a surplus drops) left 1,665 files unreadable and lost 388 chunks,
+against none:
+
+![Copy counts and repair traffic over a night and a morning](../docs/images/night-and-morning.png)
+
+```sh
+target/release/heronfs-sim campus --timeline default.csv night --quiet-seconds 0
+target/release/heronfs-sim campus --timeline naive.csv --policy naive night --quiet-seconds 0
+python3 harness/heronfs-sim/scripts/plot_night.py default.csv naive.csv docs/images/night-and-morning.png   # needs matplotlib
+```
+
+## Real processes on one machine
+
+64 KiB chunks, at commit d0d7305: `heronfs-bench scale --peers N --idle-seconds 90 idle` in a network namespace, from 20 s after the upload.
+The first row adds `--chunks-per-peer 22000 --file-bytes 40000000`. One run each; medians, with the maximum in parentheses.
+
+| peers | chunks for each | RSS, MiB (goal 20) | CPU, % of a core (goal 0.3) | sent, mean KB/s (goal 10) |
+|---|---|---|---|---|
+| 24 (current code) | 22,000 | 16.4 (17.4) | 0.16 (0.20) | 1.2 |
+| 100 | 100 | 14.7 (18.4) | 0.13 (0.20) | 1.7 |
+| 1,000 | 100 | 14.4 (19.6) | 0.13 (0.21) | 1.5 |
+| 4,000 | 100 | 14.2 (19.2) | 0.11 (0.22) | 1.5 |
+
+- The CPU time is that of wake-ups, whose cost nearly doubles while every core is busy. The maximum was then **0.36%** among 100 peers,
+  and **0.41%** among 24 with 22,000 chunks. A peer with 65,000 chunks had **20.5** MiB.
+- No peer had more than 40 near neighbors; long links add at most 8. A peer with 22,000 chunks restarts in 0.05 s, and its 20 s absence
+  copies nothing.
+- The low CPU time delays reclaim: among 4,000 peers a holder asks for dead blobs every 66 minutes on average.
+
+`night` pauses 800 of 4,000 peers at random times and then restarts them, on a loaded machine. It has 4 readers and one writer of 68 KiB
+files, and loopback has no storm control.
+
+| figure | goal | 600 s, 100 chunks each, commit d0d7305 | 120 s, 25 chunks each, current code |
+|---|---|---|---|
+| Chunks without a live copy | 0 | 0 | 0 |
+| Back at 3 after the last departure | 300 s | 3.4 s | 3.0 s |
+| Pulls for each missing copy | 1.05 | 1.00, of 1,358 | 1.00, of 292 |
+| Failed writes; the longest | 0; 2 s | 0 of 4,543; 1.4 s | 0 of 1,092; 0.8 s |
+| Failed reads; p99 | 0 | **4** of 43,549; 0.3 s | 0 of 13,304; 0.09 s |
+| Every count 3 to 6 after the return; the last move | 300 s | 8 s; 99 s | 5 s; 51 s |
+| Time observed without a pull or a drop after that | | 120 s | 40 s |
+
+The four reads failed in the morning, when the receivers of moves overloaded the index, which they no longer ask. The 600 s night has not
+run on the current code.
+
+- `growth`, from 9 peers to 300 under read load, twice on 32 cores, 24 of which ran other work: copies and voters moved in 49 s, none of 4,618 reads failed,
+  and the first 9 could be killed. **It did not pass on 8 loaded cores.** In one run 4 of 11 reads failed with an unavailable index. In
+  another, 18 of 2,500 segments had 5 copies instead of 6 when it was stopped after 380 s.
+- The testbed's `morning.toml` passes: counts were in range 11 s after the last return, and none of 555 reads failed.
+
+## The index
+
+18 peers on a half-busy machine, one run: `cargo test --release -p heronfs --test cluster -- --ignored measure_large_volume --nocapture`.
+
+| figure | result |
+|---|---|
+| Stall after a silent loss of the leader, also with two more voters | 0.61 to 0.87 s |
+| `stat` with 1,000 and 1,000,000 files | 1.0 and 1.0 ms |
+| First page of `ls` with 1,000 and 1,000,000 files | 3.3 and 3.5 ms |
+| Replacement of 1 to 3 voters with 1,000,000 files | 9 to 14 s |
+
+## Operations
+
+| figure, measured | result |
+|---|---|
+| Rolling restart, one power-off and one retirement on 10 one-core virtual machines under systemd, following [deployment.md](../docs/deployment.md) | 0 of 2,088 reads and 0 of 521 writes failed; the slowest 32 MiB read took 0.98 s |
+| A removed grant or a revoked credential is refused by a holder; by a sharing reader (3 peers; `cargo test -p heronfs --test cluster capabilities -- --nocapture`) | 0.02 s; 10 s |
+| The dashboard in Chromium, from its start until 4,000 real peers are drawn (loaded, 3 runs; `python tests/benchmark_dashboard.py --peers 4000`). The files at risk follow when its first `fsck` ends, which was not timed | 1.5 to 2.7 s |
+
+## Faults
+
+| check | command | result |
+|---|---|---|
+| Simulator, commit 13c864b (simulated) | `heronfs-sim --count 10000` | No violation in 337,388 faults and 2.2 million operations. After the faults, a write succeeded within 25 s (median 0.16 s) and every chunk had 3 to 6 copies within 97 s (median 6.3 s). 2.5 core-hours. |
+| Simulator with edits that share blobs, commit d063bbf (simulated) | `heronfs-sim --count 2000` | No violation in 68,841 faults and 422,476 answered operations. After the faults, a write succeeded within 25 s and every chunk had 3 to 6 copies within 99 s. |
+| Independent check through the CLI, the mount and S3, by a model reviewer | `tests/audit` ([guarantees.md](../docs/guarantees.md)), 30 and 50 peers | No violation in 88 faults and 61,467 operations at commit 9016425, with split rings, shutdowns of half of the peers and congestion, nor in 18 and 12,589 at d063bbf. All 15 scenarios pass at 9016425, and the 4 that were repeated pass at d063bbf. |
+| Real processes for 5 minutes, commit 9016425 | `heronfs-bench faults DIR --seed 203 --duration 5m --peers 30 --mount-clients 2 --s3-clients 2 --partitions` | No violation in 26 faults and 12,716 operations, of which 2,258 were acknowledged writes. |
+| Real processes for 30 minutes, commit 08f7728 | `heronfs-bench faults DIR --seed 2 --duration 30m --peers 20 --mount-clients 2 --s3-clients 2 --partitions` | No violation in 149 faults and 143,361 operations, of which 27,129 were acknowledged writes. The disks had 3 copies again within 3.2 s. |
+| `mixed.toml`, commit 13c864b | `testbed/run testbed/workloads/mixed.toml --seed N`; warm: `TESTBED_WARM_CACHE=1`, `--system heronfs_mount` or `heronfs_s3` | No violation and no failed write on seeds 1 to 5, cold and warm (4,615 reads). Reads through a mount that overlap an overwrite fail with `ESTALE`, as specified. |
+| Power cuts, commit d3d46ee | `scripts/run-host`, `write-until-cut` and `verify-cuts` | 10 hosts lost power together 20 times under 10 writers. Every acknowledged file was intact. |
+| Removed safety mechanisms | `tests/check_mutations.py` | A test fails for each of 12. |
+| Fuzzing | `fuzz/run` | 10 targets for 10 minutes each, no panic, at most 136 MiB. |
