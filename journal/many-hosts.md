@@ -227,9 +227,48 @@ with the cache's socket sees the host's downloads, so the other three thought th
 
 The 4 peers of a host take each other for the disk's owner. That was left on, and the second run met the goal with it.
 
+## 1,000 hosts at 120 Mbit/s
+
+One run at 1f4154f: one core and 4 peers on each host, 400 files of 1 to 2 GB (601 GB, 143,397 chunks), 500 readers with Zipf popularity and
+4 writers. The dataset is 1% of 60 TB, so the cache was 512 MiB. Disks were capped at 18 MiB/s and delivered 151 Mbit/s. They had 20 IOPS
+instead of 18, because a cap of 18 gave only about 10 in a test. The peers were restarted after the preload, under the link limit.
+
+| phase | reads | p50 | p90 | p99 | max | plain TCP p50, p99 |
+|---|---|---|---|---|---|---|
+| One file, disks uncapped for the first 10 to 50 s | 300 | 1.069 | 1.080 | 1.090 | 1.13 | 1.006, 1.030 (idle) |
+| First read of each reader | 500 | 1.050 | 1.106 | 1.156 | 1.27 | 1.28, 2.10 |
+| 200 hosts power off silently in 600 s | 3,192 | 1.064 | 1.122 | **1.189** | 1.28 | 1.35, 2.24 |
+| The same, reads with under 10% from their own host | 3,153 | 1.064 | 1.122 | **1.189** | 1.28 | |
+| Repair | 926 | 1.075 | 1.141 | 1.208 | 1.28 | 1.44, 2.57 |
+| Audit: 400 different files at once, on 800 hosts | 400 | 1.027 | 1.039 | 1.054 | 1.25 | |
+| One file again, with capped disks, on 800 hosts | 300 | 1.134 | 1.136 | 1.150 | 1.17 | |
+
+**The shutdown missed 1.15, and the crowd has no margin.** The caps were applied late, so the crowd was repeated after the audit, on a
+file of 1.08 GB that the audit had read. In the shutdown, holders on other hosts supplied 75% of the bytes, readers and caches 24%, and the own host 1%.
+
+No read failed and no promise was violated, also among 76 writes, 20 deletes and 654 reads of small files. The shutdown left 251 chunks
+with 2 copies and none with fewer. With those hosts still off, 9 remained after 90 s and none after 220 s, and the counts then stayed the
+same. Three VMs were lost late in the run; every reader's records were collected. The largest peer had 240 MiB resident.
+
+The disks and the cores were not the limit: in the shutdown their p99 samples were 102 of 151 Mbit/s and 77%. The slowdown follows the
+reader's own uplink, which serves other readers as a holder and as a sharing reader:
+
+| the host's upload during the read, Mbit/s | reads | p50 | p99 |
+|---|---|---|---|
+| 20 to 40 | 438 | 1.037 | 1.116 |
+| 40 to 60 | 677 | 1.046 | 1.146 |
+| 60 to 80 | 767 | 1.063 | 1.144 |
+| 80 to 100 | 846 | 1.085 | 1.186 |
+| 100 to 120 | 375 | 1.106 | 1.245 |
+
+Of the 120 reads above 1.15, 107 ran on a host that sent at least 80 Mbit/s, and 67 were of the most popular file. That file had a p99 of
+1.242, the others 1.167. The p99 rose from 1.154 to 1.230 as hosts left. This is a correlation, and one has misled before. The experiment
+to run next is to keep the uplink of a downloading host below its capacity, so that its requests and acknowledgements do not queue.
+
 ## Open findings
 
 - On 10 hosts whose cores were saturated by 10 concurrent `put`s, 11% of the chunks had 7 to 15 copies. The disks were capped right
   afterwards, and stayed saturated for over a minute with little traffic, most likely by the witnesses' re-hashes. Five reads in that time
   had 1.76. The later change that keeps holders with saturated disks in the chain was not tried on this case.
-- A write of 1 to 8 MiB took 7 s (median) at 20 IOPS beside the readers.
+- A write of 1 to 8 MiB took 7 s (median) at 20 IOPS beside the readers on 200 hosts, and 10 s, at most 25 s, on 1,000.
+- `fsck` of the 400 files on 1,000 hosts had not finished when it was stopped after 20 s.
