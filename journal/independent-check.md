@@ -232,7 +232,7 @@ overlap. It also ran shells, git, SQLite, make, vim and rsync on two mounts.
 | 7619340 | run | 12 | 30 | 256 KiB | 5,419 | 747 | 19 | 0 |
 | 7619340 | mounts | 12 | 9 | 256 KiB | | | 12 | 0 |
 
-| promise | result on 7619340, after the last fix |
+| promise | result on 7619340 |
 |---|---|
 | 3 copies at the acknowledgement | Held, counted on disk for 191 uploads. |
 | Durability | Held, also through a power cut of every host that discarded unsynced writes. |
@@ -241,7 +241,7 @@ overlap. It also ran shells, git, SQLite, make, vim and rsync on two mounts.
 | Availability with two failed peers | **One append was refused**; see below. |
 | Access | Held, also with a warm cache whose peer was paused during the revocation. |
 
-15 of the 17 scenarios were repeated on 7619340 and pass, but the two for warm caches only at the second attempt (see below). Before the fixes,
+16 of the 17 scenarios were repeated on 7619340 and pass, but the two for warm caches only at the second attempt (see `cache warm` below). Before the fixes,
 58 readers of one file on 68 hosts all got the right bytes while a relay was paused and a peer was killed.
 
 ## Findings that are fixed
@@ -258,13 +258,13 @@ overlap. It also ran shells, git, SQLite, make, vim and rsync on two mounts.
 | Two mounts both renamed one directory, in 30 of 30 trials. | The kernel completed the second rename by itself. | 16760e9 |
 | `mkdir` below a replaced directory failed with `ESTALE`. | The kernel does not restart it after its last lookup. | 16760e9 |
 | 7 of 1,264 concurrent opens reached a replaced directory; now 0. | The first thread ended the verification for all. | 8a2f251 |
+| `cache warm` exited 4 under load, which failed both cache scenarios once. | One missed greeting of 0.3 s was final. | After 7619340; checked only with a pause of 2 s. |
 
 ## Open
 
 - **An append failed with `EIO` after 30 s** while one peer accepted no connections and one had a frozen disk. It was refused, and its bytes were
   kept for recovery. It had raced with another append at a retention of 0, so it may have waited for copies of a reclaimed base; that is not
   confirmed. 195 plain uploads under the same two faults took at most 1.9 s. With two other reachability faults, uploads took up to 25 s.
-- **`cache warm` exits 4 if the local peer misses one greeting of 0.3 s.** That failed both cache scenarios once under load.
 - **Directory names are cached for 1 s.** In random sequences that alternate between two mounts, about 0.4% of the calls differ from a local
   directory, mostly by their error. `cp FILE DIR` can write to the renamed directory. No caching would cost a quorum read for each path component.
   One such run did not end within 98 s. Its stack was lost, and 54 further runs ended.
