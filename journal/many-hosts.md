@@ -243,7 +243,7 @@ instead of 18, because a cap of 18 gave only about 10 in a test. The peers were 
 | Audit: 400 different files at once, on 800 hosts | 400 | 1.027 | 1.039 | 1.054 | 1.25 | |
 | One file again, with capped disks, on 800 hosts | 300 | 1.134 | 1.136 | 1.150 | 1.17 | |
 
-**The shutdown missed 1.15, and the crowd has no margin.** The caps were applied late, so the crowd was repeated after the audit, on a
+**The shutdown missed 1.15, and so did the capped crowd, with 1.1503.** The caps were applied late, so the crowd was repeated after the audit, on a
 file of 1.08 GB that the audit had read. In the shutdown, holders on other hosts supplied 75% of the bytes, readers and caches 24%, and the own host 1%.
 
 No read failed and no promise was violated, also among 76 writes, 20 deletes and 654 reads of small files. The shutdown left 251 chunks
