@@ -95,5 +95,5 @@ became scheduled. The division of the link between processes went with the host 
 
 Reading cached blocks at send time took loopback from 1.9 to 2.3 GB/s, together with 512 assigned blocks. The rest of the gap to 3.6 is not
 traced. With 512 blocks and the dearer hedges, `disks` went from a p99 of 1.12 at 1.16 disk bytes per byte to 1.14 and 1.15 at 1.06; the two
-changes were not separated. The run of seed 2 was chained with two other workloads, exceeded a 350 s limit, and left no output. The sweep,
+changes were not separated. The run of seed 2 was chained with two other workloads, exceeded a 350 s limit, and left no output; its repeat had 1.149. The sweep,
 `disks_owners`, `flash`, `dusk`, `gigabit` and `skew` ran before those two changes.
