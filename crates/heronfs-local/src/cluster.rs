@@ -152,9 +152,19 @@ impl LocalCluster {
         self.directory().join("env")
     }
 
-    /// Returns the environment variables of an administrator's client.
+    /// Returns the seeds and, if none of them is live, a peer that is: a new client needs one.
+    fn list_client_seeds(&self) -> impl Iterator<Item = SocketAddr> {
+        let live_addresses = self.peers.iter().filter(|it| it.is_live()).map(LocalPeer::address);
+        let fallback = match live_addresses.clone().any(|address| self.seeds.contains(&address)) {
+            true => None,
+            false => live_addresses.min(),
+        };
+        self.seeds.iter().copied().chain(fallback)
+    }
+
+    /// Returns the environment variables of an administrator's client that starts now.
     pub fn build_client_environment(&self) -> Vec<(&'static str, OsString)> {
-        let seeds: Vec<_> = self.seeds.iter().map(SocketAddr::to_string).collect();
+        let seeds: Vec<_> = self.list_client_seeds().map(|seed| seed.to_string()).collect();
         vec![
             ("HERONFS_CREDENTIAL", self.admin_credential_path().into()),
             ("HERONFS_SEEDS", seeds.join(",").into()),

@@ -81,6 +81,18 @@ fn group_replaces_failed_voters_until_none_of_the_first_remains() {
 }
 
 #[test]
+fn index_is_found_after_every_seed_has_failed() {
+    let cluster = TestCluster::start(14);
+    for (index, peer) in cluster.peers().iter().enumerate() {
+        if cluster.seeds().contains(&peer.address()) {
+            cluster.kill_peers(&[index]);
+            wait_for_voters(&cluster, 9);
+        }
+    }
+    cluster.run(&["mkdir", "/data/directory"]).expect_success();
+}
+
+#[test]
 fn two_of_three_voters_with_damaged_index_files_are_restored() {
     let cluster = TestCluster::start(3);
     cluster.put("/data/file", b"content");
