@@ -2,6 +2,7 @@
 
 import json
 import os
+import re
 import shutil
 import signal
 import time
@@ -74,8 +75,10 @@ def test_page_shows_a_shutdown_and_its_repair_and_renders_markup_as_text(browser
             assert count_elements(browser, "#peers tbody tr") == 1
             assert f"{MARKUP_ZONE}\tonline" in get_text(browser, "#peers")
             assert "1 of 4 peers; 1 online" in get_text(browser, "#peer-totals")
-            assert "MB/s" in browser.execute_script(
-                "return document.getElementById('repair-chart').textContent"
+            # The unit of the axis depends on how long the new peer took to answer a crawl.
+            script = "return document.getElementById('repair-chart').textContent"
+            wait_until(
+                lambda: re.search("[kM]B/s", browser.execute_script(script)), "a repair rate"
             )
 
         assert browser.title == "heronfs"

@@ -64,6 +64,8 @@ struct PeerAnswer {
     #[serde(skip)]
     counters: PeerCounters,
     #[serde(skip)]
+    uptime_seconds: u64,
+    #[serde(skip)]
     time: f64,
 }
 
@@ -88,8 +90,12 @@ impl RingReport {
             let (contact, answer) = (status.summary.contact, PeerAnswer::new(status, now));
             let previous_row = previous_rows.remove(&contact.peer_id);
             self.join_count += u64::from(previous_row.as_ref().is_none_or(|row| !row.is_online));
-            if let Some(previous) = previous_row.and_then(|row| row.answer) {
-                sample.repair_bytes_per_second += answer.compute_pull_rate(&previous);
+            let previous = previous_row.and_then(|row| row.answer);
+            if let Some(last_crawl) = self.history.back() {
+                sample.repair_bytes_per_second +=
+                    answer.compute_pull_rate(previous.as_ref(), last_crawl.time);
+            }
+            if let Some(previous) = previous {
                 self.loss_count += u64::from(answer.may_have_lost_copies(&previous));
                 has_upload |= answer.counters.uploaded_bytes > previous.counters.uploaded_bytes;
             }
@@ -161,6 +167,7 @@ impl PeerAnswer {
             warnings: status.warnings.clone(),
             incarnation: status.incarnation,
             counters: status.counters,
+            uptime_seconds: status.uptime_seconds,
             time,
         }
     }
@@ -171,17 +178,17 @@ impl PeerAnswer {
             || self.warnings.len() > previous.warnings.len()
     }
 
-    /// Returns the bytes per second that the peer has pulled since `previous`.
-    fn compute_pull_rate(&self, previous: &Self) -> f64 {
-        // A restart resets the counter.
-        let is_same_process = self.incarnation == previous.incarnation;
-        let baseline = if is_same_process { previous.counters.pulled_bytes } else { 0 };
-        let pulled_bytes = self.counters.pulled_bytes.saturating_sub(baseline);
-        if self.time > previous.time {
-            pulled_bytes as f64 / (self.time - previous.time)
-        } else {
-            0.0
-        }
+    /// Returns the bytes per second that the peer has pulled since `previous`. A new or restarted
+    /// peer can finish a repair before its first answer, so its bytes count from its start.
+    fn compute_pull_rate(&self, previous: Option<&Self>, last_crawl_time: f64) -> f64 {
+        let (start_time, start_bytes) = match previous {
+            Some(previous) if previous.incarnation == self.incarnation => {
+                (previous.time, previous.counters.pulled_bytes)
+            }
+            _ => (last_crawl_time.min(self.time - self.uptime_seconds as f64), 0),
+        };
+        let pulled_bytes = self.counters.pulled_bytes.saturating_sub(start_bytes);
+        if self.time > start_time { pulled_bytes as f64 / (self.time - start_time) } else { 0.0 }
     }
 }
 
@@ -190,4 +197,36 @@ fn serialize_values<S: Serializer>(
     serializer: S,
 ) -> Result<S::Ok, S::Error> {
     serializer.collect_seq(peers.values())
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn build_answer(process: u64, uptime_seconds: u64, pulled_bytes: u64, time: f64) -> PeerAnswer {
+        PeerAnswer {
+            used_bytes: 0,
+            capacity_bytes: 0,
+            version: String::new(),
+            credential_name: String::new(),
+            warnings: Vec::new(),
+            incarnation: Incarnation(process),
+            counters: PeerCounters { pulled_bytes, ..PeerCounters::default() },
+            uptime_seconds,
+            time,
+        }
+    }
+
+    #[test]
+    fn pull_rate_includes_the_bytes_before_the_first_answer_of_a_process() {
+        let previous = build_answer(1, 50, 400, 100.0);
+        for (previous, answer, expected) in [
+            (Some(&previous), build_answer(1, 52, 1000, 102.0), 300.0),
+            (Some(&previous), build_answer(2, 1, 1000, 102.0), 500.0),
+            (None, build_answer(1, 0, 1000, 102.0), 500.0),
+            (None, build_answer(1, 100, 1000, 102.0), 10.0),
+        ] {
+            assert_eq!(answer.compute_pull_rate(previous, 100.0), expected);
+        }
+    }
 }
