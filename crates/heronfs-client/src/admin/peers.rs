@@ -1,6 +1,7 @@
 //! Calls to one peer: status, scrub and retirement.
 
 use std::net::SocketAddr;
+use std::time::Duration;
 
 use futures::FutureExt;
 use futures::future::select_ok;
@@ -11,6 +12,9 @@ use heronfs_proto::control::{Request, Response, Target};
 use super::POLL_INTERVAL;
 use crate::error::expect_reply;
 use crate::{Client, Error, Result};
+
+/// A command waits this long for a peer that refuses connections, as one does while it starts.
+const STARTUP_TIMEOUT: Duration = Duration::from_secs(5);
 
 impl Client {
     /// Returns the view of the peer at `target`.
@@ -25,8 +29,9 @@ impl Client {
         if seeds.is_empty() {
             return Err(Error::Unavailable("no seed name is resolved".to_owned()));
         }
-        let calls = seeds.into_iter().map(|seed| self.get_peer_status(seed).boxed());
-        Ok(select_ok(calls).await?.0)
+        let calls =
+            seeds.into_iter().map(|seed| self.call_starting_peer(seed, Request::GetStatus).boxed());
+        expect_reply!(select_ok(calls).await?.0, Response::Status(status) => *status)
     }
 
     /// Has the peer at `address` re-hash all its chunks, and waits until it is done.
@@ -35,7 +40,7 @@ impl Client {
         address: SocketAddr,
         mut report_progress: impl FnMut(ScrubProgress),
     ) -> Result<ScrubProgress> {
-        let mut response = self.call_peer(address, Request::StartScrub).await?;
+        let mut response = self.call_starting_peer(address, Request::StartScrub).await?;
         loop {
             let progress = expect_reply!(response, Response::Scrub(progress) => progress)?;
             report_progress(progress);
@@ -56,7 +61,7 @@ impl Client {
         address: SocketAddr,
         mut report_progress: impl FnMut(RetireProgress),
     ) -> Result<()> {
-        let mut response = self.call_peer(address, Request::SetRetiring(true)).await?;
+        let mut response = self.call_starting_peer(address, Request::SetRetiring(true)).await?;
         loop {
             let progress = expect_reply!(response, Response::Retire(progress) => progress)?;
             report_progress(progress);
@@ -69,19 +74,38 @@ impl Client {
 
     /// Returns a retiring peer to normal service.
     pub async fn cancel_retirement(&self, address: SocketAddr) -> Result<()> {
-        self.call_peer(address, Request::SetRetiring(false)).await.map(drop)
+        self.call_starting_peer(address, Request::SetRetiring(false)).await.map(drop)
+    }
+
+    /// Sends the first request of a command. The peer may have been started a moment ago.
+    async fn call_starting_peer(&self, address: SocketAddr, request: Request) -> Result<Response> {
+        self.retry_call(address, request, STARTUP_TIMEOUT).await
     }
 
     /// Sends `request` after one poll interval, and repeats it while the peer is unavailable.
     async fn poll_peer(&self, address: SocketAddr, request: Request) -> Result<Response> {
-        let deadline = BootTime::now() + self.timeout();
+        tokio::time::sleep(POLL_INTERVAL).await;
+        self.retry_call(address, request, self.timeout()).await
+    }
+
+    /// Repeats `request` for at most `retry_period` while the peer is unavailable.
+    async fn retry_call(
+        &self,
+        address: SocketAddr,
+        request: Request,
+        retry_period: Duration,
+    ) -> Result<Response> {
+        let start = BootTime::now();
+        let (deadline, retry_end) =
+            (start + self.timeout(), start + retry_period.min(self.timeout()));
+        let mut client = self.clone();
         loop {
-            tokio::time::sleep(POLL_INTERVAL).await;
-            let client = self.with_timeout(deadline - BootTime::now());
             match client.call_peer(address, request.clone()).await {
-                Err(Error::Unavailable(_)) if BootTime::now() + 2 * POLL_INTERVAL < deadline => {}
+                Err(Error::Unavailable(_)) if BootTime::now() + 2 * POLL_INTERVAL < retry_end => {}
                 result => return result,
             }
+            tokio::time::sleep(POLL_INTERVAL).await;
+            client = self.with_timeout(deadline - BootTime::now());
         }
     }
 }

@@ -2,6 +2,8 @@
 
 use std::fs::{self, File};
 use std::io::Write;
+use std::net::TcpListener;
+use std::thread;
 
 use serde_json::json;
 
@@ -72,4 +74,18 @@ fn retired_peer_holds_nothing_and_every_chunk_keeps_3_copies() {
         "{copy_counts:?}"
     );
     cluster.assert_content("/data/file", &content);
+}
+
+#[test]
+fn status_repeats_a_call_that_a_starting_peer_does_not_answer() {
+    let cluster = TestCluster::start(3);
+    let peer = &cluster.peers()[0];
+    cluster.kill_peers(&[0]);
+    let listener = TcpListener::bind(peer.address()).unwrap();
+    thread::scope(|scope| {
+        let status = scope.spawn(|| cluster.get_status(0));
+        drop((listener.accept().unwrap(), listener));
+        peer.start().unwrap();
+        assert_eq!(status.join().unwrap()["address"], peer.address().to_string());
+    });
 }
