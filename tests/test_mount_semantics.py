@@ -296,8 +296,9 @@ def test_user_with_read_access_cannot_open_for_writing(cluster, prefix, tmp_path
     directory = create_directory(cluster, tmp_path / "mount", prefix)
     directory.write_remote("file", b"content")
     with cluster.start_mount(tmp_path / "mount", "--credential", credential):
-        with expect_errno(errno.EACCES):
-            (directory / "file").read_bytes()
+        for path in (directory / "file", tmp_path / "mount/absent/file"):
+            with expect_errno(errno.ENOENT):
+                path.read_bytes()
         cluster.run("volume", "grant", "data", prefix, "--access", "read")
         assert (directory / "file").read_bytes() == b"content"
         with expect_errno(errno.EACCES):

@@ -128,7 +128,7 @@ fn classify_index_error(error: &IndexError) -> ErrorKind {
             ErrorKind::Conflict
         }
         MoveIntoItself(_) | VersionMismatch { .. } | VolumeNotEmpty { .. } => ErrorKind::Conflict,
-        AccessDenied { .. } | RoleDenied(_) => ErrorKind::PermissionDenied,
+        AccessDenied { .. } | RoleDenied(_) | NoGrant(_) => ErrorKind::PermissionDenied,
         QuotaExceeded { .. } => ErrorKind::QuotaExceeded,
         InvalidPart(_) | InvalidPath(_) | InvalidRequest(_) | LimitExceeded { .. } => {
             ErrorKind::InvalidArgument
@@ -162,6 +162,7 @@ impl From<RoutingError> for Error {
                 Self::Unavailable(cause)
             }
             RoutingError::VolumeNotFound(name) => Self::Index(IndexError::NoSuchVolume(name)),
+            RoutingError::NoGrant(user) => Self::Index(IndexError::NoGrant(user)),
             RoutingError::Rejected(_) | RoutingError::Denied(_) => Self::Denied(error.to_string()),
         }
     }

@@ -20,7 +20,7 @@ fn check_role(identity: &Identity, roles: &[Role]) -> Result<()> {
 
 impl<T: Table> State<T> {
     /// Grants apply to users only: a fleet credential that shares a user's name gains nothing.
-    fn get_access(&self, identity: &Identity) -> Result<Access> {
+    fn get_access(&self, identity: &Identity) -> Result<Access, StorageError> {
         Ok(match identity.role {
             Role::Admin => Access::Write,
             Role::Peer => Access::None,
@@ -51,11 +51,13 @@ impl<T: Table> State<T> {
             Query::GetSequence => Ok(()),
             Query::GetVolume(_)
             | Query::ListVolumesWithUnknownUsers
-            | Query::GetDeletedVolume(_)
-            | Query::GetLastDeletedVolume(_)
             | Query::ListVolumes { .. }
             | Query::ListRevocations
             | Query::GetFeatureLevel => self.check_root_group(),
+            Query::GetDeletedVolume(_) | Query::GetLastDeletedVolume(_) => {
+                self.check_root_group()?;
+                check_role(identity, &[Role::Admin, Role::Peer])
+            }
             Query::GetBlobStatuses(_) => check_role(identity, &[Role::Admin, Role::Peer]),
             _ => self.check_access(identity, Access::Read),
         }
@@ -93,14 +95,38 @@ impl<T: Table> State<T> {
         identity: &Identity,
         result: Result<Reply, IndexError>,
     ) -> Result<IndexResponse, StorageError> {
-        let result = match result {
+        let mut result = match result {
             Ok(Reply::Uploads { blob_ids, .. }) => split_failure(
                 self.check_access(identity, Access::Write)
                     .and_then(|()| self.build_uploads_reply(blob_ids)),
             )?,
             result => result,
         };
+        match &mut result {
+            Ok(Reply::Outcomes(outcomes)) => {
+                for error in outcomes.iter_mut().filter_map(|outcome| outcome.as_mut().err()) {
+                    self.hide_volume(identity, error)?;
+                }
+            }
+            Ok(_) => {}
+            Err(error) => self.hide_volume(identity, error)?,
+        }
         Ok(IndexResponse { sequence: self.header.sequence, result })
+    }
+
+    /// Replaces `error` if it would tell a user without a grant the name of a volume, or that one
+    /// exists.
+    fn hide_volume(&self, identity: &Identity, error: &mut IndexError) -> Result<(), StorageError> {
+        let is_revealing = match error {
+            IndexError::AccessDenied { .. } | IndexError::NoSuchVolume(_) => true,
+            IndexError::RoleDenied(_) => self.header.genesis != Genesis::Root,
+            _ => false,
+        };
+        if is_revealing && identity.role == Role::User && self.get_access(identity)? == Access::None
+        {
+            *error = IndexError::NoGrant(identity.name.clone());
+        }
+        Ok(())
     }
 
     pub fn get_volume_info(&self, identity: &Identity) -> Result<VolumeInfo> {

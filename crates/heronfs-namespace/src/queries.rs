@@ -100,7 +100,7 @@ impl<T: Table> State<T> {
             Query::ListMultipartUploads { start_after, limit } => {
                 Reply::MultipartUploads(self.list_multipart_uploads(*start_after, *limit)?)
             }
-            Query::GetVolume(name) => Reply::Volume(self.get_volume_record(name)?),
+            Query::GetVolume(name) => Reply::Volume(self.get_visible_record(identity, name)?),
             Query::ListVolumes { start_after, limit } => {
                 Reply::Volumes(self.list_volumes(identity, start_after.as_ref(), *limit)?)
             }

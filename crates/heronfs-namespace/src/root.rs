@@ -23,6 +23,16 @@ impl<T: Table> State<T> {
         Ok(record.ok_or_else(|| IndexError::NoSuchVolume(name.clone()))?)
     }
 
+    /// For a user, a volume whose known users exclude it does not exist.
+    pub fn get_visible_record(&self, identity: &Identity, name: &Name) -> Result<VolumeRecord> {
+        let record = self.get_volume_record(name)?;
+        let has_known_users = self.get(&keys::volume_users(record.volume_id))?.is_some();
+        if has_known_users && !self.is_visible(identity, record.volume_id)? {
+            return Err(IndexError::NoSuchVolume(name.clone()).into());
+        }
+        Ok(record)
+    }
+
     pub fn list_volumes(
         &self,
         identity: &Identity,

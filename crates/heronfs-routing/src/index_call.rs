@@ -275,6 +275,7 @@ impl IndexCall {
             Ok(Err(IndexError::NoSuchVolume(name))) => {
                 self.handle_refusal(RoutingError::VolumeNotFound(name));
             }
+            Ok(Err(IndexError::NoGrant(user))) => self.handle_refusal(RoutingError::NoGrant(user)),
             Err(RoutingError::Unavailable { cause, .. }) if self.delivery_count == 0 => {
                 self.last_error = Some(format!("no voter was found; {cause}"));
             }

@@ -70,6 +70,9 @@ pub enum RoutingError {
     /// The root group says that the volume does not exist.
     #[error("volume {0:?} does not exist")]
     VolumeNotFound(Name),
+    /// The root group's answer to the user with this name, for a missing or a hidden volume.
+    #[error("{}", heronfs_proto::index::IndexError::NoGrant(.0.clone()))]
+    NoGrant(String),
     /// The seeds belong to another cluster, or refuse the credential.
     #[error("{0}")]
     Rejected(String),

@@ -43,7 +43,7 @@ impl Client {
 
     async fn find_granted_volume(&self, volume_id: VolumeId) -> Result<Option<VolumeRecord>> {
         let name = match self.query(volume_id, Query::GetVolumeInfo).await {
-            Err(Error::Index(IndexError::AccessDenied { .. } | IndexError::NoSuchVolume(_))) => {
+            Err(Error::Index(IndexError::NoGrant(_) | IndexError::NoSuchVolume(_))) => {
                 return Ok(None);
             }
             reply => expect_reply!(reply?, Reply::VolumeInfo(info) => info.name)?,

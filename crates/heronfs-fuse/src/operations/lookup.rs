@@ -158,7 +158,13 @@ impl FileSystem {
         if let Err(Error::Index(IndexError::NoSuchNode(_))) = result {
             self.get_inode(lookup.location.parent)?.lock_state().is_unlinked = true;
         }
-        let (entry, file) = result.map_err(translate_error)?;
+        let (entry, file) = result.map_err(|error| match error {
+            // Programs search every ancestor for names such as `.git`, and fail on `EACCES`.
+            Error::Index(IndexError::NoGrant(_)) if lookup.location.parent == ROOT_INODE => {
+                Errno::ENOENT
+            }
+            error => translate_error(error),
+        })?;
         lookup.file = file;
         Ok(entry)
     }

@@ -48,8 +48,12 @@ fn each_identity_has_exactly_its_granted_access() {
             group.apply_mutation(build_commit("new", Content::default())).is_ok(),
             access == Access::Write
         );
+        let expected = match (role, access) {
+            (Role::User, Access::None) => IndexError::NoGrant(name.into()),
+            _ => IndexError::RoleDenied(name.into()),
+        };
         for mutation in [build_grant(name, Access::Write), Mutation::SetQuota(None)] {
-            assert_eq!(group.apply_mutation(mutation), Err(IndexError::RoleDenied(name.into())));
+            assert_eq!(group.apply_mutation(mutation), Err(expected.clone()));
         }
         assert_eq!(group.run_query(Query::GetBlobStatuses(Vec::new())).is_ok(), role == Role::Peer);
     }
@@ -70,6 +74,7 @@ fn upload_belongs_to_the_key_that_began_it() {
 #[test]
 fn duplicate_of_a_denied_write_stays_denied_after_a_grant() {
     let mut group = Group::create_volume();
+    group.apply_mutation(build_grant("analyst", Access::Read)).unwrap();
     let request_id = group.create_request_id();
     let request = IndexRequest::Mutate {
         request_id,
@@ -168,6 +173,8 @@ fn root_group_lists_a_volume_only_to_its_latest_users() {
         root.identity = build_identity(Role::User, "analyst");
         let reply = root.run_query(Query::ListVolumes { start_after: None, limit: 10 });
         assert!(matches!(reply, Ok(Reply::Volumes(page)) if page.items.len() == expected_count));
+        let error = root.run_query(Query::GetVolume("data".parse().unwrap())).err();
+        assert_eq!(error, (expected_count == 0).then(|| IndexError::NoGrant("analyst".into())));
     }
     assert_eq!(
         root.run_query(Query::ListVolumesWithUnknownUsers),

@@ -78,4 +78,7 @@ pub enum IndexError {
     NoSuchNode(NodeId),
     #[error("volume {name:?} is not empty: it has {contents}")]
     VolumeNotEmpty { name: Name, contents: String },
+    /// For a user without a grant, this replaces each error that shows whether a volume exists.
+    #[error("permission denied: the volume does not exist, or credential {0:?} has no grant on it")]
+    NoGrant(String),
 }

@@ -6,7 +6,7 @@ use clap::{ArgGroup, Args};
 use heronfs_client::{MemberStatus, RecoveryOutcome};
 use heronfs_proto::index::Mutation;
 use heronfs_proto::path::{Name, PathError};
-use heronfs_proto::{Contact, RingKey};
+use heronfs_proto::{Contact, RingKey, Role};
 use serde_json::{Value, json};
 
 use super::volume::parse_volume_name;
@@ -53,7 +53,13 @@ pub struct RecoverArguments {
 }
 
 pub async fn list_voters(arguments: VotersArguments, context: &Context) -> anyhow::Result<()> {
-    let members = context.connect().await?.list_group_members(arguments.volume.get_key()).await?;
+    let client = context.connect().await?;
+    if let Some(volume) = &arguments.volume.0
+        && client.network().identity().role == Role::User
+    {
+        client.get_volume_info(volume).await?;
+    }
+    let members = client.list_group_members(arguments.volume.get_key()).await?;
     if members.is_empty() {
         let cause = format!("no reachable peer stores the index of /{}", arguments.volume.as_str());
         return Err(heronfs_client::Error::Unavailable(cause).into());

@@ -94,6 +94,43 @@ fn index_enforces_grants_and_roles() {
 }
 
 #[test]
+fn user_without_a_grant_cannot_tell_a_volume_from_a_missing_one() {
+    let cluster = TestCluster::start(3);
+    cluster.put(FILE, b"secret");
+    create_credential(&cluster, "user", "analyst");
+    for command in [
+        "cat /NAME/file",
+        "ls /NAME",
+        "stat /NAME",
+        "du /NAME",
+        "fsck /NAME",
+        "get -r /NAME copy",
+        "put - /NAME/file",
+        "mkdir /NAME/new",
+        "rm -r /NAME/file",
+        "mv /NAME/file /NAME/new",
+        "cp /NAME/file /NAME/new",
+        "versions /NAME/file",
+        "undelete -r /NAME",
+        "volume create NAME",
+        "volume delete NAME",
+        "volume voters NAME",
+        "volume quota NAME 1GB",
+        "volume retention NAME 0s",
+        "volume grant NAME analyst --access read",
+        "volume recover NAME --confirm",
+        "volume recover NAME --force",
+    ] {
+        let [existing, missing] = ["data", "absent"].map(|name| {
+            let command = command.replace("NAME", name);
+            let finished = run_as(&cluster, "analyst", &Vec::from_iter(command.split(' ')));
+            (finished.exit_code(), finished.get_stderr().replace(name, "NAME"))
+        });
+        assert_eq!((existing.0, &existing), (Some(DENIED), &missing), "{command}");
+    }
+}
+
+#[test]
 fn revocation_ends_a_running_read() {
     let cluster = TestCluster::start(6);
     // Larger than the read-ahead, so the read needs the holders after the revocation.

@@ -32,15 +32,15 @@ async fn relayed_query_has_the_rights_of_its_caller_and_an_expired_one_is_not_se
     };
     let stat = build_stat_query(Duration::from_secs(30));
 
-    assert!(matches!(relay_query(stat.clone()).await, Err(IndexError::AccessDenied { .. })));
-    let peer_query = GroupQuery { query: Query::GetBlobStatuses(Vec::new()), ..stat.clone() };
-    assert!(matches!(relay_query(peer_query).await, Err(IndexError::RoleDenied(_))));
+    assert!(matches!(relay_query(stat.clone()).await, Err(IndexError::NoGrant(_))));
     let delegated =
         Request::DelegatedQuery { caller: admin.identity().clone(), query: stat.clone() };
     assert!(matches!(call_peer(delegated).await, Response::Denied(_)));
 
     cluster.run(&["volume", "grant", "data", "analyst", "--access=read"]).expect_success();
     assert!(matches!(relay_query(stat.clone()).await, Ok(Reply::Entry(_))));
+    let peer_query = GroupQuery { query: Query::GetBlobStatuses(Vec::new()), ..stat.clone() };
+    assert!(matches!(relay_query(peer_query).await, Err(IndexError::RoleDenied(_))));
     let expired =
         Request::Index { group: stat.group, request: stat.into(), timeout: Duration::ZERO };
     let expected = IndexError::Unavailable("the request's timeout has expired".to_owned());
