@@ -6,7 +6,7 @@ use std::time::Duration;
 use heronfs_proto::index::{
     Attributes, BlobSlice, Content, Destination, Entry, Layout, Mutation, VersionId,
 };
-use heronfs_proto::{ChunkSize, Hash};
+use heronfs_proto::{BLOCK_BYTES, ChunkSize, Hash};
 
 use super::splice_plan::SplicePlan;
 use super::{Copies, list_chunks_in_ranges};
@@ -58,10 +58,19 @@ impl Splice {
     ) -> Option<Self> {
         let prefix = BlobSlice { blob_index: 0, offset: 0, length: uploaded_bytes };
         let layout = Layout::from_slices(vec![prefix]);
-        let SplicePlan { mut slices, upload_ranges } =
+        let SplicePlan { mut slices, mut upload_ranges } =
             SplicePlan::new((&[uploaded_bytes], &layout), unchanged_ranges, length)?;
+        let is_last_block_reused = (slices.iter())
+            .any(|slice| (slice.blob_index, slice.offset + slice.length) == (0, uploaded_bytes));
+        let mut new_offset = uploaded_bytes;
+        if !is_last_block_reused && !upload_ranges.is_empty() {
+            // That block has overwritten bytes, so no slice may use it. Any bytes can fill it.
+            new_offset = uploaded_bytes.next_multiple_of(BLOCK_BYTES as u64);
+            let padding = Some(0..new_offset - uploaded_bytes).filter(|range| !range.is_empty());
+            upload_ranges.splice(..0, padding);
+        }
         for slice in slices.iter_mut().filter(|slice| slice.blob_index > 0) {
-            (slice.blob_index, slice.offset) = (0, uploaded_bytes + slice.offset);
+            (slice.blob_index, slice.offset) = (0, new_offset + slice.offset);
         }
         Some(Self { upload_ranges, copies: Copies::new(), base: None, slices, blake3: None })
     }
@@ -76,5 +85,38 @@ impl Splice {
         let content = Content { blake3: self.blake3, ..content };
         let (base, slices) = (self.base, self.slices.clone());
         Mutation::Splice { destination, base, content, slices, attributes }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn continued_upload_uses_no_block_that_has_overwritten_bytes() {
+        const OVERWRITTEN: u8 = 0;
+        let uploaded_bytes = 16 * BLOCK_BYTES + 100;
+        for changed in [0..8, uploaded_bytes - 8..uploaded_bytes, 1 << 20..(1 << 20) + 8] {
+            let file =
+                Vec::from_iter((0..uploaded_bytes + 50).map(|index| (index % 251) as u8 + 1));
+            let mut blob = file[..uploaded_bytes].to_vec();
+            blob[changed.clone()].fill(OVERWRITTEN);
+            let unchanged_ranges = [0..changed.start as u64, changed.end as u64..blob.len() as u64];
+            let splice =
+                Splice::from_upload(blob.len() as u64, &unchanged_ranges, file.len() as u64)
+                    .unwrap();
+            for range in splice.upload_ranges {
+                blob.extend(&file[range.start as usize..range.end as usize]);
+            }
+            let mut content = Vec::<u8>::new();
+            for slice in splice.slices {
+                let (start, end) = (slice.offset as usize, (slice.offset + slice.length) as usize);
+                content.extend(&blob[start..end]);
+                let block_end = end.next_multiple_of(BLOCK_BYTES).min(blob.len());
+                let blocks = &blob[start - start % BLOCK_BYTES..block_end];
+                assert!(!blocks.contains(&OVERWRITTEN), "{slice:?} after a change of {changed:?}");
+            }
+            assert!(content == file);
+        }
     }
 }
