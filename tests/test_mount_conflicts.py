@@ -8,6 +8,7 @@ from functools import partial
 
 import pytest
 
+from local_cluster import wait_until
 from mount_helpers import (
     MIB,
     create_directory,
@@ -167,13 +168,46 @@ def test_ftruncate_to_the_known_length_removes_another_mounts_append(directory, 
     assert directory.read_remote("file") == b"kept"
 
 
-def test_lock_file_excludes_another_mount_from_its_open(directory, second_directory):
-    with open(directory / "index.lock", "xb") as lock_file:
+def try_exclusive_creation(path) -> int | None:
+    try:
+        return os.open(path, os.O_WRONLY | os.O_CREAT | os.O_EXCL)
+    except FileExistsError:
+        return None
+
+
+def test_exactly_one_of_two_exclusive_creations_succeeds(directory, second_directory):
+    with ThreadPoolExecutor(2) as pool:
+        for name in map(str, range(50)):
+            results = pool.map(try_exclusive_creation, [directory / name, second_directory / name])
+            [descriptor] = [descriptor for descriptor in results if descriptor is not None]
+            os.write(descriptor, b"content")
+            os.close(descriptor)
+    assert directory.list_version_sizes("49") == [7]
+
+
+def test_exclusive_creation_reserves_its_name_without_publishing_it(directory, second_directory):
+    with open(directory / "file", "xb") as file:
+        assert os.listdir(second_directory) == []
+        assert try_exclusive_creation(second_directory / "file") is None
         with expect_errno(errno.EEXIST):
-            os.open(second_directory / "index.lock", os.O_WRONLY | os.O_CREAT | os.O_EXCL)
-        lock_file.write(b"content")
-    (directory / "index.lock").rename(directory / "index")
-    assert directory.read_remote("index") == b"content"
+            (second_directory / "file").mkdir()
+        file.write(b"unlinked")
+        (directory / "file").unlink()
+        with open(second_directory / "file", "xb") as second_file:
+            second_file.write(b"content")
+    assert directory.read_remote("file") == b"content"
+
+
+def test_failed_exclusive_creation_frees_its_name(cluster, mount, second_mount, prefix):
+    cluster.run("volume", "create", prefix)
+    cluster.run("volume", "quota", prefix, 10)
+    descriptor = try_exclusive_creation(mount / prefix / "file")
+    os.write(descriptor, b"more than the quota")
+    with expect_errno(errno.EDQUOT):
+        os.close(descriptor)
+    wait_until(
+        lambda: run_shell("set -C; : > file", second_mount / prefix).returncode == 0, "O_EXCL", 30
+    )
 
 
 def test_fsync_reports_a_failed_commit_whose_error_the_shell_discarded(cluster, mount, prefix):

@@ -83,4 +83,4 @@ pub use progress::ProgressSnapshot;
 pub use read::{File, LEASE_DURATION, Lease, OpenOptions, PrivateCache, ReadStream};
 pub use seeds::SeedResolver;
 pub use sequence::Splice;
-pub use write::{PutItem, PutSource, StoredContent, Upload};
+pub use write::{NameReservation, PutItem, PutSource, StoredContent, Upload};

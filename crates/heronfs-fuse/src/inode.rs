@@ -5,7 +5,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use fuser::Errno;
-use heronfs_client::{Entry, File, Name, RemotePath};
+use heronfs_client::{Entry, File, Name, NameReservation, RemotePath};
 use heronfs_proto::BootTime;
 use heronfs_proto::index::UnixTime;
 use parking_lot::{Mutex, MutexGuard};
@@ -64,7 +64,8 @@ pub(crate) struct InodeState {
 pub(crate) struct Creation {
     pub location: Location,
     pub path: RemotePath,
-    pub is_exclusive: bool,
+    /// Present after an `open` with `O_EXCL`.
+    pub reservation: Option<Arc<NameReservation>>,
 }
 
 /// One open file description, which its duplicates and mappings share.
@@ -148,6 +149,14 @@ impl<'a> LockedInode<'a> {
     pub(crate) fn lock_state(&self) -> MutexGuard<'a, InodeState> {
         self.inode.lock_state()
     }
+
+    /// Lets other clients create the name of a new file that will never be committed.
+    pub(crate) async fn release_name(&self) {
+        let creation = self.lock_state().creation.clone();
+        if let Some(reservation) = creation.and_then(|creation| creation.reservation) {
+            reservation.release().await;
+        }
+    }
 }
 
 impl InodeState {
@@ -182,7 +191,7 @@ impl InodeState {
     pub(crate) fn is_extended_by(&self, entry: &Entry) -> bool {
         match &self.creation {
             _ if self.is_unlinked => false,
-            Some(creation) => entry.is_file() && !creation.is_exclusive,
+            Some(creation) => entry.is_file() && creation.reservation.is_none(),
             None => entry.extends(&self.entry),
         }
     }

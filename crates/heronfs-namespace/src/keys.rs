@@ -10,6 +10,7 @@ use heronfs_proto::{Access, BlobId, FeatureLevel, Hash, PeerId, VolumeId};
 
 use crate::block_references::BlockReferences;
 use crate::children::Child;
+use crate::name_reservations::NameReservation;
 use crate::records::{
     BlobRecord, Header, HoldRecord, IndexTime, MultipartRecord, Node, OutcomeAge, PartRecord,
 };
@@ -234,6 +235,22 @@ pub(crate) fn deleted_volume(volume_id: VolumeId) -> Key<DeletedVolume> {
 
 pub(crate) fn last_deleted_volume(name: &Name) -> Key<DeletedVolume> {
     from_tag(28).with_text(name.as_str())
+}
+
+pub(crate) fn name_reservation(directory: VersionId, name: &str) -> Key<NameReservation> {
+    from_tag(35).with_number(directory.0).with_text(name)
+}
+
+pub(crate) fn name_reservation_queue() -> QueueKey<(VersionId, String)> {
+    from_tag(36)
+}
+
+pub(crate) fn name_reservation_item(
+    renewed: IndexTime,
+    directory: VersionId,
+    name: &str,
+) -> QueueKey<(VersionId, String)> {
+    name_reservation_queue().with_number(renewed.0).with_number(directory.0).with_text(name)
 }
 
 pub(crate) fn feature_level() -> Key<FeatureLevel> {

@@ -14,6 +14,7 @@ mod keys;
 mod listing;
 mod multipart;
 mod mutations;
+mod name_reservations;
 mod nodes;
 mod queries;
 mod quota;

@@ -65,6 +65,12 @@ impl WritableState<'_> {
             Mutation::Remove { path, condition, mode } => {
                 self.remove_entry(path, *condition, *mode)
             }
+            Mutation::ReserveName { path, condition, reservation_id } => {
+                self.reserve_name(path, *condition, *reservation_id).and(DONE)
+            }
+            Mutation::ReleaseName { path, reservation_id } => {
+                self.release_name(path, *reservation_id).and(DONE)
+            }
             Mutation::CreateMultipart { path, attributes } => {
                 self.create_multipart(path, attributes).map(Outcome::Multipart)
             }

@@ -9,6 +9,7 @@ use heronfs_proto::path::VolumePath;
 
 use crate::error::{Result, StorageError};
 use crate::keys;
+use crate::name_reservations::RECORD_LIFETIME;
 use crate::records::{MAX_CLOCK_STEP, Node, NodeStatus};
 use crate::state::{State, Table, WritableState};
 
@@ -34,6 +35,8 @@ impl<T: Table> State<T> {
             self.get_first(keys::upload_queue())?.map(|(_, (deadline, _))| deadline),
             self.get_first(keys::multipart_queue())?.map(|(_, (deadline, _))| deadline),
             self.get_first(keys::hold_queue())?.map(|(_, (deadline, _))| deadline),
+            self.get_first(keys::name_reservation_queue())?
+                .map(|(_, (renewed, _))| renewed.add_duration(RECORD_LIFETIME)),
         ];
         let is_tick_due =
             Duration::from_nanos(now.0.abs_diff(self.header.wall_time.0)) >= CLOCK_TICK;
@@ -103,7 +106,7 @@ impl WritableState<'_> {
         Ok(())
     }
 
-    /// Expires uploads, multipart uploads, holds and retained versions, within the work budget.
+    /// Expires uploads, holds, name reservations and retained versions, within the work budget.
     pub fn expire_records(&mut self) -> Result<()> {
         while self.work_budget > 0
             && let Some((_, (deadline, blob_id))) = self.get_first(keys::upload_queue())?
@@ -123,6 +126,13 @@ impl WritableState<'_> {
             && deadline <= self.header.clock
         {
             self.release_hold(key_id, hold_id)?;
+        }
+        while self.work_budget > 0
+            && let Some((_, (renewed, (directory, name)))) =
+                self.get_first(keys::name_reservation_queue())?
+            && renewed.add_duration(RECORD_LIFETIME) <= self.header.clock
+        {
+            self.delete_name_reservation(renewed, directory, &name)?;
         }
         while self.work_budget > 0 && self.expire_oldest_version(self.header.retention)? {}
         Ok(())

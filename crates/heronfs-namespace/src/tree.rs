@@ -33,7 +33,7 @@ impl Location {
     }
 
     /// Returns the parent directory and the name in it.
-    fn split_name(&self) -> Result<(VersionId, &str), IndexError> {
+    pub fn split_name(&self) -> Result<(VersionId, &str), IndexError> {
         let pair = self.ancestors.last().copied().zip(self.path.file_name());
         pair.ok_or_else(|| {
             IndexError::InvalidRequest(
@@ -128,7 +128,7 @@ impl<T: Table> State<T> {
     ) -> Result<()> {
         let actual = node.map(|node| node.entry.version);
         match condition {
-            Condition::Absent if actual.is_some() => {
+            Condition::Absent | Condition::NoEntry | Condition::Reserved(_) if actual.is_some() => {
                 Err(self.refuse(IndexError::AlreadyExists, path))
             }
             Condition::Version(expected) | Condition::AppendTo(expected)
@@ -168,6 +168,7 @@ impl WritableState<'_> {
         }
         let existing = self.find_node(&location)?;
         self.check_condition(&location.path, existing.as_ref(), destination.condition)?;
+        self.take_name_reservation(&location, destination.condition)?;
         Ok((location, existing))
     }
 

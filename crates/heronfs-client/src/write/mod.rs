@@ -6,6 +6,7 @@ mod batch;
 mod chunk;
 mod chunk_buffer;
 mod commit;
+mod name_reservation;
 mod shared_chunks;
 mod upload;
 mod upload_task;
@@ -16,6 +17,7 @@ pub use batch::{PutItem, PutSource};
 pub use commit::StoredContent;
 use heronfs_net::Network;
 use heronfs_transfer::{BufferPool, UPLOAD_WINDOW_BYTES, Uploader};
+pub use name_reservation::NameReservation;
 use tokio::sync::Semaphore;
 pub use upload::Upload;
 

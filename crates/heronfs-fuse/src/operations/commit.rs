@@ -31,10 +31,11 @@ fn build_attributes(draft: &Draft) -> Attributes {
 }
 
 fn build_options(state: &InodeState, draft: &Draft, content: &DraftContent) -> WriteOptions {
-    let is_exclusive = state.creation.as_ref().is_some_and(|creation| creation.is_exclusive);
-    let condition = match draft.kind {
-        DraftKind::Replacement if draft.has_writes && !is_exclusive => Condition::Always,
-        _ if state.creation.is_some() => Condition::Absent,
+    let reservation = state.creation.as_ref().and_then(|creation| creation.reservation.as_ref());
+    let condition = match (reservation, draft.kind) {
+        (Some(reservation), _) => reservation.condition(),
+        (None, DraftKind::Replacement) if draft.has_writes => Condition::Always,
+        _ if state.creation.is_some() => Condition::NoEntry,
         _ if content.starts_with(&state.entry) => Condition::AppendTo(state.entry.version),
         _ => Condition::Version(state.entry.version),
     };
@@ -94,7 +95,7 @@ impl FileSystem {
                 }
                 Err(error @ Error::Index(IndexError::VersionMismatch { .. })) => error,
                 Err(error @ Error::Index(IndexError::AlreadyExists(_)))
-                    if creation.as_ref().is_some_and(|creation| !creation.is_exclusive) =>
+                    if creation.as_ref().is_some_and(|creation| creation.reservation.is_none()) =>
                 {
                     error
                 }
@@ -193,6 +194,7 @@ impl FileSystem {
                 }
             },
         }
+        locked.release_name().await;
         let errno = translate_node_error(error);
         locked.lock_state().sync_error = Some(errno);
         for handle in locked.lock_state().handles.values_mut().filter(|handle| handle.is_writer) {

@@ -136,6 +136,7 @@ impl FileSystem {
         }
         let output = self.take_committed_name(location, path, mutate).await?;
         if let Some(locked) = locked_new_file {
+            locked.release_name().await;
             self.lock_inodes().remove_new_file(locked.inode, location);
             self.record_unlink(&locked);
             Self::mark_unlinked(&locked, None);

@@ -11,16 +11,12 @@ use rustix::fs::OFlags;
 
 use super::{Descriptor, FileSystem, RequestedName};
 use crate::draft::DraftKind;
-use crate::errno::Result;
+use crate::errno::{Result, translate_error};
 use crate::inode::{Creation, Handle, Inode};
 use crate::inode_table::ALIAS_MARKER;
 use crate::processes::Opener;
 use crate::replies::{InodeAttributes, OpenedFile};
 use crate::thread_lookups::ThreadLookup;
-
-/// An exclusive creation of such a name is committed at once, because its program relies on the
-/// `open`. `cp` and `tar` pass `O_EXCL` too, and must not publish an empty file first.
-const LOCK_FILE_SUFFIX: &str = ".lock";
 
 /// Returns the entry of a new file that has no version yet.
 pub(crate) fn build_placeholder(mode: u32) -> Entry {
@@ -45,28 +41,26 @@ fn is_writing(flags: OFlags) -> bool {
 }
 
 impl FileSystem {
-    /// Creates a file that other clients see at its first commit.
+    /// Creates a file that other clients see at its first commit. `O_EXCL` reserves its name at once.
     pub(crate) async fn create_file(
         self: &Arc<Self>,
         requested: RequestedName,
         mode: u32,
         flags: OFlags,
     ) -> Result<(InodeAttributes, OpenedFile)> {
-        let (is_exclusive, thread_id) = (flags.contains(OFlags::EXCL), requested.thread_id);
-        if is_exclusive && requested.name.to_string_lossy().ends_with(LOCK_FILE_SUFFIX) {
-            let created = Box::pin(self.create_empty_file(requested, mode)).await?;
-            let inode = self.get_inode(created.attributes.ino.0)?;
-            let flags = flags - OFlags::CREATE - OFlags::TRUNC;
-            let opened = self.add_handle(&inode, flags, thread_id).await?;
-            return Ok((self.build_attributes(&inode), opened));
-        }
+        let thread_id = requested.thread_id;
         let (location, path) = self.resolve_mutable_name(&requested)?;
         if self.get_inode(location.parent)?.lock_state().is_unlinked {
             return Err(Errno::ENOENT);
         }
         self.require_write_access(&path.volume).await?;
+        let mut reservation = None;
+        if flags.contains(OFlags::EXCL) {
+            let result = Box::pin(self.client.reserve_name(&path)).await;
+            reservation = Some(Arc::new(result.map_err(translate_error)?));
+        }
         self.listed_entries.lock().record_change(BootTime::now(), &location);
-        let creation = Creation { location: location.clone(), path, is_exclusive };
+        let creation = Creation { location: location.clone(), path, reservation };
         let inode = self.lock_inodes().insert_new_file(creation, build_placeholder(mode));
         let opened = self.add_handle(&inode, flags | OFlags::CREATE, thread_id).await?;
         Ok((self.publish_inode(&mut self.lock_inodes(), inode, &location), opened))

@@ -4,6 +4,7 @@ mod access;
 mod blobs;
 mod fixture;
 mod model;
+mod name_reservations;
 mod nodes;
 mod requests;
 mod splice;

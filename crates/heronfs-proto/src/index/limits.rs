@@ -41,6 +41,8 @@ pub const MAX_CREDENTIAL_NAME_BYTES: usize = 255;
 pub const UPLOAD_TIMEOUT: Duration = Duration::from_secs(600);
 /// The interval at which a writer sends keep-alives.
 pub const UPLOAD_KEEP_ALIVE_INTERVAL: Duration = Duration::from_secs(60);
+/// Another client can take a reserved name after this long without a renewal.
+pub const NAME_RESERVATION_TIMEOUT: Duration = Duration::from_secs(60);
 /// A multipart upload is aborted after this long without a new part.
 pub const MULTIPART_TIMEOUT: Duration = Duration::from_secs(7 * 86_400);
 /// How long a new volume retains replaced and deleted versions.

@@ -14,14 +14,23 @@ pub enum Condition {
     /// No requirement.
     #[default]
     Always,
-    /// There is no entry; otherwise the error is `AlreadyExists`.
+    /// There is no entry, and the name is not reserved; otherwise the error is `AlreadyExists`.
     Absent,
     /// The entry has this version; otherwise the error is `VersionMismatch`.
     Version(VersionId),
     /// Like `Version`. The writer also states that the new content starts with all the bytes of
     /// this version, so that its readers can continue; see [`Entry::extends`].
     AppendTo(VersionId),
+    /// Like `Absent`, but a reservation of the name is ignored.
+    NoEntry,
+    /// There is no entry, and the name still has this reservation, which the mutation ends;
+    /// otherwise the error is `AlreadyExists`.
+    Reserved(ReservationId),
 }
+
+/// Identifies a [`Mutation::ReserveName`]. It is a random number.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct ReservationId(pub u64);
 
 /// The path at which a mutation creates or replaces an entry.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -172,6 +181,12 @@ pub enum Mutation {
     ContinueAfter(DeletedVolume),
     /// Root group: finalizes a feature level, unless a higher one is. Administrators only.
     RaiseFeatureLevel(crate::FeatureLevel),
+
+    /// Makes [`Condition::Absent`] fail at `path` for [`super::NAME_RESERVATION_TIMEOUT`], without
+    /// creating an entry. `condition` is `Absent`, or `Reserved` to restart the timeout.
+    ReserveName { path: VolumePath, condition: Condition, reservation_id: ReservationId },
+    /// Ends the reservation `reservation_id` of `path`. If it has ended, the error is `AlreadyExists`.
+    ReleaseName { path: VolumePath, reservation_id: ReservationId },
 }
 
 /// The successful result of a [`Mutation`].

@@ -1,0 +1,88 @@
+//! Reservations of names.
+
+use std::time::Duration;
+
+use heronfs_proto::index::*;
+use heronfs_proto::path::VolumePath;
+
+use crate::fixture::*;
+
+fn build_reservation(path: &VolumePath, condition: Condition, id: u64) -> Mutation {
+    Mutation::ReserveName { path: path.clone(), condition, reservation_id: ReservationId(id) }
+}
+
+fn build_conditional_commit(path: &VolumePath, condition: Condition) -> Mutation {
+    let destination = Destination { path: path.clone(), condition, create_parents: false };
+    Mutation::Commit { destination, content: Content::default(), attributes: Attributes::default() }
+}
+
+fn build_condition(id: u64) -> Condition {
+    Condition::Reserved(ReservationId(id))
+}
+
+/// Returns whether `mutation` is applied, or else refused with `AlreadyExists`.
+fn try_mutation(group: &mut Group, mutation: Mutation) -> bool {
+    let result = group.apply_mutation(mutation);
+    assert!(matches!(result, Ok(_) | Err(IndexError::AlreadyExists(_))), "{result:?}");
+    result.is_ok()
+}
+
+#[test]
+fn reservation_is_invisible_and_follows_its_directory() {
+    let group = &mut Group::create_volume();
+    group.put_file("old/other", 1).unwrap();
+    let path =
+        VolumePath::from_node(group.get_entry("old").unwrap().node_id()).join("file").unwrap();
+    assert!(!try_mutation(
+        group,
+        build_reservation(&parse_path("old/other"), Condition::Absent, 1)
+    ));
+    assert!(try_mutation(group, build_reservation(&path, Condition::Absent, 1)));
+    group.apply_mutation(build_rename("old", "new")).unwrap();
+    assert_eq!(group.list_entries("new", "", "", false, 10).unwrap().len(), 1);
+    let other_path = parse_path("new/file");
+    assert!(!try_mutation(group, build_reservation(&other_path, Condition::Absent, 2)));
+    assert!(!try_mutation(group, build_conditional_commit(&other_path, Condition::Absent)));
+    assert!(!try_mutation(group, build_conditional_commit(&other_path, build_condition(2))));
+    assert!(try_mutation(group, build_conditional_commit(&path, build_condition(1))));
+    group.apply_mutation(build_remove("new/file", RemoveMode::File)).unwrap();
+    assert!(!try_mutation(group, build_reservation(&path, build_condition(1), 1)));
+    assert!(try_mutation(group, build_reservation(&path, Condition::Absent, 2)));
+}
+
+#[test]
+fn only_its_owner_releases_a_name_and_a_write_without_exclusion_ignores_it() {
+    let (group, path) = (&mut Group::create_volume(), parse_path("file"));
+    let build_release =
+        |id| Mutation::ReleaseName { path: path.clone(), reservation_id: ReservationId(id) };
+    assert!(try_mutation(group, build_reservation(&path, Condition::Absent, 1)));
+    assert!(try_mutation(group, build_conditional_commit(&path, Condition::NoEntry)));
+    assert!(!try_mutation(group, build_conditional_commit(&path, Condition::NoEntry)));
+    assert!(!try_mutation(group, build_conditional_commit(&path, build_condition(1))));
+    assert!(!try_mutation(group, build_release(2)));
+    assert!(try_mutation(group, build_release(1)));
+    group.apply_mutation(build_remove("file", RemoveMode::File)).unwrap();
+    assert!(try_mutation(group, build_reservation(&path, Condition::Absent, 2)));
+}
+
+#[test]
+fn timeout_permits_a_takeover_after_which_the_first_commit_fails() {
+    let (group, path) = (&mut Group::create_volume(), parse_path("file"));
+    assert!(try_mutation(group, build_reservation(&path, Condition::Absent, 1)));
+    group.advance_time(100 * NAME_RESERVATION_TIMEOUT);
+    assert!(try_mutation(group, build_reservation(&path, build_condition(1), 1)));
+    assert!(!try_mutation(group, build_reservation(&path, Condition::Absent, 2)));
+    group.advance_time(NAME_RESERVATION_TIMEOUT);
+    assert!(try_mutation(group, build_reservation(&path, Condition::Absent, 2)));
+    assert!(try_mutation(group, build_conditional_commit(&path, build_condition(2))));
+    group.apply_mutation(build_remove("file", RemoveMode::File)).unwrap();
+    assert!(!try_mutation(group, build_conditional_commit(&path, build_condition(1))));
+}
+
+#[test]
+fn record_of_a_crashed_client_is_discarded() {
+    let (group, path) = (&mut Group::create_volume(), parse_path("file"));
+    assert!(try_mutation(group, build_reservation(&path, Condition::Absent, 1)));
+    group.advance_time(Duration::from_hours(7 * 24));
+    assert!(!try_mutation(group, build_conditional_commit(&path, build_condition(1))));
+}
