@@ -24,6 +24,9 @@ pub enum Error {
     /// The index discarded an upload that had no keep-alive for too long. Upload the content again.
     #[error("unavailable: {}", IndexError::UploadExpired(*.0))]
     UploadExpired(BlobId),
+    /// The chunks of an edit lack copies, or its base was reclaimed. Prepare the splice again.
+    #[error("unavailable: {0}")]
+    SpliceUnconfirmed(String),
     /// A commit was sent, and neither its reply nor that of an abort arrived.
     #[error("the outcome of the write is unknown: {0}")]
     OutcomeUnknown(String),
@@ -92,7 +95,9 @@ impl Error {
     pub fn kind(&self) -> ErrorKind {
         match self {
             Self::Index(error) => classify_index_error(error),
-            Self::Unavailable(_) | Self::UploadExpired(_) => ErrorKind::Unavailable,
+            Self::Unavailable(_) | Self::UploadExpired(_) | Self::SpliceUnconfirmed(_) => {
+                ErrorKind::Unavailable
+            }
             Self::OutcomeUnknown(_) => ErrorKind::OutcomeUnknown,
             Self::Stale { .. } => ErrorKind::Stale,
             Self::Denied(_) => ErrorKind::PermissionDenied,

@@ -194,6 +194,29 @@ async fn concurrent_appends_land_once_and_a_reader_follows_them() {
 }
 
 #[tokio::test(flavor = "multi_thread")]
+async fn append_lands_if_its_base_is_reclaimed_during_its_upload() {
+    let cluster = EmbeddedCluster::start().await;
+    let (client, path) = (cluster.create_client(), parse_path("/data/log"));
+    client.mutate(&path.volume, Mutation::SetRetention(Duration::ZERO)).await.unwrap();
+    let base = client.put(&path, &vec![0; 400_000][..], WriteOptions::default()).await.unwrap();
+    let reclaim = tokio::sync::OnceCell::new();
+    let reclaim_base = async || {
+        client.put(&path, &b"new "[..], WriteOptions::default()).await.unwrap();
+        let base_range = 0..base.size;
+        let base_ranges = std::slice::from_ref(&base_range);
+        while client.prepare_splice(&base, base_ranges, base.size).await.is_some() {
+            tokio::time::sleep(Duration::from_millis(100)).await;
+        }
+    };
+    let read_range = async |_| {
+        reclaim.get_or_init(reclaim_base).await;
+        Ok(Bytes::from("line"))
+    };
+    client.append(&path, 4, read_range, Default::default()).await.unwrap();
+    assert_eq!(read_file(&client, &path).await, "new line");
+}
+
+#[tokio::test(flavor = "multi_thread")]
 async fn held_file_stays_readable_after_its_removal_without_retention() {
     let cluster = EmbeddedCluster::start().await;
     let (client, path) = (cluster.create_client(), parse_path("/data/file"));

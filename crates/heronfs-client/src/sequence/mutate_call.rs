@@ -10,8 +10,8 @@ use heronfs_proto::index::{
 };
 use heronfs_routing::{CallId, CallSet, Group, IndexCall, Output, Procedure, Router, RoutingError};
 
-use super::Copies;
 use super::copy_check::CopyCheck;
+use super::{Copies, Splice};
 use crate::error::expect_reply;
 use crate::{Error, Result};
 
@@ -97,8 +97,17 @@ impl MutateCall {
     }
 
     fn start_confirmation(&self, now: BootTime) -> Phase {
-        let copies = self.copies.clone();
-        Phase::Confirm(CopyCheck::new(now, &self.router, copies, self.preparation_deadline))
+        let mut deadline = self.preparation_deadline;
+        if self.has_base() {
+            deadline = deadline.min(now + Splice::CONFIRMATION_TIMEOUT);
+        }
+        Phase::Confirm(CopyCheck::new(now, &self.router, self.copies.clone(), deadline))
+    }
+
+    /// Returns whether this is an edit that shares chunks. Missing copies of those may never
+    /// return, because the base can be discarded meanwhile, so its writer does not wait for them.
+    fn has_base(&self) -> bool {
+        matches!(self.mutations[..], [Mutation::Splice { base: Some(_), .. }])
     }
 
     fn start_mutation(&mut self, now: BootTime) -> Phase {
@@ -131,6 +140,9 @@ impl MutateCall {
             },
             Phase::Confirm(check) => match self.calls.drain_child(check)? {
                 Ok(()) => return Some(self.start_mutation(now)),
+                Err(Error::Unavailable(cause)) if self.has_base() => {
+                    Err(Error::SpliceUnconfirmed(cause))
+                }
                 Err(error) => Err(error),
             },
             Phase::Mutate(call, request_id) => match self.calls.drain_child(call)? {

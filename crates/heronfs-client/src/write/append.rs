@@ -5,15 +5,17 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use heronfs_proto::BootTime;
-use heronfs_proto::index::{Attributes, Condition, Entry, IndexError};
+use heronfs_proto::index::{Attributes, Condition, Entry, IndexError, VersionId};
 use heronfs_proto::path::RemotePath;
 
-use crate::{Client, Error, File, OpenOptions, Result, WriteOptions};
+use crate::{Client, Error, ErrorKind, File, OpenOptions, Result, WriteOptions};
 
 /// The largest range that [`Client::append`] passes to its `read_range`.
 const MAX_READ_BYTES: u64 = 1 << 20;
 /// The bound on the random delay after a conflict.
 const MAX_RETRY_DELAY: Duration = Duration::from_secs(2);
+/// An outage delays the failure of a write by this much beyond its timeout.
+const MIN_PROBE_TIMEOUT: Duration = Duration::from_secs(1);
 
 impl Client {
     /// Appends `length` bytes to the existing file `path`, exactly once, and returns the version
@@ -37,12 +39,12 @@ impl Client {
             };
             let is_retriable = match error {
                 Error::UploadExpired(_)
+                | Error::SpliceUnconfirmed(_)
                 | Error::Index(
                     IndexError::VersionMismatch { .. } | IndexError::NoSuchVersion { .. },
                 ) => true,
-                // A volume without retention discards a replaced base while it is being read.
-                Error::Unavailable(_) if BootTime::now() - started_at < self.timeout() => {
-                    self.stat(&base.node_path()).await?.version != base.entry().version
+                Error::Unavailable(_) => {
+                    self.is_replaced(&base.node_path(), base.entry().version, started_at).await
                 }
                 _ => false,
             };
@@ -52,6 +54,21 @@ impl Client {
             max_delay = (max_delay + (BootTime::now() - started_at)).min(MAX_RETRY_DELAY);
             tokio::time::sleep(max_delay.mul_f64(rand::random())).await;
             base = self.open(&base.node_path(), OpenOptions::default()).await?;
+        }
+    }
+
+    /// Returns whether `version` of `path` is known to be replaced or removed. That explains why a
+    /// write that began at `started_at` could not read it: without retention it is discarded at once.
+    pub async fn is_replaced(
+        &self,
+        path: &RemotePath,
+        version: VersionId,
+        started_at: BootTime,
+    ) -> bool {
+        let remainder = self.timeout().saturating_sub(BootTime::now() - started_at);
+        match self.with_timeout(remainder.max(MIN_PROBE_TIMEOUT)).stat(path).await {
+            Ok(entry) => entry.version != version,
+            Err(error) => error.kind() == ErrorKind::NotFound,
         }
     }
 

@@ -87,6 +87,11 @@ impl FileSystem {
                 return self.append_content(&path, content, draft).await;
             }
             let options = build_options(&inode.lock_state(), draft, content);
+            let started_at = BootTime::now();
+            let base_version = match options.condition {
+                Condition::Version(version) | Condition::AppendTo(version) => Some(version),
+                _ => None,
+            };
             let conflict = match self.commit_content(&path, content, draft.length, options).await {
                 Err(Error::Index(IndexError::NoSuchNode(_)))
                     if !draft.has_writes && creation.is_none() =>
@@ -98,6 +103,13 @@ impl FileSystem {
                     if creation.as_ref().is_some_and(|creation| creation.reservation.is_none()) =>
                 {
                     error
+                }
+                // A discarded base fails before the condition is checked.
+                Err(Error::Unavailable(_) | Error::Index(IndexError::NoSuchVersion { .. }))
+                    if let Some(version) = base_version
+                        && self.client.is_replaced(&path, version, started_at).await =>
+                {
+                    Error::Stale { path: path.to_string(), version }
                 }
                 result => return result.map(Publication::Version),
             };
@@ -123,8 +135,8 @@ impl FileSystem {
         }
     }
 
-    /// Uploads a second time if the first upload has expired, or if its streamed chunks have lost
-    /// their holders since they were sent.
+    /// Uploads a second time if the first upload has expired, or if its streamed or shared chunks
+    /// have lost their holders meanwhile.
     async fn commit_content(
         &self,
         path: &RemotePath,
@@ -139,7 +151,7 @@ impl FileSystem {
                 Err(error) => Err(error),
             };
             let is_retriable = match &result {
-                Err(Error::UploadExpired(_)) => true,
+                Err(Error::UploadExpired(_) | Error::SpliceUnconfirmed(_)) => true,
                 Err(Error::Unavailable(_)) if has_streamed_chunks => {
                     let client = self.client.with_timeout(PROBE_TIMEOUT);
                     client.query(&path.volume, Query::GetSequence).await.is_ok()
