@@ -142,6 +142,15 @@ def test_only_one_of_two_mounts_renames_a_directory(directory, second_directory,
     assert (directory / "running/result").read_bytes() == b"content"
 
 
+def test_thread_loses_two_races_for_one_directory(directory, second_directory):
+    (directory / "queued").mkdir()
+    for source, destination in ("queued", "claimed"), ("claimed", "done"):
+        assert (directory / source).is_dir()
+        (second_directory / source).rename(second_directory / destination)
+        with expect_errno(errno.ENOENT):
+            (directory / source).rename(directory / destination)
+
+
 @pytest.mark.parametrize("create_entry", [os.mkdir, partial(os.symlink, "target")])
 def test_entry_is_created_in_a_replaced_directory_at_once(
     directory, second_directory, create_entry
@@ -218,6 +227,10 @@ def test_fsync_reports_a_failed_commit_whose_error_the_shell_discarded(cluster, 
     assert (result.returncode, b"quota" in result.stderr) == (1, True)
     script = "echo more than the quota > file; echo new > file; sync file && cat file"
     assert run_shell(script, mount / prefix).stdout == b"new\n"
+    result = run_shell(
+        "echo more than the quota >> file; truncate -s 1 file; sync file", mount / prefix
+    )
+    assert (result.returncode, b"sync" in result.stderr) == (1, True)
 
 
 def test_inode_number_changes_only_with_another_clients_replacement(directory, second_directory):

@@ -35,8 +35,9 @@ pub(crate) struct ThreadLookup {
     pub needs_restart: bool,
     /// The restarted system call may find the name, even if this lookup does not.
     pub may_exist_after_restart: bool,
-    /// The renamed directory because of which the thread last restarted a system call.
-    pub renamed_number: Option<u64>,
+    /// The inode number and the new location of the renamed directory because of which the thread
+    /// last restarted a system call.
+    pub renamed_directory: Option<(u64, Location)>,
 }
 
 impl ThreadLookup {
@@ -60,7 +61,7 @@ impl ThreadLookup {
             is_listed: false,
             file: None,
             may_exist_after_restart,
-            renamed_number: previous.as_ref().and_then(|previous| previous.renamed_number),
+            renamed_directory: previous.as_ref().and_then(|it| it.renamed_directory.clone()),
             needs_restart: previous.is_some_and(|previous| previous.needs_restart),
         })
     }

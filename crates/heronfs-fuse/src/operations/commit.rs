@@ -69,7 +69,9 @@ impl FileSystem {
         *locked.content = None;
         self.set_version(locked, entry, started_at);
         let mut state = locked.lock_state();
-        (state.draft, state.sync_error) = (None, None);
+        state.draft = None;
+        // Any other version still lacks the writes of a failed commit.
+        state.sync_error.take_if(|_| draft.kind == DraftKind::Replacement);
         state.handles.values_mut().for_each(|handle| handle.has_read_draft = false);
         Ok(())
     }

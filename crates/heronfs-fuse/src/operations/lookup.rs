@@ -103,7 +103,8 @@ impl FileSystem {
         let entry = result?;
         // The kernel would complete a rename from the cached name to this one by itself.
         if let Some(number) = self.find_renamed_directory(location, path, &entry, now)
-            && lookup.renamed_number.replace(number) != Some(number)
+            && lookup.renamed_directory.replace((number, location.clone()))
+                != lookup.renamed_directory
         {
             return Err(Errno::ESTALE);
         }
