@@ -12,11 +12,11 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::{BufMut, Bytes};
-use futures::{StreamExt, stream};
 use heronfs_client::{
     Client, Entry, Error, ErrorKind, File, Name, OpenOptions, RemotePath, Result, Splice,
     StoredContent, Upload, VersionId,
 };
+use heronfs_proto::BLOCK_BYTES;
 use rangemap::RangeSet;
 use tokio::sync::OnceCell;
 
@@ -24,8 +24,6 @@ use crate::spool::{Spool, SpoolDirectory};
 
 /// The size of the pieces in which a commit reads the draft.
 const PIECE_BYTES: u64 = 1 << 20;
-/// Scattered edits need the rest of each changed block from the base, one round trip each.
-const MAX_CONCURRENT_PIECES: usize = 32;
 /// The upload continues across a gap of this size. HDF5 leaves such gaps for its metadata.
 const MAX_STREAMED_GAP_BYTES: u64 = 64 << 10;
 /// A recovery file is completed from a base of at most this size.
@@ -44,19 +42,12 @@ pub(crate) async fn open_version(
 }
 
 /// Fills `destination` from `offset` of `file`, whose version may be current or retained.
-async fn read_retained(
-    file: &File,
-    offset: u64,
-    mut destination: &mut [u8],
-    reads_ahead: bool,
-) -> Result<()> {
-    if reads_ahead {
-        match file.read_pieces_at(offset, destination.len()).await {
-            Err(Error::Stale { .. }) => {}
-            pieces => {
-                pieces?.iter().for_each(|piece| destination.put_slice(piece));
-                return Ok(());
-            }
+async fn read_retained(file: &File, offset: u64, mut destination: &mut [u8]) -> Result<()> {
+    match file.read_pieces_at(offset, destination.len()).await {
+        Err(Error::Stale { .. }) => {}
+        pieces => {
+            pieces?.iter().for_each(|piece| destination.put_slice(piece));
+            return Ok(());
         }
     }
     let mut stream = file.read_range(offset..offset + destination.len() as u64);
@@ -169,22 +160,12 @@ impl DraftContent {
 
     /// Returns `range`, which is within the draft's length.
     pub(crate) async fn read_range(&self, range: Range<u64>) -> Result<Bytes> {
-        self.assemble_range(range, true).await
-    }
-
-    async fn assemble_range(&self, range: Range<u64>, reads_ahead: bool) -> Result<Bytes> {
         let mut buffer = vec![0; (range.end - range.start) as usize];
         for gap in self.spool.read_at(range.start, &mut buffer).map_err(describe_read_error)? {
             let end = gap.end.min(self.base.length);
             if gap.start < end {
                 let indexes = (gap.start - range.start) as usize..(end - range.start) as usize;
-                read_retained(
-                    self.open_base().await?,
-                    gap.start,
-                    &mut buffer[indexes],
-                    reads_ahead,
-                )
-                .await?;
+                read_retained(self.open_base().await?, gap.start, &mut buffer[indexes]).await?;
             }
         }
         Ok(buffer.into())
@@ -266,17 +247,58 @@ impl DraftContent {
             Some(prefix) => prefix.upload,
             None => self.client.start_upload(&self.volume, expected_bytes),
         };
-        let pieces = Vec::from_iter(ranges.iter().cloned().flat_map(split_range));
-        let reads = stream::iter(pieces).map(|piece| self.assemble_range(piece, false));
-        let mut reads = reads.buffered(MAX_CONCURRENT_PIECES);
-        while let Some(data) = reads.next().await {
-            upload.write(&data?).await?;
-        }
+        self.upload_ranges(&mut upload, ranges).await?;
         let mut stored = upload.finish().await?;
         if let Some(splice) = splice {
             stored.set_splice(splice);
         }
         Ok(stored)
+    }
+
+    /// Appends `ranges` to `upload`. All their bytes from the base come from one stream, so that
+    /// scattered edits do not cost a round trip each.
+    async fn upload_ranges(&self, upload: &mut Upload, ranges: &[Range<u64>]) -> Result<()> {
+        let base_ranges = Vec::from_iter(ranges.iter().map(|range| self.list_base_ranges(range)));
+        let mut base_stream = None;
+        if base_ranges.iter().any(|ranges| !ranges.is_empty()) {
+            base_stream = Some(self.open_base().await?.read_ranges(base_ranges.concat()));
+        }
+        let mut buffer = Vec::new();
+        for (range, mut base_ranges) in ranges.iter().zip(base_ranges.iter().map(Vec::as_slice)) {
+            let mut offset = range.start;
+            while offset < range.end {
+                buffer.clear();
+                let base_start = base_ranges.first().map_or(range.end, |range| range.start);
+                match base_stream.as_mut().filter(|_| base_start <= offset) {
+                    Some(stream) => {
+                        buffer.put(stream.next().await?.expect("the range is in the base"))
+                    }
+                    None => buffer.resize(PIECE_BYTES.min(base_start - offset) as usize, 0),
+                }
+                self.spool.read_at(offset, &mut buffer).map_err(describe_read_error)?;
+                upload.write(&buffer).await?;
+                offset += buffer.len() as u64;
+                if base_ranges.first().is_some_and(|range| range.end == offset) {
+                    base_ranges = &base_ranges[1..];
+                }
+            }
+        }
+        Ok(())
+    }
+
+    /// Returns the parts of `range` to fetch from the base. They include the written ranges that are
+    /// shorter than a block, so that no block is requested twice.
+    fn list_base_ranges(&self, range: &Range<u64>) -> Vec<Range<u64>> {
+        let end = range.end.min(self.base.length);
+        let mut gaps = self.spool.list_gaps(range.start.min(end)..end);
+        gaps.dedup_by(|gap, previous| {
+            let is_merged = gap.start - previous.end < BLOCK_BYTES as u64;
+            if is_merged {
+                previous.end = gap.end;
+            }
+            is_merged
+        });
+        gaps
     }
 
     /// Also discards a streamed prefix that the commit does not continue.

@@ -1,4 +1,4 @@
-//! Translates a byte range of a file into extents, and gives them to the exchange ahead of need.
+//! Translates byte ranges of a file into extents, and gives them to the exchange ahead of need.
 
 use std::collections::VecDeque;
 use std::ops::Range;
@@ -25,6 +25,8 @@ const RETRY_ANSWER_COUNT: usize = 3;
 
 /// An extent that the exchange has and the consumer has not finished.
 struct PushedExtent {
+    /// The offset in the file of the next byte.
+    position: u64,
     /// The bytes at the start of the next block that precede the range.
     skipped_bytes: u64,
     remaining_bytes: u64,
@@ -33,23 +35,35 @@ struct PushedExtent {
 pub(super) struct ExtentProducer {
     pub version: Arc<PinnedVersion>,
     pub blocks: CachedStream,
-    /// The bytes of the file that are not yet pushed.
-    unpushed: Range<u64>,
+    /// The ranges of the file that are not yet pushed. None is empty.
+    unpushed: VecDeque<Range<u64>>,
     pushed: VecDeque<PushedExtent>,
     pushed_block_count: u64,
     consumed_block_count: u64,
-    /// The offset in the file of the next byte to consume.
-    position: u64,
+    /// The end of the last range.
+    end: u64,
 }
 
 impl ExtentProducer {
     pub fn new(version: Arc<PinnedVersion>, range: Range<u64>, is_prefetch: bool) -> Self {
-        let end = range.end.min(version.entry.size);
-        let unpushed = range.start.min(end)..end;
-        let block_count = (end - unpushed.start).div_ceil(BLOCK_LENGTH);
+        Self::from_ranges(version, [range], is_prefetch)
+    }
+
+    /// Produces the concatenation of `ranges`, each shortened to the end of the file.
+    pub fn from_ranges(
+        version: Arc<PinnedVersion>,
+        ranges: impl IntoIterator<Item = Range<u64>>,
+        is_prefetch: bool,
+    ) -> Self {
+        let shorten_range = |range: Range<u64>| range.start..range.end.min(version.entry.size);
+        let mut unpushed = VecDeque::from_iter(ranges.into_iter().map(shorten_range));
+        let end = unpushed.back().map_or(0, |range| range.end);
+        unpushed.retain(|range| !range.is_empty());
+        let block_count =
+            unpushed.iter().map(|range| (range.end - range.start).div_ceil(BLOCK_LENGTH)).sum();
         let locator = create_locator(version.client.clone());
         let blocks = version.client.exchange().open_stream(block_count, is_prefetch, locator);
-        let (position, pushed) = (unpushed.start, VecDeque::new());
+        let pushed = VecDeque::new();
         Self {
             version,
             blocks,
@@ -57,16 +71,18 @@ impl ExtentProducer {
             pushed,
             pushed_block_count: 0,
             consumed_block_count: 0,
-            position,
+            end,
         }
     }
 
+    /// Returns the offset in the file of the next byte to consume.
     pub fn position(&self) -> u64 {
-        self.position
+        let pushed_position = self.pushed.front().map(|extent| extent.position);
+        pushed_position.or(self.unpushed.front().map(|range| range.start)).unwrap_or(self.end)
     }
 
     pub fn is_finished(&self) -> bool {
-        self.position == self.unpushed.end
+        self.pushed.is_empty() && self.unpushed.is_empty()
     }
 
     /// Lets the exchange fetch `read_ahead_count` blocks beyond those consumed.
@@ -90,11 +106,11 @@ impl ExtentProducer {
         let start = std::mem::take(&mut extent.skipped_bytes);
         let length = extent.remaining_bytes.min(BLOCK_LENGTH - start);
         extent.remaining_bytes -= length;
+        extent.position += length;
         if extent.remaining_bytes == 0 {
             self.pushed.pop_front();
         }
         self.consumed_block_count += 1;
-        self.position += length;
         Some(start as usize..(start + length) as usize)
     }
 
@@ -103,7 +119,7 @@ impl ExtentProducer {
         let chunk_size = client.parameters().chunk_size;
         let segment_bytes = chunk_size.bytes() * u64::from(CHUNKS_PER_SEGMENT);
         let (_, slice) =
-            layout.iter_slices(self.unpushed.clone()).next().expect("the range is in the file");
+            layout.iter_slices(self.unpushed[0].clone()).next().expect("the range is in the file");
         let BlobExtent { blob_id, length: blob_length } = entry.blobs[slice.blob_index];
 
         let start = slice.offset;
@@ -113,9 +129,12 @@ impl ExtentProducer {
         let blocks = (start / BLOCK_LENGTH) as u32..end.div_ceil(BLOCK_LENGTH) as u32;
         let chunk_hashes = self.version.get_chunk_hashes(blob_id, chunks).await?;
 
-        self.unpushed.start += end - start;
+        let position = self.unpushed[0].start;
+        self.unpushed[0].start += end - start;
+        self.unpushed.pop_front_if(|range| range.is_empty());
         self.pushed_block_count += blocks.len() as u64;
         self.pushed.push_back(PushedExtent {
+            position,
             skipped_bytes: start % BLOCK_LENGTH,
             remaining_bytes: end - start,
         });

@@ -109,7 +109,13 @@ impl File {
     /// Reads `range`, shortened to the end of the file, as one read: it finishes even if the
     /// version is replaced meanwhile, as long as the index retains it.
     pub fn read_range(&self, range: Range<u64>) -> ReadStream {
-        ReadStream::new(self.version.clone(), range)
+        self.read_ranges([range])
+    }
+
+    /// Like [`Self::read_range`], for several `ranges` in turn, which are fetched concurrently. No
+    /// piece of the stream spans two of them.
+    pub fn read_ranges(&self, ranges: impl IntoIterator<Item = Range<u64>>) -> ReadStream {
+        ReadStream::new(self.version.clone(), ranges)
     }
 
     /// Reads `length` bytes at `offset`, or fewer at the end of the file, and reads ahead if the

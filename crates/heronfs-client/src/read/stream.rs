@@ -25,8 +25,14 @@ pub struct ReadStream {
 }
 
 impl ReadStream {
-    pub(super) fn new(version: Arc<PinnedVersion>, range: Range<u64>) -> Self {
-        Self { producer: ExtentProducer::new(version, range, false), ready: VecDeque::new() }
+    pub(super) fn new(
+        version: Arc<PinnedVersion>,
+        ranges: impl IntoIterator<Item = Range<u64>>,
+    ) -> Self {
+        Self {
+            producer: ExtentProducer::from_ranges(version, ranges, false),
+            ready: VecDeque::new(),
+        }
     }
 
     /// Returns the version's attributes.
