@@ -7,6 +7,7 @@ use std::sync::{Arc, Weak};
 
 use bytes::Bytes;
 use futures::future::BoxFuture;
+use heronfs_memory::release_free_buffers;
 use heronfs_net::ControlPool;
 use heronfs_proto::control::Holder;
 use heronfs_proto::read::ReaderMessage;
@@ -17,7 +18,6 @@ use tokio::sync::{Notify, mpsc};
 use tokio_util::task::AbortOnDropHandle;
 
 use crate::block::{Block, BlockId, DeliveredBlock};
-use crate::block_buffer::release_free_buffers;
 use crate::scheduler::{Extent, Output, Scheduler, SourceId, StreamId};
 use crate::server::Backend;
 use crate::sharing::{SharingBackend, start_sharing};

@@ -6,7 +6,6 @@
 
 #[expect(missing_docs, reason = "exported only for the simulator")]
 mod block;
-mod block_buffer;
 mod block_set;
 mod cache;
 mod exchange;
@@ -19,7 +18,6 @@ mod subscription;
 mod tracker;
 
 pub use block::{Block, BlockId, DeliveredBlock, Origin};
-pub use block_buffer::release_free_buffers;
 pub use exchange::{BlockStream, Exchange, ExchangeConfig, Locator, StreamEvent};
 pub use scheduler::{Extent, MAX_READ_AHEAD_BLOCKS};
 pub use server::*;

@@ -5,6 +5,7 @@ use std::convert::Infallible;
 use std::io;
 use std::sync::Weak;
 
+use heronfs_memory::BlockBuffer;
 use heronfs_net::{
     ConnectError, ConnectionKind, ConnectionReader, ConnectionWriter, FrameError, Network,
 };
@@ -15,7 +16,6 @@ use heronfs_proto::{BLOCK_BYTES, BootTime, ChunkSize};
 use tokio::io::AsyncWriteExt;
 use tokio::sync::mpsc::UnboundedReceiver;
 
-use crate::block_buffer::BlockBuffer;
 use crate::exchange::SharedExchange;
 use crate::scheduler::{ReceivedBlock, Scheduler, SourceId};
 

@@ -10,8 +10,6 @@ use heronfs_proto::{BLOCK_BYTES, BootTime, ChunkId, SegmentId};
 
 /// The interval of counter samples while a pull is active. It bounds the reaction time.
 pub const SAMPLE_INTERVAL: Duration = Duration::from_millis(40);
-/// A source tells the receiver at this interval that a block waits for the rate limit.
-pub const THROTTLE_NOTICE_INTERVAL: Duration = Duration::from_millis(500);
 /// Counters that are unchanged for this long mean an idle link, not a slow driver.
 const MAX_COUNTER_DELAY: Duration = Duration::from_secs(3);
 /// The capacity estimate is never lower: 20 Mbit/s.

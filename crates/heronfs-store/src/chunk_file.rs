@@ -58,10 +58,19 @@ pub struct ChunkFile {
 impl ChunkFile {
     /// Opens the file at `path`, whose name gives `chunk_id` and a nonzero `length`.
     pub(crate) fn open(path: PathBuf, chunk_id: ChunkId, length: u32) -> Result<Self, StoreError> {
-        let file = open_chunk_file(&path, chunk_id)?;
+        Self::read_trailer(&open_chunk_file(&path, chunk_id)?, &path, chunk_id, length)
+    }
+
+    /// Like [`Self::open`], for the open `file` at `path`.
+    pub(crate) fn read_trailer(
+        file: &File,
+        path: &Path,
+        chunk_id: ChunkId,
+        length: u32,
+    ) -> Result<Self, StoreError> {
         let mut record = vec![0; Trailer::get_max_bytes(length)];
         let read_record =
-            |record: &mut [u8]| file.read_at(record, length.into()).with_context("read", &path);
+            |record: &mut [u8]| file.read_at(record, length.into()).with_context("read", path);
         let mut record_bytes = read_record(&mut record)?;
         if record[0] > DISK_FORMAT_VERSION {
             // Only the checksum at its end tells a later format from a damaged first byte.
@@ -73,7 +82,7 @@ impl ChunkFile {
                 return Ok(Self { trailer });
             }
             Err(cause @ DecodeError::UnsupportedFormat(_)) => {
-                return Err(StoreError::UnsupportedFormat { path, cause });
+                return Err(StoreError::UnsupportedFormat { path: path.to_owned(), cause });
             }
             Ok(_) => "its trailer does not match its file name".to_owned(),
             Err(error) => format!("its trailer is invalid: {error}"),

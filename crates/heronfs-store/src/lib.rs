@@ -17,7 +17,6 @@ mod inspect;
 mod inventory;
 mod layout;
 mod metadata_log;
-mod read_buffer;
 mod reader;
 mod store;
 mod writer;

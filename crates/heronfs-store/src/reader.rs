@@ -7,16 +7,15 @@ use std::os::unix::fs::FileExt;
 use std::path::PathBuf;
 
 use bytes::Bytes;
+use heronfs_memory::{BlockBuffer, BufferPool, HugePageBuffer, is_resident};
 use heronfs_proto::codec::decode_record;
 use heronfs_proto::hash_tree::hash_blocks;
 use heronfs_proto::{BLOCK_BYTES, ChunkId, Hash};
-use memmap2::MmapOptions;
 use rustix::fs::{Advice, CWD, Mode, OFlags, ResolveFlags, fadvise, fcntl_setfl, openat2};
 use rustix::io::{Errno, ReadWriteFlags, preadv2};
 
 use crate::chunk_file::{Trailer, open_chunk_file};
 use crate::error::IoContext;
-use crate::read_buffer::ReadBuffer;
 use crate::{ChunkFile, Store, StoreError};
 
 /// A read of this length bypasses the page cache, whose read-ahead would split it into more
@@ -26,6 +25,8 @@ const MIN_DIRECT_BYTES: usize = 1 << 20;
 const MAX_GAP_BYTES: usize = 256 << 10;
 /// A multiple of the logical block size of every disk.
 const DIRECT_ALIGNMENT: usize = 4096;
+
+static READ_BUFFERS: BufferPool<HugePageBuffer, { 16 << 20 }> = BufferPool::new();
 
 /// An open chunk file, and the blocks to read from it.
 #[derive(Debug)]
@@ -41,17 +42,15 @@ pub struct BlockRead {
 }
 
 impl Store {
-    /// Like [`BlockRead::read_blocks`], but returns `None` instead of waiting for the disk.
-    pub fn read_cached_blocks(
-        &self,
-        chunk_id: ChunkId,
-        leaves: Range<u32>,
-    ) -> Option<(Bytes, Vec<Hash>)> {
+    /// Like [`Self::prepare_read`], but returns `None` unless neither this call nor a read of the
+    /// blocks and the trailer waits for the disk.
+    pub fn prepare_cached_read(&self, chunk_id: ChunkId, leaves: Range<u32>) -> Option<BlockRead> {
         let length = self.get_chunk_length(chunk_id)?;
-        let (path, flags) = (self.get_chunk_path(chunk_id, length), OFlags::PATH | OFlags::CLOEXEC);
-        openat2(CWD, &path, flags, Mode::empty(), ResolveFlags::CACHED).ok()?;
-        let read = BlockRead::open(path, chunk_id, length, leaves).ok()?;
-        read.is_cached().then(|| read.read_blocks().ok())?
+        let (path, flags) =
+            (self.get_chunk_path(chunk_id, length), OFlags::RDONLY | OFlags::CLOEXEC);
+        let file = openat2(CWD, &path, flags, Mode::empty(), ResolveFlags::CACHED).ok()?;
+        Some(BlockRead::new(file.into(), path, chunk_id, length, leaves))
+            .filter(BlockRead::is_cached)
     }
 
     /// Opens a durable chunk for the blocks at `leaves`, which may extend past its end.
@@ -72,13 +71,28 @@ impl BlockRead {
         chunk_length: u32,
         leaves: Range<u32>,
     ) -> Result<Self, StoreError> {
-        let (file, length) = (open_chunk_file(&path, chunk_id)?, chunk_length as usize);
+        Ok(Self::new(open_chunk_file(&path, chunk_id)?, path, chunk_id, chunk_length, leaves))
+    }
+
+    fn new(
+        file: File,
+        path: PathBuf,
+        chunk_id: ChunkId,
+        chunk_length: u32,
+        leaves: Range<u32>,
+    ) -> Self {
+        let length = chunk_length as usize;
         let get_offset = |leaf_index: u32| length.min(leaf_index as usize * BLOCK_BYTES);
         let data = get_offset(leaves.start)..get_offset(leaves.end);
         let has_trailer = length - data.end <= MAX_GAP_BYTES;
         let end =
             if has_trailer { length + Trailer::get_max_bytes(chunk_length) } else { data.end };
-        Ok(Self { file, path, chunk_id, chunk_length, data, end })
+        Self { file, path, chunk_id, chunk_length, data, end }
+    }
+
+    /// Returns the length of the whole chunk.
+    pub fn get_chunk_length(&self) -> u32 {
+        self.chunk_length
     }
 
     /// Returns the total length of the blocks.
@@ -87,24 +101,13 @@ impl BlockRead {
     }
 
     /// Returns whether the page cache has the blocks and the trailer. It starts no I/O.
-    #[expect(unsafe_code, reason = "no safe wrapper of mincore exists")]
     pub fn is_cached(&self) -> bool {
-        let (offset, page_size) = (self.data.start as u64, rustix::param::page_size());
-        let length = self.chunk_length as usize + 1 - self.data.start;
-        let Ok(mapping) =
-            MmapOptions::new().offset(offset).len(length).map_raw_read_only(&self.file)
-        else {
+        let (Ok(metadata), chunk_length) = (self.file.metadata(), self.chunk_length.into()) else {
             return false;
         };
-        [0..self.data.len(), (length - 1) / page_size * page_size..length].into_iter().all(
-            |range| {
-                let mut flags = vec![0; range.len().div_ceil(page_size)];
-                let address = mapping.as_mut_ptr().wrapping_add(range.start).cast();
-                // SAFETY: `range` is within the mapping, and `flags` has a byte for each of its pages.
-                let result = unsafe { libc::mincore(address, range.len(), flags.as_mut_ptr()) };
-                result == 0 && flags.iter().all(|flag| flag & 1 == 1)
-            },
-        )
+        let (data, trailer) =
+            (self.data.start as u64..self.data.end as u64, chunk_length..metadata.len());
+        !trailer.is_empty() && is_resident(&self.file, &[data, trailer])
     }
 
     /// Returns the blocks, unverified, and the hashes of all blocks of the chunk.
@@ -122,19 +125,19 @@ impl BlockRead {
     pub fn read_cached_block(&self, leaf_index: u32) -> Option<Bytes> {
         let offset = u64::from(leaf_index) * BLOCK_BYTES as u64;
         let length = BLOCK_BYTES.min(u64::from(self.chunk_length).checked_sub(offset)? as usize);
-        let mut data = vec![0; length];
-        let flags = ReadWriteFlags::NOWAIT;
-        let read_bytes = match preadv2(&self.file, &mut [IoSliceMut::new(&mut data)], offset, flags)
-        {
+        let mut buffer = BlockBuffer::allocate().ok()?;
+        let (data, flags) = (&mut buffer.as_mut()[..length], ReadWriteFlags::NOWAIT);
+        let read_bytes = match preadv2(&self.file, &mut [IoSliceMut::new(data)], offset, flags) {
             // tmpfs has no such flag, and no disk.
-            Err(Errno::OPNOTSUPP) => self.file.read_at(&mut data, offset).ok()?,
+            Err(Errno::OPNOTSUPP) => self.file.read_at(data, offset).ok()?,
             result => result.ok()?,
         };
-        (read_bytes == length).then(|| data.into())
+        (read_bytes == length).then(|| buffer.freeze().slice(..length))
     }
 
     fn read_trailer(&self) -> Result<Trailer, StoreError> {
-        Ok(ChunkFile::open(self.path.clone(), self.chunk_id, self.chunk_length)?.trailer)
+        Ok(ChunkFile::read_trailer(&self.file, &self.path, self.chunk_id, self.chunk_length)?
+            .trailer)
     }
 
     /// Re-hashes a whole chunk as the disk has it, whatever the page cache has.
@@ -169,30 +172,32 @@ impl BlockRead {
         if needs_disk && !is_direct {
             let _ = fadvise(&self.file, 0, None, Advice::DontNeed);
         }
-        if is_long {
-            let capacity = self.chunk_length.next_power_of_two() as usize + BLOCK_BYTES;
-            self.fill_buffer(ReadBuffer::allocate(capacity)?, length)
-        } else {
+        if !is_long {
             let _ = fadvise(&self.file, 0, None, Advice::Random);
-            self.fill_buffer(vec![0; length], length)
+            let mut buffer = vec![0; length];
+            let read_bytes = self.fill_buffer(&mut buffer)?;
+            return Ok(Bytes::from(buffer).slice(..read_bytes));
         }
+        let mut buffer = READ_BUFFERS.take_buffer();
+        buffer.bytes.ensure_length(self.chunk_length.next_power_of_two() as usize + BLOCK_BYTES)?;
+        let result = self.fill_buffer(&mut buffer.bytes.as_mut()[..length]);
+        // Other reads of the file are not aligned.
+        fcntl_setfl(&self.file, OFlags::empty())?;
+        Ok(Bytes::from(buffer).slice(..result?))
     }
 
-    /// Reads up to `length` bytes. It returns fewer than the blocks have only at the file's end.
-    fn fill_buffer(
-        &self,
-        mut buffer: impl AsRef<[u8]> + AsMut<[u8]> + Send + 'static,
-        length: usize,
-    ) -> io::Result<Bytes> {
+    /// Returns the number of bytes read, which is less than the blocks have only at the file's end.
+    fn fill_buffer(&self, buffer: &mut [u8]) -> io::Result<usize> {
         let mut read_bytes = 0;
-        while read_bytes < self.data.len() {
+        // Only the file's end is unaligned, and a direct read from there can fail with `EINVAL`.
+        while read_bytes < self.data.len() && read_bytes.is_multiple_of(DIRECT_ALIGNMENT) {
             let offset = (self.data.start + read_bytes) as u64;
-            match self.file.read_at(&mut buffer.as_mut()[read_bytes..length], offset)? {
+            match self.file.read_at(&mut buffer[read_bytes..], offset)? {
                 0 => break,
                 byte_count => read_bytes += byte_count,
             }
         }
-        Ok(Bytes::from_owner(buffer).slice(..read_bytes))
+        Ok(read_bytes)
     }
 
     fn build_error(&self, cause: String) -> StoreError {

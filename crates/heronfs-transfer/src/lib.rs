@@ -8,7 +8,6 @@
 //! writer's window bounds the bytes in flight. A silent hop is therefore the fault of that hop
 //! alone, and its sender bypasses it.
 
-mod buffer_pool;
 mod chain;
 mod digest;
 mod forward;
@@ -19,11 +18,14 @@ mod monitor;
 mod server;
 mod uploader;
 
-pub use buffer_pool::{BufferPool, PooledBuffer};
 pub use chain::Chain;
 pub use digest::BlockVerifier;
+pub use heronfs_memory::PooledBuffer;
 pub use server::{BlockTraffic, ChunkSink, UploadServer, read_block};
 pub use uploader::{OutgoingChunk, UploadError, Uploader};
+
+/// Keeps the buffers of a running upload, up to one window.
+pub type BufferPool = heronfs_memory::BufferPool<Vec<u8>, UPLOAD_WINDOW_BYTES>;
 
 /// The bytes of [`Uploader::upload_chunk`] calls that a writer should keep in flight.
 pub const UPLOAD_WINDOW_BYTES: usize = 64 << 20;

@@ -17,7 +17,7 @@ use tokio::io::AsyncWriteExt;
 use tokio::sync::{OwnedSemaphorePermit, Semaphore, mpsc, watch};
 use tokio_util::sync::{CancellationToken, DropGuard};
 
-use crate::buffer_pool::BufferPool;
+use crate::BufferPool;
 use crate::digest::BlockVerifier;
 use crate::forward::{ChunkFeed, add_bypass, forward_chunk};
 use crate::hop::{HEARTBEAT_INTERVAL, HopPool};

@@ -6,11 +6,11 @@ use std::os::unix::fs::FileExt;
 use std::sync::Arc;
 use std::time::Duration;
 
+use heronfs_memory::is_resident;
 use heronfs_proto::{BootTime, ChunkId};
 use rustix::fs::Advice;
 use tokio::sync::oneshot;
 
-use super::page_cache::is_resident;
 use super::{DiskAccess, HostCache};
 use crate::record::RECORD_BYTES;
 
@@ -41,7 +41,10 @@ impl HostCache {
         let open_and_load = async {
             let opening = self.access_store(move |store| {
                 let file = Arc::new(store.open_chunk(chunk_id, range.end)?);
-                Some((is_resident(&file, &range), StoredRun { chunk_id, file, range }))
+                Some((
+                    is_resident(&file, std::slice::from_ref(&range)),
+                    StoredRun { chunk_id, file, range },
+                ))
             });
             let (is_resident, run) = opening.await?;
             let may_load = || is_warming || !self.host.is_disk_busy();

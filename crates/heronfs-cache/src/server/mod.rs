@@ -2,7 +2,6 @@
 
 mod disk_read;
 mod inventory;
-mod page_cache;
 mod relay;
 mod session;
 mod sharing;

@@ -15,6 +15,7 @@ use heronfs_exchange::{
     Block, BlockId, BlockStream, DeliveredBlock, Extent, MAX_READ_AHEAD_BLOCKS, Origin, Scheduler,
     StreamEvent,
 };
+use heronfs_memory::is_resident;
 use heronfs_proto::{BootTime, Identity};
 use tokio::io::{AsyncWriteExt, BufReader, Interest};
 use tokio::net::unix::{ReadHalf, WriteHalf};
@@ -23,7 +24,6 @@ use tokio::time::timeout;
 
 use super::HostCache;
 use super::disk_read::StoredRun;
-use super::page_cache::is_resident;
 use super::store::get_record_offset;
 use super::writer::Write;
 use crate::extent::{count_data_bytes, is_valid_extent, locate_leaves, slice_extent};
@@ -322,7 +322,9 @@ impl Stream<'_> {
             if let Some(stored) = &run.stored {
                 self.update_state(|state| state.stored_run_count -= 1);
                 // `sendfile` would block this thread on pages that were evicted since the planning.
-                if !is_resident(&stored.file, &stored.range) && !self.cache.load_run(stored).await {
+                if !is_resident(&stored.file, std::slice::from_ref(&stored.range))
+                    && !self.cache.load_run(stored).await
+                {
                     return Err(io::Error::other("a cache file is unreadable"));
                 }
             }

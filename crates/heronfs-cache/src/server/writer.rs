@@ -7,11 +7,11 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use heronfs_exchange::Block;
+use heronfs_memory::write_back;
 use heronfs_proto::ChunkId;
 use parking_lot::Mutex;
 use tokio::sync::{Notify, watch};
 
-use super::page_cache::write_back;
 use super::{DiskAccess, HostCache, Store};
 
 /// Further blocks are not admitted while this many (64 MiB) wait for the page cache.

@@ -23,6 +23,9 @@ pub trait ChunkSource: Send + Sync + 'static {
     /// The priority of one chunk's pull on the uplink.
     type PullTicket: Copy + Send + Sync;
 
+    /// Returns the blocks if that needs no wait for the disk, and otherwise `None`.
+    fn read_cached_blocks(&self, read: &DiskRead) -> Option<LoadedBlocks>;
+
     /// Reads blocks, or returns `None` if there is no usable copy. If the page cache lacks them,
     /// it first calls `on_queued` with the expected delay.
     fn read_blocks(
@@ -94,10 +97,13 @@ impl<Source: ChunkSource> BlockServer<Source> {
         let result = update(&mut state.holder, now);
         while let Some(output) = state.holder.poll_output() {
             match output {
-                HolderOutput::Read(read) => {
-                    let (id, task) = (read.id, tokio::spawn(self.clone().run_read(read)));
-                    state.reads.insert(id, task.abort_handle());
-                }
+                HolderOutput::Read(read) => match self.source.read_cached_blocks(&read) {
+                    Some(blocks) => state.holder.handle_read(now, read.id, Some(blocks)),
+                    None => {
+                        let (id, task) = (read.id, tokio::spawn(self.clone().run_read(read)));
+                        state.reads.insert(id, task.abort_handle());
+                    }
+                },
                 HolderOutput::CancelRead(id) => {
                     state.reads.remove(&id).inspect(AbortHandle::abort);
                 }

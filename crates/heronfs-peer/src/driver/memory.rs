@@ -44,7 +44,7 @@ pub(super) async fn run_memory_release() {
     loop {
         tokio::time::sleep(RELEASE_INTERVAL).await;
         heronfs_net::release_spare_buffers();
-        heronfs_exchange::release_free_buffers();
+        heronfs_memory::release_free_buffers();
         release_free_memory();
     }
 }

@@ -11,7 +11,7 @@ use heronfs_exchange::{
 };
 use heronfs_proto::transfer::TrafficClass;
 use heronfs_proto::{BootTime, ChunkId};
-use heronfs_store::{BlockRead, Store};
+use heronfs_store::{BlockRead, Store, StoreError};
 use parking_lot::Mutex;
 
 use super::data_plane::DataPlane;
@@ -21,8 +21,8 @@ use crate::repair_rate::Direction;
 
 /// Further reports are ignored while this many re-hashes run. The next read repeats them.
 const MAX_SUSPECT_COUNT: usize = 64;
-/// Copying this many blocks from the page cache takes less time than waking a disk thread.
-const MAX_INLINE_BLOCKS: usize = 8;
+/// Up to this many cached bytes are copied at once, so that a short read keeps no file open.
+const MAX_COPIED_BYTES: u64 = 512 << 10;
 
 #[derive(Debug)]
 struct CachedFile(BlockRead);
@@ -31,6 +31,20 @@ impl CachedBlocks for CachedFile {
     fn read_block(&self, leaf_index: u32) -> Option<Bytes> {
         self.0.read_cached_block(leaf_index)
     }
+}
+
+/// `file` has its blocks and its trailer in the page cache.
+fn load_cached_blocks(file: BlockRead) -> Result<LoadedBlocks, StoreError> {
+    if file.byte_count() <= MAX_COPIED_BYTES {
+        return copy_blocks(&file);
+    }
+    let (chunk_length, hashes) = (file.get_chunk_length(), file.read_block_hashes()?);
+    Ok(LoadedBlocks::from_page_cache(CachedFile(file), chunk_length, hashes))
+}
+
+fn copy_blocks(file: &BlockRead) -> Result<LoadedBlocks, StoreError> {
+    let (data, hashes) = file.read_blocks()?;
+    Ok(LoadedBlocks::new(data, file.get_chunk_length(), hashes))
 }
 
 pub(super) struct StoredChunks {
@@ -47,25 +61,20 @@ impl StoredChunks {
 impl ChunkSource for StoredChunks {
     type PullTicket = PullTicket;
 
+    fn read_cached_blocks(&self, read: &DiskRead) -> Option<LoadedBlocks> {
+        let store = self.plane.disk.store();
+        load_cached_blocks(store.prepare_cached_read(read.id.chunk_id, read.leaves.clone())?).ok()
+    }
+
     async fn read_blocks(
         &self,
         read: DiskRead,
         on_queued: impl FnOnce(Duration) + Send,
     ) -> Option<LoadedBlocks> {
         let (disk, chunk_id) = (&self.plane.disk, read.id.chunk_id);
-        let chunk_length = disk.store().get_chunk_length(chunk_id)?;
-        if read.leaves.len() <= MAX_INLINE_BLOCKS
-            && let Some((data, hashes)) =
-                disk.store().read_cached_blocks(chunk_id, read.leaves.clone())
-        {
-            return Some(LoadedBlocks::new(data, chunk_length, hashes));
-        }
+        disk.store().get_chunk_length(chunk_id)?;
         let read_cached = move |store: &Store| match store.prepare_read(chunk_id, read.leaves) {
-            Ok(file) if file.is_cached() => {
-                ControlFlow::Break(file.read_block_hashes().map(|hashes| {
-                    LoadedBlocks::from_page_cache(CachedFile(file), chunk_length, hashes)
-                }))
-            }
+            Ok(file) if file.is_cached() => ControlFlow::Break(load_cached_blocks(file)),
             Ok(file) => ControlFlow::Continue(file),
             Err(error) => ControlFlow::Break(Err(error)),
         };
@@ -75,8 +84,7 @@ impl ChunkSource for StoredChunks {
                 let (class, byte_count) = (read.class, file.byte_count());
                 on_queued(disk.get_status(BootTime::now(), class, byte_count).get_total_delay());
                 let job = DiskJob { class, byte_count, is_write: false };
-                let result = disk.run_queued(job, move |_| file.read_blocks()).await;
-                result.map(|(data, hashes)| LoadedBlocks::new(data, chunk_length, hashes))
+                disk.run_queued(job, move |_| copy_blocks(&file)).await
             }
         };
         result.inspect_err(|_| self.report_suspect_chunk(chunk_id)).ok()

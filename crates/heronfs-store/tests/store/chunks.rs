@@ -171,8 +171,8 @@ fn ranges_of_a_large_chunk_are_the_same_from_the_disk_and_from_the_page_cache() 
                 }
                 let [start, end] =
                     [leaves.start, leaves.end].map(|leaf| length.min(leaf as usize * BLOCK_BYTES));
+                assert!(is_cold || store.prepare_cached_read(chunk_id, leaves.clone()).is_some());
                 let read = store.prepare_read(chunk_id, leaves).unwrap();
-                assert!(is_cold || read.is_cached());
                 let expected_block = &data[start..length.min(start + BLOCK_BYTES)];
                 let block = read.read_cached_block((start / BLOCK_BYTES) as u32);
                 assert!(block.map_or(is_cold, |block| block == expected_block));
@@ -182,5 +182,22 @@ fn ranges_of_a_large_chunk_are_the_same_from_the_disk_and_from_the_page_cache() 
             }
         }
         store.verify_chunk(chunk_id).unwrap();
+    }
+}
+
+#[test]
+fn direct_read_of_a_truncated_chunk_reports_corruption() {
+    let (directory, chunk_size) = (tempdir().unwrap(), ChunkSize::DEFAULT);
+    let options = StoreOptions { chunk_size, capacity_bytes: None };
+    let (store, chunk_id) = (Store::open(directory.path(), options).unwrap(), build_chunk_id(3));
+    let data = generate_data(4 << 20);
+    store.write_verified_chunk(chunk_id, &[&data], hash_blocks(chunk_size, 3, &data)).unwrap();
+    let path = inspect(directory.path()).unwrap().remove(0).path;
+    for length in [(4 << 20) + 7, 4 << 20, (3 << 20) + 5, 1 << 20, 77, 0] {
+        fs::File::options().write(true).open(&path).unwrap().set_len(length).unwrap();
+        for leaves in [0..64, 5..30] {
+            let result = store.prepare_read(chunk_id, leaves).unwrap().read_blocks();
+            assert!(matches!(result, Err(StoreError::Corrupt { .. })), "{length} bytes");
+        }
     }
 }

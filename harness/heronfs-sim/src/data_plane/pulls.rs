@@ -7,10 +7,8 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use heronfs_exchange::BlockId;
-use heronfs_peer::repair_rate::{
-    Direction, LinkCounters, PullPriority, RepairRateLimiter, THROTTLE_NOTICE_INTERVAL,
-};
-use heronfs_proto::read::{BufferState, LoadRequest};
+use heronfs_peer::repair_rate::{Direction, LinkCounters, PullPriority, RepairRateLimiter};
+use heronfs_proto::read::{BufferState, HEARTBEAT_INTERVAL, LoadRequest};
 use heronfs_proto::transfer::TrafficClass;
 use heronfs_proto::{BLOCK_BYTES, BootTime, ChunkId, ChunkSize};
 
@@ -264,7 +262,7 @@ impl DataPlane {
         if progress.moved_bytes == ChunkSize::DEFAULT.bytes() {
             self.end_transfer(transfer, TransferOutcome::Complete);
         } else if transfer.may_switch_source
-            && self.now - progress.granted_at.max(loaded_at) >= THROTTLE_NOTICE_INTERVAL
+            && self.now - progress.granted_at.max(loaded_at) >= HEARTBEAT_INTERVAL
         {
             self.end_transfer(transfer, TransferOutcome::Busy);
         } else if progress.moved_bytes / BLOCK_BYTES as u64 > leaf_index {

@@ -23,6 +23,8 @@ use crate::tracker::ReaderTracker;
 const MAX_BUFFERED_BLOCKS: usize = 4096;
 /// Buffers without a reservation stay for readers that follow closely, up to 16 MiB of them.
 const MAX_UNRESERVED_BLOCKS: usize = 256;
+/// Each load scans the buffers, and those of small random reads are hardly ever reused.
+const MAX_UNRESERVED_BUFFERS: usize = 32;
 /// A loaded buffer is evicted after this long without use if it is unreserved or memory is full.
 const UNUSED_BUFFER_TIMEOUT: Duration = Duration::from_secs(1);
 /// A reservation of a loaded buffer expires after this long without use.
@@ -242,7 +244,9 @@ impl Holder {
     /// Evicts buffers, and returns whether `block_count` more blocks fit.
     fn make_room(&mut self, now: BootTime, block_count: usize) -> bool {
         let is_unreserved = |buffer: &Buffer| buffer.is_loaded() && buffer.reservations.is_empty();
-        while self.count_blocks(is_unreserved) > MAX_UNRESERVED_BLOCKS {
+        while self.count_blocks(is_unreserved) > MAX_UNRESERVED_BLOCKS
+            || self.buffers.values().filter(|it| is_unreserved(it)).count() > MAX_UNRESERVED_BUFFERS
+        {
             self.evict_oldest_buffer(now, is_unreserved);
         }
         let is_unused = |buffer: &Buffer| {

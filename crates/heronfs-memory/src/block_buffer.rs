@@ -1,4 +1,4 @@
-//! Memory for received blocks.
+//! Memory for blocks.
 //!
 //! The cache keeps each block for seconds, so a reader touches fresh memory at its link rate. With
 //! 4 KiB pages that costs 16 page faults for each block, and delays the exit of the process. Blocks
@@ -21,9 +21,10 @@ static FREE_SLOTS: Mutex<Vec<&'static mut [u8]>> = Mutex::new(Vec::new());
 
 /// [`BLOCK_BYTES`] of a slab, with arbitrary content. Slabs are never unmapped; the cache and the
 /// read-ahead bound their number.
-pub(crate) struct BlockBuffer(&'static mut [u8]);
+pub struct BlockBuffer(&'static mut [u8]);
 
 impl BlockBuffer {
+    /// Returns the most recently freed buffer, or one of a new slab.
     pub fn allocate() -> io::Result<Self> {
         let mut slots = FREE_SLOTS.lock();
         if slots.is_empty() {
@@ -36,6 +37,7 @@ impl BlockBuffer {
         Ok(Self(slots.pop().expect("a slab has slots")))
     }
 
+    /// Makes the buffer immutable and shareable.
     pub fn freeze(self) -> Bytes {
         Bytes::from_owner(self)
     }

@@ -1,0 +1,11 @@
+//! Reusable buffers, huge pages and the kernel's page cache.
+
+mod block_buffer;
+mod buffer_pool;
+mod huge_page_buffer;
+mod page_cache;
+
+pub use block_buffer::{BlockBuffer, release_free_buffers};
+pub use buffer_pool::{BufferPool, PooledBuffer};
+pub use huge_page_buffer::HugePageBuffer;
+pub use page_cache::{is_resident, write_back};

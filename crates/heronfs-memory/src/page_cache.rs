@@ -1,0 +1,36 @@
+//! System calls on the page cache that `rustix` lacks.
+#![expect(unsafe_code, reason = "no safe wrappers of mincore and sync_file_range exist")]
+
+use std::fs::File;
+use std::io;
+use std::ops::Range;
+use std::os::fd::AsRawFd;
+
+use memmap2::MmapOptions;
+
+/// Returns whether `ranges` of `file` can be read without the disk.
+/// Unlike a read with `RWF_NOWAIT`, this starts no read-ahead.
+pub fn is_resident(file: &File, ranges: &[Range<u64>]) -> bool {
+    let page_bytes = rustix::param::page_size();
+    let length = ranges.iter().map(|range| range.end as usize).max().unwrap_or(0);
+    let Ok(mapping) = MmapOptions::new().len(length).map_raw_read_only(file) else { return false };
+    ranges.iter().filter(|range| !range.is_empty()).all(|range| {
+        let start = range.start as usize / page_bytes * page_bytes;
+        let (address, length) =
+            (mapping.as_mut_ptr().wrapping_add(start), range.end as usize - start);
+        let mut pages = vec![0; length.div_ceil(page_bytes)];
+        // SAFETY: `range` is within `mapping`, and `pages` has one byte for each of its pages.
+        let result = unsafe { libc::mincore(address.cast(), length, pages.as_mut_ptr()) };
+        result == 0 && pages.iter().all(|page| page & 1 == 1)
+    })
+}
+
+/// Writes the dirty pages of `file` and waits for them. Unlike `fdatasync`, this commits no journal.
+pub fn write_back(file: &File) -> io::Result<()> {
+    let flags = libc::SYNC_FILE_RANGE_WRITE | libc::SYNC_FILE_RANGE_WAIT_AFTER;
+    // SAFETY: the call takes no pointers, and `file` keeps the descriptor open.
+    match unsafe { libc::sync_file_range(file.as_raw_fd(), 0, 0, flags) } {
+        0 => Ok(()),
+        _ => Err(io::Error::last_os_error()),
+    }
+}
