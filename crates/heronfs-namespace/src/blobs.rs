@@ -256,6 +256,8 @@ impl WritableState<'_> {
     pub fn release_blob_reference(&mut self, blob_id: BlobId) -> Result<()> {
         let (length, count) = self.get_live_blob(blob_id)?;
         if count > 1 {
+            // Earlier capabilities may permit blocks that no version uses now, so they must expire.
+            self.header.sequence += u64::from(!self.is_format_2_request);
             let record = BlobRecord::Live { length, reference_count: count - 1 };
             return Ok(self.put(keys::blob(blob_id), &record)?);
         }

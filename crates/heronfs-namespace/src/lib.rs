@@ -87,9 +87,8 @@ pub enum Operation {
         /// Any request except a query.
         request: IndexRequest,
     },
-    /// Expires a bounded number of uploads and retained versions.
-    /// See [`Namespace::is_maintenance_due`].
-    Maintain,
+    /// A `Maintain` in the log of that release. It leaves the sequence number as it is.
+    Format2Maintain,
     /// Starts the given random epoch. It must precede every request after a forced recovery.
     StartEpoch(u64),
     /// A client's request.
@@ -99,6 +98,9 @@ pub enum Operation {
         /// Any request except a query.
         request: IndexRequest,
     },
+    /// Expires a bounded number of uploads and retained versions.
+    /// See [`Namespace::is_maintenance_due`].
+    Maintain,
 }
 
 /// One state in a database: a redb table of its own. The handle holds no data.

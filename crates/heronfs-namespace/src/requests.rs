@@ -54,7 +54,8 @@ impl WritableState<'_> {
                 self.apply_request(identity, request)
             }
             Operation::Request { identity, request } => self.apply_request(identity, request),
-            Operation::Maintain => {
+            Operation::Format2Maintain | Operation::Maintain => {
+                self.is_format_2_request = command.operation == Operation::Format2Maintain;
                 self.run_atomically(|state| state.expire_records().map(|()| Reply::Done))
             }
             Operation::StartEpoch(epoch) => {

@@ -43,7 +43,9 @@ impl<'a> CallDriver<'a> {
         loop {
             match procedure.poll_output()? {
                 Output::Call { call_id, target, request } => {
-                    let call = self.pool.call(target, request).map(move |result| (call_id, result));
+                    let observe_response = self.pool.network().create_response_observer(&request);
+                    let call = self.pool.call(target, request);
+                    let call = call.map(move |result| (call_id, result.inspect(observe_response)));
                     let (call, abort_handle) = abortable(call.boxed());
                     self.calls.push(call);
                     self.abort_handles.insert(call_id, (target.address, abort_handle));

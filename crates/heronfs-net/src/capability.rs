@@ -1,12 +1,15 @@
 //! Capabilities: a peer's signed statement that one key may access certain blobs.
 //!
-//! A capability has no expiry, so no clocks are compared. It ends with the key's credential, without
-//! which no connection stays open, and with the grant.
+//! A capability ends with the key's credential, without which no connection stays open, and with
+//! the grant. Its read access also [expires](expiry) once the volume has changed.
+
+mod expiry;
 
 use std::ops::Range;
 use std::sync::Arc;
 use std::time::Duration;
 
+use heronfs_proto::control::{Request, Response};
 use heronfs_proto::{
     Access, BlobId, BlockRestriction, BootTime, Capability, CapabilityTerms, ChunkId, Identity,
     PeerId, Role,
@@ -14,6 +17,7 @@ use heronfs_proto::{
 use lru::LruCache;
 use serde::{Deserialize, Serialize};
 
+pub(crate) use self::expiry::CapabilityExpiry;
 use crate::network::Network;
 use crate::signature::SignatureError;
 
@@ -93,6 +97,8 @@ pub enum CapabilityError {
     Revoked(String),
     #[error("the grant of credential {0:?} was removed after the capability was issued")]
     GrantRemoved(String),
+    #[error("the capability has expired")]
+    Expired,
     #[error("the chunk ends at byte {end_offset}, but the upload has reserved {limit_bytes} bytes")]
     BeyondReservation { end_offset: u64, limit_bytes: u64 },
 }
@@ -150,6 +156,27 @@ impl Network {
             blob_ranges: merge_into_ranges(&terms.blob_ids),
         };
         Capability(self.sign(SIGNATURE_CONTEXT, &claims))
+    }
+
+    /// Returns a function to call with the response to `request`. If that is from an index group,
+    /// the group's older capabilities start to expire.
+    pub fn create_response_observer(&self, request: &Request) -> impl FnOnce(&Response) + use<> {
+        let call = match request {
+            Request::Index { group, .. } => Some((self.clone(), *group)),
+            Request::RelayQuery(query) | Request::DelegatedQuery { query, .. } => {
+                Some((self.clone(), query.group))
+            }
+            _ => None,
+        };
+        move |response| {
+            if let Some((network, group)) = call
+                && let Response::Index(response) | Response::Relayed { response, .. } = response
+                && response.sequence > 0
+            {
+                let mut expiry = network.trust_store().capability_expiry.write();
+                expiry.record_sequence(BootTime::now(), group, response.sequence);
+            }
+        }
     }
 
     /// Checks that `remote`, the identity of a connection, has `access` to `blob_id`.
@@ -230,6 +257,12 @@ impl Network {
         let verified = self.decode_capability(capability)?;
         let VerifiedCapability { issuer, claims, .. } = &*verified;
         let revocations = &self.trust_store().revocations;
+        let has_expired = || {
+            let (group, is_peer) =
+                (blob_id.volume_id.ring_key(), self.identity().role == Role::Peer);
+            let expiry = self.trust_store().capability_expiry.read();
+            expiry.has_expired(BootTime::now(), group, claims.sequence, is_peer)
+        };
         if issuer.role != Role::Peer {
             Err(CapabilityError::WrongIssuer(issuer.role))
         } else if claims.key_id != remote.key_id {
@@ -245,6 +278,8 @@ impl Network {
             claims.sequence,
         ) {
             Err(CapabilityError::GrantRemoved(remote.name.clone()))
+        } else if access == Access::Read && has_expired() {
+            Err(CapabilityError::Expired)
         } else if end_offset > claims.limit_bytes {
             Err(CapabilityError::BeyondReservation { end_offset, limit_bytes: claims.limit_bytes })
         } else {

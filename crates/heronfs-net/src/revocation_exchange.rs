@@ -12,7 +12,7 @@ use std::{fs, io};
 use heronfs_proto::codec::{decode_record, encode, encode_record};
 use heronfs_proto::control::{CallError, Request, Response, Target};
 use heronfs_proto::index::{MAX_GRANT_REMOVALS, MAX_REVOCATIONS};
-use heronfs_proto::{Contact, Identity, Revocations, Role};
+use heronfs_proto::{BootTime, Contact, Identity, Revocations, Role};
 use serde::de::DeserializeOwned;
 use tokio::sync::{Mutex, Notify};
 use tokio::task::spawn_blocking;
@@ -31,6 +31,9 @@ pub(crate) const RETRY_INTERVAL: Duration = Duration::from_millis(250);
 const CALL_TIMEOUT: Duration = Duration::from_secs(3);
 const NAMES_FILE_NAME: &str = "revocations";
 const GRANT_REMOVALS_FILE_NAME: &str = "grant-removals";
+const MIN_SEQUENCES_FILE_NAME: &str = "capability-expiry";
+/// The expiry of capabilities is stored this often, if it has changed.
+const MIN_SEQUENCES_STORE_INTERVAL: Duration = Duration::from_secs(300);
 
 fn compute_digest(revocations: &Revocations) -> [u8; 32] {
     blake3::hash(&encode(revocations)).into()
@@ -67,6 +70,9 @@ impl RevocationExchange {
             names: load_list(&data_directory.join(NAMES_FILE_NAME)),
             grant_removals: load_list(&data_directory.join(GRANT_REMOVALS_FILE_NAME)),
         });
+        let min_sequences = load_list(&data_directory.join(MIN_SEQUENCES_FILE_NAME));
+        let expiry = &pool.network().trust_store().capability_expiry;
+        expiry.write().restore_min_sequences(BootTime::now(), &min_sequences);
         let stored_list = Arc::new(Mutex::new(pool.network().list_revocations()));
         Self {
             pool,
@@ -93,7 +99,7 @@ impl RevocationExchange {
         None
     }
 
-    /// Capabilities have no expiry, so a power cut must not lose acknowledged `additions`. A full
+    /// Capabilities outlast a restart, so a power cut must not lose acknowledged `additions`. A full
     /// disk does not fail the revocation of a name, which the root group also records.
     async fn reply_when_stored(self, additions: Revocations, responder: Responder) {
         responder.reply(match self.store_list().await {
@@ -130,7 +136,27 @@ impl RevocationExchange {
 
     /// Stores, pushes and compares the list until it is dropped.
     pub async fn run<F: Future<Output = Vec<Contact>>>(self, list_neighbors: impl Fn() -> F) {
-        tokio::join!(self.push_additions(&list_neighbors), self.poll_neighbors(&list_neighbors));
+        tokio::join!(
+            self.push_additions(&list_neighbors),
+            self.poll_neighbors(&list_neighbors),
+            self.store_min_sequences(),
+        );
+    }
+
+    /// Keeps a restart from making expired capabilities valid again.
+    async fn store_min_sequences(&self) {
+        let expiry = &self.pool.network().trust_store().capability_expiry;
+        let mut stored = expiry.read().list_min_sequences(BootTime::now());
+        loop {
+            sleep(MIN_SEQUENCES_STORE_INTERVAL).await;
+            let list = expiry.read().list_min_sequences(BootTime::now());
+            if list != stored {
+                match self.store_record(MIN_SEQUENCES_FILE_NAME, encode_record(&list)).await {
+                    Ok(()) => stored = list,
+                    Err(error) => tracing::warn!(%error, "cannot store the expiry of capabilities"),
+                }
+            }
+        }
     }
 
     async fn push_additions<F: Future<Output = Vec<Contact>>>(

@@ -5,7 +5,7 @@ use std::sync::Arc;
 use std::time::SystemTime;
 
 use heronfs_proto::{Identity, PeerId, Role};
-use parking_lot::Mutex;
+use parking_lot::{Mutex, RwLock};
 use rustls::CertificateError;
 use rustls::pki_types::{
     AlgorithmIdentifier, CertificateDer, InvalidSignature, SignatureVerificationAlgorithm,
@@ -14,7 +14,7 @@ use rustls::pki_types::{
 use webpki::aws_lc_rs::ED25519;
 use webpki::{EndEntityCert, KeyUsage};
 
-use crate::capability::CapabilityCache;
+use crate::capability::{CapabilityCache, CapabilityExpiry};
 use crate::certificate::{CertificateFields, parse_role};
 use crate::revocation::RevocationList;
 
@@ -28,6 +28,7 @@ pub(crate) struct TrustStore {
     pub revocations: Arc<RevocationList>,
     pub signature_cache: CachingEd25519,
     pub capability_cache: Mutex<CapabilityCache>,
+    pub capability_expiry: RwLock<CapabilityExpiry>,
 }
 
 impl TrustStore {
@@ -39,6 +40,7 @@ impl TrustStore {
             revocations: Arc::default(),
             signature_cache: CachingEd25519::default(),
             capability_cache: Mutex::default(),
+            capability_expiry: RwLock::default(),
         })
     }
 

@@ -115,3 +115,15 @@ fn capability_excludes_the_blocks_that_only_discarded_versions_used() {
     }
     assert!(matches!(keep_blocks(&mut group, &third, &[2]), Err(IndexError::InvalidRequest(_))));
 }
+
+#[test]
+fn expiry_of_an_edited_version_raises_the_sequence_number_of_capabilities() {
+    let mut group = Group::create_volume();
+    group.apply_mutation(Mutation::SetRetention(Duration::from_mins(5))).unwrap();
+    let first = group.put_file("edited", 4 * CHUNK_BYTES).unwrap();
+    let second = keep_blocks(&mut group, &first, &[1, 2, 3]).unwrap();
+    let sequence = group.get_volume_info().sequence;
+    group.advance_time(Duration::from_mins(10));
+    assert_eq!(list_readable_blocks(&group, &second), [1, 2, 3]);
+    assert!(group.get_volume_info().sequence > sequence);
+}

@@ -41,8 +41,8 @@ const MAX_RUN_DURATION: Duration = Duration::from_millis(2);
 /// The receiver of a reply.
 enum Caller {
     Remote(Identity, Responder),
-    /// A call of the core to itself.
-    Local(CallId),
+    /// A call of the core to itself, and the observer of its response.
+    Local(CallId, Box<dyn FnOnce(&Response)>),
 }
 
 pub(super) struct ControlLoop {
@@ -238,7 +238,8 @@ impl ControlLoop {
                 self.complete_response(&identity, &mut response);
                 responder.reply(response);
             }
-            Some(Caller::Local(call_id)) => {
+            Some(Caller::Local(call_id, observe_response)) => {
+                observe_response(&response);
                 self.core.handle_input(BootTime::now(), PeerInput::Response(call_id, Ok(response)));
             }
             None => {}
@@ -260,14 +261,15 @@ impl ControlLoop {
 
     fn start_call(&mut self, call_id: CallId, target: Target, request: Request) {
         let identity = self.plane.network.identity().clone();
+        let observe_response = self.plane.network.create_response_observer(&request);
         if target.peer_id == Some(identity.key_id) {
-            let token = self.register_caller(Caller::Local(call_id));
+            let token = self.register_caller(Caller::Local(call_id, Box::new(observe_response)));
             self.core.handle_input(BootTime::now(), PeerInput::Request(token, identity, request));
             return;
         }
         let (pool, core) = (self.pool.clone(), self.plane.core.clone());
         let task = tokio::spawn(async move {
-            let result = pool.call(target, request).await;
+            let result = pool.call(target, request).await.inspect(observe_response);
             core.send_input(PeerInput::Response(call_id, result)).await;
         });
         self.calls.insert(call_id, AbortOnDropHandle::new(task));

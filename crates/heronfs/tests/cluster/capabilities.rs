@@ -3,7 +3,7 @@
 use std::io::Read;
 use std::net::SocketAddr;
 use std::process::{Child, Stdio};
-use std::time::Instant;
+use std::time::{Duration, Instant};
 
 use heronfs_client::sequence::Allocation;
 use heronfs_client::{Client, ClientConfig};
@@ -19,7 +19,7 @@ use crate::access_control::{
     DENIED, FILE, REVOCATION_BOUND, create_credential, create_foreign_admin, create_user,
     grant_access, run_as,
 };
-use crate::fixture::{CHUNK_BYTES, TestCluster, generate_content, wait_until};
+use crate::fixture::{CHUNK_BYTES, KillOnDrop, TestCluster, generate_content, wait_until};
 
 /// Enough for a reader to share the file, and little enough for it to keep the first block while no
 /// other reader has joined.
@@ -241,18 +241,17 @@ fn holders_and_sharing_readers_refuse_the_capabilities_of_a_removed_grant() {
     }
 }
 
-#[test]
-fn holder_refuses_an_overwritten_block_once_its_version_is_discarded() {
-    let cluster = TestCluster::start(3);
-    let mut content = generate_content("edited", 16 * BLOCK_BYTES);
+/// Stores [`FILE`], overwrites a part of its first block as "analyst", and returns its content.
+fn create_edited_file(cluster: &TestCluster, length: usize) -> (BlockClient, Vec<u8>) {
+    let mut content = generate_content("edited", length);
     let blob_id = cluster.put(FILE, &content)["blobs"][0].as_str().unwrap().parse().unwrap();
-    create_user(&cluster, "analyst", "write");
+    create_user(cluster, "analyst", "write");
     let client = BlockClient { runtime: tokio::runtime::Runtime::new().unwrap(), blob_id };
     let unchanged_ranges = [21..500_000, 500_021..content.len() as u64];
     content[..21].fill(0);
     content[500_000..500_021].fill(0);
     client.runtime.block_on(async {
-        let (writer, path) = (create_client(&cluster, "analyst"), FILE.parse().unwrap());
+        let (writer, path) = (create_client(cluster, "analyst"), FILE.parse().unwrap());
         let base = writer.stat(&path).await.unwrap();
         let splice = writer.prepare_splice(&base, &unchanged_ranges, base.size).await.unwrap();
         let mut upload = writer.start_upload(&path.volume, 0);
@@ -263,6 +262,13 @@ fn holder_refuses_an_overwritten_block_once_its_version_is_discarded() {
         stored.set_splice(splice);
         writer.commit(&path, stored, Default::default()).await.unwrap();
     });
+    (client, content)
+}
+
+#[test]
+fn holder_refuses_an_overwritten_block_once_its_version_is_discarded() {
+    let cluster = TestCluster::start(3);
+    let (client, content) = create_edited_file(&cluster, 16 * BLOCK_BYTES);
     let read_first_block = || {
         let connection =
             client.connect(&load_credential(&cluster, "analyst"), cluster.peers()[0].address());
@@ -273,6 +279,35 @@ fn holder_refuses_an_overwritten_block_once_its_version_is_discarded() {
     let cause = wait_until(|| read_first_block().err().ok_or("still served".into()));
     assert!(cause.contains("excludes blocks"), "{cause}");
     assert!(run_as(&cluster, "analyst", &["cat", FILE]).expect_success() == content);
+}
+
+#[test]
+#[ignore = "waits 11 minutes for the expiry and for the peers to store it"]
+fn capability_from_before_a_discard_expires_and_a_stalled_read_continues() {
+    let cluster = TestCluster::start(3);
+    let (client, content) = create_edited_file(&cluster, 160 << 20);
+    let capability = client.fetch_capability(&cluster, "analyst", FILE);
+    let mut command = cluster.build_command(&["cat", FILE, "--credential=analyst.pem"]);
+    let mut stalled = KillOnDrop(command.stdout(Stdio::piped()).spawn().unwrap());
+    let mut output = vec![0];
+    stalled.0.stdout.as_mut().unwrap().read_exact(&mut output).unwrap();
+    let read_everywhere = || {
+        Vec::from_iter(cluster.peers().iter().map(|peer| {
+            let connection = client.connect(&load_credential(&cluster, "analyst"), peer.address());
+            client.read_block(&mut connection?, &capability)
+        }))
+    };
+    cluster.run(&["volume", "retention", "data", "0s"]).expect_success();
+    assert_eq!(read_everywhere(), [Ok(()), Ok(()), Ok(())]);
+
+    std::thread::sleep(Duration::from_mins(11));
+    let expected = vec![Err("the capability has expired".to_owned()); 3];
+    assert_eq!(read_everywhere(), expected);
+    cluster.kill_peers(&[0, 1, 2]);
+    cluster.restart_peers(&[0, 1, 2]).unwrap();
+    assert_eq!(read_everywhere(), expected);
+    stalled.0.stdout.as_mut().unwrap().read_to_end(&mut output).unwrap();
+    assert!(stalled.0.wait().unwrap().success() && output == content);
 }
 
 #[test]
