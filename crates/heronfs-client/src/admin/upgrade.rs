@@ -1,13 +1,16 @@
 //! The state of a rolling upgrade, and its finalization.
 
-use futures::{StreamExt, stream};
+use bytes::Bytes;
+use futures::{StreamExt, TryStreamExt, future, stream};
 use heronfs_proto::control::{Request, Response};
-use heronfs_proto::index::{Mutation, Query, Reply};
+use heronfs_proto::index::{Attributes, ListedEntry, Mutation, Query, Reply};
+use heronfs_proto::path::RemotePath;
 use heronfs_proto::{Contact, FeatureLevel, FeatureLevels};
 
 use super::PEER_TIMEOUT;
 use crate::error::expect_reply;
-use crate::{Client, Error, Group, Result};
+use crate::sequence::has_partly_used_blocks;
+use crate::{Client, Error, ErrorKind, Group, OpenOptions, Result};
 
 const MAX_CONCURRENT_CALLS: usize = 512;
 
@@ -71,6 +74,48 @@ impl Client {
             )));
         }
         Ok(level)
+    }
+
+    /// Converts what release 0.1.0 has stored, and returns the number of rewritten files. Its edits
+    /// left overwritten bytes in readable blocks, and the root group lacks the users of its volumes.
+    /// A repeat is harmless. For administrators.
+    pub async fn convert_volumes(&self) -> Result<u64> {
+        let (mut volumes, mut file_count) = (self.list_volumes(), 0);
+        while let Some(volume) = volumes.try_next().await? {
+            if !volume.is_founded {
+                continue;
+            }
+            self.register_users(&volume.name).await?;
+            let mut entries = self.list(&RemotePath::from_volume(volume.name.clone()), true);
+            while let Some(ListedEntry { entry, .. }) = entries.try_next().await? {
+                if entry.is_file() && has_partly_used_blocks(&entry) {
+                    let path = RemotePath::from_node(volume.name.clone(), entry.node_id());
+                    match self.rewrite_partly_used_blocks(&path).await {
+                        Ok(()) => file_count += 1,
+                        // Another writer's commit has the same effect.
+                        Err(error)
+                            if matches!(
+                                error.kind(),
+                                ErrorKind::Conflict | ErrorKind::NotFound
+                            ) => {}
+                        Err(error) => return Err(error),
+                    }
+                }
+            }
+        }
+        Ok(file_count)
+    }
+
+    /// Appends no bytes, which uploads those blocks again. Open descriptors follow such a version.
+    async fn rewrite_partly_used_blocks(&self, path: &RemotePath) -> Result<()> {
+        let base = self.open(path, OpenOptions::default()).await?;
+        let entry = base.entry();
+        let attributes = Attributes {
+            mode: Some(entry.mode),
+            modified: Some(entry.modified),
+            metadata: Some(entry.metadata.clone()),
+        };
+        self.append_to(&base, 0, &|_| future::ok(Bytes::new()), attributes).await.map(drop)
     }
 
     /// Sends `request` to each of `peers`, and returns the replies in the same order.

@@ -21,3 +21,4 @@ pub use mutate_call::{MutateCall, MutationResults};
 pub(crate) use spare_blobs::SPARE_LIFETIME;
 pub use spare_blobs::{QUOTA_CHECK_BYTES, VolumeSpares};
 pub use splice::Splice;
+pub(crate) use splice_plan::has_partly_used_blocks;

@@ -7,7 +7,7 @@ use std::collections::BTreeMap;
 use std::ops::Range;
 
 use heronfs_proto::BLOCK_BYTES;
-use heronfs_proto::index::{BlobSlice, Layout, MAX_SLICES_PER_VERSION};
+use heronfs_proto::index::{BlobSlice, Entry, Layout, MAX_SLICES_PER_VERSION};
 
 /// A blob is reused only for this many bytes or more. Fewer cost less to upload than to locate.
 const MIN_REUSED_BYTES: u64 = 256 << 10;
@@ -66,6 +66,16 @@ impl SplicePlan {
         }
         plan
     }
+}
+
+/// Returns whether a block of the file also contains bytes that the file does not use.
+pub(crate) fn has_partly_used_blocks(entry: &Entry) -> bool {
+    let mut slices = Vec::from_iter(Layout::from_entry(entry).iter_slices(0..entry.size));
+    trim_partly_used_blocks(
+        &mut slices,
+        &Vec::from_iter(entry.blobs.iter().map(|blob| blob.length)),
+    );
+    slices.iter().map(|(_, slice)| slice.length).sum::<u64>() < entry.size
 }
 
 /// Removes the bytes whose block also contains bytes that the file does not use. A capability covers

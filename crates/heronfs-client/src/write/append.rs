@@ -72,7 +72,7 @@ impl Client {
         }
     }
 
-    async fn append_to<Read: Future<Output = Result<Bytes>>>(
+    pub(crate) async fn append_to<Read: Future<Output = Result<Bytes>>>(
         &self,
         base: &File,
         length: u64,

@@ -3,6 +3,7 @@
 use std::collections::BTreeMap;
 use std::fmt::Write;
 
+use anyhow::Context as _;
 use clap::Subcommand;
 use heronfs_client::UpgradeStatus;
 use serde_json::json;
@@ -24,8 +25,13 @@ pub async fn run(command: Command, context: &Context) -> anyhow::Result<()> {
         Command::Status => print_status(&client.get_upgrade_status().await?, context),
         Command::Finalize => {
             let level = client.finalize_upgrade().await?;
-            let text = format_args!("feature level {level} is finalized");
-            Ok(context.print_record(&json!({ "feature_level": level }), text)?)
+            let count = client.convert_volumes().await.with_context(|| {
+                format!("feature level {level} is finalized; repeat the command for the volumes")
+            })?;
+            let record = json!({ "feature_level": level, "rewritten_file_count": count });
+            let text =
+                format_args!("feature level {level} is finalized; {count} files were rewritten");
+            Ok(context.print_record(&record, text)?)
         }
     }
 }

@@ -86,3 +86,19 @@ fn crashed_cluster_of_format_2_opens_whole() {
         }
     }
 }
+
+#[test]
+fn finalization_rewrites_the_blocks_that_an_edit_of_format_2_changed_in_part() {
+    let cluster = start_archived_cluster("format-2.tar.gz");
+    let describe_file = || {
+        let entry = cluster.run(&["stat", "--json", "/data/edited"]).expect_json();
+        let content = cluster.run(&["cat", "/data/edited"]).expect_success();
+        (["size", "mode", "modified"].map(|key| entry.get(key).unwrap().clone()), content)
+    };
+    let original = describe_file();
+    for expected_count in [1, 0] {
+        let report = cluster.run(&["upgrade", "finalize", "--json"]).expect_json();
+        assert_eq!(report["rewritten_file_count"], expected_count);
+        assert!(describe_file() == original);
+    }
+}
