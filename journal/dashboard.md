@@ -39,3 +39,10 @@ With constant churn and a long check, the headline is often gray. That was not m
 A client kept each control connection for 60 s. With `ulimit -n 64` and 200 peers, the crawl reached 51 and `fsck` counted 2 or 3
 copies of chunks that had 6. Limiting the concurrency does not help with that. The pool now closes its oldest idle connections, and
 both commands are right on 400 peers under the same limit.
+
+## A repair that the chart missed
+
+CI failed with an empty repair chart. The rate was the difference between two answers of a peer, so a peer that joined and pulled
+9 MiB between two crawls contributed nothing. That was a fault of the product, not a race of the test: the same hides the first
+seconds of every new peer. A first answer now counts from the start of its process. The test also accepts kB/s, because on a loaded
+machine that start can be many seconds ago; a unit test has the exact rates.

@@ -48,3 +48,28 @@ nonce got that reply with a newly signed write capability, without a grant check
 The administrator's command sends the removal, not the index's leader: a new stored outcome would differ between a voter
 that applied the entry before an upgrade and one that applied it after. The cost is that an interrupted command must be
 repeated.
+
+## Capabilities from before a discard
+
+Without an expiry, a user who kept a capability could fetch overwritten blocks for as long as the grant lasted. Revocation, grant
+removal and the expiry of the credential did not depend on it: each is checked on every request.
+
+| option | verdict |
+|---|---|
+| An expiry in wall time | It was removed because one voter with a wrong clock failed reads. |
+| Holders learn each blob's restriction when they check for dead blobs | Exact, but up to 8,192 ranges for each blob in each holder, and nothing for sharing readers. |
+| A volume-wide entry in the revocation list after each discard | No new check, but a flood and an fsync on every peer, again and again for each edited volume. |
+| Each server refuses sequence numbers below one that it saw 3 minutes ago | Chosen. No message and no clock comparison; 40 bytes for each volume. |
+
+Two things were missing from my first sketch. The expiry of a version did not raise the sequence number, so in an idle volume a
+capability from between the edit and the discard would have stayed valid. Raising it needed a new log command, because a voter may
+have applied an old `Maintain` under the earlier release. And a restart forgot the numbers, which on a campus happens every morning.
+
+Reading the code for this showed two other leaks:
+
+- The upload of a streamed file continued inside its last block, also if that block had been overwritten. The documented
+  exception for files above the spool limit was outdated: a full spool commits.
+- `AccessDenied` named the volume, and a peer's status lists its group keys. So any user could list names without guessing.
+
+A guessed name is still confirmed by a lookup of its hash. Hiding that needs a keyed hash, which moves every existing group, or voters
+that answer a stranger exactly as a non-voter does, in time too.
