@@ -265,8 +265,11 @@ impl Subscriber {
     fn remove_link(&mut self, link_index: usize) {
         let link = &mut self.links[link_index];
         (link.is_removed, link.stale_segments) = (true, link.segments.clone());
+        // The peer can have a new link before this one is purged, and an expiry would remove that.
+        link.lease_deadline = None;
         self.purging.insert(link_index);
-        self.indexes.remove(&link.peer.peer_id());
+        let removed_index = self.indexes.remove(&link.peer.peer_id());
+        debug_assert_eq!(removed_index, Some(link_index));
         self.pending.remove(&link_index);
         self.has_news = true;
     }
@@ -408,5 +411,26 @@ impl Subscriber {
 
     pub fn poll_timeout(&self) -> Option<BootTime> {
         self.deadline.0.map(|time| time.max(self.resume_time))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use heronfs_proto::{Contact, Incarnation};
+
+    use super::*;
+
+    #[test]
+    fn expired_link_that_is_not_yet_purged_does_not_end_the_next_link_to_its_peer() {
+        let contact = Contact { peer_id: PeerId(1), address: "10.0.0.1:1".parse().unwrap() };
+        let peer = Arc::new(PeerInfo::new(contact, Incarnation(1)));
+        let (mut subscriber, mut table) = (Subscriber::new(0), SegmentTable::default());
+        let (mut outbox, now) = (Outbox::new(Incarnation(2)), BootTime::ZERO + GUEST_LEASE);
+        subscriber.register_guest(BootTime::ZERO, peer.clone(), &mut table);
+        subscriber.handle_timeout(now, &mut outbox);
+        assert!(subscriber.find_link(contact.peer_id).is_none());
+        subscriber.set_neighbor(now, peer, &mut table);
+        subscriber.handle_timeout(now, &mut outbox);
+        assert!(subscriber.find_link(contact.peer_id).is_some());
     }
 }
