@@ -19,6 +19,8 @@ const DISCARDED_TOKEN: RequestToken = RequestToken(0);
 /// The longest times in which the daemon notices a missing file and a read-only disk.
 const FILE_CHECK_PERIOD: Duration = Duration::from_secs(300);
 const DISK_CHECK_PERIOD: Duration = Duration::from_secs(60);
+/// It tests a failed disk at this interval.
+const FAILED_DISK_CHECK_PERIOD: Duration = Duration::from_secs(5);
 
 impl Simulation {
     /// Ends the peer process as `SIGKILL` does: its connections close and its writes survive.
@@ -243,7 +245,8 @@ impl Simulation {
         disk.is_read_only = is_read_only;
         disk.content.index.set_full(!disk.is_writable());
         if self.is_running(host_id) {
-            self.schedule_disk_check(host_id, DISK_CHECK_PERIOD);
+            let period = if is_read_only { DISK_CHECK_PERIOD } else { FAILED_DISK_CHECK_PERIOD };
+            self.schedule_disk_check(host_id, period);
         }
     }
 

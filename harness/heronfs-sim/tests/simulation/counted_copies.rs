@@ -115,3 +115,19 @@ fn repair_uses_the_space_that_writes_leave_and_evicts_only_without_it() {
         assert_eq!(cluster.counters().dropped_chunk_count == drop_count, has_free_space);
     }
 }
+
+#[test]
+fn group_of_five_tolerates_two_failures_soon_after_a_disk_is_writable_again() {
+    let mut cluster = Cluster::start(8, 5);
+    let (file, peers) = (cluster.put_and_settle("file", 1), cluster.list_peers());
+    for _ in 0..20 {
+        cluster.set_disk_read_only(peers[0], true);
+        cluster.wait_until(90 * SECOND, |cluster| cluster.list_voters(get_group()).len() == 4);
+        cluster.set_disk_read_only(peers[0], false);
+        cluster.advance_time(10 * SECOND);
+        assert_eq!(cluster.list_voters(get_group()).len(), 5);
+    }
+    cluster.apply_to_each(&peers[3..], Simulation::power_off);
+    assert_eq!(cluster.read("file").unwrap(), Some(file));
+    cluster.put("other", 1).unwrap();
+}
