@@ -117,6 +117,7 @@ pub fn list_requests() -> Vec<Request> {
     let subjects = [
         Subject::Swarm(group),
         Subject::Voters(group),
+        Subject::Peer(group),
         Subject::Holders(segment_id),
         Subject::Placement(segment_id),
     ];

@@ -121,9 +121,8 @@ impl<'a> Context<'a> {
         self.host.outputs.push_back(IndexOutput::FindPeers(self.group_id.ring_key()));
     }
 
-    /// Looks up the present address of `peer_id`, which is in the swarm of its own key.
     pub(crate) fn find_address(&mut self, peer_id: PeerId) {
-        self.host.outputs.push_back(IndexOutput::FindPeers(peer_id.ring_key()));
+        self.host.outputs.push_back(IndexOutput::FindAddress(peer_id));
     }
 
     pub(crate) fn wake_at(&mut self, deadline: BootTime) {

@@ -43,6 +43,8 @@ pub enum IndexInput {
     /// included if it is a member, or empty if unknown. `voters` are the peers that registered as
     /// voters with the swarm.
     Peers { group: RingKey, swarm: Vec<Arc<PeerInfo>>, voters: Vec<Contact> },
+    /// The answer to [`IndexOutput::FindAddress`], if the peer was found.
+    Address(Contact),
     /// A hint that a peer is down: the failure detector says so, or it refused a connection.
     PeerDown(PeerId),
     /// This peer starts or stops leaving or retiring.
@@ -65,9 +67,10 @@ pub enum IndexOutput {
     Send { to: Contact, message: ConsensusMessage },
     /// The reply to a request: `Response::Index` or `Response::Group`.
     Reply { token: ReplyToken, response: Response },
-    /// Asks for [`IndexInput::Peers`] of a group's key, or of a peer's own key to learn its address.
-    /// The service asks again if no answer comes.
+    /// Asks for [`IndexInput::Peers`] of a group's key. The service asks again if no answer comes.
     FindPeers(RingKey),
+    /// Asks for [`IndexInput::Address`] of a peer. The service asks again if it matters.
+    FindAddress(PeerId),
     /// Asks for [`IndexInput::VolumeDeleted`] if that is so. The service asks again if it matters.
     CheckDeletion(VolumeId),
     /// This peer's role in `group` has changed. `None` means that it is no longer a voter.

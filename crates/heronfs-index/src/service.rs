@@ -95,11 +95,8 @@ impl IndexService {
                     self.host.reply_to_group_request(token, response);
                 }
             }
-            IndexInput::Peers { group: key, swarm, .. } if !self.groups.contains_key(&key) => {
-                let mut contacts = swarm.iter().map(|peer| peer.contact);
-                if let Some(contact) = contacts.find(|contact| contact.peer_id.ring_key() == key) {
-                    self.update_all_groups(|group, context| group.handle_address(context, contact));
-                }
+            IndexInput::Address(contact) => {
+                self.update_all_groups(|group, context| group.handle_address(context, contact));
             }
             IndexInput::Peers { group, swarm, voters } => {
                 self.update_group(group, |group, context| {

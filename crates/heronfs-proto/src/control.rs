@@ -219,13 +219,15 @@ pub enum Subject {
     Placement(SegmentId),
     /// The voters of an index group, guests included, the leader first if known: [`Answer::Peers`].
     Voters(RingKey),
+    /// The peer at exactly this key, even if it is detached from the ring: [`Answer::Peers`].
+    Peer(RingKey),
 }
 
 impl Subject {
     /// Returns the key that the lookup is routed to.
     pub fn ring_key(self) -> RingKey {
         match self {
-            Self::Swarm(key) | Self::Voters(key) => key,
+            Self::Swarm(key) | Self::Voters(key) | Self::Peer(key) => key,
             Self::Holders(segment_id) | Self::Placement(segment_id) => segment_id.ring_key(),
         }
     }

@@ -276,6 +276,13 @@ impl Cluster {
                     IndexInput::Peers { group, swarm, voters },
                 );
             }
+            IndexOutput::FindAddress(peer_id) => {
+                let peer = self.find_peer(peer_id);
+                if self.list_swarm_of(peer_id.ring_key(), source).contains(&peer) {
+                    let input = IndexInput::Address(self.peers[peer].contact);
+                    self.enqueue(self.now + self.latency.0, source, input);
+                }
+            }
             IndexOutput::Hosting { status, .. } => self.peers[source].hosting = status,
             IndexOutput::Status(status) => self.peers[source].status = status,
             IndexOutput::HandoverComplete => self.peers[source].is_handover_complete = true,

@@ -67,9 +67,10 @@ impl IndexThread {
     pub(super) fn send_input(&self, input: IndexInput) -> Option<IndexInput> {
         let limit = match input {
             IndexInput::Request { .. } | IndexInput::GroupRequest { .. } => MAX_QUEUED_REQUESTS,
-            IndexInput::Message { .. } | IndexInput::PeerDown(_) | IndexInput::Peers { .. } => {
-                MAX_QUEUED_MESSAGES
-            }
+            IndexInput::Message { .. }
+            | IndexInput::PeerDown(_)
+            | IndexInput::Peers { .. }
+            | IndexInput::Address(_) => MAX_QUEUED_MESSAGES,
             // State changes are rare, and must not be lost.
             _ => usize::MAX,
         };

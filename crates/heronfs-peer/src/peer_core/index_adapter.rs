@@ -1,7 +1,7 @@
 //! The exchange between the core and this peer's `IndexService`.
 
-use std::collections::BTreeMap;
 use std::collections::btree_map::Entry;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use heronfs_index::{IndexInput, IndexOutput, IndexStatus};
@@ -24,6 +24,8 @@ pub(super) struct IndexState {
     pub status: IndexStatus,
     /// The `FindPeers` requests for groups whose swarm this peer is not in, one for each group.
     searches: BTreeMap<RingKey, PeerSearch>,
+    /// The keys of the peers whose addresses are being looked up.
+    address_searches: BTreeSet<RingKey>,
 }
 
 #[derive(Debug, Default)]
@@ -72,6 +74,11 @@ impl PeerCore {
                 self.procedures.check_deletion(now, self.ring.view(), volume_id)
             }
             IndexOutput::FindPeers(group) => self.find_group_peers(now, group),
+            IndexOutput::FindAddress(peer_id) => {
+                if self.index.address_searches.insert(peer_id.ring_key()) {
+                    self.start_lookup(now, LookupUser::IndexAddress, peer_id.ring_key());
+                }
+            }
             IndexOutput::Hosting { group, status } => self.update_hosted_group(now, group, status),
             IndexOutput::HandoverComplete => self.index.is_handover_complete = true,
             IndexOutput::ScrubFinished(condition) => self.index.condition = Some(condition),
@@ -89,6 +96,11 @@ impl PeerCore {
             self.start_lookup(now, LookupUser::IndexSwarm, group);
             self.start_lookup(now, LookupUser::IndexVoters, group);
         }
+    }
+
+    pub(super) fn finish_address_search(&mut self, key: RingKey, found: Vec<Contact>) {
+        self.index.address_searches.remove(&key);
+        found.into_iter().for_each(|contact| self.notify_index(IndexInput::Address(contact)));
     }
 
     pub(super) fn finish_peer_search(

@@ -404,6 +404,9 @@ impl PeerCore {
             Completion::Peers(LookupUser::VoterRegistration, key, members) => {
                 self.send_registration(key, members);
             }
+            Completion::Peers(LookupUser::IndexAddress, key, contacts) => {
+                self.finish_address_search(key, contacts);
+            }
             Completion::Peers(user, key, contacts) => self.finish_peer_search(user, key, contacts),
         }
     }

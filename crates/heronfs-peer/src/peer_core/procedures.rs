@@ -40,6 +40,8 @@ pub(super) enum LookupUser {
     IndexSwarm,
     /// The registered voters of a group.
     IndexVoters,
+    /// The present address of a silent voter.
+    IndexAddress,
 }
 
 #[derive(Debug)]
@@ -88,6 +90,7 @@ impl Procedures {
         self.add_contacts(now, view, key);
         let subject = match user {
             LookupUser::IndexVoters => Subject::Voters(key),
+            LookupUser::IndexAddress => Subject::Peer(key),
             _ => Subject::Swarm(key),
         };
         let lookup = Lookup::without_relay(now, &self.router, subject, PROCEDURE_TIMEOUT);

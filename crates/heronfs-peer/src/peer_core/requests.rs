@@ -115,6 +115,10 @@ impl PeerCore {
             Subject::Voters(_) => (view.get_swarm(key).is_some()
                 || self.hosted_groups.contains(key))
             .then(|| Answer::Peers(self.list_voters(now, key))),
+            Subject::Peer(_) => {
+                let peers = Vec::from_iter(self.ring.find_peer_at(key));
+                (view.get_swarm(key).is_some() || !peers.is_empty()).then_some(Answer::Peers(peers))
+            }
         };
         Location { responder: view.local().contact, nearest: view.list_nearest(key), answer }
     }

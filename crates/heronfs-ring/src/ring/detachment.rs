@@ -8,7 +8,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use heronfs_proto::ring::{DialOutcome, PeerInfo, RingBody};
-use heronfs_proto::{BootTime, Contact, PeerId};
+use heronfs_proto::{BootTime, Contact, PeerId, RingKey};
 
 use super::Ring;
 use crate::{DownReason, MAX_NEIGHBOR_COUNT, RingOutput};
@@ -26,6 +26,13 @@ impl Ring {
         let local_offset = get_offset(self.view.local().peer_id());
         let peers = self.detached_peers.values().map(|(peer, _)| peer);
         peers.filter(move |peer| get_offset(peer.peer_id()) < local_offset)
+    }
+
+    /// Returns the live peer at `key` if it is in the view, or is detached and in the near range.
+    pub fn find_peer_at(&self, key: RingKey) -> Option<Contact> {
+        let detached_peers = self.detached_peers.values().map(|(peer, _)| peer);
+        let mut peers = self.view.list_neighbors().chain([self.view.local()]).chain(detached_peers);
+        peers.find(|peer| peer.peer_id().ring_key() == key).map(|peer| peer.contact)
     }
 
     /// Ends a [`RingOutput::DialBack`].

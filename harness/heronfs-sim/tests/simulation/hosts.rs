@@ -106,3 +106,17 @@ fn wiped_voter_at_a_new_address_rejoins_a_group_of_three() {
     cluster.start_peer(voter);
     cluster.put("file", 1).unwrap();
 }
+
+#[test]
+fn recovery_finds_a_wiped_voter_that_has_moved_and_is_detached_from_the_ring() {
+    let mut cluster = Cluster::start(7, 4);
+    let file = cluster.put_and_settle("file", 1);
+    let (peers, spare_host) = (cluster.list_peers(), cluster.add_peer(PeerSettings::default()));
+    cluster.apply_to_each(&peers, Simulation::power_off);
+    cluster.swap_addresses(peers[3], spare_host);
+    cluster.wipe_disk(peers[3]);
+    cluster.apply_to_each(&peers, Simulation::start_peer);
+    cluster.set_retiring(peers[3], true);
+    cluster.advance_time(30 * SECOND);
+    assert_eq!(cluster.read("file").unwrap(), Some(file));
+}
