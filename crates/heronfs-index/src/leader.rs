@@ -1,6 +1,7 @@
 //! The duties of a leader during one term.
 
 mod candidates;
+mod commit_quorum;
 mod disk_space;
 mod followers;
 mod membership;
@@ -19,6 +20,7 @@ use heronfs_proto::consensus::{
 use heronfs_proto::{BootTime, Contact};
 use raft::eraftpb::MessageType;
 
+use self::commit_quorum::CommitQuorum;
 use self::followers::Followers;
 pub(crate) use self::followers::HEARTBEAT_INTERVAL;
 use self::membership::Membership;
@@ -43,6 +45,7 @@ pub(crate) struct Leader {
     pub(crate) followers: Followers,
     pub(crate) proposals: Proposals,
     pub(crate) membership: Membership,
+    commit_quorum: CommitQuorum,
     snapshots: BTreeMap<MemberId, SnapshotSender>,
     next_maintenance: BootTime,
     next_address_lookup: BootTime,
@@ -59,6 +62,7 @@ impl Leader {
             followers: Followers::new(now, node),
             proposals: Proposals::default(),
             membership: Membership::default(),
+            commit_quorum: CommitQuorum::default(),
             snapshots: BTreeMap::new(),
             next_maintenance: now,
             next_address_lookup: now,
@@ -192,6 +196,7 @@ impl Leader {
         }
         self.proposals.process_pending(context, node, &mut self.followers)?;
         self.propose_maintenance(context, node)?;
+        self.commit_quorum.update(context, node, &self.followers);
         self.followers.send_heartbeats(context, node);
         Ok(())
     }

@@ -5,6 +5,7 @@ use heronfs_proto::consensus::{GroupRequest, GroupResponse, MessageBody};
 use heronfs_proto::index::IndexError;
 
 use crate::cluster::{Cluster, milliseconds, seconds};
+use crate::operations::build_mkdir;
 
 /// Powers off the third voter `delay_ms` after a fourth peer starts, or before it for `None`, and
 /// tries to write. Then the third returns, the other two lose their disks and the fourth is off.
@@ -131,4 +132,46 @@ fn backup_of_the_only_survivor_of_a_forced_recovery_does_not_restart_the_group()
     cluster.heal();
     cluster.wait_until_settled(3);
     assert_eq!(cluster.read(0, "a"), Ok(true));
+}
+
+#[test]
+fn write_that_a_read_has_seen_survives_the_loss_of_two_disks() {
+    for (slow_rank, delay_ms) in (0..3).flat_map(|rank| [(rank, 50), (rank, 300)]) {
+        let mut cluster = Cluster::with_group(6, 3);
+        let mut voters = cluster.list_voters();
+        let request = cluster.build_write(voters[0], vec![build_mkdir("a")]).unwrap();
+        cluster.peers[voters[slow_rank]].disk_latency = (milliseconds(200), milliseconds(200));
+        cluster.send_request(voters[0], request);
+        cluster.run_for(milliseconds(delay_ms));
+        let is_visible = cluster.read(voters[1], "a").unwrap();
+        assert_eq!(is_visible, delay_ms > 200);
+
+        let survivor = voters.remove(slow_rank);
+        cluster.start(survivor);
+        voters.iter().for_each(|peer| cluster.replace_disk(*peer, MemoryStorage::default()));
+        cluster.wait_until_settled(3);
+        assert_eq!(cluster.read(survivor, "a"), Ok(is_visible));
+    }
+}
+
+#[test]
+fn reads_continue_after_the_leader_fails_or_a_disk_stalls_during_a_write() {
+    for is_stalled in [false, true] {
+        let mut cluster = Cluster::with_group(7, 3);
+        let voters = cluster.list_voters();
+        let request = cluster.build_write(voters[0], vec![build_mkdir("a")]).unwrap();
+        cluster.peers[voters[0]].disk_latency = (seconds(1000), seconds(1000));
+        cluster.send_request(voters[0], request);
+        cluster.run_for(milliseconds(50));
+        if !is_stalled {
+            cluster.power_off(voters[0]);
+        }
+        for _ in 0..20 {
+            let start = cluster.now;
+            cluster.read(voters[1], "a").unwrap();
+            assert!(cluster.now - start < seconds(4));
+            cluster.run_for(seconds(1));
+        }
+        assert_eq!(cluster.read(voters[1], "a"), Ok(true));
+    }
 }

@@ -1,0 +1,58 @@
+//! The voters that must store an entry before it is committed, and so becomes visible to reads.
+//!
+//! A majority of three is two peers, and the group tolerates the loss of two disks. So it commits
+//! only what every voter has. It falls back to a majority while a voter lags, which is then one of
+//! the failed peers, because reads and elections must continue without it.
+
+use std::ops::Range;
+use std::time::Duration;
+
+use heronfs_proto::BootTime;
+use heronfs_proto::consensus::MIN_VOTER_COUNT;
+
+use super::followers::Followers;
+use crate::context::Context;
+use crate::node::Node;
+
+/// A voter lags if it has not stored an entry after this long. The timeout grows through the range
+/// with its fsync latency.
+const LAG_TIMEOUT: Range<Duration> = Duration::from_millis(500)..Duration::from_secs(3);
+
+#[derive(Debug, Default)]
+pub(super) struct CommitQuorum {
+    /// An index of the log, and the time since which the leader waits for it.
+    awaited: (u64, BootTime),
+}
+
+impl CommitQuorum {
+    /// Selects the quorum for the responses that follow.
+    pub(super) fn update(&mut self, context: &mut Context, node: &mut Node, followers: &Followers) {
+        let is_three = node.configuration.list_voter_sets().any(|set| set.len() == MIN_VOTER_COUNT);
+        let requires_all = is_three && !self.has_lagging_voter(context, node, followers);
+        if requires_all != node.raft.group_commit() {
+            // No voter is assigned to a commit group, so Raft then commits the lowest matched index.
+            node.raft.enable_group_commit(requires_all);
+            context.wake_at(context.now);
+        }
+    }
+
+    fn has_lagging_voter(
+        &mut self,
+        context: &mut Context,
+        node: &Node,
+        followers: &Followers,
+    ) -> bool {
+        let list_voters_below = |index| {
+            let voter_ids = node.configuration.list_voters().map(|(member_id, _)| member_id);
+            voter_ids.filter(move |member_id| node.get_matched_index(*member_id) < index)
+        };
+        if list_voters_below(self.awaited.0).next().is_none() {
+            self.awaited = (node.raft.raft_log.last_index(), context.now);
+        }
+        let (index, start) = self.awaited;
+        list_voters_below(index).any(|member_id| {
+            let latency = followers.get_disk_state(context, member_id).get_sync_latency();
+            context.is_due(start + (LAG_TIMEOUT.start + 2 * latency).min(LAG_TIMEOUT.end))
+        })
+    }
+}
