@@ -182,8 +182,10 @@ impl Leader {
     }
 
     pub(crate) fn run_due_work(&mut self, context: &mut Context, node: &mut Node) -> StorageResult {
-        if self.followers.has_lost_quorum(context, node) {
-            tracing::warn!(group = %context.group_id, "the index leader has lost its quorum");
+        // A clone of this peer can replace it. Raft panics if a leader then commits an entry.
+        let is_removed = node.configuration.get_contact(context.member_id).is_none();
+        if is_removed || self.followers.has_lost_quorum(context, node) {
+            tracing::warn!(group = %context.group_id, is_removed, "the index leader has lost its quorum");
             node.raft.become_follower(self.term, raft::INVALID_ID);
             return Ok(());
         }

@@ -229,7 +229,8 @@ impl Cluster {
         match output {
             IndexOutput::CheckDeletion(_) => {}
             IndexOutput::Send { to, message } => {
-                let target = self.find_peer(to.peer_id);
+                let target = self.peers.iter().position(|peer| peer.contact == to);
+                let target = target.unwrap_or_else(|| self.find_peer(to.peer_id));
                 assert_ne!(source, target, "peer {source} sent a message to itself");
                 self.message_count += 1;
                 self.snapshot_page_count +=

@@ -1,5 +1,8 @@
 //! Replacement, growth, guests, leaving and retiring.
 
+use crate::operations::build_mkdir;
+use heronfs_proto::codec::decode;
+use heronfs_proto::consensus::{Configuration, MessageBody, RaftMessageKind};
 use std::collections::BTreeSet;
 
 use heronfs_index::IndexInput;
@@ -144,4 +147,36 @@ fn voters_that_share_a_zone_move_to_other_zones_and_then_stay() {
     let report = cluster.get_report(voters[0]);
     cluster.run_for(seconds(300));
     assert_eq!(cluster.get_report(voters[0]), report);
+}
+
+#[test]
+fn leader_that_commits_its_own_replacement_by_a_clone_steps_down() {
+    let mut cluster = Cluster::with_group(9, 5);
+    let voters = cluster.list_voters();
+    let (original, clone) = (voters[1], cluster.add_peer());
+    cluster.peers[clone].contact.peer_id = cluster.peers[original].contact.peer_id;
+    // The original seems silent, but is the only follower that receives the end of the change.
+    cluster.filter = Box::new(move |from, to, body| {
+        let MessageBody::Raft(message) = body else { return from != original };
+        let has_final_configuration = message.entries.iter().any(|entry| {
+            entry.is_configuration
+                && decode::<Configuration>(&entry.data).unwrap().list_members().count() == 5
+        });
+        from != original && (to == original || !has_final_configuration)
+    });
+    cluster.run_for(seconds(5));
+    cluster.replace_disk(clone, cluster.peers[original].storage.copy_synced());
+    cluster.run_for(seconds(2));
+    cluster.power_off(voters[0]);
+    cluster.filter = Box::new(move |from, _, body| match body {
+        MessageBody::Raft(message) if message.kind == RaftMessageKind::PreVote => from == original,
+        MessageBody::Raft(message) => message.kind != RaftMessageKind::TimeoutNow,
+        body => !matches!(body, MessageBody::Seal { .. }),
+    });
+    assert!(cluster.run_until(seconds(20), |cluster| cluster.find_leader() == Some(original)));
+    cluster.run_for(seconds(1));
+    let request = cluster.build_write(voters[2], vec![build_mkdir("a")]).unwrap();
+    cluster.call(voters[2], request.clone());
+    cluster.heal();
+    cluster.call(voters[2], request).result.unwrap();
 }
