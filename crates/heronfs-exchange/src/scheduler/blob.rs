@@ -106,6 +106,8 @@ pub(super) struct Blob {
     pub loads: Vec<Load>,
     /// Whether any holder has needed its disk for the blob.
     pub is_cold: bool,
+    /// Whether any holder has had blocks of it in memory.
+    pub has_loaded_buffer: bool,
     /// The blocks of `loads` that have not arrived.
     pub assigned: BlockSet,
 }

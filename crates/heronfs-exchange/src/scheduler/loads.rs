@@ -14,6 +14,7 @@ use super::Scheduler;
 use super::blob::{Blob, Load};
 use super::source::SourceId;
 use super::stream::StreamId;
+use super::striping::STRIPE_BLOCKS;
 use crate::block::{BlockId, to_saturated_micros};
 use crate::block_set::{BlockSet, iter_indexes};
 
@@ -43,9 +44,10 @@ impl Scheduler {
 
     /// Assigns the next chunks of the streams that read `blob_id`.
     pub(super) fn assign_blob_loads(&mut self, now: BootTime, blob_id: BlobId) {
-        for stream_id in
-            self.blobs.get(&blob_id).map(|it| it.stream_ids.clone()).unwrap_or_default()
-        {
+        let Some(Blob { stream_ids, .. }) = self.blobs.get_mut(&blob_id) else { return };
+        // Random reads close thousands of streams between two expiries of unused state.
+        stream_ids.retain(|id| self.streams.contains_key(id) || self.idle_streams.contains_key(id));
+        for stream_id in stream_ids.clone() {
             self.assign_stream_loads(now, stream_id);
         }
     }
@@ -84,10 +86,14 @@ impl Scheduler {
         let blob_id = fetch.extent.segment_id.blob_id;
         let assigned = &self.blobs[&blob_id].assigned;
         let mut blocks = fetch.find_unassigned_blocks(assigned, start, self.chunk_size)?;
-        if stream.is_sequential(self.chunk_size) {
+        let mut max_assigned_count = MAX_ASSIGNED_BLOCKS;
+        if self.is_striped(&self.blobs[&blob_id]) {
+            blocks.end = blocks.end.min((blocks.start + 1).next_multiple_of(STRIPE_BLOCKS));
+            max_assigned_count = self.window.block_count() as u32;
+        } else if stream.is_sequential(self.chunk_size) {
             blocks.end = fetch.extend_to_chunk_end(blocks.end, self.chunk_size);
         }
-        (stream.count_assigned_blocks(&self.blobs) < MAX_ASSIGNED_BLOCKS)
+        (stream.count_assigned_blocks(&self.blobs) < max_assigned_count)
             .then_some((blob_id, blocks))
     }
 
@@ -100,6 +106,7 @@ impl Scheduler {
             || blob.loads.is_empty()
             || blob.subscribed_position.is_none();
         blob.links[&source_id].buffered.contains(blocks.start)
+            || self.is_striped(blob)
             || (is_informed && pending_count < MAX_PENDING_BLOCKS)
     }
 
@@ -158,6 +165,7 @@ impl Scheduler {
             } else {
                 f64::from(status.reserved_count) * block_seconds / 2.0
                     + self.estimate_transfer_seconds(now, source_id, blocks.len() as u32) / 2.0
+                        * (1.0 + self.count_queued_stripes(blob, source_id))
                     + self.get_zone_cost(source) * 2.0
             };
             Some((source_id, disk_seconds + network_seconds + silence.as_secs_f64()))
@@ -194,12 +202,14 @@ impl Scheduler {
     fn start_load(&mut self, now: BootTime, id: SourceId, blob_id: BlobId, blocks: Range<u32>) {
         let slack = self.estimate_slack_seconds(&self.blobs[&blob_id], &blocks);
         let slack_micros = to_saturated_micros(Duration::from_secs_f64(slack));
+        let is_stripe =
+            self.is_striped(&self.blobs[&blob_id]) && blocks.len() <= STRIPE_BLOCKS as usize;
         let blob = self.blobs.get_mut(&blob_id).expect("the caller found the blob");
         let link = blob.links.get_mut(&id).expect("the caller found the link");
         let end = blocks.clone().find(|&index| !link.stored.contains(index));
         let blocks = blocks.start..end.unwrap_or(blocks.end);
         let is_loaded = link.available.count_range(&blocks) as usize == blocks.len();
-        if blocks.len() <= MAX_PIPELINED_BLOCKS {
+        if is_stripe || blocks.len() <= MAX_PIPELINED_BLOCKS {
             link.available.set_range(blocks.clone(), true);
         }
         let (unreceived_count, mut ready_at) = (blocks.len() as u32, now);
@@ -304,6 +314,7 @@ impl Scheduler {
                 }
             }
             BufferState::Loaded { .. } => {
+                blob.has_loaded_buffer = true;
                 let own_loads = blob.loads.iter_mut().filter(|load| is_own(load));
                 if own_loads.map(|load| load.is_loaded = true).count() > 0 {
                     self.end_loads(blob_id, |_, load| !load.is_loaded && is_covered(load));

@@ -10,6 +10,7 @@ mod read_ahead;
 mod replies;
 mod source;
 mod stream;
+mod striping;
 #[cfg(test)]
 mod tests;
 mod window;

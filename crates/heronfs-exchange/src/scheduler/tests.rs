@@ -39,6 +39,9 @@ struct Scenario {
     output: Vec<u8>,
     sent_block_count: usize,
     report_count: usize,
+    load_lengths: Vec<usize>,
+    /// Whether the holders report a disk read before each buffer.
+    is_cold: bool,
 }
 
 impl Scenario {
@@ -60,6 +63,8 @@ impl Scenario {
             output: Vec::new(),
             sent_block_count: 0,
             report_count: 0,
+            load_lengths: Vec::new(),
+            is_cold: false,
         };
         scenario.start_read(MAX_READ_AHEAD_BLOCKS);
         scenario
@@ -125,6 +130,12 @@ impl Scenario {
                 self.scheduler.handle_message(now, source_id, status);
             }
             Output::Send(source_id, ReaderMessage::Load(LoadRequest { blob_id, blocks, .. })) => {
+                self.load_lengths.push(blocks.len());
+                if self.is_cold {
+                    let (blocks, state) = (blocks.clone(), BufferState::Queued { delay_micros: 0 });
+                    let reply = SourceMessage::Buffer { blob_id, blocks, state };
+                    self.scheduler.handle_message(now, source_id, reply);
+                }
                 let chunk_hash = self.trees[blocks.start as usize / 64].chunk_hash();
                 let state = BufferState::Loaded { chunk_hash, chunk_length: 4 << 20 };
                 let reply = SourceMessage::Buffer { blob_id, blocks, state };
@@ -194,6 +205,25 @@ fn healthy_holders_fill_the_link_without_duplicates() {
     assert!(scenario.output == scenario.content);
     assert_eq!(scenario.sent_block_count, scenario.count_blocks() as usize);
     assert_eq!(scenario.step_count, scenario.count_blocks());
+}
+
+#[test]
+fn only_a_warm_blob_with_a_large_window_is_striped() {
+    for (is_cold, has_large_window) in [(false, true), (true, true), (false, false)] {
+        let mut scenario = Scenario { is_cold, ..Scenario::new(&[Behavior::Healthy; 6]) };
+        if has_large_window {
+            let (window, round_trip) = (&mut scenario.scheduler.window, Duration::from_millis(10));
+            window.floor.set_link_capacity(10_000_000_000);
+            window.record_block(BootTime::ZERO, round_trip, Duration::ZERO, round_trip);
+        }
+        scenario.run_steps(0);
+        // The first load shows whether the blob is warm.
+        let expected_length = if has_large_window && !is_cold { 32 } else { 64 };
+        let lengths = scenario.load_lengths.clone();
+        assert_eq!((lengths[0], lengths.last()), (64, Some(&expected_length)), "{lengths:?}");
+        scenario.run_steps(10_000);
+        assert!(scenario.output == scenario.content);
+    }
 }
 
 #[test]
