@@ -18,10 +18,11 @@ use tokio::sync::{Notify, mpsc};
 use tokio_util::task::AbortOnDropHandle;
 
 use crate::block::{Block, BlockId, DeliveredBlock};
+use crate::reply_queue::ReplyQueue;
 use crate::scheduler::{Extent, Output, Scheduler, SourceId, StreamId};
 use crate::server::Backend;
 use crate::sharing::{SharingBackend, start_sharing};
-use crate::source_connection::run_source_connection;
+use crate::source_connection::{SourceReply, run_source_connection};
 
 /// Looks up the holders of a segment; more thoroughly if the second argument is true. A failure
 /// gives no holders, and the lookup is repeated.
@@ -54,6 +55,7 @@ pub struct Exchange {
 
 pub(crate) struct SharedExchange {
     pub pool: ControlPool,
+    pub replies: ReplyQueue<(SourceId, SourceReply)>,
     runtime: Handle,
     state: Mutex<State>,
     timer_wakeup: Arc<Notify>,
@@ -86,8 +88,8 @@ impl Exchange {
             tasks: Vec::new(),
         };
         let (runtime, timer_wakeup) = (Handle::current(), Arc::new(Notify::new()));
-        let state = Mutex::new(state);
-        let shared = Arc::new(SharedExchange { pool, runtime, state, timer_wakeup });
+        let (state, replies) = (Mutex::new(state), ReplyQueue::new());
+        let shared = Arc::new(SharedExchange { pool, replies, runtime, state, timer_wakeup });
         let timer =
             shared.spawn_task(run_timer(Arc::downgrade(&shared), shared.timer_wakeup.clone()));
         shared.state.lock().tasks.push(timer);

@@ -9,6 +9,7 @@ mod block;
 mod block_set;
 mod cache;
 mod exchange;
+mod reply_queue;
 #[expect(missing_docs, reason = "exported only for the simulator")]
 mod scheduler;
 mod server;

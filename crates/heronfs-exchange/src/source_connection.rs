@@ -3,7 +3,9 @@
 
 use std::convert::Infallible;
 use std::io;
+use std::pin::pin;
 use std::sync::Weak;
+use std::task::Poll;
 
 use heronfs_memory::BlockBuffer;
 use heronfs_net::{
@@ -18,6 +20,15 @@ use tokio::sync::mpsc::UnboundedReceiver;
 
 use crate::exchange::SharedExchange;
 use crate::scheduler::{ReceivedBlock, Scheduler, SourceId};
+
+/// Replies that have already arrived go to the scheduler together, up to this many.
+const MAX_BATCHED_REPLIES: usize = 8;
+
+/// What a source has sent.
+pub(crate) enum SourceReply {
+    Block(ReceivedBlock),
+    Message(SourceMessage),
+}
 
 #[derive(Debug, thiserror::Error)]
 enum SourceError {
@@ -97,26 +108,55 @@ impl SourceConnection {
         &self,
         mut reader: ConnectionReader,
     ) -> Result<Infallible, SourceError> {
-        let source_id = self.source_id;
+        let mut replies = Vec::new();
         loop {
-            match reader.read_frame().await? {
-                SourceMessage::Block(header) => {
-                    let received = receive_block(&mut reader, self.chunk_size, header).await?;
-                    self.update_scheduler(|scheduler, now| {
-                        scheduler.handle_block(now, source_id, received)
-                    });
+            let mut receive = pin!(self.receive_reply(&mut reader));
+            let result = std::future::poll_fn(|context| {
+                let poll = receive.as_mut().poll(context);
+                if !matches!(poll, Poll::Ready(Ok(_))) {
+                    self.submit_replies(&mut replies);
                 }
-                SourceMessage::Denied(cause) => return Err(SourceError::Denied(cause)),
-                SourceMessage::RelayNeeded(blob_id) => {
-                    if let Some(exchange) = self.exchange.upgrade() {
-                        exchange.report_relay_need(blob_id);
-                    }
-                }
-                message => self.update_scheduler(|scheduler, now| {
-                    scheduler.handle_message(now, source_id, message)
-                }),
+                poll
+            });
+            let reply = result.await?;
+            replies.push((self.source_id, reply));
+            if replies.len() >= MAX_BATCHED_REPLIES {
+                self.submit_replies(&mut replies);
             }
         }
+    }
+
+    async fn receive_reply(
+        &self,
+        reader: &mut ConnectionReader,
+    ) -> Result<SourceReply, SourceError> {
+        match reader.read_frame().await? {
+            SourceMessage::Block(header) => {
+                Ok(SourceReply::Block(receive_block(reader, self.chunk_size, header).await?))
+            }
+            SourceMessage::Denied(cause) => Err(SourceError::Denied(cause)),
+            message @ SourceMessage::RelayNeeded(blob_id) => {
+                self.exchange.upgrade().inspect(|exchange| exchange.report_relay_need(blob_id));
+                Ok(SourceReply::Message(message))
+            }
+            message => Ok(SourceReply::Message(message)),
+        }
+    }
+
+    fn submit_replies(&self, replies: &mut Vec<(SourceId, SourceReply)>) {
+        let Some(exchange) = self.exchange.upgrade().filter(|_| !replies.is_empty()) else {
+            return;
+        };
+        exchange.replies.submit(replies, |replies| {
+            exchange.update_scheduler(|scheduler, now| {
+                for (id, reply) in replies {
+                    match reply {
+                        SourceReply::Block(block) => scheduler.handle_block(now, id, block),
+                        SourceReply::Message(message) => scheduler.handle_message(now, id, message),
+                    }
+                }
+            });
+        });
     }
 }
 
