@@ -5,10 +5,9 @@ use std::ops::Range;
 
 use bytes::{Buf, BufMut, Bytes};
 use heronfs_exchange::{Block, Extent};
-use heronfs_proto::hash_tree::{evaluate_proof, hash_block};
-use heronfs_proto::{BLOCK_BYTES, ChunkSize, Hash};
+use heronfs_proto::{BLOCK_BYTES, Hash};
 
-use crate::extent::{count_data_bytes, get_hash_index};
+use crate::extent::count_data_bytes;
 
 /// Three counts and up to 8 hashes, padded so that the data starts at a cache line.
 pub(crate) const HEADER_BYTES: usize = 320;
@@ -29,36 +28,22 @@ pub(crate) fn encode_header(block: &Block) -> Header {
     header
 }
 
-/// Removes the first record from `input`. Returns `None` if it is malformed.
-pub(crate) fn decode_record(input: &mut Bytes) -> Option<Block> {
-    let mut header = input.get(..HEADER_BYTES)?;
+/// Returns the block with `header` and `data`, or `None` if they do not form a record.
+pub(crate) fn decode_block(header: &Header, data: Bytes) -> Option<Block> {
+    let mut header = &header[..];
     let (length, leaf_count) = (header.get_u32_le() as usize, header.get_u32_le());
     let proof_length = usize::from(header.get_u8());
     let proof = header.as_chunks().0.get(..proof_length)?.iter().copied().map(Hash).collect();
-    input.advance(HEADER_BYTES);
-    let is_valid = (1..=BLOCK_BYTES.min(input.len())).contains(&length);
-    is_valid.then(|| Block { data: input.split_to(length), leaf_count, proof })
+    let is_valid = (1..=BLOCK_BYTES.min(data.len())).contains(&length);
+    is_valid.then(|| Block { data: data.slice(..length), leaf_count, proof })
+}
+
+/// Returns the block of the first record of `input`, or `None` if it is malformed.
+pub(crate) fn decode_record(input: &Bytes) -> Option<Block> {
+    decode_block(input.first_chunk()?, input.slice(HEADER_BYTES..))
 }
 
 /// Returns the total length of the records of `blocks` of the blob of `extent`.
 pub(crate) fn count_record_bytes(extent: &Extent, blocks: &Range<u32>) -> usize {
     count_data_bytes(extent, blocks) + blocks.len() * HEADER_BYTES
-}
-
-/// Returns the blocks of `extent` from their `records`, if all have the hashes of the index.
-pub(crate) fn verify_records(
-    mut records: Bytes,
-    extent: &Extent,
-    chunk_size: ChunkSize,
-) -> Option<Vec<Block>> {
-    let verify_record = |index: u32| {
-        let block = decode_record(&mut records)?;
-        let (block_hash, leaf_index) =
-            (hash_block(index.into(), &block.data), index % chunk_size.block_count());
-        let chunk_hash = evaluate_proof(block_hash, leaf_index, block.leaf_count, &block.proof)?;
-        let is_valid = block.data.len() == count_data_bytes(extent, &(index..index + 1))
-            && chunk_hash == extent.chunk_hashes[get_hash_index(extent, index, chunk_size)];
-        is_valid.then_some(block)
-    };
-    extent.blocks.clone().map(verify_record).collect()
 }

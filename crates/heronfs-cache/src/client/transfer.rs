@@ -1,29 +1,30 @@
 //! The task that gets a stream's blocks from the cache, or from the client's own exchange once the
 //! cache has failed.
 
+mod records;
+
 use std::convert::Infallible;
 use std::io;
 use std::sync::Arc;
 use std::sync::atomic::Ordering;
 use std::time::Duration;
 
-use bytes::BufMut;
 use futures::FutureExt;
 use futures::future::BoxFuture;
 use heronfs_exchange::{
     Block, BlockId, DeliveredBlock, Extent, Locator, Origin, Scheduler, StreamEvent,
 };
 use heronfs_proto::BootTime;
-use tokio::io::{AsyncReadExt, AsyncWriteExt};
+use tokio::io::AsyncWriteExt;
 use tokio::net::unix::{ReadHalf, WriteHalf};
 use tokio::sync::{mpsc, watch};
 use tokio::time::timeout;
 
+use self::records::{receive_records, verify_records};
 use super::connector::{Dial, MAX_IDLE_TIME};
 use super::demand::{Demand, Forwarded};
 use super::{SharedState, describe_unexpected_reply};
 use crate::protocol::{MAX_BATCH_BLOCKS, Reply, Request, encode_frame, read_frame};
-use crate::record::{count_record_bytes, verify_records};
 
 /// The cache has failed if it sends no heartbeat for this long.
 const SILENCE_TIMEOUT: Duration = Duration::from_secs(1);
@@ -156,18 +157,11 @@ impl Transfer {
         loop {
             self.wait_until(|demand| position < demand.get_due_count()).await;
             let (extent, origins) = self.receive_batch_header(reader, position).await?;
-            let length = count_record_bytes(&extent, &extent.blocks);
-            let mut records = Vec::with_capacity(length);
-            while let missing_bytes @ 1.. = length - records.len() {
-                let mut buffer = (&mut records).limit(missing_bytes);
-                if timeout(SILENCE_TIMEOUT, reader.read_buf(&mut buffer)).await?? == 0 {
-                    return Err(io::ErrorKind::UnexpectedEof.into());
-                }
-            }
+            let records = receive_records(reader.as_ref(), &extent, SILENCE_TIMEOUT).await?;
             (*used_at, position) = (BootTime::now(), position + origins.len() as u64);
             let expected = extent.clone();
             let mut verification =
-                async move { verify_records(records.into(), &expected, chunk_size) }.boxed();
+                async move { verify_records(records, &expected, chunk_size) }.boxed();
             // Hits arrive faster than one core can both receive and hash them.
             if origins == [Origin::Cache; MAX_BATCH_BLOCKS] {
                 verification = tokio::spawn(verification).map(Result::unwrap_or_default).boxed();

@@ -146,7 +146,7 @@ impl CacheFiles {
         {
             let mut record = Vec::with_capacity(RECORD_BYTES);
             let result = rustix::io::pread(&*run.file, spare_capacity(&mut record), offset);
-            return Poll::Ready(result.ok().and_then(|_| decode_record(&mut record.into())));
+            return Poll::Ready(result.ok().and_then(|_| decode_record(&record.into())));
         }
         if self.opening.is_none() {
             let range = self.cache.store.lock_inventory().find_run(chunk_id, leaf_index);

@@ -1,0 +1,73 @@
+//! Receives a batch of records into reused buffers, and verifies it.
+
+use std::io::{self, IoSliceMut};
+use std::time::Duration;
+
+use bytes::Bytes;
+use heronfs_exchange::{Block, Extent};
+use heronfs_memory::BlockBuffer;
+use heronfs_proto::hash_tree::{evaluate_proof, hash_block};
+use heronfs_proto::{BLOCK_BYTES, ChunkSize};
+use tokio::net::UnixStream;
+use tokio::time::timeout;
+
+use crate::extent::{count_data_bytes, get_hash_index};
+use crate::record::{HEADER_BYTES, Header, decode_block};
+
+/// An unverified block.
+pub(super) struct Record {
+    header: Header,
+    buffer: BlockBuffer,
+    length: usize,
+}
+
+/// Reads the records of the blocks of `extent`. Fails if no byte arrives for `silence_timeout`.
+pub(super) async fn receive_records(
+    socket: &UnixStream,
+    extent: &Extent,
+    silence_timeout: Duration,
+) -> io::Result<Vec<Record>> {
+    let allocate_record = |index: u32| {
+        let length = count_data_bytes(extent, &(index..index + 1));
+        Ok(Record { header: [0; HEADER_BYTES], buffer: BlockBuffer::allocate()?, length })
+    };
+    let mut records: Vec<_> =
+        extent.blocks.clone().map(allocate_record).collect::<io::Result<_>>()?;
+    let mut slices = Vec::from_iter(records.iter_mut().flat_map(|record| {
+        [&mut record.header[..], &mut record.buffer.as_mut()[..record.length]].map(IoSliceMut::new)
+    }));
+    let mut remaining = slices.as_mut_slice();
+    while !remaining.is_empty() {
+        timeout(silence_timeout, socket.readable()).await??;
+        match socket.try_read_vectored(remaining) {
+            Ok(0) => return Err(io::ErrorKind::UnexpectedEof.into()),
+            Ok(read_bytes) => IoSliceMut::advance_slices(&mut remaining, read_bytes),
+            Err(error) if error.kind() == io::ErrorKind::WouldBlock => {}
+            Err(error) => return Err(error),
+        }
+    }
+    Ok(records)
+}
+
+/// Returns the blocks of `extent` from their `records`, if all have the hashes of the index.
+pub(super) fn verify_records(
+    records: Vec<Record>,
+    extent: &Extent,
+    chunk_size: ChunkSize,
+) -> Option<Vec<Block>> {
+    let verify_record = |(Record { header, buffer, length }, index): (Record, u32)| {
+        // A cache counts a short block by its length, so it must not keep a whole buffer.
+        let data = match length {
+            BLOCK_BYTES => buffer.freeze(),
+            _ => Bytes::copy_from_slice(&buffer.as_ref()[..length]),
+        };
+        let block = decode_block(&header, data)?;
+        let (block_hash, leaf_index) =
+            (hash_block(index.into(), &block.data), index % chunk_size.block_count());
+        let chunk_hash = evaluate_proof(block_hash, leaf_index, block.leaf_count, &block.proof)?;
+        let is_valid = block.data.len() == length
+            && chunk_hash == extent.chunk_hashes[get_hash_index(extent, index, chunk_size)];
+        is_valid.then_some(block)
+    };
+    records.into_iter().zip(extent.blocks.clone()).map(verify_record).collect()
+}
