@@ -6,7 +6,7 @@ use std::os::unix::fs::FileExt;
 use std::path::{Path, PathBuf};
 
 use heronfs_proto::codec::{DISK_FORMAT_VERSION, DecodeError, decode_record};
-use heronfs_proto::hash_tree::merge_hashes;
+use heronfs_proto::hash_tree::ChunkTree;
 use heronfs_proto::{BLOCK_BYTES, ChunkId, ChunkSize, Hash};
 use serde::{Deserialize, Serialize};
 
@@ -32,11 +32,12 @@ impl Trailer {
         128 + size_of::<Hash>() * (length as usize).div_ceil(BLOCK_BYTES)
     }
 
-    /// Checks that the trailer is self-consistent and belongs to this file.
-    pub fn matches_chunk(&self, chunk_id: ChunkId, length: u32) -> bool {
-        (self.chunk_id, self.length) == (chunk_id, length)
-            && self.block_hashes.len() == (length as usize).div_ceil(BLOCK_BYTES)
-            && merge_hashes(&self.block_hashes) == self.chunk_hash
+    /// Returns the tree of the block hashes if the trailer is self-consistent and belongs to this file.
+    pub fn build_verified_tree(&self, chunk_id: ChunkId, length: u32) -> Option<ChunkTree> {
+        let is_own = (self.chunk_id, self.length) == (chunk_id, length)
+            && self.block_hashes.len() == (length as usize).div_ceil(BLOCK_BYTES);
+        let tree = is_own.then(|| ChunkTree::new(self.block_hashes.clone()))?;
+        (tree.chunk_hash() == self.chunk_hash).then_some(tree)
     }
 }
 
@@ -53,6 +54,7 @@ pub(crate) fn open_chunk_file(path: &Path, chunk_id: ChunkId) -> Result<File, St
 #[derive(Debug)]
 pub struct ChunkFile {
     pub(crate) trailer: Trailer,
+    pub(crate) tree: ChunkTree,
 }
 
 impl ChunkFile {
@@ -78,13 +80,13 @@ impl ChunkFile {
             record_bytes = read_record(&mut record)?;
         }
         let cause = match decode_record::<Trailer>(&record[..record_bytes]) {
-            Ok(trailer) if trailer.matches_chunk(chunk_id, length) => {
-                return Ok(Self { trailer });
-            }
+            Ok(trailer) => match trailer.build_verified_tree(chunk_id, length) {
+                Some(tree) => return Ok(Self { trailer, tree }),
+                None => "its trailer does not match its file name".to_owned(),
+            },
             Err(cause @ DecodeError::UnsupportedFormat(_)) => {
                 return Err(StoreError::UnsupportedFormat { path: path.to_owned(), cause });
             }
-            Ok(_) => "its trailer does not match its file name".to_owned(),
             Err(error) => format!("its trailer is invalid: {error}"),
         };
         Err(StoreError::Corrupt { chunk_id, cause })

@@ -9,7 +9,7 @@ use std::path::PathBuf;
 use bytes::Bytes;
 use heronfs_memory::{BlockBuffer, BufferPool, HugePageBuffer, is_resident};
 use heronfs_proto::codec::decode_record;
-use heronfs_proto::hash_tree::hash_blocks;
+use heronfs_proto::hash_tree::{ChunkTree, hash_blocks};
 use heronfs_proto::{BLOCK_BYTES, ChunkId, Hash};
 use rustix::fs::{Advice, CWD, Mode, OFlags, ResolveFlags, fadvise, fcntl_setfl, openat2};
 use rustix::io::{Errno, ReadWriteFlags, preadv2};
@@ -116,9 +116,9 @@ impl BlockRead {
         Ok((data, trailer.block_hashes))
     }
 
-    /// Returns the hashes of all blocks of the chunk.
-    pub fn read_block_hashes(&self) -> Result<Vec<Hash>, StoreError> {
-        Ok(self.read_trailer()?.block_hashes)
+    /// Returns the tree of the hashes of all blocks of the chunk.
+    pub fn read_chunk_tree(&self) -> Result<ChunkTree, StoreError> {
+        Ok(self.read_trailer()?.tree)
     }
 
     /// Returns the block at `leaf_index` of the chunk if the page cache still has it.
@@ -135,9 +135,8 @@ impl BlockRead {
         (read_bytes == length).then(|| buffer.freeze().slice(..length))
     }
 
-    fn read_trailer(&self) -> Result<Trailer, StoreError> {
-        Ok(ChunkFile::read_trailer(&self.file, &self.path, self.chunk_id, self.chunk_length)?
-            .trailer)
+    fn read_trailer(&self) -> Result<ChunkFile, StoreError> {
+        ChunkFile::read_trailer(&self.file, &self.path, self.chunk_id, self.chunk_length)
     }
 
     /// Re-hashes a whole chunk as the disk has it, whatever the page cache has.
@@ -154,9 +153,13 @@ impl BlockRead {
         let bytes = self.read_span(needs_disk).with_context("read", &self.path)?;
         let record = bytes.get(self.chunk_length as usize - self.data.start..).unwrap_or_default();
         let trailer = match decode_record::<Trailer>(record) {
-            Ok(trailer) if trailer.matches_chunk(self.chunk_id, self.chunk_length) => trailer,
+            Ok(trailer)
+                if trailer.build_verified_tree(self.chunk_id, self.chunk_length).is_some() =>
+            {
+                trailer
+            }
             // The span does not include the trailer, or this names what is wrong with it.
-            _ => self.read_trailer()?,
+            _ => self.read_trailer()?.trailer,
         };
         if bytes.len() < self.data.len() {
             return Err(self.build_error("its file is truncated".to_owned()));

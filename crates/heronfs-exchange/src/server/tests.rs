@@ -145,7 +145,8 @@ fn chunk_that_has_left_the_page_cache_is_read_again() {
     let mut server = Server::new();
     server.send_load(0, 0..64);
     let id = server.take_reads().0[0].id;
-    let blocks = LoadedBlocks::from_page_cache(EvictedPages, 4 << 20, vec![Hash([0; 32]); 64]);
+    let tree = heronfs_proto::hash_tree::ChunkTree::new(vec![Hash([0; 32]); 64]);
+    let blocks = LoadedBlocks::from_page_cache(EvictedPages, 4 << 20, tree);
     server.holder.handle_read(server.now, id, Some(blocks));
     server.send_message(0, ReaderMessage::Get { blob_id: BLOB_ID, blocks: 0..1 });
     assert!(matches!(

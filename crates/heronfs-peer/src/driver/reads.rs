@@ -21,8 +21,6 @@ use crate::repair_rate::Direction;
 
 /// Further reports are ignored while this many re-hashes run. The next read repeats them.
 const MAX_SUSPECT_COUNT: usize = 64;
-/// Up to this many cached bytes are copied at once, so that a short read keeps no file open.
-const MAX_COPIED_BYTES: u64 = 512 << 10;
 
 #[derive(Debug)]
 struct CachedFile(BlockRead);
@@ -35,11 +33,8 @@ impl CachedBlocks for CachedFile {
 
 /// `file` has its blocks and its trailer in the page cache.
 fn load_cached_blocks(file: BlockRead) -> Result<LoadedBlocks, StoreError> {
-    if file.byte_count() <= MAX_COPIED_BYTES {
-        return copy_blocks(&file);
-    }
-    let (chunk_length, hashes) = (file.get_chunk_length(), file.read_block_hashes()?);
-    Ok(LoadedBlocks::from_page_cache(CachedFile(file), chunk_length, hashes))
+    let (chunk_length, tree) = (file.get_chunk_length(), file.read_chunk_tree()?);
+    Ok(LoadedBlocks::from_page_cache(CachedFile(file), chunk_length, tree))
 }
 
 fn copy_blocks(file: &BlockRead) -> Result<LoadedBlocks, StoreError> {

@@ -49,13 +49,9 @@ impl LoadedBlocks {
     pub fn from_page_cache(
         blocks: impl CachedBlocks + 'static,
         chunk_length: u32,
-        block_hashes: Vec<Hash>,
+        tree: ChunkTree,
     ) -> Self {
-        Self {
-            data: Data::Cached(Arc::new(blocks)),
-            chunk_length,
-            tree: ChunkTree::new(block_hashes),
-        }
+        Self { data: Data::Cached(Arc::new(blocks)), chunk_length, tree }
     }
 
     /// Returns the block at `offset_count` blocks from the start of the data.

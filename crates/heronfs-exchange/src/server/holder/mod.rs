@@ -23,6 +23,8 @@ use crate::tracker::ReaderTracker;
 const MAX_BUFFERED_BLOCKS: usize = 4096;
 /// Buffers without a reservation stay for readers that follow closely, up to 16 MiB of them.
 const MAX_UNRESERVED_BLOCKS: usize = 256;
+/// A shorter buffer counts as this many blocks, because it keeps a file open and each load scans it.
+const MIN_COUNTED_BLOCKS: usize = 8;
 /// Each load scans the buffers, and those of small random reads are hardly ever reused.
 const MAX_UNRESERVED_BUFFERS: usize = 32;
 /// A loaded buffer is evicted after this long without use if it is unreserved or memory is full.
@@ -226,7 +228,7 @@ impl Holder {
 
         // Readers of one chunk that each lack other blocks then share one read.
         let blocks = if blocks.len() * 4 > chunk.len() * 3 { chunk } else { blocks.clone() };
-        if !self.make_room(now, blocks.len()) {
+        if !self.make_room(now, blocks.len().max(MIN_COUNTED_BLOCKS)) {
             return None;
         }
         self.next_id += 1;
@@ -262,7 +264,8 @@ impl Holder {
     }
 
     fn count_blocks(&self, is_counted: impl Fn(&Buffer) -> bool) -> usize {
-        self.buffers.values().filter(|buffer| is_counted(buffer)).map(|it| it.blocks.len()).sum()
+        let buffers = self.buffers.values().filter(|buffer| is_counted(buffer));
+        buffers.map(|buffer| buffer.blocks.len().max(MIN_COUNTED_BLOCKS)).sum()
     }
 
     /// Returns false if no buffer is evictable.
