@@ -44,8 +44,6 @@ pub enum StreamEvent {
     Blocks(Vec<DeliveredBlock>),
     /// A holder refused the credential or the capability. Other sources may still deliver.
     Denied(String),
-    /// A holder asks for a relay. Only the exchange of a peer gets this.
-    RelayNeeded,
 }
 
 /// Fetches blocks for all the reads of one client. Dropping it closes its connections.
@@ -239,14 +237,6 @@ impl SharedExchange {
         let state = self.state.lock();
         for stream_id in state.scheduler.list_streams_of_holder(source_id) {
             state.send_event(stream_id, StreamEvent::Denied(cause.to_owned()));
-        }
-    }
-
-    pub(crate) fn report_relay_need(&self, blob_id: BlobId) {
-        let state = self.state.lock();
-        // One relay for each host suffices, and a second local job only waits for the same blocks.
-        if let Some(stream_id) = state.scheduler.find_consumed_stream(blob_id) {
-            state.send_event(stream_id, StreamEvent::RelayNeeded);
         }
     }
 

@@ -135,10 +135,6 @@ impl SourceConnection {
                 Ok(SourceReply::Block(receive_block(reader, self.chunk_size, header).await?))
             }
             SourceMessage::Denied(cause) => Err(SourceError::Denied(cause)),
-            message @ SourceMessage::RelayNeeded(blob_id) => {
-                self.exchange.upgrade().inspect(|exchange| exchange.report_relay_need(blob_id));
-                Ok(SourceReply::Message(message))
-            }
             message => Ok(SourceReply::Message(message)),
         }
     }

@@ -21,8 +21,6 @@ const SLOT_COUNT: usize = 12;
 /// other slots.
 const MAX_SLOT_AGE: Duration = Duration::from_secs(2);
 const SLOT_IDLE_REQUESTS: u32 = 40;
-/// Up to this many readers, the uplinks of 6 holders add enough to those of the readers.
-const MAX_UNAIDED_READERS: usize = 48;
 
 /// The answer to a request for blocks.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -94,10 +92,6 @@ impl ReaderTracker {
             self.blobs.entry(blob_id).or_default().readers.push((connection_id, reader));
         }
         referrals
-    }
-
-    pub fn needs_relays(&self, blob_id: BlobId) -> bool {
-        self.blobs.get(&blob_id).is_some_and(|blob| blob.readers.len() >= MAX_UNAIDED_READERS)
     }
 
     /// Decides whether to serve a request. Only a member of a crowd is refused: it has other

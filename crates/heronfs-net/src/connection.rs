@@ -38,13 +38,11 @@ pub enum ConnectionKind {
     Share,
     /// Like `Control`, for the calls of clients and the queries that a peer relays for them.
     Client,
-    /// The extents that a peer's cache asks an idle peer to relay.
-    Relay,
 }
 
 impl ConnectionKind {
-    pub(crate) const ALL: [Self; 6] =
-        [Self::Control, Self::Read, Self::Transfer, Self::Share, Self::Client, Self::Relay];
+    pub(crate) const ALL: [Self; 5] =
+        [Self::Control, Self::Read, Self::Transfer, Self::Share, Self::Client];
 
     pub(crate) fn to_alpn(self) -> Vec<u8> {
         let name = match self {
@@ -53,7 +51,6 @@ impl ConnectionKind {
             Self::Transfer => "transfer",
             Self::Client => "client",
             Self::Share => "share",
-            Self::Relay => "relay",
         };
         format!("heronfs/{PROTOCOL_VERSION}/{name}").into_bytes()
     }

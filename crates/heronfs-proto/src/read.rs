@@ -153,8 +153,6 @@ pub enum SourceMessage {
     },
     /// The queues of a holder. It is repeated every [`HEARTBEAT_INTERVAL`] while the reader waits.
     Status(HolderStatus),
-    /// The blob has so many readers that the cache which has just joined should recruit a relay.
-    RelayNeeded(BlobId),
 }
 
 /// A holder that delays a reply, for its disk or its rate limit, shows this often that it is alive.

@@ -2,7 +2,6 @@
 
 mod disk_read;
 mod inventory;
-mod relay;
 mod session;
 mod sharing;
 mod store;
@@ -21,9 +20,9 @@ use futures::future::BoxFuture;
 use heronfs_exchange::{Exchange, Locator, Uplink};
 use heronfs_net::Network;
 use heronfs_proto::index::MAX_PAGE_LENGTH;
-use heronfs_proto::{BlobId, BootTime, ChunkSize, Contact};
+use heronfs_proto::{BlobId, BootTime, ChunkSize};
 use parking_lot::Mutex;
-use tokio::sync::{Notify, Semaphore, watch};
+use tokio::sync::{Notify, Semaphore};
 use tokio::time::{sleep, timeout};
 
 use self::store::Store;
@@ -81,16 +80,6 @@ pub trait Host: Send + Sync + 'static {
         0
     }
 
-    /// Returns the neighbors in this zone whose links seem to be idle.
-    fn list_relay_candidates(&self) -> BoxFuture<'_, Vec<Contact>> {
-        async { Vec::new() }.boxed()
-    }
-
-    /// Returns whether this host's link may be used to relay for others.
-    fn has_spare_bandwidth(&self) -> bool {
-        false
-    }
-
     /// Called periodically with the space that the cache would give up to other files.
     fn record_used_bytes(&self, _used_bytes: u64) {}
 
@@ -117,12 +106,8 @@ pub struct HostCache {
     downloaded: Notify,
     reader_permits: Semaphore,
     uplink: Uplink,
-    /// When a long read of this host last needed the network.
-    local_download_at: watch::Sender<Option<BootTime>>,
-    /// Whether this peer has the host's socket. Other peers of the host do not see its downloads.
+    /// Whether this peer has the host's socket.
     is_serving_host: AtomicBool,
-    /// Taken while this peer is a relay.
-    relay_permit: Semaphore,
 }
 
 async fn run_blocking<T: Send + 'static>(job: impl FnOnce() -> T + Send + 'static) -> T {
@@ -153,9 +138,7 @@ impl HostCache {
             downloaded: Notify::new(),
             reader_permits: Semaphore::new(sharing::MAX_SERVED_READERS),
             uplink: Uplink::default(),
-            local_download_at: watch::Sender::default(),
             is_serving_host: AtomicBool::new(false),
-            relay_permit: Semaphore::new(1),
         }))
     }
 
@@ -223,9 +206,7 @@ impl HostCache {
     async fn release_idle_memory(&self) {
         loop {
             self.downloaded.notified().await;
-            while timeout(MEMORY_RELEASE_DELAY, self.downloaded.notified()).await.is_ok()
-                || self.relay_permit.available_permits() == 0
-            {}
+            while timeout(MEMORY_RELEASE_DELAY, self.downloaded.notified()).await.is_ok() {}
             self.exchange.clear_cache();
         }
     }

@@ -2,8 +2,7 @@
 //!
 //! Four loops run concurrently. `receive_requests` passes extents to `plan_runs`, which divides
 //! them into stored and missing runs as the read-ahead reaches them. `receive_blocks` admits the
-//! blocks of the missing runs, and `send_runs` sends all runs in order. `feed_relay` is a fifth
-//! loop that runs only for a file with very many readers.
+//! blocks of the missing runs, and `send_runs` sends all runs in order.
 
 use std::collections::VecDeque;
 use std::convert::Infallible;
@@ -16,7 +15,7 @@ use heronfs_exchange::{
     StreamEvent,
 };
 use heronfs_memory::is_resident;
-use heronfs_proto::{BootTime, Identity};
+use heronfs_proto::Identity;
 use tokio::io::{AsyncWriteExt, BufReader, Interest};
 use tokio::net::unix::{ReadHalf, WriteHalf};
 use tokio::sync::watch;
@@ -51,7 +50,6 @@ struct State {
     unplanned_extents: VecDeque<Extent>,
     runs: VecDeque<Run>,
     stored_run_count: usize,
-    needs_relay: bool,
     /// The blocks of the missing runs that have not arrived, and those that are not yet sent.
     missing_ids: VecDeque<BlockId>,
     fetched_blocks: VecDeque<DeliveredBlock>,
@@ -66,18 +64,6 @@ struct State {
 impl State {
     fn count_due_blocks(&self) -> u64 {
         self.limits.send_count.min(self.pushed_count).saturating_sub(self.sent_count)
-    }
-
-    /// Returns the planned runs that are missing and begin at the stream's block `start` or later.
-    fn list_missing_extents(&self, start: u64) -> VecDeque<Extent> {
-        let (mut position, mut extents) = (self.planned_count, VecDeque::new());
-        for run in self.runs.iter().rev() {
-            position -= run.extent.blocks.len() as u64;
-            if position >= start && run.stored.is_none() {
-                extents.push_front(run.extent.clone());
-            }
-        }
-        extents
     }
 
     fn get_read_ahead_count(&self) -> u64 {
@@ -111,7 +97,6 @@ pub(super) async fn serve_stream(
         biased;
         result = stream.receive_requests(reader) => result,
         never = stream.plan_runs() => match never {},
-        Some(never) = stream.feed_relay() => match never {},
         Err(error) = stream.receive_blocks() => Err(error),
         Err(error) = stream.send_runs(writer) => Err(error),
     };
@@ -239,22 +224,7 @@ impl Stream<'_> {
     fn record_download(&self) {
         self.cache.downloaded.notify_one();
         if self.is_long {
-            self.cache.local_download_at.send_replace(Some(BootTime::now()));
             self.cache.host.record_download();
-        }
-    }
-
-    /// Returns `None` if no neighbor is idle, or once the relay has left.
-    async fn feed_relay(&self) -> Option<Infallible> {
-        self.wait_until(|state| state.needs_relay).await;
-        let (mut relay, mut offered_count) = (self.cache.recruit_relay().await?, 0);
-        loop {
-            self.wait_until(|state| state.planned_count > offered_count).await;
-            let extents = self.state.borrow().list_missing_extents(offered_count);
-            offered_count = self.state.borrow().planned_count;
-            for extent in extents {
-                relay.offer_extent(extent, self.cache.get_chunk_size()).await.ok()?;
-            }
         }
     }
 
@@ -267,10 +237,6 @@ impl Stream<'_> {
                 StreamEvent::Blocks(blocks) => blocks,
                 // Other sources may deliver, and otherwise the client times out.
                 StreamEvent::Denied(_) => continue,
-                StreamEvent::RelayNeeded => {
-                    self.update_state(|state| state.needs_relay = true);
-                    continue;
-                }
             };
             self.record_download();
             let identified_blocks: Vec<_> = self.update_state(|state| {

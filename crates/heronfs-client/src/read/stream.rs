@@ -81,7 +81,6 @@ impl ReadStream {
                     }
                 }
                 Ok(Some(StreamEvent::Denied(cause))) => denial = Some(cause),
-                Ok(Some(StreamEvent::RelayNeeded)) => {}
                 Ok(None) | Err(_) => {
                     waited += WAIT_STEP;
                     // One holder can be wrong, as by its clock, so the index decides. A renewal

@@ -148,14 +148,6 @@ impl Scheduler {
             .collect()
     }
 
-    /// Returns the oldest long stream of `blob_id` that has a consumer.
-    pub fn find_consumed_stream(&self, blob_id: BlobId) -> Option<StreamId> {
-        self.blobs.get(&blob_id)?.stream_ids.iter().copied().find(|id| {
-            let stream = self.streams.get(id).or_else(|| self.idle_streams.get(id));
-            stream.is_some_and(|stream| stream.is_long && stream.is_batch_requested.is_some())
-        })
-    }
-
     /// Looks up and dials the holders of a stream's segments, and informs its swarm.
     pub(super) fn maintain_links(&mut self, now: BootTime, stream_id: StreamId) {
         let stream = &self.streams[&stream_id];
@@ -337,11 +329,7 @@ impl Scheduler {
             .filter_map(|(&id, link)| (!std::mem::replace(&mut link.is_joined, true)).then_some(id))
             .collect();
         for source_id in new_ids {
-            // A relay has no consumer, and keeps nothing that a holder should remember.
-            let reader = self.local_reader.clone().map(|reader| SharingReader {
-                is_cache: reader.is_cache && self.find_consumed_stream(blob_id).is_some(),
-                ..reader
-            });
+            let reader = self.local_reader.clone();
             self.send_message(source_id, blob_id, ReaderMessage::Join { blob_id, reader });
             if !self.sources[&source_id].is_holder() {
                 self.send_message(

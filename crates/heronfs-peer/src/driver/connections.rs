@@ -55,8 +55,6 @@ impl BulkServers {
         connection.reregister()?;
         match (connection.kind(), self.cache.clone().filter(|_| self.is_cache_shared)) {
             (ConnectionKind::Share, Some(cache)) => cache.serve_reader(connection).await,
-            (ConnectionKind::Relay, Some(cache)) => cache.serve_recruiter(connection).await,
-            (ConnectionKind::Relay, None) => {}
             (ConnectionKind::Share | ConnectionKind::Read, _) => {
                 self.reads.clone().serve_connection(connection).await
             }

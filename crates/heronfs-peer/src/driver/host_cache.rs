@@ -11,7 +11,7 @@ use heronfs_exchange::{DiskClass, DiskJob, Exchange, ExchangeConfig, Locator};
 use heronfs_net::{CallDriver, ControlPool};
 use heronfs_proto::control::{Answer, Subject};
 use heronfs_proto::index::{BlobStatus, Consistency, IndexRequest, Query, Reply};
-use heronfs_proto::{BlobId, BootTime, Contact};
+use heronfs_proto::{BlobId, BootTime};
 use heronfs_routing::{Group, IndexCall, Lookup, Procedure, Router};
 
 use super::data_plane::DataPlane;
@@ -33,7 +33,6 @@ struct PeerHost {
     plane: Arc<DataPlane>,
     pool: ControlPool,
     router: Router,
-    has_bandwidth_limit: bool,
 }
 
 /// Starts the cache on the current runtime, unless it is off or its directory is unusable. It makes
@@ -58,9 +57,7 @@ pub(super) fn start_cache(
     if config.is_sharing {
         exchange.set_cache_address(bound_address);
     }
-    let has_bandwidth_limit = config.bandwidth_limit.is_some();
-    let (network, host) =
-        (plane.network.clone(), PeerHost { plane, pool, router, has_bandwidth_limit });
+    let (network, host) = (plane.network.clone(), PeerHost { plane, pool, router });
     let path = cache_config.directory.display();
     let cache = HostCache::open(&cache_config, network, exchange, host)
         .inspect_err(|error| tracing::warn!(%path, %error, "cannot open the cache; it is off"))
@@ -143,19 +140,6 @@ impl Host for PeerHost {
 
     fn get_link_capacity(&self) -> u64 {
         self.plane.limiter.measure_link().capacity as u64
-    }
-
-    fn list_relay_candidates(&self) -> BoxFuture<'_, Vec<Contact>> {
-        let candidates = self.plane.core.access_core(|core| {
-            let zone = &core.view().local().zone;
-            let idle = core.view().list_neighbors().filter(|peer| !peer.link_busy && !peer.leaving);
-            idle.filter(|peer| peer.zone == *zone).map(|peer| peer.contact).collect()
-        });
-        candidates.map(Option::unwrap_or_default).boxed()
-    }
-
-    fn has_spare_bandwidth(&self) -> bool {
-        !self.has_bandwidth_limit && !self.plane.limiter.measure_link().is_busy
     }
 
     fn record_used_bytes(&self, used_bytes: u64) {

@@ -11,7 +11,7 @@ use std::thread;
 use heronfs_cache::CachedExchange;
 use heronfs_exchange::{Exchange, ExchangeConfig, Extent, Locator};
 use heronfs_local::LocalPeer;
-use heronfs_net::{ConnectionKind, ControlPool, Credential, Network};
+use heronfs_net::{ControlPool, Credential, Network};
 use heronfs_proto::hash_tree::{hash_blocks, merge_hashes};
 use heronfs_proto::{BlobId, ChunkId, ChunkSize};
 use serde_json::Value;
@@ -163,46 +163,6 @@ fn holders_refer_a_later_reader_to_the_cache_of_its_zone() {
         let byte_count = count_source_bytes(&cluster, "reader", &arguments, &content);
         (byte_count > 0).then_some(()).ok_or("no block came from the cache".into())
     });
-}
-
-#[test]
-fn idle_peer_relays_its_stripe_for_a_peer_but_not_for_a_client() {
-    let (_directory, cluster, content) = start_cluster();
-    let runtime = tokio::runtime::Runtime::new().unwrap();
-    let recruit_relay = async |name: &str, peer: &LocalPeer| {
-        let credential = Credential::load(cluster.admin_credential_path().with_file_name(name));
-        let network = Network::new(&credential.unwrap()).unwrap();
-        let target = peer.address().into();
-        let mut connection = network.connect(target, ConnectionKind::Relay).await.unwrap();
-        Some((connection.read_frame::<Acceptance>().await.ok()?.stripe_index, connection))
-    };
-    let recruit_all = |name: &str| -> Vec<_> {
-        let recruit_peer = |peer| Some((peer, runtime.block_on(recruit_relay(name, peer))?));
-        cluster.peers().iter().filter_map(recruit_peer).collect()
-    };
-    assert!(recruit_all("admin.pem").is_empty());
-    let mut relays = recruit_all("peer.pem");
-    assert_eq!(relays.len(), 1, "only the peer that sees the host's downloads may relay");
-    let (relay, (stripe_index, mut connection)) = relays.remove(0);
-    assert!(recruit_all("peer.pem").is_empty(), "a relay has one recruiter");
-    let blob_id = get_blob_id(&cluster);
-    for chunk_index in (stripe_index..(FILE_BYTES / CHUNK_BYTES) as u32).step_by(4) {
-        runtime
-            .block_on(connection.write_frame(&build_extent(blob_id, chunk_index, &content)))
-            .unwrap();
-    }
-    wait_until(|| {
-        let byte_count =
-            count_source_bytes(&cluster, "reader", &[PATH, "--cache-size=0"], &content);
-        assert!(byte_count <= FILE_BYTES / 4);
-        (byte_count > 0).then_some(()).ok_or("no block came from the relay".into())
-    });
-    assert!(list_cache_files(relay).is_empty());
-}
-
-#[derive(serde::Deserialize)]
-struct Acceptance {
-    stripe_index: u32,
 }
 
 fn get_blob_id(cluster: &TestCluster) -> BlobId {

@@ -111,9 +111,6 @@ impl BlockProvider for HolderProvider<'_> {
             .collect();
         messages.into_iter().for_each(|message| holder.send_message(connection_id, message));
         holder.send_status(now, connection_id, holder.get_status());
-        if reader.as_ref().is_some_and(|it| it.is_cache) && holder.tracker.needs_relays(blob_id) {
-            holder.send_message(connection_id, SourceMessage::RelayNeeded(blob_id));
-        }
         holder.tracker.join_blob(now, blob_id, connection_id, reader)
     }
 
