@@ -52,7 +52,10 @@ pub(crate) enum Reply {
     /// The origins of the next blocks, which are in one extent. Their records follow the frame.
     Blocks(Vec<Origin>),
     /// The server is running, and waits for a block that is due.
-    Heartbeat,
+    Heartbeat {
+        /// Whether later blocks of the stream have arrived since the previous reply.
+        has_progressed: bool,
+    },
     Denied(String),
     Status(CacheStatus),
     ByteCount(u64),

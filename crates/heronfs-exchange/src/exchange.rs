@@ -316,6 +316,11 @@ impl BlockStream {
         });
     }
 
+    /// Returns the number of blocks that have arrived from sources, in any order.
+    pub fn count_received_blocks(&self) -> u64 {
+        self.shared.inspect_scheduler(|scheduler| scheduler.count_received_blocks(self.stream_id))
+    }
+
     /// Returns the next event, or `None` for a prefetch. This is cancel safe.
     pub async fn receive_event(&self) -> Option<StreamEvent> {
         let mut events = self.events.lock().await;

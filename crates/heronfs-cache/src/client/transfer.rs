@@ -18,7 +18,7 @@ use heronfs_proto::BootTime;
 use tokio::io::AsyncWriteExt;
 use tokio::net::unix::{ReadHalf, WriteHalf};
 use tokio::sync::{mpsc, watch};
-use tokio::time::timeout;
+use tokio::time::{Instant, timeout, timeout_at};
 
 use self::records::{receive_records, verify_records};
 use super::connector::{Dial, MAX_IDLE_TIME};
@@ -28,9 +28,12 @@ use crate::protocol::{MAX_BATCH_BLOCKS, Reply, Request, encode_frame, read_frame
 
 /// The cache has failed if it sends no heartbeat for this long.
 const SILENCE_TIMEOUT: Duration = Duration::from_secs(1);
-/// It has also failed if it sends no block for this share of the client's timeout. The peer's own
-/// credential may be revoked, for example.
+/// It has also failed if it receives no block of the stream for this share of the client's timeout.
+/// The peer's own credential may be revoked, for example.
 const STALL_TIMEOUT_SHARE: f64 = 0.33;
+/// A crowd's blocks arrive out of order, and a fallback discards those that wait in the peer. While
+/// they arrive, the next block may take this share, which still leaves time to fetch it directly.
+const ORDER_TIMEOUT_SHARE: f64 = 0.8;
 /// The stream becomes direct after this many connections in a row have failed without a block.
 const MAX_FAILURE_COUNT: u32 = 2;
 
@@ -195,16 +198,22 @@ impl Transfer {
         reader: &mut ReadHalf<'_>,
         position: u64,
     ) -> io::Result<(Extent, Vec<Origin>)> {
+        let [stall_timeout, order_timeout] =
+            [STALL_TIMEOUT_SHARE, ORDER_TIMEOUT_SHARE].map(|it| self.shared.timeout.mul_f64(it));
         let receive_reply = async {
+            let mut deadline = Instant::now() + stall_timeout;
             loop {
-                match timeout(SILENCE_TIMEOUT, read_frame(reader)).await?? {
-                    Reply::Heartbeat => {}
+                let frame_deadline = deadline.min(Instant::now() + SILENCE_TIMEOUT);
+                match timeout_at(frame_deadline, read_frame(reader)).await?? {
+                    Reply::Heartbeat { has_progressed: true } => {
+                        deadline = Instant::now() + stall_timeout
+                    }
+                    Reply::Heartbeat { .. } => {}
                     reply => return io::Result::Ok(reply),
                 }
             }
         };
-        let reply =
-            timeout(self.shared.timeout.mul_f64(STALL_TIMEOUT_SHARE), receive_reply).await??;
+        let reply = timeout(order_timeout, receive_reply).await??;
         let demand = self.demand.borrow();
         if let Reply::Blocks(origins) = &reply
             && origins.len() <= MAX_BATCH_BLOCKS

@@ -274,8 +274,13 @@ impl Stream<'_> {
         is_ready: impl Fn(&State) -> bool,
     ) -> io::Result<()> {
         timeout(IDLE_TIMEOUT, self.wait_until(|state| state.count_due_blocks() > 0)).await?;
-        while timeout(HEARTBEAT_INTERVAL, self.wait_until(&is_ready)).await.is_err() {
-            timeout(IDLE_TIMEOUT, write_frame(writer, &Reply::Heartbeat)).await??;
+        while !is_ready(&self.state.borrow()) {
+            let received_count = self.fetch.count_received_blocks();
+            if timeout(HEARTBEAT_INTERVAL, self.wait_until(&is_ready)).await.is_err() {
+                let has_progressed = self.fetch.count_received_blocks() > received_count;
+                timeout(IDLE_TIMEOUT, write_frame(writer, &Reply::Heartbeat { has_progressed }))
+                    .await??;
+            }
         }
         Ok(())
     }

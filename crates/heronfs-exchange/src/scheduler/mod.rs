@@ -39,7 +39,11 @@ use crate::cache::BlockCache;
 
 /// A stream of this many blocks (4 MiB) joins the reader swarm and uses every holder at once.
 const LONG_STREAM_BLOCKS: u64 = 64;
-const BUSY_TICK: Duration = Duration::from_millis(10);
+/// The timeouts of requests are multiples of the typical latency, so the timer ticks this often in
+/// one, within these bounds.
+const TICKS_PER_LATENCY: u32 = 8;
+const MIN_BUSY_TICK: Duration = Duration::from_millis(10);
+const MAX_BUSY_TICK: Duration = Duration::from_millis(50);
 const IDLE_TICK: Duration = Duration::from_secs(1);
 
 /// An action for the driver.
@@ -158,6 +162,12 @@ impl Scheduler {
         self.sources.values().filter(|source| !source.requests.is_empty()).count()
     }
 
+    /// Returns the number of blocks that have arrived for a stream, in any order.
+    pub fn count_received_blocks(&self, stream_id: StreamId) -> u64 {
+        let stream = self.streams.get(&stream_id).or_else(|| self.idle_streams.get(&stream_id));
+        stream.map_or(0, |stream| stream.received_count)
+    }
+
     pub fn is_long_stream(block_count: u64) -> bool {
         block_count >= LONG_STREAM_BLOCKS
     }
@@ -246,7 +256,8 @@ impl Scheduler {
 
     pub fn poll_timeout(&self) -> Option<BootTime> {
         if self.window_request_count > 0 || !self.streams.is_empty() {
-            Some(self.ticked_at + BUSY_TICK)
+            let tick = self.window.typical_latency() / TICKS_PER_LATENCY;
+            Some(self.ticked_at + tick.clamp(MIN_BUSY_TICK, MAX_BUSY_TICK))
         } else {
             (!self.blobs.is_empty() || !self.sources.is_empty()).then(|| self.ticked_at + IDLE_TICK)
         }

@@ -119,6 +119,8 @@ pub(super) struct Stream {
     /// Whether the consumer waits for a batch. With `None`, it gets every batch at once.
     pub is_batch_requested: Option<bool>,
     admitted_count: u64,
+    /// The blocks that have arrived from sources, in any order.
+    pub received_count: u64,
     /// The blocks that are next in order and wait for their batch to fill.
     batch: Vec<DeliveredBlock>,
     delivered_at: Option<BootTime>,
@@ -239,6 +241,7 @@ impl Stream {
             if fetch.contains_block(block_id) && fetch.needed.contains(block_id.index) {
                 fetch.needed.remove(block_id.index);
                 fetch.ready.insert(block_id.index, delivered.clone());
+                self.received_count += 1;
             }
         }
     }
