@@ -8,10 +8,13 @@ use heronfs_proto::read::ADVERTISED_WORD_COUNT;
 /// and a packet, whereas the one that is sent with every block is free.
 pub(crate) const ADVERTISE_INTERVAL: Duration = Duration::from_millis(64);
 
-/// Except for the first, a `Have` without a block needs this many new blocks, or this many
-/// intervals. Slow links would otherwise spend more on these messages than on their blocks.
+/// A `Have` without a block needs this many new blocks, so that its cost for each block does not
+/// rise on a slow link.
 const MIN_NEW_BLOCKS: u32 = 32;
-const MAX_WITHHELD_INTERVALS: u32 = 3;
+/// Fewer suffice if they are this part of those advertised, so that the first blocks spread fast.
+const MIN_GROWTH_DIVISOR: u32 = 4;
+/// Any number suffices after this many intervals without a further block.
+const MAX_UNCHANGED_INTERVALS: u32 = 2;
 /// The words of a subscription.
 pub type Bitmap = [u64; ADVERTISED_WORD_COUNT as usize];
 
@@ -19,8 +22,9 @@ pub type Bitmap = [u64; ADVERTISED_WORD_COUNT as usize];
 pub(crate) struct Subscription {
     first_word_index: u32,
     advertised: Bitmap,
-    /// The intervals for which new blocks have been withheld.
-    interval_count: u32,
+    /// The new blocks that are withheld, and the intervals since their number has changed.
+    withheld_count: u32,
+    unchanged_interval_count: u32,
 }
 
 impl Subscription {
@@ -44,14 +48,16 @@ impl Subscription {
         let current = read_bitmap(self.first_word_index);
         let pairs = self.advertised.iter().zip(current);
         let new_count: u32 = pairs.map(|(old, new)| (new & !old).count_ones()).sum();
-        self.interval_count += u32::from(new_count > 0);
-        let is_due = self.advertised == Bitmap::default()
-            || new_count >= MIN_NEW_BLOCKS
-            || self.interval_count >= MAX_WITHHELD_INTERVALS;
+        let is_unchanged = std::mem::replace(&mut self.withheld_count, new_count) == new_count;
+        self.unchanged_interval_count =
+            if is_unchanged && new_count > 0 { self.unchanged_interval_count + 1 } else { 0 };
+        let advertised_count: u32 = self.advertised.iter().map(|word| word.count_ones()).sum();
+        let is_due = new_count >= MIN_NEW_BLOCKS.min(advertised_count / MIN_GROWTH_DIVISOR)
+            || self.unchanged_interval_count >= MAX_UNCHANGED_INTERVALS;
         if is_queue_empty && !is_due {
             return Vec::new();
         }
-        self.interval_count = 0;
+        self.withheld_count = 0;
         let pairs = std::mem::replace(&mut self.advertised, current).into_iter().zip(current);
         (self.first_word_index..)
             .zip(pairs)
@@ -63,21 +69,29 @@ impl Subscription {
 #[cfg(test)]
 mod tests {
     use super::*;
+    use crate::block_set::get_range_word;
+
+    /// Returns those of `block_counts`, one for each interval, at which a `Have` is sent.
+    fn list_advertised_counts(is_queue_empty: bool, block_counts: &[u32]) -> Vec<u32> {
+        let mut subscription = Subscription::default();
+        let is_advertised = |&count: &u32| {
+            let bitmap = std::array::from_fn(|index| get_range_word(&(0..count), index as u32));
+            !subscription.take_changes(is_queue_empty, |_| bitmap).is_empty()
+        };
+        block_counts.iter().copied().filter(is_advertised).collect()
+    }
 
     #[test]
-    fn few_new_blocks_wait_for_a_block_or_for_some_intervals() {
-        let mut subscription = Subscription::default();
-        let mut take_changes = |is_queue_empty, word| {
-            let bitmap = std::array::from_fn(|index| if index == 0 { word } else { 0 });
-            subscription.take_changes(is_queue_empty, |_| bitmap)
-        };
-        assert_eq!(take_changes(true, 0b1), [(0, 0b1)]);
-        assert_eq!(take_changes(true, 0b11), []);
-        assert_eq!(take_changes(false, 0b11), [(0, 0b11)]);
-        for _ in 1..MAX_WITHHELD_INTERVALS {
-            assert_eq!(take_changes(true, 0b111), []);
-        }
-        assert_eq!(take_changes(true, 0b111), [(0, 0b111)]);
-        assert_eq!(take_changes(true, u64::MAX), [(0, u64::MAX)]);
+    fn first_blocks_are_advertised_at_once_and_later_ones_in_groups() {
+        let counts = list_advertised_counts(true, &Vec::from_iter(1..300));
+        assert_eq!(counts[..10], [1, 2, 3, 4, 5, 6, 7, 8, 10, 12]);
+        assert!(counts.ends_with(&[183, 215, 247, 279]), "{counts:?}");
+    }
+
+    #[test]
+    fn few_new_blocks_wait_for_a_block_or_until_no_more_arrive() {
+        assert_eq!(list_advertised_counts(false, &[200, 201, 201, 202]), [200, 201, 202]);
+        assert_eq!(list_advertised_counts(true, &[200, 201, 201, 202, 202]), [200]);
+        assert_eq!(list_advertised_counts(true, &[200, 201, 201, 201, 201]), [200, 201]);
     }
 }
