@@ -19,7 +19,7 @@ const SAMPLES_PER_FLOOR_BLOCK: f64 = 5.0;
 /// The floor rises by the blocks that this fraction of the peak rate would have delivered, and
 /// falls by those that arrive. The rest allows for the noise in the peak.
 const PEAK_FRACTION: f64 = 0.99;
-/// The fraction is lower by this much at the highest floor, and in proportion below it. Where the
+/// The fraction is lower by this much at [`MAX_FLOOR_BLOCKS`], and in proportion below it. Where the
 /// uplinks of a crowd do not suffice, that spreads the shortage over more of its readers.
 const MAX_TARGET_RATE_REDUCTION: f64 = 0.1;
 /// At the highest floor, the peak approaches the rate within about this many blocks, because the
@@ -89,7 +89,8 @@ impl RateFloor {
         self.capacity_rate +=
             (self.block_seconds.recip() - self.capacity_rate) * floor_fraction / PEAK_DECAY_BLOCKS;
 
-        let fraction = PEAK_FRACTION - floor_fraction * MAX_TARGET_RATE_REDUCTION;
+        let fraction =
+            PEAK_FRACTION - self.block_count / MAX_FLOOR_BLOCKS * MAX_TARGET_RATE_REDUCTION;
         let deficit = seconds * peak_rate.max(self.capacity_rate) * fraction - 1.0;
         if is_window_full || deficit < 0.0 {
             self.block_count = (self.block_count + deficit).max(MIN_FLOOR_BLOCKS).min(max_count);

@@ -114,6 +114,7 @@ impl Scheduler {
             Some(MissingCause::Absent) => self.withdraw_block(source_id, block_id),
             Some(MissingCause::NotLoaded) => self.forget_loaded_block(source_id, block_id),
             Some(MissingCause::Busy) => {
+                self.window.record_refusal(now);
                 let source = self.sources.get_mut(&source_id).expect("the source had the request");
                 source.busy_until = now
                     + Duration::from_secs_f64(

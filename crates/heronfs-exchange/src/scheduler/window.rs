@@ -19,6 +19,11 @@ const MAX_BLOCKS: f64 = 384.0;
 const TARGET_QUEUE_BLOCKS: f64 = 4.0;
 const TARGET_QUEUE_SECONDS: (f64, f64) = (0.004, 0.010);
 const STEP_BLOCKS: f64 = 0.2;
+/// Below 200 Mbit/s the target has fewer than [`TARGET_QUEUE_BLOCKS`]. In a crowd the uplinks would
+/// then idle between requests, so the window gains this many blocks for each that is missing.
+const CROWD_BLOCKS_PER_MISSING_BLOCK: f64 = 1.75;
+/// A reader is in a crowd for this long after a holder has refused it.
+const CROWD_TIMEOUT: Duration = Duration::from_secs(10);
 /// The window covers at most this many targets at the measured rate, for links whose queue is shorter
 /// than the target. It covers at least one, so that other traffic cannot starve the reader.
 const MAX_TARGET_COUNT: f64 = 8.0;
@@ -49,6 +54,7 @@ pub(super) struct Window {
     /// The lowest of the recent transit times. Unlike their average, it has no queue of any source.
     min_transit_seconds: Option<f64>,
     previous_block_at: BootTime,
+    crowd_expires_at: BootTime,
 }
 
 impl Window {
@@ -63,14 +69,30 @@ impl Window {
             transit_count: 0.0,
             min_transit_seconds: None,
             previous_block_at: BootTime::ZERO,
+            crowd_expires_at: BootTime::ZERO,
         }
     }
 
     pub fn block_count(&self) -> usize {
         // The count in transit follows the rate, so alone it would take many round trips to grow.
         let target_count = self.floor.get_target_rate() * self.min_transit_seconds.unwrap_or(0.0);
-        (self.block_count.max(self.floor.block_count()) + self.transit_count.max(target_count))
-            .clamp(MIN_BLOCKS, MAX_BLOCKS) as usize
+        let count =
+            self.block_count.max(self.floor.block_count()) + self.transit_count.max(target_count);
+        (count.clamp(MIN_BLOCKS, MAX_BLOCKS) + self.count_crowd_blocks()) as usize
+    }
+
+    fn count_crowd_blocks(&self) -> f64 {
+        let rate = self.blocks_per_second.max(self.floor.get_target_rate());
+        if self.previous_block_at >= self.crowd_expires_at || rate == 0.0 {
+            return 0.0;
+        }
+        let (_, max_seconds) = TARGET_QUEUE_SECONDS;
+        (TARGET_QUEUE_BLOCKS - rate * max_seconds).max(0.0) * CROWD_BLOCKS_PER_MISSING_BLOCK
+    }
+
+    /// Records that a holder has refused a request, because it serves many readers of the blob.
+    pub fn record_refusal(&mut self, now: BootTime) {
+        self.crowd_expires_at = now + CROWD_TIMEOUT;
     }
 
     /// Returns the number of blocks in one request: a power of two, so that runs stay aligned.
@@ -172,6 +194,24 @@ mod tests {
         };
         // At 400 blocks a second, 200 ms are 80 requests, and the target queue is 4 blocks.
         assert_eq!([0, 200, 0].map(&mut run_phase), [8, 84, 8]);
+    }
+
+    #[test]
+    fn refusal_widens_the_window_of_a_slow_link_for_a_while() {
+        let list_windows = |block_micros| {
+            let (mut window, mut now) = (Window::new(), BootTime::ZERO);
+            window.record_refusal(now);
+            [CROWD_TIMEOUT / 2, CROWD_TIMEOUT].map(|duration| {
+                let (end, queue_delay) = (now + duration, Duration::from_millis(20));
+                while now < end {
+                    now += Duration::from_micros(block_micros);
+                    window.record_block(now, queue_delay, queue_delay, Duration::ZERO);
+                }
+                window.block_count()
+            })
+        };
+        // The block times of 20 and 200 Mbit/s.
+        assert_eq!([27_440, 2744].map(list_windows), [[14, 8], [8, 8]]);
     }
 
     #[test]
