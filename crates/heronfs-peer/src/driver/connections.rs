@@ -11,6 +11,7 @@ use heronfs_transfer::UploadServer;
 use tokio::runtime::Handle;
 
 use super::data_plane::DataPlane;
+use super::memory::record_transfer_end;
 use super::reads::StoredChunks;
 
 /// The servers of the connections that carry chunk data.
@@ -102,6 +103,7 @@ pub(super) async fn accept_connections(
             if let Err(error) = servers.serve_connection(connection).await {
                 tracing::debug!(%address, %error, "data connection ended");
             }
+            record_transfer_end();
         });
     }
 }

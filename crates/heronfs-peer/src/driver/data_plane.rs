@@ -83,7 +83,9 @@ impl DataPlane {
             store.write_verified_chunk(chunk_id, &blocks, block_hashes).map(|()| true)
         };
         let job = DiskJob { class, byte_count: digest.length.into(), is_write: true };
-        match self.disk.run_queued(job, write).await {
+        let result = self.disk.run_queued(job, write).await;
+        super::memory::record_transfer_end();
+        match result {
             Ok(true) => Ok(()),
             Ok(false) => Err(UploadFailure::Invalid),
             Err(StoreError::Full { .. }) => Err(UploadFailure::NoSpace),

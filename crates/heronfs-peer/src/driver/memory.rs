@@ -2,7 +2,15 @@
 
 use std::time::Duration;
 
-const RELEASE_INTERVAL: Duration = Duration::from_secs(10);
+use tokio::sync::Notify;
+use tokio::time::timeout;
+
+const MAX_RELEASE_INTERVAL: Duration = Duration::from_secs(10);
+/// The buffers of transfers are released once none has ended for this long.
+const IDLE_RELEASE_DELAY: Duration = Duration::from_secs(1);
+
+/// Like the allocator, it belongs to the process.
+static TRANSFER_ENDED: Notify = Notify::const_new();
 
 /// One write to a reader allocates and frees over 512 KiB of blocks and TLS records. At glibc's
 /// default thresholds the heap shrinks after each write, and the next one faults the pages in again.
@@ -39,10 +47,20 @@ fn release_free_memory() {
 #[cfg(not(target_env = "gnu"))]
 fn release_free_memory() {}
 
-/// Releases free memory periodically.
+/// Records that a chunk was stored or a data connection has closed, which frees buffers.
+pub(super) fn record_transfer_end() {
+    TRANSFER_ENDED.notify_one();
+}
+
+async fn wait_for_last_transfer() {
+    TRANSFER_ENDED.notified().await;
+    while timeout(IDLE_RELEASE_DELAY, TRANSFER_ENDED.notified()).await.is_ok() {}
+}
+
+/// Releases free memory when the peer becomes idle, and periodically.
 pub(super) async fn run_memory_release() {
     loop {
-        tokio::time::sleep(RELEASE_INTERVAL).await;
+        let _ = timeout(MAX_RELEASE_INTERVAL, wait_for_last_transfer()).await;
         heronfs_net::release_spare_buffers();
         heronfs_memory::release_free_buffers();
         release_free_memory();
