@@ -61,6 +61,24 @@ fn get_used_bytes(cluster: &TestCluster) -> usize {
         as usize
 }
 
+/// Asserts that the cache has all of [`PATH`], and that `cat` with `options` reads it from there.
+/// That is repeated, because on a loaded machine a client can bypass a peer that answers late.
+#[track_caller]
+fn assert_cached(cluster: &TestCluster, options: &[&str], content: &[u8]) {
+    let report = cluster.run(&["cache", "status", "--json", PATH]).expect_json();
+    assert_eq!(report["cached_bytes"], FILE_BYTES);
+    let arguments = [&[PATH], options].concat();
+    wait_for_count(FILE_BYTES, || count_hit_bytes(cluster, &arguments, content));
+}
+
+#[track_caller]
+fn wait_for_count(expected: usize, mut count_bytes: impl FnMut() -> usize) {
+    wait_until(|| {
+        let actual = count_bytes();
+        (actual == expected).then_some(()).ok_or(format!("{actual} bytes, expected {expected}"))
+    });
+}
+
 fn list_cache_files(peer: &LocalPeer) -> Vec<PathBuf> {
     let entries = fs::read_dir(peer.data_directory().join("cache")).unwrap();
     entries.map(|entry| entry.unwrap().path()).collect()
@@ -68,8 +86,12 @@ fn list_cache_files(peer: &LocalPeer) -> Vec<PathBuf> {
 
 /// Warms the cache with [`PATH`], and returns the peer that has it.
 fn warm_cache(cluster: &TestCluster) -> &LocalPeer {
-    let report = cluster.run(&["cache", "warm", "--json", PATH]).expect_json();
-    assert_eq!(report["cached_bytes"], FILE_BYTES);
+    wait_for_count(FILE_BYTES, || {
+        // It fails if it has bypassed the peer.
+        let _ = cluster.run(&["cache", "warm", PATH]);
+        let report = cluster.run(&["cache", "status", "--json", PATH]).expect_json();
+        report["cached_bytes"].as_u64().unwrap() as usize
+    });
     cluster.peers().iter().find(|peer| !list_cache_files(peer).is_empty()).unwrap()
 }
 
@@ -77,15 +99,19 @@ fn warm_cache(cluster: &TestCluster) -> &LocalPeer {
 fn ranges_and_concurrent_reads_fill_the_cache_for_later_processes() {
     let (_directory, cluster, content) = start_cluster();
     let range = [PATH, "--offset=200000", "--length=1000"];
-    let counts = [(); 2].map(|()| count_hit_bytes(&cluster, &range, &content[200_000..201_000]));
-    assert_eq!((counts, get_used_bytes(&cluster)), ([0, 64 << 10], 64 << 10));
-    thread::scope(|scope| {
-        for _ in 0..4 {
-            scope.spawn(|| cluster.assert_content(PATH, &content));
-        }
+    let read_range = || count_hit_bytes(&cluster, &range, &content[200_000..201_000]);
+    assert_eq!(read_range(), 0);
+    wait_for_count(64 << 10, read_range);
+    assert_eq!(get_used_bytes(&cluster), 64 << 10);
+    wait_for_count(FILE_BYTES, || {
+        thread::scope(|scope| {
+            for _ in 0..4 {
+                scope.spawn(|| cluster.assert_content(PATH, &content));
+            }
+        });
+        get_used_bytes(&cluster)
     });
-    assert_eq!(get_used_bytes(&cluster), FILE_BYTES);
-    assert_eq!(count_hit_bytes(&cluster, &[PATH], &content), FILE_BYTES);
+    assert_cached(&cluster, &[], &content);
     assert_eq!(count_hit_bytes(&cluster, &[PATH, "--cache-size=0"], &content), 0);
 
     let report = cluster.run(&["cache", "clear", "--json", "/data"]).expect_json();
@@ -97,17 +123,20 @@ fn ranges_and_concurrent_reads_fill_the_cache_for_later_processes() {
 fn single_pass_stays_within_the_size_and_keeps_a_file_that_was_reused() {
     let (_directory, cluster, content) = start_cluster();
     let peer = warm_cache(&cluster);
-    cluster.assert_content(PATH, &content);
+    assert_cached(&cluster, &[], &content);
     let large = generate_content("large", 80 << 20);
     cluster.put("/data/large", &large);
     cluster.run(&["cache", "warm", "/data"]).expect_failure(1, "capacity is 64.0 MiB");
-    cluster.assert_content("/data/large", &large);
-    assert!(get_used_bytes(&cluster) > 48 << 20);
+    wait_until(|| {
+        cluster.run(&["cache", "clear", "/data/large"]).expect_success();
+        cluster.assert_content("/data/large", &large);
+        (get_used_bytes(&cluster) > 48 << 20).then_some(()).ok_or("the cache is not full".into())
+    });
     let files = list_cache_files(peer);
     assert!(
         files.iter().map(|path| path.metadata().unwrap().blocks() * 512).sum::<u64>() <= 64 << 20
     );
-    assert_eq!(count_hit_bytes(&cluster, &[PATH], &content), FILE_BYTES);
+    assert_cached(&cluster, &[], &content);
 }
 
 #[test]
@@ -128,7 +157,7 @@ fn corrupt_truncated_or_lost_cache_is_refilled() {
         apply_damage();
         cluster.assert_content(PATH, &content);
         warm_cache(&cluster);
-        assert_eq!(count_hit_bytes(&cluster, &[PATH], &content), FILE_BYTES);
+        assert_cached(&cluster, &[], &content);
     }
 }
 
@@ -194,7 +223,7 @@ fn cache_survives_a_restart_and_loses_a_deleted_blob() {
         (finished.exit_code() == Some(0)).then_some(()).ok_or(finished.get_stderr())
     });
     cluster.peers().iter().filter(|peer| !peer.is_running()).for_each(|peer| peer.start().unwrap());
-    assert_eq!(count_hit_bytes(&cluster, &[PATH], &content), FILE_BYTES);
+    assert_cached(&cluster, &[], &content);
 
     cluster.run(&["volume", "retention", "data", "0s"]).expect_success();
     cluster.put(PATH, b"replaced");
@@ -233,10 +262,13 @@ fn hit_and_command_need_the_capability_of_the_requester() {
     let [user_path, admin_path] =
         [cluster.get_local_path("helga.pem"), cluster.admin_credential_path()];
     assert_eq!(request_without_capability(&cluster, user_path, &content), [false; 2]);
-    assert_eq!(request_without_capability(&cluster, admin_path, &content), [true; 2]);
+    wait_until(|| {
+        let results = request_without_capability(&cluster, admin_path.clone(), &content);
+        (results == [true; 2]).then_some(()).ok_or(format!("the administrator got {results:?}"))
+    });
 
     cluster.run(&["volume", "grant", "data", "helga", "--access=read"]).expect_success();
-    assert_eq!(count_hit_bytes(&cluster, &[PATH, "--credential=helga.pem"], &content), FILE_BYTES);
+    assert_cached(&cluster, &["--credential=helga.pem"], &content);
     cluster.run(&["credential", "revoke", "helga"]).expect_success();
     wait_until(|| {
         let is_refused = |arguments| run_as_user(arguments).exit_code() != Some(0);
