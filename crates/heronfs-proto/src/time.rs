@@ -1,9 +1,14 @@
 //! The monotonic clock of leases and timeouts.
 
+use std::cell::Cell;
 use std::ops::{Add, AddAssign, Sub};
 use std::time::Duration;
 
 use rustix::time::{ClockId, clock_gettime};
+
+thread_local! {
+    static VIRTUAL_TIME: Cell<Option<BootTime>> = const { Cell::new(None) };
+}
 
 /// A reading of `CLOCK_BOOTTIME`, which unlike `std::time::Instant` counts suspend.
 ///
@@ -17,8 +22,15 @@ impl BootTime {
 
     /// Reads the clock. Only drivers call this; state machines receive the time as an argument.
     pub fn now() -> Self {
-        let time = clock_gettime(ClockId::Boottime);
-        Self(time.tv_sec as u64 * 1_000_000_000 + time.tv_nsec as u64)
+        VIRTUAL_TIME.get().unwrap_or_else(|| {
+            let time = clock_gettime(ClockId::Boottime);
+            Self(time.tv_sec as u64 * 1_000_000_000 + time.tv_nsec as u64)
+        })
+    }
+
+    /// Makes [`Self::now`] return `time` on this thread, for a simulation that runs drivers.
+    pub fn set_virtual_time(time: Self) {
+        VIRTUAL_TIME.set(Some(time));
     }
 }
 

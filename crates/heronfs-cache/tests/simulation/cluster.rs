@@ -1,0 +1,199 @@
+//! Two holders, one host's peer and the reads of its users, each in a [`Process`].
+
+use std::net::SocketAddr;
+use std::path::PathBuf;
+use std::sync::Arc;
+use std::time::Duration;
+
+use heronfs_cache::{CacheConfig, CachedExchange, Host, HostCache};
+use heronfs_exchange::{BlockServer, Exchange, ExchangeConfig, Origin, StreamEvent};
+use heronfs_net::{Connection, ControlPool, Credential, Network, NewCluster, create_cluster};
+use heronfs_proto::control::Holder;
+use heronfs_proto::{
+    Access, BLOCK_BYTES, BootTime, Capability, CapabilityTerms, ChunkBitmap, ClusterParameters,
+    Contact, PeerId,
+};
+use tempfile::TempDir;
+use tokio::task::JoinHandle;
+use tokio::time::{sleep, timeout};
+
+use crate::process::{Process, STEP};
+use crate::volume::{Blob, Volume, get_chunk_size};
+
+pub const CACHE_BYTES: u64 = 12 << 20;
+/// As in the product's client.
+const READ_TIMEOUT: Duration = Duration::from_secs(30);
+const CONDITION_TIMEOUT: Duration = Duration::from_secs(600);
+const ZONE: &str = "reader-zone";
+
+/// The parameters of one `cat`.
+#[derive(Clone)]
+pub struct Read {
+    pub user: Credential,
+    pub capability: Capability,
+    pub blob: Blob,
+    pub first_block: u32,
+    /// Without it the reader stands for another host, which holders refer to the cache.
+    pub uses_cache: bool,
+    pub read_ahead_count: u64,
+    /// The time that the consumer needs for each batch.
+    pub batch_time: Duration,
+}
+
+/// The origin of each delivered block, and whether they are all that the read asked for.
+pub struct ReadResult {
+    pub origins: Vec<Origin>,
+    pub is_complete: bool,
+}
+
+pub struct Cluster {
+    pub credentials: NewCluster,
+    /// The holders and the peer share it, and so their revocations.
+    pub network: Network,
+    pub volume: Volume,
+    pub peer: Option<Process>,
+    pub is_peer_paused: bool,
+    holders: Process,
+    readers: Process,
+    directory: TempDir,
+}
+
+/// Serves each connection to a new loopback port with `serve`, and returns the address.
+fn start_listener<F: Future<Output = ()> + Send + 'static>(
+    network: &Network,
+    serve: impl Fn(Connection) -> F + Send + 'static,
+) -> SocketAddr {
+    let mut listener = network.listen(([127, 0, 0, 1], 0).into()).unwrap();
+    let address = listener.local_address();
+    tokio::spawn(async move {
+        loop {
+            let connection = listener.accept().await;
+            tokio::spawn(serve(connection));
+        }
+    });
+    address
+}
+
+fn create_exchange(network: &Network) -> Exchange {
+    let config = ExchangeConfig { zone: ZONE.to_owned(), share_address: None };
+    Exchange::new(ControlPool::new(network.clone()).0, config)
+}
+
+impl Cluster {
+    pub fn start() -> Self {
+        BootTime::set_virtual_time(BootTime::ZERO + Duration::from_secs(1000));
+        let parameters = ClusterParameters { chunk_size: get_chunk_size(), ..Default::default() };
+        let credentials = create_cluster(parameters).unwrap();
+        let (network, volume) = (Network::new(&credentials.peer).unwrap(), Volume::default());
+        let holders = Process::new();
+        for _ in 0..2 {
+            let _runtime = holders.runtime.enter();
+            let server = BlockServer::new(network.clone(), volume.clone());
+            let address = start_listener(&network, move |it| server.clone().serve_connection(it));
+            let peer_id: PeerId = network.identity().key_id;
+            let contact = Contact { peer_id, address };
+            let zone = "holder-zone".to_owned();
+            volume.0.lock().holders.push(Holder { contact, zone, held: ChunkBitmap::MAX });
+        }
+        let (readers, directory) = (Process::new(), tempfile::tempdir().unwrap());
+        let (peer, is_peer_paused) = (None, false);
+        let mut cluster = Self {
+            credentials,
+            network,
+            volume,
+            peer,
+            is_peer_paused,
+            holders,
+            readers,
+            directory,
+        };
+        cluster.start_peer();
+        cluster
+    }
+
+    pub fn get_cache_directory(&self) -> PathBuf {
+        self.directory.path().join("cache")
+    }
+
+    pub fn start_peer(&mut self) {
+        let (directory, size_bytes) = (self.get_cache_directory(), Some(CACHE_BYTES));
+        let config = CacheConfig { directory, size_bytes, reserve_bytes: 0 };
+        let peer = self.peer.insert(Process::new());
+        let context = peer.runtime.enter();
+        let (network, exchange) = (self.network.clone(), Arc::new(create_exchange(&self.network)));
+        let cache = HostCache::open(&config, network, exchange.clone(), self.volume.clone());
+        let cache = cache.unwrap();
+        let served_cache = cache.clone();
+        let address =
+            start_listener(&self.network, move |it| served_cache.clone().serve_reader(it));
+        exchange.set_cache_address(address);
+        tokio::spawn(cache.clone().run());
+        tokio::spawn(cache.serve_host(address));
+        drop(context);
+        peer.run_step();
+    }
+
+    /// Returns the capability that the index gives `user` in its state `sequence`.
+    pub fn issue_capability(&self, user: &Credential, blob: &Blob, sequence: u64) -> Capability {
+        let (blob_ids, access, restrictions) = (vec![blob.id], Access::Read, Vec::new());
+        let terms = CapabilityTerms { blob_ids, access, sequence, limit_bytes: 0, restrictions };
+        self.network.issue_capability(Network::new(user).unwrap().identity(), &terms)
+    }
+
+    pub fn start_read(&self, read: Read) -> JoinHandle<ReadResult> {
+        self.readers.runtime.spawn(run_read(read, self.volume.clone()))
+    }
+
+    pub fn run_step(&mut self) {
+        BootTime::set_virtual_time(BootTime::now() + STEP);
+        self.readers.run_step();
+        self.peer.iter_mut().filter(|_| !self.is_peer_paused).for_each(Process::run_step);
+        self.holders.run_step();
+    }
+
+    #[track_caller]
+    pub fn run_until(&mut self, description: &str, mut condition: impl FnMut(&mut Self) -> bool) {
+        let deadline = BootTime::now() + CONDITION_TIMEOUT;
+        while !condition(self) {
+            assert!(BootTime::now() < deadline, "not within {CONDITION_TIMEOUT:?}: {description}");
+            self.run_step();
+        }
+    }
+
+    /// Returns the result of a read, and passes on the panic of a failed check.
+    pub fn finish_read(&mut self, read: JoinHandle<ReadResult>) -> ReadResult {
+        self.run_until("the read ends", |_| read.is_finished());
+        self.readers.runtime.block_on(read).unwrap()
+    }
+}
+
+/// Reads until the end, or until no block arrives for [`READ_TIMEOUT`]. Panics on a wrong byte.
+async fn run_read(read: Read, volume: Volume) -> ReadResult {
+    let Read { user, capability, blob, first_block, uses_cache, read_ahead_count, batch_time } =
+        read;
+    let network = Network::new(&user).unwrap();
+    let exchange =
+        CachedExchange::new(create_exchange(&network), network, uses_cache, READ_TIMEOUT);
+    let mut expected = blob.content[first_block as usize * BLOCK_BYTES..].chunks(BLOCK_BYTES);
+    let mut stream = exchange.open_stream(expected.len() as u64, false, volume.create_locator());
+    stream.push_extent(blob.build_extent(first_block, capability));
+    let mut origins = Vec::new();
+    while expected.len() > 0 {
+        stream.advance(origins.len() as u64, read_ahead_count);
+        let receive_blocks = async {
+            loop {
+                if let StreamEvent::Blocks(blocks) = stream.receive_event().await.unwrap() {
+                    return blocks;
+                }
+            }
+        };
+        let Ok(blocks) = timeout(READ_TIMEOUT, receive_blocks).await else { break };
+        for delivered in blocks {
+            let (index, is_equal) = (origins.len(), expected.next() == Some(&delivered.block.data));
+            assert!(is_equal, "block {index} after {first_block} of {} is wrong", blob.id);
+            origins.push(delivered.origin);
+        }
+        sleep(batch_time).await;
+    }
+    ReadResult { origins, is_complete: expected.len() == 0 }
+}

@@ -1,0 +1,254 @@
+//! The cache, its client and the block server under random faults, in virtual time on one thread.
+//!
+//! The code, the sockets and the cache files are real, and the index is a model. A seed determines
+//! the reads and the faults, but not the product's own random choices. `SEED_COUNT` runs more seeds.
+
+mod cluster;
+mod process;
+mod volume;
+
+use std::fs::{self, File};
+use std::os::unix::fs::{FileExt, MetadataExt};
+use std::path::PathBuf;
+use std::time::{Duration, SystemTime};
+
+use heronfs_exchange::{MAX_READ_AHEAD_BLOCKS, Origin};
+use heronfs_net::Credential;
+use heronfs_proto::{Access, BLOCK_BYTES, BootTime, GrantRemoval, Revocations, Role};
+use rand::seq::IteratorRandom;
+use rand::{RngExt, SeedableRng};
+use rand_chacha::ChaCha8Rng;
+use tokio::task::JoinHandle;
+
+use self::cluster::{CACHE_BYTES, Cluster, Read, ReadResult};
+use self::volume::{Blob, CHUNK_BYTES, VOLUME_ID};
+
+const DEFAULT_SEED_COUNT: u64 = 4;
+const EVENT_COUNT: usize = 150;
+const FILE_COUNT: u32 = 5;
+/// A read of 4 MiB or more joins the swarm. All files together can exceed the cache.
+const MAX_FILE_BYTES: usize = 6 << 20;
+
+struct PendingRead {
+    read: Read,
+    handle: JoinHandle<ReadResult>,
+    /// The user had lost access before the read started.
+    is_denied: bool,
+}
+
+struct Scenario {
+    rng: ChaCha8Rng,
+    cluster: Cluster,
+    /// The one user that has access.
+    user: Credential,
+    /// The state of the index, which every change advances.
+    sequence: u64,
+    reads: Vec<PendingRead>,
+}
+
+impl Scenario {
+    fn new(seed: u64) -> Self {
+        let (rng, cluster) = (ChaCha8Rng::seed_from_u64(seed), Cluster::start());
+        let user = cluster.credentials.admin.issue(Role::User, "user-0").unwrap();
+        let mut scenario = Self { rng, cluster, user, sequence: 0, reads: Vec::new() };
+        (0..FILE_COUNT).for_each(|file_index| scenario.replace_file(file_index));
+        scenario
+    }
+
+    fn replace_file(&mut self, file_index: u32) {
+        self.sequence += 1;
+        let blob = Blob::new(self.sequence, self.rng.random_range(1..MAX_FILE_BYTES));
+        self.cluster.volume.0.lock().files.insert(file_index, blob);
+    }
+
+    fn describe_whole_read(&self, blob: Blob) -> Read {
+        Read {
+            user: self.user.clone(),
+            capability: self.cluster.issue_capability(&self.user, &blob, self.sequence),
+            blob,
+            first_block: 0,
+            uses_cache: true,
+            read_ahead_count: MAX_READ_AHEAD_BLOCKS,
+            batch_time: Duration::ZERO,
+        }
+    }
+
+    fn draw_read(&mut self) -> Option<Read> {
+        let blob = self.cluster.volume.0.lock().files.values().choose(&mut self.rng)?.clone();
+        let first_block = self.rng.random_range(..blob.count_blocks());
+        Some(Read {
+            first_block: first_block * u32::from(self.rng.random_bool(0.3)),
+            uses_cache: self.rng.random_bool(0.8),
+            read_ahead_count: 1 << self.rng.random_range(2..8),
+            batch_time: self.draw_duration(13),
+            ..self.describe_whole_read(blob)
+        })
+    }
+
+    /// Returns up to 2 to the power of `max_exponent` milliseconds, uniformly in the exponent.
+    fn draw_duration(&mut self, max_exponent: u32) -> Duration {
+        Duration::from_millis(self.rng.random_range(0.0..f64::from(max_exponent)).exp2() as u64)
+    }
+
+    fn start_read(&mut self, read: Read, is_denied: bool) {
+        let handle = self.cluster.start_read(read.clone());
+        self.reads.push(PendingRead { read, handle, is_denied });
+    }
+
+    /// The user loses its credential or its grant, and then presents an earlier capability.
+    fn revoke_access(&mut self) {
+        let Some(read) = self.draw_read() else { return };
+        let user = format!("user-{}", self.sequence + 1);
+        let next_user = self.cluster.credentials.admin.issue(Role::User, &user).unwrap();
+        let user = std::mem::replace(&mut self.user, next_user).identity().name.clone();
+        self.sequence += 1;
+        let revocations = if self.rng.random() {
+            Revocations::from_names([user])
+        } else {
+            let (remaining_access, time) = (Access::None, SystemTime::now().into());
+            let (volume_id, sequence) = (VOLUME_ID, self.sequence);
+            let removal = GrantRemoval { user, volume_id, remaining_access, sequence, time };
+            Revocations { names: Vec::new(), grant_removals: vec![removal] }
+        };
+        self.cluster.network.add_revocations(revocations);
+        self.start_read(read, true);
+    }
+
+    fn list_cache_files(cluster: &Cluster) -> Vec<PathBuf> {
+        let entries = fs::read_dir(cluster.get_cache_directory()).into_iter().flatten();
+        let mut paths: Vec<_> = entries.map(|entry| entry.unwrap().path()).collect();
+        paths.sort();
+        paths
+    }
+
+    fn damage_cache_file(&mut self) {
+        let paths = Self::list_cache_files(&self.cluster);
+        let [path, other_path] = &paths.iter().sample(&mut self.rng, 2)[..] else { return };
+        let file = File::options().write(true).open(path).unwrap();
+        let offset = self.rng.random_range(..CHUNK_BYTES as u64);
+        match self.rng.random_range(0..10) {
+            0..3 => file.write_all_at(b"corrupt", offset),
+            3..5 => file.write_all_at(&self.rng.random::<[u8; 2]>(), offset % 16),
+            5..7 => file.set_len(offset),
+            // Intact records, but of another chunk.
+            7 => fs::copy(other_path, path).map(drop),
+            8 => fs::remove_file(path),
+            _ => fs::remove_dir_all(self.cluster.get_cache_directory()),
+        }
+        .unwrap();
+    }
+
+    fn restore_peer(&mut self) {
+        self.cluster.is_peer_paused = false;
+        if self.cluster.peer.is_none() {
+            self.cluster.start_peer();
+        }
+    }
+
+    fn apply_random_event(&mut self) {
+        let file_index = self.rng.random_range(..FILE_COUNT);
+        match self.rng.random_range(0..100) {
+            0..50 => self.draw_read().into_iter().for_each(|read| self.start_read(read, false)),
+            50..55 => self.replace_file(file_index),
+            55..57 => drop(self.cluster.volume.0.lock().files.remove(&file_index)),
+            57..61 => self.revoke_access(),
+            61..76 => self.damage_cache_file(),
+            76..81 => self.cluster.is_peer_paused = true,
+            81..83 => self.cluster.peer = None,
+            _ => self.restore_peer(),
+        }
+    }
+
+    /// A read may fail only if its blob has died or its user has lost access.
+    fn check_read(&mut self, PendingRead { read, handle, is_denied }: PendingRead) -> ReadResult {
+        let result = self.cluster.finish_read(handle);
+        assert!(!is_denied || result.origins.is_empty(), "a revoked user got {:?}", result.origins);
+        let may_fail = read.user.identity() != self.user.identity()
+            || self.cluster.volume.find_live_blob(read.blob.id).is_none();
+        assert!(result.is_complete || may_fail, "a read of {} failed", read.blob.id);
+        result
+    }
+
+    /// Returns the origins of all delivered blocks.
+    fn run_faults(&mut self) -> Vec<Origin> {
+        let mut origins = Vec::new();
+        for _ in 0..EVENT_COUNT {
+            self.apply_random_event();
+            let next_event_at = BootTime::now() + self.draw_duration(12);
+            self.cluster.run_until("time passes", |_| BootTime::now() >= next_event_at);
+            for read in Vec::from_iter(self.reads.extract_if(.., |it| it.handle.is_finished())) {
+                origins.extend(self.check_read(read).origins);
+            }
+        }
+        // The peer stays paused or dead meanwhile.
+        for read in std::mem::take(&mut self.reads) {
+            origins.extend(self.check_read(read).origins);
+        }
+        origins
+    }
+
+    /// Reads the whole `blob`, and returns whether each block was a hit.
+    fn is_read_from_cache(&mut self, blob: &Blob) -> bool {
+        let read = self.describe_whole_read(blob.clone());
+        let handle = self.cluster.start_read(read.clone());
+        let result = self.check_read(PendingRead { read, handle, is_denied: false });
+        result.origins.iter().all(|origin| *origin == Origin::Cache)
+    }
+
+    /// Checks that the cache serves each file again, loses the dead blobs, and keeps its size.
+    fn check_recovery(&mut self) {
+        self.restore_peer();
+        let blobs: Vec<_> = self.cluster.volume.0.lock().files.values().cloned().collect();
+        for blob in &blobs {
+            let is_cached = (0..5).any(|_| self.is_read_from_cache(blob));
+            assert!(is_cached, "{} is not cached after 5 reads", blob.id);
+        }
+        let prefixes: Vec<_> = blobs.iter().map(|blob| format!("{}_", blob.id)).collect();
+        self.cluster.run_until("the files of dead blobs are removed", |cluster| {
+            Self::list_cache_files(cluster).iter().all(|path| {
+                let name = path.file_name().unwrap().to_str().unwrap();
+                prefixes.iter().any(|prefix| name.starts_with(prefix))
+            })
+        });
+        let files = Self::list_cache_files(&self.cluster);
+        let get_size = |path: &PathBuf| path.metadata().unwrap().blocks() * 512;
+        let used_bytes: u64 = files.iter().map(get_size).sum();
+        assert!(used_bytes <= CACHE_BYTES + BLOCK_BYTES as u64, "the cache has {used_bytes} bytes");
+    }
+}
+
+#[test]
+fn reads_are_right_and_complete_with_a_warm_cache_under_random_faults() {
+    let seed_count =
+        std::env::var("SEED_COUNT").map_or(DEFAULT_SEED_COUNT, |it| it.parse().unwrap());
+    let mut block_counts = [0; 3];
+    for seed in 0..seed_count {
+        println!("seed {seed}");
+        let mut scenario = Scenario::new(seed);
+        for origin in scenario.run_faults() {
+            block_counts[match origin {
+                Origin::Cache => 0,
+                Origin::Reader(_) => 1,
+                Origin::Holder(_) => 2,
+            }] += 1;
+        }
+        scenario.check_recovery();
+    }
+    println!(
+        "blocks from the cache, from the cache as another host, from holders: {block_counts:?}"
+    );
+    assert!(!block_counts.contains(&0), "a path was not exercised: {block_counts:?}");
+}
+
+#[test]
+fn client_stays_with_a_peer_that_receives_later_blocks_before_the_next() {
+    let (mut scenario, blob) = (Scenario::new(0), Blob::new(1000, 10 << 20));
+    {
+        let mut volume = scenario.cluster.volume.0.lock();
+        volume.files.insert(0, blob.clone());
+        volume.block_time = Duration::from_millis(200);
+        volume.first_chunk_at = BootTime::now() + Duration::from_secs(15);
+    }
+    // A client that had fetched for itself would have left the cache incomplete.
+    assert_eq!([(); 2].map(|()| scenario.is_read_from_cache(&blob)), [false, true]);
+}
