@@ -213,7 +213,7 @@ impl Group {
             if lateness > PAUSE_THRESHOLD {
                 instance.skip_pause(context.now, lateness);
             }
-            instance.run_due_work(context, needs_leader)?;
+            instance.run_due_work(context, needs_leader, self.requests.has_reads())?;
         }
         self.abandon_empty_instance(context)?;
         self.requests.process_pending(context, self.instance.as_ref())?;

@@ -22,6 +22,11 @@ use crate::store::{Applied, Store};
 const MAX_APPLY_COUNT: usize = 256;
 /// The same for their size.
 const MAX_APPLY_BYTES: usize = 256 << 10;
+/// A follower without requests waits this long before it applies commands. A transaction costs more
+/// than its commands, and delays the replies that the leader's next round needs.
+const APPLY_DELAY: Duration = Duration::from_millis(20);
+/// It does not wait with this many entries, whose transaction would delay a reply for longer.
+const MAX_DELAYED_COUNT: u64 = 16;
 
 /// A group is idle, and keeps less of its log, after this long without a new entry.
 const IDLE_DELAY: Duration = Duration::from_secs(10);
@@ -35,6 +40,8 @@ pub(crate) struct Instance {
     pub(crate) snapshot_receiver: SnapshotReceiver,
     acknowledgements: Acknowledgements,
     last_append: BootTime,
+    /// Present while committed entries wait for [`APPLY_DELAY`].
+    apply_deadline: Option<BootTime>,
 }
 
 impl Instance {
@@ -51,6 +58,7 @@ impl Instance {
             snapshot_receiver: SnapshotReceiver::default(),
             acknowledgements: Acknowledgements::default(),
             last_append: context.now,
+            apply_deadline: None,
         })
     }
 
@@ -146,15 +154,20 @@ impl Instance {
         }
     }
 
-    /// Does the work that is due. `needs_leader` says that this member waits for the leader.
+    /// Does the work that is due. `needs_leader` says that this member waits for the leader, and
+    /// `has_reads` that queries wait for its state.
     pub(crate) fn run_due_work(
         &mut self,
         context: &mut Context,
         needs_leader: bool,
+        has_reads: bool,
     ) -> StorageResult {
         self.store_entries(context)?;
         self.node.update_own_progress();
-        self.apply_committed_entries(context)?;
+        if has_reads || !self.delay_apply(context) {
+            self.apply_deadline = None;
+            self.apply_committed_entries(context)?;
+        }
         match &mut self.leader {
             Some(leader) => leader.run_due_work(context, &mut self.node)?,
             None => self.monitor.check_leader(context, &mut self.node, needs_leader),
@@ -179,6 +192,17 @@ impl Instance {
 
     fn get_required_index(&self, now: BootTime) -> u64 {
         self.leader.as_ref().map_or(u64::MAX, |leader| leader.get_required_index(now, &self.node))
+    }
+
+    /// Returns whether the committed entries wait for further ones, and registers their deadline.
+    fn delay_apply(&mut self, context: &mut Context) -> bool {
+        let (applied_index, log) = (self.node.get_applied_index(), self.node.store().log());
+        let commit_index = self.node.raft.raft_log.committed;
+        let is_command = |index| log.get_entry(index).is_some_and(|entry| !entry.is_configuration);
+        self.leader.is_none()
+            && (1..MAX_DELAYED_COUNT).contains(&commit_index.saturating_sub(applied_index))
+            && (applied_index + 1..=commit_index).all(is_command)
+            && !context.is_due(*self.apply_deadline.get_or_insert(context.now + APPLY_DELAY))
     }
 
     fn apply_committed_entries(&mut self, context: &mut Context) -> StorageResult {

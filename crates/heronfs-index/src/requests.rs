@@ -112,6 +112,11 @@ impl Requests {
         !self.reads.is_empty() || !self.forwarded.is_empty()
     }
 
+    /// Returns whether a query waits for the local state.
+    pub(crate) fn has_reads(&self) -> bool {
+        !self.reads.is_empty() || !self.tentative_reads.is_empty()
+    }
+
     /// Accepts a request. `is_current` permits a tentative answer from the local state.
     pub(crate) fn insert(
         &mut self,
