@@ -140,6 +140,12 @@ impl BlobUpload {
         Self { expected_bytes, ..self }
     }
 
+    /// Uses `candidates`, a recent placement of the first segment, instead of a lookup.
+    pub fn set_first_placement(&mut self, candidates: Vec<Contact>) {
+        let segment_id = SegmentId { blob_id: self.allocation.blob_id, index: 0 };
+        self.candidates.insert(segment_id, candidates.into());
+    }
+
     /// Appends a chunk of `length` bytes. The caller keeps its bytes until it is stored.
     pub fn add_chunk(&mut self, now: BootTime, chunk_hash: Hash, length: u64) -> ChunkId {
         let chunk_id = ChunkId { blob_id: self.allocation.blob_id, index: self.chunk_count };

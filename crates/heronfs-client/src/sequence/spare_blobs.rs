@@ -2,8 +2,8 @@
 
 use std::time::Duration;
 
-use heronfs_proto::BootTime;
 use heronfs_proto::index::MAX_BATCH_LENGTH;
+use heronfs_proto::{BlobId, BootTime};
 
 use super::Allocation;
 
@@ -35,6 +35,11 @@ impl VolumeSpares {
             *self = Self::default();
         }
         self.allocations.pop()
+    }
+
+    /// Returns the blob of the next spare.
+    pub fn get_next_blob_id(&self) -> Option<BlobId> {
+        self.allocations.last().map(|allocation| allocation.blob_id)
     }
 
     /// Removes and returns all spares, expired or not.

@@ -26,6 +26,11 @@ impl SpareBlobs {
         });
         volumes.entry(volume.clone()).or_default().clone()
     }
+
+    /// Returns the blob that the next upload to `volume` will probably get.
+    pub(super) fn get_next_blob_id(&self, volume: &Name) -> Option<BlobId> {
+        self.0.lock().get(volume)?.try_lock().ok()?.get_next_blob_id()
+    }
 }
 
 impl Client {

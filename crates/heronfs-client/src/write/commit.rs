@@ -111,6 +111,7 @@ impl Client {
     ) -> Result<Entry> {
         self.check_pending(&path.volume, &content).await?;
         let mutation = content.build_commit(path, options);
+        self.prefetch_placement(&path.volume);
         extract_entry(self.commit_one(&path.volume, mutation, content).await)
     }
 

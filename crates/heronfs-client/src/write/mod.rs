@@ -7,6 +7,7 @@ mod chunk;
 mod chunk_buffer;
 mod commit;
 mod name_reservation;
+mod next_placement;
 mod shared_chunks;
 mod upload;
 mod upload_task;
@@ -18,6 +19,7 @@ pub use commit::StoredContent;
 use heronfs_net::Network;
 use heronfs_transfer::{BufferPool, UPLOAD_WINDOW_BYTES, Uploader};
 pub use name_reservation::NameReservation;
+use parking_lot::Mutex;
 use tokio::sync::Semaphore;
 pub use upload::Upload;
 
@@ -28,6 +30,7 @@ pub(crate) struct WriteState {
     window: Arc<Semaphore>,
     chunk_buffers: BufferPool,
     spare_blobs: allocation::SpareBlobs,
+    next_placement: Mutex<Option<next_placement::NextPlacement>>,
 }
 
 impl WriteState {
@@ -37,6 +40,7 @@ impl WriteState {
             window: Arc::new(Semaphore::new(UPLOAD_WINDOW_BYTES)),
             chunk_buffers: BufferPool::default(),
             spare_blobs: allocation::SpareBlobs::default(),
+            next_placement: Mutex::default(),
         }
     }
 }

@@ -33,9 +33,13 @@ pub(super) async fn upload_blob(
 ) -> Result<StoredContent> {
     let allocation = client.allocate_blob(&volume, expected_bytes).await?;
     let pending_blob = PendingBlob::new(client.clone(), allocation.blob_id);
+    let placement = client.take_placement(allocation.blob_id);
     let mut upload =
         BlobUpload::new(BootTime::now(), client.router(), allocation, client.timeout())
             .with_expected_bytes(expected_bytes);
+    if let Some(candidates) = placement {
+        upload.set_first_placement(candidates);
+    }
     let chunks = stream::poll_fn(|context| receiver.poll_recv(context)).then(|chunk| chunk);
     let mut chunks = pin!(chunks);
     let mut is_input_open = true;
