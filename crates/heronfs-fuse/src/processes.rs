@@ -8,7 +8,7 @@ use std::path::Path;
 use std::time::Duration;
 
 use rustix::fs::OFlags;
-use rustix::process::Signal;
+use rustix::process::{Pid, PidfdFlags, Signal, pidfd_open};
 
 /// A search reads at most this many directories and files.
 const MAX_SEARCH_STEPS: usize = 1024;
@@ -25,6 +25,10 @@ pub(crate) fn has_pending_signal(thread_id: u32, signals: &[Signal]) -> bool {
 
 /// Returns the ID of the process of `thread_id`, or `None` if `/proc` cannot tell.
 pub(crate) fn read_process_id(thread_id: u32) -> Option<u32> {
+    // This succeeds only for the main thread of a process, and is much faster than `/proc`.
+    if pidfd_open(Pid::from_raw(thread_id.try_into().ok()?)?, PidfdFlags::empty()).is_ok() {
+        return Some(thread_id);
+    }
     let process_id = parse_field(&read_status(thread_id), "Tgid:", 10)?;
     is_own_namespace().then_some(process_id as u32)
 }
@@ -133,6 +137,18 @@ mod tests {
     use std::os::unix::fs::MetadataExt;
 
     use super::*;
+
+    #[test]
+    fn every_thread_has_the_id_of_its_process() {
+        let read_own_id = || {
+            let link = fs::read_link("/proc/thread-self").unwrap();
+            read_process_id(link.file_name().unwrap().to_str().unwrap().parse().unwrap())
+        };
+        let expected_id = Some(std::process::id());
+        assert_eq!(std::thread::spawn(read_own_id).join().unwrap(), expected_id);
+        assert_eq!(read_process_id(std::process::id()), expected_id);
+        assert_eq!(read_process_id(0), None);
+    }
 
     #[test]
     fn only_writable_descriptors_of_the_inode_are_found() {
