@@ -3,7 +3,7 @@
 use std::collections::HashMap;
 use std::sync::Arc;
 use std::task::{Context, Poll, Waker};
-use std::time::{Duration, Instant};
+use std::time::Duration;
 
 use fuser::{Errno, Request, RequestId};
 use parking_lot::Mutex;
@@ -76,14 +76,12 @@ impl Dispatcher {
         signals: &'static [Signal],
         operation: impl FnOnce(Arc<FileSystem>) -> F,
     ) {
-        let received_at = Instant::now();
         let _runtime_guard = self.runtime.enter();
         let mut operation = Box::pin(operation(self.file_system.clone()));
-        if let Poll::Ready(result) =
-            operation.as_mut().poll(&mut Context::from_waker(Waker::noop()))
-        {
+        let poll_once = || operation.as_mut().poll(&mut Context::from_waker(Waker::noop()));
+        if let (Poll::Ready(result), is_back_to_back) = self.poller.run_operation(poll_once) {
             reply.send_result(result);
-            return self.poller.poll_next_request(received_at);
+            return self.poller.wait_for_request(is_back_to_back);
         }
         let (request_id, thread_id) = (request.request_id().0, request.pid());
         let (interrupts, file_system) = (self.interrupts.clone(), self.file_system.clone());
