@@ -114,6 +114,8 @@ impl Node {
             max_size_per_msg: MAX_APPEND_BYTES,
             max_inflight_msgs: MAX_INFLIGHT_APPENDS,
             pre_vote: true,
+            // `Proposals::announce_commit` does it.
+            skip_bcast_commit: true,
             ..raft::Config::default()
         };
         let logger = slog::Logger::root(slog::Discard, slog::o!());
@@ -219,6 +221,7 @@ impl Node {
             && let Some(progress) = self.raft.mut_prs().get_mut(own_id)
             && std::mem::replace(&mut progress.matched, durable_index) < durable_index
             && self.raft.maybe_commit()
+            && self.raft.should_bcast_commit()
         {
             self.raft.bcast_append();
         }

@@ -23,6 +23,8 @@ const RECENT_RESPONSE_AGE: Duration = Duration::from_millis(200);
 const MIN_VOTER_COUNT_WITHOUT_ROUND: usize = 5;
 /// The largest number of requests in each queue. A request beyond it is refused or dropped.
 const MAX_QUEUE_LENGTH: usize = 8192;
+/// A commit of commands is broadcast after this long, unless new entries have carried it.
+const ANNOUNCEMENT_DELAY: Duration = Duration::from_millis(10);
 /// No write is proposed while this many entries are not yet applied.
 const MAX_UNAPPLIED_COUNT: u64 = 1024;
 /// An applied write whose entry stays on too few peers for this long gets no reply.
@@ -79,6 +81,9 @@ pub(crate) struct Proposals {
     queued: VecDeque<QueuedRequest>,
     /// By the index that must be on enough peers before the reply.
     replies: BTreeMap<u64, Vec<PendingReply>>,
+    /// The commit index of the latest broadcast.
+    announced_index: u64,
+    announcement_deadline: Option<BootTime>,
 }
 
 impl Proposals {
@@ -123,6 +128,7 @@ impl Proposals {
         node: &mut Node,
         followers: &mut Followers,
     ) -> StorageResult {
+        self.announce_commit(context, node);
         // Until then the commit index may lack entries of earlier terms.
         if node.raft.apply_to_current_term() {
             self.answer_reads(context, node, followers);
@@ -135,6 +141,24 @@ impl Proposals {
         }
         self.send_replies(context, node);
         Ok(())
+    }
+
+    /// Broadcasts the commit index: at once if a follower needs it for a read. Otherwise the next
+    /// write probably carries it, which saves two messages for each follower.
+    fn announce_commit(&mut self, context: &mut Context, node: &mut Node) {
+        if self.announced_index >= node.raft.raft_log.committed {
+            return;
+        }
+        let deadline = *self.announcement_deadline.get_or_insert(context.now + ANNOUNCEMENT_DELAY);
+        let is_remote = |(origin, _): &(Origin, _)| origin.sender.member_id.0 != node.raft.id;
+        if self.reads.iter().any(is_remote) || context.is_due(deadline) {
+            self.broadcast_log(node);
+        }
+    }
+
+    fn broadcast_log(&mut self, node: &mut Node) {
+        (self.announced_index, self.announcement_deadline) = (node.raft.raft_log.committed, None);
+        node.raft.bcast_append();
     }
 
     fn answer_reads(&mut self, context: &mut Context, node: &Node, followers: &mut Followers) {
@@ -216,7 +240,7 @@ impl Proposals {
             self.replies.entry(index).or_default().push(reply);
         }
         if node.raft.raft_log.last_index() > last_index {
-            node.raft.bcast_append();
+            self.broadcast_log(node);
         }
         Ok(())
     }
