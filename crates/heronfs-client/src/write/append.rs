@@ -30,7 +30,7 @@ impl Client {
         attributes: Attributes,
     ) -> Result<Entry> {
         let mut base = self.open(path, OpenOptions::default()).await?;
-        let mut max_delay = Duration::ZERO;
+        let (mut max_delay, mut unconfirmed_since) = (Duration::ZERO, None);
         loop {
             let started_at = BootTime::now();
             let error = match self.append_to(&base, length, &read_range, attributes.clone()).await {
@@ -39,11 +39,16 @@ impl Client {
             };
             let is_retriable = match error {
                 Error::UploadExpired(_)
-                | Error::SpliceUnconfirmed(_)
                 | Error::Index(
                     IndexError::VersionMismatch { .. } | IndexError::NoSuchVersion { .. },
                 ) => true,
-                Error::Unavailable(_) => {
+                Error::SpliceUnconfirmed(_)
+                    if BootTime::now() - *unconfirmed_since.get_or_insert_with(BootTime::now)
+                        < self.timeout() =>
+                {
+                    true
+                }
+                Error::Unavailable(_) | Error::SpliceUnconfirmed(_) => {
                     self.is_replaced(&base.node_path(), base.entry().version, started_at).await
                 }
                 _ => false,

@@ -146,6 +146,7 @@ impl FileSystem {
         length: u64,
         options: WriteOptions,
     ) -> Result<Entry, Error> {
+        let mut unconfirmed_since = None;
         loop {
             let has_streamed_chunks = content.has_streamed_chunks();
             let result = match content.store_content(length).await {
@@ -153,7 +154,11 @@ impl FileSystem {
                 Err(error) => Err(error),
             };
             let is_retriable = match &result {
-                Err(Error::UploadExpired(_) | Error::SpliceUnconfirmed(_)) => true,
+                Err(Error::UploadExpired(_)) => true,
+                Err(Error::SpliceUnconfirmed(_)) => {
+                    let now = BootTime::now();
+                    now - *unconfirmed_since.get_or_insert(now) < self.client.timeout()
+                }
                 Err(Error::Unavailable(_)) if has_streamed_chunks => {
                     let client = self.client.with_timeout(PROBE_TIMEOUT);
                     client.query(&path.volume, Query::GetSequence).await.is_ok()
