@@ -10,6 +10,7 @@ use rand::seq::IndexedRandom;
 
 use super::Scheduler;
 use super::blob::Blob;
+use super::endgame::{get_endgame_factor, is_in_endgame};
 use super::source::{PendingRequest, Source, SourceId};
 use super::stream::{Fetch, StreamId};
 use crate::block::BlockId;
@@ -62,6 +63,7 @@ impl Scheduler {
         }
         if has_capacity(self) {
             self.hedge_late_requests(now);
+            self.move_queued_requests(now);
         }
     }
 
@@ -89,8 +91,10 @@ impl Scheduler {
     fn choose_assignment(&self, now: BootTime, stream_id: StreamId) -> Option<Assignment> {
         let mut best: Option<Assignment> = None;
         let mut competing_count = 0;
-        for (fetch_index, fetch) in self.streams[&stream_id].fetches.iter().enumerate() {
-            let Some(mut assignment) = self.choose_source(now, fetch) else { continue };
+        let stream = &self.streams[&stream_id];
+        let is_endgame = is_in_endgame(stream);
+        for (fetch_index, fetch) in stream.fetches.iter().enumerate() {
+            let Some(mut assignment) = self.choose_source(now, fetch, is_endgame) else { continue };
             assignment.cost *= LATER_EXTENT_PENALTY.powi(competing_count as i32);
             assignment.fetch_index = fetch_index;
             if best.as_ref().is_none_or(|best| assignment.cost < best.cost) {
@@ -104,7 +108,7 @@ impl Scheduler {
         best
     }
 
-    fn choose_source(&self, now: BootTime, fetch: &Fetch) -> Option<Assignment> {
+    fn choose_source(&self, now: BootTime, fetch: &Fetch, is_endgame: bool) -> Option<Assignment> {
         let blob_id = fetch.extent.segment_id.blob_id;
         let blob = &self.blobs[&blob_id];
         let unrequested: Vec<_> = (fetch.needed.iter_words())
@@ -131,7 +135,12 @@ impl Scheduler {
                 });
             let Some(earliest) = iter_indexes(words).next() else { continue };
             if self.sources[&source_id].is_holder() {
-                cost *= 1.0 + LATER_WORD_COST * f64::from(earliest / u64::BITS - unrequested[0].0);
+                cost *= match is_endgame {
+                    true => get_endgame_factor(&unrequested, available),
+                    false => {
+                        1.0 + LATER_WORD_COST * f64::from(earliest / u64::BITS - unrequested[0].0)
+                    }
+                };
             }
             let mut first_blocks = Vec::new();
             if self.sources[&source_id].has_fixed_bandwidth() {

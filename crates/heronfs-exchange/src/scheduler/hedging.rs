@@ -66,18 +66,18 @@ impl Scheduler {
                 return;
             }
             if let Some(source_id) = self.choose_alternative(now, block_id, late_source_id) {
-                self.supersede_requests(block_id);
-                self.request_blocks(
-                    now,
-                    source_id,
-                    block_id.blob_id,
-                    block_id.index..block_id.index + 1,
-                );
+                self.repeat_request(now, source_id, block_id);
             }
         }
     }
 
-    fn choose_alternative(
+    /// Requests a block from `source_id` instead of the sources that were asked for it.
+    pub(super) fn repeat_request(&mut self, now: BootTime, source_id: SourceId, block_id: BlockId) {
+        self.supersede_requests(block_id);
+        self.request_blocks(now, source_id, block_id.blob_id, block_id.index..block_id.index + 1);
+    }
+
+    pub(super) fn choose_alternative(
         &self,
         now: BootTime,
         block_id: BlockId,

@@ -1,8 +1,6 @@
 //! Assigns each chunk to one holder, which reads it from its disk while the link carries others.
 //!
-//! Blocks are requested only from memory, so the window and its delays never include a disk. A
-//! chunk gets a second holder only if that one is expected to be much earlier, even after its disk
-//! time. Under overload every disk has a queue, so hardly any chunk is read twice.
+//! Blocks are requested only from memory, so the window and its delays never include a disk.
 
 use std::ops::Range;
 use std::time::Duration;
@@ -13,24 +11,25 @@ use heronfs_proto::{BlobId, BootTime};
 use super::Scheduler;
 use super::blob::{Blob, Load};
 use super::source::SourceId;
-use super::stream::StreamId;
+use super::stream::{Stream, StreamId};
 use super::striping::STRIPE_BLOCKS;
 use crate::block::{BlockId, to_saturated_micros};
-use crate::block_set::{BlockSet, iter_indexes};
+use crate::block_set::BlockSet;
 
 /// This many blocks of a blob are assigned at a time. More would be assigned with older knowledge
 /// of the holders' queues. Fewer leave too few connections where one cannot fill the link.
-const MAX_ASSIGNED_BLOCKS: u32 = 512;
+pub(super) const MAX_ASSIGNED_BLOCKS: u32 = 512;
 /// A holder gets no further load of a blob while this many blocks of it wait for its disk.
 const MAX_PENDING_BLOCKS: usize = 48;
 /// The blocks of a load up to this length are requested without waiting for its reply.
 const MAX_PIPELINED_BLOCKS: usize = 16;
+/// This many blocks at the start of a long stream are divided among several holders, because the link
+/// is idle until the first disk read ends.
+const DIVIDED_START_BLOCKS: u64 = 64;
+/// The weight, in the cost of a holder, of its time for the blocks that it already has to deliver.
+const OWN_BACKLOG_WEIGHT: f64 = 0.4;
 /// The weight of disk time in the cost of a holder, because a read also delays other readers.
-const DISK_TIME_WEIGHT: f64 = 2.0;
-/// A second holder must be expected to save at least this much.
-const HEDGE_MARGIN_SECONDS: f64 = 0.01;
-/// A holder that is late or silent is expected to stay so for this multiple of the time so far.
-const OVERRUN_FACTOR: u32 = 3;
+pub(super) const DISK_TIME_WEIGHT: f64 = 2.0;
 /// A holder whose memory is full gets no load for this long.
 const REFUSAL_DELAY: Duration = Duration::from_millis(200);
 
@@ -90,6 +89,11 @@ impl Scheduler {
         if self.is_striped(&self.blobs[&blob_id]) {
             blocks.end = blocks.end.min((blocks.start + 1).next_multiple_of(STRIPE_BLOCKS));
             max_assigned_count = self.window.block_count() as u32;
+        } else if stream.is_long
+            && stream.get_block_position(fetch_index, blocks.start) < DIVIDED_START_BLOCKS
+        {
+            blocks.end =
+                blocks.end.min((blocks.start + 1).next_multiple_of(MAX_PIPELINED_BLOCKS as u32));
         } else if stream.is_sequential(self.chunk_size) {
             blocks.end = fetch.extend_to_chunk_end(blocks.end, self.chunk_size);
         }
@@ -117,7 +121,7 @@ impl Scheduler {
     }
 
     /// Returns the blocks that the responsive readers of this zone have.
-    fn collect_shared_blocks(&self, blob: &Blob) -> BlockSet {
+    pub(super) fn collect_shared_blocks(&self, blob: &Blob) -> BlockSet {
         let mut shared = BlockSet::default();
         for (source_id, link) in &blob.links {
             let source = &self.sources[source_id];
@@ -132,7 +136,7 @@ impl Scheduler {
 
     /// Returns the holder that can deliver `blocks` at the lowest cost in seconds, among those that
     /// have no load of them.
-    fn choose_holder(
+    pub(super) fn choose_holder(
         &self,
         now: BootTime,
         blob: &Blob,
@@ -158,6 +162,8 @@ impl Scheduler {
             } else {
                 (queue_seconds + self.estimate_read_seconds(source_id, blocks)) * DISK_TIME_WEIGHT
             };
+            let own_count: u32 =
+                loads.clone().map(|it| blob.assigned.count_range(&it.blocks)).sum();
             let lateness = loads.filter(|load| !load.is_loaded).map(|load| now - load.ready_at);
             let silence = lateness.fold(source.get_silence(now), Duration::max);
             let network_seconds = if source.is_local {
@@ -166,6 +172,7 @@ impl Scheduler {
                 f64::from(status.reserved_count) * block_seconds / 2.0
                     + self.estimate_transfer_seconds(now, source_id, blocks.len() as u32) / 2.0
                         * (1.0 + self.count_queued_stripes(blob, source_id))
+                    + f64::from(own_count) * source.block_seconds * OWN_BACKLOG_WEIGHT
                     + self.get_zone_cost(source) * 2.0
             };
             Some((source_id, disk_seconds + network_seconds + silence.as_secs_f64()))
@@ -174,14 +181,19 @@ impl Scheduler {
     }
 
     /// Returns the time of a holder's disk for `blocks`. A seek takes a quarter of a chunk's time.
-    fn estimate_read_seconds(&self, source_id: SourceId, blocks: &Range<u32>) -> f64 {
+    pub(super) fn estimate_read_seconds(&self, source_id: SourceId, blocks: &Range<u32>) -> f64 {
         let chunk_micros = self.sources[&source_id].status.unwrap_or_default().chunk_micros;
         let chunk_fraction = blocks.len() as f64 / f64::from(self.chunk_size.block_count());
         f64::from(chunk_micros) / 1e6 * chunk_fraction.max(0.25)
     }
 
     /// Returns the time that a source needs for `block_count` blocks if it gets the whole window.
-    fn estimate_transfer_seconds(&self, now: BootTime, id: SourceId, block_count: u32) -> f64 {
+    pub(super) fn estimate_transfer_seconds(
+        &self,
+        now: BootTime,
+        id: SourceId,
+        block_count: u32,
+    ) -> f64 {
         let latency_seconds = self.sources[&id].estimate_latency_seconds(now);
         let round_count = (f64::from(block_count) / self.window.block_count() as f64).max(1.0);
         (latency_seconds * round_count)
@@ -199,7 +211,13 @@ impl Scheduler {
         f64::from(block_count) * self.window.get_block_seconds()
     }
 
-    fn start_load(&mut self, now: BootTime, id: SourceId, blob_id: BlobId, blocks: Range<u32>) {
+    pub(super) fn start_load(
+        &mut self,
+        now: BootTime,
+        id: SourceId,
+        blob_id: BlobId,
+        blocks: Range<u32>,
+    ) {
         let slack = self.estimate_slack_seconds(&self.blobs[&blob_id], &blocks);
         let slack_micros = to_saturated_micros(Duration::from_secs_f64(slack));
         let is_stripe =
@@ -239,6 +257,8 @@ impl Scheduler {
             };
             let streams = (blob.stream_ids.iter())
                 .filter_map(|id| self.streams.get(id).or_else(|| self.idle_streams.get(id)));
+            let slack_count =
+                (streams.clone().map(Stream::count_needed_blocks)).filter(|&count| count > 0).min();
             let fetches: Vec<_> = (streams.flat_map(|stream| &stream.fetches))
                 .filter(|fetch| fetch.extent.segment_id.blob_id == blob_id)
                 .collect();
@@ -250,39 +270,7 @@ impl Scheduler {
                 needed.set_word(index, word & admitted.fold(0, |all, word| all | word));
             }
             self.end_loads(blob_id, |blob, load| blob.assigned.count_range(&load.blocks) == 0);
-            self.hedge_loads(now, blob_id, needed);
-        }
-    }
-
-    fn hedge_loads(&mut self, now: BootTime, blob_id: BlobId, mut needed: BlockSet) {
-        for (index, word) in self.collect_shared_blocks(&self.blobs[&blob_id]).iter_words() {
-            needed.set_word(index, needed.get_word(index) & !word);
-        }
-        loop {
-            let Some(first) = iter_indexes(needed.iter_words()).next() else { return };
-            let blob = &self.blobs[&blob_id];
-            let loads = blob.loads.iter().filter(|load| load.blocks.contains(&first));
-            let end = loads.clone().map(|load| load.blocks.end).min().unwrap_or(first + 1);
-            let (blocks, block_count) = (first..end, needed.count_range(&(first..end)));
-            needed.set_range(blocks.clone(), false);
-            let estimate_seconds = |load: &Load| {
-                let delay = match load.is_loaded {
-                    true => self.sources[&load.source_id].get_silence(now) * OVERRUN_FACTOR,
-                    false => (load.ready_at - now).max((now - load.ready_at) * OVERRUN_FACTOR),
-                };
-                self.estimate_transfer_seconds(now, load.source_id, block_count)
-                    + delay.as_secs_f64()
-            };
-            let remaining_seconds = loads.map(estimate_seconds).fold(f64::INFINITY, f64::min);
-            let Some((source_id, cost)) = self.choose_holder(now, blob, &blocks) else { continue };
-            // A disk that was idle has no estimate, or that of a burst.
-            let min_seconds =
-                f64::from(blob.is_cold) * blocks.len() as f64 * self.window.get_block_seconds();
-            let waste =
-                self.estimate_read_seconds(source_id, &blocks).max(min_seconds) * DISK_TIME_WEIGHT;
-            if cost + waste + HEDGE_MARGIN_SECONDS < remaining_seconds {
-                self.start_load(now, source_id, blob_id, blocks);
-            }
+            self.hedge_loads(now, blob_id, needed, slack_count.unwrap_or(0));
         }
     }
 

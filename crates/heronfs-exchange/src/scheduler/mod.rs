@@ -2,8 +2,10 @@
 
 mod assignment;
 mod blob;
+mod endgame;
 mod hedging;
 mod links;
+mod load_hedging;
 mod loads;
 mod rate_floor;
 mod read_ahead;
@@ -175,11 +177,10 @@ impl Scheduler {
     /// Creates a stream that will have about `block_count` blocks.
     pub fn open_stream(&mut self, block_count: u64) -> StreamId {
         let stream_id = self.allocate_id();
-        let is_long = Self::is_long_stream(block_count);
-        if is_long {
+        if Self::is_long_stream(block_count) {
             self.shares.add_long_stream();
         }
-        self.idle_streams.insert(stream_id, Stream::new(is_long));
+        self.idle_streams.insert(stream_id, Stream::new(block_count));
         stream_id
     }
 

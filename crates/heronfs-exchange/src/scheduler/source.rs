@@ -12,6 +12,7 @@ use crate::block::{BlockId, to_wrapping_micros};
 /// A source may have this many requests, and one more for each block that it has delivered.
 const INITIAL_REQUEST_LIMIT: usize = 3;
 const LATENCY_WEIGHT: f64 = 0.3;
+const BLOCK_TIME_WEIGHT: f64 = 0.15;
 /// The cost of an unused source halves in this time, so that a past delay is eventually retested.
 const IDLE_HALF_LIFE_SECONDS: f64 = 0.5;
 /// TCP shares an uplink equally, so a reader that has no other source cannot push the others away
@@ -59,6 +60,8 @@ pub(super) struct Source {
     pub active_at: BootTime,
     pub busy_until: BootTime,
     latency_seconds: f64,
+    /// The average time that it takes for a block while it has requests.
+    pub block_seconds: f64,
     /// The time that the source needs for the requests of other readers.
     backlog_seconds: f64,
     delivered_count: usize,
@@ -81,6 +84,7 @@ impl Source {
             active_at: now,
             busy_until: BootTime::ZERO,
             latency_seconds: 0.0,
+            block_seconds: 0.0,
             backlog_seconds: 0.0,
             delivered_count: 0,
             min_one_way_micros: None,
@@ -104,6 +108,12 @@ impl Source {
     pub fn estimate_latency_seconds(&self, now: BootTime) -> f64 {
         let age = self.requests.front().map_or(0.0, |oldest| (now - oldest.sent_at).as_secs_f64());
         age.max(self.latency_seconds * self.get_idle_decay(now))
+    }
+
+    /// Returns the time that it needs for its requests and `extra_count` more, at its recent rate.
+    pub fn estimate_queue_seconds(&self, extra_count: usize) -> f64 {
+        let live_count = self.requests.iter().filter(|request| !request.is_superseded).count();
+        (live_count + extra_count) as f64 * self.block_seconds
     }
 
     fn get_idle_decay(&self, now: BootTime) -> f64 {
@@ -179,6 +189,9 @@ impl Source {
     ) -> Duration {
         self.latency_seconds += (latency.as_secs_f64() - self.latency_seconds) * LATENCY_WEIGHT;
         self.delivered_count += 1;
+        let busy_seconds = latency.min(now - self.active_at).as_secs_f64();
+        let weight = BLOCK_TIME_WEIGHT.max(1.0 / self.delivered_count as f64);
+        self.block_seconds += (busy_seconds - self.block_seconds) * weight;
         let drift_micros = ((now - self.active_at).as_micros() / MICROS_PER_DRIFT_MICRO) as u32;
         self.active_at = now;
         let min_micros =

@@ -7,6 +7,7 @@ use std::time::Duration;
 use heronfs_proto::{BLOCK_BYTES, BlobId, BootTime, Capability, ChunkSize, Hash, SegmentId};
 use serde::{Deserialize, Serialize};
 
+use super::Scheduler;
 use super::blob::Blob;
 use super::read_ahead::MIN_READ_AHEAD_BLOCKS;
 use crate::block::{BlockId, DeliveredBlock, Origin};
@@ -108,6 +109,8 @@ pub(super) struct Stream {
     pub fetches: VecDeque<Fetch>,
     /// Whether the read is long enough to gain from other readers.
     pub is_long: bool,
+    /// The expected length. Unaligned extents have a few more blocks.
+    block_count: u64,
     /// How many blocks, from the start of the stream, may be fetched.
     allowed_count: u64,
     consumed_count: u64,
@@ -127,8 +130,8 @@ pub(super) struct Stream {
 }
 
 impl Stream {
-    pub fn new(is_long: bool) -> Self {
-        Self { is_long, ..Self::default() }
+    pub fn new(block_count: u64) -> Self {
+        Self { is_long: Scheduler::is_long_stream(block_count), block_count, ..Self::default() }
     }
 
     /// An extent that continues the last one, at a chunk boundary in its segment, is merged into it.
@@ -179,6 +182,25 @@ impl Stream {
             true => Duration::ZERO,
             false => now - self.consumed_at.max(self.delivered_at.unwrap_or_default()),
         }
+    }
+
+    /// Returns the number of admitted blocks that have not arrived.
+    pub fn count_needed_blocks(&self) -> u32 {
+        let words = self.fetches.iter().flat_map(|fetch| fetch.needed.iter_words());
+        words.map(|(_, word)| word.count_ones()).sum()
+    }
+
+    /// Returns the number of all blocks that have not arrived.
+    pub fn count_remaining_blocks(&self) -> u64 {
+        self.block_count.saturating_sub(self.admitted_count) + u64::from(self.count_needed_blocks())
+    }
+
+    /// Returns the position in the stream of the admitted block at `index` of an extent.
+    pub fn get_block_position(&self, fetch_index: usize, index: u32) -> u64 {
+        let later =
+            self.fetches.range(fetch_index + 1..).map(|it| it.limit - it.extent.blocks.start);
+        self.admitted_count
+            - u64::from(later.sum::<u32>() + self.fetches[fetch_index].limit - index)
     }
 
     pub fn count_undelivered_blocks(&self) -> u64 {

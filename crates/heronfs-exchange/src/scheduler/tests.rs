@@ -216,14 +216,25 @@ fn only_a_warm_blob_with_a_large_window_is_striped() {
             window.floor.set_link_capacity(10_000_000_000);
             window.record_block(BootTime::ZERO, round_trip, Duration::ZERO, round_trip);
         }
+        // The loads of the first chunk show whether the blob is warm.
+        scenario.start_read(64);
         scenario.run_steps(0);
-        // The first load shows whether the blob is warm.
+        let (now, stream_id) = (scenario.get_time(), scenario.stream_id);
+        scenario.scheduler.advance_stream(now, stream_id, 0, MAX_READ_AHEAD_BLOCKS);
+        scenario.run_steps(0);
         let expected_length = if has_large_window && !is_cold { 32 } else { 64 };
         let lengths = scenario.load_lengths.clone();
-        assert_eq!((lengths[0], lengths.last()), (64, Some(&expected_length)), "{lengths:?}");
+        assert_eq!((lengths[0], lengths.last()), (16, Some(&expected_length)), "{lengths:?}");
         scenario.run_steps(10_000);
         assert!(scenario.output == scenario.content);
     }
+}
+
+#[test]
+fn first_chunk_is_loaded_in_quarters() {
+    let mut scenario = Scenario { is_cold: true, ..Scenario::new(&[Behavior::Healthy; 6]) };
+    scenario.run_steps(0);
+    assert_eq!(scenario.load_lengths, [16, 16, 16, 16, 64, 64, 64, 64]);
 }
 
 #[test]

@@ -212,7 +212,7 @@ fn half_of_the_hosts_read_cold_disks_through_a_shutdown_and_each_chunk_about_onc
     let shutdown = MassShutdown { reads_per_reader: 2, ..MassShutdown::DISKS };
     let (plane, slowdowns) = shutdown.run_reads(Profile::SHORT_QUEUES.with_disks(0.76), 0);
     let (worst_slowdown, disk_ratio) = (find_worst(slowdowns), get_disk_ratio(&plane));
-    assert!(worst_slowdown < 1.2 && disk_ratio < 1.15, "{worst_slowdown}, {disk_ratio}");
+    assert!(worst_slowdown < 1.07 && disk_ratio < 1.15, "{worst_slowdown}, {disk_ratio}");
 }
 
 #[test]
