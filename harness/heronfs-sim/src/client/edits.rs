@@ -2,10 +2,11 @@
 
 use std::ops::Range;
 
-use heronfs_client::Result;
 use heronfs_client::sequence::{CopyCheck, Splice};
+use heronfs_client::{Error, Result};
 use heronfs_proto::ChunkId;
 use heronfs_proto::control::{Answer, Subject};
+use heronfs_proto::index::Entry;
 use heronfs_proto::path::RemotePath;
 use heronfs_routing::Lookup;
 
@@ -24,11 +25,26 @@ impl ClientIo {
         changed: Range<u32>,
     ) -> Result<Option<FileVersion>> {
         let Some(entry) = self.open_entry(source).await? else { return Ok(None) };
-        let (base, chunk_size) = (self.convert_entry(&entry), self.parameters.chunk_size);
+        let commit_edit = || self.commit_edit(&entry, source, destination, changed.clone());
+        match commit_edit().await {
+            // The shared chunks have lost holders since the plan, so a mount plans a second time.
+            Err(Error::SpliceUnconfirmed(_)) => commit_edit().await.map(Some),
+            result => result.map(Some),
+        }
+    }
+
+    async fn commit_edit(
+        &self,
+        entry: &Entry,
+        source: &RemotePath,
+        destination: &RemotePath,
+        changed: Range<u32>,
+    ) -> Result<FileVersion> {
+        let (base, chunk_size) = (self.convert_entry(entry), self.parameters.chunk_size);
         let start = chunk_size.get_chunk_offset(changed.start).min(entry.size);
         let end = start + chunk_size.get_chunk_offset(changed.end - changed.start);
         let length = entry.size.max(end);
-        let mut splice = Splice::from_base(&entry, chunk_size, &[0..start, end..length], length);
+        let mut splice = Splice::from_base(entry, chunk_size, &[0..start, end..length], length);
         if let Some(planned) = &mut splice
             && self.confirm_reused_chunks(planned).await.is_err()
         {
@@ -53,7 +69,7 @@ impl ClientIo {
         });
         self.history.record_content(blob_id, content.collect());
         let expected = (source == destination).then_some(Some(base));
-        self.commit_content(destination, blob, splice, expected).await.map(Some)
+        self.commit_content(destination, blob, splice, expected).await
     }
 
     async fn confirm_reused_chunks(&self, splice: &mut Splice) -> Result<()> {
