@@ -97,3 +97,43 @@ Reading cached blocks at send time took loopback from 1.9 to 2.3 GB/s, together 
 traced. With 512 blocks and the dearer hedges, `disks` went from a p99 of 1.12 at 1.16 disk bytes per byte to 1.14 and 1.15 at 1.06; the two
 changes were not separated. The run of seed 2 was chained with two other workloads, exceeded a 350 s limit, and left no output; its repeat had 1.149. The sweep,
 `disks_owners`, `flash`, `dusk`, `gigabit` and `skew` ran before those two changes.
+
+## Where the slowest reads lost their time
+
+`disks` stood at 1.14 to 1.15. A log of every load and block of 431 reads showed that the middle of a read lost only 50 ms. The start lost
+140 ms, which is one whole disk read. The slowest tenth lost 340 ms more at the end, and up to 680: the last chunk was at one holder whose
+connection carried a quarter of the link. The hedge assumed that a holder delivers a window in each round trip, so it came late or never, and
+by then the floor had queued every remaining request at the slow holder.
+
+The first guess was a full uplink, which a deadline queue at the source would have fixed. `ss` showed empty uplinks and connections limited by their
+congestion window, after losses in the reader's own 20 ms queue. No order of sending helps there, so the uplink is still not scheduled.
+
+Each reader chose one variant at random, so all variants of a run met the same load and the same shutdown. Measured, 22 cores beside other work,
+about 150 to 200 reads each, from the stream's start to its last block. "Hedged" is the share of blocks that got a second holder; a read that is
+withdrawn costs nothing.
+
+| variant | p50 | p99 | mean of the slowest tenth | hedged |
+|---|---|---|---|---|
+| Before | 1.038 | 1.155 | 1.097 | 7% |
+| First chunk in quarters, longest backlog first, moved requests, own backlog in the cost | 1.025 | 1.073 | 1.058 | 8% |
+| Quarters, moved requests, and hedges by the holder's measured rate in the last 256 blocks | 1.018 | 1.048 | 1.043 | 25% |
+| The same in the last 160 blocks, and only beyond the stream's slack | 1.025 | 1.094 | 1.065 | 6% |
+| All of them, in the last 200 blocks, without moved requests | 1.023 | 1.084 | 1.056 | 11% |
+| **All of them** (three variants with similar weights) | 1.019 to 1.021 | 1.054 to 1.065 | 1.049 to 1.051 | 6 to 12% |
+
+A holder's measured rate is too low while it gets few requests. Hedging by it from 256 blocks on therefore fired for healthy holders, and only a
+quarter of those blocks were used. Serving the longest backlog first makes the rate of the holders that matter real before the hedge looks at it.
+
+| model `cold-half`, each change alone | p50 | p99 | disk bytes |
+|---|---|---|---|
+| None | 1.035 | 1.091 | 1.06 |
+| First chunk in quarters | 1.025 | 1.090 | 1.06 |
+| Longest backlog first | 1.034 | 1.093 | 1.06 |
+| Own backlog in the cost | 1.034 | 1.086 | 1.05 |
+| Moved requests | 1.035 | 1.100 | 1.06 |
+| Hedges only beyond 0.3 of the slack | 1.035 | 1.098 | 1.06 |
+| Hedges by the measured rate, last 256 blocks | 1.030 | 1.071 | 1.13 |
+| As built | 1.022 | 1.055 | 1.06 |
+
+As built, the model's `gigabit/cold-half` went from a p99 of 1.196 to 1.103 and `cold-owners` from 1.177 to 1.117. `cold-all`, in which 80% of the hosts
+read, went from 1.159 to 1.179, and a cold flash crowd reads 0.12 instead of 0.05 bytes from disks for each byte.

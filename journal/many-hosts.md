@@ -265,6 +265,32 @@ Of the 120 reads above 1.15, 107 ran on a host that sent at least 80 Mbit/s, and
 1.242, the others 1.167. The p99 rose from 1.154 to 1.230 as hosts left. This is a correlation, and one has misled before. The experiment
 to run next is to keep the uplink of a downloading host below its capacity, so that its requests and acknowledgements do not queue.
 
+## Is the reader's own uplink the cause?
+
+50 single-core hosts at 130 Mbit/s with capped disks, of which 35 read 24 files with a Zipf exponent of 1.3, so that uplinks carried 68% on average.
+Each variant ran on all hosts for 40 to 50 s, once. The figure is the useful share of a reader's link in windows of 6 s without local blocks,
+100 to 190 windows each. The two unchanged runs show the noise.
+
+| variant | mean | mean of the worst tenth | retransmissions a second |
+|---|---|---|---|
+| Unchanged; again | 0.957; 0.948 | 0.890; 0.826 | 34; 37 |
+| **The host's uplink limited to 118 Mbit/s, with its queue in the host** | 0.942 | 0.845 | 27 |
+| BBR at the sources | 0.854 | 0.619 | 172 |
+| A rate floor of at most 24 blocks; at least 20; without its lower target | 0.927; 0.955; 0.956 | 0.847; 0.876; 0.882 | 12; 42; 51 |
+| Queueing delay counted 5 times as much; 20 times | 0.959; 0.957 | 0.905; 0.910 | 40; 33 |
+| A zone cost of 3 targets instead of 20 | 0.957 | 0.915 | 36 |
+| 768 assigned blocks, in almost any order | 0.949 | 0.844 | 37 |
+| **Own backlog in a holder's cost, moved requests, hedges beyond the slack** (kept) | 0.958 | 0.905 | 39 |
+| That, and sources report their host's uplink utilization (six weightings) | 0.952 to 0.962 | 0.880 to 0.915 | 38 to 46 |
+
+The correlation was reproduced: the share fell from 0.976 to 0.925 as the host's upload rose from below 50% to above 85%. But limiting the uplink
+made it worse, because the worst readers then lacked holders. Reporting the utilization gained nothing beyond the noise, and was not built.
+
+What the traces show is loss. A host retransmits 30 to 50 packets a second, of about 200 full ones, because the network's queues hold about 100 ms and
+its packets are 60 kB. A connection's window is then a few packets, and a full uplink adds up to 100 ms to the round trip of every
+acknowledgement, so each connection carries a tenth or a fifth of the link. More requests cannot help such a reader, and fewer leave it short of its
+share of the sources. Duplicates were under 0.5% and the cores about 55% busy.
+
 ## Open findings
 
 - On 10 hosts whose cores were saturated by 10 concurrent `put`s, 11% of the chunks had 7 to 15 copies. The disks were capped right
