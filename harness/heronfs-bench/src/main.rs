@@ -2,6 +2,7 @@
 
 mod audit;
 mod clients;
+mod control_stall;
 mod counters;
 mod disk;
 mod fault_commands;
@@ -21,8 +22,8 @@ use clap::Parser;
 
 /// Benchmarks of heronfs that run its real binary, check every byte and record every operation.
 ///
-/// `run`, `loopback`, `index`, `faults` and `scale` start their own cluster. The per-host subcommands
-/// use an existing one; each appends JSON lines to --output, and `report` merges those files.
+/// `run`, `loopback`, `index`, `control-stall`, `faults` and `scale` start their own cluster. The
+/// per-host subcommands use an existing one; each appends JSON lines to --output, and `report` merges those files.
 #[derive(Parser)]
 #[command(version)]
 enum Command {
@@ -32,6 +33,8 @@ enum Command {
     Loopback(microbenchmarks::Arguments),
     /// Measure a volume's index under load, on a cluster on this machine
     Index(index_load::Arguments),
+    /// Measure the longest stall of a control thread while peers with many files fail and return
+    ControlStall(control_stall::Arguments),
     /// Inject faults under load on this machine, save DIRECTORY/history.json and check it
     Faults(fault_commands::RunArguments),
     /// Check a history that `faults` saved
@@ -74,6 +77,7 @@ fn main() -> ExitCode {
         Command::Run(arguments) => local_job::run(arguments),
         Command::Loopback(arguments) => microbenchmarks::run(arguments),
         Command::Index(arguments) => index_load::run_benchmark(arguments),
+        Command::ControlStall(arguments) => control_stall::run_benchmark(arguments),
         Command::Faults(arguments) => fault_commands::run_faults(arguments),
         Command::CheckHistory { history_path } => {
             fault_commands::check_saved_history(&history_path)

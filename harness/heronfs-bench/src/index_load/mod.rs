@@ -24,6 +24,9 @@ use crate::local_job::ClusterArguments;
 /// Lets the peers finish the copies of the new files, and the generators create their clients.
 const SETTLE_SECONDS: u64 = 5;
 const JOB_POLL_INTERVAL: Duration = Duration::from_millis(50);
+/// With this filter, a process logs [`DIAL_LOG_MESSAGE`] for each TCP connection that it dials.
+const DIAL_LOG_FILTER: &str = "heronfs_net::network=debug";
+const DIAL_LOG_MESSAGE: &str = "heronfs_net::network: dialing";
 
 #[derive(Args)]
 pub struct Arguments {
@@ -108,7 +111,7 @@ fn pin_peers(cluster: &LocalCluster, arguments: &Arguments) -> anyhow::Result<()
 }
 
 /// Returns the leader of the volume and its term.
-async fn find_leader<'a>(
+pub async fn find_leader<'a>(
     cluster: &'a LocalCluster,
     admin: &Client,
 ) -> anyhow::Result<(&'a LocalPeer, u64)> {
@@ -151,6 +154,7 @@ fn run_generators(
 }
 
 /// Starts `job_count` shells that wait for the end of one pipe, and then each read one byte.
+/// Prints how many TCP connections the jobs dialed, according to their logs.
 fn run_jobs(
     cluster: &LocalCluster,
     volume: &VolumeArguments,
@@ -161,21 +165,28 @@ fn run_jobs(
     command.envs(cluster.build_client_environment()).env("HERONFS_CREDENTIAL", &volume.credential);
     command.args(["-c", r#"read line; exec "$0" cat --length 1 "$1""#]);
     command.arg(cluster.build_client_command().get_program()).arg(LARGE_FILE_PATH);
+    command.env("HERONFS_LOG", DIAL_LOG_FILTER);
     command.stdin(barrier).stdout(Stdio::piped()).stderr(Stdio::piped());
     let mut jobs: Vec<_> = (0..job_count).map(|_| command.spawn()).collect::<Result<_, _>>()?;
     thread::sleep(Duration::from_secs(SETTLE_SECONDS));
     let (started_at, mut samples) = (Instant::now(), Vec::new());
+    let mut job_counts = BTreeMap::<usize, usize>::new();
     drop(barrier_writer);
     while !jobs.is_empty() {
         thread::sleep(JOB_POLL_INTERVAL);
         for job in jobs.extract_if(.., |job| !matches!(job.try_wait(), Ok(None))) {
             let (output, latency) = (job.wait_with_output()?, started_at.elapsed());
             let is_correct = output.status.success() && output.stdout == [1];
-            let error =
-                (!is_correct).then(|| String::from_utf8_lossy(&output.stderr).trim().to_owned());
+            let log = String::from_utf8_lossy(&output.stderr);
+            let (dials, messages): (Vec<_>, Vec<_>) =
+                log.lines().partition(|line| line.contains(DIAL_LOG_MESSAGE));
+            *job_counts.entry(dials.len()).or_default() += 1;
+            let error = (!is_correct).then(|| messages.join(" "));
             samples.push(Sample { finished_at: latency, latency, error });
         }
     }
+    let max_count = job_counts.keys().last().unwrap_or(&0);
+    println!("at most {max_count} connections in one job; jobs by connection count {job_counts:?}");
     Ok(Timeline::from_samples(samples))
 }
 
