@@ -3,6 +3,7 @@
 import json
 import os
 import signal
+import socket
 import subprocess
 import time
 from collections.abc import Callable, Iterable, Iterator
@@ -15,6 +16,7 @@ Record = dict[str, Any]
 Process = subprocess.Popen[bytes]
 
 PEER_PORT = 7400
+PROTOCOL_VERSION = 5
 S3_ADDRESS = "127.0.0.1:9000"
 S3_KEYS = {"HERONFS_S3_ACCESS_KEY": "audit", "HERONFS_S3_SECRET_KEY": "audit-secret"}
 # The nftables rules identify the process that dialed by its group ID.
@@ -163,8 +165,13 @@ def run_cluster(cluster: Cluster) -> Iterator[None]:
     """Start peers with the volume /data, or reopen their data directories."""
     is_new = not cluster.get_data_directory(0).exists()
     cluster.directory.mkdir(parents=True, exist_ok=True)
+    call_socket = socket.socket(socket.AF_UNIX)
     try:
         cluster.run_checked("init", cluster.directory, "--chunk-size", cluster.chunk_bytes)
+        # The peers of this namespace stand for separate hosts. None may get the host's socket for
+        # calls, through which a client would bypass its seeds and the nftables rules.
+        [credential] = cluster.query_records("credential", "show")
+        call_socket.bind(f"\0heronfs/{credential['cluster_id']}/calls/{PROTOCOL_VERSION}")
         for index in range(cluster.peer_count):
             cluster.start_peer(index)
         if is_new:
@@ -175,6 +182,7 @@ def run_cluster(cluster: Cluster) -> Iterator[None]:
         for process in [*cluster.daemons.values(), *cluster.peers.values()]:
             process.kill()
             process.wait()
+        call_socket.close()
 
 
 @contextmanager

@@ -99,7 +99,7 @@ def check_split_ring(cluster: Cluster) -> None:
     minority = [index for index in others if get_peer_address(index) not in voters]
     majority = [index for index in cluster.peers if index not in minority]
     minority_options = ["--timeout=3s", *(f"--seed={get_peer_address(i)}" for i in minority)]
-    # A client would otherwise reach the majority through the peer whose cache its host has.
+    # A client would otherwise fetch blocks from the majority, through its host's cache.
     minority_options.append("--cache-size=0")
     with cut_connections(list_cuts(minority, majority)):
         time.sleep(SPLIT_DURATION_S / 2)

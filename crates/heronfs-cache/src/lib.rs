@@ -7,12 +7,10 @@
 
 mod client;
 mod extent;
-mod handshake;
 mod protocol;
 mod record;
 mod server;
 
 pub use client::{CacheError, CachedExchange, CachedStream, SourceStatistics};
-pub use handshake::get_host_id;
 pub use protocol::CacheStatus;
 pub use server::{CacheConfig, DiskAccess, Host, HostCache};

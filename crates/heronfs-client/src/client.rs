@@ -1,19 +1,17 @@
 //! The client handle, and the calls on which every operation is built.
 
 use std::collections::BTreeMap;
-use std::net::SocketAddr;
 use std::sync::Arc;
 use std::time::Duration;
 
 use heronfs_cache::CachedExchange;
-use heronfs_net::{CallDriver, ControlPool, Credential, Network, find_source_ip};
+use heronfs_net::{CallDriver, ControlPool, Credential, Network};
 use heronfs_proto::codec::encode;
 use heronfs_proto::control::{Answer, CallError, Request, Response, Subject, Target};
 use heronfs_proto::index::{IndexRequest, Mutation, Outcome, Query, Reply, check_request_size};
 use heronfs_proto::{BootTime, ClusterParameters, SegmentId};
 use heronfs_routing::{Group, IndexCall, Lookup, Router, RoutingError};
 use tokio::runtime::Handle;
-use tokio::sync::OnceCell;
 use tokio_util::task::{AbortOnDropHandle, TaskTracker};
 
 use crate::error::expect_reply;
@@ -41,8 +39,6 @@ struct SharedState {
     progress: Progress,
     exchange: CachedExchange,
     renewal_batches: RenewalBatches,
-    /// Set once the peer of this host has been searched for.
-    host_peer_search: OnceCell<()>,
     write_state: WriteState,
     runtime: Handle,
     cleanup_tasks: TaskTracker,
@@ -50,7 +46,8 @@ struct SharedState {
 }
 
 impl Client {
-    /// Creates a client on the current tokio runtime. It connects at its first operation.
+    /// Creates a client on the current tokio runtime. It opens no TCP connection until its first
+    /// operation.
     pub fn new(credential: &Credential, config: ClientConfig) -> Result<Self> {
         if config.seeds.is_empty() {
             return Err(Error::InvalidArgument("at least one seed is required".to_owned()));
@@ -79,6 +76,10 @@ impl Client {
         let network = Network::new(credential).map_err(|error| Error::Denied(error.to_string()))?;
         let timeout = config.timeout;
         let (pool, _) = ControlPool::new(network.clone());
+        // The peer of this host has open connections, so it relays the first queries and lookups.
+        if let Some(address) = pool.connect_host_peer() {
+            router.set_host_peer(address);
+        }
         let shared = SharedState {
             _seed_task: resolver.map(|resolver| {
                 AbortOnDropHandle::new(tokio::spawn(resolver.update_router(router.clone())))
@@ -88,7 +89,6 @@ impl Client {
             exchange: crate::read::create_exchange(pool.clone(), &config),
             pool,
             renewal_batches: RenewalBatches::default(),
-            host_peer_search: OnceCell::new(),
             write_state: WriteState::new(network),
             runtime: Handle::current(),
             cleanup_tasks: TaskTracker::new(),
@@ -159,25 +159,9 @@ impl Client {
         group: impl Into<Group>,
         request: IndexRequest,
     ) -> Result<Reply> {
-        self.shared.host_peer_search.get_or_init(|| Box::pin(self.find_host_peer())).await;
         let call =
             IndexCall::new(BootTime::now(), self.router(), group.into(), request, self.timeout);
         Ok(self.create_call_driver().run_procedure(call).await?.result?)
-    }
-
-    /// Lets the peer of this host, which has open connections, relay the first queries and lookups.
-    /// It is a seed at an address of this host, or else the peer that has this host's cache.
-    async fn find_host_peer(&self) {
-        let seeds = self.router().list_seeds();
-        // If every seed is on loopback, the whole cluster is on this host.
-        let has_remote_seed = seeds.iter().any(|seed| !seed.ip().is_loopback());
-        let is_local =
-            |seed: &SocketAddr| has_remote_seed && find_source_ip(*seed) == Some(seed.ip());
-        if let Some(address) = seeds.into_iter().find(is_local) {
-            self.router().set_host_peer(address);
-        } else if let Some(peer) = self.exchange().find_local_peer().await {
-            self.router().set_host_peer(peer.address);
-        }
     }
 
     /// Performs a linearizable read of `group`.

@@ -3,7 +3,8 @@
 use std::collections::BTreeMap;
 use std::net::SocketAddr;
 use std::ops::Range;
-use std::sync::{Arc, Weak};
+use std::sync::{Arc, OnceLock, Weak};
+use std::time::Duration;
 
 use bytes::Bytes;
 use futures::future::BoxFuture;
@@ -27,6 +28,9 @@ use crate::source_connection::{SourceReply, run_source_connection};
 /// Looks up the holders of a segment; more thoroughly if the second argument is true. A failure
 /// gives no holders, and the lookup is repeated.
 pub type Locator = Arc<dyn Fn(SegmentId, bool) -> BoxFuture<'static, Vec<Holder>> + Send + Sync>;
+
+/// Returns a runtime with worker threads, or `None` if it cannot be started.
+pub type WorkerFactory = fn() -> Option<Handle>;
 
 /// The settings of an [`Exchange`].
 #[derive(Clone, Debug)]
@@ -55,6 +59,9 @@ pub(crate) struct SharedExchange {
     pub pool: ControlPool,
     pub replies: ReplyQueue<(SourceId, SourceReply)>,
     runtime: Handle,
+    worker_factory: OnceLock<WorkerFactory>,
+    /// The result of `worker_factory`, which replaces `runtime` for new tasks.
+    workers: OnceLock<Option<Handle>>,
     state: Mutex<State>,
     timer_wakeup: Arc<Notify>,
 }
@@ -87,11 +94,40 @@ impl Exchange {
         };
         let (runtime, timer_wakeup) = (Handle::current(), Arc::new(Notify::new()));
         let (state, replies) = (Mutex::new(state), ReplyQueue::new());
-        let shared = Arc::new(SharedExchange { pool, replies, runtime, state, timer_wakeup });
+        let (worker_factory, workers) = Default::default();
+        let shared = Arc::new(SharedExchange {
+            pool,
+            replies,
+            runtime,
+            worker_factory,
+            workers,
+            state,
+            timer_wakeup,
+        });
         let timer =
             shared.spawn_task(run_timer(Arc::downgrade(&shared), shared.timer_wakeup.clone()));
         shared.state.lock().tasks.push(timer);
         Self { shared }
+    }
+
+    /// Runs the tasks of streams on the runtime of `factory`, from the first long stream on.
+    pub fn set_worker_factory(&self, factory: WorkerFactory) {
+        self.shared.worker_factory.get_or_init(|| factory);
+    }
+
+    /// Returns the runtime for the tasks of a stream of `block_count` blocks.
+    pub fn prepare_runtime(&self, block_count: u64) -> &Handle {
+        if let Some(factory) = self.shared.worker_factory.get()
+            && Scheduler::is_long_stream(block_count)
+        {
+            self.shared.workers.get_or_init(factory);
+        }
+        self.shared.get_runtime()
+    }
+
+    /// Makes a short stream wait at least `delay` for one holder before it tries others.
+    pub fn set_hedge_delay(&self, delay: Duration) {
+        self.shared.state.lock().scheduler.set_hedge_delay(delay);
     }
 
     /// Opens a stream that will have about `block_count` blocks. If `is_prefetch`, they only enter
@@ -102,12 +138,13 @@ impl Exchange {
         is_prefetch: bool,
         locator: Locator,
     ) -> BlockStream {
+        let runtime = self.prepare_runtime(block_count);
         let (sender, events) = mpsc::unbounded_channel();
         let mut state = self.shared.state.lock();
         if let Some(address) =
             state.share_address.take_if(|_| Scheduler::is_long_stream(block_count))
         {
-            let _runtime = self.shared.runtime.enter();
+            let _runtime = runtime.enter();
             match start_sharing(&self.shared, address) {
                 Ok((bound_address, task)) => {
                     state.scheduler.set_share_address(bound_address);
@@ -202,11 +239,15 @@ impl Exchange {
 }
 
 impl SharedExchange {
+    fn get_runtime(&self) -> &Handle {
+        self.workers.get().and_then(Option::as_ref).unwrap_or(&self.runtime)
+    }
+
     pub(crate) fn spawn_task(
         &self,
         task: impl Future<Output = ()> + Send + 'static,
     ) -> AbortOnDropHandle<()> {
-        AbortOnDropHandle::new(self.runtime.spawn(task))
+        AbortOnDropHandle::new(self.get_runtime().spawn(task))
     }
 
     pub(crate) fn inspect_scheduler<T>(&self, inspect: impl FnOnce(&Scheduler) -> T) -> T {
@@ -289,8 +330,7 @@ async fn run_timer(exchange: Weak<SharedExchange>, wakeup: Arc<Notify>) {
         }
         let deadline = shared.state.lock().timer_deadline;
         drop(shared);
-        let delay =
-            deadline.map_or(std::time::Duration::MAX, |deadline| deadline - BootTime::now());
+        let delay = deadline.map_or(Duration::MAX, |deadline| deadline - BootTime::now());
         let _ = tokio::time::timeout(delay, wakeup.notified()).await;
     }
 }

@@ -19,7 +19,7 @@ mod subscription;
 mod tracker;
 
 pub use block::{Block, BlockId, DeliveredBlock, Origin};
-pub use exchange::{BlockStream, Exchange, ExchangeConfig, Locator, StreamEvent};
+pub use exchange::{BlockStream, Exchange, ExchangeConfig, Locator, StreamEvent, WorkerFactory};
 pub use scheduler::{Extent, MAX_READ_AHEAD_BLOCKS};
 pub use server::*;
 pub use source_connection::receive_block;

@@ -12,6 +12,7 @@ mod connection;
 mod credential;
 mod credential_check;
 mod descriptors;
+mod host_socket;
 mod key_exchange;
 mod listener;
 mod network;
@@ -36,6 +37,7 @@ pub use connection::{
 pub use credential::{Credential, CredentialError, EXPIRY_WARNING_PERIOD, write_private_file};
 pub use credential_check::CredentialCheck;
 pub use descriptors::prepare_descriptor_table;
+pub use host_socket::{HostConnection, HostDial, HostListener, HostService, get_host_id};
 pub use listener::{
     Listener, MAX_CLIENT_CONNECTIONS, MAX_PEER_CONNECTIONS, MAX_PENDING_HANDSHAKES,
 };

@@ -42,6 +42,9 @@ const QUEUED_NOTICE_THRESHOLD: usize = 8;
 const CLIENT_HELLO_PEEK_BYTES: usize = 512;
 /// The end of the ALPN name of [`ConnectionKind::Control`].
 const CONTROL_PROTOCOL_SUFFIX: &[u8] = b"/control";
+/// A peer that dials a [`ConnectionKind::Client`] connection offers this ALPN name too, which is never
+/// selected. It relays for clients that have already waited, so its handshake has a queue of its own.
+pub(crate) const RELAY_MARKER: &[u8] = b"heronfs/relaying";
 
 const LISTEN_BACKLOG: u32 = 4096;
 const ACCEPTED_QUEUE_LENGTH: usize = 64;
@@ -59,6 +62,7 @@ struct Acceptor {
     network: Network,
     connections: mpsc::Sender<Connection>,
     handshake_starts: Semaphore,
+    relay_handshake_starts: Semaphore,
     user_call_permits: Arc<Semaphore>,
     user_data_permits: Arc<Semaphore>,
     peer_permits: Arc<Semaphore>,
@@ -83,6 +87,7 @@ impl Listener {
             network,
             connections: sender,
             handshake_starts: Semaphore::new(HANDSHAKES_PER_ROUND),
+            relay_handshake_starts: Semaphore::new(HANDSHAKES_PER_ROUND),
             user_call_permits: Arc::new(Semaphore::new(MAX_CLIENT_CONNECTIONS)),
             user_data_permits: Arc::new(Semaphore::new(MAX_CLIENT_CONNECTIONS)),
             peer_permits: Arc::new(Semaphore::new(MAX_PEER_CONNECTIONS)),
@@ -169,12 +174,14 @@ impl Acceptor {
         let mut hello = [0; CLIENT_HELLO_PEEK_BYTES];
         let length = timeout(HANDSHAKE_TIMEOUT, socket.peek(&mut hello)).await??;
         // The ALPN name is not authenticated, and decides only the order.
-        let mut substrings = hello[..length].windows(CONTROL_PROTOCOL_SUFFIX.len());
-        if substrings.any(|bytes| bytes == CONTROL_PROTOCOL_SUFFIX) {
+        let contains = |name: &[u8]| hello[..length].windows(name.len()).any(|bytes| bytes == name);
+        if contains(CONTROL_PROTOCOL_SUFFIX) {
             return Ok(());
         }
         *waiting_since.lock() = None;
-        let _permit = self.handshake_starts.acquire().await;
+        let is_relay = contains(RELAY_MARKER);
+        let starts = if is_relay { &self.relay_handshake_starts } else { &self.handshake_starts };
+        let _permit = starts.acquire().await;
         tokio::task::yield_now().await;
         *waiting_since.lock() = Some(Instant::now());
         match socket.ready(Interest::READABLE).await?.is_read_closed() {

@@ -16,7 +16,7 @@ use tokio::time::timeout;
 
 use crate::connection::{Connection, ConnectionKind};
 use crate::credential::{Credential, CredentialError};
-use crate::listener::Listener;
+use crate::listener::{Listener, RELAY_MARKER};
 use crate::tls::{
     accept_tls, build_configs, connect_tls, describe_rejection, is_protocol_mismatch,
 };
@@ -202,13 +202,18 @@ impl Network {
         on_tcp_connected: impl FnOnce(),
         on_queued: impl Fn(),
     ) -> Result<Connection, ConnectError> {
+        tracing::debug!(%address, ?kind, "dialing");
         // Boxed, because the TLS state would add kilobytes to the future of every caller.
         let connect = Box::pin(async {
             let socket =
                 prepare_socket(timeout(CONNECT_TIMEOUT, TcpStream::connect(address)).await??)?;
             on_tcp_connected();
             let config = self.0.client_config.clone();
-            let handshake = connect_tls(config, socket, address.ip(), kind.to_alpn(), on_queued);
+            let mut protocols = vec![kind.to_alpn()];
+            if kind == ConnectionKind::Client && self.identity().role == Role::Peer {
+                protocols.push(RELAY_MARKER.to_vec());
+            }
+            let handshake = connect_tls(config, socket, address.ip(), protocols, on_queued);
             let handshake = timeout(HANDSHAKE_TIMEOUT, handshake).await??;
             Connection::new(handshake, address, self.0.trust_store.revocations.clone())
         });

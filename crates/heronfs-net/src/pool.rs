@@ -3,6 +3,7 @@
 mod call_window;
 mod driver;
 mod feature_levels;
+mod host_link;
 mod link;
 mod wire;
 
@@ -23,11 +24,13 @@ use tokio_util::sync::{CancellationToken, DropGuard};
 
 pub use self::call_window::CallWindows;
 use self::driver::LinkDriver;
+use self::host_link::HOST_PEER_ADDRESS;
 use self::link::Link;
 pub use self::link::{MAX_CALLS_PER_CONNECTION, Responder};
 use self::wire::Frame;
 pub use self::wire::{MAX_CONTROL_MESSAGE_BYTES, MAX_REASSEMBLY_BYTES, MAX_USER_MESSAGE_BYTES};
 use crate::connection::{Connection, ConnectionKind};
+use crate::host_socket::{HostDial, HostService};
 use crate::network::Network;
 
 /// While this many events are unread, the pool stops reading its sockets.
@@ -221,6 +224,12 @@ impl ControlPool {
         {
             return link.clone();
         }
+        if target.peer_id.is_some()
+            && let Some(link) = links.get(&HOST_PEER_ADDRESS.into())
+            && link.lock_state().host_peer_id == target.peer_id
+        {
+            return link.clone();
+        }
         if self.state.kind == ConnectionKind::Client {
             close_oldest_idle_links(&mut links, Self::get_connection_limit() - 1);
         }
@@ -234,7 +243,12 @@ impl ControlPool {
         links.insert(target, link.clone());
         drop(links);
         let driver = LinkDriver { pool: self.state.clone(), link: link.clone() };
-        self.spawn_driver(link.clone(), driver.dial_and_serve(target));
+        if target == HOST_PEER_ADDRESS.into() {
+            let dial = HostDial::start(self.network(), HostService::Calls);
+            self.spawn_driver(link.clone(), driver.finish_host_dial(dial));
+        } else {
+            self.spawn_driver(link.clone(), driver.dial_and_serve(target));
+        }
         link
     }
 

@@ -431,7 +431,12 @@ impl Procedure for IndexCall {
                 self.router.set_voters(now, self.key, voters);
                 return self.handle_answer(now, call, response);
             }
-            Ok(_) | Err(CallError::Rejected(_)) if call.target.peer_id.is_none() => {
+            Ok(_) if call.target.peer_id.is_none() => {
+                // The lookup of the voters then uses this connection, and waits if it is slow.
+                self.router.record_answer(now, call, self.class, self.key);
+                return self.abandon_relays(now);
+            }
+            Err(CallError::Rejected(_)) if call.target.peer_id.is_none() => {
                 return self.abandon_relays(now);
             }
             Ok(Response::Index(response)) => match response.result {

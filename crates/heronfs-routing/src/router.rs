@@ -23,8 +23,8 @@ const MAX_CONTACT_COUNT: usize = 256;
 const MAX_GROUP_COUNT: usize = 256;
 /// A reply or a failure determines a contact's [`Health`] for this long.
 const HEALTH_LIFETIME: Duration = Duration::from_secs(20);
-/// A peer that has queued a handshake counts as busy for this long.
-const QUEUED_NOTICE_LIFETIME: Duration = Duration::from_secs(3);
+/// A peer that has queued a handshake counts as busy for this long, the timeout of a handshake.
+const QUEUED_NOTICE_LIFETIME: Duration = Duration::from_secs(10);
 /// A call is hedged after this multiple of the smoothed latency of its class.
 const HEDGE_LATENCY_FACTOR: u32 = 3;
 
@@ -339,6 +339,14 @@ impl Router {
     /// Returns the time after which a read of an index is late, judging by the recent ones.
     pub fn get_index_read_hedge_delay(&self) -> Duration {
         self.get_hedge_delay(CallClass::IndexRead)
+    }
+
+    /// The same for a call that needs no quorum. It follows the tentative reads, which wait for no
+    /// election, or the linearizable ones until a tentative one is answered.
+    pub fn get_peer_hedge_delay(&self) -> Duration {
+        let class = CallClass::TentativeIndexRead;
+        let has_sample = self.lock_state().latencies[class as usize].is_some();
+        self.get_hedge_delay(if has_sample { class } else { CallClass::IndexRead })
     }
 
     pub(crate) fn get_hedge_delay(&self, class: CallClass) -> Duration {

@@ -1,29 +1,31 @@
 //! Opens connections to the cache on this host, and keeps idle ones for reuse.
 
 use std::io;
-use std::os::unix::net::UnixStream as StdUnixStream;
 use std::sync::{Arc, Weak};
 use std::time::Duration;
 
-use heronfs_net::Network;
-use heronfs_proto::{BootTime, Contact};
+use heronfs_net::{HostDial, HostService, Network};
+use heronfs_proto::BootTime;
 use parking_lot::Mutex;
 use tokio::net::UnixStream;
+use tokio::time::timeout;
+use tokio_util::task::AbortOnDropHandle;
 
 use crate::HostCache;
-use crate::handshake::{authenticate_peer, connect_socket};
 use crate::protocol::IDLE_TIMEOUT;
 
 /// A connection is not used after this much idle time, because the server closes it soon.
 pub(super) const MAX_IDLE_TIME: Duration = IDLE_TIMEOUT.saturating_sub(Duration::from_secs(1));
+/// A paused peer still accepts connections, so each new process loses this much time to it.
+const GREETING_TIMEOUT: Duration = Duration::from_millis(300);
 const MAX_IDLE_CONNECTIONS: usize = 128;
 /// After the cache has not answered, new streams are direct for this long.
 const RETRY_DELAY: Duration = Duration::from_secs(5);
+/// A refused connection is not repeated for this long, because each small read would pay for one.
+const ABSENCE_LIFETIME: Duration = Duration::from_millis(100);
 
 pub(super) struct Connection {
     pub socket: UnixStream,
-    /// `None` for a private cache.
-    pub peer: Option<Contact>,
     /// The time of the latest reply.
     pub used_at: BootTime,
 }
@@ -31,14 +33,21 @@ pub(super) struct Connection {
 /// A connection that may still need its handshake.
 pub(super) enum Dial {
     Idle(Connection),
-    Peer(StdUnixStream),
+    Peer(HostDial),
+    /// The handshake runs as a task.
+    Started(AbortOnDropHandle<io::Result<UnixStream>>),
     Private(Arc<HostCache>),
 }
 
 #[derive(Default)]
 struct State {
     idle_connections: Vec<Connection>,
+    /// The result of [`Connector::preconnect`], and its time.
+    first_dial: Option<(Dial, BootTime)>,
+    has_dialed: bool,
     retry_at: BootTime,
+    /// Until this time the host is assumed to have no peer.
+    absent_until: BootTime,
     private_cache: Weak<HostCache>,
 }
 
@@ -57,12 +66,30 @@ impl Connector {
         self.state.lock().private_cache = Arc::downgrade(cache);
     }
 
+    pub fn preconnect(&self) {
+        let mut state = self.state.lock();
+        if self.is_enabled
+            && !std::mem::replace(&mut state.has_dialed, true)
+            && let Ok(dial) = HostDial::start(&self.network, HostService::Cache)
+        {
+            let network = self.network.clone();
+            let task = tokio::spawn(async move { finish_handshake(&network, dial).await });
+            state.first_dial = Some((Dial::Started(AbortOnDropHandle::new(task)), BootTime::now()));
+        }
+    }
+
     /// Fails at once if this host has no cache.
     pub fn dial(&self) -> io::Result<Dial> {
         if !self.is_enabled {
             return Err(io::Error::other("this client's cache-size is 0"));
         }
         let (now, mut state) = (BootTime::now(), self.state.lock());
+        state.has_dialed = true;
+        if let Some((dial, dialed_at)) = state.first_dial.take()
+            && now - dialed_at < MAX_IDLE_TIME
+        {
+            return Ok(dial);
+        }
         state.idle_connections.retain(|connection| now - connection.used_at < MAX_IDLE_TIME);
         if let Some(connection) = state.idle_connections.pop() {
             return Ok(Dial::Idle(connection));
@@ -70,25 +97,27 @@ impl Connector {
         if now < state.retry_at {
             return Err(io::ErrorKind::TimedOut.into());
         }
-        (connect_socket(&self.network).map(Dial::Peer))
-            .or_else(|error| state.private_cache.upgrade().map(Dial::Private).ok_or(error))
+        let mut dial = Err(io::ErrorKind::ConnectionRefused.into());
+        if state.absent_until <= now {
+            dial = HostDial::start(&self.network, HostService::Cache).map(Dial::Peer);
+            state.absent_until = if dial.is_ok() { now } else { now + ABSENCE_LIFETIME };
+        }
+        dial.or_else(|error| state.private_cache.upgrade().map(Dial::Private).ok_or(error))
     }
 
     pub async fn finish_dial(&self, dial: Dial) -> io::Result<Connection> {
-        let (socket, peer) = match dial {
+        let result = match dial {
             Dial::Idle(connection) => return Ok(connection),
-            Dial::Peer(socket) => {
-                let mut socket = UnixStream::from_std(socket)?;
-                let peer = authenticate_peer(&self.network, &mut socket).await;
-                (socket, Some(peer.inspect_err(|error| self.report_failure(error))?))
-            }
+            Dial::Peer(dial) => finish_handshake(&self.network, dial).await,
+            Dial::Started(task) => task.await?,
             Dial::Private(cache) => {
                 let (socket, server_socket) = UnixStream::pair()?;
                 tokio::spawn(cache.serve_client(server_socket, self.network.identity().clone()));
-                (socket, None)
+                Ok(socket)
             }
         };
-        Ok(Connection { socket, peer, used_at: BootTime::now() })
+        let socket = result.inspect_err(|error| self.report_failure(error))?;
+        Ok(Connection { socket, used_at: BootTime::now() })
     }
 
     /// Keeps `connection`, on which no stream is open and no reply is pending.
@@ -107,4 +136,8 @@ impl Connector {
             state.retry_at = BootTime::now() + RETRY_DELAY;
         }
     }
+}
+
+async fn finish_handshake(network: &Network, dial: HostDial) -> io::Result<UnixStream> {
+    Ok(timeout(GREETING_TIMEOUT, dial.finish(network)).await??.socket)
 }

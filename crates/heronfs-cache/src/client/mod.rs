@@ -14,9 +14,8 @@ use std::time::Duration;
 
 use heronfs_exchange::{Exchange, Locator, Origin};
 use heronfs_net::Network;
-use heronfs_proto::{BlobId, Capability, ChunkSize, Contact};
+use heronfs_proto::{BlobId, Capability, ChunkSize};
 use parking_lot::Mutex;
-use tokio::runtime::Handle;
 
 use self::connector::Connector;
 pub use self::stream::{CachedStream, SourceStatistics};
@@ -45,7 +44,6 @@ struct SharedState {
     exchange: Arc<Exchange>,
     connector: Connector,
     chunk_size: ChunkSize,
-    runtime: Handle,
     timeout: Duration,
     is_warming: AtomicBool,
     /// The streams that use the cache and yield their blocks.
@@ -63,14 +61,13 @@ impl Deref for CachedExchange {
 }
 
 impl CachedExchange {
-    /// Wraps `exchange` on the current tokio runtime. Unless `uses_cache`, every stream is direct.
+    /// Wraps `exchange`. Unless `uses_cache`, every stream is direct.
     /// `timeout` is the time after which the client fails a read that makes no progress.
     pub fn new(exchange: Exchange, network: Network, uses_cache: bool, timeout: Duration) -> Self {
         Self(Arc::new(SharedState {
             exchange: Arc::new(exchange),
             chunk_size: network.parameters().chunk_size,
             connector: Connector::new(network, uses_cache),
-            runtime: Handle::current(),
             timeout,
             is_warming: AtomicBool::new(false),
             consumer_count: AtomicU64::new(0),
@@ -88,13 +85,10 @@ impl CachedExchange {
         CachedStream::open(self.0.clone(), block_count, is_prefetch, locator)
     }
 
-    /// Returns the peer whose cache this host has, and keeps the connection for the next stream.
-    pub async fn find_local_peer(&self) -> Option<Contact> {
-        let connector = &self.0.connector;
-        let connection = connector.finish_dial(connector.dial().ok()?).await.ok()?;
-        let peer = connection.peer;
-        connector.release_connection(connection);
-        peer
+    /// Starts the handshake with the cache on this host, so that the first stream need not wait
+    /// for it. Only the first call has an effect.
+    pub fn preconnect(&self) {
+        self.0.connector.preconnect();
     }
 
     /// Uses `cache`, which runs in this process, whenever the host has no peer.

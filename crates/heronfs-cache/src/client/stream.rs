@@ -66,7 +66,7 @@ impl CachedStream {
                     demand: demand.clone(),
                     events: sender,
                 };
-                shared.runtime.spawn(transfer.run(dial));
+                shared.exchange.prepare_runtime(block_count).spawn(transfer.run(dial));
                 Route::Cache { demand, events }
             }
         };

@@ -3,27 +3,21 @@
 use std::collections::BTreeSet;
 use std::convert::Infallible;
 use std::io;
-use std::net::SocketAddr;
 use std::sync::Arc;
 use std::sync::atomic::Ordering;
 use std::time::Duration;
 
-use heronfs_net::CredentialCheck;
+use heronfs_net::{CredentialCheck, HostConnection, HostListener, HostService};
 use heronfs_proto::{Access, BlobId, Capability, Identity, Role};
 use socket2::SockRef;
 use tokio::io::BufReader;
 use tokio::net::UnixStream;
-use tokio::task::JoinSet;
 use tokio::time::{sleep, timeout};
 
 use super::HostCache;
 use super::stream::serve_stream;
-use crate::handshake::{authenticate_client, bind_listener};
 use crate::protocol::{IDLE_TIMEOUT, Reply, Request, read_frame, write_frame};
 
-/// A further client reads without the cache.
-const MAX_CONNECTIONS: usize = 1024;
-const RETRY_DELAY: Duration = Duration::from_secs(1);
 /// Holds a whole batch, unless `net.core.wmem_max` is lower.
 const SEND_BUFFER_BYTES: usize = 1 << 20;
 const CREDENTIAL_CHECK_INTERVAL: Duration = Duration::from_secs(1);
@@ -37,48 +31,17 @@ async fn wait_for_invalid_credential(mut check: CredentialCheck) {
 
 impl HostCache {
     /// Serves the clients on this host until the future is dropped. Of several peers on one host,
-    /// one does that at a time. `address` is where this peer accepts control connections.
-    pub async fn serve_host(self: Arc<Self>, address: SocketAddr) {
-        let mut binding = bind_listener(&self.network);
-        if let Err(error) = &binding {
-            tracing::info!(%error, "cannot bind this host's cache socket; retrying");
-        }
-        let listener = loop {
-            match binding {
-                Ok(listener) => break listener,
-                Err(_) => sleep(RETRY_DELAY).await,
-            }
-            binding = bind_listener(&self.network);
-        };
+    /// one does that at a time.
+    pub async fn serve_host(self: Arc<Self>) {
+        let listener = HostListener::bind(&self.network, HostService::Cache).await;
         self.is_serving_host.store(true, Ordering::Relaxed);
-        let mut sessions = JoinSet::new();
-        loop {
-            let accepted = tokio::select! {
-                accepted = listener.accept() => accepted,
-                Some(_) = sessions.join_next() => continue,
-            };
-            match accepted {
-                Ok((socket, _)) if sessions.len() < MAX_CONNECTIONS => {
-                    sessions.spawn(self.clone().authenticate_and_serve(socket, address));
-                }
-                Ok(_) => {}
-                Err(error) => {
-                    tracing::warn!(%error, "cannot accept a connection to the cache");
-                    sleep(RETRY_DELAY).await;
-                }
+        let serve_connection = async move |HostConnection { socket, remote, credential_check }| {
+            tokio::select! {
+                () = self.serve_client(socket, remote) => {}
+                () = wait_for_invalid_credential(credential_check) => {}
             }
-        }
-    }
-
-    async fn authenticate_and_serve(self: Arc<Self>, mut socket: UnixStream, address: SocketAddr) {
-        let handshake = authenticate_client(&self.network, &mut socket, address);
-        match timeout(IDLE_TIMEOUT, handshake).await.unwrap_or_else(|error| Err(error.into())) {
-            Ok((client, check)) => tokio::select! {
-                () = self.serve_client(socket, client) => {}
-                () = wait_for_invalid_credential(check) => {}
-            },
-            Err(error) => tracing::debug!(%error, "refused a connection to the cache"),
-        }
+        };
+        match listener.serve_clients(serve_connection).await {}
     }
 
     /// Answers the requests of `client` on `socket` until it closes, fails or is idle.
@@ -162,10 +125,9 @@ impl HostCache {
 mod tests {
     use futures::future::BoxFuture;
     use heronfs_exchange::{Exchange, ExchangeConfig, Locator};
-    use heronfs_net::{ControlPool, Network};
+    use heronfs_net::{ControlPool, HostDial, Network};
 
     use super::*;
-    use crate::handshake::{authenticate_peer, connect_socket};
     use crate::{CacheConfig, Host};
 
     struct OfflineHost;
@@ -193,15 +155,15 @@ mod tests {
         let directory = parent.path().join("cache");
         let config = CacheConfig { directory, size_bytes: None, reserve_bytes: 0 };
         let cache = HostCache::open(&config, peer, exchange, OfflineHost).unwrap();
-        tokio::spawn(cache.serve_host(([127, 0, 0, 1], 1).into()));
+        tokio::spawn(cache.serve_host());
         tokio::task::yield_now().await;
 
         let validity = Duration::from_secs(4);
         let credential =
             cluster.admin.issue_with_validity(Role::User, "visitor", validity).unwrap();
         let user = Network::new(&credential).unwrap();
-        let mut socket = UnixStream::from_std(connect_socket(&user).unwrap()).unwrap();
-        authenticate_peer(&user, &mut socket).await.unwrap();
+        let dial = HostDial::start(&user, HostService::Cache).unwrap();
+        let mut socket = dial.finish(&user).await.unwrap().socket;
         let request_until_closed = async {
             while write_frame(&mut socket, &Request::GetStatus).await.is_ok()
                 && read_frame::<Reply>(&mut socket).await.is_ok()

@@ -128,7 +128,7 @@ impl Cluster {
             start_listener(&self.network, move |it| served_cache.clone().serve_reader(it));
         exchange.set_cache_address(address);
         tokio::spawn(cache.clone().run());
-        tokio::spawn(cache.serve_host(address));
+        tokio::spawn(cache.serve_host());
         drop(context);
         peer.run_step();
     }

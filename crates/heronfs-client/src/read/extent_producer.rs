@@ -62,6 +62,8 @@ impl ExtentProducer {
         let block_count =
             unpushed.iter().map(|range| (range.end - range.start).div_ceil(BLOCK_LENGTH)).sum();
         let locator = create_locator(version.client.clone());
+        let hedge_delay = version.client.router().get_peer_hedge_delay();
+        version.client.exchange().set_hedge_delay(hedge_delay);
         let blocks = version.client.exchange().open_stream(block_count, is_prefetch, locator);
         let pushed = VecDeque::new();
         Self {

@@ -16,7 +16,7 @@ use std::pin::pin;
 use std::time::Duration;
 
 use heronfs_cache::CachedExchange;
-use heronfs_exchange::{Exchange, ExchangeConfig};
+use heronfs_exchange::{Exchange, ExchangeConfig, WorkerFactory};
 use heronfs_net::ControlPool;
 use heronfs_proto::BootTime;
 use heronfs_proto::index::{Consistency, Entry, IndexRequest, NodeId, Query, Reply, VersionId};
@@ -72,6 +72,12 @@ impl Client {
         self.exchange().reduce_cache();
     }
 
+    /// For a client on a runtime with one thread: at the first read of 4 MiB or more, calls `factory`
+    /// and from then on decrypts and verifies blocks on its runtime. Short reads need no threads.
+    pub fn set_worker_factory(&self, factory: WorkerFactory) {
+        self.exchange().set_worker_factory(factory);
+    }
+
     /// Pins a version of the file `path` with one linearizable read of the index.
     pub async fn open(&self, path: &RemotePath, options: OpenOptions) -> Result<File> {
         self.open_with_consistency(path, &options, Consistency::Linearizable).await
@@ -109,6 +115,7 @@ impl Client {
     /// Fetching starts on the answer of any voter, so that it overlaps an index election. The
     /// stream is returned only once a linearizable read has confirmed that version.
     pub async fn read(&self, path: &RemotePath, options: OpenOptions) -> Result<ReadStream> {
+        self.exchange().preconnect();
         let mut confirmation = pin!(self.open(path, options.clone()));
         let start_tentatively = async {
             if !options.is_short() && !self.router().list_voters(path.group_key()).is_empty() {

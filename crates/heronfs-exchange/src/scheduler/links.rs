@@ -18,6 +18,7 @@ use crate::block_set::iter_indexes;
 
 /// A short read dials one holder, because a handshake costs more than its blocks. It dials one more
 /// after this long, and after each further such interval while no holder's host has answered.
+/// If the client's calls have been slower, their hedge delay replaces it.
 const SHORT_READ_DELAY: Duration = Duration::from_millis(20);
 /// A holder that answers is only busy. More holders, or a new lookup, are tried after this long.
 const BUSY_HOLDER_DELAY: Duration = Duration::from_secs(2);
@@ -151,7 +152,7 @@ impl Scheduler {
     /// Looks up and dials the holders of a stream's segments, and informs its swarm.
     pub(super) fn maintain_links(&mut self, now: BootTime, stream_id: StreamId) {
         let stream = &self.streams[&stream_id];
-        let is_long = stream.is_long;
+        let (is_long, dial_delay) = (stream.is_long, SHORT_READ_DELAY.max(self.hedge_delay));
         let fetches: Vec<_> = (stream.fetches.iter())
             .map(|fetch| (fetch.extent.segment_id, iter_indexes(fetch.needed.iter_words()).next()))
             .collect();
@@ -161,12 +162,12 @@ impl Scheduler {
             let has_live_holder = self.has_live_holder(now, blob_id, first_index);
             self.locate_segment(now, stream_id, segment_id, index == 0, has_live_holder);
             let age = now - self.blobs[&blob_id].segments[&segment_id.index].located_at;
-            let holder_count = match (is_long, has_live_holder && age >= SHORT_READ_DELAY) {
+            let holder_count = match (is_long, has_live_holder && age >= dial_delay) {
                 (true, _) => usize::MAX,
                 (false, true) => {
                     2 + (1.0 + age.div_duration_f64(BUSY_HOLDER_DELAY)).log2() as usize
                 }
-                (false, false) => 1 + age.div_duration_f64(SHORT_READ_DELAY) as usize,
+                (false, false) => 1 + age.div_duration_f64(dial_delay) as usize,
             };
             self.dial_holders(now, segment_id, first_index, holder_count);
             if is_long && previous_blob_id.replace(blob_id) != Some(blob_id) {
@@ -199,13 +200,14 @@ impl Scheduler {
         is_first: bool,
         has_live_holder: bool,
     ) {
+        let min_delay = self.hedge_delay * 2 * u32::from(!self.streams[&stream_id].is_long);
         let blob = self.blobs.get_mut(&id.blob_id).expect("a fetch keeps its blob");
         let segment = blob.segments.get_mut(&id.index).expect("a fetch keeps its segment");
         let is_retry = segment.lookup_count > 0 || !segment.holders.is_empty();
         let doublings = segment.lookup_count.saturating_sub(1).min(MAX_LOOKUP_RETRY_DOUBLINGS);
         let retry_delay = LOOKUP_RETRY_DELAY * (1 << doublings) + self.window.typical_latency() * 2;
-        let retry_delay =
-            retry_delay + BUSY_HOLDER_DELAY * (u32::from(has_live_holder) << doublings);
+        let retry_delay = retry_delay.max(min_delay)
+            + BUSY_HOLDER_DELAY * (u32::from(has_live_holder) << doublings);
         let may_retry =
             (is_first || segment.holders.is_empty()) && now - segment.progress_at > retry_delay;
         if !segment.is_locating && (!is_retry || may_retry) {

@@ -87,6 +87,8 @@ pub struct Scheduler {
     source_ids: BTreeMap<Target, SourceId>,
     /// Bounds the connections that are kept only for later reads.
     idle_connection_limit: usize,
+    /// The lower bound on the delays after which a short stream tries other holders.
+    hedge_delay: Duration,
     /// The targets that failed, and when each may be tried again.
     retry_times: BTreeMap<Target, BootTime>,
     window: Window,
@@ -116,6 +118,7 @@ impl Scheduler {
             sources: BTreeMap::new(),
             source_ids: BTreeMap::new(),
             idle_connection_limit: usize::MAX,
+            hedge_delay: Duration::ZERO,
             retry_times: BTreeMap::new(),
             window: Window::new(),
             window_request_count: 0,
@@ -142,6 +145,11 @@ impl Scheduler {
 
     pub(crate) fn with_idle_connection_limit(self, idle_connection_limit: usize) -> Self {
         Self { idle_connection_limit, ..self }
+    }
+
+    /// Sets the time after which a call to the cluster's peers is late, judging by recent ones.
+    pub fn set_hedge_delay(&mut self, delay: Duration) {
+        self.hedge_delay = delay;
     }
 
     pub fn set_share_address(&mut self, address: std::net::SocketAddr) {

@@ -349,3 +349,35 @@ fn stalled_streams_stay_within_the_read_ahead_and_resume() {
     }
     assert!(scenario.output == scenario.content);
 }
+
+#[test]
+fn short_read_waits_for_its_first_holder_as_long_as_the_client_waited_for_its_calls() {
+    for (hedge_millis, expected_millis) in [(0, 20), (800, 800)] {
+        let mut scheduler = Scheduler::new(CHUNK_SIZE, String::new(), 1);
+        scheduler.set_hedge_delay(Duration::from_millis(hedge_millis));
+        let (stream_id, mut now) = (scheduler.open_stream(1), BootTime::ZERO);
+        let (chunk_hashes, capability) = (vec![hash_block(0, &[1])], Capability::default());
+        let extent = Extent {
+            segment_id: SEGMENT_ID,
+            blob_length: 1,
+            blocks: 0..1,
+            chunk_hashes,
+            capability,
+        };
+        scheduler.push_extent(now, stream_id, extent);
+        scheduler.advance_stream(now, stream_id, 0, 1);
+        let holders = (0..6_u16).map(|port| {
+            let address = SocketAddr::from(([10, 0, 0, 1], port));
+            let contact = Contact { peer_id: PeerId(port.into()), address };
+            Holder { contact, zone: String::new(), held: 1 }
+        });
+        scheduler.handle_holders(now, SEGMENT_ID, holders.collect());
+        let first_outputs = Vec::from_iter(std::iter::from_fn(|| scheduler.poll_output()));
+        assert!(matches!(first_outputs[..], [Output::Locate { .. }, Output::Connect(..)]));
+        while scheduler.poll_output().is_none() {
+            now += Duration::from_millis(10);
+            scheduler.handle_timeout(now);
+        }
+        assert_eq!(now - BootTime::ZERO, Duration::from_millis(expected_millis));
+    }
+}

@@ -9,13 +9,13 @@ use heronfs_proto::control::{CallError, Target};
 use heronfs_proto::{BootTime, Contact, FeatureLevel, Identity, Role};
 use heronfs_routing::ConnectionState;
 use socket2::{SockRef, TcpKeepalive};
-use tokio::io::AsyncWriteExt;
+use tokio::io::{AsyncRead, AsyncWrite, AsyncWriteExt};
 use tokio::time::{Instant, MissedTickBehavior, interval_at, timeout};
 
 use super::link::{Link, Responder};
 use super::wire::{Frame, FrameReader, UnknownFrame, encode_levels_fragment};
 use super::{ControlEvent, PoolState};
-use crate::connection::{Connection, ConnectionReader, ConnectionWriter};
+use crate::connection::Connection;
 use crate::tls::describe_rejection;
 
 /// The kernel closes a connection whose data stays unacknowledged for this long. The next message
@@ -31,6 +31,9 @@ const MAX_UNSENT_SOCKET_BYTES: u32 = 16 << 10;
 const IDLE_TIMEOUT: Duration = Duration::from_secs(60);
 const IDLE_CHECK_INTERVAL: Duration = Duration::from_secs(15);
 const CLOSE_TIMEOUT: Duration = Duration::from_secs(1);
+
+type Reader = dyn AsyncRead + Send + Unpin;
+type Writer = dyn AsyncWrite + Send + Unpin;
 
 pub(super) struct LinkDriver {
     pub pool: Arc<PoolState>,
@@ -77,20 +80,9 @@ impl LinkDriver {
         if let Err(error) = connection.with_socket(configure_socket) {
             tracing::debug!(%error, "cannot set the options of a control connection");
         }
-        let (reader, mut writer) = connection.into_split();
-        let result = {
-            let receive = self.receive_frames(reader, &remote, remote_address, &mut contact);
-            tokio::pin!(receive);
-            tokio::select! {
-                result = &mut receive => result,
-                // Frames that have already arrived, or a refusal that names the cause, come first.
-                error = self.send_frames(&mut writer, remote.role) => {
-                    timeout(CLOSE_TIMEOUT, receive).await.unwrap_or(Err(error))
-                }
-                () = self.wait_until_idle() => Ok(()),
-                () = self.link.close_requested.notified() => Ok(()),
-            }
-        };
+        let (mut reader, mut writer) = connection.into_split();
+        let socket = (&mut reader as _, &mut writer as _);
+        let result = self.exchange_frames(socket, &remote, remote_address, &mut contact).await;
         let was_registered =
             contact.is_some_and(|contact| self.pool.unregister_link(contact.into(), &self.link));
         let Err(error) = result else {
@@ -114,7 +106,28 @@ impl LinkDriver {
         }
     }
 
-    async fn send_frames(&self, writer: &mut ConnectionWriter, remote_role: Role) -> io::Error {
+    /// Sends and receives until the connection fails, is closed or is idle.
+    pub async fn exchange_frames(
+        &self,
+        (reader, writer): (&mut Reader, &mut Writer),
+        remote: &Identity,
+        remote_address: SocketAddr,
+        contact: &mut Option<Contact>,
+    ) -> io::Result<()> {
+        let receive = self.receive_frames(reader, remote, remote_address, contact);
+        tokio::pin!(receive);
+        tokio::select! {
+            result = &mut receive => result,
+            // Frames that have already arrived, or a refusal that names the cause, come first.
+            error = self.send_frames(writer, remote.role) => {
+                timeout(CLOSE_TIMEOUT, receive).await.unwrap_or(Err(error))
+            }
+            () = self.wait_until_idle() => Ok(()),
+            () = self.link.close_requested.notified() => Ok(()),
+        }
+    }
+
+    async fn send_frames(&self, writer: &mut Writer, remote_role: Role) -> io::Error {
         let network = &self.pool.network;
         let is_between_peers = remote_role == Role::Peer && network.identity().role == Role::Peer;
         let mut sent_levels = None;
@@ -135,7 +148,7 @@ impl LinkDriver {
 
     async fn receive_frames(
         &self,
-        reader: ConnectionReader,
+        reader: &mut Reader,
         remote: &Identity,
         remote_address: SocketAddr,
         contact: &mut Option<Contact>,

@@ -4,8 +4,8 @@ use std::collections::HashMap;
 use std::sync::Arc;
 use std::time::Duration;
 
-use heronfs_proto::BootTime;
 use heronfs_proto::control::{CallError, Request, Response};
+use heronfs_proto::{BootTime, PeerId};
 use heronfs_routing::ConnectionState;
 use parking_lot::{Mutex, MutexGuard};
 use tokio::sync::{Notify, oneshot};
@@ -32,6 +32,8 @@ pub(super) struct LinkState {
     pub last_sent: Instant,
     pub last_received: Option<Instant>,
     pub connection_state: ConnectionState,
+    /// The remote peer, once the handshake on the socket of this host is complete.
+    pub host_peer_id: Option<PeerId>,
     windows: CallWindows,
     outbound_calls: HashMap<u64, oneshot::Sender<CallResult>>,
     inbound_call_count: usize,
@@ -56,6 +58,7 @@ impl Link {
             last_sent: now,
             last_received: None,
             connection_state: ConnectionState::Dialing,
+            host_peer_id: None,
             windows: CallWindows::default(),
             outbound_calls: HashMap::new(),
             inbound_call_count: 0,

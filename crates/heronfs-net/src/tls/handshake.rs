@@ -72,16 +72,15 @@ macro_rules! implement_endpoint {
 implement_endpoint!(UnbufferedClientConnection, ClientConnectionData, KeySchedule::Client);
 implement_endpoint!(UnbufferedServerConnection, ServerConnectionData, KeySchedule::Server);
 
-/// Performs the client's handshake, and offers only `protocol`.
+/// Performs the client's handshake, and offers only `protocols`.
 pub(crate) async fn connect_tls(
     config: Arc<ClientConfig>,
     socket: TcpStream,
     server_ip: IpAddr,
-    protocol: Vec<u8>,
+    protocols: Vec<Vec<u8>>,
     on_queued: impl Fn(),
 ) -> io::Result<Handshake> {
-    let client =
-        UnbufferedClientConnection::new_with_alpn(config, server_ip.into(), vec![protocol]);
+    let client = UnbufferedClientConnection::new_with_alpn(config, server_ip.into(), protocols);
     run_handshake(client.map_err(convert_error)?, socket, Duration::ZERO, on_queued).await
 }
 

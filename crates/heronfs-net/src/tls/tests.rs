@@ -49,7 +49,7 @@ async fn connect_rustls_client() -> (client::TlsStream<TcpStream>, TlsStream) {
 
 async fn connect_client(config: ClientConfig, socket: TcpStream) -> TlsStream {
     let (address, protocol) = (Ipv4Addr::LOCALHOST.into(), ConnectionKind::Read.to_alpn());
-    connect_tls(Arc::new(config), socket, address, protocol, || ()).await.unwrap().stream
+    connect_tls(Arc::new(config), socket, address, vec![protocol], || ()).await.unwrap().stream
 }
 
 async fn get_write_error(stream: &mut TlsStream) -> io::Error {

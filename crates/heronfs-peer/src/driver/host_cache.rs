@@ -1,6 +1,6 @@
 //! Runs the cache of this peer's host.
 
-use std::net::{Ipv4Addr, SocketAddr};
+use std::net::SocketAddr;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -62,12 +62,8 @@ pub(super) fn start_cache(
     let cache = HostCache::open(&cache_config, network, exchange, host)
         .inspect_err(|error| tracing::warn!(%path, %error, "cannot open the cache; it is off"))
         .ok()?;
-    let mut local_address = bound_address;
-    if local_address.ip().is_unspecified() {
-        local_address.set_ip(Ipv4Addr::LOCALHOST.into());
-    }
     tokio::spawn(cache.clone().run());
-    tokio::spawn(cache.clone().serve_host(local_address));
+    tokio::spawn(cache.clone().serve_host());
     Some(cache)
 }
 

@@ -206,6 +206,10 @@ async fn run_peer(
     let cache =
         host_cache::start_cache(&config, plane.clone(), service.share_routes(), bound_address);
     drop(bulk_context);
+    // The peers of a cluster on loopback stand for separate hosts, and share its clients as seeds.
+    if !bound_address.ip().is_loopback() || cache.is_some() {
+        clients.spawn(client_pool.clone().serve_host());
+    }
     let servers = Arc::new(BulkServers::new(plane.clone(), cache, config.is_sharing));
     if let Some(address) = config.metrics_address {
         let binding = tokio::net::TcpListener::bind(address).await;

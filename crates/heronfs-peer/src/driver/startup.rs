@@ -123,7 +123,7 @@ impl Resources {
         let defaults = PeerInfo::new(contact, Incarnation(rand::random()));
         let local = PeerInfo {
             zone: config.zone.clone(),
-            host_id: heronfs_cache::get_host_id().unwrap_or(defaults.host_id),
+            host_id: heronfs_net::get_host_id().unwrap_or(defaults.host_id),
             retiring: state.is_retiring,
             used_bytes: host.used_bytes,
             capacity_bytes: host.capacity_bytes,

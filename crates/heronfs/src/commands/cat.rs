@@ -6,9 +6,10 @@ use std::os::fd::AsFd;
 use std::os::unix::fs::FileTypeExt;
 
 use clap::Args;
-use heronfs_client::OpenOptions;
+use heronfs_client::{OpenOptions, ReadStream};
 use heronfs_proto::index::VersionId;
 use heronfs_proto::path::RemotePath;
+use tokio::runtime::Handle;
 
 use super::cache::StatisticsOption;
 use crate::context::Context;
@@ -37,29 +38,33 @@ pub struct Arguments {
     statistics: StatisticsOption,
 }
 
-impl Arguments {
-    /// Returns whether the whole output fits in the pipe.
-    pub fn is_short(&self) -> bool {
-        self.length.is_some_and(|Size(length)| length <= PIPE_BYTES as u64)
-    }
-}
-
 pub async fn run(arguments: Arguments, context: &Context) -> anyhow::Result<()> {
     let Arguments { remote, offset: Size(offset), length, version, statistics } = arguments;
     let range = offset..length.map_or(u64::MAX, |length| offset.saturating_add(length.0));
     let client = context.connect().await?;
     client.expect_single_pass();
+    client.set_worker_factory(super::start_workers);
     let _report = statistics.start_report(&client, context);
     // `Stdout` would search every block for a line end.
-    let mut output = File::from(io::stdout().as_fd().try_clone_to_owned()?);
+    let output = File::from(io::stdout().as_fd().try_clone_to_owned()?);
     // This fails unless the output is a pipe, and the default size still works.
     let _ = rustix::pipe::fcntl_setpipe_size(&output, PIPE_BYTES);
     let is_pipe = output.metadata()?.file_type().is_fifo();
-    let mut stream = client.read(&remote, OpenOptions { version, range: range.clone() }).await?;
+    let stream = client.read(&remote, OpenOptions { version, range: range.clone() }).await?;
     let total_bytes = range.end.min(stream.entry().size).saturating_sub(range.start);
     // In a pipeline, a bar would overwrite the output of a later command.
     let _progress = (!is_pipe && !output.is_terminal())
         .then(|| TransferProgress::start(&client, Some(total_bytes)));
+    let copy = copy_stream(stream, output);
+    if total_bytes <= PIPE_BYTES as u64 {
+        return copy.await;
+    }
+    // A write to a full pipe blocks, and this thread has the connections that renew the lease.
+    let runtime = Handle::current();
+    tokio::task::spawn_blocking(move || runtime.block_on(copy)).await?
+}
+
+async fn copy_stream(mut stream: ReadStream, mut output: File) -> anyhow::Result<()> {
     loop {
         let blocks = stream.next_batch().await?;
         if blocks.is_empty() {

@@ -36,11 +36,11 @@ mod volume;
 mod volume_access;
 mod volume_index;
 
-use std::{mem, thread};
+use std::{io, mem, thread};
 
 use clap::Subcommand;
 pub use peer::PeerSettings;
-use tokio::runtime::Builder;
+use tokio::runtime::{Builder, Handle, Runtime};
 
 use crate::context::Context;
 
@@ -133,20 +133,17 @@ impl Command {
         matches!(self, Self::Peer(_) | Self::Mount(_) | Self::S3(_))
     }
 
-    /// Returns whether the command makes a few calls and has little output. Worker threads would
-    /// then cost more to start and to wake than they save.
-    fn is_short(&self) -> bool {
-        match self {
-            Self::Cat(arguments) => arguments.is_short(),
-            _ => matches!(self, Self::Stat(_) | Self::Mkdir(_) | Self::Mv(_)),
-        }
+    /// Returns whether the command starts without worker threads. For a few calls and little output
+    /// they cost more to start and to wake than they save.
+    fn is_single_threaded(&self) -> bool {
+        matches!(self, Self::Cat(_) | Self::Stat(_) | Self::Mkdir(_) | Self::Mv(_))
     }
 
     /// Runs the command to its end.
     pub fn run(self, context: &Context) -> anyhow::Result<()> {
         match self {
             Self::Peer(arguments) => peer::run(arguments, context),
-            command => block_on(command.is_short(), async {
+            command => block_on(command.is_single_threaded(), async {
                 let result = command.run_async(context).await;
                 context.close().await;
                 result
@@ -193,20 +190,29 @@ impl Command {
     }
 }
 
-/// Runs `command` on this thread, and unless `is_short` its tasks on worker threads. The command
-/// may then block on standard output without stalling any connection.
-fn block_on(
-    is_short: bool,
-    command: impl Future<Output = anyhow::Result<()>>,
-) -> anyhow::Result<()> {
-    heronfs_net::prepare_descriptor_table();
+fn build_runtime(is_single_threaded: bool) -> io::Result<Runtime> {
     let mut builder = Builder::new_current_thread();
-    if !is_short {
+    if !is_single_threaded {
         let core_count = thread::available_parallelism().map_or(1, usize::from);
         builder = Builder::new_multi_thread();
         builder.worker_threads(core_count.min(MAX_WORKER_THREADS));
     }
-    let runtime = builder.max_blocking_threads(MAX_BLOCKING_THREADS).enable_all().build()?;
+    builder.max_blocking_threads(MAX_BLOCKING_THREADS).enable_all().build()
+}
+
+/// Starts worker threads for a command that has started without them. They run until the exit.
+fn start_workers() -> Option<Handle> {
+    Some(Box::leak(Box::new(build_runtime(false).ok()?)).handle().clone())
+}
+
+/// Runs `command` on this thread, and unless `is_single_threaded` its tasks on worker threads. The
+/// command may then block on standard output without stalling any connection.
+fn block_on(
+    is_single_threaded: bool,
+    command: impl Future<Output = anyhow::Result<()>>,
+) -> anyhow::Result<()> {
+    heronfs_net::prepare_descriptor_table();
+    let runtime = build_runtime(is_single_threaded)?;
     let result = runtime.block_on(command);
     // The process exits next, so stopping the tasks and joining the threads would only add delay.
     mem::forget(runtime);
