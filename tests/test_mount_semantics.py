@@ -303,6 +303,10 @@ def test_user_with_read_access_cannot_open_for_writing(cluster, prefix, tmp_path
         assert (directory / "file").read_bytes() == b"content"
         with expect_errno(errno.EACCES):
             os.open(directory / "file", os.O_WRONLY)
+        cluster.run("volume", "grant", "data", prefix, "--access", "none")
+        for _ in range(2):
+            with expect_errno(errno.EACCES):
+                (directory / "file").read_bytes()
 
 
 @pytest.mark.parametrize("spool_limit", ["64KiB", "2MiB", "1GiB"])

@@ -161,11 +161,16 @@ impl FileSystem {
         }
         let (entry, file) = result.map_err(|error| match error {
             // Programs search every ancestor for names such as `.git`, and fail on `EACCES`.
-            Error::Index(IndexError::NoGrant(_)) if lookup.location.parent == ROOT_INODE => {
+            Error::Index(IndexError::NoGrant(_))
+                if !self.found_volumes.lock().contains(&path.volume) =>
+            {
                 Errno::ENOENT
             }
             error => translate_error(error),
         })?;
+        if lookup.location.parent == ROOT_INODE {
+            self.found_volumes.lock().insert(path.volume.clone());
+        }
         lookup.file = file;
         Ok(entry)
     }

@@ -13,7 +13,7 @@ mod versions;
 mod volume;
 mod write;
 
-use std::collections::HashMap;
+use std::collections::{HashMap, HashSet};
 use std::ffi::OsStr;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
@@ -53,6 +53,8 @@ pub(crate) struct FileSystem {
     expects_read: AtomicBool,
     /// Only volumes that exist have an entry.
     volumes: Mutex<HashMap<Name, (BootTime, VolumeInfo)>>,
+    /// The volumes that a lookup has found, so that the removal of a grant is reported as such.
+    found_volumes: Mutex<HashSet<Name>>,
     commits: TaskTracker,
     owner: (u32, u32),
     mounted_at: SystemTime,
@@ -89,6 +91,7 @@ impl FileSystem {
             thread_lookups: Mutex::default(),
             expects_read: AtomicBool::new(false),
             volumes: Mutex::default(),
+            found_volumes: Mutex::default(),
             commits: TaskTracker::new(),
             owner: (rustix::process::getuid().as_raw(), rustix::process::getgid().as_raw()),
             mounted_at: SystemTime::now(),
