@@ -83,3 +83,28 @@ DESCRIPTOR = {"kind": "descriptor", "opened_at": 5}
 def test_violation_is_reported(promise, valid, invalid):
     assert list(check_history([*HISTORY, valid])) == []
     assert [text.split(":")[0] for text in check_history([*HISTORY, invalid])] == [promise]
+
+
+@pytest.mark.parametrize(
+    ("is_append", "start", "fields", "expected"),
+    [
+        (True, 14, DESCRIPTOR, []),
+        (False, 14, DESCRIPTOR, ["bytes"]),
+        (True, 11, DESCRIPTOR, ["bytes"]),
+        (True, 14, DESCRIPTOR | {"opened_at": 10}, ["bytes"]),
+        (True, 14, {}, ["bytes"]),
+        (True, 32, DESCRIPTOR, ["lease"]),
+    ],
+)
+def test_only_an_open_descriptor_follows_a_rename_and_an_append(is_append, start, fields, expected):
+    target = "/data/0/b"
+    renamed = {PATH: None, target: describe_content(b"old")}
+    appended = {target: describe_content(b"old, new")}
+    history = [
+        build_write(0, b"old"),
+        build_write(8, None) | {"kind": "rename", "versions": renamed},
+        build_write(12, None) | {"versions": appended, "is_append": is_append},
+        build_write(20, None) | {"versions": {target: None}},
+        build_read(start, b"old, new", **fields),
+    ]
+    assert [text.split(":")[0] for text in check_history(history)] == expected

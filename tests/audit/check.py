@@ -27,6 +27,8 @@ class Version:
     next_start: float = math.inf
     next_end: float = math.inf
     is_renamed: bool = False
+    # The result of a rename or an append, which an open descriptor follows.
+    successor: "Version | None" = None
 
 
 def load_history(directory: Path) -> list[Record]:
@@ -40,13 +42,22 @@ def build_versions(history: list[Record]) -> dict[str, list[Version]]:
     for write in history:
         if write["type"] != "write" or write["outcome"] == "unavailable":
             continue
-        for path, content in write["versions"].items():
+        results = {path: Version(it, write["start"]) for path, it in write["versions"].items()}
+        for path, result in results.items():
             previous = versions[path][-1]
             previous.next_start = write["start"]
             previous.next_end = write["end"] if write["outcome"] == "ok" else math.inf
-            previous.is_renamed = write["kind"] == "rename" and content is None
-            versions[path].append(Version(content, write["start"]))
+            previous.is_renamed = write["kind"] == "rename" and result.content is None
+            if previous.is_renamed or write.get("is_append"):
+                (previous.successor,) = (it for it in results.values() if it.content)
+            versions[path].append(result)
     return versions
+
+
+def list_successors(version: Version, end: float) -> Iterator[Version]:
+    while version.successor and version.successor.start <= end:
+        version = version.successor
+        yield version
 
 
 def matches_version(read: Record, content: Record | None) -> bool:
@@ -98,6 +109,8 @@ def check_read(
         # The retention is 0, so a replacement during a read can end it.
         is_replaced = any(version.next_start <= read["end"] for version in candidates)
         return None if is_replaced or is_outage else "availability"
+    if read["kind"] == "descriptor":
+        candidates += [it for version in candidates for it in list_successors(version, read["end"])]
     matches = [version for version in candidates if matches_version(read, version.content)]
     if not matches:
         is_old = any(matches_version(read, version.content) for version in versions[read["path"]])

@@ -77,7 +77,11 @@ class Editor:
 
         versions = {path: describe_content(content) for path, content in changes.items()}
         record = {"type": "write", "kind": kind, "interface": interface, "versions": versions}
-        outcome = record_request(self.cluster, record, send_request)
+        is_append = kind == "edit" and all(
+            (content or b"").startswith(self.contents[path] or b"")
+            for path, content in changes.items()
+        )
+        outcome = record_request(self.cluster, record | {"is_append": is_append}, send_request)
         if outcome == "ok":
             self.contents |= changes
         return outcome in ("ok", "unavailable")
