@@ -4,7 +4,7 @@ use bytes::Bytes;
 use futures::{StreamExt, TryStreamExt, future, stream};
 use heronfs_proto::control::{Request, Response};
 use heronfs_proto::index::{Attributes, ListedEntry, Mutation, Query, Reply};
-use heronfs_proto::path::RemotePath;
+use heronfs_proto::path::{Name, RemotePath};
 use heronfs_proto::{Contact, FeatureLevel, FeatureLevels};
 
 use super::PEER_TIMEOUT;
@@ -76,30 +76,22 @@ impl Client {
         Ok(level)
     }
 
-    /// Converts what release 0.1.0 has stored, and returns the number of rewritten files. Its edits
-    /// left overwritten bytes in readable blocks, and the root group lacks the users of its volumes.
-    /// A repeat is harmless. For administrators.
-    pub async fn convert_volumes(&self) -> Result<u64> {
-        let (mut volumes, mut file_count) = (self.list_volumes(), 0);
-        while let Some(volume) = volumes.try_next().await? {
-            if !volume.is_founded {
-                continue;
-            }
-            self.register_users(&volume.name).await?;
-            let mut entries = self.list(&RemotePath::from_volume(volume.name.clone()), true);
-            while let Some(ListedEntry { entry, .. }) = entries.try_next().await? {
-                if entry.is_file() && has_partly_used_blocks(&entry) {
-                    let path = RemotePath::from_node(volume.name.clone(), entry.node_id());
-                    match self.rewrite_partly_used_blocks(&path).await {
-                        Ok(()) => file_count += 1,
-                        // Another writer's commit has the same effect.
-                        Err(error)
-                            if matches!(
-                                error.kind(),
-                                ErrorKind::Conflict | ErrorKind::NotFound
-                            ) => {}
-                        Err(error) => return Err(error),
-                    }
+    /// Converts what release 0.1.0 has stored in `volume`, and returns the number of rewritten files.
+    /// Its edits left overwritten bytes in readable blocks, and the root group lacks the users of its
+    /// volumes. A repeat is harmless. For administrators.
+    pub async fn convert_volume(&self, volume: &Name) -> Result<u64> {
+        self.register_users(volume).await?;
+        let mut entries = self.list(&RemotePath::from_volume(volume.clone()), true);
+        let mut file_count = 0;
+        while let Some(ListedEntry { entry, .. }) = entries.try_next().await? {
+            if entry.is_file() && has_partly_used_blocks(&entry) {
+                let path = RemotePath::from_node(volume.clone(), entry.node_id());
+                match self.rewrite_partly_used_blocks(&path).await {
+                    Ok(()) => file_count += 1,
+                    // Another writer's commit has the same effect.
+                    Err(error)
+                        if matches!(error.kind(), ErrorKind::Conflict | ErrorKind::NotFound) => {}
+                    Err(error) => return Err(error),
                 }
             }
         }

@@ -5,7 +5,8 @@ use std::fmt::Write;
 
 use anyhow::Context as _;
 use clap::Subcommand;
-use heronfs_client::UpgradeStatus;
+use futures::TryStreamExt;
+use heronfs_client::{Client, UpgradeStatus};
 use serde_json::json;
 
 use crate::context::Context;
@@ -25,7 +26,7 @@ pub async fn run(command: Command, context: &Context) -> anyhow::Result<()> {
         Command::Status => print_status(&client.get_upgrade_status().await?, context),
         Command::Finalize => {
             let level = client.finalize_upgrade().await?;
-            let count = client.convert_volumes().await.with_context(|| {
+            let count = convert_volumes(&client).await.with_context(|| {
                 format!("feature level {level} is finalized; repeat the command for the volumes")
             })?;
             let record = json!({ "feature_level": level, "rewritten_file_count": count });
@@ -34,6 +35,25 @@ pub async fn run(command: Command, context: &Context) -> anyhow::Result<()> {
             Ok(context.print_record(&record, text)?)
         }
     }
+}
+
+/// Returns the number of rewritten files. A full or unavailable volume does not stop the others.
+async fn convert_volumes(client: &Client) -> anyhow::Result<u64> {
+    let (mut volumes, mut file_count) = (client.list_volumes(), 0);
+    let (mut failed_paths, mut first_error) = (Vec::new(), None);
+    while let Some(volume) = volumes.try_next().await? {
+        if volume.is_founded {
+            match client.convert_volume(&volume.name).await {
+                Ok(count) => file_count += count,
+                Err(error) => {
+                    failed_paths.push(format!("/{}", volume.name));
+                    first_error.get_or_insert(error);
+                }
+            }
+        }
+    }
+    let result = first_error.map_or(Ok(file_count), Err);
+    result.with_context(|| format!("cannot convert {}", failed_paths.join(", ")))
 }
 
 fn print_status(status: &UpgradeStatus, context: &Context) -> anyhow::Result<()> {

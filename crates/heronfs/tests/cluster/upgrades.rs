@@ -96,6 +96,9 @@ fn finalization_rewrites_the_blocks_that_an_edit_of_format_2_changed_in_part() {
         (["size", "mode", "modified"].map(|key| entry.get(key).unwrap().clone()), content)
     };
     let original = describe_file();
+    cluster.run(&["volume", "quota", "data", "1KiB"]).expect_success();
+    cluster.run(&["upgrade", "finalize"]).expect_failure(6, "cannot convert /data: over quota");
+    cluster.run(&["volume", "quota", "data", "1GiB"]).expect_success();
     for expected_count in [1, 0] {
         let report = cluster.run(&["upgrade", "finalize", "--json"]).expect_json();
         assert_eq!(report["rewritten_file_count"], expected_count);
