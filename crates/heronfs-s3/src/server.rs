@@ -42,6 +42,9 @@ const SHUTDOWN_TIMEOUT: Duration = Duration::from_secs(10);
 const ACCEPT_RETRY_DELAY: Duration = Duration::from_millis(100);
 /// Bounds the request headers and each direction's buffer.
 const CONNECTION_BUFFER_BYTES: usize = 1 << 20;
+/// A stalled client keeps its buffer full, so connections beyond this many get the smaller one.
+const MAX_LARGE_BUFFER_COUNT: usize = 16;
+const SMALL_BUFFER_BYTES: usize = 128 << 10;
 /// Enough for 10,000 parts with checksums, or 1,000 keys of 1,024 bytes.
 pub(crate) const MAX_XML_BYTES: usize = 4 << 20;
 
@@ -114,8 +117,10 @@ impl Server {
                 accepted = listener.accept(), if connections.len() < MAX_CONNECTION_COUNT => match accepted {
                     Ok((stream, address)) => {
                         let server = self.clone();
+                        let is_large = connections.len() < MAX_LARGE_BUFFER_COUNT;
+                        let buffer_bytes = if is_large { CONNECTION_BUFFER_BYTES } else { SMALL_BUFFER_BYTES };
                         connections.spawn(async move {
-                            if let Err(error) = server.serve_socket(stream).await {
+                            if let Err(error) = server.serve_socket(stream, buffer_bytes).await {
                                 tracing::debug!(%address, %error, "the S3 connection failed");
                             }
                         });
@@ -134,15 +139,20 @@ impl Server {
         }
     }
 
-    async fn serve_socket(&self, mut stream: TcpStream) -> Result<(), s3s::StdError> {
+    async fn serve_socket(
+        &self,
+        mut stream: TcpStream,
+        buffer_bytes: usize,
+    ) -> Result<(), s3s::StdError> {
         let socket = SockRef::from(&stream);
         socket.set_tcp_nodelay(true)?;
         socket.set_tcp_keepalive(&TcpKeepalive::new().with_time(IDLE_TIMEOUT))?;
         match &self.tls_acceptor {
             Some(acceptor) => {
-                self.serve_http(timeout(IDLE_TIMEOUT, acceptor.accept(&mut stream)).await??).await?
+                let stream = timeout(IDLE_TIMEOUT, acceptor.accept(&mut stream)).await??;
+                self.serve_http(stream, buffer_bytes).await?
             }
-            None => self.serve_http(&mut stream).await?,
+            None => self.serve_http(&mut stream, buffer_bytes).await?,
         }
         // A close with unread input resets the connection. A client that is still sending the body
         // of a refused request would then never read the error.
@@ -155,13 +165,14 @@ impl Server {
     async fn serve_http(
         &self,
         stream: impl AsyncRead + AsyncWrite + Unpin,
+        buffer_bytes: usize,
     ) -> Result<(), s3s::StdError> {
         let service = service_fn(|request| self.handle_request(request));
         let mut connection = pin!(
             http1::Builder::new()
                 .timer(TokioTimer::new())
                 .header_read_timeout(IDLE_TIMEOUT)
-                .max_buf_size(CONNECTION_BUFFER_BYTES)
+                .max_buf_size(buffer_bytes)
                 .serve_connection(TokioIo::new(stream), service)
         );
         if let Some(result) = self.shutdown.run_until_cancelled(connection.as_mut()).await {
