@@ -17,6 +17,8 @@ use crate::record::RECORD_BYTES;
 /// A cached chunk that takes longer than this counts as a miss, as do all for the following time.
 const DISK_TIMEOUT: Duration = Duration::from_millis(750);
 const DISK_RETRY_DELAY: Duration = Duration::from_secs(3);
+/// A run is assumed to stay in the page cache for this long after it was opened.
+const RESIDENCE_TIME: Duration = Duration::from_secs(1);
 
 /// Consecutive records in the file of a chunk.
 #[derive(Clone)]
@@ -24,6 +26,18 @@ pub(super) struct StoredRun {
     pub chunk_id: ChunkId,
     pub file: Arc<File>,
     pub range: Range<u64>,
+    opened_at: BootTime,
+}
+
+impl StoredRun {
+    /// Returns whether the run was opened so recently that it needs no check of the page cache.
+    pub fn is_recent(&self, now: BootTime) -> bool {
+        now - self.opened_at < RESIDENCE_TIME
+    }
+
+    pub fn is_resident(&self) -> bool {
+        is_resident(&self.file, std::slice::from_ref(&self.range))
+    }
 }
 
 impl HostCache {
@@ -39,16 +53,17 @@ impl HostCache {
             return None;
         }
         let open_and_load = async {
-            let opening = self.access_store(move |store| {
-                let file = Arc::new(store.open_chunk(chunk_id, range.end)?);
-                Some((
-                    is_resident(&file, std::slice::from_ref(&range)),
-                    StoredRun { chunk_id, file, range },
-                ))
-            });
-            let (is_resident, run) = opening.await?;
+            let file = match self.store.open_cached_chunk(chunk_id, range.end) {
+                Some(file) => file,
+                None => {
+                    self.access_store(move |store| store.open_chunk(chunk_id, range.end)).await?
+                }
+            };
+            let run =
+                StoredRun { chunk_id, file: Arc::new(file), range, opened_at: BootTime::ZERO };
             let may_load = || is_warming || !self.host.is_disk_busy();
-            (is_resident || (may_load() && self.load_run(&run).await)).then_some(run)
+            (run.is_resident() || (may_load() && self.load_run(&run).await))
+                .then(|| StoredRun { opened_at: BootTime::now(), ..run })
         };
         let result = tokio::time::timeout(DISK_TIMEOUT, open_and_load).await;
         if result.is_err() {
@@ -59,7 +74,7 @@ impl HostCache {
 
     /// Reads `run` into the page cache. If that fails, it removes the chunk and returns false.
     pub(super) async fn load_run(&self, run: &StoredRun) -> bool {
-        let (StoredRun { chunk_id, file, range }, store) = (run.clone(), self.store.clone());
+        let (StoredRun { chunk_id, file, range, .. }, store) = (run.clone(), self.store.clone());
         let (length, (sender, receiver)) = (range.end - range.start, oneshot::channel());
         let load = move || {
             // This issues the whole range as one sequential request, and the reads wait for it.

@@ -21,8 +21,6 @@ use crate::record::{RECORD_BYTES, decode_record};
 pub(super) const MAX_SERVED_READERS: usize = 64;
 /// The readers of a swarm interleave a few chunks.
 const MAX_OPEN_RUNS: usize = 6;
-/// A run is assumed to stay in the page cache for this long after it was loaded.
-const RESIDENCE_TIME: Duration = Duration::from_secs(1);
 /// After the disk could not deliver a block, a connection offers no file for this long.
 const REFUSAL_TIME: Duration = Duration::from_secs(5);
 
@@ -58,7 +56,7 @@ struct CacheProvider<'a> {
 struct CacheFiles {
     cache: Arc<HostCache>,
     /// With the time of loading. The oldest is first.
-    open_runs: VecDeque<(StoredRun, BootTime)>,
+    open_runs: VecDeque<StoredRun>,
     opening: Option<AbortOnDropHandle<Option<StoredRun>>>,
     refused_until: BootTime,
 }
@@ -72,7 +70,7 @@ impl<Memory: Backend> Backend for CacheBackend<Memory> {
     async fn wait_for_event(&mut self) {
         let Some(opening) = &mut self.files.opening else { return std::future::pending().await };
         match opening.await {
-            Ok(Some(run)) => self.files.open_runs.push_back((run, BootTime::now())),
+            Ok(Some(run)) => self.files.open_runs.push_back(run),
             _ => self.files.refused_until = BootTime::now() + REFUSAL_TIME,
         }
         self.files.opening = None;
@@ -112,9 +110,7 @@ impl BlockProvider for CacheProvider<'_> {
         let (store, chunk_id) =
             (cache.store.clone(), block_id.get_chunk_id(cache.get_chunk_size()));
         // Only a chunk that was just sent is removed, which bounds the number of tasks.
-        if let Some(index) =
-            self.files.open_runs.iter().position(|(run, _)| run.chunk_id == chunk_id)
-        {
+        if let Some(index) = self.files.open_runs.iter().position(|run| run.chunk_id == chunk_id) {
             self.files.open_runs.remove(index);
             tokio::task::spawn_blocking(move || store.remove_chunk(chunk_id));
         }
@@ -139,9 +135,9 @@ impl CacheFiles {
         let (chunk_id, leaf_index) =
             (block_id.get_chunk_id(chunk_size), block_id.get_leaf_index(chunk_size));
         let offset = get_record_offset(leaf_index);
-        self.open_runs.retain(|(_, loaded_at)| now - *loaded_at < RESIDENCE_TIME);
+        self.open_runs.retain(|run| run.is_recent(now));
         self.open_runs.drain(..self.open_runs.len().saturating_sub(MAX_OPEN_RUNS));
-        let mut runs = self.open_runs.iter().map(|(run, _)| run);
+        let mut runs = self.open_runs.iter();
         if let Some(run) = runs.find(|run| run.chunk_id == chunk_id && run.range.contains(&offset))
         {
             let mut record = Vec::with_capacity(RECORD_BYTES);

@@ -10,7 +10,7 @@ use std::path::{Path, PathBuf};
 use heronfs_exchange::Block;
 use heronfs_proto::{BlobId, ChunkId, ChunkSize};
 use parking_lot::{Mutex, MutexGuard};
-use rustix::fs::{AtFlags, Mode, OFlags, SeekFrom};
+use rustix::fs::{AtFlags, Mode, OFlags, ResolveFlags, SeekFrom, openat2};
 
 use super::CacheConfig;
 use super::inventory::Inventory;
@@ -21,6 +21,8 @@ const MAX_DEFAULT_SIZE_BYTES: u64 = 50 << 30;
 /// The cache leaves this much free beyond the reserve (a twentieth of a smaller file system), so
 /// that replicas and the owner's files can grow while it shrinks.
 const MAX_HEADROOM_BYTES: u64 = 2 << 30;
+/// An update of the access time would turn a hit in memory into a disk write.
+const OPEN_FLAGS: OFlags = OFlags::CLOEXEC.union(OFlags::NOFOLLOW).union(OFlags::NOATIME);
 
 pub(super) struct Store {
     path: PathBuf,
@@ -46,6 +48,10 @@ fn lock_private_directory(path: &Path) -> io::Result<File> {
     directory.set_permissions(Permissions::from_mode(0o700))?;
     directory.try_lock()?;
     Ok(directory)
+}
+
+fn has_min_length(file: &File, min_bytes: u64) -> bool {
+    file.metadata().is_ok_and(|metadata| metadata.len() >= min_bytes)
 }
 
 fn format_name(chunk_id: ChunkId) -> String {
@@ -117,16 +123,21 @@ impl Store {
 
     fn open_file(&self, chunk_id: ChunkId, flags: OFlags) -> io::Result<File> {
         let (directory, mode) = (self.directory.lock().clone(), Mode::RUSR | Mode::WUSR);
-        // An update of the access time would turn a hit in memory into a disk write.
-        let flags = flags | OFlags::CLOEXEC | OFlags::NOFOLLOW | OFlags::NOATIME;
-        Ok(rustix::fs::openat(directory, format_name(chunk_id), flags, mode)?.into())
+        Ok(rustix::fs::openat(directory, format_name(chunk_id), flags | OPEN_FLAGS, mode)?.into())
+    }
+
+    /// Like [`Self::open_chunk`], but it removes nothing, and fails instead of waiting for the disk.
+    pub fn open_cached_chunk(&self, chunk_id: ChunkId, min_bytes: u64) -> Option<File> {
+        let (directory, name) = (self.directory.lock().clone(), format_name(chunk_id));
+        let file = openat2(directory, name, OPEN_FLAGS, Mode::empty(), ResolveFlags::CACHED);
+        Some(file.ok()?.into()).filter(|file| has_min_length(file, min_bytes))
     }
 
     /// Opens the file of a chunk. If it is missing or has fewer than `min_bytes`, this removes the
     /// chunk and returns `None`.
     pub fn open_chunk(&self, chunk_id: ChunkId, min_bytes: u64) -> Option<File> {
         let file = self.open_file(chunk_id, OFlags::RDONLY).ok();
-        let file = file.filter(|file| file.metadata().is_ok_and(|each| each.len() >= min_bytes));
+        let file = file.filter(|file| has_min_length(file, min_bytes));
         if file.is_none() {
             self.remove_chunk(chunk_id);
         }

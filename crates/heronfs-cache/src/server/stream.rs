@@ -14,8 +14,7 @@ use heronfs_exchange::{
     Block, BlockId, BlockStream, DeliveredBlock, Extent, MAX_READ_AHEAD_BLOCKS, Origin, Scheduler,
     StreamEvent,
 };
-use heronfs_memory::is_resident;
-use heronfs_proto::Identity;
+use heronfs_proto::{BootTime, Identity};
 use tokio::io::{AsyncWriteExt, BufReader, Interest};
 use tokio::net::unix::{ReadHalf, WriteHalf};
 use tokio::sync::watch;
@@ -293,7 +292,8 @@ impl Stream<'_> {
             if let Some(stored) = &run.stored {
                 self.update_state(|state| state.stored_run_count -= 1);
                 // `sendfile` would block this thread on pages that were evicted since the planning.
-                if !is_resident(&stored.file, std::slice::from_ref(&stored.range))
+                if !stored.is_recent(BootTime::now())
+                    && !stored.is_resident()
                     && !self.cache.load_run(stored).await
                 {
                     return Err(io::Error::other("a cache file is unreadable"));
