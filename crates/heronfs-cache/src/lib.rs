@@ -13,4 +13,4 @@ mod server;
 
 pub use client::{CacheError, CachedExchange, CachedStream, SourceStatistics};
 pub use protocol::CacheStatus;
-pub use server::{CacheConfig, DiskAccess, Host, HostCache};
+pub use server::{CacheConfig, DiskAccess, Host, HostCache, Requester};

@@ -20,10 +20,10 @@ mod tracker;
 
 pub use block::{Block, BlockId, DeliveredBlock, Origin};
 pub use exchange::{BlockStream, Exchange, ExchangeConfig, Locator, StreamEvent, WorkerFactory};
-pub use scheduler::{Extent, MAX_READ_AHEAD_BLOCKS};
+pub use scheduler::{Extent, MAX_READ_AHEAD_BLOCKS, MIN_DISK_SPEEDUP};
 pub use server::*;
 pub use source_connection::receive_block;
-pub use subscription::Bitmap;
+pub use subscription::Bitmaps;
 pub use tracker::Admission;
 // The simulator drives the scheduler itself.
 pub use scheduler::{Output, ReceivedBlock, Scheduler, SourceId, StreamId};

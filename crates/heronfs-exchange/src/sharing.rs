@@ -15,7 +15,7 @@ use crate::block::{Block, BlockId};
 use crate::exchange::SharedExchange;
 use crate::scheduler::Scheduler;
 use crate::server::{Backend, BlockProvider, Uplink, serve_connection};
-use crate::subscription::Bitmap;
+use crate::subscription::Bitmaps;
 
 /// A reader serves at most this many others, and refuses further connections.
 const MAX_SERVED_READERS: usize = 48;
@@ -76,7 +76,8 @@ impl BlockProvider for Scheduler {
         Vec::new()
     }
 
-    fn read_bitmap(&self, blob_id: BlobId, first_word_index: u32) -> Bitmap {
-        self.cache().read_bitmap(blob_id, first_word_index)
+    fn read_bitmaps(&mut self, _: BootTime, blob_id: BlobId, first_word_index: u32) -> Bitmaps {
+        let available = self.cache().read_bitmap(blob_id, first_word_index);
+        Bitmaps { available, ..Bitmaps::default() }
     }
 }

@@ -6,7 +6,30 @@ use std::io;
 use std::ops::Range;
 use std::os::fd::AsRawFd;
 
-use memmap2::MmapOptions;
+use memmap2::{MmapOptions, MmapRaw};
+use rustix::fs::{Advice, fadvise};
+
+/// The kernel truncates a longer advice to the device's largest request, typically 1280 KiB.
+const ADVICE_BYTES: u64 = 1 << 20;
+
+/// Pages of a file that the kernel evicts later than unmapped ones, and never on an advice.
+#[derive(Debug)]
+pub struct MappedPages {
+    _mapping: MmapRaw,
+}
+
+/// Reads `range` of `file` into the page cache, in few requests. Returns `None` if a part is unreadable.
+pub fn load_pages(file: &File, range: Range<u64>) -> Option<MappedPages> {
+    for offset in range.clone().step_by(ADVICE_BYTES as usize) {
+        let length = ADVICE_BYTES.min(range.end - offset);
+        let _ = fadvise(file, offset, length.try_into().ok(), Advice::WillNeed);
+    }
+    let mut options = MmapOptions::new();
+    options.offset(range.start).len((range.end - range.start) as usize).populate();
+    let pages = MappedPages { _mapping: options.map_raw_read_only(file).ok()? };
+    // `MAP_POPULATE` ignores a page that it cannot read.
+    is_resident(file, &[range]).then_some(pages)
+}
 
 /// Returns whether `ranges` of `file` can be read without the disk.
 /// Unlike a read with `RWF_NOWAIT`, this starts no read-ahead.

@@ -153,6 +153,14 @@ pub enum SourceMessage {
     },
     /// The queues of a holder. It is repeated every [`HEARTBEAT_INTERVAL`] while the reader waits.
     Status(HolderStatus),
+    /// Changes in the blocks that a cache reads from its disk on [`ReaderMessage::Load`]. It then
+    /// advertises them with [`Self::Have`], which also follows each of these messages.
+    Stored {
+        /// The blob.
+        blob_id: BlobId,
+        /// As in [`Self::Have`].
+        words: Vec<(u32, u64)>,
+    },
 }
 
 /// A holder that delays a reply, for its disk or its rate limit, shows this often that it is alive.

@@ -110,17 +110,20 @@ impl Inventory {
         })
     }
 
-    /// Returns the bytes of the chunk's file that have the consecutive records around `leaf_index`.
-    pub fn find_run(&self, chunk_id: ChunkId, leaf_index: u32) -> Option<Range<u64>> {
-        let Entry { leaves, data_bytes, .. } = self.entries.peek(&chunk_id)?;
-        let is_stored = |index: &u32| leaves.contains(*index);
-        let first = (0..=leaf_index).rev().take_while(is_stored).last()?;
-        let end = (leaf_index..MAX_LEAF_COUNT).take_while(is_stored).last()? + 1;
+    /// Returns the bytes of the chunk's file for each sequence of consecutive records, in order.
+    pub fn list_runs(&self, chunk_id: ChunkId) -> Vec<Range<u64>> {
+        let Some(Entry { leaves, data_bytes, .. }) = self.entries.peek(&chunk_id) else {
+            return Vec::new();
+        };
+        let indexes: Vec<_> = (0..MAX_LEAF_COUNT).filter(|&index| leaves.contains(index)).collect();
+        let mut ranges: Vec<_> = (indexes.chunk_by(|left, right| left + 1 == *right))
+            .map(|run| get_record_offset(run[0])..get_record_offset(run[0] + run.len() as u32))
+            .collect();
         // Only the last block of a blob is short.
-        let is_last_run = !(end..MAX_LEAF_COUNT).any(|index| is_stored(&index));
-        let missing_bytes = leaves.count_leaves() * BLOCK_BYTES as u32 - data_bytes;
-        let missing_bytes = if is_last_run { missing_bytes.into() } else { 0 };
-        Some(get_record_offset(first)..get_record_offset(end) - missing_bytes)
+        if let Some(last) = ranges.last_mut() {
+            last.end -= u64::from(leaves.count_leaves() * BLOCK_BYTES as u32 - data_bytes);
+        }
+        ranges
     }
 
     /// Adds `leaves`, which are new and have `data_bytes` in total.
@@ -227,8 +230,8 @@ mod tests {
             [0xb0, 0xb, 0xb]
         );
         let [second, fourth] = [2, 3].map(get_record_offset);
-        let runs = [1, 2, 3].map(|leaf_index| inventory.find_run(chunk_id, leaf_index));
-        assert_eq!(runs, [Some(0..second), None, Some(fourth..fourth + HEADER_BYTES as u64 + 10)]);
+        let runs = inventory.list_runs(chunk_id);
+        assert_eq!(runs, [0..second, fourth..fourth + HEADER_BYTES as u64 + 10]);
     }
 
     #[test]

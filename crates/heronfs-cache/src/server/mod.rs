@@ -3,6 +3,7 @@
 mod disk_read;
 mod inventory;
 mod session;
+mod shared_files;
 mod sharing;
 mod store;
 mod stream;
@@ -17,7 +18,7 @@ use std::time::Duration;
 
 use futures::FutureExt;
 use futures::future::BoxFuture;
-use heronfs_exchange::{Exchange, Locator, Uplink};
+use heronfs_exchange::{DiskStatus, Exchange, Locator, Uplink};
 use heronfs_net::Network;
 use heronfs_proto::index::MAX_PAGE_LENGTH;
 use heronfs_proto::{BlobId, BootTime, ChunkSize};
@@ -45,11 +46,23 @@ pub struct CacheConfig {
     pub reserve_bytes: u64,
 }
 
+/// Whom the cache reads its disk for.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Requester {
+    /// A process of this host.
+    LocalProcess,
+    /// A reader on another host.
+    OtherHost {
+        /// The time for which its link has other blocks to carry.
+        slack: Duration,
+    },
+}
+
 /// What a disk job of the cache does.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum DiskAccess {
     /// It reads this many bytes, for which a reader waits.
-    Read(u64),
+    Read(u64, Requester),
     /// It writes up to one chunk, for which nobody waits.
     Write,
 }
@@ -70,9 +83,14 @@ pub trait Host: Send + Sync + 'static {
         run_blocking(job).boxed()
     }
 
-    /// Returns whether others need the disk's time. The cache then uses memory only.
+    /// Returns whether others need the disk's time. This host's reads then leave it to them.
     fn is_disk_busy(&self) -> bool {
         false
+    }
+
+    /// Returns the delays of a read of one chunk for another host.
+    fn get_disk_status(&self) -> DiskStatus {
+        DiskStatus::default()
     }
 
     /// Returns the highest rate that the link has received, in bytes per second; 0 if unknown.
@@ -101,7 +119,7 @@ pub struct HostCache {
     write_queue: WriteQueue,
     /// Only its counters are used.
     counters: Mutex<CacheStatus>,
-    /// No cache file is read before this time, because an access has timed out.
+    /// The disk is not read before this time, because an access has timed out.
     disk_retry_at: Mutex<BootTime>,
     downloaded: Notify,
     reader_permits: Semaphore,

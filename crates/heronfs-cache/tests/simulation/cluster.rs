@@ -95,7 +95,9 @@ impl Cluster {
             let zone = "holder-zone".to_owned();
             volume.0.lock().holders.push(Holder { contact, zone, held: ChunkBitmap::MAX });
         }
-        let (readers, directory) = (Process::new(), tempfile::tempdir().unwrap());
+        // Pages cannot be evicted from `/tmp` if that is a tmpfs.
+        let (readers, directory) =
+            (Process::new(), tempfile::tempdir_in(env!("CARGO_TARGET_TMPDIR")).unwrap());
         let (peer, is_peer_paused) = (None, false);
         let mut cluster = Self {
             credentials,

@@ -4,6 +4,7 @@
 //! the reads and the faults, but not the product's own random choices. `SEED_COUNT` runs more seeds.
 
 mod cluster;
+mod cold_disk;
 mod process;
 mod volume;
 
@@ -147,7 +148,7 @@ impl Scenario {
 
     fn apply_random_event(&mut self) {
         let file_index = self.rng.random_range(..FILE_COUNT);
-        match self.rng.random_range(0..100) {
+        match self.rng.random_range(0..110) {
             0..50 => self.draw_read().into_iter().for_each(|read| self.start_read(read, false)),
             50..55 => self.replace_file(file_index),
             55..57 => drop(self.cluster.volume.0.lock().files.remove(&file_index)),
@@ -155,7 +156,11 @@ impl Scenario {
             61..76 => self.damage_cache_file(),
             76..81 => self.cluster.is_peer_paused = true,
             81..83 => self.cluster.peer = None,
-            _ => self.restore_peer(),
+            83..100 => self.restore_peer(),
+            _ => {
+                self.cluster.volume.0.lock().cache_read_time = self.draw_duration(11);
+                self.evict_cache_files();
+            }
         }
     }
 
@@ -198,6 +203,7 @@ impl Scenario {
     /// Checks that the cache serves each file again, loses the dead blobs, and keeps its size.
     fn check_recovery(&mut self) {
         self.restore_peer();
+        self.cluster.volume.0.lock().cache_read_time = Duration::ZERO;
         let blobs: Vec<_> = self.cluster.volume.0.lock().files.values().cloned().collect();
         for blob in &blobs {
             let is_cached = (0..5).any(|_| self.is_read_from_cache(blob));

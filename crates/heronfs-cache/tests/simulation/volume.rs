@@ -7,7 +7,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use futures::FutureExt;
 use futures::future::{BoxFuture, ready};
-use heronfs_cache::Host;
+use heronfs_cache::{DiskAccess, Host};
 use heronfs_exchange::{ChunkSource, DiskRead, DiskStatus, Extent, LoadedBlocks, Locator};
 use heronfs_proto::control::Holder;
 use heronfs_proto::hash_tree::{hash_blocks, merge_hashes};
@@ -67,6 +67,10 @@ pub struct VolumeState {
     /// The current blob of each file. Every other blob is dead.
     pub files: BTreeMap<u32, Blob>,
     pub holders: Vec<Holder>,
+    /// The time that the cache's disk takes for one read.
+    pub cache_read_time: Duration,
+    /// The rate of the link of the cache's host, in bytes per second.
+    pub link_capacity: u64,
     /// The time for which a connection sends one block.
     pub block_time: Duration,
     /// No holder has read the first chunk of any blob before this time.
@@ -95,6 +99,21 @@ impl Host for Volume {
 
     fn get_sweep_interval(&self, _: u32) -> BoxFuture<'_, Duration> {
         ready(Duration::ZERO).boxed()
+    }
+
+    fn run_disk_job(&self, access: DiskAccess, job: Box<dyn FnOnce() + Send>) -> BoxFuture<'_, ()> {
+        let duration = self.0.lock().cache_read_time * u32::from(access != DiskAccess::Write);
+        sleep(duration).map(|()| job()).boxed()
+    }
+
+    fn get_disk_status(&self) -> DiskStatus {
+        // A stall is not foreseen.
+        let read_time = Some(self.0.lock().cache_read_time).filter(|time| time.as_secs() == 0);
+        DiskStatus { read_time: read_time.unwrap_or_default(), ..DiskStatus::default() }
+    }
+
+    fn get_link_capacity(&self) -> u64 {
+        self.0.lock().link_capacity
     }
 }
 

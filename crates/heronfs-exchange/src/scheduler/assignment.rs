@@ -9,7 +9,7 @@ use heronfs_proto::{BlobId, BootTime};
 use rand::seq::IndexedRandom;
 
 use super::Scheduler;
-use super::blob::Blob;
+use super::blob::{Blob, Link};
 use super::endgame::{get_endgame_factor, is_in_endgame};
 use super::source::{PendingRequest, Source, SourceId};
 use super::stream::{Fetch, StreamId};
@@ -176,18 +176,26 @@ impl Scheduler {
         f64::from(source.is_other_zone) * OTHER_ZONE_TARGET_COUNT * self.window.get_target_seconds()
     }
 
-    /// Returns the blocks of the word at `word_index` that should not cross the zone's uplink: those
-    /// that a cache in this zone has, unless it is slower than another zone costs.
-    pub(super) fn get_zone_word(&self, now: BootTime, blob: &Blob, word_index: u32) -> u64 {
+    /// Returns the caches of this zone, except those that are slower than another zone costs.
+    pub(super) fn iter_zone_caches<'a>(
+        &self,
+        now: BootTime,
+        blob: &'a Blob,
+    ) -> impl Iterator<Item = (SourceId, &'a Link)> {
         let max_seconds = OTHER_ZONE_TARGET_COUNT * self.window.get_target_seconds();
-        let is_starting = blob.referred_at.is_some_and(|time| now - time < ZONE_BITMAP_TIMEOUT);
-        let nearby_links = blob.links.iter().filter(|(source_id, link)| {
+        blob.links.iter().map(|(&id, link)| (id, link)).filter(move |(source_id, link)| {
             let source = &self.sources[source_id];
             link.is_cache
                 && !source.has_fixed_bandwidth()
                 && source.estimate_latency_seconds(now) < max_seconds
-        });
-        nearby_links.fold(0, |word, (_, link)| match is_starting && !link.has_bitmap {
+        })
+    }
+
+    /// Returns the blocks of the word at `word_index` that should not cross the zone's uplink.
+    pub(super) fn get_zone_word(&self, now: BootTime, blob: &Blob, word_index: u32) -> u64 {
+        let is_starting = blob.referred_at.is_some_and(|time| now - time < ZONE_BITMAP_TIMEOUT);
+        let caches = self.iter_zone_caches(now, blob);
+        caches.fold(0, |word, (_, link)| match is_starting && !link.has_bitmap {
             true => u64::MAX,
             false => word | link.available.get_word(word_index),
         })

@@ -15,7 +15,7 @@ use crate::block_set::BlockSet;
 pub(super) struct Link {
     /// The blocks that the source has in memory, which can be requested.
     pub available: BlockSet,
-    /// The blocks that a holder has on its disk.
+    /// The blocks that a holder or a cache has on its disk.
     pub stored: BlockSet,
     /// The blocks that a holder has in memory or in its disk queue.
     pub buffered: BlockSet,
@@ -86,6 +86,12 @@ pub(super) struct Load {
     pub ready_at: BootTime,
     /// The blocks that have not come from this holder. At 0 it ends the reservation by itself.
     pub unreceived_count: u32,
+}
+
+impl Load {
+    pub fn is_within(&self, blocks: &Range<u32>) -> bool {
+        blocks.start <= self.blocks.start && self.blocks.end <= blocks.end
+    }
 }
 
 #[derive(Debug, Default)]

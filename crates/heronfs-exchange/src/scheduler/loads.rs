@@ -58,7 +58,12 @@ impl Scheduler {
             while let Some((blob_id, blocks)) = self.find_next_load(stream_id, fetch_index, start) {
                 let blob = &self.blobs[&blob_id];
                 start = blocks.end;
-                let Some((source_id, _)) = self.choose_holder(now, blob, &blocks) else { continue };
+                let Some((mut source_id, _)) = self.choose_holder(now, blob, &blocks) else {
+                    continue;
+                };
+                if self.sources[&source_id].is_other_zone {
+                    source_id = self.find_fast_zone_cache(now, blob, &blocks).unwrap_or(source_id);
+                }
                 let shared_count = self.collect_shared_blocks(blob).count_range(&blocks);
                 let is_shared = shared_count as usize == blocks.len();
                 let can_load = self.can_load_now(blob, source_id, &blocks);
@@ -106,6 +111,10 @@ impl Scheduler {
     fn can_load_now(&self, blob: &Blob, source_id: SourceId, blocks: &Range<u32>) -> bool {
         let pending = blob.loads.iter().filter(|it| it.source_id == source_id && !it.is_loaded);
         let pending_count: usize = pending.map(|load| load.blocks.len()).sum();
+        if blob.links[&source_id].is_cache {
+            // It reads a whole chunk for each load.
+            return pending_count == 0;
+        }
         let is_informed = self.sources[&source_id].status.is_some()
             || blob.loads.is_empty()
             || blob.subscribed_position.is_none();
@@ -120,14 +129,17 @@ impl Scheduler {
         })
     }
 
-    /// Returns the blocks that the responsive readers of this zone have.
+    /// Returns the blocks that the responsive readers of this zone have without a load.
     pub(super) fn collect_shared_blocks(&self, blob: &Blob) -> BlockSet {
         let mut shared = BlockSet::default();
         for (source_id, link) in &blob.links {
             let source = &self.sources[source_id];
             if !source.has_fixed_bandwidth() && !source.is_late() {
                 for (index, word) in link.available.iter_words() {
-                    shared.set_word(index, word | shared.get_word(index));
+                    shared.set_word(
+                        index,
+                        word & !link.stored.get_word(index) | shared.get_word(index),
+                    );
                 }
             }
         }
@@ -150,6 +162,8 @@ impl Scheduler {
                 || now < source.refuses_loads_until
                 || !link.stored.contains(blocks.start)
                 || loads.clone().any(|load| load.blocks.contains(&blocks.start))
+                // One cache's disk may be slower than the link, so its cost never makes a chunk wait.
+                || (!source.is_holder() && !self.can_load_now(blob, source_id, blocks))
             {
                 return None;
             }
@@ -227,13 +241,18 @@ impl Scheduler {
         let end = blocks.clone().find(|&index| !link.stored.contains(index));
         let blocks = blocks.start..end.unwrap_or(blocks.end);
         let is_loaded = link.available.count_range(&blocks) as usize == blocks.len();
-        if is_stripe || blocks.len() <= MAX_PIPELINED_BLOCKS {
+        if !link.is_cache && (is_stripe || blocks.len() <= MAX_PIPELINED_BLOCKS) {
             link.available.set_range(blocks.clone(), true);
         }
         let (unreceived_count, mut ready_at) = (blocks.len() as u32, now);
         if let Some(status) = &mut self.sources.get_mut(&id).expect("a link has a source").status {
             status.reserved_count = status.reserved_count.saturating_add(unreceived_count);
             ready_at += self.window.typical_latency() / 2;
+            // A holder announces its delay, and a cache does not.
+            if link.is_cache {
+                let micros = status.queue_micros.saturating_add(status.chunk_micros);
+                ready_at += Duration::from_micros(micros.into());
+            }
         }
         blob.assigned.set_range(blocks.clone(), true);
         blob.loads.push(Load {
@@ -288,9 +307,7 @@ impl Scheduler {
         if blocks.len() > self.chunk_size.block_count() as usize {
             return;
         }
-        let is_covered =
-            |load: &Load| blocks.start <= load.blocks.start && load.blocks.end <= blocks.end;
-        let is_own = |load: &Load| load.source_id == source_id && is_covered(load);
+        let is_own = |load: &Load| load.source_id == source_id && load.is_within(&blocks);
         let is_buffered = matches!(state, BufferState::Queued { .. } | BufferState::Loaded { .. });
         link.buffered.set_range(blocks.clone(), is_buffered);
         link.available.set_range(blocks.clone(), matches!(state, BufferState::Loaded { .. }));
@@ -303,10 +320,7 @@ impl Scheduler {
             }
             BufferState::Loaded { .. } => {
                 blob.has_loaded_buffer = true;
-                let own_loads = blob.loads.iter_mut().filter(|load| is_own(load));
-                if own_loads.map(|load| load.is_loaded = true).count() > 0 {
-                    self.end_loads(blob_id, |_, load| !load.is_loaded && is_covered(load));
-                }
+                self.complete_loads(source_id, blob_id, &blocks);
             }
             BufferState::Evicted => {}
             BufferState::Refused | BufferState::Absent => {
@@ -319,6 +333,16 @@ impl Scheduler {
             }
         }
         self.blobs.get_mut(&blob_id).expect("found above").reconcile_available_blocks(source_id);
+    }
+
+    /// Records that a source has loaded `blocks`, and withdraws their reads at other sources.
+    pub(super) fn complete_loads(&mut self, id: SourceId, blob_id: BlobId, blocks: &Range<u32>) {
+        let blob = self.blobs.get_mut(&blob_id).expect("the caller found the blob");
+        let own_loads =
+            blob.loads.iter_mut().filter(|it| it.source_id == id && it.is_within(blocks));
+        if own_loads.map(|load| load.is_loaded = true).count() > 0 {
+            self.end_loads(blob_id, |_, load| !load.is_loaded && load.is_within(blocks));
+        }
     }
 
     /// Records a verified block, and returns whether that ended a load.

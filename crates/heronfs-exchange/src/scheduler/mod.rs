@@ -2,6 +2,7 @@
 
 mod assignment;
 mod blob;
+mod cache_disks;
 mod endgame;
 mod hedging;
 mod links;
@@ -27,6 +28,7 @@ use rand::SeedableRng;
 use rand_chacha::ChaCha8Rng;
 
 use self::blob::{Blob, Segment};
+pub use self::cache_disks::MIN_DISK_SPEEDUP;
 pub use self::read_ahead::MAX_READ_AHEAD_BLOCKS;
 use self::read_ahead::ReadAheadShares;
 pub use self::replies::ReceivedBlock;

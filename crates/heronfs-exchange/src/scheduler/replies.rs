@@ -48,6 +48,9 @@ impl Scheduler {
             SourceMessage::Have { blob_id, words } => {
                 self.handle_bitmap(now, source_id, blob_id, &words);
             }
+            SourceMessage::Stored { blob_id, words } => {
+                self.handle_stored_bitmap(now, source_id, blob_id, &words);
+            }
             SourceMessage::SlotGranted(blob_id) => self.handle_slot(source_id, blob_id),
             // A sharing reader can be any user's process, and could grow `Link::buffered` without bound.
             SourceMessage::Buffer { blob_id, blocks, state } if source.is_holder() => {
@@ -144,6 +147,10 @@ impl Scheduler {
             let window = first..first + ADVERTISED_WORD_COUNT;
             for &(word_index, word) in words.iter().filter(|(index, _)| window.contains(index)) {
                 link.available.set_word(word_index, word);
+            }
+            if !link.stored.is_empty() {
+                self.complete_cache_loads(source_id, blob_id);
+                self.assign_blob_loads(now, blob_id);
             }
             self.assign_requests(now);
         }

@@ -7,9 +7,11 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use heronfs_proto::BootTime;
+use heronfs_proto::read::HolderStatus;
 use heronfs_proto::transfer::TrafficClass;
 
 use super::owner_load::{DeviceCounters, OwnerLoad};
+use crate::block::to_saturated_micros;
 
 /// A job costs its length and this many bytes for its seek.
 const SEEK_BYTES: u64 = 512 << 10;
@@ -37,7 +39,7 @@ pub enum DiskClass {
     Upload,
     /// Either end of a pull, or the re-hash of a witness.
     Replication(TrafficClass),
-    /// A hit of the host's cache.
+    /// A hit of the host's cache, for a process of that host.
     CacheRead,
     /// A scrub, or a write to the host's cache.
     Idle,
@@ -100,6 +102,16 @@ impl DiskStatus {
     /// Returns the time until the read has finished.
     pub fn get_total_delay(self) -> Duration {
         self.queue_delay + self.read_time
+    }
+}
+
+impl From<DiskStatus> for HolderStatus {
+    fn from(disk: DiskStatus) -> Self {
+        Self {
+            queue_micros: to_saturated_micros(disk.queue_delay),
+            chunk_micros: to_saturated_micros(disk.read_time),
+            reserved_count: 0,
+        }
     }
 }
 

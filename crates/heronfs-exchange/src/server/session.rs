@@ -14,7 +14,7 @@ use heronfs_proto::read::{
 use heronfs_proto::{BlobId, BootTime};
 
 use crate::block::{Block, BlockId};
-use crate::subscription::{ADVERTISE_INTERVAL, Bitmap, Subscription};
+use crate::subscription::{ADVERTISE_INTERVAL, Bitmaps, Subscription};
 use crate::tracker::Admission;
 
 /// One write carries the blocks of one request, up to this many. The others can still be cancelled.
@@ -59,8 +59,8 @@ pub trait BlockProvider {
     fn close_blob(&mut self, _blob_id: BlobId) {}
 
     /// Returns the blocks to advertise, from the word at `first_word_index`.
-    fn read_bitmap(&self, _blob_id: BlobId, _first_word_index: u32) -> Bitmap {
-        Bitmap::default()
+    fn read_bitmaps(&mut self, _now: BootTime, _: BlobId, _first_word_index: u32) -> Bitmaps {
+        Bitmaps::default()
     }
 
     /// Returns the next message that the provider itself has for the reader.
@@ -138,11 +138,12 @@ impl Session {
                 let is_new = !self.subscriptions.contains_key(&blob_id);
                 let subscription = self.subscriptions.entry(blob_id).or_default();
                 subscription.move_window(position);
-                // The reader waits for the first answer, even an empty one, before it asks another zone.
                 if is_new {
-                    let read_bitmap = |first| provider.read_bitmap(blob_id, first);
-                    let words = subscription.take_changes(false, read_bitmap);
-                    self.replies.push(Reply::Message(SourceMessage::Have { blob_id, words }));
+                    let read_bitmaps = |first| provider.read_bitmaps(now, blob_id, first);
+                    let messages = subscription.take_messages(blob_id, false, read_bitmaps);
+                    // The status of a cache's disk precedes the offer to use it.
+                    let messages = std::iter::from_fn(|| provider.poll_message()).chain(messages);
+                    self.replies.extend(messages.map(Reply::Message));
                 }
             }
             ReaderMessage::Get { blob_id, blocks } => {
@@ -192,11 +193,12 @@ impl Session {
 
     /// Returns the content of the next write. Call it when the socket has room.
     pub fn take_replies(&mut self, now: BootTime, provider: &mut dyn BlockProvider) -> Vec<Reply> {
-        if self.poll_timeout().is_some_and(|time| time <= now || !self.queue.is_empty()) {
-            self.advertise_blocks(now, provider);
-        }
         // The state of a buffer precedes the replies that depend on it.
         self.replies.extend(std::iter::from_fn(|| provider.poll_message()).map(Reply::Message));
+        let has_output = !self.queue.is_empty() || !self.replies.is_empty();
+        if self.poll_timeout().is_some_and(|time| time <= now || has_output) {
+            self.advertise_blocks(now, provider);
+        }
         for _ in 0..self.request_length.min(MAX_BLOCKS_PER_WRITE) {
             let Some(&(block_id, requested_at)) = self.queue.front() else { break };
             let result = provider.read_block(now, block_id);
@@ -233,16 +235,14 @@ impl Session {
         }
     }
 
-    fn advertise_blocks(&mut self, now: BootTime, provider: &dyn BlockProvider) {
+    fn advertise_blocks(&mut self, now: BootTime, provider: &mut dyn BlockProvider) {
         // All connections share one grid of times, so that one wake-up serves them all.
         let interval_count = (now - BootTime::ZERO).div_duration_f64(ADVERTISE_INTERVAL) + 0.25;
         self.advertise_at = BootTime::ZERO + ADVERTISE_INTERVAL.mul_f64(interval_count.ceil());
         for (&blob_id, subscription) in &mut self.subscriptions {
-            let read_bitmap = |first| provider.read_bitmap(blob_id, first);
-            let words = subscription.take_changes(self.queue.is_empty(), read_bitmap);
-            if !words.is_empty() {
-                self.replies.push(Reply::Message(SourceMessage::Have { blob_id, words }));
-            }
+            let read_bitmaps = |first| provider.read_bitmaps(now, blob_id, first);
+            let messages = subscription.take_messages(blob_id, self.queue.is_empty(), read_bitmaps);
+            self.replies.extend(messages.into_iter().map(Reply::Message));
         }
     }
 

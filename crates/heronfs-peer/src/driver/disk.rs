@@ -129,6 +129,11 @@ impl Disk {
         self.state.lock().queue.get_status(now, class, byte_count)
     }
 
+    /// Returns the delays of another host's read of one chunk.
+    pub(super) fn get_chunk_status(&self, now: BootTime) -> DiskStatus {
+        self.get_status(now, DiskClass::Reader(Duration::MAX), self.store.chunk_size().bytes())
+    }
+
     /// See [`DiskQueue::get_busy_fraction`].
     pub(super) fn get_busy_fraction(&self) -> f64 {
         self.state.lock().queue.get_busy_fraction(BootTime::now())

@@ -6,8 +6,8 @@ use std::time::Duration;
 
 use futures::FutureExt;
 use futures::future::BoxFuture;
-use heronfs_cache::{CacheConfig, DiskAccess, Host, HostCache};
-use heronfs_exchange::{DiskClass, DiskJob, Exchange, ExchangeConfig, Locator};
+use heronfs_cache::{CacheConfig, DiskAccess, Host, HostCache, Requester};
+use heronfs_exchange::{DiskClass, DiskJob, DiskStatus, Exchange, ExchangeConfig, Locator};
 use heronfs_net::{CallDriver, ControlPool};
 use heronfs_proto::control::{Answer, Subject};
 use heronfs_proto::index::{BlobStatus, Consistency, IndexRequest, Query, Reply};
@@ -123,7 +123,10 @@ impl Host for PeerHost {
     fn run_disk_job(&self, access: DiskAccess, job: Box<dyn FnOnce() + Send>) -> BoxFuture<'_, ()> {
         let disk = &self.plane.disk;
         let (class, byte_count) = match access {
-            DiskAccess::Read(byte_count) => (DiskClass::CacheRead, byte_count),
+            DiskAccess::Read(count, Requester::LocalProcess) => (DiskClass::CacheRead, count),
+            DiskAccess::Read(count, Requester::OtherHost { slack }) => {
+                (DiskClass::Reader(slack), count)
+            }
             DiskAccess::Write => (DiskClass::Idle, disk.store().chunk_size().bytes()),
         };
         let is_write = access == DiskAccess::Write;
@@ -132,6 +135,10 @@ impl Host for PeerHost {
 
     fn is_disk_busy(&self) -> bool {
         self.plane.disk.get_busy_fraction() > MAX_BUSY_FRACTION
+    }
+
+    fn get_disk_status(&self) -> DiskStatus {
+        self.plane.disk.get_chunk_status(BootTime::now())
     }
 
     fn get_link_capacity(&self) -> u64 {

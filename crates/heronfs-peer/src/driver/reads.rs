@@ -86,8 +86,7 @@ impl ChunkSource for StoredChunks {
     }
 
     fn get_disk_status(&self, now: BootTime) -> DiskStatus {
-        let disk = &self.plane.disk;
-        disk.get_status(now, DiskClass::Reader(Duration::MAX), disk.store().chunk_size().bytes())
+        self.plane.disk.get_chunk_status(now)
     }
 
     fn report_suspect_chunk(&self, chunk_id: ChunkId) {

@@ -16,7 +16,7 @@ use heronfs_proto::{BlobId, BootTime, ChunkId, ChunkSize};
 use self::buffer::{Buffer, Content, Reservation};
 pub use self::buffer::{BufferId, CachedBlocks, LoadedBlocks};
 use super::disk_queue::{DiskClass, DiskStatus};
-use crate::block::{BlockId, to_saturated_micros};
+use crate::block::BlockId;
 use crate::tracker::ReaderTracker;
 
 /// The buffers have at most this many blocks, queued ones included: 256 MiB.
@@ -124,11 +124,8 @@ impl Holder {
 
     /// Returns what readers are told about the disk and the uplink.
     pub fn get_status(&self) -> HolderStatus {
-        HolderStatus {
-            queue_micros: to_saturated_micros(self.disk.queue_delay),
-            chunk_micros: to_saturated_micros(self.disk.read_time),
-            reserved_count: self.buffers.values().map(Buffer::count_reserved_blocks).sum(),
-        }
+        let reserved_count = self.buffers.values().map(Buffer::count_reserved_blocks).sum();
+        HolderStatus { reserved_count, ..self.disk.into() }
     }
 
     /// Records that a read needs the disk, and is expected to finish after `delay`.

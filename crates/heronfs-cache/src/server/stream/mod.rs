@@ -1,8 +1,11 @@
 //! Serves one stream of a local client, from cache files and from the network.
 //!
-//! Four loops run concurrently. `receive_requests` passes extents to `plan_runs`, which divides
-//! them into stored and missing runs as the read-ahead reaches them. `receive_blocks` admits the
-//! blocks of the missing runs, and `send_runs` sends all runs in order.
+//! Five loops run concurrently. `receive_requests` passes extents to `plan_runs`, which divides
+//! them into stored and missing runs as the read-ahead reaches them. `load_runs` reads stored runs
+//! from the disk, `receive_blocks` admits the blocks of the missing runs, and `send_runs` sends all
+//! runs in order.
+
+mod planning;
 
 use std::collections::VecDeque;
 use std::convert::Infallible;
@@ -21,10 +24,9 @@ use tokio::sync::watch;
 use tokio::time::timeout;
 
 use super::HostCache;
-use super::disk_read::StoredRun;
-use super::store::get_record_offset;
+use super::disk_read::{DISK_TIMEOUT, StoredRun};
 use super::writer::Write;
-use crate::extent::{count_data_bytes, is_valid_extent, locate_leaves, slice_extent};
+use crate::extent::{count_data_bytes, is_valid_extent};
 use crate::protocol::{
     IDLE_TIMEOUT, Limits, MAX_BATCH_BLOCKS, Reply, Request, encode_frame, read_frame, write_frame,
 };
@@ -33,14 +35,13 @@ use crate::record::{count_record_bytes, encode_header};
 const HEARTBEAT_INTERVAL: Duration = Duration::from_millis(200);
 /// Twice as many as a client pushes ahead.
 const MAX_UNPLANNED_EXTENTS: usize = 128;
-/// Each stored run that is planned holds a file descriptor.
-const MAX_STORED_RUNS: usize = 24;
 
 /// Consecutive blocks within one chunk.
 struct Run {
     extent: Extent,
     /// `None` if the blocks come from the exchange.
     stored: Option<StoredRun>,
+    planned_at: BootTime,
 }
 
 #[derive(Default)]
@@ -49,6 +50,8 @@ struct State {
     unplanned_extents: VecDeque<Extent>,
     runs: VecDeque<Run>,
     stored_run_count: usize,
+    /// The stored run that the disk is reading, and the number of blocks before it.
+    load: Option<(StoredRun, u64)>,
     /// The blocks of the missing runs that have not arrived, and those that are not yet sent.
     missing_ids: VecDeque<BlockId>,
     fetched_blocks: VecDeque<DeliveredBlock>,
@@ -75,6 +78,8 @@ struct Stream<'a> {
     client: &'a Identity,
     is_long: bool,
     is_warming: bool,
+    /// In bytes per second; 0 if unknown.
+    link_capacity: u64,
     fetch: BlockStream,
     state: watch::Sender<State>,
 }
@@ -87,15 +92,25 @@ pub(super) async fn serve_stream(
     is_warming: bool,
     (reader, writer): (&mut BufReader<ReadHalf<'_>>, &mut WriteHalf<'_>),
 ) -> io::Result<()> {
-    cache.exchange.set_link_capacity(cache.host.get_link_capacity());
+    let link_capacity = cache.host.get_link_capacity();
+    cache.exchange.set_link_capacity(link_capacity);
     let locator = cache.host.create_locator();
     let fetch = cache.exchange.open_stream(block_count, false, locator);
     let is_long = Scheduler::is_long_stream(block_count);
-    let stream = Stream { cache, client, is_long, is_warming, fetch, state: Default::default() };
+    let stream = Stream {
+        cache,
+        client,
+        is_long,
+        is_warming,
+        link_capacity,
+        fetch,
+        state: Default::default(),
+    };
     let result = tokio::select! {
         biased;
         result = stream.receive_requests(reader) => result,
         never = stream.plan_runs() => match never {},
+        Err(error) = stream.load_runs() => Err(error),
         Err(error) = stream.receive_blocks() => Err(error),
         Err(error) = stream.send_runs(writer) => Err(error),
     };
@@ -160,63 +175,6 @@ impl Stream<'_> {
                 Request::Close => return Ok(()),
                 _ => return Err(io::Error::other("the request is invalid for an open stream")),
             }
-        }
-    }
-
-    /// A run is classified as late as possible, because another stream may store it meanwhile.
-    async fn plan_runs(&self) -> Infallible {
-        loop {
-            self.wait_until(|state| !state.unplanned_extents.is_empty()).await;
-            let extent = self.update_state(|state| state.unplanned_extents.pop_front());
-            let extent = extent.expect("only this loop removes extents");
-            let mut start = extent.blocks.start;
-            while start < extent.blocks.end {
-                self.wait_until(|state| {
-                    state.planned_count < state.sent_count + state.get_read_ahead_count()
-                        && state.stored_run_count < MAX_STORED_RUNS
-                })
-                .await;
-                let run = self.plan_run(&extent, start).await;
-                start = run.extent.blocks.end;
-                self.queue_run(run);
-            }
-        }
-    }
-
-    /// Returns the longest run of `extent` that begins at the block `start`.
-    async fn plan_run(&self, extent: &Extent, start: u32) -> Run {
-        let chunk_size = self.cache.get_chunk_size();
-        let block_id = BlockId { blob_id: extent.segment_id.blob_id, index: start };
-        let leaves =
-            self.cache.store.lock_inventory().get_leaves(block_id.get_chunk_id(chunk_size));
-        let is_stored = |index: u32| leaves.contains(index % chunk_size.block_count());
-        let limit = (start + 1).next_multiple_of(chunk_size.block_count()).min(extent.blocks.end);
-        let end = (start..limit).find(|&index| is_stored(index) != is_stored(start));
-        let extent = slice_extent(extent, start..end.unwrap_or(limit), chunk_size);
-        if !is_stored(start) {
-            return Run { extent, stored: None };
-        }
-        let (chunk_id, leaves) = locate_leaves(&extent, chunk_size);
-        let offset = get_record_offset(leaves.start);
-        let range = offset..offset + count_record_bytes(&extent, &extent.blocks) as u64;
-        Run { stored: self.cache.open_run(chunk_id, range, self.is_warming).await, extent }
-    }
-
-    fn queue_run(&self, run: Run) {
-        let missing_extent = run.stored.is_none().then(|| run.extent.clone());
-        self.update_state(|state| {
-            let (blob_id, blocks) = (run.extent.segment_id.blob_id, run.extent.blocks.clone());
-            state.planned_count += blocks.len() as u64;
-            match run.stored {
-                Some(_) => state.stored_run_count += 1,
-                None => state.missing_ids.extend(blocks.map(|index| BlockId { blob_id, index })),
-            }
-            state.runs.push_back(run);
-        });
-        if let Some(extent) = missing_extent {
-            self.record_download();
-            self.fetch.push_extent(extent);
-            self.advance_fetch();
         }
     }
 
@@ -291,13 +249,9 @@ impl Stream<'_> {
             let mut run = run.expect("only this loop removes runs");
             if let Some(stored) = &run.stored {
                 self.update_state(|state| state.stored_run_count -= 1);
-                // `sendfile` would block this thread on pages that were evicted since the planning.
-                if !stored.is_recent(BootTime::now())
-                    && !stored.is_resident()
-                    && !self.cache.load_run(stored).await
-                {
-                    return Err(io::Error::other("a cache file is unreadable"));
-                }
+                let wait = timeout(DISK_TIMEOUT, self.wait_for_pages(stored, run.planned_at));
+                // The client then connects again, and the run comes from the network.
+                wait.await.inspect_err(|_| self.cache.record_disk_timeout())??;
             }
             while !run.extent.blocks.is_empty() {
                 let is_stored = run.stored.is_some();

@@ -1,0 +1,80 @@
+//! Reads of a file that the cache has on its disk, but not in the page cache.
+
+use std::fs::File;
+use std::time::Duration;
+
+use heronfs_exchange::Origin;
+use heronfs_proto::BootTime;
+use rustix::fs::{Advice, fadvise};
+
+use crate::Scenario;
+use crate::cluster::Read;
+use crate::volume::{Blob, CHUNK_BYTES};
+
+const CHUNK_COUNT: u32 = 32;
+/// The time of the link for one chunk.
+const LINK_TIME: Duration = Duration::from_millis(40);
+
+impl Scenario {
+    pub fn evict_cache_files(&self) {
+        for path in Self::list_cache_files(&self.cluster) {
+            let file = File::open(path).unwrap();
+            heronfs_memory::write_back(&file).unwrap();
+            fadvise(&file, 0, None, Advice::DontNeed).unwrap();
+        }
+    }
+}
+
+/// Returns the share of the blocks that came from holders, and the duration of the read.
+fn read_cold_file(uses_cache: bool, cache_read_time: Duration) -> (f64, Duration) {
+    let (mut scenario, blob) =
+        (Scenario::new(0), Blob::new(1000, CHUNK_COUNT as usize * CHUNK_BYTES));
+    scenario.cluster.volume.0.lock().files.insert(0, blob.clone());
+    assert!(!scenario.is_read_from_cache(&blob));
+    let released_at = BootTime::now() + Duration::from_secs(8);
+    scenario.cluster.run_until("the peer releases its memory", |_| BootTime::now() >= released_at);
+    scenario.evict_cache_files();
+    let file = File::open(&Scenario::list_cache_files(&scenario.cluster)[0]).unwrap();
+    let is_resident =
+        heronfs_memory::is_resident(&file, std::slice::from_ref(&(0..CHUNK_BYTES as u64)));
+    assert!(!is_resident, "a cache file was not evicted; is the target directory on tmpfs?");
+    {
+        let mut volume = scenario.cluster.volume.0.lock();
+        volume.cache_read_time = cache_read_time;
+        // The two holders together fill the link.
+        volume.block_time = LINK_TIME / 2;
+        volume.link_capacity = (CHUNK_BYTES as f64 / LINK_TIME.as_secs_f64()) as u64;
+    }
+
+    let started_at = BootTime::now();
+    let handle =
+        scenario.cluster.start_read(Read { uses_cache, ..scenario.describe_whole_read(blob) });
+    let result = scenario.cluster.finish_read(handle);
+    assert!(result.is_complete);
+    let holder_count = result.origins.iter().filter(|it| matches!(it, Origin::Holder(_))).count();
+    (holder_count as f64 / result.origins.len() as f64, BootTime::now() - started_at)
+}
+
+#[test]
+fn fast_disk_delivers_every_block_to_its_host() {
+    assert_eq!(read_cold_file(true, LINK_TIME / 8).0, 0.0);
+}
+
+#[test]
+fn fast_disk_keeps_another_host_within_its_zone() {
+    let (holder_share, _) = read_cold_file(false, Duration::ZERO);
+    // Holders send blocks until the cache has answered, which takes several steps of 10 ms.
+    assert!(holder_share <= 0.2, "holders sent {holder_share} of the blocks");
+}
+
+#[test]
+fn slow_disk_costs_at_most_two_of_its_reads_and_a_stalled_one_a_timeout() {
+    let stall = (Duration::from_secs(3600), Duration::from_secs(1));
+    for uses_cache in [true, false] {
+        for (cache_read_time, max_delay) in [(LINK_TIME * 3, LINK_TIME * 6), stall] {
+            let (_, duration) = read_cold_file(uses_cache, cache_read_time);
+            let max_duration = LINK_TIME * CHUNK_COUNT + max_delay;
+            assert!(duration <= max_duration, "{uses_cache}, {cache_read_time:?}: {duration:?}");
+        }
+    }
+}

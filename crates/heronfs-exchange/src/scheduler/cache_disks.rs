@@ -1,0 +1,79 @@
+//! Uses the disk of another host's cache like that of a holder.
+//!
+//! A cache advertises the chunks that it would have to read, and a loaded one appears in its bitmap.
+
+use std::ops::Range;
+
+use heronfs_proto::read::ADVERTISED_WORD_COUNT;
+use heronfs_proto::{BlobId, BootTime};
+
+use super::Scheduler;
+use super::blob::Blob;
+use super::source::SourceId;
+
+/// A disk with this multiple of the link's rate needs no help from the network or another zone.
+pub const MIN_DISK_SPEEDUP: f64 = 2.0;
+
+impl Scheduler {
+    /// Applies [`heronfs_proto::read::SourceMessage::Stored`].
+    pub(super) fn handle_stored_bitmap(
+        &mut self,
+        now: BootTime,
+        source_id: SourceId,
+        blob_id: BlobId,
+        words: &[(u32, u64)],
+    ) {
+        let Some(blob) = self.blobs.get_mut(&blob_id) else { return };
+        let link = blob.links.get_mut(&source_id).filter(|link| link.is_cache);
+        let (Some(link), Some(position)) = (link, blob.subscribed_position) else { return };
+        let window = position / u64::BITS..position / u64::BITS + ADVERTISED_WORD_COUNT;
+        for &(word_index, word) in words.iter().filter(|(index, _)| window.contains(index)) {
+            link.stored.set_word(word_index, word);
+        }
+        link.stored.retain_words(window);
+
+        // Before a cache's first answer, the first chunks were assigned without it.
+        let (is_first_answer, blob) = (!link.has_bitmap, &self.blobs[&blob_id]);
+        let moved_loads: Vec<_> = (blob.loads.iter())
+            .filter(|load| is_first_answer && self.sources[&load.source_id].is_other_zone)
+            .filter(|load| self.find_fast_zone_cache(now, blob, &load.blocks).is_some())
+            .map(|load| (load.source_id, load.blocks.start))
+            .collect();
+        self.end_loads(blob_id, |blob, load| {
+            let is_stored = blob.links[&source_id].stored.contains(load.blocks.start);
+            (load.source_id == source_id && !is_stored)
+                || moved_loads.contains(&(load.source_id, load.blocks.start))
+        });
+    }
+
+    /// Completes the loads at a cache whose blocks it now advertises.
+    pub(super) fn complete_cache_loads(&mut self, source_id: SourceId, blob_id: BlobId) {
+        let blob = &self.blobs[&blob_id];
+        let available = &blob.links[&source_id].available;
+        let loaded_ranges: Vec<_> = (blob.loads.iter())
+            .filter(|load| load.source_id == source_id && !load.is_loaded)
+            .map(|load| load.blocks.clone())
+            .filter(|blocks| available.count_range(blocks) as usize == blocks.len())
+            .collect();
+        for blocks in loaded_ranges {
+            self.complete_loads(source_id, blob_id, &blocks);
+        }
+    }
+
+    /// Returns a responsive cache of this zone that stores `blocks` on a disk with [`MIN_DISK_SPEEDUP`].
+    pub(super) fn find_fast_zone_cache(
+        &self,
+        now: BootTime,
+        blob: &Blob,
+        blocks: &Range<u32>,
+    ) -> Option<SourceId> {
+        let link_seconds =
+            f64::from(self.chunk_size.block_count()) * self.window.get_block_seconds();
+        self.iter_zone_caches(now, blob).find_map(|(source_id, link)| {
+            let status = self.sources[&source_id].status.unwrap_or_default();
+            let seconds = (f64::from(status.queue_micros) + f64::from(status.chunk_micros)) / 1e6;
+            let is_fast = seconds * MIN_DISK_SPEEDUP <= link_seconds;
+            (is_fast && link.stored.contains(blocks.start)).then_some(source_id)
+        })
+    }
+}
