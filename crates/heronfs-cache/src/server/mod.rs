@@ -13,7 +13,6 @@ use std::collections::BTreeSet;
 use std::io;
 use std::path::PathBuf;
 use std::sync::Arc;
-use std::sync::atomic::AtomicBool;
 use std::time::Duration;
 
 use futures::FutureExt;
@@ -124,8 +123,6 @@ pub struct HostCache {
     downloaded: Notify,
     reader_permits: Semaphore,
     uplink: Uplink,
-    /// Whether this peer has the host's socket.
-    is_serving_host: AtomicBool,
 }
 
 async fn run_blocking<T: Send + 'static>(job: impl FnOnce() -> T + Send + 'static) -> T {
@@ -156,7 +153,6 @@ impl HostCache {
             downloaded: Notify::new(),
             reader_permits: Semaphore::new(sharing::MAX_SERVED_READERS),
             uplink: Uplink::default(),
-            is_serving_host: AtomicBool::new(false),
         }))
     }
 

@@ -4,7 +4,6 @@ use std::collections::BTreeSet;
 use std::convert::Infallible;
 use std::io;
 use std::sync::Arc;
-use std::sync::atomic::Ordering;
 use std::time::Duration;
 
 use heronfs_net::{CredentialCheck, HostConnection, HostListener, HostService};
@@ -34,7 +33,6 @@ impl HostCache {
     /// one does that at a time.
     pub async fn serve_host(self: Arc<Self>) {
         let listener = HostListener::bind(&self.network, HostService::Cache).await;
-        self.is_serving_host.store(true, Ordering::Relaxed);
         let serve_connection = async move |HostConnection { socket, remote, credential_check }| {
             tokio::select! {
                 () = self.serve_client(socket, remote) => {}

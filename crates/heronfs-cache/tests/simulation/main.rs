@@ -246,15 +246,39 @@ fn reads_are_right_and_complete_with_a_warm_cache_under_random_faults() {
     assert!(!block_counts.contains(&0), "a path was not exercised: {block_counts:?}");
 }
 
+/// Returns a scenario and a file of 176 blocks, of which each holder sends one in `block_time`.
+fn start_with_long_file(block_time: Duration) -> (Scenario, Blob) {
+    let (scenario, blob) = (Scenario::new(0), Blob::new(1000, 11 << 20));
+    scenario.cluster.volume.0.lock().files.insert(0, blob.clone());
+    scenario.cluster.volume.0.lock().block_time = block_time;
+    (scenario, blob)
+}
+
 #[test]
-fn client_stays_with_a_peer_that_receives_later_blocks_before_the_next() {
-    let (mut scenario, blob) = (Scenario::new(0), Blob::new(1000, 10 << 20));
-    {
-        let mut volume = scenario.cluster.volume.0.lock();
-        volume.files.insert(0, blob.clone());
-        volume.block_time = Duration::from_millis(200);
-        volume.first_chunk_at = BootTime::now() + Duration::from_secs(15);
-    }
+fn peer_keeps_its_client_and_shares_the_later_blocks_while_the_next_is_late() {
+    let (mut scenario, blob) = start_with_long_file(Duration::from_millis(200));
+    let started_at = BootTime::now();
+    scenario.cluster.volume.0.lock().first_chunk_at = started_at + Duration::from_secs(15);
+    let read = scenario.describe_whole_read(blob.clone());
+    let handle = scenario.cluster.start_read(read.clone());
+    scenario
+        .cluster
+        .run_until("13 s pass", |_| BootTime::now() - started_at > Duration::from_secs(13));
+    let remote = scenario.cluster.start_read(Read { uses_cache: false, first_block: 4, ..read });
+    let origins = scenario.cluster.finish_read(remote).origins;
+    let shared_count = origins[..40].iter().filter(|it| matches!(it, Origin::Reader(_))).count();
+    assert!(shared_count > 20, "the cache sent {shared_count} of its 40 earliest blocks");
+    assert!(scenario.cluster.finish_read(handle).is_complete);
     // A client that had fetched for itself would have left the cache incomplete.
-    assert_eq!([(); 2].map(|()| scenario.is_read_from_cache(&blob)), [false, true]);
+    assert!(scenario.is_read_from_cache(&blob));
+}
+
+#[test]
+fn read_ahead_is_fetched_once_although_the_consumer_pauses() {
+    let (mut scenario, blob) = start_with_long_file(Duration::ZERO);
+    let read = Read { batch_time: Duration::from_secs(7), ..scenario.describe_whole_read(blob) };
+    let handle = scenario.cluster.start_read(read);
+    assert!(scenario.cluster.finish_read(handle).is_complete);
+    let sent_count = scenario.cluster.volume.0.lock().sent_block_count;
+    assert!(sent_count < 180, "holders sent {sent_count} blocks for 176");
 }

@@ -75,6 +75,8 @@ pub struct VolumeState {
     pub block_time: Duration,
     /// No holder has read the first chunk of any blob before this time.
     pub first_chunk_at: BootTime,
+    /// The blocks that holders have sent.
+    pub sent_block_count: u32,
 }
 
 #[derive(Clone, Default)]
@@ -155,5 +157,6 @@ impl ChunkSource for Volume {
     async fn wait_for_bandwidth(&self, _: Option<()>, _: usize) {
         let block_time = self.0.lock().block_time;
         sleep(block_time).await;
+        self.0.lock().sent_block_count += 1;
     }
 }

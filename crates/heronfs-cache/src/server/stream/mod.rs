@@ -10,7 +10,6 @@ mod planning;
 use std::collections::VecDeque;
 use std::convert::Infallible;
 use std::io::{self, IoSlice};
-use std::sync::atomic::Ordering;
 use std::time::Duration;
 
 use heronfs_exchange::{
@@ -114,12 +113,10 @@ pub(super) async fn serve_stream(
         Err(error) = stream.receive_blocks() => Err(error),
         Err(error) = stream.send_runs(writer) => Err(error),
     };
-    // The reader of a private cache shares its exchange, so it can take blocks from there and
-    // close the stream before `receive_blocks` has seen them.
-    if !cache.is_serving_host.load(Ordering::Relaxed) {
-        let missing_ids = stream.update_state(|state| std::mem::take(&mut state.missing_ids));
-        stream.admit_blocks(&cache.exchange.find_cached_blocks(missing_ids)).await;
-    }
+    // `receive_blocks` has not seen the read-ahead of a client that pauses, or the blocks that the
+    // reader of a private cache has taken from their common exchange.
+    let missing_ids = stream.update_state(|state| std::mem::take(&mut state.missing_ids));
+    stream.admit_blocks(&cache.exchange.find_cached_blocks(missing_ids)).await;
     result
 }
 
@@ -235,6 +232,10 @@ impl Stream<'_> {
             let received_count = self.fetch.count_received_blocks();
             if timeout(HEARTBEAT_INTERVAL, self.wait_until(&is_ready)).await.is_err() {
                 let has_progressed = self.fetch.count_received_blocks() > received_count;
+                // Other readers need the later blocks, which are only in memory until this one arrives.
+                if has_progressed {
+                    self.record_download();
+                }
                 timeout(IDLE_TIMEOUT, write_frame(writer, &Reply::Heartbeat { has_progressed }))
                     .await??;
             }
