@@ -3,6 +3,7 @@
 //! A cache advertises the chunks that it would have to read, and a loaded one appears in its bitmap.
 
 use std::ops::Range;
+use std::time::Duration;
 
 use heronfs_proto::read::ADVERTISED_WORD_COUNT;
 use heronfs_proto::{BlobId, BootTime};
@@ -13,6 +14,8 @@ use super::source::SourceId;
 
 /// A disk with this multiple of the link's rate needs no help from the network or another zone.
 pub const MIN_DISK_SPEEDUP: f64 = 2.0;
+/// A cache gets no load for this long after another source has overtaken its late one.
+const SUSPENSION_TIME: Duration = Duration::from_secs(2);
 
 impl Scheduler {
     /// Applies [`heronfs_proto::read::SourceMessage::Stored`].
@@ -47,7 +50,12 @@ impl Scheduler {
     }
 
     /// Completes the loads at a cache whose blocks it now advertises.
-    pub(super) fn complete_cache_loads(&mut self, source_id: SourceId, blob_id: BlobId) {
+    pub(super) fn complete_cache_loads(
+        &mut self,
+        now: BootTime,
+        source_id: SourceId,
+        blob_id: BlobId,
+    ) {
         let blob = &self.blobs[&blob_id];
         let available = &blob.links[&source_id].available;
         let loaded_ranges: Vec<_> = (blob.loads.iter())
@@ -56,7 +64,18 @@ impl Scheduler {
             .filter(|blocks| available.count_range(blocks) as usize == blocks.len())
             .collect();
         for blocks in loaded_ranges {
-            self.complete_loads(source_id, blob_id, &blocks);
+            self.complete_loads(now, source_id, blob_id, &blocks);
+        }
+    }
+
+    /// Suspends the caches that are late with a load of `blocks`.
+    pub(super) fn suspend_late_caches(&mut self, now: BootTime, id: BlobId, blocks: &Range<u32>) {
+        for load in self.blobs[&id].loads.iter().filter(|it| !it.is_loaded && it.is_within(blocks))
+        {
+            let source = self.sources.get_mut(&load.source_id).expect("a load has a source");
+            if !source.is_holder() && load.ready_at < now {
+                source.refuses_loads_until = now + SUSPENSION_TIME;
+            }
         }
     }
 
@@ -70,9 +89,14 @@ impl Scheduler {
         let link_seconds =
             f64::from(self.chunk_size.block_count()) * self.window.get_block_seconds();
         self.iter_zone_caches(now, blob).find_map(|(source_id, link)| {
-            let status = self.sources[&source_id].status.unwrap_or_default();
+            let source =
+                Some(&self.sources[&source_id]).filter(|it| now >= it.refuses_loads_until)?;
+            let status = source.status.unwrap_or_default();
+            let loads = blob.loads.iter().filter(|it| it.source_id == source_id && !it.is_loaded);
+            let due_at = loads.map(|load| load.ready_at).min().unwrap_or(now);
+            let lateness = (now - due_at).saturating_sub(self.window.typical_latency());
             let seconds = (f64::from(status.queue_micros) + f64::from(status.chunk_micros)) / 1e6;
-            let is_fast = seconds * MIN_DISK_SPEEDUP <= link_seconds;
+            let is_fast = (seconds + lateness.as_secs_f64()) * MIN_DISK_SPEEDUP <= link_seconds;
             (is_fast && link.stored.contains(blocks.start)).then_some(source_id)
         })
     }

@@ -8,7 +8,7 @@ use heronfs_proto::{BlobId, BootTime};
 
 use super::Scheduler;
 use super::blob::{Blob, Load};
-use super::loads::DISK_TIME_WEIGHT;
+use super::loads::{DISK_TIME_WEIGHT, MIN_SHARING_READERS};
 use crate::block_set::{BlockSet, iter_indexes};
 
 /// A second holder must be expected to save at least this much.
@@ -25,8 +25,9 @@ impl Scheduler {
         mut needed: BlockSet,
         slack_count: u32,
     ) {
-        for (index, word) in self.collect_shared_blocks(&self.blobs[&blob_id]).iter_words() {
-            needed.set_word(index, needed.get_word(index) & !word);
+        for (index, word) in Vec::from_iter(needed.iter_words()) {
+            let shared = self.get_shared_word(&self.blobs[&blob_id], index, MIN_SHARING_READERS);
+            needed.set_word(index, word & !shared);
         }
         let block_seconds = self.window.get_block_seconds();
         let slack_seconds = f64::from(slack_count) * block_seconds;

@@ -14,7 +14,7 @@ use super::source::SourceId;
 use super::stream::{Stream, StreamId};
 use super::striping::STRIPE_BLOCKS;
 use crate::block::{BlockId, to_saturated_micros};
-use crate::block_set::BlockSet;
+use crate::block_set::{BlockSet, get_range_word};
 
 /// This many blocks of a blob are assigned at a time. More would be assigned with older knowledge
 /// of the holders' queues. Fewer leave too few connections where one cannot fill the link.
@@ -30,6 +30,9 @@ const DIVIDED_START_BLOCKS: u64 = 64;
 const OWN_BACKLOG_WEIGHT: f64 = 0.4;
 /// The weight of disk time in the cost of a holder, because a read also delays other readers.
 pub(super) const DISK_TIME_WEIGHT: f64 = 2.0;
+/// A chunk needs no holder if this many readers have it. Each one's uplink also serves others, so
+/// fewer often cannot fill the link.
+pub(super) const MIN_SHARING_READERS: usize = 3;
 /// A holder whose memory is full gets no load for this long.
 const REFUSAL_DELAY: Duration = Duration::from_millis(200);
 
@@ -64,12 +67,15 @@ impl Scheduler {
                 if self.sources[&source_id].is_other_zone {
                     source_id = self.find_fast_zone_cache(now, blob, &blocks).unwrap_or(source_id);
                 }
-                let shared_count = self.collect_shared_blocks(blob).count_range(&blocks);
-                let is_shared = shared_count as usize == blocks.len();
+                if self.sources[&source_id].is_other_zone
+                    && self.get_zone_word(now, blob, blocks.start / u64::BITS) != 0
+                    && self.is_shared(blob, &blocks, 1)
+                {
+                    continue;
+                }
+                let is_shared = self.is_shared(blob, &blocks, MIN_SHARING_READERS);
                 let can_load = self.can_load_now(blob, source_id, &blocks);
-                let is_in_zone = self.sources[&source_id].is_other_zone
-                    && self.get_zone_word(now, blob, blocks.start / u64::BITS) != 0;
-                if can_load && (!is_shared || (self.is_holder_idle(source_id) && !is_in_zone)) {
+                if can_load && (!is_shared || self.is_holder_idle(source_id)) {
                     self.start_load(now, source_id, blob_id, blocks);
                 } else if !is_shared {
                     break;
@@ -129,21 +135,28 @@ impl Scheduler {
         })
     }
 
-    /// Returns the blocks that the responsive readers of this zone have without a load.
-    pub(super) fn collect_shared_blocks(&self, blob: &Blob) -> BlockSet {
-        let mut shared = BlockSet::default();
+    /// Returns the blocks of a word that `min_count` responsive readers of this zone have without a load.
+    pub(super) fn get_shared_word(&self, blob: &Blob, word_index: u32, min_count: usize) -> u64 {
+        // The word at index `n` has the blocks of more than `n` readers.
+        let mut words = [0; MIN_SHARING_READERS];
         for (source_id, link) in &blob.links {
             let source = &self.sources[source_id];
             if !source.has_fixed_bandwidth() && !source.is_late() {
-                for (index, word) in link.available.iter_words() {
-                    shared.set_word(
-                        index,
-                        word & !link.stored.get_word(index) | shared.get_word(index),
-                    );
+                let mut carry =
+                    link.available.get_word(word_index) & !link.stored.get_word(word_index);
+                for word in &mut words {
+                    (*word, carry) = (*word | carry, *word & carry);
                 }
             }
         }
-        shared
+        words[min_count - 1]
+    }
+
+    /// Returns whether each of `blocks` is in [`Self::get_shared_word`].
+    fn is_shared(&self, blob: &Blob, blocks: &Range<u32>, min_count: usize) -> bool {
+        (blocks.start / u64::BITS..blocks.end.div_ceil(u64::BITS)).all(|index| {
+            get_range_word(blocks, index) & !self.get_shared_word(blob, index, min_count) == 0
+        })
     }
 
     /// Returns the holder that can deliver `blocks` at the lowest cost in seconds, among those that
@@ -320,7 +333,7 @@ impl Scheduler {
             }
             BufferState::Loaded { .. } => {
                 blob.has_loaded_buffer = true;
-                self.complete_loads(source_id, blob_id, &blocks);
+                self.complete_loads(now, source_id, blob_id, &blocks);
             }
             BufferState::Evicted => {}
             BufferState::Refused | BufferState::Absent => {
@@ -336,11 +349,18 @@ impl Scheduler {
     }
 
     /// Records that a source has loaded `blocks`, and withdraws their reads at other sources.
-    pub(super) fn complete_loads(&mut self, id: SourceId, blob_id: BlobId, blocks: &Range<u32>) {
+    pub(super) fn complete_loads(
+        &mut self,
+        now: BootTime,
+        id: SourceId,
+        blob_id: BlobId,
+        blocks: &Range<u32>,
+    ) {
         let blob = self.blobs.get_mut(&blob_id).expect("the caller found the blob");
         let own_loads =
             blob.loads.iter_mut().filter(|it| it.source_id == id && it.is_within(blocks));
         if own_loads.map(|load| load.is_loaded = true).count() > 0 {
+            self.suspend_late_caches(now, blob_id, blocks);
             self.end_loads(blob_id, |_, load| !load.is_loaded && load.is_within(blocks));
         }
     }

@@ -149,7 +149,7 @@ impl Scheduler {
                 link.available.set_word(word_index, word);
             }
             if !link.stored.is_empty() {
-                self.complete_cache_loads(source_id, blob_id);
+                self.complete_cache_loads(now, source_id, blob_id);
                 self.assign_blob_loads(now, blob_id);
             }
             self.assign_requests(now);
