@@ -178,6 +178,11 @@ impl HostCache {
         }
     }
 
+    /// Returns the backlog that [`Self::serve_reader`] reports to other hosts.
+    pub fn get_uplink(&self) -> Uplink {
+        self.uplink.clone()
+    }
+
     fn get_chunk_size(&self) -> ChunkSize {
         self.network.parameters().chunk_size
     }

@@ -88,7 +88,7 @@ impl Cluster {
         let holders = Process::new();
         for _ in 0..2 {
             let _runtime = holders.runtime.enter();
-            let server = BlockServer::new(network.clone(), volume.clone());
+            let server = BlockServer::new(network.clone(), volume.clone(), Default::default());
             let address = start_listener(&network, move |it| server.clone().serve_connection(it));
             let peer_id: PeerId = network.identity().key_id;
             let contact = Contact { peer_id, address };

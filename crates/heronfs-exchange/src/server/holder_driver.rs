@@ -68,10 +68,11 @@ struct State {
 }
 
 impl<Source: ChunkSource> BlockServer<Source> {
-    /// Creates a server that checks capabilities with `network`.
-    pub fn new(network: Network, source: Source) -> Arc<Self> {
+    /// Creates a server that checks capabilities with `network`. Every server of a process has the
+    /// same `uplink`, so that a reader sees the whole backlog at each.
+    pub fn new(network: Network, source: Source, uplink: Uplink) -> Arc<Self> {
         let holder = Holder::new(network.parameters().chunk_size);
-        let (wakeups, reads, uplink, served_bytes) = Default::default();
+        let (wakeups, reads, served_bytes) = Default::default();
         let state = Mutex::new(State { holder, wakeups, reads, has_timer: false });
         Arc::new(Self { network, source, uplink, state, served_bytes })
     }

@@ -29,9 +29,14 @@ impl BulkServers {
         cache: Option<Arc<HostCache>>,
         is_cache_shared: bool,
     ) -> Self {
+        let uplink = cache.as_ref().map(|cache| cache.get_uplink()).unwrap_or_default();
         Self {
             uploads: UploadServer::new(plane.network.clone(), plane.clone()),
-            reads: BlockServer::new(plane.network.clone(), StoredChunks::new(plane.clone())),
+            reads: BlockServer::new(
+                plane.network.clone(),
+                StoredChunks::new(plane.clone()),
+                uplink,
+            ),
             plane,
             cache,
             is_cache_shared,
