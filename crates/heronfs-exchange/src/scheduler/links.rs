@@ -29,7 +29,10 @@ const RECONNECT_DELAY: Duration = Duration::from_millis(500);
 /// A reader dials this many referred readers, and links incoming ones up to [`MAX_LINKED_READERS`].
 const MAX_REFERRED_READERS: usize = 8;
 const MAX_LINKED_READERS: usize = 18;
-/// At either limit, a reader that has delivered nothing for this long is replaced.
+/// The limit for an incoming reader of the same zone. Most readers of a crowd dial its first
+/// arrivals, which would otherwise link only each other, although their uplinks are the busiest.
+const MAX_LINKED_ZONE_READERS: usize = 36;
+/// At each limit, a reader that has delivered nothing for this long is replaced.
 const UNUSED_READER_TIMEOUT: Duration = Duration::from_secs(3);
 /// Sharing readers learn the new position after this many blocks.
 const RESUBSCRIBE_BLOCKS: u32 = 192;
@@ -96,7 +99,11 @@ impl Scheduler {
                 continue;
             }
             let linked = blob.links.iter().filter(|(id, _)| !self.sources[id].is_holder());
-            let limit = if is_inbound { MAX_LINKED_READERS } else { MAX_REFERRED_READERS };
+            let limit = match (is_inbound, self.is_other_zone(&zone)) {
+                (false, _) => MAX_REFERRED_READERS,
+                (true, true) => MAX_LINKED_READERS,
+                (true, false) => MAX_LINKED_ZONE_READERS,
+            };
             if linked.clone().count() >= limit {
                 let unused =
                     linked.filter(|(_, link)| now - link.useful_at > UNUSED_READER_TIMEOUT);
@@ -269,6 +276,10 @@ impl Scheduler {
         }
     }
 
+    fn is_other_zone(&self, zone: &str) -> bool {
+        !self.zone.is_empty() && zone != self.zone
+    }
+
     fn find_or_dial_source(
         &mut self,
         now: BootTime,
@@ -282,8 +293,7 @@ impl Scheduler {
             return None;
         }
         let source_id = self.allocate_id();
-        let is_other_zone = !self.zone.is_empty() && zone != self.zone;
-        self.sources.insert(source_id, Source::new(now, target, is_other_zone));
+        self.sources.insert(source_id, Source::new(now, target, self.is_other_zone(zone)));
         self.source_ids.insert(target, source_id);
         self.outputs.push_back(Output::Connect(source_id, target));
         Some(source_id)
