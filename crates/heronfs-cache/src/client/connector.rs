@@ -49,6 +49,8 @@ struct State {
     /// Until this time the host is assumed to have no peer.
     absent_until: BootTime,
     private_cache: Weak<HostCache>,
+    /// Replaces [`GREETING_TIMEOUT`].
+    greeting_timeout: Option<Duration>,
 }
 
 pub(super) struct Connector {
@@ -66,6 +68,13 @@ impl Connector {
         self.state.lock().private_cache = Arc::downgrade(cache);
     }
 
+    /// Makes later connections wait for `greeting_timeout`, also if an earlier one has timed out.
+    pub fn extend_greeting_timeout(&self, greeting_timeout: Duration) {
+        let mut state = self.state.lock();
+        (state.greeting_timeout, state.retry_at) = (Some(greeting_timeout), BootTime::ZERO);
+        (state.first_dial, state.has_dialed) = (None, true);
+    }
+
     pub fn preconnect(&self) {
         let mut state = self.state.lock();
         if self.is_enabled
@@ -73,7 +82,10 @@ impl Connector {
             && let Ok(dial) = HostDial::start(&self.network, HostService::Cache)
         {
             let network = self.network.clone();
-            let task = tokio::spawn(async move { finish_handshake(&network, dial).await });
+            let task =
+                tokio::spawn(
+                    async move { finish_handshake(&network, dial, GREETING_TIMEOUT).await },
+                );
             state.first_dial = Some((Dial::Started(AbortOnDropHandle::new(task)), BootTime::now()));
         }
     }
@@ -108,7 +120,11 @@ impl Connector {
     pub async fn finish_dial(&self, dial: Dial) -> io::Result<Connection> {
         let result = match dial {
             Dial::Idle(connection) => return Ok(connection),
-            Dial::Peer(dial) => finish_handshake(&self.network, dial).await,
+            Dial::Peer(dial) => {
+                let greeting_timeout =
+                    self.state.lock().greeting_timeout.unwrap_or(GREETING_TIMEOUT);
+                finish_handshake(&self.network, dial, greeting_timeout).await
+            }
             Dial::Started(task) => task.await?,
             Dial::Private(cache) => {
                 let (socket, server_socket) = UnixStream::pair()?;
@@ -138,6 +154,10 @@ impl Connector {
     }
 }
 
-async fn finish_handshake(network: &Network, dial: HostDial) -> io::Result<UnixStream> {
-    Ok(timeout(GREETING_TIMEOUT, dial.finish(network)).await??.socket)
+async fn finish_handshake(
+    network: &Network,
+    dial: HostDial,
+    greeting_timeout: Duration,
+) -> io::Result<UnixStream> {
+    Ok(timeout(greeting_timeout, dial.finish(network)).await??.socket)
 }

@@ -96,9 +96,11 @@ impl CachedExchange {
         self.0.connector.set_private_cache(cache);
     }
 
-    /// Makes the cache store the blocks of later streams even if its disk is busy.
+    /// Makes the cache store the blocks of later streams even if its disk is busy. They wait for a
+    /// slow peer, because a direct read would store nothing.
     pub fn start_warming(&self) {
         self.0.is_warming.store(true, Ordering::Relaxed);
+        self.0.connector.extend_greeting_timeout(self.0.timeout);
     }
 
     /// Starts to record what [`Self::get_statistics`] returns.

@@ -74,6 +74,11 @@ impl Transfer {
         let _ = self.demand.subscribe().wait_for(is_ready).await;
     }
 
+    /// Returns `default`, or the client's whole timeout while it warms the cache.
+    fn get_timeout(&self, default: Duration) -> Duration {
+        if self.shared.is_warming.load(Ordering::Relaxed) { self.shared.timeout } else { default }
+    }
+
     async fn read_through_cache(&self, dial: Dial) -> Result<(), Failure> {
         let (connector, mut dial, mut failure_count) = (&self.shared.connector, Some(dial), 0);
         loop {
@@ -160,7 +165,8 @@ impl Transfer {
         loop {
             self.wait_until(|demand| position < demand.get_due_count()).await;
             let (extent, origins) = self.receive_batch_header(reader, position).await?;
-            let records = receive_records(reader.as_ref(), &extent, SILENCE_TIMEOUT).await?;
+            let silence_timeout = self.get_timeout(SILENCE_TIMEOUT);
+            let records = receive_records(reader.as_ref(), &extent, silence_timeout).await?;
             (*used_at, position) = (BootTime::now(), position + origins.len() as u64);
             let expected = extent.clone();
             let mut verification =
@@ -198,12 +204,13 @@ impl Transfer {
         reader: &mut ReadHalf<'_>,
         position: u64,
     ) -> io::Result<(Extent, Vec<Origin>)> {
-        let [stall_timeout, order_timeout] =
-            [STALL_TIMEOUT_SHARE, ORDER_TIMEOUT_SHARE].map(|it| self.shared.timeout.mul_f64(it));
+        let [stall_timeout, order_timeout] = [STALL_TIMEOUT_SHARE, ORDER_TIMEOUT_SHARE]
+            .map(|it| self.get_timeout(self.shared.timeout.mul_f64(it)));
         let receive_reply = async {
             let mut deadline = Instant::now() + stall_timeout;
             loop {
-                let frame_deadline = deadline.min(Instant::now() + SILENCE_TIMEOUT);
+                let frame_deadline =
+                    deadline.min(Instant::now() + self.get_timeout(SILENCE_TIMEOUT));
                 match timeout_at(frame_deadline, read_frame(reader)).await?? {
                     Reply::Heartbeat { has_progressed: true } => {
                         deadline = Instant::now() + stall_timeout

@@ -35,6 +35,8 @@ pub struct Read {
     pub first_block: u32,
     /// Without it the reader stands for another host, which holders refer to the cache.
     pub uses_cache: bool,
+    /// The read is that of `cache warm`.
+    pub is_warming: bool,
     pub read_ahead_count: u64,
     /// The time that the consumer needs for each batch.
     pub batch_time: Duration,
@@ -171,11 +173,15 @@ impl Cluster {
 
 /// Reads until the end, or until no block arrives for [`READ_TIMEOUT`]. Panics on a wrong byte.
 async fn run_read(read: Read, volume: Volume) -> ReadResult {
-    let Read { user, capability, blob, first_block, uses_cache, read_ahead_count, batch_time } =
-        read;
+    let Read {
+        user, capability, blob, first_block, uses_cache, read_ahead_count, batch_time, ..
+    } = read;
     let network = Network::new(&user).unwrap();
     let exchange =
         CachedExchange::new(create_exchange(&network), network, uses_cache, READ_TIMEOUT);
+    if read.is_warming {
+        exchange.start_warming();
+    }
     let mut expected = blob.content[first_block as usize * BLOCK_BYTES..].chunks(BLOCK_BYTES);
     let mut stream = exchange.open_stream(expected.len() as u64, false, volume.create_locator());
     stream.push_extent(blob.build_extent(first_block, capability));

@@ -69,6 +69,7 @@ impl Scenario {
             blob,
             first_block: 0,
             uses_cache: true,
+            is_warming: false,
             read_ahead_count: MAX_READ_AHEAD_BLOCKS,
             batch_time: Duration::ZERO,
         }
@@ -220,6 +221,25 @@ impl Scenario {
         let get_size = |path: &PathBuf| path.metadata().unwrap().blocks() * 512;
         let used_bytes: u64 = files.iter().map(get_size).sum();
         assert!(used_bytes <= CACHE_BYTES + BLOCK_BYTES as u64, "the cache has {used_bytes} bytes");
+    }
+}
+
+#[test]
+fn warming_waits_for_a_peer_that_pauses_before_its_greeting_or_during_the_stream() {
+    for (run_millis, pause_seconds) in [(0, 2), (0, 20), (1000, 2), (1000, 20)] {
+        let (mut scenario, blob) = (Scenario::new(0), Blob::new(1000, 4 << 20));
+        scenario.cluster.volume.0.lock().files.insert(0, blob.clone());
+        scenario.cluster.volume.0.lock().block_time = Duration::from_millis(100);
+        let read = Read { is_warming: true, ..scenario.describe_whole_read(blob.clone()) };
+        let handle = scenario.cluster.start_read(read);
+        let paused_at = BootTime::now() + Duration::from_millis(run_millis);
+        let pause = paused_at..paused_at + Duration::from_secs(pause_seconds);
+        scenario.cluster.run_until("the pause ends", |cluster| {
+            cluster.is_peer_paused = pause.contains(&BootTime::now());
+            BootTime::now() >= pause.end
+        });
+        assert!(scenario.cluster.finish_read(handle).is_complete);
+        assert!(scenario.is_read_from_cache(&blob), "{pause_seconds} s after {run_millis} ms");
     }
 }
 

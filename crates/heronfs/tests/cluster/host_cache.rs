@@ -86,12 +86,8 @@ fn list_cache_files(peer: &LocalPeer) -> Vec<PathBuf> {
 
 /// Warms the cache with [`PATH`], and returns the peer that has it.
 fn warm_cache(cluster: &TestCluster) -> &LocalPeer {
-    wait_for_count(FILE_BYTES, || {
-        // It fails if it has bypassed the peer.
-        let _ = cluster.run(&["cache", "warm", PATH]);
-        let report = cluster.run(&["cache", "status", "--json", PATH]).expect_json();
-        report["cached_bytes"].as_u64().unwrap() as usize
-    });
+    let report = cluster.run(&["cache", "warm", "--json", PATH]).expect_json();
+    assert_eq!(report["cached_bytes"], FILE_BYTES);
     cluster.peers().iter().find(|peer| !list_cache_files(peer).is_empty()).unwrap()
 }
 
