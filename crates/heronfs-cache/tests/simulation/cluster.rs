@@ -166,12 +166,15 @@ impl Cluster {
 
     /// Returns the result of a read, and passes on the panic of a failed check.
     pub fn finish_read(&mut self, read: JoinHandle<ReadResult>) -> ReadResult {
-        self.run_until("the read ends", |_| read.is_finished());
+        while !read.is_finished() {
+            self.run_step();
+        }
         self.readers.runtime.block_on(read).unwrap()
     }
 }
 
-/// Reads until the end, or until no block arrives for [`READ_TIMEOUT`]. Panics on a wrong byte.
+/// Reads until the end, or until no block arrives for [`READ_TIMEOUT`]. Panics on a wrong byte,
+/// and if the read takes over [`CONDITION_TIMEOUT`] without the consumer's own time.
 async fn run_read(read: Read, volume: Volume) -> ReadResult {
     let Read {
         user, capability, blob, first_block, uses_cache, read_ahead_count, batch_time, ..
@@ -186,6 +189,7 @@ async fn run_read(read: Read, volume: Volume) -> ReadResult {
     let mut stream = exchange.open_stream(expected.len() as u64, false, volume.create_locator());
     stream.push_extent(blob.build_extent(first_block, capability));
     let mut origins = Vec::new();
+    let mut deadline = BootTime::now() + CONDITION_TIMEOUT;
     while expected.len() > 0 {
         stream.advance(origins.len() as u64, read_ahead_count);
         let receive_blocks = async {
@@ -201,6 +205,8 @@ async fn run_read(read: Read, volume: Volume) -> ReadResult {
             assert!(is_equal, "block {index} after {first_block} of {} is wrong", blob.id);
             origins.push(delivered.origin);
         }
+        assert!(BootTime::now() < deadline, "a read has waited for over {CONDITION_TIMEOUT:?}");
+        deadline += batch_time;
         sleep(batch_time).await;
     }
     ReadResult { origins, is_complete: expected.len() == 0 }
