@@ -298,7 +298,10 @@ fn read_ahead_is_fetched_once_although_the_consumer_pauses() {
     let (mut scenario, blob) = start_with_long_file(Duration::ZERO);
     let read = Read { batch_time: Duration::from_secs(7), ..scenario.describe_whole_read(blob) };
     let handle = scenario.cluster.start_read(read);
+    // Hedges make the number of blocks in the first fetch random.
+    let fetched_at = BootTime::now() + Duration::from_secs(3);
+    scenario.cluster.run_until("the file is fetched", |_| BootTime::now() >= fetched_at);
+    scenario.cluster.volume.0.lock().sent_block_count = 0;
     assert!(scenario.cluster.finish_read(handle).is_complete);
-    let sent_count = scenario.cluster.volume.0.lock().sent_block_count;
-    assert!(sent_count < 180, "holders sent {sent_count} blocks for 176");
+    assert_eq!(scenario.cluster.volume.0.lock().sent_block_count, 0, "blocks were fetched again");
 }
