@@ -18,12 +18,10 @@ use tokio::sync::{Notify, mpsc};
 use tokio::time::{Instant, MissedTickBehavior};
 
 use crate::chain::MAX_REPLACEMENTS;
+use crate::stall_timeout::{STALL_TIMEOUT, StallTimeout};
 
 /// The interval of a holder's heartbeats, and of the sender's check for them.
 pub(crate) const HEARTBEAT_INTERVAL: Duration = Duration::from_millis(100);
-/// A hop that owes a reply and is silent for this long, plus its handshake time, is bypassed.
-/// The value exceeds TCP's minimum retransmission timeout and one backoff.
-const STALL_TIMEOUT: Duration = Duration::from_millis(700);
 /// A hop that owes a reply and is silent for this long is closed, so the next chunk reconnects.
 const DEAD_TIMEOUT: Duration = Duration::from_secs(4);
 /// A connection without uploads is closed after this long, which frees its buffers.
@@ -43,6 +41,7 @@ pub(crate) struct HopPool {
     network: Network,
     hops: Arc<Mutex<HashMap<Contact, Arc<Hop>>>>,
     last_progress: Arc<Mutex<BootTime>>,
+    stall_timeout: Arc<Mutex<StallTimeout>>,
     sent_bytes: Arc<AtomicUsize>,
 }
 
@@ -83,6 +82,7 @@ impl HopPool {
             network,
             hops: Arc::default(),
             last_progress: Arc::default(),
+            stall_timeout: Arc::default(),
             sent_bytes: Arc::default(),
         }
     }
@@ -161,14 +161,11 @@ impl HopPool {
         let (reader, writer) = connecting.await.map_err(io::Error::other)?.into_split();
         {
             let mut state = hop.state.lock();
-            state.handshake_duration = start.elapsed().min(STALL_TIMEOUT);
-            state.record_reply();
+            state.handshake_duration = start.elapsed().min(STALL_TIMEOUT.start);
+            state.record_reply(&self.stall_timeout);
         }
-        tokio::try_join!(
-            hop.read_replies(reader, &self.last_progress),
-            hop.write_frames(writer, &self.sent_bytes)
-        )
-        .map(drop)
+        tokio::try_join!(hop.read_replies(reader, self), hop.write_frames(writer, &self.sent_bytes))
+            .map(drop)
     }
 
     /// Fails the streams of a stalled hop. Returns after it removes a dead or idle hop.
@@ -185,7 +182,8 @@ impl HopPool {
                 hops.remove(&holder);
                 return;
             }
-            if !state.streams.is_empty() && silence > STALL_TIMEOUT + state.handshake_duration {
+            let timeout = self.stall_timeout.lock().get_timeout(BootTime::now());
+            if !state.streams.is_empty() && silence > timeout + state.handshake_duration {
                 tracing::debug!(holder = %holder.address, ?silence, "upload connection stalled");
                 state.is_stalled = true;
                 state.streams.clear();
@@ -200,8 +198,12 @@ impl HopState {
         self.streams.is_empty() && !self.is_stalled
     }
 
-    fn record_reply(&mut self) {
-        self.last_activity = Instant::now();
+    fn record_reply(&mut self, timeout: &Mutex<StallTimeout>) {
+        let now = Instant::now();
+        let silence = now - std::mem::replace(&mut self.last_activity, now);
+        if 2 * silence >= STALL_TIMEOUT.start && !self.is_unused() {
+            timeout.lock().record_silence(BootTime::now(), silence);
+        }
         self.is_stalled = false;
     }
 
@@ -223,19 +225,15 @@ impl HopState {
 }
 
 impl Hop {
-    async fn read_replies(
-        &self,
-        mut reader: ConnectionReader,
-        last_progress: &Mutex<BootTime>,
-    ) -> io::Result<()> {
+    async fn read_replies(&self, mut reader: ConnectionReader, pool: &HopPool) -> io::Result<()> {
         loop {
             let reply = reader.read_frame().await?;
             let mut state = self.state.lock();
-            state.record_reply();
+            state.record_reply(&pool.stall_timeout);
             let (sender, event) = match reply {
                 UploadReply::Heartbeat => continue,
                 UploadReply::Progress => {
-                    *last_progress.lock() = BootTime::now();
+                    *pool.last_progress.lock() = BootTime::now();
                     continue;
                 }
                 UploadReply::Event(id, event) => (state.streams.get(&id).cloned(), Some(event)),

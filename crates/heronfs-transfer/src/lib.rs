@@ -16,6 +16,7 @@ mod hop;
 mod local_addresses;
 mod monitor;
 mod server;
+mod stall_timeout;
 mod uploader;
 
 pub use chain::Chain;

@@ -13,7 +13,7 @@ use crate::chain::{Chain, MAX_REPLACEMENTS, Penalties};
 use crate::uploader::{MIN_CHUNKS_IN_TRANSMIT_WINDOW, TRANSMIT_WINDOW_BYTES};
 
 /// A holder is never considered slow before a chunk has waited this long for it. It exceeds the
-/// timeout of a silent hop, so the holders behind a dead one are not blamed.
+/// shortest timeout of a silent hop, so the holders behind a dead one are normally not penalized.
 const MIN_LAG: Duration = Duration::from_secs(1);
 /// A holder that still completes chunks is slow only if a chunk has waited for this many head
 /// durations, and it received less than [`MIN_RATE_SHARE`] of the writer's rate meanwhile. Lag alone
