@@ -3,7 +3,7 @@
 use std::fs::File;
 use std::time::Duration;
 
-use heronfs_exchange::Origin;
+use heronfs_exchange::{MAX_READ_AHEAD_BLOCKS, Origin};
 use heronfs_proto::BootTime;
 use rustix::fs::{Advice, fadvise};
 
@@ -26,7 +26,11 @@ impl Scenario {
 }
 
 /// Returns the share of the blocks that came from holders, and the duration of the read.
-fn read_cold_file(uses_cache: bool, cache_read_time: Duration) -> (f64, Duration) {
+fn read_cold_file(
+    uses_cache: bool,
+    cache_read_time: Duration,
+    read_ahead_count: u64,
+) -> (f64, Duration) {
     let (mut scenario, blob) =
         (Scenario::new(0), Blob::new(1000, CHUNK_COUNT as usize * CHUNK_BYTES));
     scenario.cluster.volume.0.lock().files.insert(0, blob.clone());
@@ -47,8 +51,8 @@ fn read_cold_file(uses_cache: bool, cache_read_time: Duration) -> (f64, Duration
     }
 
     let started_at = BootTime::now();
-    let handle =
-        scenario.cluster.start_read(Read { uses_cache, ..scenario.describe_whole_read(blob) });
+    let read = Read { uses_cache, read_ahead_count, ..scenario.describe_whole_read(blob) };
+    let handle = scenario.cluster.start_read(read);
     let result = scenario.cluster.finish_read(handle);
     assert!(result.is_complete);
     let holder_count = result.origins.iter().filter(|it| matches!(it, Origin::Holder(_))).count();
@@ -57,14 +61,14 @@ fn read_cold_file(uses_cache: bool, cache_read_time: Duration) -> (f64, Duration
 
 #[test]
 fn fast_disk_delivers_every_block_to_its_host() {
-    assert_eq!(read_cold_file(true, LINK_TIME / 8).0, 0.0);
+    assert_eq!(read_cold_file(true, LINK_TIME / 8, MAX_READ_AHEAD_BLOCKS).0, 0.0);
 }
 
 #[test]
 fn fast_disk_keeps_another_host_within_its_zone() {
-    let (holder_share, _) = read_cold_file(false, Duration::ZERO);
-    // Holders send blocks until the cache has answered, which takes several steps of 10 ms.
-    assert!(holder_share <= 0.2, "holders sent {holder_share} of the blocks");
+    // Until the cache has answered, holders get requests for the read-ahead: 8 of 128 blocks.
+    let (holder_share, _) = read_cold_file(false, Duration::ZERO, 8);
+    assert!(holder_share <= 8.0 / 128.0, "holders sent {holder_share} of the blocks");
 }
 
 #[test]
@@ -72,7 +76,7 @@ fn slow_disk_costs_at_most_two_of_its_reads_and_a_stalled_one_a_timeout() {
     let stall = (Duration::from_secs(3600), Duration::from_secs(1));
     for uses_cache in [true, false] {
         for (cache_read_time, max_delay) in [(LINK_TIME * 3, LINK_TIME * 6), stall] {
-            let (_, duration) = read_cold_file(uses_cache, cache_read_time);
+            let (_, duration) = read_cold_file(uses_cache, cache_read_time, MAX_READ_AHEAD_BLOCKS);
             let max_duration = LINK_TIME * CHUNK_COUNT + max_delay;
             assert!(duration <= max_duration, "{uses_cache}, {cache_read_time:?}: {duration:?}");
         }
