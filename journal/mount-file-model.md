@@ -23,6 +23,15 @@ Before, a streamed file dropped its spooled copy. It could then not be read back
 commit destroyed the only copy. Now a full spool commits its largest draft. That removed a state from the draft, and permits any
 write order. The cost is that a file above 16 GiB is visible in parts and has no whole-file hash.
 
+## `O_EXCL` between hosts
+
+| option | result |
+|---|---|
+| Check the name at the commit | Both opens succeed. git's lock protocol on two mounts lost 13 of 141 updates. |
+| Commit an empty file at each `open` (not built) | `cp` and `tar` pass `O_EXCL`, and would publish empty files. |
+| The same, only for `NAME.lock` | git lost 0 of 93. A lock of any other name still excluded nobody. |
+| **An invisible reservation in the index** (a03a011) | Chosen. It costs each `O_EXCL` open one Raft commit, and a dead mount blocks the name for 60 s. |
+
 ## Cached pages
 
 | option | result |
@@ -50,6 +59,12 @@ duplicate: its blocked thread would otherwise keep the requests of a killed daem
   `{ /bin/echo a; echo b; /bin/true; echo c; } > file`, the exit of `true` could so commit an extra version. The mount now also
   compares the process IDs, where `/proc` has both. Forgetting the writers at each commit (not built) would need no `/proc`, but a
   writer's `close` after its `fsync` would then leave the writes of other processes uncommitted.
+- **A later edit cleared the error of a failed append,** which `fsync` had not yet reported. Only a replacement clears it now (a8071b8).
+- **One restart for each renamed directory was too few.** A thread that lost a second race for the same directory let the kernel
+  complete its rename. The restart is now remembered with the new name (a8071b8).
+- **Shared chunks can disappear between the plan and the commit.** At retention 0, an append that lost a race waited its whole timeout
+  for copies of the reclaimed base, and failed with `EIO`. The commit now gives up after 3 s and is planned again (0ee40a0). That loop
+  first had no end; it now stops at the timeout (2290d73).
 
 ## Costs
 

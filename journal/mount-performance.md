@@ -114,8 +114,47 @@ A delete cost about 7 ms of CPU over 8 voters and the mount, 56% of it on the in
 
 The two changes were not measured apart. Why the mount's tail is 2 to 4% above that of S3 is not known.
 
+## After the new file model
+
+With the new file model, block server and index, 8 of the 9 figures of `benchmark-mount` were 16 to 78% below 8004884. Each change below was
+then reverted alone from 41aebad. One cluster for each build ran at the same time, and the builds took turns in random order: 11 rounds
+of 200 files, or 5 for the edit. They had no LTO, and the load average was about 105. Builds that cannot differ in a workload differed
+by up to 18% in its median, so the CPU time and the context switches are the better evidence.
+
+| change | workload | per second: without, with | cost of one operation: without, with |
+|---|---|---|---|
+| One stream for an edit's base blocks (669c12d) | Random writes | 4,805, 5,669 | The mount's CPU time is equal |
+| Park the second session thread (8b0802b) | 4 KiB writes without a commit | 21,288, 25,863 | 0.94, 0.20 context switches and 48, 35 µs of the session threads |
+| Look up the next placement during a commit (ccade1e) | Creates | 141, 168 | One round trip leaves the critical path |
+| Followers apply in batches (d57fe3b) | Creates | 149, 168 | 6.5, 5.0 ms of the index threads |
+| The next write carries the commit index (12d2e72) | Deletes | 193, 207 | 109, 82 context switches of the control and index threads |
+| `pidfd_open` instead of `/proc` (39c75fc) | Creates | 158, 168 | 0.73, 0.66 ms of the session threads, which is 1% of a create, for 4 lines |
+| Poll also after a reply from a task (not kept) | Small reads | 498, 492 | Equal |
+
+The changes to the read path (7033f79, f7eb02c, d14572f and b5d4a63) were measured only together. dc3aaff concerns the host cache, which
+this benchmark turns off.
+
+Two measurements misled. Three alternating runs showed random reads 24% below 8004884, with runs of one build from 1,943 to 5,142 a second;
+9 interleaved rounds gave 1,880 against 1,853. A build without LTO was 13 to 29% below 8004884, which has LTO, in random reads and every small-file
+workload. With LTO, listings and deletes were equal, and in two series creates were 22 and 10% lower and small reads 14 and 3%.
+
+### Small reads against MooseFS
+
+Medians of 7 interleaved rounds of 200 files, per second, at a load average of 95:
+
+| | heronfs | 8004884 | MooseFS |
+|---|---|---|---|
+| Open, read and close | 557 | 574 | 796 |
+| `stat` alone, which is one quorum read | 608 | 748 | |
+
+The quorum read alone takes longer than the whole read of MooseFS, so no prefetch can close the gap. With 8 voters it costs 47 context switches.
+Sending its heartbeat round only to a majority would save 3 of 7 followers, and needs a hedge for a silent one. That was not built.
+
 ## Remaining gaps
 
+- **Random writes.** 2,000 writes of 4 KiB touch about 1,780 of the 8,192 blocks of the file, so the commit uploads 116 MB instead of 8. At the sequential
+  rate of 458 MB/s, that allows 7,900 a second (computed). Closing the gap needs holders, caches and sharing readers that serve a block with
+  its overwritten 1 KiB BLAKE3 leaves replaced by their hashes. That changes the read protocol and the capabilities, and was not built.
 - **A delete** is a linearizable lookup, which the kernel sends first, and a Raft commit on at least 3 peers. MooseFS changes
   the memory of one master. The kernel serializes the deletes, creates and renames of one directory, so they cannot be batched.
 - **`git` and `pip`** pay several such round trips for each file. Under load, a local clone with 2,657 loose objects and an
