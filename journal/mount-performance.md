@@ -134,8 +134,10 @@ by up to 18% in its median, so the CPU time and the context switches are the bet
 The changes to the read path (7033f79, f7eb02c, d14572f and b5d4a63) were measured only together. dc3aaff concerns the host cache, which
 this benchmark turns off.
 
-Two measurements misled. Three alternating runs showed random reads 24% below 8004884, with runs of one build from 1,943 to 5,142 a second;
-9 interleaved rounds gave 1,880 against 1,853. A build without LTO was 13 to 29% below 8004884, which has LTO, in random reads and every small-file
+Random reads were 24 and 22% below 8004884 in two series of three alternating runs of `benchmark-mount`, but 1,880 against 1,853 and 1,684
+against 1,878 a second in interleaved rounds. Those had no sequential reads before them. The cause of the difference was not found.
+
+One comparison misled. A build without LTO was 13 to 29% below 8004884, which has LTO, in random reads and every small-file
 workload. With LTO, listings and deletes were equal, and in two series creates were 22 and 10% lower and small reads 14 and 3%.
 
 ### Small reads against MooseFS
