@@ -147,3 +147,19 @@ base's and not from the plan's slices. Every check that took a version's one blo
 | The confirmation of the reused chunks | 9 of 120 |
 
 Slices are whole chunks, so offsets within a chunk are left to the namespace's tests and to `tests/audit`.
+
+## Seven failing seeds
+
+With firewalls, removed chunk files, full clusters and retirement among the faults, 7 of 10,000 seeds failed. None lost a write. In 217, 4785, 5314,
+5524 and 9877 the index stayed unavailable, and in 6067 and 9449 a chunk kept more than 6 copies. These changes followed. Which seed led to which was not recorded.
+
+| where | cause | change |
+|---|---|---|
+| Product | An expired gossip link stays in the table until its records are purged. If its peer became a neighbor meanwhile, it expired again and removed the entry of the new link, so that peer's updates were ignored for good. | 337858c keeps the new link. |
+| Product | A silent voter's address came from the swarm of its key, which omits detached peers. If the voter had moved and lost its state, a recovery that needed it never ended. | 908c20c looks up the peer itself. |
+| Product | In a group of 3, a read saw an entry on two peers, which the loss of their disks removed. | 73a512d commits on all three unless one lags. |
+| Product | A voter that a clone had replaced won an election with the final configuration in its log, and crashed at its next commit. | 9117aa6 steps down. |
+| Model | The simulated peer noticed a writable disk after up to 60 s, and the daemon after 5 s. It was still out of its groups when two further peers failed. | fc226cd uses 5 s. |
+| Model | A commit gives up on shared chunks after 3 s. A mount then plans the edit again, and the simulated client did not. | 9333b8d plans it again. |
+
+No check was changed. Any change of the code changes what a seed does, so a passing seed does not prove its fix. The first five changes have their own tests.

@@ -217,6 +217,22 @@ The other runs kept 6 copies. A figure can be below 1, because a new segment sta
 written. These runs show no gain from the disk rule alone; it rests on the timelines. Two runs at 1 Gbit/s are not in the table: 3.58 before and 3.03
 with the disk rule. They ran side by side while the machine was running out of memory, and peers were silent for seconds.
 
+## A fixed hop timeout collapses without spare CPU time
+
+Live holders missed the 0.7 s timeout. Each was replaced but still stored and forwarded the chunk, which added to the load and left up to
+19 copies. The timeout now grows to twice the longest silence that any holder ended in the last 30 s, at most 3 s. It is shared by all hops of a
+process, because a lack of CPU time delays them all.
+
+Measured with `heronfs dev --peers 30` on tmpfs and 40 concurrent `put`s of 24 MiB, all pinned to one core, in alternating runs:
+
+| | failed writes of 40 | time, s |
+|---|---|---|
+| Fixed timeout | 37, 40, 38 | 93, 92, 99 |
+| Adaptive timeout | 0, 0, 0 | 28, 29, 41 |
+
+The cost, not measured: while the timeout exceeds the writer's lag timeout of 1 s, a dead holder is bypassed later, and the holder behind it can be
+avoided for 60 s although it is healthy.
+
 ## Left out
 
 A head that is only 2 to 3 times slower is found when the head changes, not before. A file of one chunk
