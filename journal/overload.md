@@ -72,3 +72,48 @@ A process now makes one control connection and one to a holder. On the loaded ma
 
 The links of these workloads have no bulk traffic, so round trips are cheap and the time is process start and waiting for a
 core. Without worker threads `cat` uses 20% less CPU and takes as long.
+
+## A Unix socket to the host's peer
+
+fac27e9 calls the peer of the host without TLS, starts worker threads only for a long read, and dials less under overload. Its parts were not
+measured alone. From here on, figures are from release builds of 333d054, in alternating runs with a high CPU weight at a load average of 10 to 350.
+
+Testbed runs of 5 s with seeds 1 to 3, counting only reads whose bytes all crossed the link:
+
+| | 8004884 | now | MooseFS |
+|---|---|---|---|
+| `short_ranges`, p50 in ms | 27.2, 29.5, 28.8 | 25.6, 29.6, 27.6 | |
+| Its first byte | 12.4, 14.6, 14.3 | 9.8, 13.4, 11.4 | |
+| Its p99 | 41, 44, 43 | 62, 62, 56 | |
+| `small_files`, p50 in ms | 18.1, 17.9, 16.7 | 17.9, 14.9, 14.4 | 19.4, 16.3, 16.3 |
+
+- 256 KiB take 14.0 ms at 150 Mbit/s, so the p50 is 1.83, 2.12 and 1.97 times that, against a goal of 2. An unaligned range needs 5 whole
+  blocks for their hashes, and receives 1.28 times its bytes.
+- **The p99 is worse than in 8004884.** The likely cause is that two readers choose the same single holder and share its uplink. That was not isolated.
+- A small file takes 0.9 of MooseFS's time, against a goal of 0.5. A MooseFS read is `dd` on a running mount. A file on the reader's own host took as long
+  as a remote one in both systems (17.5 against 17.8 ms, and 23.7 against 23.8, in an earlier run), so the link is not the limit.
+- A `cat` of a range on loopback uses 7 ms of CPU time, `--version` 3.5 and `dd` 1.7. The kernel has twice as many samples as heronfs's own code, and
+  page faults have 21%. Relocations have 9%; a binary at a fixed address would save most of that, but lose ASLR, and was not built.
+
+## All goals again
+
+8004884 ran with `heronfs-bench index` ported to it, so with its own client.
+
+| | 8004884 | now |
+|---|---|---|
+| Opens a second, median | 19,000, 22,000, 17,000 | 131,000, 124,000, and 94,000 at a load average of 320 |
+| Failures of 10,000 clients that lose the leader | 3,948, 4,913, 840 | 0, 0, 0 |
+| Failures after a burst of 210,000 opens in 1 s | 223,992, 223,891 | 0, 0, 0 |
+| Slowest open after the loss of the leader, ms | 672, 728, 660 | 611, 608, 615 |
+| Failed jobs of 3,000 | 2,283, 1,314, 2,501 | 0, 0, 0 |
+| Connections of a job | mean 34 to 44 | mean 3.5 to 3.8; at most 6, 4, 6 |
+| 100 volumes readable after a kill, with slow fsyncs | none in 90 s, three times | 4.7, 4.8, 4.4 s |
+| Slowest status reply with 500,000 files, ms | not run | 34, 31, 35 |
+
+**Up to 3% of the jobs exceed 5 connections,** in 3 of 8 runs. In the one such run with full logs, each had dialed 3 seeds and 3 holders. The third holder follows
+after `BUSY_HOLDER_DELAY`, 2 s, when the handshakes on one core take longer than that. A longer delay would meet the goal, and would equally
+lengthen a short read whose first two holders are paused. It was not tried.
+
+**The rate during a backlog is not always within 90% of the best second.** With the generator kept off the peers' core, the full seconds of the
+backlog averaged 90, 87 and 84% of the best one, and the worst had 82, 75 and 73%. The worst is the second of the burst itself, or level with it, and all
+exceed the closed loop before it. Other programs shared the machine, so this needs a run on an idle one.
