@@ -82,7 +82,7 @@ A reader that starts in a flash crowd never sees its link's rate. A floor of 16 
 1.175) to 1.081 (1.118), but in the model a floor of 10 for everyone cost `dusk` 0.02. Only a holder's refusal raises it.
 
 The remaining shortage is real: 120 staggered readers on 3 holders have 1.2 in the model. Idle peers could relay a popular
-segment, which would add uplinks. That is not built.
+segment, which would add uplinks. That was [built and removed](host-cache.md#relays-built-and-removed).
 
 ## Slow links
 
@@ -128,3 +128,49 @@ At the start only 6 uplinks have anything to send, and no later time makes that 
 need 87%. At 20 Mbit/s a queue holds about one block, so uplinks also idle between requests or lose packets. None of these
 helped on every kind of link: 4, 6 or 12 referrals instead of 8, 12 or 48 links instead of 18, 6 slots, a spread of 128 or 1,024
 blocks, a first request limit of 1, a minimum window of 5. Referrals matter most (4 gave 1.73 and 12 gave 1.25, against 1.17).
+
+## 300 readers through their peers
+
+With the host cache, `crowd_idle` had a p99 of 1.59, and relays did not lower it. The cause was the client: a crowd's blocks arrive out of
+order, and after 10 s without the next one it abandoned its peer and fetched the whole read-ahead again. In one run 298 of 300 did.
+
+| change | reason |
+|---|---|
+| The heartbeat says whether any block has arrived (b74b1b0) | The above. |
+| The scheduler's timer follows the latency, from 10 to 50 ms (b74b1b0) | A link of 36 blocks a second had 100 wake-ups. |
+| A bitmap without a block waits for 32 new blocks, a quarter more, or a pause (ddd20fd) | A reader sent five bitmaps for each block. |
+| After a refusal, a link below 200 Mbit/s gets up to 7 more requests (ab3ffa2) | Its queue target is less than a block, so the window stayed at 8 and the uplinks idled for a tenth of the time. |
+| The floor's concession counts against 96 blocks (ab3ffa2) | It counted against a slow link's maximum of 18, and held back the slowest readers. |
+
+After the first, the others together took the p99 of 150 readers among 300 peers from 1.18 to 1.13, on a loaded machine. No figure for each
+alone was kept. 300 readers were bound by that machine's CPU.
+
+### More links
+
+Most readers dial a crowd's first arrivals, which filled their 18 links with each other. The first row is measured on a loaded machine, one
+run each. The others are simulated, with 2 seeds (10 for the staggered crowd).
+
+| p99 | 18 links | 36 | 48 | 36, and 12 referrals |
+|---|---|---|---|---|
+| Testbed, 150 readers among 170 peers at 20 Mbit/s | 1.132 | 1.115 | | |
+| 300 readers at 20 Mbit/s | 1.274 | 1.224 | 1.228 | 1.245 |
+| 300 at 200 Mbit/s, short queues | 1.138 | 1.138 | 1.136 | 1.135 |
+| The same, deep queues | 1.364 | 1.347 | 1.328 | 1.302 |
+| 40 staggered readers of 96 MiB, short queues | 1.048 | 1.062 | 1.046 | 1.064 |
+| 4 zones with uplinks of one link, 20 Mbit/s | 1.282 | 1.862 | 1.418 | 1.508 |
+| The same at 200 Mbit/s, deep queues | 1.711 | 1.714 | 1.681 | 1.304 |
+
+Because of the zone rows, only readers of the same zone get the links beyond 18. Those rows then have 1.771 and 1.481, so they mostly show
+the variation between runs. In the model the median of 300 readers at 20 Mbit/s stays at 1.19, above the goal of 1.15 for the p99.
+
+### One backlog for each peer
+
+A peer's chunks and its cache share an uplink, but each server reported only its own queue. They now report the sum. On a loaded machine the
+gain is within the noise, and the change was kept because the sum is the quantity that readers price.
+
+| alternating runs | separate | shared |
+|---|---|---|
+| `skew`, p99 of first reads, seeds 1 and 2 | 1.134, 1.154 | 1.274, 1.104 |
+| The slowest of 40 readers of one 96 MiB file, 5 seeds | 1.178, 1.076, 1.050, 1.128, 1.281 | 1.153, 1.056, 1.099, 1.115, 1.129 |
+
+The slowest reads of `skew` were nearly all among the first seven of their file. These runs precede d8254a5, which lets such readers use the holders.

@@ -11,7 +11,7 @@ binary was a debug build (`opt-level = 1`), the old one a release build. Byte ra
 | option | cost of a miss | verdict |
 |---|---|---|
 | The peer as one more TLS source | About 1.1 core-seconds per GB more (estimated from a holder's and a reader's cost) | Not built. |
-| The client fetches, and hands the blocks to the peer | One more copy, and none on a busy disk | Not built. Concurrent misses need claims between processes that can be paused, each process keeps its own window and connections, and `cache warm` and relays need an exchange in the peer anyway. |
+| The client fetches, and hands the blocks to the peer | One more copy, and none on a busy disk | Not built. Concurrent misses need claims between processes that can be paused, each process keeps its own window and connections, and `cache warm` needs an exchange in the peer anyway. |
 | The peer fetches, and passes file descriptors | A block must be in a file even if the disk is busy | Not built. A descriptor gives the whole chunk, but a capability can exclude blocks. |
 | The peer fetches, and streams records over a Unix socket | Two copies and a second hash | Kept. A hit is one `sendfile` and one copy. |
 
@@ -59,7 +59,7 @@ source with an equal link cannot quite fill the reader's:
 It now applies only to the caches of peers, which keep the whole file, so that only a zone's second reader has a single source.
 That reader probably still pays these few percent.
 
-## Relays
+## Relays, built and removed
 
 Simulated: 300 readers of 64 MiB at 20 Mbit/s, with relays as sharing readers that fetch only a stripe.
 
@@ -82,8 +82,33 @@ has the chunk hashes and knows its position, and 6 holders know only a few dozen
 | 120 readers among 240 peers, 48 MiB at 15 Mbit/s | 1.105, 1.177 | 1.081, 1.116 |
 | `crowd_idle`, short of CPU and so inconclusive | 1.333, 1.544 | 1.285, 1.658 |
 
-## What was not reached
+That gain did not survive [a wider request window](crowds.md#300-readers-through-their-peers). With it, 150 readers among 300 peers had a
+p99 of 1.138 with relays and 1.122 without. Relays also cost a fifth more CPU time and took the holders' slots from readers, so b12247e
+removed them.
+
+## What the first version did not reach
 
 `reuse` ran at 639 and 718 MB/s against a goal of 800, and the first reads of `skew` had a p99 of 1.45 (1.53 without the cache).
 In both the harness, which checksums every read, got about one core: a hit of 40 MiB took 1 to 4 s. The slowest zone of `reuse` has 6
 readers. Its uplink was the limit for about 50 s, where 12 files need 42 s, and then the link of the host that had fallen behind.
+
+## Blocks that were fetched and then lost
+
+`heronfs-sim` runs only sans-IO code and has no access control. `heronfs-cache/tests/simulation` therefore runs the real cache, its client
+and the block server in virtual time (0c42418). It reproduces three losses that no end-to-end figure had isolated (simulated):
+
+| case | cause | before | after |
+|---|---|---|---|
+| The next block is 15 s late, and later ones arrive | The peer released its memory 6 s after the last block *in order*. | It shared 10 of its 40 earliest blocks. | 39 or 40 |
+| The consumer pauses for 7 s | Only blocks that were about to be sent were admitted. | Holders sent 199 blocks for 176. | None after the first fetch |
+| The peer pauses for 2 s during `cache warm` | The client fell back to a direct read, which stores nothing. | The file was not cached. | It is. |
+
+The first was expected to help crowds, but 150 readers on the testbed had a p99 of 1.123 before and 1.132 after (one run each).
+
+A seed does not fix the product's own random choices, and three of these tests were flaky for that reason:
+
+| failures | cause | correction |
+|---|---|---|
+| 6 of 36 | A consumer slept 8 s after each batch. With batches of one block, that alone exceeded the limit of 600 s. | The limit excludes the consumer's time. |
+| 3 of 24 | Holders sent 17 to 29 of 128 blocks during a reader's start, against a limit of 25. Without the rule under test they sent 21 to 29. | A read-ahead of 8 blocks: 3 or 4 against a limit of 8, and 18 or 19 without the rule. |
+| 1 of 24 | A total of sent blocks included hedges. | The count starts after the first fetch, and must be 0. |
