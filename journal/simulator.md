@@ -163,3 +163,8 @@ With firewalls, removed chunk files, full clusters and retirement among the faul
 | Model | A commit gives up on shared chunks after 3 s. A mount then plans the edit again, and the simulated client did not. | 9333b8d plans it again. |
 
 No check was changed. Any change of the code changes what a seed does, so a passing seed does not prove its fix. The first five changes have their own tests.
+
+| code | seeds | faults | violations |
+|---|---|---|---|
+| 41aebad with the change of 10a44b9 | 0 to 9,999 | 375,363 | none |
+| 7650ed5 | 0 to 9,999 | 375,363 | none |
