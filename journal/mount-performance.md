@@ -152,6 +152,21 @@ Medians of 7 interleaved rounds of 200 files, per second, at a load average of 9
 The quorum read alone takes longer than the whole read of MooseFS, so no prefetch can close the gap. With 8 voters it costs 47 context switches.
 Sending its heartbeat round only to a majority would save 3 of 7 followers, and needs a hedge for a silent one. That was not built.
 
+## Idle descriptors and stalled streams
+
+`heronfs dev` with 3 peers on tmpfs, release builds, three alternating runs at a load average of 100 to 260. Each idle descriptor has read
+128 KiB, and `dd` then reads 512 MiB of another file. Memory is the daemon's `RssAnon`, which includes the block cache of 144 MiB.
+
+| | 2f754a7 | 8004884 |
+|---|---|---|
+| No idle descriptor, before; after, MiB/s | 2,225, 1,959, 2,508; 1,201, 1,680, 1,380 | 1,766, 2,497, 2,451; 2,355, 1,634, 2,731 |
+| 4,000 idle descriptors, MiB/s | 1,865, 2,291, 2,334 | 28, 33, 29 |
+| A mount with 512 stalled sequential readers, MiB | 153, 154, 154 | 162, 162, 162 |
+| An S3 endpoint with 16 stalled GETs, MiB | 153, 154, 156 | 329, 328, 327 |
+| The same with 512 | 325, 323, 365 | 685, 687, 687 |
+
+Neither the slower read just after the 4,000 closes nor the 0.35 to 0.4 MiB for each further S3 connection was traced.
+
 ## Remaining gaps
 
 - **Random writes.** 2,000 writes of 4 KiB touch about 1,780 of the 8,192 blocks of the file, so the commit uploads 116 MB instead of 8. At the sequential
