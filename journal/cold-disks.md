@@ -137,3 +137,33 @@ quarter of those blocks were used. Serving the longest backlog first makes the r
 
 As built, the model's `gigabit/cold-half` went from a p99 of 1.196 to 1.103 and `cold-owners` from 1.177 to 1.117. `cold-all`, in which 80% of the hosts
 read, went from 1.159 to 1.179, and a cold flash crowd reads 0.12 instead of 0.05 bytes from disks for each byte.
+
+# The default cache on slow disks
+
+With `cache-size = 0`, `disks` had a p99 of 1.07. With the default cache it had **1.46**, and 1.18 disk bytes for each byte. Each row
+adds to the one above. They are single runs of 75 s on a machine that other work kept 45% to 90% busy.
+
+| change | p99 | slowest | disk bytes | MB/s |
+|---|---|---|---|---|
+| None (294e270) | 1.46 | | 1.18 | |
+| The cache's disk works beside the network, for its host and for others (af11bac) | 1.17, 1.16 | 1.53, 1.38 | 1.06, 1.07 | 688, 701 |
+| A chunk needs a holder unless three readers have it (d8254a5) | 1.11 | 1.19 | 1.10 | 697 |
+
+**A host's own disk.** The slowest reads were repeats of a file that was partly cached. The stream loaded one stored run after another
+and planned no fetch meanwhile, so the link idled beside a disk that was no faster. Two details made it worse, both found by reading code.
+`POSIX_FADV_WILLNEED` is truncated to about one request, and pages that were loaded ahead could be evicted before they were sent.
+
+An estimate from the disk queue was rejected for the choice between disk and network: it decays to 0 on an idle disk, so all 16 chunks
+of a read-ahead would go to the disk. A deadline needs no estimate. The planner waits for the disk only while it stays ahead of twice the
+link's rate. The price is that a repeated read from a spinning disk fetches about half of its bytes again (calculated).
+
+**Another host's disk.** A `Get` for one block made a cache read 4 MiB while the connection waited, and the reader had asked no holder,
+because the chunk seemed shared. Serving only the page cache would have been simplest, but a building would then fetch again what its own
+disks have. A cache now advertises such chunks as stored, and readers load them as at a holder. The two halves of af11bac were not measured apart.
+
+**One cache's uplink.** The first guess for the remaining tail was the release of a peer's memory after 6 s, because the previous reader of each
+slow file had finished 5 to 7 s earlier. That was wrong: in this workload every read has that gap. A trace showed three of the four slowest
+reads with 100 requests at one cache, 300 to 600 ms of latency, and no load at any holder. A threshold on that latency would
+oscillate, since using the holders removes it. Counting readers does not, and each chunk is still read from a disk about once, as without a cache.
+
+A simulated stall found one more fault: a cache that reports a fast disk and never answers got each chunk in turn, until its hedge. It is now suspended for 2 s.

@@ -298,3 +298,12 @@ share of the sources. Duplicates were under 0.5% and the cores about 55% busy.
   had 1.76. The later change that keeps holders with saturated disks in the chain was not tried on this case.
 - A write of 1 to 8 MiB took 7 s (median) at 20 IOPS beside the readers on 200 hosts, and 10 s, at most 25 s, on 1,000.
 - `fsck` of the 400 files on 1,000 hosts had not finished when it was stopped after 20 s.
+
+## 40 hosts again, at 7650ed5
+
+This followed the endgame and the changes for caches in [cold-disks.md](cold-disks.md). `docs/performance.md` has the table: three runs
+each with and without the cache, alternately, on one cluster. Its column for release 0.1.0 is from the earlier cluster above. The shutdown
+took 20 s instead of 30. The slowest of 20 readers with the default cache fell from 1.28 and 1.30 to 1.04, 1.09 and 1.05, but the
+machines differed too, and plain TCP was not measured again. With all 40 reading, single reads had 1.70 and 1.48; they were not traced.
+
+On 10 hosts, the same commit lost power twice under 20 writers. All 237 acknowledged files were intact, 109 of them written on a mount.
