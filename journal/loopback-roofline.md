@@ -174,3 +174,20 @@ do not explain the 0.3 s that the run on 1,000 hosts had; that network delays th
 
 Not built: a relayed tentative open would save 3 round trips, or 0.2% of a 64 MiB read at 200 Mbit/s. Every peer would have to pass
 on a caller's identity, and the linearizable open would still need the connection to a voter.
+
+## Loads of whole chunks on a fast link
+
+Assigning each chunk to one holder suits cold disks, but above 10 Gbit/s it left only 3 or 4 connections busy. Each row is a build of that
+commit without LTO: `cat` of 1 GiB to `/dev/null`, 12 testbed peers on 100 Gbit/s links, the range of three alternating medians of 5 reads.
+The load average fell from 44 to 5 meanwhile. CPU is in core-seconds per GB, and the holders' includes the emulated links.
+
+| commit | GB/s | reader CPU | holder CPU | reader's voluntary context switches |
+|---|---|---|---|---|
+| 7a97196 | 1.95-2.22 | 1.08-1.15 | 1.33-1.37 | 8,900-11,200 |
+| 7033f79: cached blocks without a thread switch or a second open | 1.84-2.09 | 1.02-1.21 | 1.13-1.32 | 10,200-10,700 |
+| b5d4a63: stripes of 32 blocks (its parent: 2.03-2.06) | 3.01-3.07 | 1.11-1.19 | 1.36-1.46 | 9,800-11,700 |
+| d14572f: one connection applies the replies of all | 3.32-3.73 | 1.06-1.12 | 1.34-1.37 | 6,300-6,900 |
+| f7eb02c: short cached ranges are read like long ones | 3.48-3.91 | 1.00-1.16 | 1.21-1.45 | 6,200-6,700 |
+
+A hit in the host's cache ran at 3.7 to 4.1 GB/s before dc3aaff, which receives into reused buffers, and at 3.1 to 4.8 after it. That is no
+measurable gain in rate, but the page faults of a read fell from 8,400-11,400 to 1,000.
