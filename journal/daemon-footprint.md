@@ -45,6 +45,22 @@ A walk of the heap showed the store's inventory: 2.2 MiB of tree nodes, scattere
 for each segment, private memory fell from 7.6 to 4.5 MiB, and RSS to 15.4 and 17.4 (on another machine, where the binary's pages
 took 1 MiB less). Packed relocations would save 0.7 MiB more, but need glibc 2.36.
 
+### With the host cache
+
+A peer had 24.6 MiB 3 s after a preload, because the buffers of pulls, 13 MiB, stayed for up to 10 s. It now releases them 1 s after its last
+transfer (83a86a8). The figures below are from 20 s after the last transfer, one run each, with a release build.
+
+| cluster | RSS, median and maximum | private |
+|---|---|---|
+| 80 peers after `benchmark-cache zone` | 17.3, 19.6 | 2.2, 3.3 |
+| 16 peers after `benchmark-cache jobs` | 18.1, 19.6 | 1.9, 3.6 |
+| 24 peers with 22,000 chunks each, in 145 files | 18.2, **25.3** | 4.8, 11.0 |
+| The same in 1,375 files | **20.4, 28.5** | 4.9, 12.6 |
+
+In the last two rows exactly 9 peers, the number of voters, have the larger heap. The index cache grew from 1 to 32 MiB for
+[slow disks](index-disks.md), and an idle voter keeps it. With two fifths of those chunks, the largest private memory was 7.8 MiB, and 6.1 with a
+cache of 1 MiB. Releasing that cache when idle was not tried. The binary's code has also grown from 17.8 to 21.6 MB.
+
 ## Idle CPU time
 
 A peer wakes about 13 times a second, and a wake-up costs about 100 microseconds in a virtual machine. The median is 0.13 to 0.17%
