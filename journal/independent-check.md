@@ -280,3 +280,70 @@ Two runs of seed 1 are omitted: in one the machine ran out of memory, and in the
 emptied files that the checker had restored without a sync.
 
 Not covered: clock steps and suspend, a mount without root, files over 48 MiB in the histories, and `upgrade finalize` under faults.
+
+# The sixth check: expiring capabilities, name reservations and the host's sockets
+
+A model that wrote none of the system, except the fix of `upgrade finalize` below, repeated the check. No human has reviewed it. The last product
+commit that it checked is 7650ed5. It read the changes since 62933e0 to capabilities, the index's commits, reservations, edits and the host's
+sockets, and parts of those to the cache. It ran the read scheduler's changes, but read few of them.
+
+## Runs (measured, release builds without LTO, at a load of 30 to 260 on 32 shared cores)
+
+| code | checker | seed | peers | operations | acknowledged | faults | violations |
+|---|---|---|---|---|---|---|---|
+| 41aebad | hosts | 5 | 12 | 60,452 | 10,472 | 53 | 0 |
+| 41aebad | hosts, with the next release | 23 | 12 | 43,220 | 7,161 | 78 | 0 |
+| 41aebad | hosts, always a frozen disk and a peer that accepts no connections | 24 | 12 | 65,181 | 10,982 | 40 | 0 |
+| 41aebad | run | 22 | 30 | 21,133 | 3,695 | 24 | 1, the checker's |
+| 41aebad | run, with the corrected checker | 22 | 30 | 24,073 | 4,332 | 28 | 0 |
+| 41aebad | mounts | 21 | 9 | 44,432 | 39,416 | 54 | 0 |
+| 7650ed5 | hosts, with the next release | 31 | 12 | 14,561 | 1,938 | 61 | 0 |
+| 7650ed5 | run | 32 | 30 | 6,000 | 933 | 18 | 0 |
+| 7650ed5 | mounts | 33 | 9 | 5,154 | 4,545 | 24 | **4** |
+| 7650ed5 | hosts, with chunks of 4 MiB | 34 | 12 | 17,904 | 3,022 | 33 | 0 |
+
+| promise | result on 7650ed5 |
+|---|---|
+| 3 copies at the acknowledgement | Held, counted on disk for 276 uploads. |
+| Durability | Held, also through power cuts that discarded unsynced writes. |
+| 3 to 6 copies, then a steady count | Held. The longest repair took 25.5 s. |
+| Whole versions, the 10 s bound, no reappearance, each append once | Held in every history. |
+| Availability with two failed peers | Held at the default timeout. |
+| No error without a fault | **4 appends failed with `EIO`** at a timeout of 4 s; see below. |
+| Access, quota and the other scenarios | All 17 scenarios pass, on both commits. |
+
+**The 4 violations.** They came within 14 s, before the first injected fault. The machine's load was over 200, and the audit had a lower CPU weight than
+the other work. Both mounts logged that no voter had answered, and a successful read took 11 s. The likely cause is that the peers got no CPU time; that
+is not proven. No acknowledged append was lost or repeated.
+
+**The checker's violation.** A descriptor was open while other mounts renamed its file and then extended it, and it returned the new bytes, as
+documented for an append. The checker knew only the versions of the opened path. It now follows renames and appends (8120785), which a second model has
+read. That history did not record whether an edit was an append, but the first 4 KiB were unchanged.
+
+## Findings that are fixed
+
+| finding | cause | commit |
+|---|---|---|
+| `cache warm` downloaded a file, cached none of the rest and exited 1 when its peer paused for 2 s. | It bypassed a late peer, as other reads do. 414ec83 had made the test ignore the exit code. | 7b42d0e |
+| One volume over its quota ended `upgrade finalize`, so overwritten bytes stayed readable in the later volumes. | The first error ended the loop, and named no volume. | Before e2fa787 |
+
+fc226cd, 9333b8d, 1888ef9 and 41478a7 also change a test or the simulator. None weakens the check of a promise.
+
+## Other trials
+
+| trial | result |
+|---|---|
+| 15 slow, stalled, paused and idle reads and edits with a user's credential, for 7 minutes in a changing volume | All outlived their capabilities with the right bytes, on both commits. The rest of an idle read of 100 MiB took up to 4.2 s. |
+| The fifth check's failed append, under its two faults (seed 24) | 1,597 of 1,597 appends succeeded, the slowest in 8.1 s. |
+| The fifth check's hang: 341 random sequences of 300 calls on two mounts, on 41aebad | No call took over 1.5 s, so its cause is still unknown. |
+| An `O_EXCL` lock, `git push`, `tar` and `rsync` on two mounts, beside a killed and a paused peer | 1,878 increments, 140 pushes and 96 trees on the two commits, and none was lost. |
+| A mount is killed while it has reserved a name | Another mount created the name after 61 s. |
+| An upgrade from 8004884, with two peers killed during `upgrade finalize` | 24 edited files kept their bytes, mode and time. |
+
+## Open
+
+- **Directory names are still cached for 1 s.** 77 of the 169 sequences with directories had a call that differed from a local directory. The first
+  difference was always an error: another one than expected, or in 18 sequences `EISDIR` or `ESTALE` instead of success. The 172 sequences with only files had none.
+- A user who guesses a volume's name can confirm it. Among 4,000 peers, an earlier capability permits overwritten blocks for about an hour after their discard.
+
+Not covered: clock steps and suspend, a read of hours, a cluster of 3 under random faults, and a mount without root.
