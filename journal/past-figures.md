@@ -310,3 +310,25 @@ run on the current code.
 | Power cuts, commit d3d46ee | `scripts/run-host`, `write-until-cut` and `verify-cuts` | 10 hosts lost power together 20 times under 10 writers. Every acknowledged file was intact. |
 | Removed safety mechanisms | `tests/check_mutations.py` | A test fails for each of 12. |
 | Fuzzing | `fuzz/run` | 10 targets for 10 minutes each, no panic, at most 136 MiB. |
+
+# Figures after release 0.1.0
+
+`docs/performance.md` had these at commit 62933e0. Later runs replaced them. The command is `testbed/run testbed/workloads/NAME.toml
+--system heronfs --seed N --settle-timeout-s 0`, and `disks` ran for 75 s. The columns come from different guests and did not
+alternate, so a difference is not the effect of the code alone.
+
+| workload | cache | up to commit 62933e0 | replaced by | at commit |
+|---|---|---|---|---|
+| `disks`, p99 | off | 1.142, 1.149, 1.147; 686 to 697 MB/s | 1.072, 1.072, 1.074; 699 to 705 MB/s | d8254a5 |
+| `disks_flash`, p99 | off | 1.04 | 1.09 | d8254a5 |
+| `disks_owners`, p99; the owners' lowest share | off | 1.08; 83% | 1.04; 92% | d8254a5 |
+| `night`, p99 | off | 1.30 in 75 s, with steal time of a quarter of the CPU time | 1.03 in 120 s, with 0.1% | 333d054 |
+| `flash`, p99 | off | 1.03 | 1.03 | 333d054 |
+| Largest idle peer in `disks` | off | 24.6 MiB | 15.3, 14.7, 14.9 MiB | d8254a5 |
+| `skew`, p99 of each host's first reads | on | 1.18 | 1.13 | 7650ed5 |
+| `crowd_idle`, p50 and p99 | on | 1.29, 1.59. Loaded: p99 1.66, and 1.54 without relays | 1.21, 1.45 | 7650ed5 |
+| `reuse` | on | 639, 718 MB/s, loaded | 841 MB/s, idle | 7650ed5 |
+| `once`, loaded | on, off | p99 1.13, 1.12; 440, 439 MB/s | p99 1.08, 1.09; 447, 442 MB/s | 7650ed5 |
+| `heronfs-bench loopback --peers 8 --size 2GiB`, `cat` to `/dev/null` | | 2.3 GB/s | 3.62, 4.07, 3.65 GB/s | 333d054 |
+
+`disks_flash` became slower, in one run each. The cause was not traced.
