@@ -59,7 +59,8 @@ mount. Each cell is the CPU time of all peers. A build without LTO costs 20 to 4
 
 The two changes were not measured alone. The rest has no single cause. Of the 2.6 ms that a `mkdir` gained, the disk thread has 0.8, the client
 thread 0.3, the index thread 0.6 and the control thread 0.9, where the tagged encoding is the largest item. Fewer Raft messages would gain more:
-each commit is sent to every follower and acknowledged. That was not tried, because reads on a follower wait for its commit index.
+each commit is sent to every follower and acknowledged. That was not tried then, because reads on a follower wait for its commit index.
+12d2e72 later sent that index with the next write.
 
 ## Full disks
 
