@@ -31,6 +31,13 @@ impl BlockSet {
         }
     }
 
+    /// Sets those of `words` whose index is in `word_indexes`.
+    pub fn set_words_within(&mut self, words: &[(u32, u64)], word_indexes: Range<u32>) {
+        for &(word_index, word) in words.iter().filter(|(index, _)| word_indexes.contains(index)) {
+            self.set_word(word_index, word);
+        }
+    }
+
     fn find_word(&self, word_index: u32) -> Result<usize, usize> {
         self.words.binary_search_by_key(&word_index, |&(index, _)| index)
     }

@@ -1,5 +1,6 @@
 //! What a sharing reader has told another about a window of its bitmap of one blob.
 
+use std::ops::Range;
 use std::time::Duration;
 
 use heronfs_proto::BlobId;
@@ -18,6 +19,11 @@ const MIN_GROWTH_DIVISOR: u32 = 4;
 const MAX_UNCHANGED_INTERVALS: u32 = 2;
 /// The words of a subscription.
 pub type Bitmap = [u64; ADVERTISED_WORD_COUNT as usize];
+
+/// Returns the indexes of the words of a subscription at the block `position`.
+pub(crate) fn get_subscribed_words(position: u32) -> Range<u32> {
+    position / u64::BITS..position / u64::BITS + ADVERTISED_WORD_COUNT
+}
 
 /// What a sharing reader has in the window of a subscription.
 #[derive(Default)]

@@ -5,12 +5,12 @@
 use std::ops::Range;
 use std::time::Duration;
 
-use heronfs_proto::read::ADVERTISED_WORD_COUNT;
 use heronfs_proto::{BlobId, BootTime};
 
 use super::Scheduler;
 use super::blob::Blob;
 use super::source::SourceId;
+use crate::subscription::get_subscribed_words;
 
 /// A disk with this multiple of the link's rate needs no help from the network or another zone.
 pub const MIN_DISK_SPEEDUP: f64 = 2.0;
@@ -29,11 +29,8 @@ impl Scheduler {
         let Some(blob) = self.blobs.get_mut(&blob_id) else { return };
         let link = blob.links.get_mut(&source_id).filter(|link| link.is_cache);
         let (Some(link), Some(position)) = (link, blob.subscribed_position) else { return };
-        let window = position / u64::BITS..position / u64::BITS + ADVERTISED_WORD_COUNT;
-        for &(word_index, word) in words.iter().filter(|(index, _)| window.contains(index)) {
-            link.stored.set_word(word_index, word);
-        }
-        link.stored.retain_words(window);
+        link.stored.set_words_within(words, get_subscribed_words(position));
+        link.stored.retain_words(get_subscribed_words(position));
 
         // Before a cache's first answer, the first chunks were assigned without it.
         let (is_first_answer, blob) = (!link.has_bitmap, &self.blobs[&blob_id]);
@@ -91,12 +88,11 @@ impl Scheduler {
         self.iter_zone_caches(now, blob).find_map(|(source_id, link)| {
             let source =
                 Some(&self.sources[&source_id]).filter(|it| now >= it.refuses_loads_until)?;
-            let status = source.status.unwrap_or_default();
             let loads = blob.loads.iter().filter(|it| it.source_id == source_id && !it.is_loaded);
             let due_at = loads.map(|load| load.ready_at).min().unwrap_or(now);
             let lateness = (now - due_at).saturating_sub(self.window.typical_latency());
-            let seconds = (f64::from(status.queue_micros) + f64::from(status.chunk_micros)) / 1e6;
-            let is_fast = (seconds + lateness.as_secs_f64()) * MIN_DISK_SPEEDUP <= link_seconds;
+            let delay = source.get_disk_delay() + lateness;
+            let is_fast = delay.as_secs_f64() * MIN_DISK_SPEEDUP <= link_seconds;
             (is_fast && link.stored.contains(blocks.start)).then_some(source_id)
         })
     }

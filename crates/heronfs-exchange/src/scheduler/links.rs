@@ -4,9 +4,7 @@ use std::collections::BTreeSet;
 use std::time::Duration;
 
 use heronfs_proto::control::{Holder, Target};
-use heronfs_proto::read::{
-    ADVERTISED_WORD_COUNT, HEARTBEAT_INTERVAL, ReaderMessage, SharingReader,
-};
+use heronfs_proto::read::{HEARTBEAT_INTERVAL, ReaderMessage, SharingReader};
 use heronfs_proto::{BlobId, BootTime, CHUNKS_PER_SEGMENT, SegmentId};
 use rand::seq::SliceRandom;
 
@@ -15,6 +13,7 @@ use super::source::{Source, SourceId};
 use super::stream::StreamId;
 use super::{Output, Scheduler};
 use crate::block_set::iter_indexes;
+use crate::subscription::get_subscribed_words;
 
 /// A short read dials one holder, because a handshake costs more than its blocks. It dials one more
 /// after this long, and after each further such interval while no holder's host has answered.
@@ -318,12 +317,10 @@ impl Scheduler {
             return;
         }
         blob.subscribed_position = Some(position);
-        let first_word_index = position / u64::BITS;
         let mut reader_ids = Vec::new();
         for (source_id, link) in &mut blob.links {
             if link.is_joined && !self.sources[source_id].is_holder() {
-                link.available
-                    .retain_words(first_word_index..first_word_index + ADVERTISED_WORD_COUNT);
+                link.available.retain_words(get_subscribed_words(position));
                 reader_ids.push(*source_id);
             }
         }

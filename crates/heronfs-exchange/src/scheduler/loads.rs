@@ -261,11 +261,10 @@ impl Scheduler {
         if let Some(status) = &mut self.sources.get_mut(&id).expect("a link has a source").status {
             status.reserved_count = status.reserved_count.saturating_add(unreceived_count);
             ready_at += self.window.typical_latency() / 2;
-            // A holder announces its delay, and a cache does not.
-            if link.is_cache {
-                let micros = status.queue_micros.saturating_add(status.chunk_micros);
-                ready_at += Duration::from_micros(micros.into());
-            }
+        }
+        // A holder announces its delay, and a cache does not.
+        if link.is_cache {
+            ready_at += self.sources[&id].get_disk_delay();
         }
         blob.assigned.set_range(blocks.clone(), true);
         blob.loads.push(Load {

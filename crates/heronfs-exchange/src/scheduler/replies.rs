@@ -2,8 +2,7 @@
 
 use bytes::Bytes;
 use heronfs_proto::read::{
-    ADVERTISED_WORD_COUNT, BlockHeader, MAX_QUEUED_BLOCKS, MissingCause, ReaderMessage,
-    SourceMessage,
+    BlockHeader, MAX_QUEUED_BLOCKS, MissingCause, ReaderMessage, SourceMessage,
 };
 use heronfs_proto::{BlobId, BootTime, Hash};
 use rand::RngExt;
@@ -14,6 +13,7 @@ use super::blob::Link;
 use super::source::{PendingRequest, SourceId};
 use super::{Output, Scheduler};
 use crate::block::{Block, BlockId, DeliveredBlock, Origin, to_wrapping_micros};
+use crate::subscription::get_subscribed_words;
 
 /// A holder that refused a request is not asked again for a random multiple of the window's target
 /// delay in this range: 300 ms on average at 200 Mbit/s.
@@ -143,11 +143,7 @@ impl Scheduler {
             (blob.links.get_mut(&source_id), blob.subscribed_position)
         {
             link.has_bitmap = true;
-            let first = position / u64::BITS;
-            let window = first..first + ADVERTISED_WORD_COUNT;
-            for &(word_index, word) in words.iter().filter(|(index, _)| window.contains(index)) {
-                link.available.set_word(word_index, word);
-            }
+            link.available.set_words_within(words, get_subscribed_words(position));
             if !link.stored.is_empty() {
                 self.complete_cache_loads(now, source_id, blob_id);
                 self.assign_blob_loads(now, blob_id);

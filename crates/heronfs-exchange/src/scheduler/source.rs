@@ -49,7 +49,7 @@ pub(super) struct Source {
     /// Its host has accepted the TCP connection, so it is not powered off.
     pub is_reachable: bool,
     pub is_connected: bool,
-    /// What a holder has last reported of its queues.
+    /// What a holder or a cache has last reported of its queues.
     pub status: Option<HolderStatus>,
     pub refuses_loads_until: BootTime,
     /// The time of its latest message of any kind.
@@ -102,6 +102,12 @@ impl Source {
 
     pub fn is_late(&self) -> bool {
         self.requests.front().is_some_and(|request| request.is_overdue)
+    }
+
+    /// Returns the reported time until its disk has read one more chunk; 0 without a report.
+    pub fn get_disk_delay(&self) -> Duration {
+        let status = self.status.unwrap_or_default();
+        Duration::from_micros(status.queue_micros.saturating_add(status.chunk_micros).into())
     }
 
     /// Returns the expected time from a request to its block.
