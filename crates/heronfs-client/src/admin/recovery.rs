@@ -41,7 +41,7 @@ impl Client {
         let answer = self.look_up_merged(Subject::Voters(key), MIN_VOTER_COUNT).await?;
         let contacts = expect_reply!(answer, Answer::Peers(contacts) => contacts)?;
         let mut members = BTreeMap::new();
-        let mut unasked = contacts;
+        let (mut unasked, mut named) = (contacts, Vec::new());
         // The second round covers the voters that only the reports name.
         for _ in 0..2 {
             let statuses = join_all(unasked.iter().map(|peer| self.get_member_status(*peer, key)));
@@ -50,11 +50,16 @@ impl Client {
             let reports = members.values().filter_map(|status| status.report.as_ref());
             let latest =
                 reports.map(|report| &report.configuration).max_by_key(|latest| latest.position);
-            let named = latest.into_iter().flat_map(|latest| latest.list_members());
-            unasked = named
-                .map(|(_, peer)| peer)
-                .filter(|peer| !members.contains_key(&peer.peer_id))
-                .collect();
+            named =
+                latest.into_iter().flat_map(|it| it.list_members()).map(|(_, peer)| peer).collect();
+            unasked =
+                named.iter().copied().filter(|it| !members.contains_key(&it.peer_id)).collect();
+        }
+        // A registration outlasts the removal of its voter.
+        if !named.is_empty() {
+            members.retain(|id, it| {
+                it.report.is_some() || named.iter().any(|peer| peer.peer_id == *id)
+            });
         }
         Ok(members.into_values().collect())
     }

@@ -11,14 +11,18 @@ pub fn get_index_path(cluster: &TestCluster, peer_index: usize) -> PathBuf {
     cluster.peers()[peer_index].data_directory().join("index.redb")
 }
 
+fn list_members(cluster: &TestCluster) -> Result<Vec<serde_json::Value>, String> {
+    let finished = cluster.run(&["volume", "voters", "data", "--json"]);
+    if finished.exit_code() != Some(0) {
+        return Err(finished.get_stderr());
+    }
+    Ok(finished.expect_json_lines())
+}
+
 /// Waits until /data has `voter_count` live voters with equal logs, and returns them, leader first.
 pub fn wait_for_voters(cluster: &TestCluster, voter_count: usize) -> Vec<usize> {
     wait_until(|| {
-        let finished = cluster.run(&["volume", "voters", "data", "--json"]);
-        if finished.exit_code() != Some(0) {
-            return Err(finished.get_stderr());
-        }
-        let mut members = finished.expect_json_lines();
+        let mut members = list_members(cluster)?;
         members.sort_by_key(|member| member["state"] != "leader");
         let is_settled = members.len() == voter_count
             && members[0]["state"] == "leader"
@@ -76,6 +80,14 @@ fn group_replaces_failed_voters_until_none_of_the_first_remains() {
         wait_for_voters(&cluster, 9);
     }
     cluster.restart_peers(&founders).unwrap();
+    // The founders register again before they learn of their removal and delete their state.
+    let members = wait_until(|| {
+        let members = list_members(&cluster)?;
+        let is_settled = members.iter().any(|member| member["state"] == "leader")
+            && members.iter().filter(|member| member["state"] != "missing").count() == 9;
+        if is_settled { Ok(members) } else { Err(format!("{members:?}")) }
+    });
+    assert_eq!(members.len(), 9, "removed voters are listed: {members:?}");
     assert!(wait_for_voters(&cluster, 9).iter().all(|voter| !founders.contains(voter)));
     assert_eq!(cluster.list_paths("/data"), ["/data/0", "/data/1", "/data/2"]);
 }
