@@ -1,5 +1,6 @@
 //! `heronfs undelete`
 
+mod journals;
 mod selection;
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -15,6 +16,7 @@ use serde_json::json;
 use time::OffsetDateTime;
 use time::format_description::well_known::Rfc3339;
 
+use self::journals::take_stale_journals;
 use self::selection::{existed_at, find_sequence_start, is_removal};
 use super::restore::build_nothing_retained_error;
 use crate::context::Context;
@@ -65,17 +67,38 @@ fn take_last_sequence(removals: &mut Vec<RetiredEntry>) -> Option<(UnixTime, Vec
     Some((UnixTime(sequence.first()?.retirement.time.0 - 1), sequence))
 }
 
+/// Lists the retired entries that `arguments` can select, sorted by time.
+async fn list_history(client: &Client, arguments: &Arguments) -> Result<Vec<RetiredEntry>, Error> {
+    let Arguments { remote, recursive, at, .. } = arguments;
+    let mut history: Vec<_> = client.list_retired_entries(remote).try_collect().await?;
+    history.retain(|retired| {
+        (*recursive || retired.retirement.path == remote.path && !retired.entry.is_directory())
+            && at.map_or(is_removal(retired), |time| existed_at(retired, time))
+    });
+    history.sort_by_key(|retired| retired.retirement.time);
+    Ok(history)
+}
+
+/// Prints the last of the `journals` at each path, with the command that restores it.
+fn print_omitted_journals(remote: &RemotePath, journals: Vec<RetiredEntry>) {
+    let times =
+        journals.into_iter().map(|journal| (journal.retirement.path, journal.retirement.time));
+    for (path, time) in BTreeMap::from_iter(times) {
+        let path = remote.with_path(path).to_string().replace('\'', r"'\''");
+        print_message(escape_text(&format!(
+            "omitting a SQLite journal that could undo later transactions; \
+             to restore it: heronfs undelete '{path}' --at {}",
+            format_exact_time(UnixTime(time.0 - 1))
+        )));
+    }
+}
+
 /// Returns the time of the state to restore and its entries, or `None` if there are none.
 fn select_entries(
     mut history: Vec<RetiredEntry>,
     arguments: &Arguments,
 ) -> Option<(UnixTime, BTreeMap<RemotePath, Entry>)> {
     let Arguments { remote, recursive, at, within, .. } = arguments;
-    history.retain(|retired| {
-        (*recursive || retired.retirement.path == remote.path && !retired.entry.is_directory())
-            && at.map_or(is_removal(retired), |time| existed_at(retired, time))
-    });
-    history.sort_by_key(|retired| retired.retirement.time);
     let (time, candidates) = match (*at, within.map(subtract_from_now)) {
         (Some(time), _) => (time, history),
         (_, Some(time)) => {
@@ -103,9 +126,21 @@ fn select_entries(
 
 pub async fn run(arguments: Arguments, context: &Context) -> anyhow::Result<()> {
     let (client, remote) = (context.connect().await?, &arguments.remote);
-    let history = client.list_retired_entries(remote).try_collect().await?;
-    let (time, mut entries) =
-        select_entries(history, &arguments).ok_or_else(|| build_nothing_retained_error(remote))?;
+    let mut history = list_history(&client, &arguments).await?;
+    let last_sequence =
+        history.get(find_sequence_start(&history)).map(|first| first.retirement.time);
+    let mut journals = Vec::new();
+    if arguments.recursive {
+        journals =
+            take_stale_journals(&client, remote, &mut history, arguments.at.is_some()).await?;
+    }
+    let selection = select_entries(history, &arguments);
+    // Older journals would not have been selected.
+    let start_time =
+        last_sequence.into_iter().chain(selection.as_ref().map(|(time, _)| *time)).min();
+    journals.retain(|journal| Some(journal.retirement.time) >= start_time);
+    print_omitted_journals(remote, journals);
+    let (time, mut entries) = selection.ok_or_else(|| build_nothing_retained_error(remote))?;
     if !arguments.recursive && !arguments.dry_run {
         return context
             .print_entry(remote, &restore_entry(&client, remote, &entries[remote]).await?);

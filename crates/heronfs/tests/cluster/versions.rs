@@ -132,3 +132,32 @@ fn get_follows_a_replacement_in_a_volume_without_retention() {
         assert_eq!(get.0.wait().unwrap().code(), Some(expected_exit_code));
     }
 }
+
+#[test]
+fn undelete_omits_only_the_journals_that_their_database_outlived() {
+    let cluster = TestCluster::start(3);
+    // Files are written and then removed, each in the given order.
+    for (index, (written, removed, expected)) in [
+        ("db-journal db", "db-journal db", "db"),
+        ("db-wal db-shm db", "db-shm db-wal db", "db"),
+        ("db-journal db", "db db-journal", "db db-journal"),
+        ("db db-wal", "db-wal db", "db db-wal"),
+        ("a lab-journal b", "a lab-journal b", "a b lab-journal"),
+    ]
+    .into_iter()
+    .enumerate()
+    {
+        let directory = format!("/data/{index}");
+        let build_paths = |names: &str| {
+            Vec::from_iter(names.split(' ').map(|name| format!("{directory}/{name}")))
+        };
+        for path in build_paths(written) {
+            cluster.put(&path, b"content");
+        }
+        for path in build_paths(removed) {
+            cluster.run(&["rm", &path]).expect_success();
+        }
+        cluster.run(&["undelete", "-r", &directory, "--within", "1h"]).expect_success();
+        assert_eq!(cluster.list_paths(&directory), build_paths(expected), "{written}; {removed}");
+    }
+}

@@ -1,0 +1,65 @@
+"""`undelete -r` beside SQLite databases on a mount."""
+
+import shlex
+import shutil
+import sqlite3
+from contextlib import closing
+from datetime import UTC, datetime
+
+import pytest
+
+
+def connect_database(directory, journal_mode: str = "delete") -> closing:
+    connection = sqlite3.connect(directory / "it's.db", isolation_level=None)
+    connection.execute(f"pragma journal_mode = {journal_mode}")
+    connection.execute("create table if not exists sample (value)")
+    return closing(connection)
+
+
+def count_rows(directory) -> int:
+    with connect_database(directory) as connection:
+        return connection.execute("select count(*) from sample").fetchone()[0]
+
+
+def list_names(directory) -> list[str]:
+    return sorted(path.name for path in directory.path.iterdir())
+
+
+@pytest.mark.parametrize("journal_mode", ["delete", "wal"])
+@pytest.mark.parametrize("options", [(), ("--within", "1h")])
+def test_removal_directly_after_a_transaction_keeps_it(directory, journal_mode, options):
+    with connect_database(directory, journal_mode) as connection:
+        connection.execute("insert into sample values (1)")
+    (directory / "it's.db").unlink()
+    directory.cluster.run("undelete", "-r", directory.remote_path, *options)
+    assert list_names(directory) == ["it's.db"]
+    assert count_rows(directory) == 1
+
+
+def test_journal_of_a_running_program_is_printed_and_hides_no_removal(directory):
+    directory.write_remote("notes", b"notes")
+    with connect_database(directory) as connection:
+        (directory / "notes").unlink()
+        connection.execute("insert into sample values (1)")
+        result = directory.cluster.run("undelete", "-r", directory.remote_path)
+        assert list_names(directory) == ["it's.db", "notes"]
+        assert count_rows(directory) == 1
+    (message,) = result.stderr.decode().splitlines()
+    directory.cluster.run(*shlex.split(message.partition("to restore it: heronfs ")[2]))
+    assert list_names(directory) == ["it's.db", "it's.db-journal", "notes"]
+
+
+def test_journal_at_a_time_is_restored_only_with_the_database_of_that_time(directory):
+    with connect_database(directory) as connection:
+        # A small cache makes SQLite fsync the journal before the transaction ends.
+        connection.executescript("pragma cache_size = 1; begin")
+        connection.executemany("insert into sample values (?)", [(bytes(4096),)] * 5)
+        time = datetime.now(UTC).isoformat()
+        connection.execute("commit")
+    undelete = ("undelete", "-r", directory.remote_path, "--at", time)
+    assert b"db-journal" in directory.cluster.run(*undelete, check=False).stderr
+    assert count_rows(directory) == 5
+    shutil.rmtree(directory.path)
+    directory.cluster.run(*undelete)
+    assert list_names(directory) == ["it's.db", "it's.db-journal"]
+    assert count_rows(directory) == 0
