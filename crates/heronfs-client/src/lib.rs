@@ -83,4 +83,7 @@ pub use progress::ProgressSnapshot;
 pub use read::{File, LEASE_DURATION, Lease, OpenOptions, PrivateCache, ReadStream};
 pub use seeds::SeedResolver;
 pub use sequence::Splice;
-pub use write::{NameReservation, PutItem, PutSource, StoredContent, Upload};
+pub use write::{
+    NameReservation, PERMISSION_BITS, PutItem, PutSource, StoredContent, TreePath, Upload,
+    hash_file, read_attributes,
+};

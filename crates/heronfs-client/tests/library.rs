@@ -2,12 +2,16 @@
 
 mod support;
 
-use std::time::Duration;
+use std::fs::File;
+use std::io::Seek;
+use std::os::unix::fs::OpenOptionsExt;
+use std::time::{Duration, SystemTime};
 
 use bytes::Bytes;
 use futures::{StreamExt, TryStreamExt, stream};
 use heronfs_client::{
-    Client, Condition, ErrorKind, OpenOptions, PutItem, PutSource, RemotePath, WriteOptions,
+    Client, Condition, ErrorKind, OpenOptions, PutItem, PutSource, RemotePath, TreePath,
+    WriteOptions,
 };
 use heronfs_proto::hash_tree::hash_content;
 use heronfs_proto::index::{Mutation, RemoveMode};
@@ -47,9 +51,13 @@ async fn items_of_a_batch_fail_independently_and_a_listing_spans_pages() {
     let client = cluster.create_client();
     let options = WriteOptions { condition: Condition::Absent, ..WriteOptions::default() };
     client.put(&parse_path("/data/existing"), &b"old"[..], options.clone()).await.unwrap();
+    let root = File::open(cluster.directory.path()).unwrap().into();
     let mut items = vec![
         ("/data/existing".to_owned(), PutSource::Bytes("new".into())),
-        ("/data/unreadable".to_owned(), PutSource::File(cluster.directory.path().join("missing"))),
+        (
+            "/data/unreadable".to_owned(),
+            PutSource::File(TreePath { root, relative_path: "missing".into() }),
+        ),
         ("/missing/file".to_owned(), PutSource::Bytes("new".into())),
     ];
     items.extend(
@@ -245,4 +253,60 @@ async fn file_that_changes_during_its_upload_is_refused_even_if_its_mtime_is_res
     std::os::unix::fs::FileExt::write_at(&file, b"changed", 0).unwrap();
     file.set_modified(modified).unwrap();
     assert!(upload.await.err().unwrap().to_string().contains("changed while it was read"));
+}
+
+#[tokio::test(flavor = "multi_thread")]
+#[expect(unsafe_code, reason = "the test writes through a shared mapping")]
+async fn file_that_changes_through_a_shared_mapping_during_its_upload_is_refused() {
+    const LENGTH: usize = 16 << 20;
+    let cluster = EmbeddedCluster::start().await;
+    let (client, volume) = (cluster.create_client(), "data".parse().unwrap());
+    for directory in [env!("CARGO_TARGET_TMPDIR"), "/dev/shm"] {
+        for (is_mapped_before, increment) in [(true, 1), (false, 1), (true, 0)] {
+            let path = tempfile::NamedTempFile::new_in(directory).unwrap().into_temp_path();
+            std::fs::write(&path, vec![0; LENGTH]).unwrap();
+            let map_and_add = |increment| {
+                // With `O_NONBLOCK`, this fails if the upload holds a lease.
+                let mut options = File::options();
+                let file =
+                    options.read(true).write(true).custom_flags(libc::O_NONBLOCK).open(&path);
+                // SAFETY: nothing else writes to the file or truncates it.
+                let mut mapping = unsafe { memmap2::MmapMut::map_mut(&file.unwrap()) }.unwrap();
+                add_to_both_ends(&mut mapping, increment);
+                mapping
+            };
+            let mut mapping = is_mapped_before.then(|| map_and_add(1));
+            let mut file = File::open(&path).unwrap();
+            file.set_modified(SystemTime::UNIX_EPOCH).unwrap();
+            let upload =
+                client.start_upload(&volume, 0).finish_with_file(file.try_clone().unwrap());
+            let mut upload = std::pin::pin!(upload);
+            // The upload reads no further chunk until it is polled again.
+            assert!(futures::poll!(&mut upload).is_pending());
+            while file.stream_position().unwrap() == 0 {
+                tokio::time::sleep(Duration::from_millis(1)).await;
+            }
+            match &mut mapping {
+                Some(mapping) if increment > 0 => add_to_both_ends(mapping, increment),
+                Some(_) => {}
+                None => drop(map_and_add(increment)),
+            }
+            let result =
+                upload.await.map(|content| content.length()).map_err(|error| error.to_string());
+            assert!(
+                match &result {
+                    Ok(_) => increment == 0,
+                    Err(error) => increment > 0 && error.contains("changed while it was read"),
+                },
+                "{directory}, is_mapped_before {is_mapped_before}, increment {increment}: {result:?}"
+            );
+        }
+    }
+}
+
+/// Each load precedes its store, so on tmpfs the store causes no page fault.
+fn add_to_both_ends(content: &mut [u8], increment: u8) {
+    for index in [0, content.len() - 1] {
+        content[index] = std::hint::black_box(content[index]) + increment;
+    }
 }

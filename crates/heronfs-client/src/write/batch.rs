@@ -1,8 +1,5 @@
 //! Many small writes at once: concurrent uploads, and commits that share a log entry.
 
-use std::fs::File;
-use std::path::PathBuf;
-
 use bytes::Bytes;
 use futures::channel::mpsc;
 use futures::{FutureExt, Stream, StreamExt, stream};
@@ -12,9 +9,9 @@ use heronfs_proto::index::{Entry, MAX_BATCH_LENGTH, MAX_REQUEST_BYTES, Mutation}
 use heronfs_proto::path::RemotePath;
 use tokio_util::task::AbortOnDropHandle;
 
-use super::StoredContent;
 use super::commit::extract_entry;
 use super::upload::join_task;
+use super::{StoredContent, TreePath};
 use crate::{Client, Error, Result, WriteOptions};
 
 /// The bound on concurrent uploads.
@@ -27,8 +24,9 @@ const MAX_BATCH_BYTES: usize = MAX_REQUEST_BYTES - (4 << 10);
 /// What a [`PutItem`] stores.
 #[derive(Clone, Debug)]
 pub enum PutSource {
-    /// A file with the content of this local file.
-    File(PathBuf),
+    /// A file with the content of this regular local file, and by default with the permissions
+    /// and the modification time that it has while it is read.
+    File(TreePath),
     /// A file with this content.
     Bytes(Bytes),
     /// A directory.
@@ -93,12 +91,13 @@ impl Client {
     }
 
     async fn prepare_item(self, item: PutItem) -> Result<PreparedItem> {
-        let PutItem { path, source, options } = item;
+        let PutItem { path, source, mut options } = item;
         let content = match &source {
-            PutSource::File(local_path) => {
+            PutSource::File(local) => {
+                let local_path = &local.relative_path;
                 let wrap_error =
                     |cause| Error::from_io(format!("cannot open {local_path:?}"), cause);
-                let file = File::open(local_path).map_err(wrap_error)?;
+                let file = local.open_regular_file().map_err(wrap_error)?;
                 self.store_file(&path.volume, file).await.map_err(|error| match error {
                     Error::Io { cause, .. } => {
                         Error::Io { context: format!("cannot read {local_path:?}"), cause }
@@ -113,6 +112,9 @@ impl Client {
             }
             PutSource::Directory | PutSource::Symlink(_) => StoredContent::new_empty(),
         };
+        options.attributes.mode = options.attributes.mode.or(content.file_attributes.mode);
+        options.attributes.modified =
+            options.attributes.modified.or(content.file_attributes.modified);
         let (destination, attributes) =
             (options.build_destination(&path), options.attributes.clone());
         let mutation = match source {

@@ -6,8 +6,8 @@ use std::time::Duration;
 
 use heronfs_proto::hash_tree::hash_content;
 use heronfs_proto::index::{
-    Content, Entry, IndexRequest, MultipartId, Mutation, Outcome, UPLOAD_KEEP_ALIVE_INTERVAL,
-    UploadRequest,
+    Attributes, Content, Entry, IndexRequest, MultipartId, Mutation, Outcome,
+    UPLOAD_KEEP_ALIVE_INTERVAL, UploadRequest,
 };
 use heronfs_proto::path::{Name, RemotePath};
 use heronfs_proto::{BootTime, Hash};
@@ -26,6 +26,8 @@ const MAX_PENDING_AGE: Duration = UPLOAD_KEEP_ALIVE_INTERVAL.saturating_mul(2);
 pub struct StoredContent {
     /// The ETag to commit, without quotes.
     pub etag: Option<String>,
+    /// The permissions and the modification time that a regular local file had with this content.
+    pub file_attributes: Attributes,
     blake3: Hash,
     /// An empty file has no blob.
     blob: Option<(StoredBlob, PendingBlob)>,
@@ -34,11 +36,17 @@ pub struct StoredContent {
 
 impl StoredContent {
     pub(super) fn new(blob: StoredBlob, blake3: Hash, pending_blob: PendingBlob) -> Self {
-        Self { etag: None, blake3, blob: Some((blob, pending_blob)), splice: None }
+        Self { blake3, blob: Some((blob, pending_blob)), ..Self::new_empty() }
     }
 
     pub(super) fn new_empty() -> Self {
-        Self { etag: None, blake3: hash_content(&[]), blob: None, splice: None }
+        Self {
+            etag: None,
+            file_attributes: Attributes::default(),
+            blake3: hash_content(&[]),
+            blob: None,
+            splice: None,
+        }
     }
 
     /// Makes the commit combine this content with the bytes that `splice` reuses.

@@ -1,8 +1,7 @@
 //! The streaming writer of one file's content.
 
-use std::fs::{File, Metadata};
+use std::fs::File;
 use std::io::{self, Read, Seek};
-use std::os::unix::fs::MetadataExt;
 use std::sync::Arc;
 
 use bytes::{BufMut, Bytes};
@@ -18,6 +17,7 @@ use tokio_util::task::AbortOnDropHandle;
 use super::StoredContent;
 use super::chunk::HashedChunk;
 use super::chunk_buffer::ChunkBuffer;
+use super::local_file::{has_changed, has_reliable_timestamps, hash_file, read_attributes};
 use super::upload_task::{PendingChunk, upload_blob};
 use crate::{Client, Error, Result};
 
@@ -74,14 +74,6 @@ fn validate_length(chunk_size: ChunkSize, length: u64) -> Result<()> {
     Ok(())
 }
 
-/// The `ctime` reveals a writer that restores the `mtime`, but a new or removed link changes it too.
-fn has_changed(before: &Metadata, after: &Metadata) -> bool {
-    let get_content_state = |file: &Metadata| (file.len(), file.mtime(), file.mtime_nsec());
-    let get_ctime = |file: &Metadata| (file.ctime(), file.ctime_nsec());
-    get_content_state(before) != get_content_state(after)
-        || before.nlink() == after.nlink() && get_ctime(before) != get_ctime(after)
-}
-
 impl Upload {
     /// Appends `data`. After an error or a cancelled call, the upload must be dropped.
     pub async fn write(&mut self, mut data: &[u8]) -> Result<()> {
@@ -113,13 +105,16 @@ impl Upload {
     /// it reads straight into the chunks, and only once the window has room for them.
     ///
     /// It fails if a regular file changes meanwhile, because the content would mix two states.
+    /// If its timestamps cannot prove the absence of a change, it is read twice.
     pub async fn finish_with_file(mut self, mut file: File) -> Result<StoredContent> {
         let wrap_error = |cause| Error::from_io("cannot read the input", cause);
         let metadata = file.metadata().map_err(wrap_error)?;
-        let mut remaining_bytes = match file.stream_position() {
-            Ok(position) if metadata.is_file() => metadata.len().saturating_sub(position),
-            _ => u64::MAX,
-        };
+        let start_offset = file.stream_position().ok().filter(|_| metadata.is_file());
+        let mut remaining_bytes =
+            start_offset.map_or(u64::MAX, |offset| metadata.len().saturating_sub(offset));
+        // A file in /proc has the length 0, and other content in each read.
+        let reread_offset =
+            start_offset.filter(|_| metadata.len() > 0 && !has_reliable_timestamps(&file));
         // This fails unless the input is a pipe, and the default size still works.
         let _ = rustix::pipe::fcntl_setpipe_size(&file, PIPE_BYTES);
         let file = Arc::new(file);
@@ -146,12 +141,23 @@ impl Upload {
                 break;
             }
         }
-        if metadata.is_file() && has_changed(&metadata, &file.metadata().map_err(wrap_error)?) {
-            return Err(wrap_error(io::Error::other(
-                "it changed while it was read; nothing was stored",
-            )));
+        if !metadata.is_file() {
+            return self.finish().await;
         }
-        self.finish().await
+        let build_change_error =
+            || wrap_error(io::Error::other("it changed while it was read; nothing was stored"));
+        if has_changed(&metadata, &file.metadata().map_err(wrap_error)?) {
+            return Err(build_change_error());
+        }
+        // This precedes `finish`, which ends the keep-alives of the upload.
+        let reread = move || reread_offset.map(|offset| hash_file(&file, offset)).transpose();
+        let second_hash = join_task(spawn_blocking(reread).await)?.map_err(wrap_error)?;
+        let mut content = self.finish().await?;
+        if second_hash.is_some_and(|hash| hash != content.blake3()) {
+            return Err(build_change_error());
+        }
+        content.file_attributes = read_attributes(&metadata);
+        Ok(content)
     }
 
     /// Returns whether the upload has failed, which can also happen between calls.

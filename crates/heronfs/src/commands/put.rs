@@ -15,7 +15,7 @@ use crate::context::Context;
 use crate::exit::UsageError;
 use crate::progress::TransferProgress;
 use crate::remote_target::RemoteTarget;
-use crate::transfer::{read_attributes, upload_tree};
+use crate::transfer::upload_tree;
 use crate::units::Size;
 
 #[derive(Args)]
@@ -68,7 +68,7 @@ async fn put_file(client: &Client, arguments: Arguments, context: &Context) -> a
 
     let progress = TransferProgress::start(client, expected_bytes);
     let upload = client.start_upload(&remote.volume, expected_bytes.unwrap_or(0));
-    let content = upload.finish_with_file(file.try_clone()?).await?;
+    let content = upload.finish_with_file(file).await?;
     if let Some(Size(size)) = size {
         let length = content.length();
         ensure!(
@@ -76,13 +76,12 @@ async fn put_file(client: &Client, arguments: Arguments, context: &Context) -> a
             "the input has {length} bytes, expected {size}; nothing was stored"
         );
     }
-    let attributes = metadata.as_ref().map(read_attributes);
     let condition = if if_absent {
         Condition::Absent
     } else {
         if_version.map_or(Condition::Always, Condition::Version)
     };
-    let attributes = attributes.filter(|_| name.is_some()).unwrap_or_default();
+    let attributes = name.map(|_| content.file_attributes.clone()).unwrap_or_default();
     let options = WriteOptions { condition, attributes, ..WriteOptions::default() };
     let entry = client.commit(&remote, content, options).await?;
     drop(progress);

@@ -10,7 +10,7 @@ use std::path::Path;
 use anyhow::Context as _;
 use bytes::Bytes;
 use futures::{StreamExt, TryStreamExt, stream};
-use heronfs_client::{Client, OpenOptions};
+use heronfs_client::{Client, OpenOptions, PERMISSION_BITS, read_attributes};
 use heronfs_net::ControlPool;
 use heronfs_proto::index::{Entry, EntryKind, ListedEntry};
 use heronfs_proto::path::RemotePath;
@@ -18,8 +18,8 @@ use tokio::sync::Semaphore;
 use tokio::task::spawn_blocking;
 
 use super::{
-    ItemOutcome, LocalDirectory, PERMISSION_BITS, TransferSummary, follow_replacements, get_parent,
-    has_identical_content, read_attributes,
+    ItemOutcome, LocalDirectory, TransferSummary, follow_replacements, get_parent,
+    has_identical_content,
 };
 use crate::progress::TransferProgress;
 

@@ -1,7 +1,9 @@
 //! `put -r`: one listing finds what is already stored, and the rest is written in batches.
 
 use std::collections::HashMap;
-use std::fs::{self, File};
+use std::ffi::OsStr;
+use std::io;
+use std::os::unix::ffi::OsStrExt;
 use std::path::{Path, PathBuf};
 use std::sync::{Arc, Weak};
 
@@ -9,12 +11,12 @@ use anyhow::{Context as _, anyhow, bail};
 use futures::channel::mpsc::{self, Sender};
 use futures::executor::block_on;
 use futures::{SinkExt, StreamExt, TryStreamExt, stream};
-use heronfs_client::{Client, PutItem, PutSource, WriteOptions};
+use heronfs_client::{Client, PutItem, PutSource, TreePath, WriteOptions, read_attributes};
 use heronfs_proto::index::{Attributes, Condition, Entry, EntryKind, MAX_REQUEST_BYTES, Mutation};
 use heronfs_proto::path::{MAX_PATH_BYTES, RemotePath, VolumePath};
-use walkdir::{DirEntry, WalkDir};
+use rustix::fs::{Dir, Mode, OFlags, open, readlinkat};
 
-use super::{ItemOutcome, TransferSummary, has_identical_content, read_attributes};
+use super::{ItemOutcome, TransferSummary, has_identical_content};
 use crate::progress::TransferProgress;
 
 /// How far the directory walk may run ahead of the uploads, which gives the progress bar its total.
@@ -32,10 +34,18 @@ pub async fn upload_tree(
     let listing = client.list(remote, true).map_ok(|listed| (listed.path, listed.entry));
     let mut stored_entries: HashMap<_, _> = listing.try_collect().await?;
     stored_entries.insert(remote.path.clone(), root);
-    // A walk reports a root that is a link as that link.
-    let local = local.join(".");
-    let planner =
-        Planner { local, remote: remote.clone(), stored_entries, attribute_updates: Vec::new() };
+    let root = open(local, OFlags::PATH | OFlags::DIRECTORY | OFlags::CLOEXEC, Mode::empty())
+        .with_context(|| format!("cannot open {}", local.display()))?;
+    let planner = Planner {
+        local: local.to_owned(),
+        remote: remote.clone(),
+        pending_paths: vec![TreePath {
+            root: Arc::new(root.into()),
+            relative_path: PathBuf::new(),
+        }],
+        stored_entries,
+        attribute_updates: Vec::new(),
+    };
 
     let progress = Arc::new(TransferProgress::start(client, Some(0)));
     let (item_sender, items) = mpsc::channel(MAX_QUEUED_ITEMS);
@@ -66,6 +76,8 @@ enum Plan {
 struct Planner {
     local: PathBuf,
     remote: RemotePath,
+    /// The stack of the depth-first walk.
+    pending_paths: Vec<TreePath>,
     stored_entries: HashMap<VolumePath, Entry>,
     /// These are applied last, because a write changes the time of its directory.
     attribute_updates: Vec<Mutation>,
@@ -79,12 +91,9 @@ impl Planner {
         mut outcomes: Sender<anyhow::Result<ItemOutcome>>,
         progress: &Weak<TransferProgress>,
     ) -> anyhow::Result<Vec<Mutation>> {
-        for entry in WalkDir::new(&self.local) {
-            let plan = entry.map_err(Into::into).and_then(|entry| {
-                let plan = self.plan_item(&entry);
-                plan.with_context(|| {
-                    format!("cannot store {}", PathBuf::from_iter(entry.path()).display())
-                })
+        while let Some(local) = self.pending_paths.pop() {
+            let plan = self.plan_item(&local).with_context(|| {
+                format!("cannot store {}", self.local.join(&local.relative_path).display())
             });
             match plan {
                 Ok(Plan::Write(item, bytes)) => {
@@ -98,20 +107,37 @@ impl Planner {
         Ok(self.attribute_updates)
     }
 
-    fn plan_item(&mut self, local: &DirEntry) -> anyhow::Result<Plan> {
-        let relative_path = local.path().strip_prefix(&self.local)?;
+    /// Adds the entries of `directory` to the walk.
+    fn push_children(&mut self, directory: &TreePath) -> io::Result<()> {
+        let first_index = self.pending_paths.len();
+        for entry in Dir::new(directory.open(OFlags::DIRECTORY)?)? {
+            let entry = entry?;
+            let name = OsStr::from_bytes(entry.file_name().to_bytes());
+            if name != "." && name != ".." {
+                let relative_path = directory.relative_path.join(name);
+                self.pending_paths.push(TreePath { root: directory.root.clone(), relative_path });
+            }
+        }
+        self.pending_paths[first_index..].reverse();
+        Ok(())
+    }
+
+    fn plan_item(&mut self, local: &TreePath) -> anyhow::Result<Plan> {
+        let relative_path = &local.relative_path;
         let path = self.remote.join(relative_path.to_str().context("its name is not UTF-8")?)?;
         let stored = self.stored_entries.remove(&path.path);
-        let metadata = local.metadata()?;
-        let attributes = read_attributes(&metadata);
+        let descriptor = local.open(OFlags::PATH)?;
+        let metadata = descriptor.metadata()?;
+        let mut attributes = read_attributes(&metadata);
         let (source, bytes) = if metadata.is_dir() {
+            self.push_children(local)?;
             self.queue_update(&path, Condition::Always, &attributes);
             if stored.is_some_and(|entry| entry.is_directory()) {
                 return Ok(Plan::Keep(ItemOutcome::Directory));
             }
             (PutSource::Directory, 0)
         } else if metadata.is_symlink() {
-            let target = fs::read_link(local.path())?.into_os_string().into_string();
+            let target = readlinkat(descriptor, "", Vec::new())?.into_string();
             let target = target.map_err(|_| anyhow!("its target is not UTF-8"))?;
             if stored
                 .is_some_and(|entry| entry.kind == EntryKind::Symlink { target: target.clone() })
@@ -121,7 +147,9 @@ impl Planner {
             (PutSource::Symlink(target), 0)
         } else if metadata.is_file() {
             if let Some(entry) = stored
-                && has_identical_content(&File::open(local.path())?, &entry)?
+                && let file = local.open_regular_file()?
+                && let attributes = read_attributes(&file.metadata()?)
+                && has_identical_content(&file, &entry)?
             {
                 if (attributes.mode, attributes.modified)
                     != (Some(entry.mode), Some(entry.modified))
@@ -130,7 +158,9 @@ impl Planner {
                 }
                 return Ok(Plan::Keep(ItemOutcome::Skipped));
             }
-            (PutSource::File(local.path().to_owned()), metadata.len())
+            // The upload reads them again, because the file can change until then.
+            attributes = Attributes::default();
+            (PutSource::File(local.clone()), metadata.len())
         } else {
             bail!("it is a socket, a FIFO or a device");
         };

@@ -1,0 +1,95 @@
+//! Local files as the source of a write: opening them, and detecting concurrent changes.
+
+use std::fs::{File, Metadata};
+use std::io::{self, Seek, SeekFrom};
+use std::os::fd::AsRawFd;
+use std::os::unix::fs::MetadataExt;
+use std::path::PathBuf;
+use std::sync::Arc;
+
+use heronfs_proto::Hash;
+use heronfs_proto::index::Attributes;
+use rustix::fs::{Mode, OFlags, fstatfs, openat};
+
+/// The mode bits that are transferred. Set-user-ID and set-group-ID would change their meaning.
+pub const PERMISSION_BITS: u32 = 0o777;
+
+/// A path below an open local directory. No symbolic link in it is ever followed.
+#[derive(Clone, Debug)]
+pub struct TreePath {
+    /// The directory.
+    pub root: Arc<File>,
+    /// The path from `root`. It is empty for `root` itself.
+    pub relative_path: PathBuf,
+}
+
+impl TreePath {
+    /// Opens the entry with `flags`. With `O_PATH`, a symbolic link is opened as such.
+    pub fn open(&self, flags: OFlags) -> io::Result<File> {
+        let open_child = |parent: &File, name, flags| {
+            let flags = flags | OFlags::NOFOLLOW | OFlags::NOCTTY | OFlags::CLOEXEC;
+            openat(parent, name, flags, Mode::empty()).map(File::from)
+        };
+        let (mut parent, mut names) = (self.root.clone(), self.relative_path.iter());
+        let last_name = names.next_back().unwrap_or(".".as_ref());
+        for name in names {
+            parent = open_child(&parent, name, OFlags::PATH | OFlags::DIRECTORY)?.into();
+        }
+        Ok(open_child(&parent, last_name, flags)?)
+    }
+
+    /// Opens the entry for reading. It fails, without blocking, unless that is a regular file.
+    pub fn open_regular_file(&self) -> io::Result<File> {
+        let file = match self.open(OFlags::NONBLOCK) {
+            // Another process, such as Samba, has a lease on the file and must release it first.
+            Err(error) if error.kind() == io::ErrorKind::WouldBlock => self.open(OFlags::RDONLY)?,
+            result => result?,
+        };
+        let is_regular = file.metadata()?.is_file();
+        is_regular.then_some(file).ok_or_else(|| io::Error::other("it is not a regular file"))
+    }
+}
+
+/// Returns the permissions and the modification time of a local file.
+pub fn read_attributes(metadata: &Metadata) -> Attributes {
+    let modified = metadata.modified().ok().map(Into::into);
+    Attributes { mode: Some(metadata.mode() & PERMISSION_BITS), modified, metadata: None }
+}
+
+/// Returns the BLAKE3 hash of `file` from `offset` to its end.
+pub fn hash_file(mut file: &File, offset: u64) -> io::Result<Hash> {
+    file.seek(SeekFrom::Start(offset))?;
+    Ok(Hash(blake3::Hasher::new().update_reader(file)?.finalize().into()))
+}
+
+/// The `ctime` reveals a writer that restores the `mtime`, but a new or removed link changes it too.
+pub(super) fn has_changed(before: &Metadata, after: &Metadata) -> bool {
+    let get_content_state = |file: &Metadata| (file.len(), file.mtime(), file.mtime_nsec());
+    let get_ctime = |file: &Metadata| (file.ctime(), file.ctime_nsec());
+    get_content_state(before) != get_content_state(after)
+        || before.nlink() == after.nlink() && get_ctime(before) != get_ctime(after)
+}
+
+/// Returns whether every later change of the content of `file` will update its timestamps.
+///
+/// A store through a shared mapping updates them only if it faults, so a current writer can evade
+/// them. On tmpfs a later writer can too, and on overlayfs a lease does not detect a mapping.
+pub(super) fn has_reliable_timestamps(file: &File) -> bool {
+    let reliable_types = [libc::EXT4_SUPER_MAGIC, libc::XFS_SUPER_MAGIC, libc::BTRFS_SUPER_MAGIC];
+    fstatfs(file).is_ok_and(|status| reliable_types.contains(&(status.f_type as _)))
+        && probe_read_lease(file)
+}
+
+/// Returns whether the kernel grants a read lease, which requires that the caller owns `file` and
+/// that it has no writable descriptor or mapping. The lease is released at once: it blocks writers.
+#[expect(unsafe_code, reason = "rustix does not wrap F_SETLEASE")]
+fn probe_read_lease(file: &File) -> bool {
+    const F_SETSIG: libc::c_int = 10;
+    // SAFETY: these commands take an integer, and `file` keeps the descriptor open.
+    let call_fcntl =
+        |command, value: libc::c_int| unsafe { libc::fcntl(file.as_raw_fd(), command, value) == 0 };
+    // A lease break sends SIGIO by default, which ends the process. SIGURG is ignored by default.
+    call_fcntl(F_SETSIG, libc::SIGURG)
+        && call_fcntl(libc::F_SETLEASE, libc::F_RDLCK)
+        && call_fcntl(libc::F_SETLEASE, libc::F_UNLCK)
+}

@@ -1,0 +1,101 @@
+"""How `put -r` and `get` use the local file system."""
+
+import fcntl
+import json
+import os
+import re
+import shutil
+import signal
+import subprocess
+from collections.abc import Iterator
+from contextlib import ExitStack, contextmanager
+from pathlib import Path
+
+import pytest
+
+from local_cluster import BINARY, TIMEOUT_S, wait_until
+
+# More than `put -r` opens at once.
+FILE_COUNT = 300
+
+
+@contextmanager
+def block_put(cluster, source: Path, remote: str) -> Iterator[dict]:
+    """Run the body while `put -r` waits in its first `open` of a file. Yield the descriptors."""
+    with ExitStack() as processes, ExitStack() as leases:
+        files = {
+            path: leases.enter_context(path.open("r+b", buffering=0)) for path in source.glob("*/*")
+        }
+        for file in files.values():
+            fcntl.fcntl(file, fcntl.F_SETSIG, signal.SIGURG)
+            fcntl.fcntl(file, fcntl.F_SETLEASE, fcntl.F_WRLCK)
+        process = processes.enter_context(cluster.start("put", "-r", source, remote))
+        wait_until(
+            lambda: any(
+                fcntl.fcntl(file, fcntl.F_GETLEASE) != fcntl.F_WRLCK for file in files.values()
+            ),
+            "a lease break",
+        )
+        yield files
+        leases.close()
+        assert process.wait(TIMEOUT_S) in (0, 1)
+
+
+def create_files(directory: Path, content: bytes) -> None:
+    directory.mkdir(parents=True)
+    for index in range(FILE_COUNT):
+        (directory / str(index)).write_bytes(content)
+
+
+def list_files(cluster, remote: str) -> list[dict]:
+    entries = map(json.loads, cluster.run("ls", "-R", "--json", remote).stdout.splitlines())
+    return [entry for entry in entries if entry["type"] == "file"]
+
+
+@pytest.mark.parametrize("replacement", ["file link", "directory link", "fifo"])
+@pytest.mark.parametrize("is_resumed", [False, True])
+def test_put_reads_nothing_that_replaces_a_file(cluster, prefix, tmp_path, replacement, is_resumed):
+    """A resumed transfer blocks in its directory walk, and a new one in its uploads."""
+    source, outside, remote = tmp_path / "source", tmp_path / "outside", f"/data/{prefix}"
+    create_files(source / "directory", b"")
+    create_files(outside, b"secret")
+    if is_resumed:
+        cluster.run("put", "-r", source, remote)
+    with block_put(cluster, source, remote) as files:
+        if replacement == "directory link":
+            (source / "directory").rename(tmp_path / "moved")
+            (source / "directory").symlink_to(outside)
+        else:
+            for path in files:
+                path.unlink()
+                os.mkfifo(path) if replacement == "fifo" else path.symlink_to(outside / path.name)
+    assert not [entry["path"] for entry in list_files(cluster, remote) if entry["size"] > 0]
+
+
+def test_put_stores_the_attributes_that_a_file_has_when_it_is_read(cluster, prefix, tmp_path):
+    create_files(tmp_path / "directory", b"")
+    with block_put(cluster, tmp_path, f"/data/{prefix}") as files:
+        for file in files.values():
+            os.chmod(file.fileno(), 0o700)
+            os.utime(file.fileno(), (0, 0))
+    entries = list_files(cluster, f"/data/{prefix}")
+    attributes = [(entry["mode"], entry["modified"]) for entry in entries]
+    assert attributes == [("0700", "1970-01-01T00:00:00Z")] * FILE_COUNT
+
+
+@pytest.mark.skipif(not shutil.which("strace"), reason="strace is not installed")
+@pytest.mark.parametrize("is_recursive", [False, True])
+def test_get_fsyncs_the_directory_after_it_names_a_file(cluster, prefix, tmp_path, is_recursive):
+    remote, directory, trace = f"/data/{prefix}", tmp_path / "directory", tmp_path / "trace"
+    cluster.run("put", "-", f"{remote}/directory/file", input=b"content")
+    directory.mkdir()
+    arguments = (
+        ["-r", remote, tmp_path]
+        if is_recursive
+        else [f"{remote}/directory/file", directory / "file"]
+    )
+    strace = ["strace", "-f", "-y", "-e", "trace=/^(f(data)?sync|linkat|renameat2?)$", "-o", trace]
+    argv = [*strace, BINARY, "get", *arguments]
+    subprocess.run(argv, env=cluster.environment, check=True, timeout=TIMEOUT_S)
+    expected = rf'fdatasync\(.*"file".* fsync\(\d+<{re.escape(str(directory))}>'
+    assert re.search(expected, trace.read_text(), re.DOTALL), trace.read_text()
