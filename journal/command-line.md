@@ -39,3 +39,58 @@ Measured on 20 cores that builds and simulations already saturated, at low prior
 with 3 threads and 5.8 MiB of anonymous memory each; `put`, `cat` and `fsck` were correct. A run with 4,000 was stopped
 at 2,821 peers after 3 minutes: the peers were starved of CPU, and their ring views alternated between stable and
 unstable. Starting a peer cost about 0.1 core-seconds up to 1,500 peers.
+
+## A writer with a shared mapping
+
+`put` compared size, `mtime` and `ctime`. While a thread stored one counter at both ends of a mapped 128 MiB file, it exited 0
+and stored two different values. Measured on Linux 7.3; XFS and NFS were not available:
+
+| | ext4, btrfs | tmpfs | overlayfs |
+|---|---|---|---|
+| A new mapping's load and then store changes `ctime` | yes | **no** | yes |
+| A second store changes it | no | no | no |
+| A store after `fdatasync` changes it | yes | **no** | yes |
+| A mapping without a descriptor prevents a read lease | yes | yes | **no** |
+
+Everywhere, a lease on another user's file is `EACCES`. A held lease blocks a writer's `open`, fails it with `EAGAIN` under
+`O_NONBLOCK`, and ends its holder with SIGIO unless `F_SETSIG` selects another signal.
+
+| option | verdict |
+|---|---|
+| Always hash twice | Right everywhere, but a file larger than memory is read from the disk twice. |
+| `fdatasync` first | Wrong on tmpfs, and `put` of a new file would wait for its writeback. |
+| Hold a lease during the read | Stalls or fails the writer. |
+| Hash twice unless a lease is granted, and release it at once | Wrong on tmpfs and overlayfs. **Chosen**, with the lease trusted only on ext4, XFS and btrfs. |
+
+Measured with debug builds, 3 peers on tmpfs and a warm page cache, on a heavily loaded machine; four alternating runs. The times of
+`put -r` include the walk below, which opens each path component. No spinning disk was available; the bytes read stand for its cost.
+
+| source | before, s | after, s | bytes read, over the size |
+|---|---|---|---|
+| 512 MiB on ext4 | 0.35 to 0.57 | 0.35 to 0.43 | 1 |
+| 512 MiB on tmpfs | 0.39 to 0.83 | 0.51 to 1.00 | 2 |
+| 10,000 files of 16 KiB on ext4 | 2.56 to 2.84 | 2.67 to 3.30 | 1 |
+| The same on tmpfs | 2.98 to 3.78 | 2.85 to 3.56 | 2 |
+| A repeat of the former, which skips every file | 0.37 to 0.40 | 0.55 to 0.65 | 1 |
+
+## Links that appear during `put -r`
+
+`put -r` opened a file by path up to 16,384 items after its `lstat`. It stored the target of a link that had replaced the file or a
+parent, and gave a changed file its old attributes. Comparing device and inode is not enough, because the walk's own `lstat` also
+followed a replaced parent. Queued descriptors would exceed the limit on open files, and `openat2` needs Linux 5.6. The walk and the
+upload now open each component from the root's descriptor. The tests stop `put` in its `open` with a write lease.
+
+## SQLite journals in `undelete -r`
+
+A journal was restored if `rm -r` followed its removal within 1 s, if it was the last removal, or with `--at` beside a newer database.
+
+| rule | verdict |
+|---|---|
+| A shorter pause | `rm -r` itself has pauses of any length under load. |
+| Omit a short-lived file if a sibling was committed during its life | A first transaction is "commit A, commit B, remove A, remove B", and so is `cp -r` followed by `rm -r`. |
+| The same, if the sibling is older than the file | Omits the output of a job that then appends to its log. |
+| Omit every file with a journal's name | Loses the transactions in the write-ahead log of a killed program. |
+| Omit such a file if its database exists or outlived it | **Chosen.** SQLite removes a journal while the database exists, and `rm -r` removes `db` before `db-journal`. |
+
+Omitted journals are dropped before the sequence is computed, so those of a running program no longer hide an earlier removal.
+The temporary files of other programs still depend on the pause.
