@@ -8,6 +8,8 @@ from datetime import UTC, datetime
 
 import pytest
 
+from mount_helpers import run_shell
+
 
 def connect_database(directory, journal_mode: str = "delete") -> closing:
     connection = sqlite3.connect(directory / "it's.db", isolation_level=None)
@@ -63,3 +65,13 @@ def test_journal_at_a_time_is_restored_only_with_the_database_of_that_time(direc
     directory.cluster.run(*undelete)
     assert list_names(directory) == ["it's.db", "it's.db-journal"]
     assert count_rows(directory) == 0
+
+
+def test_copied_tree_returns_whole_with_a_journal_that_rm_removed(directory, tmp_path):
+    names = ["a", "db", "db-journal", "db-shm", "db-wal", "z"]
+    for name in names:
+        (tmp_path / name).write_text(name)
+    script = f"cp -r {tmp_path} tree && rm -r tree"
+    assert run_shell(script, directory.path).returncode == 0
+    assert not directory.run("undelete", "tree", "-r", "--within", "1h").stderr
+    assert sorted(path.name for path in (directory / "tree").iterdir()) == names
