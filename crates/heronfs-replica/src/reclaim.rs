@@ -1,10 +1,10 @@
 //! Asks the index which blobs are dead. The answer then spreads as a flag in the bitmap gossip, so
 //! that no member sees a copy disappear without also learning why.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
-use heronfs_proto::{BlobId, BootTime, SegmentId};
+use heronfs_proto::{BlobId, BootTime, SegmentId, VolumeId};
 use heronfs_ring::View;
 use rand::RngExt;
 
@@ -39,6 +39,9 @@ pub(crate) struct Reclaim {
     /// The next index that the running sweep visits, and the segments that it has selected.
     sweep_cursor: SegmentIndex,
     swept_ids: BTreeSet<SegmentId>,
+    /// One held segment of each volume that it has visited, unless `swept_ids` has one. Each holder
+    /// must ask about each volume, because the answer also expires the volume's old capabilities.
+    swept_volumes: BTreeMap<VolumeId, Option<SegmentId>>,
     /// The first sweep has a time within the interval, which is unknown at the start.
     is_phase_drawn: bool,
 }
@@ -53,6 +56,7 @@ impl Reclaim {
             next_sweep_time: now + MIN_SWEEP_INTERVAL,
             sweep_cursor: 0,
             swept_ids: BTreeSet::new(),
+            swept_volumes: BTreeMap::new(),
             is_phase_drawn: false,
         }
     }
@@ -89,13 +93,17 @@ impl Reclaim {
 
 impl ReplicaControl {
     /// Visits at most `max_count` further segments, and returns their number. After the last one it
-    /// queues a check of those for which the local peer is responsible.
+    /// queues a check of those for which the local peer is responsible, and of each held volume.
     pub(crate) fn continue_sweep(&mut self, now: BootTime, view: &View, max_count: usize) -> usize {
         let start = self.reclaim.sweep_cursor;
         let end = self.table.get_end_index().min(start + max_count);
         for segment in (start..end).filter_map(|index| self.table.get_segment(index)) {
+            let volume_id = segment.id.blob_id.volume_id;
             if self.is_checker(view, segment) {
                 self.reclaim.swept_ids.insert(segment.id);
+                self.reclaim.swept_volumes.insert(volume_id, None);
+            } else if segment.held != 0 {
+                self.reclaim.swept_volumes.entry(volume_id).or_insert(Some(segment.id));
             }
         }
         self.reclaim.sweep_cursor = end;
@@ -107,7 +115,8 @@ impl ReplicaControl {
     }
 
     fn finish_sweep(&mut self, now: BootTime, view: &View) {
-        let segment_ids = std::mem::take(&mut self.reclaim.swept_ids);
+        let mut segment_ids = std::mem::take(&mut self.reclaim.swept_ids);
+        segment_ids.extend(std::mem::take(&mut self.reclaim.swept_volumes).into_values().flatten());
         let scale =
             |interval: Duration, count: usize| interval.saturating_mul(count.min(1 << 16) as u32);
         let distant_peer_count = view.estimate_peer_count().saturating_sub(CONNECTED_PEER_COUNT);
@@ -120,7 +129,10 @@ impl ReplicaControl {
             self.reclaim.next_sweep_time = now + delay;
             return;
         }
-        self.reclaim.sweep_queue = segment_ids;
+        // Replacing an unfinished queue would repeat its first volumes, and never reach the last.
+        if self.reclaim.sweep_queue.is_empty() {
+            self.reclaim.sweep_queue = segment_ids;
+        }
         self.reclaim.next_sweep_time = now + interval.mul_f64(self.rng.random_range(0.5..1.5));
     }
 

@@ -39,6 +39,8 @@ pub struct Peer {
     pub is_disk_stalled: bool,
     pub process: Option<(ReplicaControl, View)>,
     pub pulls: BTreeSet<ChunkId>,
+    /// The volume of each of its blob checks.
+    pub checked_volume_ids: Vec<VolumeId>,
 }
 
 enum Event {
@@ -92,6 +94,7 @@ impl Cluster {
                 is_disk_stalled: false,
                 process: None,
                 pulls: BTreeSet::new(),
+                checked_volume_ids: Vec::new(),
             }
         };
         Self {
@@ -364,6 +367,9 @@ impl Cluster {
 
     fn handle_output(&mut self, index: usize, output: ReplicaOutput) {
         let peer = &mut self.peers[index];
+        if let ReplicaOutput::CheckBlobs(blob_ids) = &output {
+            peer.checked_volume_ids.push(blob_ids[0].volume_id);
+        }
         let input = match output {
             ReplicaOutput::Send(contact, message) => {
                 self.message_count += 1;

@@ -311,6 +311,24 @@ fn capability_from_before_a_discard_expires_and_a_stalled_read_continues() {
 }
 
 #[test]
+#[ignore = "waits up to 7 minutes for the expiry"]
+fn capability_for_a_volume_with_one_segment_expires_at_all_six_holders() {
+    let cluster = TestCluster::start(6);
+    let (client, _) = create_edited_file(&cluster, 16 * BLOCK_BYTES);
+    let capability = client.fetch_capability(&cluster, "analyst", FILE);
+    cluster.run(&["volume", "retention", "data", "0s"]).expect_success();
+    std::thread::sleep(Duration::from_mins(5));
+    wait_until(|| {
+        let results = Vec::from_iter(cluster.peers().iter().map(|peer| {
+            let connection = client.connect(&load_credential(&cluster, "analyst"), peer.address());
+            client.read_block(&mut connection?, &capability)
+        }));
+        let expected = vec![Err("the capability has expired".to_owned()); 6];
+        (results == expected).then_some(()).ok_or(format!("{results:?}"))
+    });
+}
+
+#[test]
 fn holder_refuses_an_upload_with_a_read_capability_or_beyond_its_reservation() {
     let cluster = TestCluster::start(3);
     let blob_id = cluster.put(FILE, b"original")["blobs"][0].as_str().unwrap().parse().unwrap();
