@@ -31,11 +31,10 @@ fn disk_threads_end_when_the_peer_is_idle() {
 
 #[test]
 fn background_work_has_a_lower_priority_than_the_control_thread() {
-    let cluster = TestCluster::start_with(3, |options| {
-        options.peer_arguments.push("--scrub-period=1s".into())
-    });
-    cluster.put("/data/file", &generate_content("priority", 8 * CHUNK_BYTES));
+    let cluster = TestCluster::start(3);
     wait_until(|| {
+        // A background thread stores the metadata of each new segment, and exits 1 s later.
+        cluster.put("/data/file", b"priority");
         let threads = list_threads(&cluster, 0);
         let expected = ("background".to_owned(), (threads[0].1 + 10).min(19));
         threads.contains(&expected).then_some(()).ok_or(format!("{threads:?}"))
