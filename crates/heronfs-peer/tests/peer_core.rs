@@ -175,6 +175,24 @@ fn administrative_calls_are_denied_to_users_and_peers() {
 }
 
 #[test]
+fn status_has_no_group_key_and_no_volume_id_for_a_user() {
+    let mut cluster = Cluster::start(3);
+    cluster.store_chunk(0);
+    cluster.advance_time(Duration::from_secs(1));
+    (0..3).for_each(|index| cluster.host_group(index, RingKey(1), true));
+    for (role, expected) in [(Role::Admin, [3, 1]), (Role::Peer, [3, 1]), (Role::User, [0, 0])] {
+        let mut counts = [0, 0];
+        for index in 0..3 {
+            let response = cluster.call_peer(index, role, Request::GetStatus);
+            let Response::Status(status) = response else { panic!("the reply is {response:?}") };
+            counts[0] += status.groups.len();
+            counts[1] += status.segments_at_risk.len();
+        }
+        assert_eq!(counts, expected, "{role:?}");
+    }
+}
+
+#[test]
 fn copy_is_confirmed_only_while_it_is_durable_intact_and_not_leaving() {
     let mut cluster = Cluster::start(4);
     cluster.cores[0].begin_upload(cluster.now, CHUNK_ID).unwrap();
@@ -191,6 +209,22 @@ fn copy_is_confirmed_only_while_it_is_durable_intact_and_not_leaving() {
 
     let request = Request::ConfirmCopies(vec![CHUNK_ID.segment_id(); MAX_CONFIRMED_SEGMENTS + 1]);
     assert!(matches!(cluster.call_peer(2, Role::User, request), Response::Failed(_)));
+}
+
+#[test]
+fn withdrawn_chunk_is_restored_only_after_its_deletion_has_finished() {
+    let mut cluster = Cluster::start(4);
+    cluster.store_chunk(0);
+    for input in [
+        PeerInput::ChunkLost(CHUNK_ID),
+        PeerInput::DeleteFinished(CHUNK_ID.segment_id(), CHUNK_ID.bit()),
+    ] {
+        assert!(!cluster.cores[0].begin_restore(cluster.now, CHUNK_ID));
+        cluster.send_input(0, input);
+    }
+    assert!(cluster.cores[0].begin_restore(cluster.now, CHUNK_ID));
+    cluster.send_input(0, PeerInput::RestoreFinished(CHUNK_ID, Some(1)));
+    assert_eq!(cluster.confirm_copies(0), Response::Copies(vec![1]));
 }
 
 #[test]

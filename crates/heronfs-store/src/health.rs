@@ -9,10 +9,11 @@ use rustix::fs::Access;
 
 use crate::error::IoContext;
 use crate::files::{open_private_file, remove_optional_file};
-use crate::{Store, StoreError};
+use crate::inspect::list_stored_chunks;
+use crate::{Store, StoreError, StoredChunk};
 
 impl Store {
-    /// Checks with one `stat` that the file of a chunk exists and is longer than its data.
+    /// Checks, without a read, that the file of a chunk is longer than its data and may be opened.
     pub fn check_chunk_file(&self, chunk_id: ChunkId) -> Result<(), StoreError> {
         let length = self.get_chunk_length(chunk_id).ok_or(StoreError::NotFound(chunk_id))?;
         let path = self.get_chunk_path(chunk_id, length);
@@ -23,7 +24,7 @@ impl Store {
             result => result.with_context("stat", &path)?,
         };
         if metadata.is_file() && metadata.len() > length.into() {
-            return Ok(());
+            return rustix::fs::access(&path, Access::READ_OK).with_context("read", &path);
         }
         let cause = format!("its file has {} bytes, expected more than {length}", metadata.len());
         Err(StoreError::Corrupt { chunk_id, cause })
@@ -42,6 +43,23 @@ impl Store {
         let access = Access::READ_OK | Access::WRITE_OK | Access::EXEC_OK;
         rustix::fs::access(self.chunk_directory(), access)
             .with_context("write to", self.chunk_directory())
+    }
+
+    /// Lists the chunk files for which `is_selected` holds, whether or not the inventory has them.
+    pub fn list_chunk_files(
+        &self,
+        is_selected: impl Fn(ChunkId) -> bool,
+    ) -> Result<Vec<StoredChunk>, StoreError> {
+        self.check_directory()?;
+        list_stored_chunks(self.chunk_directory(), is_selected)
+    }
+
+    /// Fsyncs a file of [`Self::list_chunk_files`], which the caller has verified, and adds it to
+    /// the inventory.
+    pub fn restore_chunk(&self, chunk: &StoredChunk) -> Result<(), StoreError> {
+        let result = fs::File::open(&chunk.path).and_then(|file| file.sync_data());
+        result.with_context("fsync", &chunk.path)?;
+        self.publish_chunk(chunk.chunk_id, chunk.length)
     }
 
     /// Creates, writes, fsyncs and removes a file in the chunk directory.

@@ -39,7 +39,14 @@ pub fn inspect(data_directory: &Path) -> Result<Vec<StoredChunk>, StoreError> {
     if !chunk_directory.try_exists().with_context("list", &chunk_directory)? {
         return Ok(Vec::new());
     }
-    let mut chunks = scan_chunk_directory(&chunk_directory)?.chunks;
+    list_stored_chunks(&chunk_directory, |_| true)
+}
+
+pub(crate) fn list_stored_chunks(
+    chunk_directory: &Path,
+    is_selected: impl Fn(ChunkId) -> bool,
+) -> Result<Vec<StoredChunk>, StoreError> {
+    let mut chunks = scan_chunk_directory(chunk_directory, is_selected)?.chunks;
     chunks.dedup_by_key(|(chunk_id, _)| *chunk_id);
     let describe_chunk = |(chunk_id, length)| {
         let path = chunk_directory.join(format_chunk_name(chunk_id, length));

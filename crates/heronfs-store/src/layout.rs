@@ -40,7 +40,11 @@ pub(crate) struct Listing {
     pub partial_paths: Vec<PathBuf>,
 }
 
-pub(crate) fn scan_chunk_directory(path: &Path) -> Result<Listing, StoreError> {
+/// Lists the partial files, and the chunks for which `is_selected` holds.
+pub(crate) fn scan_chunk_directory(
+    path: &Path,
+    is_selected: impl Fn(ChunkId) -> bool,
+) -> Result<Listing, StoreError> {
     let mut listing = Listing::default();
     for entry in fs::read_dir(path).with_context("list", path)? {
         let entry = entry.with_context("list", path)?;
@@ -48,7 +52,7 @@ pub(crate) fn scan_chunk_directory(path: &Path) -> Result<Listing, StoreError> {
         if name.ends_with(PARTIAL_SUFFIX) {
             listing.partial_paths.push(entry.path());
         } else {
-            listing.chunks.extend(parse_chunk_name(&name));
+            listing.chunks.extend(parse_chunk_name(&name).filter(|&(id, _)| is_selected(id)));
         }
     }
     listing.chunks.sort_unstable();

@@ -117,7 +117,7 @@ impl Store {
         }
         let chunk_directory = data_directory.join(CHUNK_DIRECTORY);
         create_private_directory(&chunk_directory)?;
-        let listing = scan_chunk_directory(&chunk_directory)?;
+        let listing = scan_chunk_directory(&chunk_directory, |_| true)?;
         listing.partial_paths.iter().try_for_each(|path| remove_optional_file(path))?;
         let metadata_log = MetadataLog::open(data_directory.join(METADATA_LOG_FILE))?;
         // A killed process may have created entries that it did not fsync.
@@ -221,10 +221,13 @@ impl Store {
         Ok(true)
     }
 
-    /// Removes a chunk from the inventory until the next start, and keeps its file.
-    pub fn forget_chunk(&self, chunk_id: ChunkId) {
+    /// Removes a chunk from the inventory, and returns whether it was there. Its file stays for
+    /// [`Self::restore_chunk`].
+    pub fn forget_chunk(&self, chunk_id: ChunkId) -> bool {
         let _guard = self.0.mutation_lock.lock();
-        self.release_space(self.0.inventory.lock().remove_chunk(chunk_id).map_or(0, get_footprint));
+        let length = self.0.inventory.lock().remove_chunk(chunk_id);
+        self.release_space(length.map_or(0, get_footprint));
+        length.is_some()
     }
 
     /// Reads the metadata of every segment. After a crash or corruption it can be an earlier state.

@@ -17,6 +17,7 @@ use tokio_util::sync::CancellationToken;
 use tokio_util::task::AbortOnDropHandle;
 
 use super::PeerError;
+use super::chunk_scan::count_chunk_files;
 use super::client_service::sign_capability;
 use super::data_plane::{CoreCommand, DataPlane};
 use super::dial_back::dial_back;
@@ -211,6 +212,9 @@ impl ControlLoop {
             }
             PeerOutput::CheckCopies(token, copies) => {
                 tokio::spawn(check_copies(self.plane.clone(), token, copies));
+            }
+            PeerOutput::CountChunkFiles(token) => {
+                self.bulk_runtime.spawn(count_chunk_files(self.plane.clone(), token));
             }
             PeerOutput::DialBack(contact) => {
                 self.bulk_runtime.spawn(dial_back(self.plane.clone(), contact));

@@ -13,7 +13,7 @@ use heronfs_proto::{BootTime, ChunkBitmap, ChunkId, Identity, SegmentId};
 use heronfs_replica::VerifyId;
 use heronfs_store::{Store, StoreError};
 use heronfs_transfer::{BlockTraffic, ChunkSink};
-use tokio::sync::{mpsc, oneshot};
+use tokio::sync::{Notify, mpsc, oneshot};
 
 use super::disk::{Disk, Priority};
 use super::limiter::Limiter;
@@ -62,6 +62,8 @@ pub(super) struct DataPlane {
     pub pull_connections: PullConnections,
     /// The write of a chunk has failed since the disk monitor last ran.
     pub has_write_error: AtomicBool,
+    /// Requests a scan for chunk files that are not in the inventory.
+    pub scan_request: Notify,
 }
 
 impl DataPlane {
@@ -98,14 +100,14 @@ impl DataPlane {
         }
     }
 
-    /// Re-hashes a chunk from the disk, and withdraws it if it is corrupt or its file is missing.
+    /// Re-hashes a chunk from the disk, and withdraws it if it is corrupt, unreadable or missing.
     pub(super) async fn verify_chunk(&self, class: DiskClass, chunk_id: ChunkId) -> VerifyOutcome {
         let verify = move |store: &Store| {
             let result = store.verify_chunk(chunk_id);
             let outcome = classify_check(store, chunk_id, &result);
             match result {
                 Err(error) if outcome == VerifyOutcome::Lost => {
-                    tracing::error!(%chunk_id, %error, "withdrawing a corrupt or missing chunk");
+                    tracing::error!(%chunk_id, %error, "withdrawing a chunk");
                 }
                 Ok(()) | Err(StoreError::NotFound(_)) => {}
                 Err(error) => tracing::warn!(%chunk_id, %error, "cannot re-hash a chunk"),
@@ -116,9 +118,14 @@ impl DataPlane {
         let job = DiskJob { class, byte_count, is_write: false };
         let outcome = self.disk.run_queued(job, verify).await;
         if outcome == VerifyOutcome::Lost {
-            self.core.send_input(PeerInput::ChunkLost(chunk_id)).await;
+            self.withdraw_chunk(chunk_id).await;
         }
         outcome
+    }
+
+    pub(super) async fn withdraw_chunk(&self, chunk_id: ChunkId) {
+        self.core.send_input(PeerInput::ChunkLost(chunk_id)).await;
+        self.scan_request.notify_one();
     }
 
     pub(super) async fn verify_chunks(
@@ -156,7 +163,7 @@ pub(super) enum VerifyOutcome {
     Intact,
     /// The chunk is corrupt, unreadable or missing, and must be withdrawn.
     Lost,
-    /// The chunk was deleted meanwhile, or the check could not run.
+    /// The chunk was deleted or withdrawn meanwhile, or the check could not run.
     Unknown,
 }
 
@@ -167,21 +174,17 @@ pub(super) fn classify_check(
     result: &Result<(), StoreError>,
 ) -> VerifyOutcome {
     match result {
-        Ok(()) => return VerifyOutcome::Intact,
-        Err(_) if store.get_chunk_length(chunk_id).is_none() => return VerifyOutcome::Unknown,
-        Err(error) if error.is_resource_shortage() => return VerifyOutcome::Unknown,
-        Err(StoreError::NotFound(_) | StoreError::Corrupt { .. }) => {}
-        Err(StoreError::Io { cause, .. }) if is_media_error(cause) => {}
-        // The file has a later format or the wrong permissions. It may be intact, so it stays.
-        Err(_) => store.forget_chunk(chunk_id),
+        Ok(()) => VerifyOutcome::Intact,
+        Err(_) if store.get_chunk_length(chunk_id).is_none() => VerifyOutcome::Unknown,
+        Err(error) if error.is_resource_shortage() => VerifyOutcome::Unknown,
+        Err(StoreError::Corrupt { .. }) => VerifyOutcome::Lost,
+        // The disk monitor stops every copy from counting while that lasts.
+        Err(_) if store.check_directory().is_err() => VerifyOutcome::Unknown,
+        // The error may be transient, and the file the last copy. Outside the inventory, the
+        // deletion that follows the withdrawal does not remove it.
+        Err(_) if store.forget_chunk(chunk_id) => VerifyOutcome::Lost,
+        Err(_) => VerifyOutcome::Unknown,
     }
-    VerifyOutcome::Lost
-}
-
-fn is_media_error(error: &std::io::Error) -> bool {
-    use rustix::io::Errno;
-    let media_errors = [Errno::IO, Errno::UCLEAN, Errno::BADMSG, Errno::ISDIR, Errno::NOTDIR];
-    Errno::from_io_error(error).is_some_and(|errno| media_errors.contains(&errno))
 }
 
 impl ChunkSink for DataPlane {
@@ -221,5 +224,32 @@ impl ChunkSink for DataPlane {
 
     fn measure_contention(&self, traffic: BlockTraffic) -> Option<Contention> {
         self.limiter.measure_contention(traffic)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use heronfs_proto::hash_tree::hash_blocks;
+    use heronfs_proto::{BlobId, ChunkSize, VolumeId};
+    use heronfs_store::StoreOptions;
+    use rustix::io::Errno;
+
+    use super::*;
+
+    #[test]
+    fn withdrawal_after_an_io_error_keeps_the_file() {
+        let (directory, chunk_size) = (tempfile::tempdir().unwrap(), ChunkSize::MAX);
+        let options = StoreOptions { chunk_size, capacity_bytes: None };
+        let store = Store::open(directory.path(), options).unwrap();
+        let blob_id = BlobId { volume_id: VolumeId(1), epoch: 0, sequence: 1 };
+        let chunk_id = ChunkId { blob_id, index: 0 };
+        store.write_verified_chunk(chunk_id, &[b"x"], hash_blocks(chunk_size, 0, b"x")).unwrap();
+        for errno in [Errno::IO, Errno::UCLEAN, Errno::BADMSG, Errno::ACCESS, Errno::NOENT] {
+            let error = StoreError::Io { operation: "read", path: "".into(), cause: errno.into() };
+            assert_eq!(classify_check(&store, chunk_id, &Err(error)), VerifyOutcome::Lost);
+            assert!(!store.delete_chunk(chunk_id).unwrap(), "{errno}");
+            store.restore_chunk(&store.list_chunk_files(|_| true).unwrap()[0]).unwrap();
+            store.verify_chunk(chunk_id).unwrap();
+        }
     }
 }

@@ -55,10 +55,10 @@ fn check_file(store: &Store, chunk_id: ChunkId) -> VerifyOutcome {
 async fn withdraw_chunks(plane: &DataPlane, lost_ids: Vec<ChunkId>) {
     if let Some(first_id) = lost_ids.first() {
         let chunk_count = lost_ids.len();
-        tracing::error!(chunk_count, %first_id, "withdrawing missing or truncated chunks");
+        tracing::error!(chunk_count, %first_id, "withdrawing missing, truncated or unreadable chunks");
     }
     for chunk_id in lost_ids {
-        plane.core.send_input(PeerInput::ChunkLost(chunk_id)).await;
+        plane.withdraw_chunk(chunk_id).await;
     }
 }
 
@@ -74,7 +74,9 @@ pub(super) async fn monitor_disk(plane: Arc<DataPlane>) {
             probed_at = Instant::now();
         }
         let failure = find_disk_failure(&plane, is_probe_due).await;
-        has_failed = failure.is_some();
+        if std::mem::replace(&mut has_failed, failure.is_some()) && !has_failed {
+            plane.scan_request.notify_one();
+        }
         plane.core.send_input(PeerInput::DiskChecked(failure)).await;
         cursor = check_next_files(&plane, cursor).await;
     }

@@ -108,7 +108,11 @@ fn register_counters(registry: &mut Registry, status: &PeerStatus, served_bytes:
         ("uploaded_bytes", "Bytes stored by an upload", counters.uploaded_bytes),
         ("dropped_chunks", "Surplus or moved chunks deleted", counters.dropped_chunk_count),
         ("reclaimed_chunks", "Chunks of dead blobs deleted", counters.reclaimed_chunk_count),
-        ("corrupt_chunks", "Corrupt or missing chunks withdrawn", counters.corrupt_chunk_count),
+        (
+            "corrupt_chunks",
+            "Corrupt, unreadable or missing chunks withdrawn",
+            counters.corrupt_chunk_count,
+        ),
     ];
     for (name, help, value) in counters {
         registry.register(name, help, ConstCounter::new(value));

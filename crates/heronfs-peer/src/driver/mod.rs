@@ -8,6 +8,7 @@
 //! | 2 index threads, on voters only | The `IndexService`; its writes and fsyncs. |
 //! | blocking threads, while in use | Chunk I/O, at normal or low priority. |
 
+mod chunk_scan;
 mod client_service;
 mod connections;
 mod control_loop;
@@ -199,6 +200,7 @@ async fn run_peer(
         limiter: Limiter::new(config.bandwidth_limit),
         pull_connections: Default::default(),
         has_write_error: false.into(),
+        scan_request: Default::default(),
     });
     let (client_queue, index_replies) = ClientQueue::new();
     let service = ClientService::new(client_pool.clone(), client_queue.clone(), bound_address);
@@ -223,6 +225,7 @@ async fn run_peer(
     forward_signals(&plane.core).map_err(PeerError::Runtime)?;
     bulk.spawn(state.clone().run(disk, plane.core.clone()));
     bulk.spawn(disk_monitor::monitor_disk(plane.clone()));
+    bulk.spawn(chunk_scan::restore_chunks(plane.clone()));
     let (client_event_sender, client_events) = mpsc::channel(CLIENT_EVENT_QUEUE_LENGTH);
     clients.spawn(service.clone().dispatch_requests(requests, client_event_sender));
     clients.spawn(service.send_replies(index_replies));

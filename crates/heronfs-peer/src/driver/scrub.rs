@@ -30,7 +30,7 @@ pub(super) async fn run_requested_scrub(plane: Arc<DataPlane>) {
     for chunk_id in chunk_ids {
         plane.core.send_input(PeerInput::ScrubProgress(progress)).await;
         let outcome = plane.verify_chunk(DiskClass::Idle, chunk_id).await;
-        progress.checked_chunk_count += 1;
+        progress.checked_chunk_count += u64::from(outcome != VerifyOutcome::Unknown);
         progress.corrupt_chunk_count += u64::from(outcome == VerifyOutcome::Lost);
     }
     let progress = ScrubProgress { is_running: false, is_finished: true, ..progress };

@@ -66,7 +66,10 @@ pub enum PeerInput {
     /// Ends a [`PeerOutput::Pull`], also a cancelled one, with the length of the chunk if it is
     /// verified and fsynced.
     PullFinished(ChunkId, Option<u32>),
-    /// A stored chunk is corrupt or missing.
+    /// Ends a restore that [`super::PeerCore::begin_restore`] accepted, like [`Self::UploadFinished`].
+    RestoreFinished(ChunkId, Option<u32>),
+    /// A stored chunk is corrupt, unreadable or missing. A [`PeerOutput::Delete`] follows, which
+    /// must remove only a corrupt file.
     ChunkLost(ChunkId),
     /// Ends a [`PeerOutput::Delete`].
     DeleteFinished(SegmentId, ChunkBitmap),
@@ -75,6 +78,9 @@ pub enum PeerInput {
     VerifyFinished(VerifyId, ChunkBitmap),
     /// Ends a [`PeerOutput::CheckCopies`], with the chunks whose files are present.
     CopiesChecked(RequestToken, Vec<(SegmentId, ChunkBitmap)>),
+    /// Ends a [`PeerOutput::CountChunkFiles`]. The error is the reason why the files cannot be
+    /// listed or read.
+    ChunkFilesCounted(RequestToken, Result<u64, String>),
     /// The reason why the disk is unusable, or `None` if it works.
     DiskChecked(Option<String>),
     /// Ends a [`PeerOutput::DialBack`].
@@ -123,6 +129,8 @@ pub enum PeerOutput {
     Verify(VerifyId, SegmentId, ChunkBitmap),
     /// Check that the files of these chunks are on the disk, to answer a request.
     CheckCopies(RequestToken, Vec<(SegmentId, ChunkBitmap)>),
+    /// Count the chunk files on the disk, also the withdrawn ones, to answer a request.
+    CountChunkFiles(RequestToken),
     /// Open a new connection to this peer, and close it.
     DialBack(Contact),
     /// Re-hash every chunk, and report [`PeerInput::ScrubProgress`].

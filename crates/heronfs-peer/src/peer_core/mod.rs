@@ -48,7 +48,7 @@ pub struct PeerCore {
     /// The chunks on disk, those that are marked or being deleted included.
     inventory: BTreeMap<SegmentId, ChunkBitmap>,
     active_pulls: BTreeSet<ChunkId>,
-    /// The accepted uploads that have not finished.
+    /// The accepted uploads and restores that have not finished.
     active_upload_count: u64,
     /// The peer would still retire after a restart.
     is_retirement_durable: bool,
@@ -144,10 +144,28 @@ impl PeerCore {
         if !accepts_uploads(self.host.used_bytes, self.host.capacity_bytes) {
             return Err(UploadFailure::NoSpace);
         }
+        if self.accept_chunk(now, chunk_id) { Ok(()) } else { Err(UploadFailure::Busy) }
+    }
+
+    /// Decides whether a file that the store has found may count again. It may not until the
+    /// deletion that follows its withdrawal has finished, because that would then remove it. After
+    /// `true`, [`PeerInput::RestoreFinished`] must follow.
+    pub fn begin_restore(&mut self, now: BootTime, chunk_id: ChunkId) -> bool {
+        self.inventory.get(&chunk_id.segment_id()).is_none_or(|held| held & chunk_id.bit() == 0)
+            && self.accept_chunk(now, chunk_id)
+    }
+
+    fn accept_chunk(&mut self, now: BootTime, chunk_id: ChunkId) -> bool {
         let is_accepted = self.replica.begin_upload(now, self.ring.view(), chunk_id);
         self.active_upload_count += u64::from(is_accepted);
         self.drain_components(now);
-        if is_accepted { Ok(()) } else { Err(UploadFailure::Busy) }
+        is_accepted
+    }
+
+    fn finish_chunk(&mut self, now: BootTime, chunk_id: ChunkId, length: Option<u32>) {
+        self.active_upload_count = self.active_upload_count.saturating_sub(1);
+        let is_stored = self.record_stored_chunk(chunk_id, length);
+        self.notify_replica(now, ReplicaInput::UploadFinished { chunk_id, is_stored });
     }
 
     /// Applies one event. After [`PeerOutput::Exit`] it has no effect.
@@ -174,11 +192,12 @@ impl PeerCore {
                 self.set_fault(PeerFault::IndexFailed, self.index.status.failure.clone());
             }
             PeerInput::UploadFinished(chunk_id, length) => {
-                self.active_upload_count = self.active_upload_count.saturating_sub(1);
                 self.counters.uploaded_chunk_count += u64::from(length.is_some());
                 self.counters.uploaded_bytes += length.map_or(0, u64::from);
-                let is_stored = self.record_stored_chunk(chunk_id, length);
-                self.notify_replica(now, ReplicaInput::UploadFinished { chunk_id, is_stored });
+                self.finish_chunk(now, chunk_id, length);
+            }
+            PeerInput::RestoreFinished(chunk_id, length) => {
+                self.finish_chunk(now, chunk_id, length)
             }
             PeerInput::PullFinished(chunk_id, length) => {
                 self.active_pulls.remove(&chunk_id);
@@ -202,6 +221,10 @@ impl PeerCore {
                 self.notify_replica(now, ReplicaInput::VerifyFinished(verify_id, intact));
             }
             PeerInput::CopiesChecked(token, copies) => self.confirm_copies(token, copies),
+            PeerInput::ChunkFilesCounted(token, file_count) => {
+                let response = self.build_retire_response(file_count);
+                self.outputs.push_back(PeerOutput::Reply(token, response));
+            }
             PeerInput::DiskChecked(failure) => self.set_disk_failure(now, failure),
             PeerInput::DialBackFinished(contact, outcome) => {
                 self.ring.finish_dial_back(contact, outcome);

@@ -1,7 +1,7 @@
 //! The answers to calls, and the role that each one requires.
 
 use heronfs_index::IndexInput;
-use heronfs_proto::admin::{IndexCondition, ScrubProgress};
+use heronfs_proto::admin::{IndexCondition, RetireProgress, ScrubProgress};
 use heronfs_proto::consensus::GroupRequest;
 use heronfs_proto::control::{
     Answer, Location, MAX_CONFIRMED_SEGMENTS, Request, Response, Subject,
@@ -89,12 +89,27 @@ impl PeerCore {
             Request::RelayQuery(_) | Request::DelegatedQuery { .. } => {
                 Response::Failed("queries are relayed only on a client connection".to_owned())
             }
-            Request::GetStatus => Response::Status(Box::new(self.get_status(now))),
+            Request::GetStatus => {
+                let mut status = self.get_status(now);
+                // A group's key, which is also part of each segment's ID, is the hash of a name.
+                if identity.role == Role::User {
+                    status.groups.clear();
+                    status.segments_at_risk.clear();
+                }
+                Response::Status(Box::new(status))
+            }
             Request::StartScrub => Response::Scrub(self.start_scrub()),
             Request::GetScrubProgress => Response::Scrub(self.get_scrub_progress()),
             Request::SetRetiring(is_retiring) => {
                 self.set_retiring(now, is_retiring);
-                self.build_retire_response(is_retiring)
+                match self.get_retire_progress() {
+                    progress if !is_retiring => Response::Retire(progress),
+                    // Only the disk knows of the files that were withdrawn.
+                    RetireProgress { chunk_count: 0, group_count: 0 } => {
+                        return self.outputs.push_back(PeerOutput::CountChunkFiles(token));
+                    }
+                    _ => self.build_retire_response(Ok(0)),
+                }
             }
         };
         self.outputs.push_back(PeerOutput::Reply(token, response));
@@ -148,15 +163,21 @@ impl PeerCore {
         self.outputs.push_back(PeerOutput::Reply(token, Response::Copies(bitmaps.collect())));
     }
 
-    /// Copies that do not count are never moved, so a retirement with such a fault cannot end.
-    fn build_retire_response(&self, is_retiring: bool) -> Response {
+    /// Copies that do not count are never moved, so a retirement cannot end with such a fault, or
+    /// with an error in `file_count`.
+    pub(super) fn build_retire_response(&self, file_count: Result<u64, String>) -> Response {
         let faults = [PeerFault::Unreachable, PeerFault::DiskFailed];
-        match faults.iter().find_map(|fault| self.faults.warnings.get(fault)) {
-            Some(warning) if is_retiring => Response::Failed(format!(
+        let warning = faults.iter().find_map(|fault| self.faults.warnings.get(fault));
+        match warning.cloned().map_or(file_count, Err) {
+            Ok(file_count) => {
+                let mut progress = self.get_retire_progress();
+                progress.chunk_count = progress.chunk_count.max(file_count);
+                Response::Retire(progress)
+            }
+            Err(cause) => Response::Failed(format!(
                 "the retirement cannot finish; wipe the peer only if `heronfs fsck` finds every \
-                 file healthy without it: {warning}"
+                 file healthy without it: {cause}"
             )),
-            _ => Response::Retire(self.get_retire_progress()),
         }
     }
 

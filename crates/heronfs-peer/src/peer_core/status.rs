@@ -85,7 +85,8 @@ impl PeerCore {
         }
         if self.counters.corrupt_chunk_count > 0 {
             warnings.push(format!(
-                "{} corrupt or missing chunks were withdrawn since the start; check the disk",
+                "{} corrupt, unreadable or missing chunks were withdrawn since the start; check \
+                 the disk",
                 self.counters.corrupt_chunk_count
             ));
         }

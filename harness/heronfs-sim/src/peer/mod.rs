@@ -252,6 +252,10 @@ impl Simulation {
                 PeerOutput::CheckCopies(token, copies) => {
                     self.schedule_disk_event(host_id, LocalEvent::CheckCopies(token, copies));
                 }
+                // A simulated disk has no withdrawn file, which `finish_retirement` asserts.
+                PeerOutput::CountChunkFiles(token) => {
+                    self.queue_peer_input(host_id, PeerInput::ChunkFilesCounted(token, Ok(0)));
+                }
                 PeerOutput::DialBack(contact) => self.dial_back(host_id, contact),
                 PeerOutput::StartScrub => self.scrub_chunks(host_id),
                 PeerOutput::PersistMetadata(..) | PeerOutput::PersistNeighbors(_)

@@ -1,0 +1,80 @@
+//! Finds the chunk files that are not in the inventory, because they were unreadable or absent.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use heronfs_exchange::{DiskClass, DiskJob};
+use heronfs_proto::BootTime;
+use heronfs_proto::transfer::TrafficClass;
+use heronfs_store::{Store, StoreError, StoredChunk};
+use tokio::time::{sleep, timeout};
+
+use super::data_plane::DataPlane;
+use super::disk::Priority;
+use crate::{PeerCore, PeerInput, RequestToken};
+
+/// The pause between scans doubles from the first value, after a request, to the second.
+const MIN_SCAN_INTERVAL: Duration = Duration::from_secs(1);
+const MAX_SCAN_INTERVAL: Duration = Duration::from_secs(300);
+
+/// Makes each chunk file outside the inventory count again once it passes a re-hash.
+pub(super) async fn restore_chunks(plane: Arc<DataPlane>) {
+    let mut interval = MAX_SCAN_INTERVAL;
+    loop {
+        let is_requested = timeout(interval, plane.scan_request.notified()).await.is_ok();
+        interval = (interval * 2).min(MAX_SCAN_INTERVAL);
+        if is_requested {
+            interval = MIN_SCAN_INTERVAL;
+            sleep(interval).await;
+        }
+        let list =
+            |store: &Store| store.list_chunk_files(|id| store.get_chunk_length(id).is_none());
+        // The disk monitor reports a failed directory, and requests a scan when it works again.
+        let chunks = plane.disk.run_blocking(Priority::Background, list).await.unwrap_or_default();
+        let (mut unreadable_count, mut first_error) = (0, None);
+        for chunk in chunks {
+            match restore_chunk(&plane, chunk).await {
+                Ok(()) | Err(StoreError::NotFound(_)) => {}
+                Err(error) => {
+                    unreadable_count += 1;
+                    first_error.get_or_insert(error);
+                }
+            }
+        }
+        if let Some(error) = first_error {
+            tracing::warn!(unreadable_count, %error, "keeping chunk files that do not count");
+        }
+    }
+}
+
+async fn restore_chunk(plane: &DataPlane, chunk: StoredChunk) -> Result<(), StoreError> {
+    let (chunk_id, byte_count) = (chunk.chunk_id, chunk.length.into());
+    let class = DiskClass::Replication(TrafficClass::Repair);
+    let job = DiskJob { class, byte_count, is_write: false };
+    let chunk = plane.disk.run_queued(job, move |_| chunk.verify().map(|()| chunk)).await?;
+    let begin_restore = move |core: &mut PeerCore| core.begin_restore(BootTime::now(), chunk_id);
+    if plane.core.access_core(begin_restore).await != Some(true) {
+        return Ok(());
+    }
+    let restore = move |store: &Store| store.restore_chunk(&chunk).map(|()| chunk.length);
+    let result = plane.disk.run_blocking(Priority::Foreground, restore).await;
+    let length = result.as_ref().ok().copied();
+    plane.core.send_input(PeerInput::RestoreFinished(chunk_id, length)).await;
+    result.map(drop)
+}
+
+/// Performs a [`crate::PeerOutput::CountChunkFiles`].
+pub(super) async fn count_chunk_files(plane: Arc<DataPlane>, token: RequestToken) {
+    let count_files = |store: &Store| {
+        let chunks = store.list_chunk_files(|_| true).map_err(|error| error.to_string())?;
+        match chunks.first().map(StoredChunk::verify) {
+            None | Some(Ok(()) | Err(StoreError::NotFound(_))) => Ok(chunks.len() as u64),
+            Some(Err(error)) => Err(format!("{} chunk files remain: {error}", chunks.len())),
+        }
+    };
+    let result = plane.disk.run_blocking(Priority::Foreground, count_files).await;
+    if result != Ok(0) {
+        plane.scan_request.notify_one();
+    }
+    plane.core.send_input(PeerInput::ChunkFilesCounted(token, result)).await;
+}
