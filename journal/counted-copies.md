@@ -35,6 +35,23 @@ lease of 10 s instead of 3 s.
 A confirmation costs one `stat` for each chunk, on threads of its own so that it does not wait for fsyncs. A background pass covers
 every file in 5 minutes. inotify would be faster, but misses an unmount and needs the same pass after a queue overflow.
 
+### Errors that pass
+
+That check was too eager. It ran while the directory itself was missing, so one 5 s check emptied the inventory, and only a start
+listed the directory again. With `chunks/` of 3 peers renamed and renamed back, no copy counted 2 minutes later. `retire` approved a
+wipe from the same memory. And `EIO` counted as corruption, so one failed read unlinked what could be the last copy.
+
+| option | verdict |
+|---|---|
+| Withdraw nothing while the directory fails its check | Kept, because the copies then return without a re-hash. Alone it misses single files, and a directory that returns between the two checks. |
+| An "unreadable" bitmap in replica control | Not built. It could reclaim such files, but knows nothing of a file that was absent and returns. |
+| Unlink an unreadable file once others have the chunk | Not built. It needs witnesses, and a retiring peer gets its drops from a member that does not see withdrawn copies. |
+| Keep the file, list the directory, and re-hash what the inventory lacks | Chosen. One path for every cause, and no new state in replica control. |
+
+A restore enters replica control as an upload. It is refused until the deletion that follows the withdrawal has finished, which would
+otherwise unlink the restored file. `retire` lists the directory before it reports 0. The cost is that a file with a bad sector stays
+until the next start or a pull, is read again every 5 minutes, and makes `retire` refer the administrator to `fsck`.
+
 ## Space for repair
 
 Uploads stop at 90%. That alone repaired the full cluster of 12 peers within 15 s (measured). It fails when the owners take the

@@ -73,3 +73,21 @@ Reading the code for this showed two other leaks:
 
 A guessed name is still confirmed by a lookup of its hash. Hiding that needs a keyed hash, which moves every existing group, or voters
 that answer a stranger exactly as a non-voter does, in time too.
+
+### Holders that never asked
+
+One holder of each segment checked for dead blobs, and a holder learns sequence numbers only from its own calls. With one segment on 6
+peers, 4 still served an overwritten block 7 minutes after the discard (measured). The first test had 20 segments on 3 peers, so every
+peer asked.
+
+| option | verdict |
+|---|---|
+| Gossip the sequence number with the bitmaps | A new field in every record, and a guest receives no gossip. |
+| Refuse capabilities of a volume without an entry | A new holder would serve nothing for up to an hour, and nothing without the index. |
+| Each sweep asks about one segment of every held volume | Chosen. A peer makes one request for each volume and round, as it did for a large volume, so a group's bound of about one request a second at 4,000 peers stands (extrapolated). A small volume gets up to 6 times its earlier rate. |
+
+A sweep also replaced its unfinished queue, so a few volumes without a quorum could keep the later ones from ever being checked. It now
+finishes the queue first.
+
+A peer's status gave users its group keys, and the same keys within the IDs of its segments at risk, which let them test guessed names
+offline. Users now get neither. The removed grants in the revocation list still name volume IDs, which a sharing reader needs.
