@@ -13,7 +13,8 @@ use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 use tokio::io::{AsyncRead, AsyncReadExt};
 
-/// The server closes a connection whose client neither requests nor accepts a block for this long.
+/// The server closes a connection whose client neither requests nor accepts a block for this long,
+/// unless its read-ahead is still arriving.
 pub(crate) const IDLE_TIMEOUT: Duration = Duration::from_secs(5);
 /// The most blocks in one [`Reply::Blocks`].
 pub(crate) const MAX_BATCH_BLOCKS: usize = 16;

@@ -15,7 +15,7 @@ use crate::HostCache;
 use crate::protocol::IDLE_TIMEOUT;
 
 /// A connection is not used after this much idle time, because the server closes it soon.
-pub(super) const MAX_IDLE_TIME: Duration = IDLE_TIMEOUT.saturating_sub(Duration::from_secs(1));
+const MAX_IDLE_TIME: Duration = IDLE_TIMEOUT.saturating_sub(Duration::from_secs(1));
 /// A paused peer still accepts connections, so each new process loses this much time to it.
 const GREETING_TIMEOUT: Duration = Duration::from_millis(300);
 const MAX_IDLE_CONNECTIONS: usize = 128;

@@ -15,13 +15,15 @@ use heronfs_exchange::{
     Block, BlockId, DeliveredBlock, Extent, Locator, Origin, Scheduler, StreamEvent,
 };
 use heronfs_proto::BootTime;
-use tokio::io::AsyncWriteExt;
+use rustix::net::{RecvFlags, recv};
+use tokio::io::{AsyncWriteExt, Interest};
+use tokio::net::UnixStream;
 use tokio::net::unix::{ReadHalf, WriteHalf};
 use tokio::sync::{mpsc, watch};
 use tokio::time::{Instant, timeout, timeout_at};
 
 use self::records::{receive_records, verify_records};
-use super::connector::{Dial, MAX_IDLE_TIME};
+use super::connector::Dial;
 use super::demand::{Demand, Forwarded};
 use super::{SharedState, describe_unexpected_reply};
 use crate::protocol::{MAX_BATCH_BLOCKS, Reply, Request, encode_frame, read_frame};
@@ -61,6 +63,16 @@ pub(super) struct Transfer {
     pub events: Option<mpsc::UnboundedSender<StreamEvent>>,
 }
 
+/// Completes if `socket` ends before its next byte, which it does not consume.
+async fn wait_for_end_of_file(socket: &UnixStream) -> io::Error {
+    let peek_byte = || Ok(recv(socket, &mut [0], RecvFlags::PEEK)?.0);
+    match socket.async_io(Interest::READABLE, peek_byte).await {
+        Ok(0) => io::ErrorKind::UnexpectedEof.into(),
+        Ok(_) => std::future::pending().await,
+        Err(error) => error,
+    }
+}
+
 impl Transfer {
     /// Runs until the stream is dropped.
     pub async fn run(self, dial: Dial) {
@@ -89,6 +101,11 @@ impl Transfer {
             let dial = dial.take().map_or_else(|| connector.dial(), Ok)?;
             let Err(failure) = self.use_connection(dial).await else { continue };
             match &failure {
+                // The cache ends the stream of a consumer that pauses.
+                Failure::Io(_) if !self.demand.borrow().is_block_due() => {
+                    failure_count = 0;
+                    continue;
+                }
                 Failure::Io(error) => connector.report_failure(error),
                 Failure::Corrupt(extent) => {
                     tracing::warn!("{failure}; removing the blob from this host's cache");
@@ -130,14 +147,13 @@ impl Transfer {
         let mut forwarded = Forwarded::new(&changes.borrow());
         let is_warming = self.shared.is_warming.load(Ordering::Relaxed);
         encode_frame(&Request::Open { block_count: self.block_count, is_warming }, &mut output);
-        let mut is_idle = false;
         loop {
             {
                 let demand = changes.borrow_and_update();
                 if demand.is_closed && demand.is_block_due() {
                     return Ok(false);
                 }
-                if !demand.is_block_due() && (demand.is_closed || is_idle || !demand.has_work()) {
+                if !demand.is_block_due() && (demand.is_closed || !demand.has_work()) {
                     break;
                 }
                 let (extents, limits) = forwarded.take_changes(&demand);
@@ -148,7 +164,7 @@ impl Transfer {
             }
             writer.write_all(&output).await?;
             output.clear();
-            is_idle = timeout(MAX_IDLE_TIME, changes.changed()).await.is_err();
+            let _ = changes.changed().await;
         }
         encode_frame(&Request::Close, &mut output);
         Ok(writer.try_write(&output).is_ok_and(|written_bytes| written_bytes == output.len()))
@@ -163,7 +179,11 @@ impl Transfer {
         let (chunk_size, mut position) =
             (self.shared.chunk_size, self.demand.borrow().received_count);
         loop {
-            self.wait_until(|demand| position < demand.get_due_count()).await;
+            tokio::select! {
+                biased;
+                () = self.wait_until(|demand| position < demand.get_due_count()) => {}
+                error = wait_for_end_of_file(reader.as_ref()) => return Err(error),
+            }
             let (extent, origins) = self.receive_batch_header(reader, position).await?;
             let silence_timeout = self.get_timeout(SILENCE_TIMEOUT);
             let records = receive_records(reader.as_ref(), &extent, silence_timeout).await?;

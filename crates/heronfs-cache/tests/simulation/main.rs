@@ -305,3 +305,13 @@ fn read_ahead_is_fetched_once_although_the_consumer_pauses() {
     assert!(scenario.cluster.finish_read(handle).is_complete);
     assert_eq!(scenario.cluster.volume.0.lock().sent_block_count, 0, "blocks were fetched again");
 }
+
+#[test]
+fn read_ahead_on_a_slow_link_continues_while_the_consumer_pauses() {
+    let (mut scenario, blob) = start_with_long_file(Duration::from_millis(700));
+    let batch_time = Duration::from_secs(120);
+    let read = Read { batch_time, ..scenario.describe_whole_read(blob.clone()) };
+    let (_handle, resumed_at) = (scenario.cluster.start_read(read), BootTime::now() + batch_time);
+    scenario.cluster.run_until("the pause ends", |_| BootTime::now() >= resumed_at);
+    assert!(scenario.is_read_from_cache(&blob));
+}

@@ -227,20 +227,38 @@ impl Stream<'_> {
         writer: &mut WriteHalf<'_>,
         is_ready: impl Fn(&State) -> bool,
     ) -> io::Result<()> {
-        timeout(IDLE_TIMEOUT, self.wait_until(|state| state.count_due_blocks() > 0)).await?;
-        while !is_ready(&self.state.borrow()) {
-            let received_count = self.fetch.count_received_blocks();
-            if timeout(HEARTBEAT_INTERVAL, self.wait_until(&is_ready)).await.is_err() {
-                let has_progressed = self.fetch.count_received_blocks() > received_count;
-                // Other readers need the later blocks, which are only in memory until this one arrives.
-                if has_progressed {
-                    self.record_download();
-                }
-                timeout(IDLE_TIMEOUT, write_frame(writer, &Reply::Heartbeat { has_progressed }))
-                    .await??;
+        let is_due = |state: &State| state.count_due_blocks() > 0;
+        while let Err(has_progressed) = self.wait_with_timeout(IDLE_TIMEOUT, is_due).await {
+            if !has_progressed {
+                return Err(io::ErrorKind::TimedOut.into());
             }
         }
+        while let Err(has_progressed) = self.wait_with_timeout(HEARTBEAT_INTERVAL, &is_ready).await
+        {
+            timeout(IDLE_TIMEOUT, write_frame(writer, &Reply::Heartbeat { has_progressed }))
+                .await??;
+        }
         Ok(())
+    }
+
+    /// Waits until `is_ready` holds. After `duration`, the error is whether any block has arrived.
+    async fn wait_with_timeout(
+        &self,
+        duration: Duration,
+        is_ready: impl Fn(&State) -> bool,
+    ) -> Result<(), bool> {
+        if is_ready(&self.state.borrow()) {
+            return Ok(());
+        }
+        let received_count = self.fetch.count_received_blocks();
+        timeout(duration, self.wait_until(is_ready)).await.map_err(|_| {
+            let has_progressed = self.fetch.count_received_blocks() > received_count;
+            // Other readers need the blocks of the read-ahead, which are only in memory.
+            if has_progressed {
+                self.record_download();
+            }
+            has_progressed
+        })
     }
 
     async fn send_runs(&self, writer: &mut WriteHalf<'_>) -> io::Result<Infallible> {
