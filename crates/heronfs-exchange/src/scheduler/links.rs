@@ -19,6 +19,9 @@ use crate::subscription::get_subscribed_words;
 /// after this long, and after each further such interval while no holder's host has answered.
 /// If the client's calls have been slower, their hedge delay replaces it.
 const SHORT_READ_DELAY: Duration = Duration::from_millis(20);
+/// A short read of this many blocks starts with two holders, and uses the one that answers first.
+/// A single one could share its uplink with another reader.
+const MIN_TWO_HOLDER_BLOCKS: u32 = 3;
 /// A holder that answers is only busy. More holders, or a new lookup, are tried after this long.
 const BUSY_HOLDER_DELAY: Duration = Duration::from_secs(2);
 /// A segment without progress is looked up again after this, doubled for each further lookup.
@@ -159,6 +162,10 @@ impl Scheduler {
     pub(super) fn maintain_links(&mut self, now: BootTime, stream_id: StreamId) {
         let stream = &self.streams[&stream_id];
         let (is_long, dial_delay) = (stream.is_long, SHORT_READ_DELAY.max(self.hedge_delay));
+        let is_overloaded = dial_delay > SHORT_READ_DELAY;
+        let initial_count = 1 + usize::from(
+            !is_overloaded && stream.count_needed_blocks() >= MIN_TWO_HOLDER_BLOCKS,
+        );
         let fetches: Vec<_> = (stream.fetches.iter())
             .map(|fetch| (fetch.extent.segment_id, iter_indexes(fetch.needed.iter_words()).next()))
             .collect();
@@ -173,7 +180,7 @@ impl Scheduler {
                 (false, true) => {
                     2 + (1.0 + age.div_duration_f64(BUSY_HOLDER_DELAY)).log2() as usize
                 }
-                (false, false) => 1 + age.div_duration_f64(dial_delay) as usize,
+                (false, false) => initial_count + age.div_duration_f64(dial_delay) as usize,
             };
             self.dial_holders(now, segment_id, first_index, holder_count);
             if is_long && previous_blob_id.replace(blob_id) != Some(blob_id) {

@@ -350,30 +350,46 @@ fn stalled_streams_stay_within_the_read_ahead_and_resume() {
     assert!(scenario.output == scenario.content);
 }
 
+/// Returns a scheduler that has located 6 holders for a read of `block_count` blocks, and the number
+/// that it dials at once.
+fn start_short_read(block_count: u32, hedge_millis: u64) -> (Scheduler, usize) {
+    let mut scheduler = Scheduler::new(CHUNK_SIZE, String::new(), 1);
+    scheduler.set_hedge_delay(Duration::from_millis(hedge_millis));
+    let (stream_id, now) = (scheduler.open_stream(block_count.into()), BootTime::ZERO);
+    let extent = Extent {
+        segment_id: SEGMENT_ID,
+        blob_length: u64::from(block_count) * BLOCK_BYTES as u64,
+        blocks: 0..block_count,
+        chunk_hashes: vec![hash_block(0, &[1])],
+        capability: Capability::default(),
+    };
+    scheduler.push_extent(now, stream_id, extent);
+    scheduler.advance_stream(now, stream_id, 0, block_count.into());
+    let holders = (0..6_u16).map(|port| {
+        let address = SocketAddr::from(([10, 0, 0, 1], port));
+        let contact = Contact { peer_id: PeerId(port.into()), address };
+        Holder { contact, zone: String::new(), held: 1 }
+    });
+    scheduler.handle_holders(now, SEGMENT_ID, holders.collect());
+    assert!(matches!(scheduler.poll_output(), Some(Output::Locate { .. })));
+    let outputs = Vec::from_iter(std::iter::from_fn(|| scheduler.poll_output()));
+    assert!(outputs.iter().all(|output| matches!(output, Output::Connect(..))));
+    (scheduler, outputs.len())
+}
+
+#[test]
+fn short_read_dials_two_holders_for_several_blocks_unless_calls_are_slow() {
+    let cases = [(2, 0), (3, 0), (3, 800)];
+    let counts = cases.map(|(block_count, millis)| start_short_read(block_count, millis).1);
+    assert_eq!(counts, [1, 2, 1]);
+}
+
 #[test]
 fn short_read_waits_for_its_first_holder_as_long_as_the_client_waited_for_its_calls() {
     for (hedge_millis, expected_millis) in [(0, 20), (800, 800)] {
-        let mut scheduler = Scheduler::new(CHUNK_SIZE, String::new(), 1);
-        scheduler.set_hedge_delay(Duration::from_millis(hedge_millis));
-        let (stream_id, mut now) = (scheduler.open_stream(1), BootTime::ZERO);
-        let (chunk_hashes, capability) = (vec![hash_block(0, &[1])], Capability::default());
-        let extent = Extent {
-            segment_id: SEGMENT_ID,
-            blob_length: 1,
-            blocks: 0..1,
-            chunk_hashes,
-            capability,
-        };
-        scheduler.push_extent(now, stream_id, extent);
-        scheduler.advance_stream(now, stream_id, 0, 1);
-        let holders = (0..6_u16).map(|port| {
-            let address = SocketAddr::from(([10, 0, 0, 1], port));
-            let contact = Contact { peer_id: PeerId(port.into()), address };
-            Holder { contact, zone: String::new(), held: 1 }
-        });
-        scheduler.handle_holders(now, SEGMENT_ID, holders.collect());
-        let first_outputs = Vec::from_iter(std::iter::from_fn(|| scheduler.poll_output()));
-        assert!(matches!(first_outputs[..], [Output::Locate { .. }, Output::Connect(..)]));
+        let ((mut scheduler, dial_count), mut now) =
+            (start_short_read(1, hedge_millis), BootTime::ZERO);
+        assert_eq!(dial_count, 1);
         while scheduler.poll_output().is_none() {
             now += Duration::from_millis(10);
             scheduler.handle_timeout(now);
