@@ -90,4 +90,4 @@ A sweep also replaced its unfinished queue, so a few volumes without a quorum co
 finishes the queue first.
 
 A peer's status gave users its group keys, and the same keys within the IDs of its segments at risk, which let them test guessed names
-offline. Users now get neither. The removed grants in the revocation list still name volume IDs, which a sharing reader needs.
+offline. Users now get zeros in both. Empty lists, the first fix, made `status` report no segment at risk. The removed grants in the revocation list still name volume IDs, which a sharing reader needs.

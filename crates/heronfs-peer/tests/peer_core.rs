@@ -180,15 +180,17 @@ fn status_has_no_group_key_and_no_volume_id_for_a_user() {
     cluster.store_chunk(0);
     cluster.advance_time(Duration::from_secs(1));
     (0..3).for_each(|index| cluster.host_group(index, RingKey(1), true));
-    for (role, expected) in [(Role::Admin, [3, 1]), (Role::Peer, [3, 1]), (Role::User, [0, 0])] {
-        let mut counts = [0, 0];
+    for (role, expected) in [(Role::Admin, 1), (Role::Peer, 1), (Role::User, 0)] {
+        let (mut keys, mut volume_ids) = (Vec::new(), Vec::new());
         for index in 0..3 {
             let response = cluster.call_peer(index, role, Request::GetStatus);
             let Response::Status(status) = response else { panic!("the reply is {response:?}") };
-            counts[0] += status.groups.len();
-            counts[1] += status.segments_at_risk.len();
+            keys.extend(status.groups.iter().map(|it| it.group));
+            let segments = status.segments_at_risk.iter();
+            volume_ids.extend(segments.map(|it| it.segment_id.blob_id.volume_id));
         }
-        assert_eq!(counts, expected, "{role:?}");
+        assert_eq!(keys, [RingKey(expected); 3], "{role:?}");
+        assert_eq!(volume_ids, [VolumeId(expected.into())], "{role:?}");
     }
 }
 

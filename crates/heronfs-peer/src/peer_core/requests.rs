@@ -7,7 +7,7 @@ use heronfs_proto::control::{
     Answer, Location, MAX_CONFIRMED_SEGMENTS, Request, Response, Subject,
 };
 use heronfs_proto::index::IndexError;
-use heronfs_proto::{BootTime, ChunkBitmap, Identity, Role, SegmentId};
+use heronfs_proto::{BootTime, ChunkBitmap, Identity, RingKey, Role, SegmentId, VolumeId};
 use heronfs_routing::RelayMode;
 
 use super::{PeerCore, PeerFault, PeerOutput, RequestToken};
@@ -93,8 +93,9 @@ impl PeerCore {
                 let mut status = self.get_status(now);
                 // A group's key, which is also part of each segment's ID, is the hash of a name.
                 if identity.role == Role::User {
-                    status.groups.clear();
-                    status.segments_at_risk.clear();
+                    status.groups.iter_mut().for_each(|it| it.group = RingKey(0));
+                    let segments = status.segments_at_risk.iter_mut();
+                    segments.for_each(|it| it.segment_id.blob_id.volume_id = VolumeId(0));
                 }
                 Response::Status(Box::new(status))
             }
