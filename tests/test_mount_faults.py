@@ -14,7 +14,7 @@ from pathlib import Path
 
 import pytest
 
-from local_cluster import pause_processes, start_cluster, wait_until
+from local_cluster import BINARY, TIMEOUT_S, pause_processes, start_cluster, wait_until
 from mount_helpers import (
     LEASE_BOUND_S,
     MIB,
@@ -304,3 +304,17 @@ def test_credential_of_another_cluster_is_refused_before_mounting(cluster, tmp_p
     )
     assert result.returncode == 6
     assert b"credential rejected" in result.stderr
+
+
+@pytest.mark.skipif(os.geteuid() != 0, reason="a mount namespace needs root")
+def test_default_recovery_directory_is_not_in_tmpdir(cluster, tmp_path):
+    for name in "var_tmp", "job":
+        (tmp_path / name).mkdir()
+    environment = cluster.environment | {"TMPDIR": str(tmp_path / "job")}
+    del environment["HERONFS_CACHE_DIR"]
+    # The daemon creates the recovery directory before it finds that the mount point is missing.
+    script = 'mount --bind var_tmp /var/tmp && ! "$0" mount missing'
+    argv = ["unshare", "--mount", "sh", "-c", script, BINARY]
+    subprocess.run(argv, cwd=tmp_path, env=environment, check=True, timeout=TIMEOUT_S)
+    assert os.listdir(tmp_path / "job") == []
+    assert list_recovery_files(tmp_path / "var_tmp") == []

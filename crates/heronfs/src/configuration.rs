@@ -43,7 +43,7 @@ pub struct Settings {
     /// Building or other failure domain of this machine
     #[arg(long, global = true, env = "HERONFS_ZONE", value_name = "NAME")]
     pub zone: Option<Zone>,
-    /// Directory of a mount's spool files, and of its cache without a peer [default: $TMPDIR, /var/tmp]
+    /// Directory of a mount's spool and recovery files, and of its cache without a peer [default: /var/tmp]
     #[arg(long, global = true, env = "HERONFS_CACHE_DIR", value_name = "DIR")]
     #[serde(alias = "cache_dir")]
     pub cache_dir: Option<PathBuf>,

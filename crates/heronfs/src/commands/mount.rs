@@ -1,6 +1,5 @@
 //! `heronfs mount`.
 
-use std::env;
 use std::path::PathBuf;
 use std::time::Duration;
 
@@ -15,7 +14,8 @@ use crate::context::Context;
 use crate::signals::StopSignals;
 use crate::units::Size;
 
-/// Unlike `/tmp`, this is on a disk.
+/// A recovery file can be the only copy of its writes. Unlike `/tmp` and the `$TMPDIR` of a batch
+/// job, this directory outlasts the job and a reboot.
 const DEFAULT_SPOOL_DIRECTORY: &str = "/var/tmp";
 /// How long the start waits for a seed to accept or reject the credential.
 const PROBE_TIMEOUT: Duration = Duration::from_secs(2);
@@ -33,7 +33,7 @@ pub struct Arguments {
     /// Let other local users use the mount, with this credential's access
     #[arg(long, env = "HERONFS_ALLOW_OTHER")]
     allow_other: bool,
-    /// The most uncommitted data to keep in --cache-dir, else $TMPDIR, else /var/tmp [default: 16GiB]
+    /// The most uncommitted data to keep in --cache-dir [default: 16GiB]
     #[arg(long, env = "HERONFS_SPOOL_LIMIT", value_name = "SIZE")]
     spool_limit: Option<Size>,
     /// Run as the watchdog process of a mount, which starts it
@@ -50,7 +50,6 @@ pub async fn run(arguments: Arguments, context: &Context) -> anyhow::Result<()> 
     let _hangups = signal(SignalKind::hangup())?;
     let client = context.connect_daemon(&context.load_credential()?).await?;
     let spool_directory = client.config().cache_directory.clone();
-    let spool_directory = spool_directory.or_else(|| env::var_os("TMPDIR").map(PathBuf::from));
     let options = MountOptions {
         spool_directory: spool_directory.unwrap_or_else(|| DEFAULT_SPOOL_DIRECTORY.into()),
         spool_limit_bytes: arguments.spool_limit.map_or(DEFAULT_SPOOL_LIMIT_BYTES, |size| size.0),
