@@ -85,4 +85,13 @@ replace the object, and `DELETE ?annotation` deletes it. Each operation now list
 |---|---|
 | Report the commit time, as S3 does | Breaks the documented meaning, and a rename still moves it backward. |
 | 304 only for the exact date | A client that sends its own clock's time never gets 304. |
-| Accept the exact date, and compare any other with the change times of the file and its parents | Chosen. One `stat` for each parent and one listing of versions, for requests with a date and no ETag. |
+| Accept the exact date, and compare any other with the change times of the file and its parents | A wrong 304 if two contents have one modification time and no retained version shows it: after a rename, a swap of directories or an expiry. |
+| **Compare every date with the change times** | Chosen. One `stat` for each parent and one listing of versions, for requests with a date and no ETag. A file that `put` stored with an older time gets 200 for its own `LastModified`. |
+
+A directory's change time also advances with its entries, so it counts only if that of its parent is later than the date too.
+
+`If-Unmodified-Since` needs evidence to fail: a retained version with that date, a later change of the file that its versions do
+not explain, or a directory whose last change is its parent's. Failing whenever nothing is proved (not built) would refuse to resume
+the download of every file from `put`, and of every object in a busy directory. So with equal modification times it still holds
+for a key that was removed and created again, or whose swapped directory or its parent has changed since. The index would have to
+record when each path last lost an entry.

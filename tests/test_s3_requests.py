@@ -12,7 +12,7 @@ from botocore.awsrequest import AWSRequest
 from botocore.config import Config
 from botocore.credentials import Credentials
 
-from local_cluster import ACCESS_KEY, SECRET_KEY, start_cluster
+from local_cluster import ACCESS_KEY, SECRET_KEY, start_cluster, wait_until
 from s3_helpers import BUCKET, expect_error, read_object, send_request, sign_headers
 
 
@@ -99,16 +99,62 @@ def test_date_conditions_notice_a_change_to_older_content(s3, cluster, prefix, t
     with expect_error("PreconditionFailed"):
         read_object(s3, key, IfUnmodifiedSince=date)
     new_date = s3.head_object(Bucket=BUCKET, Key=key)["LastModified"]
-    for date in [new_date, datetime.now(UTC) + timedelta(seconds=1)]:
-        assert read_object(s3, key, IfUnmodifiedSince=date) == b"old"
-        with expect_error("304"):
-            read_object(s3, key, IfModifiedSince=date)
+    assert read_object(s3, key, IfModifiedSince=new_date) == b"old"
+    if change in ("restore", "put"):
+        # The retained versions show that no other content had this date.
+        assert read_object(s3, key, IfUnmodifiedSince=new_date) == b"old"
+    date = datetime.now(UTC) + timedelta(seconds=1)
+    assert read_object(s3, key, IfUnmodifiedSince=date) == b"old"
+    with expect_error("304"):
+        read_object(s3, key, IfModifiedSince=date)
 
 
-def test_date_shared_by_two_contents_never_gives_not_modified(s3, prefix):
-    for content in [b"first", b"second"]:
-        s3.put_object(Bucket=BUCKET, Key=prefix, Body=content, Metadata={"mtime": "1000000000"})
-    assert read_object(s3, prefix, IfModifiedSince=datetime.fromtimestamp(1e9, UTC)) == b"second"
+@pytest.mark.parametrize("change", ["replace", "expire", "rename", "rename_parent", "recreate"])
+def test_date_shared_by_two_contents_never_gives_not_modified(s3, cluster, prefix, change):
+    def put_content(key: str, content: bytes) -> None:
+        s3.put_object(Bucket=prefix, Key=key, Body=content, Metadata={"mtime": "1000000000"})
+
+    cluster.run("volume", "create", prefix)
+    if change == "expire":
+        cluster.run("volume", "retention", prefix, "0s")
+    put_content("current/page", b"first")
+    put_content("other/page", b"second")
+    current, other, previous = (f"/{prefix}/{name}" for name in ["current", "other", "previous"])
+    if change == "rename":
+        cluster.run("mv", f"{current}/page", previous)
+        cluster.run("mv", f"{other}/page", f"{current}/page")
+    elif change == "rename_parent":
+        cluster.run("mv", current, previous)
+        cluster.run("mv", other, current)
+    else:
+        if change == "recreate":
+            cluster.run("mv", current, previous)
+        put_content("current/page", b"second")
+    if change == "expire":
+        wait_until(
+            lambda: (
+                len(cluster.run("versions", "--json", f"{current}/page").stdout.splitlines()) == 1
+            ),
+            "the first version expires",
+        )
+
+    request, date = {"Bucket": prefix, "Key": "current/page"}, datetime.fromtimestamp(1e9, UTC)
+    assert s3.get_object(**request, IfModifiedSince=date)["Body"].read() == b"second"
+    # The index cannot tell a recreated key from a new one.
+    if change != "recreate":
+        with expect_error("PreconditionFailed"):
+            s3.get_object(**request, IfUnmodifiedSince=date)
+
+
+def test_date_of_an_unchanged_object_gives_not_modified_beside_a_new_object(s3, prefix):
+    key = f"{prefix}/directory/page"
+    s3.put_object(Bucket=BUCKET, Key=key, Body=b"content")
+    date = s3.head_object(Bucket=BUCKET, Key=key)["LastModified"]
+    wait_until(lambda: time.time() >= date.timestamp() + 1, "the next second")
+    s3.put_object(Bucket=BUCKET, Key=f"{key}2", Body=b"")
+    assert read_object(s3, key, IfUnmodifiedSince=date) == b"content"
+    with expect_error("304"):
+        read_object(s3, key, IfModifiedSince=date)
 
 
 def test_read_headers_follow_rfc_9110(s3, s3_endpoint, prefix):

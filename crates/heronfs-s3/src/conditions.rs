@@ -38,12 +38,13 @@ impl ETagList {
 enum DateComparison {
     Modified,
     Unmodified,
-    /// The date is also the `LastModified` of an earlier version with other content.
-    Ambiguous,
+    /// The index shows neither. `If-Modified-Since` then sends the object. `If-Unmodified-Since`
+    /// holds, or it would refuse the `LastModified` of every file that `put` has stored.
+    Unknown,
 }
 
 /// `LastModified` is the file's modification time, which a restore, a rename or `put` can move
-/// backward. Unless `date` equals it, the time at which `path` got the version `entry` decides.
+/// backward or leave equal. So the time at which `path` got the version `entry` counts too.
 async fn compare_date(
     client: &Client,
     path: &RemotePath,
@@ -52,30 +53,42 @@ async fn compare_date(
 ) -> heronfs_client::Result<DateComparison> {
     let is_later = |time| truncate_to_second(time) > date;
     let has_date = |entry: &Entry| truncate_to_second(entry.modified) == date;
-    if is_later(entry.modified)
-        || !has_date(entry) && is_later(find_change_time(client, path, entry).await?)
-    {
+    if is_later(entry.modified) {
         return Ok(DateComparison::Modified);
     }
+    let parents = std::iter::successors(path.path.parent(), VolumePath::parent);
+    let parents = Vec::from_iter(parents.map(|parent| path.with_path(parent)));
+    let directories = match try_join_all(parents.iter().map(|parent| client.stat(parent))).await {
+        Err(error) if is_missing_object(&error) => return Ok(DateComparison::Modified),
+        result => result?,
+    };
     let versions: Vec<_> =
         client.list_versions(path, false).take(MAX_PAGE_LENGTH).try_collect().await?;
-    let is_ambiguous = versions.len() == MAX_PAGE_LENGTH
-        || versions.iter().any(|it| has_date(&it.entry) && get_etag(&it.entry) != get_etag(entry));
-    Ok(if is_ambiguous { DateComparison::Ambiguous } else { DateComparison::Unmodified })
-}
 
-/// Returns the time of the last commit or rename of `entry` or of a directory above it.
-async fn find_change_time(
-    client: &Client,
-    path: &RemotePath,
-    entry: &Entry,
-) -> heronfs_client::Result<UnixTime> {
-    let parents = std::iter::successors(path.path.parent(), VolumePath::parent);
-    let parents = Vec::from_iter(parents.filter(|it| !it.is_root()).map(|it| path.with_path(it)));
-    match try_join_all(parents.iter().map(|parent| client.stat(parent))).await {
-        Err(error) if is_missing_object(&error) => Ok(UnixTime::now()),
-        result => Ok(result?.iter().map(Entry::changed).fold(entry.changed(), UnixTime::max)),
-    }
+    // A rename changes a directory and its new parent, but so do new entries in both.
+    let changed_links = directories.iter().zip(directories.iter().skip(1));
+    let changed_links = Vec::from_iter(
+        changed_links.filter(|(child, parent)| is_later(child.changed().min(parent.changed()))),
+    );
+    let is_directory_renamed = changed_links.iter().any(|(child, parent)| {
+        child.changed() == parent.modified && child.changed() != child.modified
+    });
+    let has_whole_history = entry.changed() == entry.created
+        && versions.iter().any(|it| it.entry.version.0 == entry.node_id().0);
+    let is_date_shared =
+        versions.iter().any(|it| has_date(&it.entry) && get_etag(&it.entry) != get_etag(entry));
+    let may_have_changed = is_later(entry.changed()) || !changed_links.is_empty();
+    let is_modified = is_date_shared
+        || is_directory_renamed
+        || is_later(entry.changed()) && !has_whole_history
+        || may_have_changed && !has_date(entry);
+    Ok(if is_modified {
+        DateComparison::Modified
+    } else if may_have_changed || versions.len() == MAX_PAGE_LENGTH {
+        DateComparison::Unknown
+    } else {
+        DateComparison::Unmodified
+    })
 }
 
 /// The result of the conditions on the object that a request reads.
