@@ -4,7 +4,9 @@ import errno
 import os
 import stat
 from concurrent.futures import ThreadPoolExecutor
+from contextlib import ExitStack
 from functools import partial
+from pathlib import Path
 
 import pytest
 
@@ -126,6 +128,81 @@ def test_path_reaches_a_replaced_directory_at_once(directory, second_directory, 
     (second_directory / "current").rename(second_directory / "archived")
     (second_directory / "next").rename(second_directory / "current")
     assert uses_new_directory(directory / "current/sub")
+
+
+def copy_into_directory(path: Path) -> None:
+    """Opens the directory as `cp FILE DIR` does, for which the kernel sends only lookups."""
+    descriptor = os.open(path.parent, os.O_PATH | os.O_DIRECTORY)
+    os.close(os.open(path.name, os.O_WRONLY | os.O_TRUNC, dir_fd=descriptor))
+    os.close(descriptor)
+
+
+@pytest.mark.parametrize("is_listed", [False, True])
+@pytest.mark.parametrize("replaced_name", ["link", "current", "current/file"])
+@pytest.mark.parametrize(
+    "change_file",
+    [copy_into_directory, partial(os.truncate, length=0), partial(os.chmod, mode=0o700)],
+)
+def test_change_by_path_never_reaches_a_renamed_entry(
+    directory, second_directory, change_file, replaced_name, is_listed
+):
+    def describe_file(path: Path) -> tuple[bytes, int]:
+        return path.read_bytes(), path.stat().st_mode
+
+    for name in "current", "next":
+        (second_directory / name).mkdir()
+        (second_directory / name / "file").write_bytes(b"content")
+    (second_directory / "link").symlink_to("current")
+    (second_directory / "next_link").symlink_to("next")
+    original = describe_file(second_directory / "current/file")
+    relative_path, successor, archived_file = {
+        "link": ("link/file", "next_link", "current/file"),
+        "current": ("current/file", "next", "archived/file"),
+        "current/file": ("current/file", "next/file", "archived"),
+    }[replaced_name]
+    with ExitStack() as stack:
+        if is_listed:
+            for path in directory.path, directory / "current":
+                next(stack.enter_context(os.scandir(path)))
+        else:
+            stack.enter_context(open(directory / relative_path, "rb"))
+        (second_directory / replaced_name).rename(second_directory / "archived")
+        (second_directory / successor).rename(second_directory / replaced_name)
+        change_file(directory / relative_path)
+    assert describe_file(second_directory / archived_file) == original
+    assert describe_file(second_directory / relative_path) != original
+
+
+def test_errors_are_those_of_the_current_entry(directory, second_directory):
+    (directory / "name").mkdir()
+    (second_directory / "name").rmdir()
+    (second_directory / "name").write_bytes(b"old")
+    (directory / "name").write_bytes(b"new")
+    (directory / "removed").mkdir()
+    (second_directory / "removed").rmdir()
+    with expect_errno(errno.ENOENT):
+        os.open(directory / "removed", os.O_PATH)
+
+
+@pytest.mark.parametrize("use_volume", [os.stat, os.chdir, os.listdir])
+def test_deleted_volume_is_absent_at_once(cluster, mount, prefix, use_volume, monkeypatch):
+    monkeypatch.chdir(cluster.directory)
+    cluster.run("volume", "create", prefix)
+    assert (mount / prefix).is_dir()
+    cluster.run("volume", "delete", prefix)
+    with expect_errno(errno.ENOENT):
+        use_volume(mount / prefix)
+
+
+def test_directory_is_found_under_its_new_name_in_the_next_lookup(directory, second_directory):
+    (directory / "old").mkdir()
+    with ThreadPoolExecutor(1) as pool:
+        parent = os.open(directory.path, os.O_PATH)
+        # This thread sends no request between its two lookups, as in a rename.
+        pool.submit(lambda: os.close(os.open("old", os.O_PATH, dir_fd=parent))).result()
+        (second_directory / "old").rename(second_directory / "new")
+        assert stat.S_ISDIR(pool.submit(os.stat, "new", dir_fd=parent).result().st_mode)
+        os.close(parent)
 
 
 @pytest.mark.parametrize("destination", ["claimed", "running/task"])

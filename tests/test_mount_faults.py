@@ -188,7 +188,7 @@ def test_open_file_survives_an_outage_that_ends_before_its_close(prefix, tmp_pat
         assert hash(directory.read_remote("busy")) == hash(2 * content)
 
 
-def test_each_thread_verifies_a_directory_name_until_it_is_invalidated(cluster, prefix, tmp_path):
+def test_new_thread_reaches_a_replaced_directory_without_the_watchdog(cluster, prefix, tmp_path):
     directory = create_directory(cluster, tmp_path / "mount", prefix)
     directory.write_remote("current/file", b"old")
     path = directory / "current/file"

@@ -34,6 +34,16 @@ def test_only_one_of_two_mounts_renames_a_file(directory, second_directory):
         assert sorted(results) == [False, True]
 
 
+def test_only_one_of_two_mounts_renames_a_directory_in_a_race(directory, second_directory):
+    for _ in range(RACE_COUNT):
+        (directory / "queued").mkdir()
+        results = race_renames(
+            (directory / "queued", directory / "claimed"),
+            (second_directory / "queued", second_directory / "claimed"),
+        )
+        assert sorted(results) == [False, True]
+
+
 def test_write_after_a_rename_race_is_committed(directory, second_directory):
     for _ in range(RACE_COUNT):
         for name in "a", "b":

@@ -341,7 +341,7 @@ impl Filesystem for Dispatcher {
     fn opendir(&self, request: &Request, inode: INodeNo, _: OpenFlags, reply: ReplyOpen) {
         let thread_id = request.pid();
         self.dispatch_query(request, reply, async move |fs| {
-            fs.open_directory(inode.0, thread_id).await
+            Ok(fs.open_directory(inode.0, thread_id))
         });
     }
 

@@ -35,10 +35,6 @@ pub(crate) struct InodeRecord {
     pub inode: Arc<Inode>,
     /// Where the kernel last saw it. No operation is directed by it.
     pub location: Location,
-    /// The kernel may resolve `location` without a lookup until this time.
-    pub name_cached_until: BootTime,
-    /// The threads that have restarted a system call because that name is outdated.
-    pub restarted_thread_ids: Vec<u32>,
     lookup_count: u64,
 }
 
@@ -174,8 +170,6 @@ impl InodeTable {
         let record = self.records.entry(number).or_insert_with(|| InodeRecord {
             inode,
             location: location.clone(),
-            name_cached_until: BootTime::ZERO,
-            restarted_thread_ids: Vec::new(),
             lookup_count: 0,
         });
         record.lookup_count += 1;
@@ -218,23 +212,11 @@ impl InodeTable {
         }
     }
 
-    /// Returns the records of the inode `number` and of its ancestors, as the kernel last saw them.
-    pub(crate) fn iter_ancestors(&self, number: u64) -> impl Iterator<Item = &InodeRecord> {
-        let find_parent = |record: &&InodeRecord| self.records.get(&record.location.parent);
-        std::iter::successors(self.records.get(&number), find_parent).take(MAX_ANCESTOR_COUNT)
-    }
-
-    /// Records that `thread_id` no longer uses the cached name of the inode `number`. Other threads
-    /// may have followed it already.
-    pub(crate) fn expire_name(&mut self, number: u64, thread_id: u32) {
-        if let Some(record) = self.records.get_mut(&number) {
-            record.restarted_thread_ids.push(thread_id);
-        }
-    }
-
     /// Returns the last known path of the inode `number`, for messages.
     pub(crate) fn describe_path(&self, number: u64) -> String {
-        let ancestors = self.iter_ancestors(number);
+        let find_parent = |record: &&InodeRecord| self.records.get(&record.location.parent);
+        let ancestors =
+            std::iter::successors(self.records.get(&number), find_parent).take(MAX_ANCESTOR_COUNT);
         ancestors.fold(String::new(), |path, record| format!("/{}{path}", record.location.name))
     }
 }

@@ -1,8 +1,8 @@
-//! The entries of listings in progress, which answer the `stat` that follows each `readdir`.
+//! The files of listings in progress, which answer the `stat` that follows each `readdir`.
 //!
 //! An entry is used while its directory is open, for at most a second, and until its file is opened
-//! or changed. Listings themselves never come from here, and an open checks its version with the
-//! index.
+//! or changed. Listings themselves never come from here, and an open or a change checks the name
+//! with the index. Only regular files are kept: a directory or a link would direct other requests.
 
 use std::collections::HashMap;
 use std::time::Duration;
@@ -42,7 +42,8 @@ impl ListedEntries {
         let entries = self.directories.entry(directory).or_default();
         entries.retain(|_, (listed_at, _)| requested_at - *listed_at < ENTRY_LIFETIME);
         if entries.len() < MAX_ENTRIES_PER_DIRECTORY {
-            entries.extend(page.iter().filter_map(|item| {
+            let files = page.iter().filter(|item| item.entry.is_file());
+            entries.extend(files.filter_map(|item| {
                 Some((item.path.file_name()?.to_owned(), (requested_at, item.entry.clone())))
             }));
         }

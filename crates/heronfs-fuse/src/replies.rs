@@ -15,8 +15,9 @@ use heronfs_proto::path::MAX_NAME_BYTES;
 use crate::errno::Result;
 use crate::operations::{Descriptor, FileSystem};
 
-/// The next request below a cached directory name verifies it. The names of files are not cached.
-pub(crate) const DIRECTORY_NAME_TIMEOUT: Duration = Duration::from_secs(1);
+/// Requests name a volume by its name, so this one cannot lead to another directory. No other name
+/// is cached.
+pub(crate) const VOLUME_NAME_TIMEOUT: Duration = Duration::from_secs(1);
 /// The kernel serves `read` from its page cache for this long without a request, which the lease's
 /// margin covers. A `stat` by path renews the attributes with its lookup.
 pub(crate) const FILE_ATTRIBUTE_TIMEOUT: Duration = Duration::from_millis(50);
@@ -29,6 +30,8 @@ pub(crate) struct InodeAttributes {
     pub attributes: FileAttr,
     /// How long the kernel may keep them.
     pub timeout: Duration,
+    /// How long it may keep the name, if they answer a lookup.
+    pub name_timeout: Duration,
 }
 
 impl InodeAttributes {
@@ -80,10 +83,8 @@ macro_rules! unwrap_or_reply {
 
 impl Reply<InodeAttributes> for ReplyEntry {
     fn send_result(self, result: Result<InodeAttributes>) {
-        let output = unwrap_or_reply!(self, result);
-        let name_timeout =
-            if output.is_directory() { DIRECTORY_NAME_TIMEOUT } else { Duration::ZERO };
-        self.entry_with_ttls(&output.timeout, &name_timeout, &output.attributes, Generation(0));
+        let InodeAttributes { attributes, timeout, name_timeout } = unwrap_or_reply!(self, result);
+        self.entry_with_ttls(&timeout, &name_timeout, &attributes, Generation(0));
     }
 
     fn discard_output(file_system: Arc<FileSystem>, output: InodeAttributes) {

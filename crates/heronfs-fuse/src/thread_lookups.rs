@@ -31,13 +31,6 @@ pub(crate) struct ThreadLookup {
     pub is_listed: bool,
     /// A small file, which the same read of the index has opened.
     pub file: Option<File>,
-    /// The system call has followed a cached directory name that is outdated.
-    pub needs_restart: bool,
-    /// The restarted system call may find the name, even if this lookup does not.
-    pub may_exist_after_restart: bool,
-    /// The inode number and the new location of the renamed directory because of which the thread
-    /// last restarted a system call.
-    pub renamed_directory: Option<(u64, Location)>,
 }
 
 impl ThreadLookup {
@@ -50,9 +43,6 @@ impl ThreadLookup {
             Some(previous) => previous.preceding_number,
             None => None,
         };
-        let may_exist_after_restart = previous.as_ref().is_some_and(|previous| {
-            previous.may_exist_after_restart && previous.inode_number == Some(location.parent)
-        });
         Ok(Self {
             location,
             inode_number: None,
@@ -60,9 +50,6 @@ impl ThreadLookup {
             revalidation_error: None,
             is_listed: false,
             file: None,
-            may_exist_after_restart,
-            renamed_directory: previous.as_ref().and_then(|it| it.renamed_directory.clone()),
-            needs_restart: previous.is_some_and(|previous| previous.needs_restart),
         })
     }
 }

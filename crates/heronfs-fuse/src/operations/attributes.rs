@@ -37,14 +37,13 @@ impl FileSystem {
         thread_id: u32,
     ) -> Result<InodeAttributes> {
         if inode_number == ROOT_INODE {
-            let attributes = self.build_root_attributes();
-            return Ok(InodeAttributes { attributes, timeout: Duration::ZERO });
+            let (attributes, timeout) = (self.build_root_attributes(), Duration::ZERO);
+            return Ok(InodeAttributes { attributes, timeout, name_timeout: timeout });
         }
         let inode = self.get_inode(inode_number)?;
-        let requested_at = BootTime::now();
-        self.check_path(&inode, thread_id).await?;
+        self.finish_lookups(thread_id);
         if inode.is_directory() {
-            return Box::pin(self.get_directory_attributes(&inode, requested_at)).await;
+            return Box::pin(self.get_directory_attributes(&inode)).await;
         }
         let (reader_id, needs_lease) = {
             let state = inode.lock_state();
@@ -66,39 +65,27 @@ impl FileSystem {
 
     /// Serves `chdir` and `access`. Access is granted by volume, so the mode is not enforced.
     pub(crate) async fn check_access(&self, inode_number: u64, thread_id: u32) -> Result<()> {
-        match inode_number {
-            ROOT_INODE => Ok(()),
-            _ => self.check_path(&*self.get_inode(inode_number)?, thread_id).await,
+        self.finish_lookups(thread_id);
+        if self.is_volume(inode_number) {
+            Box::pin(self.get_directory_attributes(&*self.get_inode(inode_number)?)).await?;
         }
+        Ok(())
     }
 
-    /// Restarts a system call that has reached `inode` through an outdated directory name. A call
-    /// on a descriptor cannot be restarted, and the kernel does not say which kind it is.
-    async fn check_path(&self, inode: &Inode, thread_id: u32) -> Result<()> {
-        let mut result = self.finish_lookups(thread_id).map(drop);
-        if let (Ok(()), Some(walk)) = (result, self.find_cached_walk(inode.number, thread_id)) {
-            result = Box::pin(self.confirm_walk(inode, walk)).await;
-        }
-        match result {
-            Err(Errno::ESTALE) if !inode.lock_state().handles.is_empty() => Ok(()),
-            result => result,
-        }
+    /// The kernel caches the name of a volume, which may have been deleted since.
+    fn is_volume(&self, inode_number: u64) -> bool {
+        self.lock_inodes().get_location(inode_number).is_ok_and(|it| it.parent == ROOT_INODE)
     }
 
     /// The attributes of a directory change with its children, so the index is asked.
-    async fn get_directory_attributes(
-        &self,
-        inode: &Inode,
-        requested_at: BootTime,
-    ) -> Result<InodeAttributes> {
-        if inode.lock_state().validated_at < requested_at {
-            match self.client.stat(&inode.get_path()).await {
-                Ok(entry) => _ = inode.lock_state().merge_known_version(&entry, requested_at),
-                Err(error) if error.kind() == ErrorKind::NotFound => {
-                    inode.lock_state().is_unlinked = true
-                }
-                Err(error) => return Err(translate_error(error)),
+    async fn get_directory_attributes(&self, inode: &Inode) -> Result<InodeAttributes> {
+        let requested_at = BootTime::now();
+        match self.client.stat(&inode.get_path()).await {
+            Ok(entry) => _ = inode.lock_state().merge_known_version(&entry, requested_at),
+            Err(error) if error.kind() == ErrorKind::NotFound && !self.is_volume(inode.number) => {
+                inode.lock_state().is_unlinked = true
             }
+            Err(error) => return Err(translate_error(error)),
         }
         Ok(self.build_attributes(inode))
     }
@@ -115,12 +102,19 @@ impl FileSystem {
             return Err(Errno::EPERM);
         }
         let inode = self.get_inode(inode_number)?;
-        self.check_path(&inode, thread_id).await?;
+        let lookup = self.finish_lookups(thread_id);
         // After `ESTALE` the kernel repeats the lookup, which must then reach the index.
         let location = self.lock_inodes().get_location(inode.number)?;
         self.listed_entries.lock().remove_entry(&location);
         if inode_number & ALIAS_MARKER != 0 {
             return Err(Errno::ESTALE);
+        }
+        if lookup.is_some_and(|it| it.is_listed && it.inode_number == Some(inode_number)) {
+            let entry = self.client.stat(&self.build_path(&location)?).await;
+            if entry.map_err(translate_node_error)?.node_id() != inode.lock_state().entry.node_id()
+            {
+                return Err(Errno::ESTALE);
+            }
         }
         if let Some(length) = changes.size {
             // A truncation to the known length commits nothing, so that length must be current.
@@ -211,6 +205,7 @@ impl FileSystem {
         InodeAttributes {
             attributes,
             timeout: if is_stable { FILE_ATTRIBUTE_TIMEOUT } else { Duration::ZERO },
+            name_timeout: Duration::ZERO,
         }
     }
 

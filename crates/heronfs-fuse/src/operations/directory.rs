@@ -15,7 +15,7 @@ use indexmap::IndexSet;
 use super::attributes::get_file_type;
 use super::{Descriptor, FileSystem};
 use crate::errno::{Result, translate_error};
-use crate::inode::{Handle, Inode};
+use crate::inode::Inode;
 use crate::inode_table::{ROOT_INODE, derive_inode_number};
 use crate::replies::{DirectoryItem, OpenedDirectory, OpenedFile};
 
@@ -64,31 +64,17 @@ impl OpenDirectory {
 }
 
 impl FileSystem {
-    pub(crate) async fn open_directory(
-        &self,
-        inode_number: u64,
-        thread_id: u32,
-    ) -> Result<OpenedDirectory> {
-        self.finish_lookups(thread_id)?;
+    pub(crate) fn open_directory(&self, inode_number: u64, thread_id: u32) -> OpenedDirectory {
+        self.finish_lookups(thread_id);
         let handle_id = self.allocate_handle_id();
-        if inode_number != ROOT_INODE {
-            let inode = self.get_inode(inode_number)?;
-            if let Some(walk) = self.find_cached_walk(inode_number, thread_id) {
-                self.confirm_walk(&inode, walk).await?;
-            }
-            inode.lock_state().handles.insert(handle_id, Handle::default());
-        }
         self.directories.lock().insert(handle_id, Arc::default());
         let descriptor = Descriptor { inode_number, handle_id };
-        Ok(OpenedDirectory(OpenedFile { descriptor, flags: FopenFlags::empty() }))
+        OpenedDirectory(OpenedFile { descriptor, flags: FopenFlags::empty() })
     }
 
     pub(crate) fn release_directory(&self, Descriptor { inode_number, handle_id }: Descriptor) {
         self.listed_entries.lock().remove_directory(inode_number);
         self.directories.lock().remove(&handle_id);
-        if let Ok(inode) = self.get_inode(inode_number) {
-            inode.lock_state().handles.remove(&handle_id);
-        }
     }
 
     /// Returns the next items after `offset`, which is 0 or the offset of an earlier item.

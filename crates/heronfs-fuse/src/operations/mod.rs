@@ -127,7 +127,7 @@ impl FileSystem {
 
     /// Like [`Self::resolve_name`], for a change. Volumes are not changed through a mount.
     fn resolve_mutable_name(&self, requested: &RequestedName) -> Result<(Location, RemotePath)> {
-        self.finish_lookups(requested.thread_id)?;
+        self.finish_lookups(requested.thread_id);
         if requested.parent == ROOT_INODE {
             Err(Errno::EPERM)
         } else {

@@ -74,7 +74,7 @@ impl FileSystem {
         thread_id: u32,
     ) -> Result<OpenedFile> {
         let lookup = self
-            .finish_lookups(thread_id)?
+            .finish_lookups(thread_id)
             .filter(|lookup| lookup.inode_number == Some(inode_number));
         if inode_number & ALIAS_MARKER != 0 {
             return Err(Errno::ESTALE);

@@ -14,11 +14,8 @@ use bytes::{Buf, BufMut};
 use rustix::io::{Errno, ioctl_fionbio};
 
 use crate::adapter::MAX_WRITE_BYTES;
-use crate::inode_table::Location;
 
 const FUSE_NOTIFY_INVAL_INODE: i32 = 2;
-const FUSE_NOTIFY_INVAL_ENTRY: i32 = 3;
-const FUSE_EXPIRE_ONLY: u32 = 1;
 const OUT_HEADER_BYTES: usize = 16;
 
 const PAGE_BYTES: u64 = 4096;
@@ -74,19 +71,6 @@ impl Invalidator {
         ranges
     }
 
-    /// Starts to expire the cached name at `location`.
-    pub(super) fn expire_name(&self, Location { parent, name }: Location) {
-        let mut body = Vec::new();
-        body.put_u64_ne(parent);
-        body.put_u32_ne(name.len() as u32);
-        body.put_u32_ne(FUSE_EXPIRE_ONLY);
-        body.put_slice(name.as_bytes());
-        body.put_u8(0);
-        self.spawn_thread(move |invalidator| {
-            invalidator.write_message(FUSE_NOTIFY_INVAL_ENTRY, 0, &body);
-        });
-    }
-
     /// After the daemon's exit, fails the kernel's requests until no thread waits for one. Such a
     /// thread cannot be killed, and would keep the dead mount from being disconnected.
     pub(super) fn unblock_threads(self) -> io::Result<()> {
@@ -104,8 +88,8 @@ impl Invalidator {
         Ok(())
     }
 
-    /// Writes a `fuse_out_header` and `body`. The kernel refuses a message about an inode, a name
-    /// or a request that it no longer has, which needs no action.
+    /// Writes a `fuse_out_header` and `body`. The kernel refuses a message about an inode or a
+    /// request that it no longer has, which needs no action.
     fn write_message(&self, code: i32, request_id: u64, body: &[u8]) {
         let mut message = Vec::new();
         message.put_u32_ne((OUT_HEADER_BYTES + body.len()) as u32);

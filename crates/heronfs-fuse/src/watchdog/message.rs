@@ -6,10 +6,8 @@ use std::time::Duration;
 use bytes::{Buf, BufMut};
 use heronfs_proto::BootTime;
 
-use crate::inode_table::Location;
-
-/// The variant, an inode number, and a time in nanoseconds or the length of the name that follows.
-const HEADER_BYTES: usize = 17;
+/// The variant, an inode number, and a time in nanoseconds.
+const MESSAGE_BYTES: usize = 17;
 
 #[derive(Debug, PartialEq, Eq)]
 pub(crate) enum Message {
@@ -19,43 +17,35 @@ pub(crate) enum Message {
     CancelDeadline { inode_number: u64 },
     /// Drop the pages now.
     DropPages { inode_number: u64 },
-    /// Make the kernel look a name up again.
-    ExpireName(Location),
 }
 
 impl Message {
     pub(super) fn encode(&self) -> Vec<u8> {
-        let (variant, inode_number, value, name) = match self {
+        let (variant, inode_number, value) = match self {
             Self::SetDeadline { inode_number, deadline } => {
-                (0, inode_number, (*deadline - BootTime::ZERO).as_nanos() as u64, "")
+                (0, inode_number, (*deadline - BootTime::ZERO).as_nanos() as u64)
             }
-            Self::CancelDeadline { inode_number } => (1, inode_number, 0, ""),
-            Self::DropPages { inode_number } => (2, inode_number, 0, ""),
-            Self::ExpireName(Location { parent, name }) => (3, parent, name.len() as u64, &**name),
+            Self::CancelDeadline { inode_number } => (1, inode_number, 0),
+            Self::DropPages { inode_number } => (2, inode_number, 0),
         };
         let mut bytes = vec![variant];
         bytes.put_u64_ne(*inode_number);
         bytes.put_u64_ne(value);
-        bytes.put_slice(name.as_bytes());
         bytes
     }
 
     pub(super) fn read_from(mut input: impl Read) -> io::Result<Self> {
-        let mut header = [0; HEADER_BYTES];
-        input.read_exact(&mut header)?;
-        let mut fields = &header[1..];
+        let mut bytes = [0; MESSAGE_BYTES];
+        input.read_exact(&mut bytes)?;
+        let mut fields = &bytes[1..];
         let (inode_number, value) = (fields.get_u64_ne(), fields.get_u64_ne());
-        Ok(match header[0] {
+        Ok(match bytes[0] {
             0 => {
                 let deadline = BootTime::ZERO + Duration::from_nanos(value);
                 Self::SetDeadline { inode_number, deadline }
             }
             1 => Self::CancelDeadline { inode_number },
             2 => Self::DropPages { inode_number },
-            3 => {
-                let name = io::read_to_string(input.take(value))?;
-                Self::ExpireName(Location { parent: inode_number, name })
-            }
             _ => return Err(io::ErrorKind::InvalidData.into()),
         })
     }
@@ -69,7 +59,6 @@ mod tests {
     fn consecutive_messages_are_decoded() {
         let messages = [
             Message::SetDeadline { inode_number: 1 << 62, deadline: BootTime::now() },
-            Message::ExpireName(Location { parent: 7, name: "é".to_owned() }),
             Message::CancelDeadline { inode_number: 8 },
             Message::DropPages { inode_number: 9 },
         ];

@@ -70,7 +70,6 @@ pub fn run_watchdog() -> io::Result<()> {
             }
             Ok(Message::CancelDeadline { inode_number }) => deadlines.cancel_deadline(inode_number),
             Ok(Message::DropPages { inode_number }) => invalidator.drop_pages(inode_number),
-            Ok(Message::ExpireName(location)) => invalidator.expire_name(location),
             Err(error) if error.kind() == io::ErrorKind::UnexpectedEof => break,
             Err(error) => return Err(error),
         }
