@@ -40,14 +40,6 @@ impl<T: Table> State<T> {
         Ok(Cow::Owned(VolumePath::try_from(names.join("/"))?.join(path.as_str())?))
     }
 
-    /// Checks that the names of `path`, except the last, lead to the directory `parent`.
-    pub fn check_parent(&self, path: &VolumePath, parent: NodeId) -> Result<()> {
-        match path.parent().map(|path| self.find_entry(&path)).transpose()?.flatten() {
-            Some((_, node)) if node.entry.node_id() == parent => Ok(()),
-            _ => Err(IndexError::NoSuchNode(parent).into()),
-        }
-    }
-
     /// Records that the name or the attributes of `entry` change in this command.
     pub fn record_change(&self, entry: &mut Entry) {
         self.set_node_state(entry, entry.node_state());

@@ -39,10 +39,6 @@ impl<T: Table> State<T> {
                 Reply::Opened(self.open_version(path, *version, range)?)
             }
             Query::StatOrOpen(path) => self.stat_or_open(path)?,
-            Query::StatOrOpenIn { path, parent } => {
-                self.check_parent(path, *parent)?;
-                self.stat_or_open(path)?
-            }
             Query::GetChunkHashes { blob_id, chunk_range } => {
                 Reply::ChunkHashes(self.read_chunk_hashes(*blob_id, chunk_range.clone())?)
             }

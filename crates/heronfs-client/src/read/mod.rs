@@ -19,7 +19,7 @@ use heronfs_cache::CachedExchange;
 use heronfs_exchange::{Exchange, ExchangeConfig, WorkerFactory};
 use heronfs_net::ControlPool;
 use heronfs_proto::BootTime;
-use heronfs_proto::index::{Consistency, Entry, IndexRequest, NodeId, Query, Reply, VersionId};
+use heronfs_proto::index::{Consistency, Entry, IndexRequest, Query, Reply, VersionId};
 use heronfs_proto::path::RemotePath;
 
 pub use self::cache::PrivateCache;
@@ -86,22 +86,8 @@ impl Client {
     /// Returns the current entry at `path`. A file of at most one chunk is opened too, by the same
     /// linearizable read.
     pub async fn stat_or_open(&self, path: &RemotePath) -> Result<(Entry, Option<File>)> {
-        self.query_entry(path, Query::StatOrOpen(path.path.clone())).await
-    }
-
-    /// Like [`Self::stat_or_open`], but fails with `NoSuchNode` unless the parent directory of `path`
-    /// is still the node `parent`.
-    pub async fn stat_or_open_in(
-        &self,
-        path: &RemotePath,
-        parent: NodeId,
-    ) -> Result<(Entry, Option<File>)> {
-        self.query_entry(path, Query::StatOrOpenIn { path: path.path.clone(), parent }).await
-    }
-
-    async fn query_entry(&self, path: &RemotePath, query: Query) -> Result<(Entry, Option<File>)> {
         let requested_at = BootTime::now();
-        match self.query(&path.volume, query).await? {
+        match self.query(&path.volume, Query::StatOrOpen(path.path.clone())).await? {
             Reply::Opened(opened) => {
                 let file = File::new(self.clone(), path.clone(), opened, requested_at);
                 Ok((file.entry().clone(), Some(file)))

@@ -40,11 +40,6 @@ fn anchored_paths_follow_a_renamed_directory() {
     let directory = VolumePath::from_node(group.get_entry("current").unwrap().node_id());
     group.apply_mutation(build_rename("current", "old/archived")).unwrap();
     let other = group.put_file("current/out", 2).unwrap();
-    let look_up = |path| {
-        group.run_query(Query::StatOrOpenIn { path: parse_path(path), parent: directory.anchor() })
-    };
-    assert_eq!(look_up("current/out"), Err(IndexError::NoSuchNode(directory.anchor())));
-    assert!(look_up("old/archived/out").is_ok());
 
     let entry = commit_file(&mut group, file.clone(), Condition::Always).unwrap();
     assert_eq!(group.get_entry("old/archived/out"), Ok(entry));

@@ -68,8 +68,6 @@ pub enum Query {
     ListPartBlobs { path: VolumePath, upload_id: MultipartId },
     /// `RetiredEntries`: the retained versions at and below `path`, then the removed directories.
     ListRetiredEntries { path: VolumePath, start_after: Option<VersionCursor>, limit: u32 },
-    /// Like `StatOrOpen`, but the error is `NoSuchNode` unless the parent of `path` is `parent`.
-    StatOrOpenIn { path: VolumePath, parent: NodeId },
     /// `VersionStatuses`, for at most [`super::MAX_PAGE_LENGTH`] versions.
     GetVersionStatuses(Vec<VersionId>),
 
