@@ -2,8 +2,9 @@
 
 use futures::stream::{self, Stream, TryStreamExt};
 use heronfs_proto::index::{
-    Attributes, Condition, Destination, Entry, IndexError, ListedEntry, ListedVersion,
-    MAX_PAGE_LENGTH, Mutation, Outcome, Page, Query, RemoveMode, Reply, RetiredEntry, VersionId,
+    Attributes, Condition, DIRECTORY_LEASE_DURATION, Destination, Entry, IndexError, ListedEntry,
+    ListedVersion, MAX_PAGE_LENGTH, Mutation, Outcome, Page, Query, RemoveMode, Reply,
+    RetiredEntry, VersionId,
 };
 use heronfs_proto::path::{RemotePath, VolumePath};
 
@@ -166,7 +167,11 @@ impl Client {
             source: require_same_volume(source, destination)?,
             destination: options.build_destination(destination),
         };
-        self.mutate_entry(destination, mutation).await
+        let entry = self.mutate_entry(destination, mutation).await?;
+        if entry.is_directory() {
+            wait_for_directory_leases().await;
+        }
+        Ok(entry)
     }
 
     /// Copies a file or a link within a volume without transferring its bytes. A retained
@@ -202,6 +207,27 @@ impl Client {
         mode: RemoveMode,
         condition: Condition,
     ) -> Result<u64> {
+        // The outcome has no type of entry, and the removal of a file should not wait.
+        if mode == RemoveMode::Single {
+            match self.remove_entries(path, RemoveMode::File, condition).await {
+                Err(Error::Index(IndexError::IsADirectory(_))) => {}
+                result => return result,
+            }
+        }
+        let removed_count = self.remove_entries(path, mode, condition).await?;
+        match (mode, removed_count) {
+            (RemoveMode::File, _) | (RemoveMode::Object { is_directory: false }, 1) => {}
+            _ => wait_for_directory_leases().await,
+        }
+        Ok(removed_count)
+    }
+
+    async fn remove_entries(
+        &self,
+        path: &RemotePath,
+        mode: RemoveMode,
+        condition: Condition,
+    ) -> Result<u64> {
         let mut removed_count = 0;
         loop {
             let mutation = Mutation::Remove { path: path.path.clone(), condition, mode };
@@ -219,6 +245,11 @@ impl Client {
     async fn mutate_entry(&self, path: &RemotePath, mutation: Mutation) -> Result<Entry> {
         expect_reply!(self.mutate(&path.volume, mutation).await?, Outcome::Entry(entry) => entry)
     }
+}
+
+/// Waits until no mount resolves a name from before the caller's change, with 5% for clock rates.
+async fn wait_for_directory_leases() {
+    tokio::time::sleep(DIRECTORY_LEASE_DURATION.mul_f64(1.05)).await;
 }
 
 fn require_same_volume(source: &RemotePath, destination: &RemotePath) -> Result<VolumePath> {

@@ -35,6 +35,8 @@ pub(crate) struct InodeRecord {
     pub inode: Arc<Inode>,
     /// Where the kernel last saw it. No operation is directed by it.
     pub location: Location,
+    /// Until this time, a lookup of `location` needs no query.
+    lease_expiry: BootTime,
     lookup_count: u64,
 }
 
@@ -170,6 +172,7 @@ impl InodeTable {
         let record = self.records.entry(number).or_insert_with(|| InodeRecord {
             inode,
             location: location.clone(),
+            lease_expiry: BootTime::ZERO,
             lookup_count: 0,
         });
         record.lookup_count += 1;
@@ -181,8 +184,27 @@ impl InodeTable {
         if self.names.get(location) != Some(&number) {
             self.remove_name(number);
             self.names.insert(location.clone(), number);
-            self.records.entry(number).and_modify(|record| record.location = location.clone());
+            self.records.entry(number).and_modify(|record| {
+                (record.location, record.lease_expiry) = (location.clone(), BootTime::ZERO);
+            });
         }
+    }
+
+    /// Sets the end of the lease on the name of the directory `number`, if that is `location`.
+    pub(crate) fn set_lease_expiry(&mut self, number: u64, location: &Location, expiry: BootTime) {
+        if let Some(record) = self.records.get_mut(&number).filter(|it| it.location == *location) {
+            record.lease_expiry = expiry;
+        }
+    }
+
+    /// Returns the directory at `location` if the lease on that name lasts beyond `now`.
+    pub(crate) fn find_leased_directory(
+        &self,
+        now: BootTime,
+        location: &Location,
+    ) -> Option<Arc<Inode>> {
+        let record = self.records.get(self.names.get(location)?)?;
+        (now < record.lease_expiry).then(|| record.inode.clone())
     }
 
     pub(crate) fn remove_name(&mut self, number: u64) {

@@ -7,7 +7,7 @@ use std::time::Duration;
 use fuser::Errno;
 use heronfs_client::{Entry, Error, OpenOptions, RemotePath};
 use heronfs_proto::BootTime;
-use heronfs_proto::index::IndexError;
+use heronfs_proto::index::{DIRECTORY_LEASE_DURATION, IndexError};
 
 use super::{FileSystem, RequestedName};
 use crate::errno::{Result, translate_error};
@@ -22,9 +22,8 @@ const PREFETCH_BYTES: u64 = 128 << 10;
 impl FileSystem {
     /// Asks the index, so that an open sees every acknowledged write and rename.
     ///
-    /// No answer for a directory may be cached or fetched ahead. It can be the last request of a
-    /// system call, such as an `O_PATH` open, which the kernel does not say
-    /// (journal/mount-file-model.md).
+    /// A directory is remembered for [`DIRECTORY_LEASE_DURATION`]. The kernel cannot do that: it
+    /// starts a timeout only when the calling thread runs again (journal/mount-file-model.md).
     pub(crate) async fn look_up(&self, requested: RequestedName) -> Result<InodeAttributes> {
         let (location, path) = self.resolve_name(&requested)?;
         let previous = self.thread_lookups.lock().take_lookup(requested.thread_id);
@@ -61,6 +60,14 @@ impl FileSystem {
         lookup: &mut ThreadLookup,
     ) -> Result<InodeAttributes> {
         let now = BootTime::now();
+        {
+            let mut inodes = self.lock_inodes();
+            if let Some(inode) = inodes.find_leased_directory(now, &lookup.location)
+                && lookup.preceding_number != Some(inode.number)
+            {
+                return Ok(self.publish_inode(&mut inodes, inode, &lookup.location));
+            }
+        }
         // Its first commit can overtake the query.
         let new_file = self.lock_inodes().find_new_file(&lookup.location);
         let listed = self.listed_entries.lock().get_entry(now, &lookup.location);
@@ -86,13 +93,21 @@ impl FileSystem {
         }
         let entry = result?;
         // A directory cannot have an alias, so the kernel is made to restart the system call.
-        if entry.is_directory()
-            && let Some(inode) = self.lock_inodes().find_by_node(&path.volume, &entry)
-            && lookup.preceding_number.take_if(|number| *number == inode.number).is_some()
-        {
-            return Err(Errno::ESTALE);
+        if entry.is_directory() {
+            let mut inodes = self.lock_inodes();
+            if let Some(inode) = inodes.find_by_node(&path.volume, &entry)
+                && lookup.preceding_number.take_if(|number| *number == inode.number).is_some()
+            {
+                inodes.remove_name(inode.number);
+                return Err(Errno::ESTALE);
+            }
         }
-        Ok(self.publish_entry(location, path, entry, requested_at).await)
+        let reply = self.publish_entry(location, path, entry, requested_at).await;
+        if reply.is_directory() && location.parent != ROOT_INODE {
+            let expiry = requested_at + DIRECTORY_LEASE_DURATION;
+            self.lock_inodes().set_lease_expiry(reply.attributes.ino.0, location, expiry);
+        }
+        Ok(reply)
     }
 
     async fn fetch_entry(&self, path: &RemotePath, lookup: &mut ThreadLookup) -> Result<Entry> {
