@@ -174,3 +174,21 @@ gain is within the noise, and the change was kept because the sum is the quantit
 | The slowest of 40 readers of one 96 MiB file, 5 seeds | 1.178, 1.076, 1.050, 1.128, 1.281 | 1.153, 1.056, 1.099, 1.115, 1.129 |
 
 The slowest reads of `skew` were nearly all among the first seven of their file. These runs precede d8254a5, which lets such readers use the holders.
+
+### The tail was a paused consumer
+
+`crowd_idle` still had a p90 of 1.23 and a p99 of 1.40 to 1.47. The scheduler's trace showed that the slowest dozen readers had no request
+pending for up to 10 s. The first guess, late lease renewals behind full uplinks, was wrong: none of 2,083 took over 0.5 s. These clients were
+blocked outside the library, presumably in their write to the testbed's pipe: the machine was saturated, and a crowd's blocks become deliverable
+at the same moment. After 4 s without a change, a client closed its stream at the peer, which ended the read-ahead. At 20 Mbit/s the
+read-ahead needs 27 s.
+
+The client no longer has that timer. The peer ends a stream after 5 s in which it neither sends nor receives a block (38fa26c).
+
+| `crowd_idle`, beside builds; not alternating | p50 | p99 |
+|---|---|---|
+| Before | 1.22, 1.26, 1.26, 1.23 | 1.40, 1.42, 1.47, 1.40 |
+| After | 1.20 | 1.22 |
+
+A reopened stream was slow for a second reason, which remains. Its cached blocks are scattered, and the peer plans at most 24 stored runs
+ahead, each of which holds a descriptor. Of the machine's CPU time, 45% was the softirqs of the emulated links.

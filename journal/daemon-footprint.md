@@ -59,7 +59,8 @@ transfer (83a86a8). The figures below are from 20 s after the last transfer, one
 
 In the last two rows exactly 9 peers, the number of voters, have the larger heap. The index cache grew from 1 to 32 MiB for
 [slow disks](index-disks.md), and an idle voter keeps it. With two fifths of those chunks, the largest private memory was 7.8 MiB, and 6.1 with a
-cache of 1 MiB. Releasing that cache when idle was not tried. The binary's code has also grown from 17.8 to 21.6 MB.
+cache of 1 MiB. Releasing that cache when idle was not built: redb has no call for it, and the first opens after a quiet period would then wait for the
+disk just as readers start to load it. The binary's code has also grown from 17.8 to 21.6 MB.
 
 ## Idle CPU time
 

@@ -167,3 +167,10 @@ Exhaustive searches with two bad disks, of which each voter with a substitute is
 | 8 | 2 | 1 | a write | 19,516,313 |
 
 With 5 voters, two substitutes and a third bad disk, the model loses a write, so three empty disks still need a forced recovery.
+
+## Removed voters in the list of members
+
+`group_replaces_failed_voters_until_none_of_the_first_remains` failed now and then. A removed voter that restarts registers again before it learns
+of its removal, and `volume voters` listed it as missing until the registration expired. The test's wait for a settled list took over 14 s in 110 of
+113 runs, and so raced the group's ordinary rebalancing after 20 s. The list now omits a peer that has no state and that the latest configuration
+does not name (b85fd0c). The test keeps its assertions, and has one more for this.

@@ -59,7 +59,8 @@ directory was renamed, which must stay in it. So keeping a call from the wrong f
 | Read the call from `/proc/TID/syscall` (not built) | It needs the right to `ptrace`, which Yama's default on Ubuntu denies, and keeps all of the verification. |
 | The renaming client waits out a short timeout (not built) | Others see the rename before it returns. The kernel also starts a timeout only when the thread runs again. |
 | A lease: the daemon keeps names for 20 ms from its query, and each voter delays all replies as long after it applies a directory's rename or removal (not built) | Exact, and the only candidate for recovering most of the cost. It changes the index, adds 20 ms to each `rmdir` and to concurrent requests, and still costs a FUSE request for each name. |
-| **No cache** | Chosen: a right answer ranks above speed. It misses the limit of 10% on `benchmark-mount`. It removed the verification, a query and a watchdog message. |
+| No cache (f21013d) | Exact, and it removed the verification, a query and a watchdog message. It was up to 120 times slower. |
+| **The daemon keeps names for 20 ms from its query, and the renaming or removing client waits as long** | Chosen. Exact for every acknowledged change, without a change to the index. Before the acknowledgement, two mounts can disagree for 20 ms. |
 
 The name of a volume is still cached, since it is all that identifies one. Only `O_PATH` succeeds on a deleted volume, for 1 s.
 
@@ -86,6 +87,22 @@ medians of three alternating runs. Single runs were up to 18 times slower. The d
 | Small files read | 559, 411, 538 | 431, 300, 388 |
 | Entries listed with `stat` | 13,159, 13,144, 16,966 | 792, 668, 992 |
 | Files deleted | 341, 341, 336 | 221, 170, 228 |
+
+With the lease: release builds, one cluster of 8 peers for each, which took turns in random order. Medians of 9 rounds of 200 files on an idle guest.
+
+| a second | 8004884 | cached for 1 s (91015aa) | lease |
+|---|---|---|---|
+| Creates | 194 | 167 | 159 |
+| Reads | 801 | 682 | 587 |
+| `os.scandir` and `stat` | 15,162 | 16,052 | 11,371 |
+| Deletes | 443 | 365 | 364 |
+| `stat` at depth 8 | 1,074 | 972 | 517 |
+| `ls -lR DIR` at depth 8 | 6,533 | 6,813 | 1,224 |
+| `rmdir` | 331 | 251 | 36 |
+
+What remains is a FUSE request for each directory of a path, a query for each every 20 ms, and the wait. A longer lease would trade `rmdir` for
+deep paths; no other duration was measured. Without the wait, 1 of the 53 tests in `test_mount_conflicts.py` failed, so a library test
+now checks the wait itself.
 
 The test found the same fault in the entries of an open listing: a listed link led to its old target, and `chmod` and `truncate`
 changed a listed file under its new name. Only regular files that are not open are now answered from it, and a change checks the name.

@@ -89,7 +89,9 @@ Testbed runs of 5 s with seeds 1 to 3, counting only reads whose bytes all cross
 
 - 256 KiB take 14.0 ms at 150 Mbit/s, so the p50 is 1.83, 2.12 and 1.97 times that, against a goal of 2. An unaligned range needs 5 whole
   blocks for their hashes, and receives 1.28 times its bytes.
-- **The p99 is worse than in 8004884.** The likely cause is that two readers choose the same single holder and share its uplink. That was not isolated.
+- **The p99 was worse than in 8004884,** because two readers can choose the same single holder and share its uplink. A range of 3 or more blocks
+  now dials two holders and uses the first to answer (0bcf309). In alternating runs of 6 s, the p99 slowdown was 4.27 and 4.03 before, 2.86 and
+  3.15 after, and 2.86 and 2.97 in 8004884. The second handshake costs 8 to 15% more CPU time.
 - A small file takes 0.9 of MooseFS's time, against a goal of 0.5. A MooseFS read is `dd` on a running mount. A file on the reader's own host took as long
   as a remote one in both systems (17.5 against 17.8 ms, and 23.7 against 23.8, in an earlier run), so the link is not the limit.
 - A `cat` of a range on loopback uses 7 ms of CPU time, `--version` 3.5 and `dd` 1.7. The kernel has twice as many samples as heronfs's own code, and

@@ -5,16 +5,17 @@ mod support;
 use std::fs::File;
 use std::io::Seek;
 use std::os::unix::fs::OpenOptionsExt;
-use std::time::{Duration, SystemTime};
+use std::time::{Duration, Instant, SystemTime};
 
 use bytes::Bytes;
-use futures::{StreamExt, TryStreamExt, stream};
+use futures::future::BoxFuture;
+use futures::{FutureExt, StreamExt, TryStreamExt, stream};
 use heronfs_client::{
     Client, Condition, ErrorKind, OpenOptions, PutItem, PutSource, RemotePath, TreePath,
     WriteOptions,
 };
 use heronfs_proto::hash_tree::hash_content;
-use heronfs_proto::index::{Mutation, RemoveMode};
+use heronfs_proto::index::{DIRECTORY_LEASE_DURATION, Mutation, RemoveMode};
 use support::EmbeddedCluster;
 
 fn parse_path(text: &str) -> RemotePath {
@@ -309,4 +310,27 @@ fn add_to_both_ends(content: &mut [u8], increment: u8) {
     for index in [0, content.len() - 1] {
         content[index] = std::hint::black_box(content[index]) + increment;
     }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn rename_or_removal_of_a_directory_outlasts_the_leases_on_its_name() {
+    let cluster = EmbeddedCluster::start().await;
+    let client = cluster.create_client();
+    let [directory, file, renamed] = ["/data/old", "/data/old/file", "/data/new"].map(parse_path);
+    let check_duration = async |mutation: BoxFuture<'_, bool>| {
+        let started_at = Instant::now();
+        assert!(mutation.await && started_at.elapsed() >= DIRECTORY_LEASE_DURATION);
+    };
+    for mode in [RemoveMode::EmptyDirectory, RemoveMode::Single, RemoveMode::Recursive] {
+        client.create_directory(&directory, WriteOptions::default()).await.unwrap();
+        let rename = client.rename(&directory, &renamed, WriteOptions::default());
+        check_duration(rename.map(|result| result.is_ok()).boxed()).await;
+        let removal = client.remove(&renamed, mode, Condition::Always);
+        check_duration(removal.map(|result| result.unwrap() == 1).boxed()).await;
+    }
+    // The removal of an object also removes its implicit directory.
+    client.put(&file, &b""[..], WriteOptions::default()).await.unwrap();
+    let mode = RemoveMode::Object { is_directory: false };
+    let removal = client.remove(&file, mode, Condition::Always);
+    check_duration(removal.map(|result| result.unwrap() == 2).boxed()).await;
 }
