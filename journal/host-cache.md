@@ -112,3 +112,20 @@ A seed does not fix the product's own random choices, and three of these tests w
 | 6 of 36 | A consumer slept 8 s after each batch. With batches of one block, that alone exceeded the limit of 600 s. | The limit excludes the consumer's time. |
 | 3 of 24 | Holders sent 17 to 29 of 128 blocks during a reader's start, against a limit of 25. Without the rule under test they sent 21 to 29. | A read-ahead of 8 blocks: 3 or 4 against a limit of 8, and 18 or 19 without the rule. |
 | 1 of 24 | A total of sent blocks included hedges. | The count starts after the first fetch, and must be 0. |
+
+## A scan after random reads
+
+Random reads leave scattered blocks in the cache, and each missing run of a later scan is a disk read at a holder. Measured with a file of
+128 MiB at 200 Mbit/s and disks of 30 IOPS and 30 MiB/s, on a loaded machine. Cells are the slowdown and the holders' disk requests, of one or two runs.
+
+| blocks cached | cache's disk | exact runs | one run for a chunk with over 3 holes | **a run that the disk is too slow for takes the rest of its chunk** |
+|---|---|---|---|---|
+| None | | 1.01; 145 | 1.03; 139 | 1.01, 1.02; 136, 158 |
+| 30% | cold | 1.08, 1.08; 355, 338 | 1.00; 133 | 0.99, 0.99; 223, 245 |
+| 60% | cold | 1.21, 1.16; 1,005, 982 | 1.02; 203 | 1.01, 0.98; 183, 209 |
+| 90% | cold | 0.96, 1.02; 504, 516 | 1.00; 247 | 0.99, 0.98; 144, 147 |
+| 60% | in the page cache | 0.68; 658 | 0.99; 134 | The rule does not apply. |
+| 90% | in the page cache | 0.50; 278 | 0.73; 137 | The same. |
+
+The last column was kept, because it fetches no byte again that is in memory. Holders then still do up to 5 times the requests for such a file.
+One load that spans the holes of a chunk would avoid both costs, and was not built: the scheduler assigns each run as soon as it is planned.

@@ -82,3 +82,31 @@ fn slow_disk_costs_at_most_two_of_its_reads_and_a_stalled_one_a_timeout() {
         }
     }
 }
+
+#[test]
+fn chunk_that_a_slow_disk_has_in_part_is_fetched_whole() {
+    let (mut scenario, blob) =
+        (Scenario::new(0), Blob::new(1000, CHUNK_COUNT as usize * CHUNK_BYTES));
+    scenario.cluster.volume.0.lock().files.insert(0, blob.clone());
+    assert!(!scenario.is_read_from_cache(&blob));
+    let written_at = BootTime::now() + Duration::from_secs(8);
+    scenario.cluster.run_until("the peer writes its files", |_| BootTime::now() >= written_at);
+    scenario.cluster.peer = None;
+    for path in Scenario::list_cache_files(&scenario.cluster) {
+        let file = File::options().write(true).open(path).unwrap();
+        file.set_len(file.metadata().unwrap().len() / 2).unwrap();
+    }
+    scenario.cluster.start_peer();
+    scenario.evict_cache_files();
+    {
+        let mut volume = scenario.cluster.volume.0.lock();
+        (volume.cache_read_time, volume.partial_read_count) = (LINK_TIME * 10, 0);
+        volume.link_capacity = (CHUNK_BYTES as f64 / LINK_TIME.as_secs_f64()) as u64;
+    }
+
+    let handle = scenario.cluster.start_read(scenario.describe_whole_read(blob));
+    let result = scenario.cluster.finish_read(handle);
+    assert!(result.is_complete && result.origins.contains(&Origin::Cache));
+    let partial_read_count = scenario.cluster.volume.0.lock().partial_read_count;
+    assert!(partial_read_count < CHUNK_COUNT / 2, "holders read {partial_read_count} parts");
+}

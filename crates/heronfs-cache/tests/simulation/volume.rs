@@ -77,6 +77,8 @@ pub struct VolumeState {
     pub first_chunk_at: BootTime,
     /// The blocks that holders have sent.
     pub sent_block_count: u32,
+    /// The disk reads of holders that began within a chunk.
+    pub partial_read_count: u32,
 }
 
 #[derive(Clone, Default)]
@@ -132,6 +134,7 @@ impl ChunkSource for Volume {
         on_queued: impl FnOnce(Duration) + Send,
     ) -> Option<LoadedBlocks> {
         let ChunkId { blob_id, index } = id.chunk_id;
+        self.0.lock().partial_read_count += u32::from(leaves.start > 0);
         let delay = self.0.lock().first_chunk_at - BootTime::now();
         if index == 0 && !delay.is_zero() {
             on_queued(delay);

@@ -8,7 +8,7 @@ use std::io;
 use std::time::Duration;
 
 use heronfs_exchange::{BlockId, Extent, MIN_DISK_SPEEDUP};
-use heronfs_proto::{BLOCK_BYTES, BootTime};
+use heronfs_proto::{BLOCK_BYTES, BootTime, ChunkSize};
 use tokio::time::timeout;
 
 use super::{Run, Stream};
@@ -24,6 +24,11 @@ const MAX_STORED_RUNS: usize = 24;
 /// that it can accumulate. A fast disk can pause for this long without causing a fetch.
 const INITIAL_LEAD: Duration = Duration::from_millis(20);
 const MAX_LEAD: Duration = Duration::from_millis(300);
+
+/// Returns the end of the blocks of `extent` that are in the chunk of the block at `index`.
+fn get_chunk_end(extent: &Extent, index: u32, chunk_size: ChunkSize) -> u32 {
+    (index + 1).next_multiple_of(chunk_size.block_count()).min(extent.blocks.end)
+}
 
 impl Stream<'_> {
     /// A run is classified as late as possible, because another stream may store it meanwhile.
@@ -44,7 +49,10 @@ impl Stream<'_> {
                 if let Some(stored) = &run.stored
                     && !self.prepare_run(stored, &mut lead).await
                 {
-                    run.stored = None;
+                    // Each further run of the chunk would cost a holder a seek.
+                    let chunk_size = self.cache.get_chunk_size();
+                    let blocks = start..get_chunk_end(&extent, start, chunk_size);
+                    (run.extent, run.stored) = (slice_extent(&extent, blocks, chunk_size), None);
                 }
                 lead = MAX_LEAD.min(lead + self.get_allowed_time(run.extent.blocks.len()));
                 start = run.extent.blocks.end;
@@ -60,7 +68,7 @@ impl Stream<'_> {
         let leaves =
             self.cache.store.lock_inventory().get_leaves(block_id.get_chunk_id(chunk_size));
         let is_stored = |index: u32| leaves.contains(index % chunk_size.block_count());
-        let limit = (start + 1).next_multiple_of(chunk_size.block_count()).min(extent.blocks.end);
+        let limit = get_chunk_end(extent, start, chunk_size);
         let end = (start..limit).find(|&index| is_stored(index) != is_stored(start));
         let extent = slice_extent(extent, start..end.unwrap_or(limit), chunk_size);
         let mut stored = None;
