@@ -247,13 +247,16 @@ impl Stream<'_> {
         duration: Duration,
         is_ready: impl Fn(&State) -> bool,
     ) -> Result<(), bool> {
+        // The read-ahead is only in memory, for other readers and for its admission at the end.
+        if !self.state.borrow().missing_ids.is_empty() {
+            self.cache.downloaded.notify_one();
+        }
         if is_ready(&self.state.borrow()) {
             return Ok(());
         }
         let received_count = self.fetch.count_received_blocks();
         timeout(duration, self.wait_until(is_ready)).await.map_err(|_| {
             let has_progressed = self.fetch.count_received_blocks() > received_count;
-            // Other readers need the blocks of the read-ahead, which are only in memory.
             if has_progressed {
                 self.record_download();
             }
