@@ -230,6 +230,21 @@ fn withdrawn_chunk_is_restored_only_after_its_deletion_has_finished() {
 }
 
 #[test]
+fn chunk_that_is_withdrawn_before_its_restore_has_finished_does_not_count() {
+    let mut cluster = Cluster::start(4);
+    assert!(cluster.cores[0].begin_restore(cluster.now, CHUNK_ID));
+    // The store has published the chunk, and a read error has removed it from its inventory again.
+    cluster.send_input(0, PeerInput::ChunkLost(CHUNK_ID));
+    cluster.send_input(0, PeerInput::RestoreFinished(CHUNK_ID, Some(1)));
+    assert_eq!(cluster.confirm_copies(0), Response::Copies(vec![0]));
+
+    cluster.send_input(0, PeerInput::DeleteFinished(CHUNK_ID.segment_id(), CHUNK_ID.bit()));
+    assert!(cluster.cores[0].begin_restore(cluster.now, CHUNK_ID));
+    cluster.send_input(0, PeerInput::RestoreFinished(CHUNK_ID, Some(1)));
+    assert_eq!(cluster.confirm_copies(0), Response::Copies(vec![1]));
+}
+
+#[test]
 fn swarm_finds_a_guest_voter_until_it_stops_being_one() {
     let (mut cluster, group) = (Cluster::start(60), RingKey(0));
     cluster.host_group(30, group, true);

@@ -157,6 +157,9 @@ impl ReplicaControl {
             }
             ReplicaInput::ChunkLost(chunk_id) => {
                 let index = self.table.find_or_insert(chunk_id.segment_id());
+                // The store publishes a chunk before its transfer ends here, and may have lost it since.
+                let activity = self.table[index].activity_mut();
+                activity.invalidated |= activity.get_transferring_chunks() & chunk_id.bit();
                 let chunks = self.table[index].get_stored_chunks() & chunk_id.bit();
                 self.delete_chunks(index, chunks, DeleteReason::Lost);
             }

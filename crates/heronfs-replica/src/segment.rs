@@ -63,7 +63,7 @@ pub(crate) struct Activity {
     pub marked: ChunkBitmap,
     /// The chunks whose deletion is outstanding.
     pub deleting: ChunkBitmap,
-    /// The chunks for which a deletion was issued during a transfer, so that it may remove the result.
+    /// The chunks that were lost or deleted during a transfer, so that its result may be gone.
     pub invalidated: ChunkBitmap,
     /// The chunks to delete again when their outstanding deletion has finished.
     pub deferred_deletes: ChunkBitmap,
