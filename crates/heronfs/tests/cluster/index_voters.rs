@@ -81,13 +81,16 @@ fn group_replaces_failed_voters_until_none_of_the_first_remains() {
     }
     cluster.restart_peers(&founders).unwrap();
     // The founders register again before they learn of their removal and delete their state.
+    let is_founder = |member: &serde_json::Value| {
+        founders.iter().any(|it| member["address"] == cluster.peers()[*it].address().to_string())
+    };
     let members = wait_until(|| {
         let members = list_members(&cluster)?;
         let is_settled = members.iter().any(|member| member["state"] == "leader")
-            && members.iter().filter(|member| member["state"] != "missing").count() == 9;
+            && members.iter().filter(|it| is_founder(it)).all(|it| it["state"] == "missing");
         if is_settled { Ok(members) } else { Err(format!("{members:?}")) }
     });
-    assert_eq!(members.len(), 9, "removed voters are listed: {members:?}");
+    assert!(!members.iter().any(is_founder), "removed voters are listed: {members:?}");
     assert!(wait_for_voters(&cluster, 9).iter().all(|voter| !founders.contains(voter)));
     assert_eq!(cluster.list_paths("/data"), ["/data/0", "/data/1", "/data/2"]);
 }
