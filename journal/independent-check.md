@@ -260,16 +260,16 @@ overlap. It also ran shells, git, SQLite, make, vim and rsync on two mounts.
 | 7 of 1,264 concurrent opens reached a replaced directory; now 0. | The first thread ended the verification for all. | 8a2f251 |
 | `cache warm` exited 4 under load, which failed both cache scenarios once. | One missed greeting of 0.3 s was final. | After 7619340; checked only with a pause of 2 s. |
 
-## Open
+## Left open by this check
+
+The [seventh check](#open) has the current list.
 
 - **An append failed with `EIO` after 30 s** while one peer accepted no connections and one had a frozen disk. It was refused, and its bytes were
   kept for recovery. It had raced with another append at a retention of 0, so it may have waited for copies of a reclaimed base; that is not
-  confirmed. 195 plain uploads under the same two faults took at most 1.9 s. With two other reachability faults, uploads took up to 25 s.
-- **Directory names are cached for 1 s.** In random sequences that alternate between two mounts, about 0.4% of the calls differ from a local
-  directory, mostly by their error. `cp FILE DIR` can write to the renamed directory. No caching would cost a quorum read for each path component.
-  One such run did not end within 98 s. Its stack was lost, and 54 further runs ended.
-- **`O_EXCL` excludes other hosts only for `NAME.lock`.** For every name, `cp` and `tar` would publish empty files. That needs an invisible
-  reservation in the index. `flock` and `fcntl` locks are still local.
+  confirmed. The sixth check could not reproduce it.
+- Directory names were cached for 1 s, so about 0.4% of the calls on two mounts differed from a local directory, and `cp FILE DIR` could write to a
+  renamed directory. [A lease](mount-file-model.md#directory-names) has replaced that cache. One such run did not end within 98 s; its cause is unknown.
+- `O_EXCL` excluded other hosts only for `NAME.lock`. Name reservations have fixed that. `flock` and `fcntl` locks are still local.
 - A program that ignores `close` exits 0 after a failed commit. `..` does not follow another client's move, and `sendfile` does not see an
   append by itself. `undelete -r` after an `rm -r` through a mount gives directories the time of that removal.
 - While a host's peer cannot dial out, reads took about 10 s, probably until they bypassed its cache.
@@ -340,10 +340,60 @@ fc226cd, 9333b8d, 1888ef9 and 41478a7 also change a test or the simulator. None 
 | A mount is killed while it has reserved a name | Another mount created the name after 61 s. |
 | An upgrade from 8004884, with two peers killed during `upgrade finalize` | 24 edited files kept their bytes, mode and time. |
 
-## Open
+## Left open by this check
 
-- **Directory names are still cached for 1 s.** 77 of the 169 sequences with directories had a call that differed from a local directory. The first
-  difference was always an error: another one than expected, or in 18 sequences `EISDIR` or `ESTALE` instead of success. The 172 sequences with only files had none.
+- Directory names were still cached for 1 s, and 77 of the 169 sequences with directories had a call that differed from a local directory.
+  With the lease, the seventh check found 2 in 200.
 - A user who guesses a volume's name can confirm it. Among 4,000 peers, an earlier capability permits overwritten blocks for about an hour after their discard.
 
 Not covered: clock steps and suspend, a read of hours, a cluster of 3 under random faults, and a mount without root.
+
+# The seventh check: kept chunk files, directory leases and paused consumers
+
+A model that wrote none of the system, except the fix below, checked 9db1830, and repeated one run on 0d9f7dc. No human has reviewed it, and nobody else has reviewed the fix.
+It read the changes since 6dc8fe4, except those to the read scheduler and the mount's watchdog, which it only ran.
+
+## Runs (measured, on 20 of 32 shared cores, at a load of 20 to 185)
+
+The runs with the fix use a test build, and the others a release build.
+
+| code | checker | seed | peers | operations | acknowledged | faults | violations |
+|---|---|---|---|---|---|---|---|
+| 9db1830 | hosts | 41 | 12 | 39,518 | 6,572 | 57 | 0 |
+| 9db1830 | hosts, with the next release and chunks of 4 MiB | 42 | 12 | 44,093 | 7,649 | 74 | 0 |
+| 9db1830 | mounts | 43 | 9 | 16,056 | 14,259 | 36 | 0 |
+| 9db1830 | run | 44 | 30 | 17,647 | 2,890 | 23 | 0 |
+| 9db1830 with the fix | hosts | 45 | 12 | 45,980 | 8,335 | 49 | 0 |
+| 0d9f7dc with the fix | hosts, with chunks of 1 MiB | 46 | 12 | 31,418 | 5,768 | 45 | 0 |
+
+No upload had fewer than 3 copies on disk at its acknowledgement, and the longest repair took 2.2 s. All 17 scenarios pass: 10 on 9db1830, and the other 7 with the fix.
+
+| trial | result |
+|---|---|
+| Chunk files of up to all 9 peers vanish, fail or are corrupted, and return, beside restarts and `retire`: 14,090 operations, 17,338 withdrawals | No failed or wrong read. Each live chunk ended with 6 copies, on disk and in `fsck`. Intact files of dead blobs were gone within 264 s. |
+| 200 random sequences of 300 calls and shell commands on two mounts | 2 differed from a local directory; see the first open item. |
+| One client renames or removes a directory while another mount keeps its lease: mount, command line and S3 | In 240 of 240 trials the name was gone at once, and `cp` wrote to its successor. |
+| 84 reads that pause for 4 to 30 s, with a slow link, a paused or killed cache, or paused holders | All had the right bytes. |
+| `put` beside a writer, a mapping or a replacement, on ext4 and tmpfs | 0 of 120 stored a mixed file. |
+| `undelete -r` of SQLite databases: 4 journal modes, crashes, 4 ways of removal | 96 of 96 were intact, with exactly the committed rows. |
+| `If-Modified-Since` with the date of other content, after random renames, restores and uploads | 0 of 1,436 gave 304. |
+| The new and changed tests, in 2 or 3 concurrent runs on 4 cores | 870 of 870 passed. |
+
+## Findings that are fixed
+
+| finding | cause |
+|---|---|
+| A peer could advertise a copy that it could neither serve nor restore, until its next start. Found by reading; a test reproduces it. | A read error between the store's publication of a chunk and the end of its restore, pull or upload made the store forget it. The core ignored that withdrawal. |
+| The test of removed voters could fail if a live voter missed a timeout of 3 s. Found by reading. | It counted the members that answer. It now waits for the founders, and still fails in 3 of 3 runs without the filter in `list_group_members`. |
+
+## Open
+
+- **`ESTALE` for a directory that another client has moved to another parent.** After `mv p/d q/d` on one mount, `rename("q/d", "s/d")` fails on a
+  mount that has used `p/d`, each time until a call such as `stat` looks up `q/d`. So `mv` fails once. That `stat` itself failed in 51 of 120 trials
+  while another thread renamed between directories. 6dc8fe4 does both too. The kernel probably cannot move its old dentry while a rename holds the
+  file system's rename lock. The call has no effect.
+- A chunk file that is corrupt when it returns is kept, even if its blob is dead, and makes `retire` fail. A restart of the peer removes it.
+- c58b076 renumbered five queries of wire protocol 5, which no release has used. From reading: builds from before and after it cannot run side by side.
+- The items of the fifth and sixth check that are not marked as fixed were not tried again.
+
+Not covered: a real `EIO` of a single file, clock steps and suspend, more than 30 peers, a mount without root, and `put` from NFS or overlayfs.
