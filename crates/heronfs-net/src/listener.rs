@@ -11,13 +11,13 @@ use heronfs_proto::Role;
 use parking_lot::Mutex;
 use socket2::SockRef;
 use tokio::io::Interest;
-use tokio::net::{TcpListener, TcpSocket, TcpStream};
+use tokio::net::{TcpListener, TcpStream};
 use tokio::sync::{Semaphore, mpsc};
 use tokio::time::{Instant, sleep, timeout};
 use tokio_util::task::AbortOnDropHandle;
 
 use crate::connection::{Connection, ConnectionKind};
-use crate::network::{HANDSHAKE_TIMEOUT, Network};
+use crate::network::{HANDSHAKE_TIMEOUT, Network, create_socket};
 use crate::tls::QUEUED_NOTICE;
 
 /// At this many unfinished handshakes, further connections wait in the kernel's backlog.
@@ -77,7 +77,7 @@ struct PendingHandshake {
 
 impl Listener {
     pub(crate) fn bind(network: Network, address: SocketAddr) -> io::Result<Self> {
-        let socket = if address.is_ipv4() { TcpSocket::new_v4() } else { TcpSocket::new_v6() }?;
+        let socket = create_socket(address)?;
         socket.set_reuseaddr(true)?;
         socket.bind(address)?;
         let listener = socket.listen(LISTEN_BACKLOG)?;

@@ -10,7 +10,7 @@ use heronfs_proto::control::{CallError, Target};
 use heronfs_proto::{ClusterParameters, FeatureLevel, Identity, PeerId, Revocations, Role};
 use rustls::{ClientConfig, ServerConfig};
 use socket2::{SockRef, TcpKeepalive};
-use tokio::net::TcpStream;
+use tokio::net::{TcpSocket, TcpStream};
 use tokio::sync::watch;
 use tokio::time::timeout;
 
@@ -206,7 +206,7 @@ impl Network {
         // Boxed, because the TLS state would add kilobytes to the future of every caller.
         let connect = Box::pin(async {
             let socket =
-                prepare_socket(timeout(CONNECT_TIMEOUT, TcpStream::connect(address)).await??)?;
+                timeout(CONNECT_TIMEOUT, create_socket(address)?.connect(address)).await??;
             on_tcp_connected();
             let config = self.0.client_config.clone();
             let mut protocols = vec![kind.to_alpn()];
@@ -238,17 +238,40 @@ impl Network {
         socket: TcpStream,
         address: SocketAddr,
     ) -> io::Result<Connection> {
-        let handshake = accept_tls(self.0.server_config.clone(), prepare_socket(socket)?);
+        let handshake = accept_tls(self.0.server_config.clone(), socket);
         let handshake = timeout(HANDSHAKE_TIMEOUT, handshake).await??;
         Connection::new(handshake, address, self.0.trust_store.revocations.clone())
     }
 }
 
-fn prepare_socket(socket: TcpStream) -> io::Result<TcpStream> {
+/// Returns a socket for `address`, whose options accepted connections inherit. They precede the
+/// handshake, because a connection that starts with BBR keeps its pacing under another algorithm.
+pub(crate) fn create_socket(address: SocketAddr) -> io::Result<TcpSocket> {
+    let socket = if address.is_ipv4() { TcpSocket::new_v4() } else { TcpSocket::new_v6() }?;
     socket.set_nodelay(true)?;
     SockRef::from(&socket).set_tcp_keepalive(&KEEPALIVE)?;
     // An unprivileged process keeps the host's default unless `tcp_allowed_congestion_control`
     // lists this one.
     let _ = SockRef::from(&socket).set_tcp_congestion(CONGESTION_CONTROL);
     Ok(socket)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[tokio::test]
+    async fn accepted_connection_has_the_options_of_its_listener() {
+        let address = SocketAddr::from(([127, 0, 0, 1], 0));
+        let socket = create_socket(address).unwrap();
+        socket.bind(address).unwrap();
+        let listener = socket.listen(1).unwrap();
+        let dial = create_socket(address).unwrap().connect(listener.local_addr().unwrap());
+        let streams = [dial.await.unwrap(), listener.accept().await.unwrap().0];
+        let [dialed, accepted] = streams.each_ref().map(SockRef::from).map(|socket| {
+            assert!(socket.tcp_nodelay().unwrap() && socket.keepalive().unwrap());
+            (socket.tcp_keepalive_time().unwrap(), socket.tcp_congestion().unwrap())
+        });
+        assert_eq!(accepted, dialed);
+    }
 }
