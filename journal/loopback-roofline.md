@@ -69,6 +69,10 @@ copies, but the kernel at hand is built without it. On a Zen 5, the processor th
   with 2 workers, 10.3 with 4 and 10.3 to 10.8 with 6.
 - **Congestion control.** The testbed has always forced CUBIC, so the request window is tuned for it. The kernel refuses the choice
   to an unprivileged process unless `net.ipv4.tcp_allowed_congestion_control` lists it; the host's default then stays.
+  The choice first followed the handshake. On a host whose default is BBR, the connection then stayed paced: a transfer of 2 GB armed the timer
+  `tcp_pace_kick` 253 times, and never if the choice came first. That was found through a test in virtual time, which failed 15 of 96 runs under load,
+  and 0 of 144 afterwards. It affected every run on virtual machines, and none on the testbed. On 30 single-core hosts at 130 Mbit/s, with 21 readers of
+  12 files, the slowest of 73 to 75 reads had 1.14, 1.11 and 1.13 with pacing, and 1.18, 1.13 and 1.14 without. The p90 was 1.08 to 1.09 in all six runs.
 
 ## What gained nothing
 
