@@ -332,3 +332,35 @@ alternate, so a difference is not the effect of the code alone.
 | `heronfs-bench loopback --peers 8 --size 2GiB`, `cat` to `/dev/null` | | 2.3 GB/s | 3.62, 4.07, 3.65 GB/s | 333d054 |
 
 `disks_flash` became slower, in one run each. The cause was not traced.
+
+These were replaced by runs of the same commands on an idle guest, after the directory lease and the second read of `put`. That guest has a newer
+processor, so the two sets do not show the effect of the code. They are of 333d054 and 7650ed5, and those of the index and the mount were loaded.
+
+| figure | result |
+|---|---|
+| `disks`, default settings | p99 1.10, 1.11, 1.12; 701 to 711 MB/s. With the three runs without a cache, five of six had 3 copies 2.2 s after the last departure. In the sixth the load ended first, and a repeat needed 1.7 s. |
+| Opens a second | 131,000, 124,000, 94,000 |
+| A backlog's rate against its best second | 90%, 87%, 84% |
+| Power cuts | 2 cuts; 237 files intact |
+
+| figure | heronfs | release 0.1.0 |
+|---|---|---|
+| `cat` to `/dev/null`, GB/s | **3.7** | 4.5 |
+| Core-seconds per GB: reader; holders | 1.16; 1.04 | 1.05; 0.90 |
+| First byte after process start, ms | 8.9 | 9.2 |
+| 256 KiB range: library; process, ms | **1.27**; 8.4 | 1.10; 8.5 |
+| `put`, 6 copies, GB/s | 0.64 | 0.66 |
+| One 16 KiB file through the library: write; read, ms | 3.5; **1.33** | 3.3; 1.19 |
+| `put -r`; `get -r` of 10,000 files of 16 KiB, s | **2.5**; **2.4** | 2.0; 2.2 |
+
+| through the mount | heronfs | release 0.1.0 | MooseFS |
+|---|---|---|---|
+| Sequential write, MB/s | 465 | 398 | 315 |
+| Sequential read, MB/s | **980** | 1,090 | 640 |
+| Mapped read, MB/s | 1,233 | 1,196 | 696 |
+| 4 KiB random reads a second | **2,660** | 3,393 | 2,449 |
+| 4 KiB random writes a second | **3,818** | 12,304 | 6,723 |
+| Small files created a second | 184 | 181 | 179 |
+| Small files read a second | **639** | 659 | 948 |
+| Entries listed with `stat` a second | **26,451** | 33,962 | 42,068 |
+| Files deleted a second | 357 | 346 | 2,365 |
