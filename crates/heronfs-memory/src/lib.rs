@@ -8,4 +8,4 @@ mod page_cache;
 pub use block_buffer::{BlockBuffer, release_free_buffers};
 pub use buffer_pool::{BufferPool, PooledBuffer};
 pub use huge_page_buffer::HugePageBuffer;
-pub use page_cache::{MappedPages, is_resident, load_pages, write_back};
+pub use page_cache::{MappedPages, is_resident, load_pages, read_resident_bytes, write_back};

@@ -1,13 +1,14 @@
-//! System calls on the page cache that `rustix` lacks.
+//! Tests, fills, reads and writes back the page cache.
 #![expect(unsafe_code, reason = "no safe wrappers of mincore and sync_file_range exist")]
 
 use std::fs::File;
-use std::io;
+use std::io::{self, IoSliceMut};
 use std::ops::Range;
 use std::os::fd::AsRawFd;
 
 use memmap2::{MmapOptions, MmapRaw};
 use rustix::fs::{Advice, fadvise};
+use rustix::io::{Errno, ReadWriteFlags, pread, preadv2};
 
 /// The kernel truncates a longer advice to the device's largest request, typically 1280 KiB.
 const ADVICE_BYTES: u64 = 1 << 20;
@@ -46,6 +47,15 @@ pub fn is_resident(file: &File, ranges: &[Range<u64>]) -> bool {
         let result = unsafe { libc::mincore(address.cast(), length, pages.as_mut_ptr()) };
         result == 0 && pages.iter().all(|page| page & 1 == 1)
     })
+}
+
+/// Reads the resident prefix of the bytes at `offset`, and returns its length. It never waits for the disk.
+pub fn read_resident_bytes(file: &File, buffer: &mut [u8], offset: u64) -> usize {
+    match preadv2(file, &mut [IoSliceMut::new(buffer)], offset, ReadWriteFlags::NOWAIT) {
+        // tmpfs has no such flag, and no disk.
+        Err(Errno::OPNOTSUPP) => pread(file, buffer, offset).unwrap_or(0),
+        result => result.unwrap_or(0),
+    }
 }
 
 /// Writes the dirty pages of `file` and waits for them. Unlike `fdatasync`, this commits no journal.

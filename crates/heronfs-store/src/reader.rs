@@ -1,18 +1,17 @@
 //! Reads blocks of a chunk with as few disk requests as possible.
 
 use std::fs::File;
-use std::io::{self, IoSliceMut};
+use std::io;
 use std::ops::Range;
 use std::os::unix::fs::FileExt;
 use std::path::PathBuf;
 
 use bytes::Bytes;
-use heronfs_memory::{BlockBuffer, BufferPool, HugePageBuffer, is_resident};
+use heronfs_memory::{BlockBuffer, BufferPool, HugePageBuffer, is_resident, read_resident_bytes};
 use heronfs_proto::codec::decode_record;
 use heronfs_proto::hash_tree::{ChunkTree, hash_blocks};
 use heronfs_proto::{BLOCK_BYTES, ChunkId, Hash};
 use rustix::fs::{Advice, CWD, Mode, OFlags, ResolveFlags, fadvise, fcntl_setfl, openat2};
-use rustix::io::{Errno, ReadWriteFlags, preadv2};
 
 use crate::chunk_file::{Trailer, open_chunk_file};
 use crate::error::IoContext;
@@ -126,12 +125,7 @@ impl BlockRead {
         let offset = u64::from(leaf_index) * BLOCK_BYTES as u64;
         let length = BLOCK_BYTES.min(u64::from(self.chunk_length).checked_sub(offset)? as usize);
         let mut buffer = BlockBuffer::allocate().ok()?;
-        let (data, flags) = (&mut buffer.as_mut()[..length], ReadWriteFlags::NOWAIT);
-        let read_bytes = match preadv2(&self.file, &mut [IoSliceMut::new(data)], offset, flags) {
-            // tmpfs has no such flag, and no disk.
-            Err(Errno::OPNOTSUPP) => self.file.read_at(data, offset).ok()?,
-            result => result.ok()?,
-        };
+        let read_bytes = read_resident_bytes(&self.file, &mut buffer.as_mut()[..length], offset);
         (read_bytes == length).then(|| buffer.freeze().slice(..length))
     }
 

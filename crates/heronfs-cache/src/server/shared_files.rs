@@ -7,12 +7,12 @@ use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
 use std::time::Duration;
 
+use bytes::Bytes;
 use futures::future::select_all;
 use heronfs_exchange::{Bitmaps, Block, BlockId};
-use heronfs_memory::is_resident;
+use heronfs_memory::{is_resident, read_resident_bytes};
 use heronfs_proto::read::HolderStatus;
 use heronfs_proto::{BlobId, BootTime, ChunkId};
-use rustix::buffer::spare_capacity;
 use tokio_util::task::AbortOnDropHandle;
 
 use super::disk_read::{RESIDENCE_TIME, StoredRun};
@@ -70,11 +70,16 @@ impl SharedFiles {
             let run = self.open_resident_run(chunk_id)?;
             push_run(&mut self.resident_runs, run, MAX_RESIDENT_RUNS);
         }
-        let (file, mut record) =
-            (&*self.find_open_run(chunk_id)?.file, Vec::with_capacity(RECORD_BYTES));
+        let (file, mut record) = (&self.find_open_run(chunk_id)?.file, vec![0; RECORD_BYTES]);
         let offset = get_record_offset(block_id.get_leaf_index(chunk_size));
-        rustix::io::pread(file, spare_capacity(&mut record), offset).ok()?;
-        decode_record(&record.into())
+        let read_bytes = read_resident_bytes(file, &mut record, offset);
+        let block = decode_record(&Bytes::from(record).slice(..read_bytes));
+        if block.is_none() {
+            // The kernel may have evicted the chunk since its check.
+            self.close_runs(|other_id| other_id == chunk_id);
+            self.residence.remove(&chunk_id);
+        }
+        block
     }
 
     pub fn add_to_bitmaps(
