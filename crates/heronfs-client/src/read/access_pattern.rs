@@ -75,6 +75,12 @@ impl AccessPattern {
 
     fn continue_run(&mut self, mut run: Run, end: u64) -> Option<Prediction> {
         (run.range.end, run.read_count) = (run.range.end.max(end), run.read_count + 1);
+        // Concurrent reads can arrive out of order, and then the earlier one joins two runs.
+        while let Some(index) = self.runs.iter().position(|next| next.range.start == run.range.end)
+            && let Some(next) = self.runs.remove(index)
+        {
+            run.range.end = next.range.end;
+        }
         let Range { start, end } = run.range;
         let ahead_bytes = match self.expected_run_bytes.checked_sub(end - start) {
             Some(remaining_bytes) => remaining_bytes.min((end - start) * GROWTH_FACTOR),
@@ -149,6 +155,14 @@ mod tests {
         let offsets =
             (0..300).map(|index| [0, 1000, 3000][index % 3] * MIB + index as u64 / 3 * PAGE_BYTES);
         assert_eq!(replay_reads(offsets, PAGE_BYTES).0, 6);
+    }
+
+    #[test]
+    fn swapped_reads_continue_their_run() {
+        let mut pattern = AccessPattern::default();
+        let [.., prediction] =
+            [0, 1, 3, 2, 4].map(|index| pattern.record_read(index * MIB..(index + 1) * MIB));
+        assert_eq!(prediction, Some(Prediction::Run { run_start: 0, range: 5 * MIB..25 * MIB }));
     }
 
     #[test]
