@@ -10,9 +10,9 @@ use rand::seq::IndexedRandom;
 
 use super::Scheduler;
 use super::blob::{Blob, Link};
-use super::endgame::{get_endgame_factor, is_in_endgame};
+use super::deadlines::get_deadline_factor;
 use super::source::{PendingRequest, Source, SourceId};
-use super::stream::{Fetch, StreamId};
+use super::stream::{Stream, StreamId};
 use crate::block::BlockId;
 use crate::block_set::iter_indexes;
 
@@ -26,9 +26,6 @@ const ZONE_BITMAP_TIMEOUT: Duration = Duration::from_millis(50);
 const LOCAL_SOURCE_FACTOR: f64 = 0.02;
 /// The cost factor for each earlier extent that still has blocks to request.
 const LATER_EXTENT_PENALTY: f64 = 2.0;
-/// A holder's cost rises by this fraction for each 4 MiB that its first block is ahead. Chunks then
-/// complete about in order, so the consumer starts early and has little left at the end.
-const LATER_WORD_COST: f64 = 0.5;
 /// The number of extents of a stream that compete for a request.
 const MAX_COMPETING_EXTENTS: usize = 4;
 /// A holder gets a random block among this many for each reader at the same position, so
@@ -92,11 +89,11 @@ impl Scheduler {
         let mut best: Option<Assignment> = None;
         let mut competing_count = 0;
         let stream = &self.streams[&stream_id];
-        let is_endgame = is_in_endgame(stream);
-        for (fetch_index, fetch) in stream.fetches.iter().enumerate() {
-            let Some(mut assignment) = self.choose_source(now, fetch, is_endgame) else { continue };
+        for fetch_index in 0..stream.fetches.len() {
+            let Some(mut assignment) = self.choose_source(now, stream, fetch_index) else {
+                continue;
+            };
             assignment.cost *= LATER_EXTENT_PENALTY.powi(competing_count as i32);
-            assignment.fetch_index = fetch_index;
             if best.as_ref().is_none_or(|best| assignment.cost < best.cost) {
                 best = Some(assignment);
             }
@@ -108,7 +105,13 @@ impl Scheduler {
         best
     }
 
-    fn choose_source(&self, now: BootTime, fetch: &Fetch, is_endgame: bool) -> Option<Assignment> {
+    fn choose_source(
+        &self,
+        now: BootTime,
+        stream: &Stream,
+        fetch_index: usize,
+    ) -> Option<Assignment> {
+        let fetch = &stream.fetches[fetch_index];
         let blob_id = fetch.extent.segment_id.blob_id;
         let blob = &self.blobs[&blob_id];
         let unrequested: Vec<_> = (fetch.needed.iter_words())
@@ -121,11 +124,13 @@ impl Scheduler {
         let mut unshared = None;
         let mut best: Option<Assignment> = None;
         for (source_id, mut cost) in self.rank_sources(now, blob) {
-            if best.as_ref().is_some_and(|best| best.cost <= cost) {
-                break;
+            let (source, Link { available, stored, .. }) =
+                (&self.sources[&source_id], &blob.links[&source_id]);
+            let is_other_zone = source.is_other_zone;
+            let can_cost_less = is_other_zone && !stored.is_empty();
+            if !can_cost_less && best.as_ref().is_some_and(|best| best.cost <= cost) {
+                continue;
             }
-            let available = &blob.links[&source_id].available;
-            let is_other_zone = self.sources[&source_id].is_other_zone;
             let words =
                 unrequested.iter().map(|&(index, word)| match word & available.get_word(index) {
                     word @ 1.. if is_other_zone => {
@@ -133,17 +138,17 @@ impl Scheduler {
                     }
                     word => (index, word),
                 });
-            let Some(earliest) = iter_indexes(words).next() else { continue };
-            if self.sources[&source_id].is_holder() {
-                cost *= match is_endgame {
-                    true => get_endgame_factor(&unrequested, available),
-                    false => {
-                        1.0 + LATER_WORD_COST * f64::from(earliest / u64::BITS - unrequested[0].0)
-                    }
-                };
+            let Some(earliest) = iter_indexes(words.clone()).next() else { continue };
+            if stored.contains(earliest) {
+                let mut owners = blob.links.values().filter(|it| it.available.contains(earliest));
+                // A block with one source crosses the zone's uplink however long it waits.
+                if is_other_zone && owners.nth(1).is_none() {
+                    cost = source.estimate_cost(now, 0.0);
+                }
+                cost *= get_deadline_factor(stream, fetch_index, words, self.window_request_count);
             }
             let mut first_blocks = Vec::new();
-            if self.sources[&source_id].has_fixed_bandwidth() {
+            if source.has_fixed_bandwidth() {
                 let unshared: &Vec<u32> =
                     unshared.get_or_insert_with(|| self.list_unshared_blocks(blob, &unrequested));
                 first_blocks.extend(unshared.iter().filter(|&&index| available.contains(index)));
@@ -152,7 +157,7 @@ impl Scheduler {
                 first_blocks.push(earliest);
             }
             if best.as_ref().is_none_or(|best| cost < best.cost) {
-                best = Some(Assignment { cost, source_id, blob_id, first_blocks, fetch_index: 0 });
+                best = Some(Assignment { cost, source_id, blob_id, first_blocks, fetch_index });
             }
         }
         best

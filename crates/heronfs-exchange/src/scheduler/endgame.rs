@@ -1,15 +1,13 @@
 //! Keeps the link full until the last block of a long stream.
 //!
 //! One connection may carry a fraction of the link. Earlier in a stream the others compensate, but at
-//! its end they have no blocks left. The holders should therefore all finish at the same time.
+//! its end they have no blocks left. Its blocks then move to other sources.
 
 use heronfs_proto::BootTime;
 
 use super::Scheduler;
-use super::loads::MAX_ASSIGNED_BLOCKS;
 use super::source::SourceId;
 use super::stream::Stream;
-use crate::block_set::BlockSet;
 
 /// With this many blocks left, a second holder still has time for its disk read. Earlier, a holder's
 /// rate would only show how little it was asked for.
@@ -19,20 +17,6 @@ const UNMOVABLE_REQUEST_COUNT: usize = 4;
 /// A request moves if it would otherwise take this multiple of the time, and this much more.
 const MOVE_FACTOR: f64 = 1.5;
 const MOVE_MARGIN_SECONDS: f64 = 0.01;
-
-/// Returns whether the holders of `stream` get no further chunks.
-pub(super) fn is_in_endgame(stream: &Stream) -> bool {
-    stream.is_long && stream.count_remaining_blocks() < MAX_ASSIGNED_BLOCKS.into()
-}
-
-/// Returns the cost factor of a holder, which is lowest for the one that has the most `unrequested` blocks.
-pub(super) fn get_endgame_factor(unrequested: &[(u32, u64)], available: &BlockSet) -> f64 {
-    let words = unrequested.iter();
-    let total_count: u32 = words.clone().map(|(_, word)| word.count_ones()).sum();
-    let own_count: u32 =
-        words.map(|&(index, word)| (word & available.get_word(index)).count_ones()).sum();
-    (f64::from(total_count) / f64::from(own_count)).powi(2)
-}
 
 impl Scheduler {
     /// Returns whether all streams together are so near their end that the link will soon be idle.

@@ -17,8 +17,28 @@ const HEDGE_MARGIN_SECONDS: f64 = 0.01;
 const OVERRUN_FACTOR: u32 = 3;
 
 impl Scheduler {
-    /// Hedges the loads of the `needed` blocks, whose streams can fill the link with `slack_count` blocks.
-    pub(super) fn hedge_loads(
+    /// Hedges each assigned block for the stream that needs it and has the most other work. A read
+    /// that waits for its own read-ahead thus causes no second disk read while the link is full.
+    pub(super) fn hedge_blob_loads(&mut self, now: BootTime, blob_id: BlobId) {
+        let blob = &self.blobs[&blob_id];
+        let mut streams: Vec<_> = (blob.stream_ids.iter())
+            .filter_map(|&id| Some((self.streams.get(&id)?.count_needed_blocks(), id)))
+            .collect();
+        streams.sort_unstable();
+        let mut unvisited = blob.assigned.clone();
+        for (slack_count, stream_id) in streams.into_iter().rev() {
+            let mut needed = BlockSet::default();
+            let fetches = self.streams[&stream_id].iter_fetches(blob_id);
+            for (index, word) in fetches.flat_map(|fetch| fetch.needed.iter_words()) {
+                needed.set_word(index, needed.get_word(index) | word & unvisited.get_word(index));
+                unvisited.set_word(index, unvisited.get_word(index) & !word);
+            }
+            self.hedge_loads(now, blob_id, needed, slack_count);
+        }
+    }
+
+    /// Hedges the loads of the `needed` blocks, whose stream can fill the link with `slack_count` blocks.
+    fn hedge_loads(
         &mut self,
         now: BootTime,
         blob_id: BlobId,

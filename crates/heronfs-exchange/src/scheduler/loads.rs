@@ -11,7 +11,7 @@ use heronfs_proto::{BlobId, BootTime};
 use super::Scheduler;
 use super::blob::{Blob, Load};
 use super::source::SourceId;
-use super::stream::{Stream, StreamId};
+use super::stream::StreamId;
 use super::striping::STRIPE_BLOCKS;
 use crate::block::{BlockId, to_saturated_micros};
 use crate::block_set::{BlockSet, get_range_word};
@@ -30,6 +30,9 @@ const DIVIDED_START_BLOCKS: u64 = 64;
 const OWN_BACKLOG_WEIGHT: f64 = 0.4;
 /// The weight of disk time in the cost of a holder, because a read also delays other readers.
 pub(super) const DISK_TIME_WEIGHT: f64 = 2.0;
+/// Another zone costs at most this fraction of the loaded blocks' link time, so that the link does
+/// not idle while a holder of this zone reads its disk.
+const ZONE_SLACK_FRACTION: f64 = 0.25;
 /// A chunk needs no holder if this many readers have it. Each one's uplink also serves others, so
 /// fewer often cannot fill the link.
 pub(super) const MIN_SHARING_READERS: usize = 3;
@@ -168,6 +171,7 @@ impl Scheduler {
         blocks: &Range<u32>,
     ) -> Option<(SourceId, f64)> {
         let block_seconds = self.window.get_block_seconds();
+        let max_zone_seconds = self.estimate_slack_seconds(blob, blocks) * ZONE_SLACK_FRACTION;
         let candidates = blob.links.iter().filter_map(|(&source_id, link)| {
             let source = &self.sources[&source_id];
             let loads = blob.loads.iter().filter(|load| load.source_id == source_id);
@@ -200,7 +204,7 @@ impl Scheduler {
                     + self.estimate_transfer_seconds(now, source_id, blocks.len() as u32) / 2.0
                         * (1.0 + self.count_queued_stripes(blob, source_id))
                     + f64::from(own_count) * source.block_seconds * OWN_BACKLOG_WEIGHT
-                    + self.get_zone_cost(source) * 2.0
+                    + (self.get_zone_cost(source) * 2.0).min(max_zone_seconds)
             };
             Some((source_id, disk_seconds + network_seconds + silence.as_secs_f64()))
         });
@@ -288,20 +292,13 @@ impl Scheduler {
             };
             let streams = (blob.stream_ids.iter())
                 .filter_map(|id| self.streams.get(id).or_else(|| self.idle_streams.get(id)));
-            let slack_count =
-                (streams.clone().map(Stream::count_needed_blocks)).filter(|&count| count > 0).min();
-            let fetches: Vec<_> = (streams.flat_map(|stream| &stream.fetches))
-                .filter(|fetch| fetch.extent.segment_id.blob_id == blob_id)
-                .collect();
-            let mut needed = BlockSet::default();
+            let fetches: Vec<_> = streams.flat_map(|stream| stream.iter_fetches(blob_id)).collect();
             for (index, word) in Vec::from_iter(blob.assigned.iter_words()) {
                 let unreceived = fetches.iter().map(|fetch| fetch.get_unreceived_word(index));
                 blob.assigned.set_word(index, word & unreceived.fold(0, |all, word| all | word));
-                let admitted = fetches.iter().map(|fetch| fetch.needed.get_word(index));
-                needed.set_word(index, word & admitted.fold(0, |all, word| all | word));
             }
             self.end_loads(blob_id, |blob, load| blob.assigned.count_range(&load.blocks) == 0);
-            self.hedge_loads(now, blob_id, needed, slack_count.unwrap_or(0));
+            self.hedge_blob_loads(now, blob_id);
         }
     }
 

@@ -3,6 +3,7 @@
 mod assignment;
 mod blob;
 mod cache_disks;
+mod deadlines;
 mod endgame;
 mod hedging;
 mod links;

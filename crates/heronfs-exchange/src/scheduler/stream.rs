@@ -110,7 +110,7 @@ pub(super) struct Stream {
     /// Whether the read is long enough to gain from other readers.
     pub is_long: bool,
     /// The expected length. Unaligned extents have a few more blocks.
-    block_count: u64,
+    pub block_count: u64,
     /// How many blocks, from the start of the stream, may be fetched.
     allowed_count: u64,
     consumed_count: u64,
@@ -184,6 +184,10 @@ impl Stream {
         }
     }
 
+    pub fn iter_fetches(&self, blob_id: BlobId) -> impl Iterator<Item = &Fetch> {
+        self.fetches.iter().filter(move |fetch| fetch.extent.segment_id.blob_id == blob_id)
+    }
+
     /// Returns the number of admitted blocks that have not arrived.
     pub fn count_needed_blocks(&self) -> u32 {
         let words = self.fetches.iter().flat_map(|fetch| fetch.needed.iter_words());
@@ -193,6 +197,16 @@ impl Stream {
     /// Returns the number of all blocks that have not arrived.
     pub fn count_remaining_blocks(&self) -> u64 {
         self.block_count.saturating_sub(self.admitted_count) + u64::from(self.count_needed_blocks())
+    }
+
+    /// Returns the number of admitted blocks that have arrived, or were cached.
+    pub fn count_arrived_blocks(&self) -> u64 {
+        self.admitted_count - u64::from(self.count_needed_blocks())
+    }
+
+    /// Returns how many blocks beyond the consumed ones may be fetched.
+    pub fn get_allowed_read_ahead(&self) -> u64 {
+        self.allowed_count.saturating_sub(self.consumed_count)
     }
 
     /// Returns the position in the stream of the admitted block at `index` of an extent.

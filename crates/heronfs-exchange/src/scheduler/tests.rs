@@ -1,5 +1,7 @@
 //! Scenario tests of the scheduler in virtual time, against holders that follow a script.
 
+mod loads;
+
 use std::net::SocketAddr;
 
 use bytes::Bytes;
@@ -42,6 +44,8 @@ struct Scenario {
     load_lengths: Vec<usize>,
     /// Whether the holders report a disk read before each buffer.
     is_cold: bool,
+    /// The disk delay that the holders announce. Unless it is 0, their reads never end.
+    delay_micros: u32,
 }
 
 impl Scenario {
@@ -65,6 +69,7 @@ impl Scenario {
             report_count: 0,
             load_lengths: Vec::new(),
             is_cold: false,
+            delay_micros: 0,
         };
         scenario.start_read(MAX_READ_AHEAD_BLOCKS);
         scenario
@@ -110,7 +115,7 @@ impl Scenario {
                         peer_id: PeerId(port.into()),
                         address: SocketAddr::from(([127, 0, 0, 1], port)),
                     },
-                    zone: String::new(),
+                    zone: port.to_string(),
                     held: 0b11111,
                 });
                 self.scheduler.handle_holders(now, SEGMENT_ID, holders.collect());
@@ -121,7 +126,7 @@ impl Scenario {
                     self.scheduler.handle_connected(now, source_id, false);
                 }
             }
-            Output::Send(source_id, ReaderMessage::Get { blocks, .. }) => {
+            Output::Send(source_id, ReaderMessage::Get { blocks, .. }) if self.delay_micros == 0 => {
                 self.queue.extend(blocks.map(|index| (source_id, index, now)));
             }
             Output::Send(source_id, _) if self.is_silent(source_id) => {}
@@ -132,9 +137,13 @@ impl Scenario {
             Output::Send(source_id, ReaderMessage::Load(LoadRequest { blob_id, blocks, .. })) => {
                 self.load_lengths.push(blocks.len());
                 if self.is_cold {
-                    let (blocks, state) = (blocks.clone(), BufferState::Queued { delay_micros: 0 });
+                    let (blocks, state) =
+                        (blocks.clone(), BufferState::Queued { delay_micros: self.delay_micros });
                     let reply = SourceMessage::Buffer { blob_id, blocks, state };
                     self.scheduler.handle_message(now, source_id, reply);
+                }
+                if self.delay_micros > 0 {
+                    return;
                 }
                 let chunk_hash = self.trees[blocks.start as usize / 64].chunk_hash();
                 let state = BufferState::Loaded { chunk_hash, chunk_length: 4 << 20 };
@@ -205,36 +214,6 @@ fn healthy_holders_fill_the_link_without_duplicates() {
     assert!(scenario.output == scenario.content);
     assert_eq!(scenario.sent_block_count, scenario.count_blocks() as usize);
     assert_eq!(scenario.step_count, scenario.count_blocks());
-}
-
-#[test]
-fn only_a_warm_blob_with_a_large_window_is_striped() {
-    for (is_cold, has_large_window) in [(false, true), (true, true), (false, false)] {
-        let mut scenario = Scenario { is_cold, ..Scenario::new(&[Behavior::Healthy; 6]) };
-        if has_large_window {
-            let (window, round_trip) = (&mut scenario.scheduler.window, Duration::from_millis(10));
-            window.floor.set_link_capacity(10_000_000_000);
-            window.record_block(BootTime::ZERO, round_trip, Duration::ZERO, round_trip);
-        }
-        // The loads of the first chunk show whether the blob is warm.
-        scenario.start_read(64);
-        scenario.run_steps(0);
-        let (now, stream_id) = (scenario.get_time(), scenario.stream_id);
-        scenario.scheduler.advance_stream(now, stream_id, 0, MAX_READ_AHEAD_BLOCKS);
-        scenario.run_steps(0);
-        let expected_length = if has_large_window && !is_cold { 32 } else { 64 };
-        let lengths = scenario.load_lengths.clone();
-        assert_eq!((lengths[0], lengths.last()), (16, Some(&expected_length)), "{lengths:?}");
-        scenario.run_steps(10_000);
-        assert!(scenario.output == scenario.content);
-    }
-}
-
-#[test]
-fn first_chunk_is_loaded_in_quarters() {
-    let mut scenario = Scenario { is_cold: true, ..Scenario::new(&[Behavior::Healthy; 6]) };
-    scenario.run_steps(0);
-    assert_eq!(scenario.load_lengths, [16, 16, 16, 16, 64, 64, 64, 64]);
 }
 
 #[test]

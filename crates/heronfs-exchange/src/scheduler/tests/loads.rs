@@ -1,0 +1,80 @@
+//! The assignment of chunks to holders, and the order in which their blocks are requested.
+
+use super::*;
+use crate::scheduler::deadlines::get_deadline_factor;
+
+impl Scenario {
+    /// Six holders, each in its own zone, announce disk reads of 200 ms.
+    fn with_slow_disks() -> Self {
+        Self { is_cold: true, delay_micros: 200_000, ..Self::new(&[Behavior::Healthy; 6]) }
+    }
+}
+
+#[test]
+fn only_a_warm_blob_with_a_large_window_is_striped() {
+    for (is_cold, has_large_window) in [(false, true), (true, true), (false, false)] {
+        let mut scenario = Scenario { is_cold, ..Scenario::new(&[Behavior::Healthy; 6]) };
+        if has_large_window {
+            let (window, round_trip) = (&mut scenario.scheduler.window, Duration::from_millis(10));
+            window.floor.set_link_capacity(10_000_000_000);
+            window.record_block(BootTime::ZERO, round_trip, Duration::ZERO, round_trip);
+        }
+        // The loads of the first chunk show whether the blob is warm.
+        scenario.start_read(64);
+        scenario.run_steps(0);
+        let (now, stream_id) = (scenario.get_time(), scenario.stream_id);
+        scenario.scheduler.advance_stream(now, stream_id, 0, MAX_READ_AHEAD_BLOCKS);
+        scenario.run_steps(0);
+        let expected_length = if has_large_window && !is_cold { 32 } else { 64 };
+        let lengths = scenario.load_lengths.clone();
+        assert_eq!((lengths[0], lengths.last()), (16, Some(&expected_length)), "{lengths:?}");
+        scenario.run_steps(10_000);
+        assert!(scenario.output == scenario.content);
+    }
+}
+
+#[test]
+fn first_chunk_is_loaded_in_quarters() {
+    let mut scenario = Scenario { is_cold: true, ..Scenario::new(&[Behavior::Healthy; 6]) };
+    scenario.run_steps(0);
+    assert_eq!(scenario.load_lengths, [16, 16, 16, 16, 64, 64, 64, 64]);
+}
+
+#[test]
+fn idle_link_does_not_wait_for_the_only_holder_in_its_zone() {
+    let mut scenario = Scenario::with_slow_disks();
+    scenario.scheduler.zone = "0".to_owned();
+    scenario.run_steps(10);
+    let loads = &scenario.scheduler.blobs[&BLOB_ID].loads;
+    let holder_ids = BTreeSet::from_iter(loads.iter().map(|load| load.source_id));
+    assert!(holder_ids.len() >= 4, "{loads:?}");
+}
+
+#[test]
+fn short_read_is_hedged_only_without_a_read_ahead_that_needs_its_blocks() {
+    for has_read_ahead in [true, false] {
+        let mut scenario = Scenario::with_slow_disks();
+        scenario.run_steps(10);
+        if has_read_ahead {
+            scenario.stream_id = 0;
+        }
+        scenario.start_read(16);
+        scenario.run_steps(10);
+        let loads = scenario.scheduler.blobs[&BLOB_ID].loads.iter();
+        let load_count = loads.filter(|load| load.blocks.contains(&0)).count();
+        assert_eq!(load_count == 1, has_read_ahead, "block 0 has {load_count} loads");
+    }
+}
+
+#[test]
+fn source_costs_less_with_earlier_blocks_and_with_more_blocks() {
+    let scenario = Scenario::with_slow_disks();
+    let stream = &scenario.scheduler.streams[&scenario.stream_id];
+    let get_factor = |word_indexes: &[u32], pending_count| {
+        let words = word_indexes.iter().map(|&index| (index, u64::MAX));
+        get_deadline_factor(stream, 0, words, pending_count)
+    };
+    assert!(get_factor(&[0], 0) < get_factor(&[4], 0));
+    assert!(get_factor(&[3, 4], 0) < get_factor(&[3], 0));
+    assert_eq!(get_factor(&[0], 256), 1.0, "an overdue chunk has the plain cost");
+}
