@@ -8,13 +8,14 @@ use heronfs_cache::CachedExchange;
 use heronfs_net::{CallDriver, ControlPool, Credential, Network};
 use heronfs_proto::codec::encode;
 use heronfs_proto::control::{Answer, CallError, Request, Response, Subject, Target};
-use heronfs_proto::index::{IndexRequest, Mutation, Outcome, Query, Reply, check_request_size};
+use heronfs_proto::index::{IndexRequest, LockId, Mutation, Outcome, Query, Reply, check_request_size};
 use heronfs_proto::{BootTime, ClusterParameters, SegmentId};
 use heronfs_routing::{Group, IndexCall, Lookup, Router, RoutingError};
 use tokio::runtime::Handle;
 use tokio_util::task::{AbortOnDropHandle, TaskTracker};
 
 use crate::error::expect_reply;
+use crate::lock::LockSessions;
 use crate::progress::Progress;
 use crate::read::RenewalBatches;
 use crate::sequence::{MutateCall, SegmentCopies};
@@ -30,6 +31,7 @@ pub struct Client {
     shared: Arc<SharedState>,
     timeout: Duration,
     always_checks_quorum: bool,
+    required_lock: Option<LockId>,
 }
 
 struct SharedState {
@@ -39,6 +41,7 @@ struct SharedState {
     progress: Progress,
     exchange: CachedExchange,
     renewal_batches: RenewalBatches,
+    lock_sessions: LockSessions,
     write_state: WriteState,
     runtime: Handle,
     cleanup_tasks: TaskTracker,
@@ -89,12 +92,13 @@ impl Client {
             exchange: crate::read::create_exchange(pool.clone(), &config),
             pool,
             renewal_batches: RenewalBatches::default(),
+            lock_sessions: LockSessions::default(),
             write_state: WriteState::new(network),
             runtime: Handle::current(),
             cleanup_tasks: TaskTracker::new(),
             config,
         };
-        Ok(Self { shared: Arc::new(shared), timeout, always_checks_quorum: false })
+        Ok(Self { shared: Arc::new(shared), timeout, always_checks_quorum: false, required_lock: None })
     }
 
     /// Returns a clone whose operations fail after `timeout` without progress.
@@ -107,6 +111,11 @@ impl Client {
     /// after an outage has begun fails with [`Error::Unavailable`], not [`Error::OutcomeUnknown`].
     pub fn with_quorum_check(&self) -> Self {
         Self { always_checks_quorum: true, ..self.clone() }
+    }
+
+    /// Returns a clone whose mutations the index applies only while `required_lock` is held.
+    pub fn with_required_lock(&self, required_lock: Option<LockId>) -> Self {
+        Self { required_lock, ..self.clone() }
     }
 
     /// Returns the timeout of this handle's operations.
@@ -193,9 +202,12 @@ impl Client {
     pub(crate) async fn run_mutations(
         &self,
         group: Group,
-        mutations: Vec<Mutation>,
+        mut mutations: Vec<Mutation>,
         copies: BTreeMap<SegmentId, SegmentCopies>,
     ) -> Result<Vec<Result<Outcome>>> {
+        if let Some(lock_id) = self.required_lock {
+            mutations.insert(0, Mutation::RequireLock(lock_id));
+        }
         // A peer closes the connection on a far larger request, which would be retried in vain.
         check_request_size(mutations.len(), encode(&mutations).len())?;
         let (now, mutation_count, nonce) = (BootTime::now(), mutations.len(), rand::random());
@@ -205,7 +217,8 @@ impl Client {
         if results.len() != mutation_count {
             return Err(Error::from_unexpected_reply(results));
         }
-        Ok(results.into_iter().map(|result| result.map_err(Error::from)).collect())
+        let results = results.into_iter().skip(self.required_lock.is_some().into());
+        Ok(results.map(|result| result.map_err(Error::from)).collect())
     }
 
     /// Sends `request` once to one peer. A refusal or a failure of the peer is an error.
@@ -240,6 +253,10 @@ impl Client {
 
     pub(crate) fn renewal_batches(&self) -> &RenewalBatches {
         &self.shared.renewal_batches
+    }
+
+    pub(crate) fn lock_sessions(&self) -> &LockSessions {
+        &self.shared.lock_sessions
     }
 
     pub(crate) fn write_state(&self) -> &WriteState {

@@ -57,6 +57,7 @@ mod admin;
 mod client;
 mod config;
 mod error;
+mod lock;
 mod namespace;
 mod progress;
 mod read;
@@ -74,10 +75,11 @@ pub use heronfs_cache::{CacheStatus, SourceStatistics};
 pub use heronfs_exchange::Origin;
 pub use heronfs_net::Credential;
 pub use heronfs_proto::index::{
-    Attributes, Condition, Entry, EntryKind, NodeId, RemoveMode, VersionId,
+    Attributes, Condition, Entry, EntryKind, LockMode, NodeId, RemoveMode, VersionId,
 };
 pub use heronfs_proto::path::{Name, RemotePath};
 pub use heronfs_routing::Group;
+pub use lock::{LockLease, NodeLock};
 pub use namespace::WriteOptions;
 pub use progress::ProgressSnapshot;
 pub use read::{File, LEASE_DURATION, Lease, OpenOptions, PrivateCache, ReadStream};

@@ -3,13 +3,14 @@
 use std::marker::PhantomData;
 
 use heronfs_proto::index::{
-    DeletedVolume, Entry, HoldId, IndexError, MultipartId, Reply, VersionId, VolumeRecord,
+    DeletedVolume, Entry, HoldId, IndexError, LockId, LockMode, LockSessionId, MultipartId, NodeId, Reply, VersionId, VolumeRecord,
 };
 use heronfs_proto::path::{Name, VolumePath};
 use heronfs_proto::{Access, BlobId, FeatureLevel, Hash, PeerId, VolumeId};
 
 use crate::block_references::BlockReferences;
 use crate::children::Child;
+use crate::locks::{LockCounters, LockRecord, SessionRecord};
 use crate::name_reservations::NameReservation;
 use crate::records::{
     BlobRecord, Header, HoldRecord, IndexTime, MultipartRecord, Node, OutcomeAge, PartRecord,
@@ -255,4 +256,40 @@ pub(crate) fn name_reservation_item(
 
 pub(crate) fn feature_level() -> Key<FeatureLevel> {
     from_tag(40)
+}
+
+pub(crate) fn lock_counters() -> Key<LockCounters> {
+    from_tag(41)
+}
+
+pub(crate) fn lock_session(session_id: LockSessionId) -> Key<SessionRecord> {
+    from_tag(42).with_number(session_id.0)
+}
+
+/// The lock sessions, in the order of the ticks at which they expire.
+pub(crate) fn lock_session_queue() -> Key<(u64, LockSessionId)> {
+    from_tag(43)
+}
+
+pub(crate) fn lock_session_item(tick: u64, session_id: LockSessionId) -> Key<(u64, LockSessionId)> {
+    lock_session_queue().with_number(tick).with_number(session_id.0)
+}
+
+pub(crate) fn node_locks(node_id: NodeId) -> Key<LockRecord> {
+    from_tag(44).with_number(node_id.0)
+}
+
+/// Sorts the strongest mode first.
+pub(crate) fn node_lock(lock_id: LockId, mode: LockMode) -> Key<LockRecord> {
+    let mut key = node_locks(lock_id.node_id);
+    key.bytes.push(!(mode as u8));
+    key.with_number(lock_id.session_id.0)
+}
+
+pub(crate) fn session_locks(session_id: LockSessionId) -> Key<(NodeId, LockMode)> {
+    from_tag(45).with_number(session_id.0)
+}
+
+pub(crate) fn session_lock(lock_id: LockId) -> Key<(NodeId, LockMode)> {
+    session_locks(lock_id.session_id).with_number(lock_id.node_id.0)
 }

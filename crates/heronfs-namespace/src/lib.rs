@@ -12,6 +12,7 @@ mod files;
 mod holds;
 mod keys;
 mod listing;
+mod locks;
 mod multipart;
 mod mutations;
 mod name_reservations;

@@ -31,6 +31,10 @@ impl WritableState<'_> {
                 }
                 Ok(outcome)
             })?;
+            if matches!((mutation, &outcome), (Mutation::RequireLock(_), Err(_))) {
+                outcomes.resize(mutations.len(), outcome);
+                break;
+            }
             reply_bytes += encode(&outcome).len() as u64;
             outcomes.push(outcome);
         }
@@ -71,6 +75,11 @@ impl WritableState<'_> {
             Mutation::ReleaseName { path, reservation_id } => {
                 self.release_name(path, *reservation_id).and(DONE)
             }
+            Mutation::OpenLockSession => self.open_lock_session(owner).map(Outcome::LockSession),
+            Mutation::SetLock { lock_id, mode, sequence } => {
+                self.set_lock(owner, *lock_id, *mode, *sequence).map(Outcome::LockSet)
+            }
+            Mutation::RequireLock(lock_id) => self.require_lock(owner, *lock_id).and(DONE),
             Mutation::CreateMultipart { path, attributes } => {
                 self.create_multipart(path, attributes).map(Outcome::Multipart)
             }

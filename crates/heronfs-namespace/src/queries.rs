@@ -86,6 +86,9 @@ impl<T: Table> State<T> {
                 let statuses = blob_ids.iter().map(|&blob_id| self.get_blob_status(blob_id));
                 Reply::BlobStatuses(statuses.collect::<Result<_>>()?)
             }
+            Query::FindLockConflict { node_id, session_id, mode } => {
+                Reply::LockConflict(self.find_lock_conflict(*node_id, *session_id, *mode)?)
+            }
             Query::GetVolumeInfo => Reply::VolumeInfo(self.get_volume_info(identity)?),
             Query::ListParts { path, upload_id, start_after, limit } => {
                 Reply::Parts(self.list_parts(path, *upload_id, *start_after, *limit)?)

@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use heronfs_proto::codec::encode;
 use heronfs_proto::index::{IndexError, IndexRequest, Reply, RequestId, UploadRequest};
-use heronfs_proto::{Identity, PeerId};
+use heronfs_proto::{Access, Identity, PeerId};
 
 use crate::error::{Result, StorageError};
 use crate::keys;
@@ -93,6 +93,10 @@ impl WritableState<'_> {
                     Ok(Ok(Reply::Outcomes(state.apply_batch(identity, mutations)?)))
                 })
             }
+            IndexRequest::RenewLockSession(session_id) => self.run_atomically(|state| {
+                state.check_access(identity, Access::Read)?;
+                state.renew_lock_session(identity.key_id, *session_id).map(|()| Reply::Done)
+            }),
             IndexRequest::Abort(request_id) => {
                 self.run_once(identity.key_id, *request_id, |_| Ok(Err(IndexError::Aborted)))
             }

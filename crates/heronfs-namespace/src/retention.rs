@@ -42,6 +42,7 @@ impl<T: Table> State<T> {
             Duration::from_nanos(now.0.abs_diff(self.header.wall_time.0)) >= CLOCK_TICK;
         let clock = self.header.project_clock(now);
         Ok(!self.has_derived_records()?
+            || self.is_lock_maintenance_due(clock)?
             || deadlines.into_iter().flatten().any(|deadline| is_tick_due || deadline <= clock))
     }
 }
@@ -106,8 +107,9 @@ impl WritableState<'_> {
         Ok(())
     }
 
-    /// Expires uploads, holds, name reservations and retained versions, within the work budget.
+    /// Expires locks, uploads, holds, name reservations and retained versions, within the work budget.
     pub fn expire_records(&mut self) -> Result<()> {
+        self.expire_lock_sessions()?;
         while self.work_budget > 0
             && let Some((_, (deadline, blob_id))) = self.get_first(keys::upload_queue())?
             && deadline <= self.header.clock

@@ -4,6 +4,7 @@ mod batch;
 mod entry;
 mod error;
 mod limits;
+mod lock;
 mod mutation;
 mod node;
 mod query;
@@ -12,6 +13,7 @@ mod slice;
 pub use entry::*;
 pub use error::*;
 pub use limits::*;
+pub use lock::*;
 pub use mutation::*;
 pub use node::*;
 pub use query::*;
@@ -47,6 +49,9 @@ pub enum IndexRequest {
     /// Makes the outcome of a `Mutate` final. The reply is its [`Reply::Outcomes`] if it was
     /// applied, and otherwise [`IndexError::Aborted`], after which it is never applied.
     Abort(RequestId),
+    /// Restarts the [`LOCK_SESSION_TIMEOUT`]. A repeat is harmless, so it has no request ID. The
+    /// reply is [`Reply::Done`], or [`IndexError::LockLost`] once the session has expired.
+    RenewLockSession(LockSessionId),
 }
 
 impl IndexRequest {
@@ -253,4 +258,6 @@ pub enum Reply {
     DeletedVolume(Option<DeletedVolume>),
     /// The finalized feature level.
     FeatureLevel(crate::FeatureLevel),
+    /// The mode of a conflicting lock, if there is one.
+    LockConflict(Option<LockMode>),
 }

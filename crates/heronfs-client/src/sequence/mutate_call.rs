@@ -107,7 +107,8 @@ impl MutateCall {
     /// Returns whether this is an edit that shares chunks. Missing copies of those may never
     /// return, because the base can be discarded meanwhile, so its writer does not wait for them.
     fn has_base(&self) -> bool {
-        matches!(self.mutations[..], [Mutation::Splice { base: Some(_), .. }])
+        let ([Mutation::RequireLock(_), changes @ ..] | changes) = &self.mutations[..];
+        matches!(changes, [Mutation::Splice { base: Some(_), .. }])
     }
 
     fn start_mutation(&mut self, now: BootTime) -> Phase {

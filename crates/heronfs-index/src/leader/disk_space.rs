@@ -43,6 +43,8 @@ fn get_required_level(request: &IndexRequest) -> AcceptedWrites {
         | Mutation::DeleteVolume { .. }
         | Mutation::Revoke { .. } => AcceptedWrites::None,
         Mutation::Remove { .. } | Mutation::AbortMultipart { .. } => AcceptedWrites::Removals,
+        // Readers take locks too.
+        Mutation::OpenLockSession | Mutation::SetLock { .. } => AcceptedWrites::Removals,
         _ => AcceptedWrites::All,
     };
     match request {
@@ -50,6 +52,7 @@ fn get_required_level(request: &IndexRequest) -> AcceptedWrites {
         IndexRequest::Upload(
             UploadRequest::Abandon(_) | UploadRequest::Hold(_) | UploadRequest::Release(_),
         ) => AcceptedWrites::Removals,
+        IndexRequest::RenewLockSession(_) => AcceptedWrites::None,
         IndexRequest::Upload(_) => AcceptedWrites::All,
         IndexRequest::Mutate { mutations, .. } => {
             mutations.iter().map(get_level).max().unwrap_or_default()

@@ -2,7 +2,7 @@
 
 use serde::{Deserialize, Serialize};
 
-use super::{NodeId, VersionId};
+use super::{LockMode, NodeId, VersionId};
 use crate::path::{Name, PathError};
 use crate::{Access, BlobId};
 
@@ -81,4 +81,8 @@ pub enum IndexError {
     /// For a user without a grant, this replaces each error that shows whether a volume exists.
     #[error("permission denied: the volume does not exist, or credential {0:?} has no grant on it")]
     NoGrant(String),
+    #[error("another client has a lock of mode {0:?} on the file")]
+    Locked(LockMode),
+    #[error("the lock on the file has expired")]
+    LockLost,
 }

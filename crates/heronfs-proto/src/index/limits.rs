@@ -26,6 +26,8 @@ pub const MAX_ETAG_BYTES: usize = 48;
 pub const MAX_PENDING_UPLOADS: u64 = 1 << 18;
 /// The largest number of incomplete multipart uploads in one volume.
 pub const MAX_MULTIPART_UPLOADS: u64 = 1 << 14;
+/// The largest total number of locks and lock sessions in one volume.
+pub const MAX_LOCK_RECORDS: u64 = 1 << 20;
 /// The largest number of users in the access list of one volume.
 pub const MAX_GRANTS: usize = 2048;
 /// The largest number of revoked credential names.
@@ -46,6 +48,12 @@ pub const UPLOAD_KEEP_ALIVE_INTERVAL: Duration = Duration::from_secs(60);
 pub const DIRECTORY_LEASE_DURATION: Duration = Duration::from_millis(20);
 /// Another client can take a reserved name after this long without a renewal.
 pub const NAME_RESERVATION_TIMEOUT: Duration = Duration::from_secs(60);
+/// A lock session and its locks end after this long without a renewal.
+pub const LOCK_SESSION_TIMEOUT: Duration = Duration::from_secs(30);
+/// A client relies on its locks for this long after it sent a successful renewal.
+pub const LOCK_LEASE_DURATION: Duration = Duration::from_secs(20);
+/// The interval at which a client renews a session that has locks.
+pub const LOCK_RENEWAL_INTERVAL: Duration = Duration::from_secs(5);
 /// A multipart upload is aborted after this long without a new part.
 pub const MULTIPART_TIMEOUT: Duration = Duration::from_secs(7 * 86_400);
 /// How long a new volume retains replaced and deleted versions.

@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 
-use super::{Attributes, BlobSlice, ChunkHashes, DeletedVolume, Entry, VersionId, VolumeRecord};
+use super::{Attributes, BlobSlice, ChunkHashes, DeletedVolume, Entry, LockId, LockMode, LockSessionId, VersionId, VolumeRecord};
 use crate::path::{Name, VolumePath};
 use crate::{Access, Contact, Hash, VolumeId};
 
@@ -187,6 +187,15 @@ pub enum Mutation {
     ReserveName { path: VolumePath, condition: Condition, reservation_id: ReservationId },
     /// Ends the reservation `reservation_id` of `path`. If it has ended, the error is `AlreadyExists`.
     ReleaseName { path: VolumePath, reservation_id: ReservationId },
+
+    /// Starts a session that only the caller's key can use. The outcome is [`Outcome::LockSession`].
+    OpenLockSession,
+    /// Takes or converts a lock, or releases it if `mode` is `None`, and renews its session. The
+    /// outcome is [`Outcome::LockSet`], and a conflict is the error `Locked`. `sequence` increases
+    /// within a session, so that a delayed request cannot weaken a later lock.
+    SetLock { lock_id: LockId, mode: Option<LockMode>, sequence: u64 },
+    /// Fails with `LockLost` unless the lock is held. If it fails, so does the rest of the batch.
+    RequireLock(LockId),
 }
 
 /// The successful result of a [`Mutation`].
@@ -209,4 +218,8 @@ pub enum Outcome {
     Volume(VolumeRecord),
     /// The volume is closed.
     Closed(DeletedVolume),
+    /// A new lock session.
+    LockSession(LockSessionId),
+    /// The lock has the requested mode. This is the node's current version, unless it was removed.
+    LockSet(Option<VersionId>),
 }

@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 
-use super::{ChunkHashes, Entry, MultipartId, NodeId, UnixTime, VersionId};
+use super::{ChunkHashes, Entry, LockMode, LockSessionId, MultipartId, NodeId, UnixTime, VersionId};
 use crate::path::{Name, VolumePath};
 use crate::{Access, BlobId, Capability, Contact, VolumeId};
 
@@ -80,6 +80,9 @@ pub enum Query {
     GetLastDeletedVolume(Name),
     /// Root group: `FeatureLevel`.
     GetFeatureLevel,
+
+    /// `LockConflict`: a lock on `node_id` that excludes `mode` and is not of `session_id`.
+    FindLockConflict { node_id: NodeId, session_id: Option<LockSessionId>, mode: LockMode },
 }
 
 /// Part of a sorted list.
