@@ -8,7 +8,9 @@ use heronfs_cache::CachedExchange;
 use heronfs_net::{CallDriver, ControlPool, Credential, Network};
 use heronfs_proto::codec::encode;
 use heronfs_proto::control::{Answer, CallError, Request, Response, Subject, Target};
-use heronfs_proto::index::{IndexRequest, LockId, Mutation, Outcome, Query, Reply, check_request_size};
+use heronfs_proto::index::{
+    IndexRequest, LockId, Mutation, Outcome, Query, Reply, check_request_size,
+};
 use heronfs_proto::{BootTime, ClusterParameters, SegmentId};
 use heronfs_routing::{Group, IndexCall, Lookup, Router, RoutingError};
 use tokio::runtime::Handle;
@@ -98,7 +100,12 @@ impl Client {
             cleanup_tasks: TaskTracker::new(),
             config,
         };
-        Ok(Self { shared: Arc::new(shared), timeout, always_checks_quorum: false, required_lock: None })
+        Ok(Self {
+            shared: Arc::new(shared),
+            timeout,
+            always_checks_quorum: false,
+            required_lock: None,
+        })
     }
 
     /// Returns a clone whose operations fail after `timeout` without progress.

@@ -7,15 +7,18 @@ use std::sync::Arc;
 
 use fuser::{
     AccessFlags, CopyFileRangeFlags, Errno, FallocateFlags, FileHandle, FileType, Filesystem,
-    INodeNo, InitFlags, KernelConfig, LockOwner, Mode, OpenFlags, Owner, RenameFlags, ReplyAttr,
-    ReplyCopyFileRange, ReplyCreate, ReplyData, ReplyDirectory, ReplyEmpty, ReplyEntry, ReplyOpen,
-    ReplyStatfs, ReplyWrite, Request, RequestId, SecurityContext, SetAttr, WriteFlags,
+    INodeNo, InitFlags, KernelConfig, LockOwner, LockType, Mode, OpenFlags, Owner, RenameFlags,
+    ReplyAttr, ReplyCopyFileRange, ReplyCreate, ReplyData, ReplyDirectory, ReplyEmpty, ReplyEntry,
+    ReplyLock, ReplyOpen, ReplyStatfs, ReplyWrite, Request, RequestId, SecurityContext, SetAttr,
+    WriteFlags,
 };
 use heronfs_client::RemoveMode;
 use rustix::fs::OFlags;
 
 use crate::dispatcher::Dispatcher;
 use crate::draft::Caller;
+use crate::lock_requests::LockArguments;
+use crate::lock_table::Holder;
 use crate::operations::{Descriptor, FileSystem, RequestedName};
 use crate::replies::Reply;
 
@@ -40,7 +43,6 @@ fn convert_handle(inode: INodeNo, handle: FileHandle) -> Descriptor {
     Descriptor { inode_number: inode.0, handle_id: handle.0 }
 }
 
-/// Locks are not implemented here, so the kernel keeps them, local to the mount.
 impl Filesystem for Dispatcher {
     fn init(&mut self, _: &Request, config: &mut KernelConfig) -> io::Result<()> {
         for capability in [
@@ -48,6 +50,7 @@ impl Filesystem for Dispatcher {
             // A `read` from the page cache then needs valid attributes, and so a lease.
             InitFlags::FUSE_AUTO_INVAL_DATA,
             InitFlags::FUSE_PARALLEL_DIROPS,
+            InitFlags::FUSE_POSIX_LOCKS | InitFlags::FUSE_FLOCK_LOCKS,
             InitFlags::FUSE_DIRECT_IO_ALLOW_MMAP,
         ] {
             if config.add_capabilities(capability).is_err() {
@@ -228,7 +231,7 @@ impl Filesystem for Dispatcher {
         // Only direct I/O names a lock owner. For a page fault, `EINTR` would become `SIGBUS`.
         let (range, is_page_read) = (offset..offset + u64::from(length), lock_owner.is_none());
         let read = async move |fs: Arc<FileSystem>| {
-            fs.read_file(convert_handle(inode, handle), range, is_page_read).await
+            fs.read_file(convert_handle(inode, handle), range, lock_owner).await
         };
         match is_page_read {
             true => self.dispatch_change(request, reply, read),
@@ -336,6 +339,57 @@ impl Filesystem for Dispatcher {
     ) {
         let file = convert_handle(inode, handle);
         self.dispatch_change(request, reply, async move |fs| fs.release_file(file).await);
+    }
+
+    fn getlk(
+        &self,
+        request: &Request,
+        inode: INodeNo,
+        handle: FileHandle,
+        owner: LockOwner,
+        start: u64,
+        end: u64,
+        lock_type: LockType,
+        reply: ReplyLock,
+    ) {
+        let (file, holder) = (convert_handle(inode, handle), Holder::Record(owner.0));
+        let lock = LockArguments { file, holder, range: start..=end, lock_type, process_id: 0 };
+        self.test_lock(request, lock, reply);
+    }
+
+    fn setlk(
+        &self,
+        request: &Request,
+        inode: INodeNo,
+        handle: FileHandle,
+        owner: LockOwner,
+        start: u64,
+        end: u64,
+        lock_type: LockType,
+        process_id: u32,
+        is_blocking: bool,
+        reply: ReplyEmpty,
+    ) {
+        let (file, holder) = (convert_handle(inode, handle), Holder::Record(owner.0));
+        let lock = LockArguments { file, holder, range: start..=end, lock_type, process_id };
+        self.set_lock(request, lock, is_blocking, reply);
+    }
+
+    fn flock(
+        &self,
+        request: &Request,
+        inode: INodeNo,
+        handle: FileHandle,
+        owner: LockOwner,
+        lock_type: LockType,
+        process_id: u32,
+        is_blocking: bool,
+        reply: ReplyEmpty,
+    ) {
+        let (file, range) = (convert_handle(inode, handle), 0..=i64::MAX.cast_unsigned());
+        let lock =
+            LockArguments { file, holder: Holder::Flock(owner.0), range, lock_type, process_id };
+        self.set_lock(request, lock, is_blocking, reply);
     }
 
     fn opendir(&self, request: &Request, inode: INodeNo, _: OpenFlags, reply: ReplyOpen) {

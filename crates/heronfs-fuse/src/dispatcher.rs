@@ -13,6 +13,7 @@ use tokio::sync::Notify;
 
 use crate::busy_poll::BusyPoller;
 use crate::errno::Result;
+use crate::interruption::Interruption;
 use crate::operations::FileSystem;
 use crate::processes::has_pending_signal;
 use crate::replies::Reply;
@@ -24,6 +25,42 @@ const CHANGE_SIGNALS: &[Signal] = &[Signal::KILL];
 const QUERY_SIGNALS: &[Signal] = &[Signal::KILL, Signal::INT, Signal::TERM, Signal::QUIT];
 /// The kernel reports only the first signal to a waiting thread, so the later ones are polled.
 const SIGNAL_POLL_INTERVAL: Duration = Duration::from_millis(200);
+/// Programs do not expect `EINTR` from a lock without a conflict, which usually takes less than this.
+const MIN_INTERRUPTED_WAIT: Duration = Duration::from_millis(100);
+
+/// Which signals release the caller of a request with `EINTR`.
+struct InterruptPolicy {
+    /// `None` stands for every signal.
+    signals: Option<&'static [Signal]>,
+    /// Present if the operation must have no effect after `EINTR`.
+    interruption: Option<Interruption>,
+}
+
+impl From<&'static [Signal]> for InterruptPolicy {
+    fn from(signals: &'static [Signal]) -> Self {
+        Self { signals: Some(signals), interruption: None }
+    }
+}
+
+impl InterruptPolicy {
+    /// Returns when `thread_id`, whose first signal `interrupt` reports, is to receive `EINTR`.
+    async fn wait_for_signal(self, thread_id: u32, interrupt: &Notify) {
+        let started_at = tokio::time::Instant::now();
+        interrupt.notified().await;
+        match self.signals {
+            Some(signals) => loop {
+                tokio::time::sleep(SIGNAL_POLL_INTERVAL).await;
+                if has_pending_signal(thread_id, signals) {
+                    break;
+                }
+            },
+            None => tokio::time::sleep_until(started_at + MIN_INTERRUPTED_WAIT).await,
+        }
+        if self.interruption.is_some_and(|interruption| !interruption.try_interrupt()) {
+            std::future::pending().await
+        }
+    }
+}
 
 /// The receiver of the kernel's requests. `adapter.rs` has its handlers.
 pub(crate) struct Dispatcher {
@@ -49,7 +86,7 @@ impl Dispatcher {
         reply: impl Reply<T>,
         operation: impl FnOnce(Arc<FileSystem>) -> F,
     ) {
-        self.dispatch(request, reply, QUERY_SIGNALS, operation);
+        self.dispatch(request, reply, QUERY_SIGNALS.into(), operation);
     }
 
     /// Runs `operation`, whose caller must not see `EINTR`, and sends its result.
@@ -62,24 +99,39 @@ impl Dispatcher {
         reply: impl Reply<T>,
         operation: impl FnOnce(Arc<FileSystem>) -> F,
     ) {
-        self.dispatch(request, reply, CHANGE_SIGNALS, operation);
+        self.dispatch(request, reply, CHANGE_SIGNALS.into(), operation);
+    }
+
+    /// Runs `operation`, which takes a lock. If `is_blocking`, every signal interrupts it.
+    pub(crate) fn dispatch_lock<F: Future<Output = Result<()>> + Send + 'static>(
+        &self,
+        request: &Request,
+        reply: impl Reply<()>,
+        is_blocking: bool,
+        operation: impl FnOnce(Arc<FileSystem>, Interruption) -> F,
+    ) {
+        let (signals, interruption) =
+            ((!is_blocking).then_some(CHANGE_SIGNALS), Interruption::default());
+        let policy = InterruptPolicy { signals, interruption: Some(interruption.clone()) };
+        self.dispatch(request, reply, policy, |file_system| operation(file_system, interruption));
     }
 
     /// Runs `operation` on this thread until it first waits, and from then on as a task. A request
     /// that needs no network call is so answered without a thread switch.
     ///
-    /// One of `signals` releases the caller with `EINTR`. The operation always runs to its end.
+    /// A signal of `policy` releases the caller with `EINTR`. The operation always runs to its end.
     fn dispatch<T: Send + 'static, R: Reply<T>, F: Future<Output = Result<T>> + Send + 'static>(
         &self,
         request: &Request,
         reply: R,
-        signals: &'static [Signal],
+        policy: InterruptPolicy,
         operation: impl FnOnce(Arc<FileSystem>) -> F,
     ) {
         let _runtime_guard = self.runtime.enter();
         let mut operation = Box::pin(operation(self.file_system.clone()));
         let poll_once = || operation.as_mut().poll(&mut Context::from_waker(Waker::noop()));
-        if let (Poll::Ready(result), is_back_to_back) = self.poller.run_operation(poll_once) {
+        let run_step = || self.file_system.session_threads.run_first_step(poll_once);
+        if let (Poll::Ready(result), is_back_to_back) = self.poller.run_operation(run_step) {
             reply.send_result(result);
             return self.poller.wait_for_request(is_back_to_back);
         }
@@ -87,19 +139,10 @@ impl Dispatcher {
         let (interrupts, file_system) = (self.interrupts.clone(), self.file_system.clone());
         let interrupt = interrupts.lock().entry(request_id).or_default().clone();
         self.runtime.spawn(async move {
-            let wait_for_signal = async {
-                interrupt.notified().await;
-                loop {
-                    tokio::time::sleep(SIGNAL_POLL_INTERVAL).await;
-                    if has_pending_signal(thread_id, signals) {
-                        break;
-                    }
-                }
-            };
             tokio::select! {
                 biased;
                 result = &mut operation => reply.send_result(result),
-                () = wait_for_signal => {
+                () = policy.wait_for_signal(thread_id, &interrupt) => {
                     reply.send_result(Err(Errno::EINTR));
                     if let Ok(output) = operation.await {
                         R::discard_output(file_system, output);

@@ -4,8 +4,8 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
-use fuser::Errno;
-use heronfs_client::{Entry, File, Name, NameReservation, RemotePath};
+use fuser::{Errno, LockOwner};
+use heronfs_client::{Entry, File, LockLease, Name, NameReservation, RemotePath};
 use heronfs_proto::BootTime;
 use heronfs_proto::index::UnixTime;
 use parking_lot::{Mutex, MutexGuard};
@@ -14,6 +14,7 @@ use crate::draft::{Draft, DraftKind, Writers};
 use crate::draft_content::DraftContent;
 use crate::errno::Result;
 use crate::inode_table::Location;
+use crate::lock_table::{Holder, Lock};
 
 pub(crate) struct Inode {
     pub number: u64,
@@ -49,6 +50,10 @@ pub(crate) struct InodeState {
     pub is_unlinked: bool,
     /// No lookup returns it: it was never committed, or has appended to a replacement.
     pub is_detached: bool,
+    /// The grant of a lock has found that another client has removed it.
+    pub is_removed: bool,
+    /// The mount's index lock on the node. I/O needs its lease, and a commit requires it.
+    pub lock_lease: Option<LockLease>,
     /// The error of the last commit, until an `fsync` reports it. A shell discards that of a `close`.
     pub sync_error: Option<Errno>,
     /// `ctime`, which never decreases.
@@ -82,8 +87,41 @@ pub(crate) struct Handle {
     pub has_read_draft: bool,
     /// Bytes that it returned were moved or discarded, so its reads fail.
     pub is_stale: bool,
-    /// The error of a commit that may have included its writes.
+    /// The error of a commit that may have included its writes, or of the expiry of its lock.
     pub commit_error: Option<Errno>,
+    /// It has read, or has written at an offset.
+    pub has_accessed: bool,
+    /// The descriptor table of the last such access that named one.
+    pub accessor: Option<LockOwner>,
+    /// It reads through the page cache, or has loaded a page.
+    pub uses_pages: bool,
+    pub lock_use: LockUse,
+    /// Another handle's lock has moved the inode past a version that this one may have accessed.
+    /// Its reads and edits fail until it is granted a lock too.
+    pub is_outdated: bool,
+}
+
+/// The furthest that any lock request of a handle has come.
+#[derive(Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord)]
+pub(crate) enum LockUse {
+    #[default]
+    None,
+    Requested,
+    Granted,
+}
+
+impl Handle {
+    pub(crate) fn record_access(&mut self, accessor: Option<LockOwner>) {
+        (self.has_accessed, self.accessor) = (true, accessor.or(self.accessor));
+    }
+
+    pub(crate) fn record_lock_use(&mut self, lock_use: LockUse) {
+        self.lock_use = self.lock_use.max(lock_use);
+    }
+
+    fn refuses_reads(&self) -> bool {
+        self.is_stale || self.is_outdated || self.commit_error.is_some()
+    }
 }
 
 /// What the kernel may have of an inode in its page cache.
@@ -114,6 +152,8 @@ impl Inode {
             is_held: false,
             is_unlinked: false,
             is_detached: false,
+            is_removed: false,
+            lock_lease: None,
             sync_error: None,
             handles: BTreeMap::new(),
             writers: Writers::default(),
@@ -237,7 +277,54 @@ impl InodeState {
 
     /// Like [`Self::get_handle`], for a read.
     pub(crate) fn get_reading_handle(&mut self, handle_id: u64) -> Result<&mut Handle> {
-        Some(self.get_handle(handle_id)?).filter(|handle| !handle.is_stale).ok_or(Errno::ESTALE)
+        Some(self.get_handle(handle_id)?).filter(|it| !it.refuses_reads()).ok_or(Errno::ESTALE)
+    }
+
+    /// Like [`Self::get_handle`], for a change that depends on the version.
+    pub(crate) fn get_editing_handle(&mut self, handle_id: u64) -> Result<&mut Handle> {
+        Some(self.get_handle(handle_id)?).filter(|it| !it.is_outdated).ok_or(Errno::ESTALE)
+    }
+
+    /// Returns the handle of `lock`, and for a POSIX lock the others that its process has accessed.
+    pub(crate) fn iter_covered_handles(
+        &mut self,
+        lock: &Lock,
+    ) -> impl Iterator<Item = &mut Handle> {
+        self.handles.iter_mut().filter_map(|(&handle_id, handle)| {
+            let accessor = handle.accessor.map(|owner| Holder::Record(owner.0));
+            (handle_id == lock.handle_id || accessor == Some(lock.holder)).then_some(handle)
+        })
+    }
+
+    /// Lets the handles that `lock` covers continue in the known version.
+    pub(crate) fn record_grant(&mut self, lock: &Lock) {
+        for handle in self.iter_covered_handles(lock) {
+            handle.record_lock_use(LockUse::Granted);
+            handle.is_outdated = false;
+        }
+    }
+
+    /// Marks the handles that may have accessed the known version.
+    pub(crate) fn mark_handles_outdated(&mut self) {
+        let has_pages = self.pages.served_bytes > 0;
+        for handle in self.handles.values_mut() {
+            handle.is_outdated |= handle.has_accessed || (has_pages && handle.is_readable);
+        }
+    }
+
+    /// Returns whether a new page could reach a mapping that has seen an earlier version and that
+    /// no lock protects.
+    pub(crate) fn has_outdated_page_reader(&self) -> bool {
+        let mut outdated = self.handles.values().filter(|handle| handle.is_outdated);
+        outdated.any(|handle| handle.uses_pages && handle.lock_use == LockUse::None)
+    }
+
+    pub(crate) fn is_open(&self) -> bool {
+        !self.handles.is_empty() || self.draft.is_some()
+    }
+
+    pub(crate) fn can_be_looked_up(&self) -> bool {
+        !self.is_detached && !self.is_unlinked && !self.is_removed
     }
 
     pub(crate) fn has_readers(&self) -> bool {
@@ -263,6 +350,6 @@ impl InodeState {
     pub(crate) fn has_stable_attributes(&self) -> bool {
         !self.entry.is_directory()
             && self.draft.is_none()
-            && !self.handles.values().any(|handle| handle.is_writer || handle.is_stale)
+            && !self.handles.values().any(|handle| handle.is_writer || handle.refuses_reads())
     }
 }

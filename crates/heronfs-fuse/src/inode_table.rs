@@ -1,9 +1,9 @@
 //! The inodes that the kernel knows, by number, by node and by name.
 //!
 //! Another client's replacement of a file gets an inode of its own, so the page cache never mixes
-//! versions. Every other change keeps the inode, and with it the file locks.
+//! versions. Only the grant of a file lock moves an inode to such a replacement.
 
-use std::collections::{BTreeMap, HashMap};
+use std::collections::{BTreeMap, BTreeSet, HashMap};
 use std::sync::Arc;
 
 use fuser::Errno;
@@ -53,6 +53,8 @@ pub(crate) struct InodeTable {
     records: HashMap<u64, InodeRecord>,
     /// A record outlasts its inode if the number cannot be derived from the entry.
     nodes: HashMap<(Name, NodeId), NodeRecord>,
+    /// The numbers of the inodes that share a node with the one in `nodes`.
+    displaced: BTreeSet<(NodeId, u64)>,
     names: HashMap<Location, u64>,
     /// The files that await their first commit.
     new_files: BTreeMap<Location, Arc<Inode>>,
@@ -116,8 +118,7 @@ impl InodeTable {
         validated_at: BootTime,
     ) -> Arc<Inode> {
         let inode_number = self.find_unused_number(self.predict_number(volume, &entry));
-        let node = NodeRecord { inode_number, append_base: entry.node_state().append_base };
-        self.nodes.insert((volume.clone(), entry.node_id()), node);
+        self.set_node_record(volume, &entry, inode_number);
         Inode::new(inode_number, volume.clone(), entry, validated_at)
     }
 
@@ -149,8 +150,44 @@ impl InodeTable {
         let key = (inode.volume.clone(), entry.node_id());
         let append_base = entry.node_state().append_base;
         if self.nodes.get(&key).is_none_or(|node| node.append_base < append_base) {
-            self.nodes.insert(key, NodeRecord { inode_number: inode.number, append_base });
+            self.set_node_record(&inode.volume, entry, inode.number);
+        } else if self.nodes[&key].inode_number != inode.number {
+            self.record_displacement(entry.node_id(), inode.number);
         }
+    }
+
+    /// Makes `inode`, which has the current version, the result of lookups of its node.
+    pub(crate) fn prefer_inode(&mut self, inode: &Inode) {
+        let state = inode.lock_state();
+        if state.can_be_looked_up() && !state.has_outdated_page_reader() {
+            self.set_node_record(&inode.volume, &state.entry, inode.number);
+        }
+    }
+
+    fn set_node_record(&mut self, volume: &Name, entry: &Entry, inode_number: u64) {
+        let node = NodeRecord { inode_number, append_base: entry.node_state().append_base };
+        let previous = self.nodes.insert((volume.clone(), entry.node_id()), node);
+        if let Some(previous) = previous.filter(|node| node.inode_number != inode_number) {
+            self.record_displacement(entry.node_id(), previous.inode_number);
+        }
+    }
+
+    fn record_displacement(&mut self, node_id: NodeId, number: u64) {
+        if self.records.contains_key(&number) {
+            self.displaced.insert((node_id, number));
+        }
+    }
+
+    /// Returns `inode` and the other inodes of its node that are open, possibly with repeats.
+    pub(crate) fn list_inodes_of_node(&self, inode: &Arc<Inode>) -> Vec<Arc<Inode>> {
+        let node_id = inode.lock_state().entry.node_id();
+        let displaced = self.displaced.range((node_id, 0)..=(node_id, u64::MAX));
+        let current = self.nodes.get(&(inode.volume.clone(), node_id));
+        let numbers = displaced.map(|&(_, number)| number).chain(current.map(|it| it.inode_number));
+        let mut inodes = Vec::from_iter(numbers.filter_map(|number| self.get_inode(number).ok()));
+        inodes.retain(|other| other.volume == inode.volume && other.lock_state().is_open());
+        inodes.push(inode.clone());
+        inodes
     }
 
     /// Ensures that no lookup of `node_id` returns `inode`.
@@ -226,6 +263,7 @@ impl InodeTable {
         self.remove_name(number);
         self.records.remove(&number);
         let state = inode.lock_state();
+        self.displaced.remove(&(state.entry.node_id(), number));
         let derived_number =
             derive_inode_number(&inode.volume, state.entry.node_state().append_base);
         if state.is_unlinked || number == derived_number || self.nodes.len() > MAX_REMEMBERED_NODES

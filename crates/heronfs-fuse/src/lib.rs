@@ -12,11 +12,15 @@ mod draft_content;
 mod errno;
 mod inode;
 mod inode_table;
+mod interruption;
 mod listed_entries;
+mod lock_requests;
+mod lock_table;
 mod operations;
 mod processes;
 mod recovery;
 mod replies;
+mod session_threads;
 mod spool;
 mod thread_lookups;
 mod watchdog;
@@ -85,7 +89,10 @@ pub async fn serve_mount(
     let mut command =
         file_system.watchdog.build_command(session.as_fd(), &options.watchdog_arguments)?;
     let watchdog = command.spawn()?;
-    let supervision = supervise_watchdog(command, watchdog, || file_system.resend_page_deadlines());
+    let supervision = supervise_watchdog(command, watchdog, || {
+        file_system.watchdog.repeat_pending_drops();
+        file_system.resend_page_deadlines();
+    });
     // On a single core, polling would only delay the program that sends the next request.
     if std::thread::available_parallelism().is_ok_and(|core_count| core_count.get() > 1) {
         let device = session.as_fd().try_clone_to_owned()?;

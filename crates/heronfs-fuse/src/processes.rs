@@ -23,6 +23,12 @@ pub(crate) fn has_pending_signal(thread_id: u32, signals: &[Signal]) -> bool {
     signals.iter().any(|signal| pending >> (signal.as_raw() - 1) & 1 == 1)
 }
 
+/// Returns whether the daemon's own thread `thread_id` is running, or waits only for a core or a page.
+pub(crate) fn is_runnable(thread_id: u32) -> bool {
+    let stat = fs::read_to_string(format!("/proc/self/task/{thread_id}/stat")).unwrap_or_default();
+    stat.rsplit_once(") ").is_some_and(|(_, fields)| fields.starts_with(['R', 'D']))
+}
+
 /// Returns the ID of the process of `thread_id`, or `None` if `/proc` cannot tell.
 pub(crate) fn read_process_id(thread_id: u32) -> Option<u32> {
     // This succeeds only for the main thread of a process, and is much faster than `/proc`.

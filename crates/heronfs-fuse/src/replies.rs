@@ -6,13 +6,15 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use fuser::{
-    FileAttr, FileHandle, FileType, FopenFlags, Generation, INodeNo, ReplyAttr, ReplyCopyFileRange,
-    ReplyCreate, ReplyData, ReplyDirectory, ReplyEmpty, ReplyEntry, ReplyOpen, ReplyStatfs,
-    ReplyWrite,
+    FileAttr, FileHandle, FileType, FopenFlags, Generation, INodeNo, LockType, ReplyAttr,
+    ReplyCopyFileRange, ReplyCreate, ReplyData, ReplyDirectory, ReplyEmpty, ReplyEntry, ReplyLock,
+    ReplyOpen, ReplyStatfs, ReplyWrite,
 };
+use heronfs_client::LockMode;
 use heronfs_proto::path::MAX_NAME_BYTES;
 
 use crate::errno::Result;
+use crate::lock_table::Lock;
 use crate::operations::{Descriptor, FileSystem};
 
 /// Requests name a volume by its name, so this one cannot lead to another directory. No other name
@@ -171,6 +173,16 @@ impl Reply<()> for ReplyEmpty {
     fn send_result(self, result: Result<()>) {
         unwrap_or_reply!(self, result);
         self.ok();
+    }
+}
+
+impl Reply<Option<Lock>> for ReplyLock {
+    fn send_result(self, result: Result<Option<Lock>>) {
+        let Some(Lock { range, mode, process_id, .. }) = unwrap_or_reply!(self, result) else {
+            return self.locked(0, 0, LockType::Unlock, 0);
+        };
+        let lock_type = if mode == LockMode::Exclusive { LockType::Write } else { LockType::Read };
+        self.locked(range.start, range.end - 1, lock_type, process_id);
     }
 }
 

@@ -3,7 +3,8 @@
 use std::marker::PhantomData;
 
 use heronfs_proto::index::{
-    DeletedVolume, Entry, HoldId, IndexError, LockId, LockMode, LockSessionId, MultipartId, NodeId, Reply, VersionId, VolumeRecord,
+    DeletedVolume, Entry, HoldId, IndexError, LockId, LockMode, LockSessionId, MultipartId, NodeId,
+    Reply, VersionId, VolumeRecord,
 };
 use heronfs_proto::path::{Name, VolumePath};
 use heronfs_proto::{Access, BlobId, FeatureLevel, Hash, PeerId, VolumeId};

@@ -55,6 +55,13 @@ impl NodeLock {
         Some(LockLease { session, node_id: self.node_id })
     }
 
+    /// Makes an expired lock one that is not held.
+    pub fn clear_if_lost(&mut self) {
+        if self.session.take_if(|session| session.is_lost()).is_some() {
+            (self.mode, self.is_uncertain) = (None, false);
+        }
+    }
+
     /// Takes, converts or releases the lock, and returns the current version of the node, unless
     /// that was removed. It does not wait: a conflict is [`IndexError::Locked`].
     ///
@@ -98,7 +105,9 @@ impl NodeLock {
         let session_id = self.session.as_ref().map(|session| session.id);
         let query = Query::FindLockConflict { node_id: self.node_id, session_id, mode };
         let (client, volume) = (client.clone(), self.volume.clone());
-        async move { expect_reply!(client.query(&volume, query).await?, Reply::LockConflict(mode) => mode) }
+        async move {
+            expect_reply!(client.query(&volume, query).await?, Reply::LockConflict(mode) => mode)
+        }
     }
 }
 

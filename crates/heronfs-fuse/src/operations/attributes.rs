@@ -58,6 +58,7 @@ impl FileSystem {
         }
         if let Some(handle_id) = reader_id {
             validation?;
+            self.validate_lock(&inode).await?;
             inode.lock_state().get_reading_handle(handle_id)?;
         }
         Ok(reply)
@@ -193,7 +194,7 @@ impl FileSystem {
             crtime: state.entry.created.into(),
             kind: get_file_type(&state.entry),
             perm: (mode & 0o7777) as u16,
-            nlink: u32::from(!state.is_unlinked),
+            nlink: u32::from(!state.is_unlinked && !state.is_removed),
             blksize: if size < LARGE_FILE_BYTES {
                 PREFERRED_IO_BYTES
             } else {

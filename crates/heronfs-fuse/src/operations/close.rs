@@ -8,6 +8,7 @@ use super::{Descriptor, FileSystem};
 use crate::draft::Caller;
 use crate::errno::Result;
 use crate::inode::{Inode, InodeState};
+use crate::lock_table::{Holder, WHOLE_FILE};
 use crate::processes::Opener;
 
 /// Returns whether a `close` of `handle_id` by `caller` must acknowledge writes.
@@ -37,9 +38,9 @@ fn is_abandoned(state: &InodeState) -> bool {
 }
 
 impl FileSystem {
-    /// Serves each `close` of a descriptor, also of a duplicate.
+    /// Serves each `close` of a descriptor, also of a duplicate. It ends the caller's POSIX locks.
     pub(crate) async fn flush_file(
-        &self,
+        self: &Arc<Self>,
         Descriptor { inode_number, handle_id }: Descriptor,
         caller: Caller,
     ) -> Result<()> {
@@ -61,7 +62,9 @@ impl FileSystem {
             has_writes_of(state, handle_id, caller)
                 || (!may_have_duplicate && find_only_opener(state, handle_id).is_some())
         };
-        self.commit_if(&inode, is_due).await?;
+        let result = self.commit_if(&inode, is_due).await;
+        let holder = Holder::Record(caller.lock_owner.0);
+        result.and(self.release_locks(&inode, WHOLE_FILE, |lock| lock.holder == holder).await)?;
         inode.lock_state().get_handle(handle_id).map(drop)
     }
 
@@ -78,10 +81,11 @@ impl FileSystem {
 
     /// Follows the last `close` and the last `munmap` of a handle, which do not wait for it.
     pub(crate) async fn release_file(
-        &self,
+        self: &Arc<Self>,
         Descriptor { inode_number, handle_id }: Descriptor,
     ) -> Result<()> {
         let (inode, _commit_token) = (self.get_inode(inode_number)?, self.commits.token());
+        let release = self.release_locks(&inode, WHOLE_FILE, |lock| lock.handle_id == handle_id);
         let handle = {
             let mut state = inode.lock_state();
             let handle = state.handles.remove(&handle_id);
@@ -99,10 +103,11 @@ impl FileSystem {
             }
             handle
         };
+        let result = release.await;
         if handle.is_some_and(|handle| handle.is_writer) {
             self.commit_if(&inode, is_abandoned).await?;
         }
-        Ok(())
+        result
     }
 
     /// Commits if `is_due`, also after any commit in progress.
@@ -137,5 +142,6 @@ impl FileSystem {
                 self.fail_draft(&mut locked, error).await;
             }
         }
+        self.release_all_locks().await;
     }
 }

@@ -3,7 +3,9 @@
 use std::time::Duration;
 
 use fuser::Errno;
-use heronfs_client::{Attributes, Condition, Entry, Error, ErrorKind, RemotePath, WriteOptions};
+use heronfs_client::{
+    Attributes, Client, Condition, Entry, Error, ErrorKind, LockLease, RemotePath, WriteOptions,
+};
 use heronfs_proto::BootTime;
 use heronfs_proto::index::{IndexError, Query};
 
@@ -81,12 +83,14 @@ impl FileSystem {
         locked: &mut LockedInode<'_>,
         draft: &Draft,
     ) -> Result<Publication, Error> {
+        let lock_id = locked.lock_state().lock_lease.as_ref().map(LockLease::lock_id);
+        let client = &self.client.with_required_lock(lock_id);
         loop {
             let (inode, path) = (locked.inode, locked.inode.get_path());
             let creation = inode.lock_state().creation.clone();
             let content = locked.content.as_mut().expect("a draft has content");
             if draft.kind == DraftKind::Append && creation.is_none() {
-                return self.append_content(&path, content, draft).await;
+                return Self::append_content(client, &path, content, draft).await;
             }
             let options = build_options(&inode.lock_state(), draft, content);
             let started_at = BootTime::now();
@@ -94,7 +98,9 @@ impl FileSystem {
                 Condition::Version(version) | Condition::AppendTo(version) => Some(version),
                 _ => None,
             };
-            let conflict = match self.commit_content(&path, content, draft.length, options).await {
+            let conflict = match Self::commit_content(client, &path, content, draft.length, options)
+                .await
+            {
                 Err(Error::Index(IndexError::NoSuchNode(_)))
                     if !draft.has_writes && creation.is_none() =>
                 {
@@ -128,7 +134,7 @@ impl FileSystem {
                 self.set_version(locked, current, requested_at);
             } else if draft.kind == DraftKind::Append {
                 let node_path = RemotePath::from_node(path.volume, current.node_id());
-                return self.append_content(&node_path, content, draft).await;
+                return Self::append_content(client, &node_path, content, draft).await;
             } else if !draft.has_writes && !is_appended {
                 return Ok(Publication::Superseded);
             } else {
@@ -140,7 +146,7 @@ impl FileSystem {
     /// Uploads a second time if the first upload has expired, or if its streamed or shared chunks
     /// have lost their holders meanwhile.
     async fn commit_content(
-        &self,
+        client: &Client,
         path: &RemotePath,
         content: &mut DraftContent,
         length: u64,
@@ -150,17 +156,17 @@ impl FileSystem {
         loop {
             let has_streamed_chunks = content.has_streamed_chunks();
             let result = match content.store_content(length).await {
-                Ok(stored) => self.client.commit(path, stored, options.clone()).await,
+                Ok(stored) => client.commit(path, stored, options.clone()).await,
                 Err(error) => Err(error),
             };
             let is_retriable = match &result {
                 Err(Error::UploadExpired(_)) => true,
                 Err(Error::SpliceUnconfirmed(_)) => {
                     let now = BootTime::now();
-                    now - *unconfirmed_since.get_or_insert(now) < self.client.timeout()
+                    now - *unconfirmed_since.get_or_insert(now) < client.timeout()
                 }
                 Err(Error::Unavailable(_)) if has_streamed_chunks => {
-                    let client = self.client.with_timeout(PROBE_TIMEOUT);
+                    let client = client.with_timeout(PROBE_TIMEOUT);
                     client.query(&path.volume, Query::GetSequence).await.is_ok()
                 }
                 _ => false,
@@ -172,14 +178,14 @@ impl FileSystem {
     }
 
     async fn append_content(
-        &self,
+        client: &Client,
         path: &RemotePath,
         content: &mut DraftContent,
         draft: &Draft,
     ) -> Result<Publication, Error> {
         let (length, read_range) = (content.get_spooled_bytes(), content.build_append_reader());
         let read_range = |range| std::future::ready(read_range(range));
-        let result = self.client.append(path, length, read_range, build_attributes(draft)).await;
+        let result = client.append(path, length, read_range, build_attributes(draft)).await;
         result.map(Publication::Append)
     }
 

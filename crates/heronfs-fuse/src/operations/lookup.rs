@@ -159,7 +159,14 @@ impl FileSystem {
                     }
                 }
             };
-            let is_known = inode.lock_state().merge_known_version(&entry, requested_at);
+            let is_known = {
+                let mut state = inode.lock_state();
+                if state.has_outdated_page_reader() {
+                    replaced_number = Some(inode.number);
+                    continue;
+                }
+                state.merge_known_version(&entry, requested_at)
+            };
             // The lock waits for a commit of this mount, which may have made that version.
             if is_known
                 || self.follow_version(&mut inode.lock_content().await, &entry, requested_at).await

@@ -4,6 +4,7 @@ mod attributes;
 mod close;
 mod commit;
 mod directory;
+mod locks;
 mod lookup;
 mod namespace;
 mod open;
@@ -32,18 +33,21 @@ use crate::errno::{Result, translate_error};
 use crate::inode::Inode;
 use crate::inode_table::{InodeTable, Location, ROOT_INODE};
 use crate::listed_entries::ListedEntries;
+use crate::session_threads::SessionThreads;
 use crate::spool::SpoolDirectory;
 use crate::thread_lookups::ThreadLookups;
 use crate::watchdog::Watchdog;
 
 /// The state of one mount.
 ///
-/// Locks are taken in this order: the content of a new file, that of another inode, the inode
-/// table, the state of one inode.
+/// Locks are taken in this order: the index lock of a file, the content of a new file, that of
+/// another inode, the inode table, the state of one inode, `locks`.
 pub(crate) struct FileSystem {
     client: Client,
     spool_directory: Arc<SpoolDirectory>,
     pub watchdog: Watchdog,
+    pub session_threads: SessionThreads,
+    locks: Mutex<locks::MountLocks>,
     inodes: Mutex<InodeTable>,
     directories: Mutex<HashMap<u64, Arc<tokio::sync::Mutex<directory::OpenDirectory>>>>,
     next_handle_id: AtomicU64,
@@ -84,6 +88,8 @@ impl FileSystem {
             client,
             spool_directory,
             watchdog,
+            session_threads: SessionThreads::default(),
+            locks: Mutex::default(),
             inodes: Mutex::default(),
             directories: Mutex::default(),
             next_handle_id: AtomicU64::new(1),

@@ -133,15 +133,19 @@ impl FileSystem {
         }
         let (is_readable, is_writer) = (!flags.contains(OFlags::WRONLY), is_writing(flags));
         let is_synchronous = flags.intersects(OFlags::SYNC);
-        let handle = Handle { is_readable, is_writer, is_synchronous, ..Handle::default() };
+        let uses_pages = !is_writer && state.expects_repeated_read();
+        let handle =
+            Handle { is_readable, is_writer, is_synchronous, uses_pages, ..Handle::default() };
         state.handles.insert(handle_id, handle);
         if is_readable && state.pages.served_bytes > 0 {
             let expiry = state.validated_at + LEASE_DURATION;
             self.extend_page_lease(inode, &mut state, expiry);
         }
         let mut reply_flags = FopenFlags::FOPEN_KEEP_CACHE;
-        reply_flags.set(FopenFlags::FOPEN_DIRECT_IO, !state.expects_repeated_read());
-        reply_flags.set(FopenFlags::FOPEN_NOFLUSH, !is_writer);
+        reply_flags.set(FopenFlags::FOPEN_DIRECT_IO, !uses_pages);
+        // Only a flush tells which process closes a descriptor, and so loses its POSIX locks.
+        let needs_flush = is_writer || self.has_record_locks(inode, &state);
+        reply_flags.set(FopenFlags::FOPEN_NOFLUSH, !needs_flush);
         let descriptor = Descriptor { inode_number: inode.number, handle_id };
         Ok(OpenedFile { descriptor, flags: reply_flags })
     }

@@ -4,6 +4,7 @@ use std::ops::Range;
 use std::sync::Arc;
 
 use bytes::Bytes;
+use fuser::LockOwner;
 use heronfs_client::{Error, File};
 
 use super::page_cache::get_lease_expiry;
@@ -13,24 +14,35 @@ use crate::errno::{Result, translate_error};
 use crate::inode::Inode;
 
 impl FileSystem {
-    /// Returns `range`, shortened to the end of the file. With `is_page_read`, the kernel caches it.
+    /// Returns `range`, shortened to the end of the file. Without `lock_owner`, the kernel caches it.
     pub(crate) async fn read_file(
         self: &Arc<Self>,
         Descriptor { inode_number, handle_id }: Descriptor,
         range: Range<u64>,
-        is_page_read: bool,
+        lock_owner: Option<LockOwner>,
     ) -> Result<Vec<Bytes>> {
-        let inode = self.get_inode(inode_number)?;
+        let (inode, is_page_read) = (self.get_inode(inode_number)?, lock_owner.is_none());
+        {
+            let mut state = inode.lock_state();
+            let handle = state.get_reading_handle(handle_id)?;
+            handle.record_access(lock_owner);
+            handle.uses_pages |= is_page_read;
+        }
         // An attempt has no result if the inode's version or draft changes under it.
         let (pieces, expiry) = loop {
+            self.validate_lock(&inode).await?;
             inode.lock_state().get_reading_handle(handle_id)?;
+            if is_page_read {
+                self.wait_for_outdated_readers(&inode).await?;
+            }
             let file = self.validate_version(&inode).await?;
             let has_draft = inode.lock_state().draft.is_some();
             let pieces = match &file {
                 Some(file) if !has_draft => read_version(&inode, handle_id, file, &range).await?,
                 file => Box::pin(read_draft(&inode, handle_id, file, &range, is_page_read)).await?,
             };
-            if let Some(pieces) = pieces {
+            let is_exposed = is_page_read && inode.lock_state().has_outdated_page_reader();
+            if let Some(pieces) = pieces.filter(|_| !is_exposed) {
                 break (pieces, get_lease_expiry(file.as_ref()));
             }
         };

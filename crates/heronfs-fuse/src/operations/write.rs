@@ -44,6 +44,7 @@ impl FileSystem {
         caller: Option<Caller>,
     ) -> Result<()> {
         let inode = self.get_inode(inode_number)?;
+        self.validate_lock(&inode).await?;
         let is_append = flags.contains(OFlags::APPEND);
         if !is_append {
             self.refresh_base(&inode, offset.saturating_add(data.len() as u64)).await;
@@ -53,7 +54,12 @@ impl FileSystem {
             let mut locked = inode.lock_content().await;
             let (content, offset) = {
                 let mut state = locked.lock_state();
-                state.get_handle(handle_id)?;
+                match caller.filter(|_| !is_append) {
+                    Some(Caller { lock_owner, .. }) => {
+                        state.get_editing_handle(handle_id)?.record_access(Some(lock_owner));
+                    }
+                    None => _ = state.get_handle(handle_id)?,
+                }
                 let offset = if is_append { state.get_length() } else { offset };
                 self.check_length(offset.saturating_add(data.len() as u64))?;
                 (self.prepare_content(&mut locked, &state), offset)
@@ -125,10 +131,11 @@ impl FileSystem {
         handle_id: Option<u64>,
         compute_length: impl FnOnce(u64) -> u64,
     ) -> Result<()> {
+        self.validate_lock(inode).await?;
         let mut locked = inode.lock_content().await;
         {
             let mut state = locked.lock_state();
-            handle_id.map(|handle_id| state.get_handle(handle_id)).transpose()?;
+            handle_id.map(|handle_id| state.get_editing_handle(handle_id)).transpose()?;
             let length = compute_length(state.get_length());
             self.check_length(length)?;
             if length != state.get_length() || state.draft.is_some() {
@@ -156,20 +163,22 @@ impl FileSystem {
         length: u64,
     ) -> Result<u64> {
         let source_inode = self.get_inode(source.inode_number)?;
+        self.validate_lock(&source_inode).await?;
         let file = self.validate_version(&source_inode).await?.ok_or(Errno::EOPNOTSUPP)?;
         {
             let mut state = source_inode.lock_state();
-            state.get_reading_handle(source.handle_id)?;
+            state.get_reading_handle(source.handle_id)?.record_access(None);
             if state.draft.is_some() || state.entry.version != file.entry().version {
                 return Err(Errno::EOPNOTSUPP);
             }
         }
         let inode = self.get_inode(destination.inode_number)?;
+        self.validate_lock(&inode).await?;
         let mut locked = inode.lock_content().await;
         let end = offset.saturating_add(length).min(file.entry().size);
         let is_synchronous = {
             let mut state = locked.lock_state();
-            let is_synchronous = state.get_handle(destination.handle_id)?.is_synchronous;
+            let is_synchronous = state.get_editing_handle(destination.handle_id)?.is_synchronous;
             let content = self.prepare_content(&mut locked, &state);
             if offset != state.get_length()
                 || offset >= end

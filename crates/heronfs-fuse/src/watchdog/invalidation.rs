@@ -52,15 +52,30 @@ impl Invalidator {
         });
     }
 
+    /// Like [`Self::drop_pages`], and calls `on_completion` once all are written back and dropped.
+    pub(super) fn drop_pages_and_call(
+        &self,
+        inode_number: u64,
+        on_completion: impl FnOnce() + Clone + Send + 'static,
+    ) {
+        self.spawn_thread(move |invalidator| {
+            invalidator.drop_range(inode_number, &WHOLE_FILE);
+            on_completion();
+        });
+    }
+
+    fn drop_range(&self, inode_number: u64, range: &Range<u64>) {
+        let body = [inode_number, range.start, range.end - range.start].map(u64::to_ne_bytes);
+        self.write_message(FUSE_NOTIFY_INVAL_INODE, 0, body.as_flattened());
+    }
+
     /// Returns those of `ranges` whose pages are not dropped within [`SPLIT_DELAY`].
     fn drop_ranges(&self, inode_number: u64, mut ranges: Vec<Range<u64>>) -> Vec<Range<u64>> {
         let (sender, completions) = mpsc::channel();
         for range in ranges.clone() {
             let sender = sender.clone();
             self.spawn_thread(move |invalidator| {
-                let fields = [inode_number, range.start, range.end - range.start];
-                let body = fields.map(u64::to_ne_bytes);
-                invalidator.write_message(FUSE_NOTIFY_INVAL_INODE, 0, body.as_flattened());
+                invalidator.drop_range(inode_number, &range);
                 let _ = sender.send(range);
             });
         }

@@ -1,4 +1,4 @@
-//! What the daemon sends to its watchdog through a pipe.
+//! What the daemon sends to its watchdog through a socket.
 
 use std::io::{self, Read};
 use std::time::Duration;
@@ -17,6 +17,8 @@ pub(crate) enum Message {
     CancelDeadline { inode_number: u64 },
     /// Drop the pages now.
     DropPages { inode_number: u64 },
+    /// Drop the pages now, and then send `token` back.
+    DropPagesAndReply { inode_number: u64, token: u64 },
 }
 
 impl Message {
@@ -27,6 +29,7 @@ impl Message {
             }
             Self::CancelDeadline { inode_number } => (1, inode_number, 0),
             Self::DropPages { inode_number } => (2, inode_number, 0),
+            Self::DropPagesAndReply { inode_number, token } => (3, inode_number, *token),
         };
         let mut bytes = vec![variant];
         bytes.put_u64_ne(*inode_number);
@@ -46,6 +49,7 @@ impl Message {
             }
             1 => Self::CancelDeadline { inode_number },
             2 => Self::DropPages { inode_number },
+            3 => Self::DropPagesAndReply { inode_number, token: value },
             _ => return Err(io::ErrorKind::InvalidData.into()),
         })
     }
@@ -61,6 +65,7 @@ mod tests {
             Message::SetDeadline { inode_number: 1 << 62, deadline: BootTime::now() },
             Message::CancelDeadline { inode_number: 8 },
             Message::DropPages { inode_number: 9 },
+            Message::DropPagesAndReply { inode_number: 10, token: 11 },
         ];
         let bytes = Vec::from_iter(messages.iter().flat_map(Message::encode));
         let mut input = &bytes[..];

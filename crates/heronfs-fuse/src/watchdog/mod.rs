@@ -7,33 +7,70 @@ mod invalidation;
 mod message;
 mod process;
 
+use std::collections::HashMap;
 use std::ffi::OsString;
 use std::fs::File;
-use std::io::{self, PipeReader, PipeWriter, Write};
-use std::os::fd::{AsRawFd, BorrowedFd};
+use std::io::{self, Read, Write};
+use std::os::fd::{AsRawFd, BorrowedFd, OwnedFd};
+use std::os::unix::net::UnixStream;
+use std::sync::Arc;
 
 pub(crate) use message::Message;
+use parking_lot::Mutex;
 pub use process::run_watchdog;
 use rustix::ioctl::{Opcode, Setter, ioctl, opcode};
 use tokio::process::{Child, Command};
+use tokio::sync::oneshot;
 
 const FUSE_DEV_IOC_CLONE: Opcode = opcode::read::<u32>(229, 0);
 
-/// The pipe to the watchdog. Messages stay in it while the process is being restarted.
+/// The socket to the watchdog. Messages stay in it while the process is being restarted.
 pub(crate) struct Watchdog {
-    reader: PipeReader,
-    writer: PipeWriter,
+    daemon_end: UnixStream,
+    watchdog_end: UnixStream,
+    /// The callers of [`Self::drop_pages`], by token.
+    pending_drops: Arc<Mutex<HashMap<u64, oneshot::Sender<()>>>>,
 }
 
 impl Watchdog {
     pub(crate) fn new() -> io::Result<Self> {
-        io::pipe().map(|(reader, writer)| Self { reader, writer })
+        let (daemon_end, watchdog_end) = UnixStream::pair()?;
+        let mut replies = daemon_end.try_clone()?;
+        let watchdog = Self { daemon_end, watchdog_end, pending_drops: Arc::default() };
+        let pending_drops = watchdog.pending_drops.clone();
+        std::thread::Builder::new().spawn(move || {
+            let mut token = [0; 8];
+            while replies.read_exact(&mut token).is_ok() {
+                if let Some(sender) = pending_drops.lock().remove(&u64::from_ne_bytes(token)) {
+                    let _ = sender.send(());
+                }
+            }
+        })?;
+        Ok(watchdog)
     }
 
     /// Once this returns, the watchdog acts on `message` even if the daemon is paused.
     pub(crate) fn send_message(&self, message: &Message) {
-        // A write of at most `PIPE_BUF` bytes is atomic.
-        (&self.writer).write_all(&message.encode()).expect("this process keeps the pipe's reader");
+        // Linux does not split so short a write, so those of several threads do not interleave.
+        (&self.daemon_end).write_all(&message.encode()).expect("this process keeps both ends");
+    }
+
+    /// Returns once the kernel has no page and no attributes of `inode_number`. The kernel first
+    /// writes modified pages back, so the caller must not have locked the inode's content.
+    pub(crate) async fn drop_pages(&self, inode_number: u64) {
+        loop {
+            let (token, (sender, receiver)) = (rand::random(), oneshot::channel());
+            self.pending_drops.lock().insert(token, sender);
+            self.send_message(&Message::DropPagesAndReply { inode_number, token });
+            if receiver.await.is_ok() {
+                return;
+            }
+        }
+    }
+
+    /// Makes each [`Self::drop_pages`] send its message again, to a watchdog that was restarted.
+    pub(crate) fn repeat_pending_drops(&self) {
+        self.pending_drops.lock().clear();
     }
 
     /// Returns the command that runs this executable with `arguments` as the watchdog of the
@@ -46,7 +83,7 @@ impl Watchdog {
         let mut command = Command::new("/proc/self/exe");
         // In a process group of its own, it is not stopped by the terminal's Ctrl-Z.
         command.arg0("heronfs").args(arguments).process_group(0).current_dir("/").env_clear();
-        command.stdin(self.reader.try_clone()?).stdout(clone_device(device)?);
+        command.stdin(OwnedFd::from(self.watchdog_end.try_clone()?)).stdout(clone_device(device)?);
         Ok(command)
     }
 }

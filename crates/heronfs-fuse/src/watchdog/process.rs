@@ -2,8 +2,9 @@
 
 use std::collections::{BTreeSet, HashMap};
 use std::fs::File;
-use std::io;
+use std::io::{self, Write};
 use std::os::fd::AsFd;
+use std::sync::Arc;
 use std::time::Duration;
 
 use heronfs_proto::BootTime;
@@ -40,9 +41,9 @@ impl Deadlines {
 /// Runs the watchdog of the mount that started this process with
 /// [`crate::MountOptions::watchdog_arguments`], until that daemon exits.
 ///
-/// Standard input is the daemon's pipe, and standard output is the session's `/dev/fuse`.
+/// Standard input is the daemon's socket, and standard output is the session's `/dev/fuse`.
 pub fn run_watchdog() -> io::Result<()> {
-    let input = File::from(io::stdin().as_fd().try_clone_to_owned()?);
+    let input = Arc::new(File::from(io::stdin().as_fd().try_clone_to_owned()?));
     let invalidator = Invalidator::new(io::stdout().as_fd().try_clone_to_owned()?.into());
     // Unlike the timeout of `poll`, this timer counts suspend.
     let timer = timerfd_create(TimerfdClockId::Boottime, TimerfdFlags::CLOEXEC)?;
@@ -64,13 +65,20 @@ pub fn run_watchdog() -> io::Result<()> {
         if events[0].revents().is_empty() {
             continue;
         }
-        match Message::read_from(&input) {
+        match Message::read_from(&*input) {
             Ok(Message::SetDeadline { inode_number, deadline }) => {
                 deadlines.set_deadline(inode_number, deadline);
             }
             Ok(Message::CancelDeadline { inode_number }) => deadlines.cancel_deadline(inode_number),
             Ok(Message::DropPages { inode_number }) => invalidator.drop_pages(inode_number),
+            Ok(Message::DropPagesAndReply { inode_number, token }) => {
+                let socket = input.clone();
+                let send_reply = move || _ = (&*socket).write_all(&token.to_ne_bytes());
+                invalidator.drop_pages_and_call(inode_number, send_reply);
+            }
             Err(error) if error.kind() == io::ErrorKind::UnexpectedEof => break,
+            // The daemon has exited with an unread reply.
+            Err(error) if error.kind() == io::ErrorKind::ConnectionReset => break,
             Err(error) => return Err(error),
         }
     }

@@ -3,6 +3,7 @@
 mod access;
 mod blobs;
 mod fixture;
+mod locks;
 mod model;
 mod name_reservations;
 mod nodes;

@@ -4,7 +4,10 @@ use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 
-use super::{Attributes, BlobSlice, ChunkHashes, DeletedVolume, Entry, LockId, LockMode, LockSessionId, VersionId, VolumeRecord};
+use super::{
+    Attributes, BlobSlice, ChunkHashes, DeletedVolume, Entry, LockId, LockMode, LockSessionId,
+    VersionId, VolumeRecord,
+};
 use crate::path::{Name, VolumePath};
 use crate::{Access, Contact, Hash, VolumeId};
 

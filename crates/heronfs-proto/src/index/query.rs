@@ -6,7 +6,9 @@ use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 
-use super::{ChunkHashes, Entry, LockMode, LockSessionId, MultipartId, NodeId, UnixTime, VersionId};
+use super::{
+    ChunkHashes, Entry, LockMode, LockSessionId, MultipartId, NodeId, UnixTime, VersionId,
+};
 use crate::path::{Name, VolumePath};
 use crate::{Access, BlobId, Capability, Contact, VolumeId};
 

@@ -42,6 +42,7 @@ fn documented_limits_equal_the_constants() {
         index::MAX_METADATA_BYTES,
         index::MAX_PENDING_UPLOADS,
         index::MAX_MULTIPART_UPLOADS,
+        index::MAX_LOCK_RECORDS,
         index::MAX_GRANTS,
         index::MAX_BATCH_LENGTH,
         index::MAX_REQUEST_BYTES,

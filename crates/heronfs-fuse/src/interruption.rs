@@ -1,0 +1,39 @@
+//! The agreement between a lock request and the signal that ends it: only one of them takes effect.
+
+use std::sync::{Arc, OnceLock};
+
+use fuser::Errno;
+use tokio::sync::Notify;
+
+use crate::errno::Result;
+
+#[derive(Clone, Default)]
+pub(crate) struct Interruption {
+    is_interrupted: Arc<OnceLock<bool>>,
+    wakeup: Arc<Notify>,
+}
+
+impl Interruption {
+    /// Returns whether the caller may be given `EINTR`.
+    pub(crate) fn try_interrupt(&self) -> bool {
+        self.wakeup.notify_one();
+        *self.is_interrupted.get_or_init(|| true)
+    }
+
+    /// Precedes the effect of the request. Fails if the caller has received `EINTR`.
+    pub(crate) fn disable(&self) -> Result<()> {
+        if *self.is_interrupted.get_or_init(|| false) { Err(Errno::EINTR) } else { Ok(()) }
+    }
+
+    /// Runs `future`, but drops it and fails once the caller has received `EINTR`.
+    pub(crate) async fn run_until_interrupt<T>(
+        &self,
+        future: impl Future<Output = T>,
+    ) -> Result<T> {
+        tokio::select! {
+            biased;
+            () = self.wakeup.notified() => Err(Errno::EINTR),
+            output = future => Ok(output),
+        }
+    }
+}

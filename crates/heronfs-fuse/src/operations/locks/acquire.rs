@@ -1,0 +1,288 @@
+//! Taking a lock, waiting for one, and testing for one.
+
+use std::sync::Arc;
+use std::time::{Duration, Instant};
+
+use fuser::Errno;
+use heronfs_client::{Client, Error, ErrorKind, LockMode};
+use heronfs_proto::index::IndexError;
+
+use super::{FileReference, FileSystem, IndexLock, get_lock_target};
+use crate::errno::{Result, translate_node_error};
+use crate::inode::{Inode, LockUse};
+use crate::interruption::Interruption;
+use crate::lock_table::{Lock, WHOLE_FILE, Waiter};
+
+/// The index is polled at a random interval below a bound that doubles between these.
+const MIN_POLL_INTERVAL: Duration = Duration::from_millis(4);
+const MAX_POLL_INTERVAL: Duration = Duration::from_millis(500);
+/// A request that must not block retries a conflict with another mount for this long, because a
+/// `close` there returns before its `flock` is released.
+const RELEASE_GRACE_PERIOD: Duration = Duration::from_millis(250);
+/// The timeout of the index for `flock(LOCK_SH | LOCK_NB)`, which precedes every read by HDF5.
+const READER_LOCK_TIMEOUT: Duration = Duration::from_secs(5);
+
+/// Why an attempt has not granted a lock.
+enum Refusal {
+    LocalConflict,
+    RemoteConflict,
+    Index(Error),
+    File(Errno),
+}
+
+struct LockRequest {
+    reference: FileReference,
+    inode: Arc<Inode>,
+    lock: Lock,
+    is_blocking: bool,
+    interruption: Interruption,
+    client: Client,
+    waiter_id: u64,
+    /// The index lock may now be stronger than the table requires.
+    has_changed_locks: bool,
+}
+
+fn is_reader_lock(lock: &Lock, is_blocking: bool) -> bool {
+    !is_blocking && !lock.holder.is_record() && lock.mode == LockMode::Shared
+}
+
+pub(super) fn is_outage(error: &Error) -> bool {
+    matches!(error.kind(), ErrorKind::Unavailable | ErrorKind::OutcomeUnknown)
+}
+
+/// `fcntl` reports a conflict as `EACCES` too, so that cannot stand for a removed grant.
+fn translate_lock_error(error: Error) -> Errno {
+    if error.kind() == ErrorKind::NotFound {
+        return translate_node_error(error);
+    }
+    tracing::warn!(%error, "cannot lock a file");
+    Errno::ENOLCK
+}
+
+impl FileSystem {
+    /// Serves `F_GETLK`. Another mount's lock covers the whole file and has the process ID 0.
+    pub(crate) async fn find_conflicting_lock(
+        self: &Arc<Self>,
+        inode_number: u64,
+        lock: Lock,
+    ) -> Result<Option<Lock>> {
+        let inode = self.get_inode(inode_number)?;
+        let target = get_lock_target(&inode, &inode.lock_state());
+        let reference = self.register_file(&mut self.locks.lock(), target);
+        if let Some(conflict) = self.find_local_conflict(&reference, &lock).await {
+            return Ok(Some(conflict));
+        }
+        let result = self.find_remote_conflict(&reference, lock.mode).await;
+        let mode = result.map_err(translate_lock_error)?;
+        Ok(mode.map(|mode| Lock { range: WHOLE_FILE, mode, process_id: 0, ..lock }))
+    }
+
+    /// Serves `F_OFD_GETLK` with `F_UNLCK`, which asks for a lock of the caller itself.
+    pub(crate) fn find_own_lock(&self, inode_number: u64, lock: Lock) -> Result<Option<Lock>> {
+        let inode = self.get_inode(inode_number)?;
+        let target = get_lock_target(&inode, &inode.lock_state());
+        let table = &self.locks.lock().table;
+        Ok(table.iter_locks(&target, &lock.range).find(|held| held.holder == lock.holder))
+    }
+
+    async fn find_local_conflict(&self, reference: &FileReference, lock: &Lock) -> Option<Lock> {
+        let find_conflict = || self.locks.lock().table.find_conflict(&reference.target, lock);
+        find_conflict()?;
+        self.session_threads.wait_for_earlier_requests().await;
+        find_conflict()
+    }
+
+    async fn find_remote_conflict(
+        &self,
+        reference: &FileReference,
+        mode: LockMode,
+    ) -> Result<Option<LockMode>, Error> {
+        let query = match &*reference.file.index_lock.lock().await {
+            Some(index_lock) => index_lock.node_lock.find_conflict(&self.client, mode),
+            None => return Ok(None),
+        };
+        query.await
+    }
+
+    /// Takes or converts `lock`. If `is_blocking`, neither a conflict nor an outage ends the wait.
+    pub(crate) async fn acquire_lock(
+        self: &Arc<Self>,
+        inode_number: u64,
+        lock: Lock,
+        is_blocking: bool,
+        interruption: Interruption,
+    ) -> Result<()> {
+        let inode = self.get_inode(inode_number)?;
+        inode.lock_state().get_handle(lock.handle_id)?.record_lock_use(LockUse::Requested);
+        self.create_node(&inode).await?;
+        let target = get_lock_target(&inode, &inode.lock_state());
+        let reference = self.register_file(&mut self.locks.lock(), target);
+        let timeout = match is_reader_lock(&lock, is_blocking) {
+            true => self.client.timeout().min(READER_LOCK_TIMEOUT),
+            false => self.client.timeout(),
+        };
+        let mut request = LockRequest {
+            reference,
+            inode,
+            lock,
+            is_blocking,
+            interruption,
+            client: self.client.with_timeout(timeout),
+            waiter_id: self.allocate_handle_id(),
+            has_changed_locks: false,
+        };
+        let result = self.wait_for_grant(&mut request).await;
+        self.locks.lock().table.waiters.remove(&request.waiter_id);
+        if !request.has_changed_locks {
+            return result;
+        }
+        result.and(self.finish_release(&request.reference).await)
+    }
+
+    async fn wait_for_grant(self: &Arc<Self>, request: &mut LockRequest) -> Result<()> {
+        let (file, interruption) = (request.reference.file.clone(), request.interruption.clone());
+        let (mut deadline, mut poll_interval) = (None, MIN_POLL_INTERVAL);
+        loop {
+            let released = file.released.notified();
+            let is_local = match self.try_grant(request).await {
+                Ok(()) => return Ok(()),
+                Err(Refusal::LocalConflict) => true,
+                Err(Refusal::RemoteConflict) => false,
+                Err(Refusal::Index(error)) if request.is_blocking && is_outage(&error) => {
+                    interruption.run_until_interrupt(tokio::time::sleep(MAX_POLL_INTERVAL)).await?;
+                    continue;
+                }
+                Err(Refusal::Index(error)) => {
+                    // After `ENOSYS` HDF5 reads without a lock, which needs no write to the index.
+                    let is_reader = is_reader_lock(&request.lock, request.is_blocking);
+                    return Err(match translate_lock_error(error) {
+                        Errno::ENOLCK if is_reader => Errno::ENOSYS,
+                        errno => errno,
+                    });
+                }
+                Err(Refusal::File(errno)) => return Err(errno),
+            };
+            self.prepare_wait(request, is_local).await?;
+            match (is_local, request.is_blocking) {
+                (true, false) => return Err(Errno::EAGAIN),
+                (true, true) => interruption.run_until_interrupt(released).await?,
+                (false, true) => self.poll_index(request, &mut poll_interval).await?,
+                (false, false) => {
+                    let now = Instant::now();
+                    let remainder = *deadline.get_or_insert(now + RELEASE_GRACE_PERIOD) - now;
+                    if remainder.is_zero() {
+                        return Err(Errno::EAGAIN);
+                    }
+                    let polling = self.poll_index(request, &mut poll_interval);
+                    tokio::time::timeout(remainder, polling).await.unwrap_or(Ok(()))?;
+                }
+            }
+        }
+    }
+
+    /// Returns when another attempt may succeed. Unlike an attempt, a query does not enter the log.
+    async fn poll_index(&self, request: &LockRequest, interval: &mut Duration) -> Result<()> {
+        let polling = async {
+            loop {
+                tokio::time::sleep(interval.mul_f64(rand::random())).await;
+                *interval = MAX_POLL_INTERVAL.min(*interval * 2);
+                let result = self.find_remote_conflict(&request.reference, request.lock.mode).await;
+                if !matches!(result, Ok(Some(_))) {
+                    break;
+                }
+            }
+        };
+        request.interruption.run_until_interrupt(polling).await
+    }
+
+    async fn try_grant(&self, request: &mut LockRequest) -> Result<(), Refusal> {
+        let LockRequest { ref reference, ref inode, ref lock, .. } = *request;
+        if self.find_local_conflict(reference, lock).await.is_some() {
+            return Err(Refusal::LocalConflict);
+        }
+        let mut index_lock = reference.file.index_lock.lock().await;
+        if self.locks.lock().table.find_conflict(&reference.target, lock).is_some() {
+            return Err(Refusal::LocalConflict);
+        }
+        request.has_changed_locks = true;
+        if let Some(index_lock) = &mut *index_lock {
+            let is_raised = self.raise_index_lock(request, index_lock, lock.mode).await?;
+            self.synchronize_inodes(inode, index_lock, is_raised).await.map_err(Refusal::Index)?;
+            inode.lock_state().get_handle(lock.handle_id).map_err(Refusal::File)?;
+        }
+        request.interruption.disable().map_err(Refusal::File)?;
+        for inode in index_lock.iter().flat_map(|index_lock| &index_lock.inodes) {
+            inode.lock_state().record_grant(lock);
+        }
+        self.locks.lock().table.insert_lock(&reference.target, lock);
+        Ok(())
+    }
+
+    /// Ensures a live lease on at least `mode`, and returns whether that has needed a change.
+    async fn raise_index_lock(
+        &self,
+        request: &LockRequest,
+        index_lock: &mut IndexLock,
+        mode: LockMode,
+    ) -> Result<bool, Refusal> {
+        let mut is_raised = false;
+        loop {
+            request.inode.lock_state().get_handle(request.lock.handle_id).map_err(Refusal::File)?;
+            let result = match index_lock.node_lock.get_lease() {
+                Some(lease) if !lease.is_live() => lease.validate().await,
+                _ if index_lock.node_lock.mode() >= Some(mode) => return Ok(is_raised),
+                _ => {
+                    let result = index_lock.node_lock.set_mode(&request.client, Some(mode)).await;
+                    result.map(|version| (index_lock.version, is_raised) = (version, true))
+                }
+            };
+            match result {
+                Ok(()) => {}
+                Err(Error::Index(IndexError::LockLost)) => {
+                    self.discard_lost_lock(&request.reference.target, index_lock).await;
+                }
+                Err(Error::Index(IndexError::Locked(_))) => return Err(Refusal::RemoteConflict),
+                Err(error) => return Err(Refusal::Index(error)),
+            }
+        }
+    }
+
+    /// Follows a conflict. Fails if the wait could never end.
+    async fn prepare_wait(
+        self: &Arc<Self>,
+        request: &mut LockRequest,
+        is_local: bool,
+    ) -> Result<()> {
+        let LockRequest { ref reference, ref lock, is_blocking, .. } = *request;
+        let target = &reference.target;
+        let (is_upgrading, has_lost_flock) = {
+            let table = &mut self.locks.lock().table;
+            if is_blocking && table.would_deadlock(target, lock) {
+                return Err(Errno::EDEADLK);
+            }
+            // As in Linux, the conversion of an `flock` gives up the old lock.
+            let has_lost_flock = !lock.holder.is_record()
+                && table.remove_locks(target, &WHOLE_FILE, |held| held.holder == lock.holder);
+            let is_upgrading = !is_local
+                && table.iter_locks(target, &WHOLE_FILE).any(|held| held.holder == lock.holder);
+            let (target, lock) = (target.clone(), lock.clone());
+            let waiter = Waiter { target, lock, is_blocking, is_upgrading };
+            table.waiters.insert(request.waiter_id, waiter);
+            (is_upgrading, has_lost_flock)
+        };
+        let has_changed_locks = std::mem::replace(&mut request.has_changed_locks, is_upgrading);
+        if has_lost_flock || has_changed_locks {
+            self.finish_release(reference).await?;
+        }
+        // Two mounts that keep their shared locks would wait for each other. The second one fails.
+        if is_upgrading
+            && let Some(index_lock) = &mut *reference.file.index_lock.lock().await
+            && index_lock.node_lock.mode() == Some(LockMode::Shared)
+            && let Err(Refusal::RemoteConflict) =
+                self.raise_index_lock(request, index_lock, LockMode::Upgrading).await
+        {
+            return Err(if is_blocking { Errno::EDEADLK } else { Errno::EAGAIN });
+        }
+        Ok(())
+    }
+}

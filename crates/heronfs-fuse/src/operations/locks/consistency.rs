@@ -1,0 +1,178 @@
+//! What makes a lock a consistency point: a grant moves the open inodes of the node to its current
+//! version, and a release commits their writes.
+
+use std::sync::Arc;
+use std::time::{Duration, Instant};
+
+use fuser::Errno;
+use heronfs_client::{Error, ErrorKind, File, OpenOptions};
+use heronfs_proto::BootTime;
+
+use super::{FileSystem, IndexLock};
+use crate::draft::DraftKind;
+use crate::errno::{Result, translate_node_error};
+use crate::inode::{Inode, InodeState, LockUse};
+
+/// A page read waits this long for outdated descriptors to be locked or closed.
+const OUTDATED_READER_TIMEOUT: Duration = Duration::from_secs(1);
+const OUTDATED_READER_POLL_INTERVAL: Duration = Duration::from_millis(5);
+
+/// Returns whether the draft is more than the truncation by a process that has not had the lock.
+fn has_locked_changes(state: &InodeState) -> bool {
+    state.draft.as_ref().is_some_and(|draft| {
+        let had_lock = |id| state.handles.get(id).is_none_or(|it| it.lock_use == LockUse::Granted);
+        draft.has_writes || draft.openers.keys().all(had_lock)
+    })
+}
+
+impl FileSystem {
+    /// Commits a new file, because other mounts can see only the locks of a node.
+    pub(super) async fn create_node(&self, inode: &Arc<Inode>) -> Result<()> {
+        let needs_node = |state: &InodeState| state.creation.is_some() && !state.is_unlinked;
+        self.commit_if(inode, needs_node).await?;
+        if !needs_node(&inode.lock_state()) {
+            return Ok(());
+        }
+        // The empty file was superseded: another client has created the name and written to it.
+        let requested_at = BootTime::now();
+        let entry = self.client.stat(&inode.get_path()).await.map_err(translate_node_error)?;
+        let mut locked = inode.lock_content().await;
+        {
+            let mut state = locked.lock_state();
+            if !needs_node(&state) {
+                return Ok(());
+            } else if !entry.is_file() {
+                return Err(Errno::ESTALE);
+            }
+            state.is_detached = false;
+            state.handles.values_mut().for_each(|handle| handle.is_stale = handle.has_read_draft);
+        }
+        self.set_version(&mut locked, entry, requested_at);
+        Ok(())
+    }
+
+    /// Precedes a grant through `inode`. `is_raised` says that the index has just given the version.
+    pub(super) async fn synchronize_inodes(
+        &self,
+        inode: &Arc<Inode>,
+        index_lock: &mut IndexLock,
+        is_raised: bool,
+    ) -> Result<(), Error> {
+        let inodes = self.lock_inodes().list_inodes_of_node(inode);
+        for other in inodes {
+            if !index_lock.inodes.iter().any(|known| Arc::ptr_eq(known, &other)) {
+                other.lock_state().lock_lease = index_lock.node_lock.get_lease();
+                index_lock.inodes.push(other);
+            }
+        }
+        let mut followers = Vec::new();
+        for other in index_lock.inodes.clone() {
+            let is_open = other.lock_state().is_open();
+            if !Arc::ptr_eq(&other, inode) {
+                // The writers of that inode report a failure.
+                let _ = self.commit_locked_writes(&other, is_open).await;
+            }
+            let state = other.lock_state();
+            if !is_raised {
+                index_lock.version = index_lock.version.map(|it| it.max(state.entry.version));
+            }
+            if is_open && !state.is_unlinked && !state.is_removed {
+                followers.push((other.clone(), state.entry.version));
+            }
+        }
+        index_lock.inodes.retain(|other| other.lock_state().lock_lease.is_some());
+        if followers.iter().any(|&(_, version)| Some(version) != index_lock.version) {
+            let requested_at = BootTime::now();
+            let file = match self.client.open(&inode.get_path(), OpenOptions::default()).await {
+                Err(error) if error.kind() == ErrorKind::NotFound => None,
+                result => Some(result?),
+            };
+            index_lock.version = file.as_ref().map(|file| file.entry().version);
+            followers.retain(|&(_, version)| Some(version) != index_lock.version);
+            for (follower, _) in followers {
+                self.move_to_version(&follower, file.as_ref(), requested_at).await;
+            }
+        }
+        // Programs compare `fstat` with `stat` to check that they have locked the right file.
+        self.lock_inodes().prefer_inode(inode);
+        Ok(())
+    }
+
+    /// Moves `inode` to `current`, which is `None` if the node was removed.
+    async fn move_to_version(
+        &self,
+        inode: &Arc<Inode>,
+        current: Option<&File>,
+        requested_at: BootTime,
+    ) {
+        self.write_back_pages(inode).await;
+        let mut locked = inode.lock_content().await;
+        if let Some(file) = current {
+            while !self.follow_version(&mut locked, file.entry(), requested_at).await
+                && locked.lock_state().can_be_looked_up()
+            {
+                let draft_kind = locked.lock_state().get_draft_kind();
+                if draft_kind.is_some_and(|kind| kind != DraftKind::Replacement) {
+                    // These writes were made without a lock. Their writers report a conflict.
+                    let _ = self.commit_draft(&mut locked).await;
+                } else {
+                    locked.lock_state().mark_handles_outdated();
+                    self.set_version(&mut locked, file.entry().clone(), requested_at);
+                    // A handle may have begun its first read meanwhile.
+                    locked.lock_state().mark_handles_outdated();
+                }
+            }
+            locked.lock_state().offer_file(file.clone());
+        } else {
+            let mut state = locked.lock_state();
+            if !state.is_unlinked {
+                (state.is_removed, state.file) = (true, None);
+            }
+        }
+        drop(locked);
+        self.watchdog.drop_pages(inode.number).await;
+    }
+
+    /// Makes the kernel send the modified pages of shared mappings, as it does before it drops them.
+    async fn write_back_pages(&self, inode: &Inode) {
+        let may_have_dirty_pages = {
+            let state = inode.lock_state();
+            state.pages.served_bytes > 0
+                && state.handles.values().any(|handle| handle.is_readable && handle.is_writer)
+        };
+        if may_have_dirty_pages {
+            self.watchdog.drop_pages(inode.number).await;
+        }
+    }
+
+    /// Commits what was written to `inode`. Unless `keeps_lease`, later commits need no lock.
+    pub(super) async fn commit_locked_writes(
+        &self,
+        inode: &Arc<Inode>,
+        keeps_lease: bool,
+    ) -> Result<()> {
+        self.write_back_pages(inode).await;
+        let mut locked = inode.lock_content().await;
+        let is_due = has_locked_changes(&locked.lock_state());
+        let result = if is_due { self.commit_draft(&mut locked).await } else { Ok(()) };
+        locked.lock_state().lock_lease.take_if(|_| !keeps_lease);
+        result
+    }
+
+    /// Precedes a reply with pages. Every mapping of `inode` would see them, so this fails while
+    /// a descriptor that takes no locks may have pages of an earlier version.
+    pub(in crate::operations) async fn wait_for_outdated_readers(
+        &self,
+        inode: &Inode,
+    ) -> Result<()> {
+        let mut deadline = None;
+        while inode.lock_state().has_outdated_page_reader() {
+            let now = Instant::now();
+            if now >= *deadline.get_or_insert(now + OUTDATED_READER_TIMEOUT) {
+                return Err(Errno::ESTALE);
+            }
+            tokio::time::sleep(OUTDATED_READER_POLL_INTERVAL).await;
+        }
+        Ok(())
+    }
+}

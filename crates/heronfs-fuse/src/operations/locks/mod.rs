@@ -1,0 +1,94 @@
+//! `flock` and `fcntl` locks.
+//!
+//! The [`LockTable`] arbitrates between the processes of this mount. For each locked file, the mount
+//! holds one **index lock** with the strongest mode in that table, which excludes other mounts.
+
+mod acquire;
+mod consistency;
+mod release;
+
+use std::collections::HashMap;
+use std::sync::Arc;
+
+use heronfs_client::{NodeLock, VersionId};
+use tokio::sync::Notify;
+
+use super::FileSystem;
+use crate::inode::{Inode, InodeState};
+use crate::lock_table::{LockTable, LockTarget, WHOLE_FILE};
+
+#[derive(Default)]
+pub(super) struct MountLocks {
+    table: LockTable,
+    /// The files that have a lock or a [`FileReference`], each with its number of references.
+    files: HashMap<LockTarget, (Arc<LockedFile>, usize)>,
+}
+
+struct LockedFile {
+    /// Held for each grant and each change of mode. A [`LockTarget::Inode`] has no index lock.
+    index_lock: tokio::sync::Mutex<Option<IndexLock>>,
+    /// Notified after a lock in the table was removed or weakened.
+    released: Notify,
+}
+
+struct IndexLock {
+    node_lock: NodeLock,
+    /// The latest version of the node that is known under this lock, or `None` if it was removed.
+    version: Option<VersionId>,
+    /// The inodes that have its lease.
+    inodes: Vec<Arc<Inode>>,
+}
+
+/// Keeps a [`LockedFile`] registered during a request.
+struct FileReference {
+    file_system: Arc<FileSystem>,
+    target: LockTarget,
+    file: Arc<LockedFile>,
+}
+
+impl Drop for FileReference {
+    fn drop(&mut self) {
+        let MountLocks { table, files } = &mut *self.file_system.locks.lock();
+        let (_, reference_count) = files.get_mut(&self.target).expect("the file is registered");
+        *reference_count -= 1;
+        if *reference_count == 0 && table.iter_locks(&self.target, &WHOLE_FILE).next().is_none() {
+            files.remove(&self.target);
+        }
+    }
+}
+
+fn get_lock_target(inode: &Inode, state: &InodeState) -> LockTarget {
+    match state.creation {
+        Some(_) => LockTarget::Inode(inode.number),
+        None => LockTarget::Node(inode.volume.clone(), state.entry.node_id()),
+    }
+}
+
+impl FileSystem {
+    fn register_file(
+        self: &Arc<Self>,
+        locks: &mut MountLocks,
+        target: LockTarget,
+    ) -> FileReference {
+        let (file, reference_count) = locks.files.entry(target.clone()).or_insert_with(|| {
+            let index_lock = match &target {
+                LockTarget::Node(volume, node_id) => {
+                    let node_lock = NodeLock::new(volume.clone(), *node_id);
+                    Some(IndexLock { node_lock, version: None, inodes: Vec::new() })
+                }
+                LockTarget::Inode(_) => None,
+            };
+            (Arc::new(LockedFile { index_lock: index_lock.into(), released: Notify::new() }), 0)
+        });
+        *reference_count += 1;
+        FileReference { file_system: self.clone(), target, file: file.clone() }
+    }
+
+    /// Returns whether a process has an `fcntl` lock on `inode`, whose state is `state`.
+    pub(super) fn has_record_locks(&self, inode: &Inode, state: &InodeState) -> bool {
+        let table = &self.locks.lock().table;
+        !table.is_empty()
+            && (table.iter_locks(&get_lock_target(inode, state), &WHOLE_FILE))
+                .any(|lock| lock.holder.is_record())
+    }
+}

@@ -1,0 +1,160 @@
+//! Releasing a lock, and losing one.
+
+use std::ops::Range;
+use std::sync::Arc;
+use std::time::Duration;
+
+use fuser::Errno;
+use heronfs_client::Error;
+use heronfs_proto::index::IndexError;
+
+use super::acquire::is_outage;
+use super::{FileReference, FileSystem, IndexLock, get_lock_target};
+use crate::errno::{Result, translate_error};
+use crate::inode::Inode;
+use crate::lock_table::{Holder, Lock, LockTarget, WHOLE_FILE};
+use crate::watchdog::Message;
+
+/// A release that the index has not confirmed is repeated at this interval.
+const RETRY_INTERVAL: Duration = Duration::from_secs(1);
+/// A mount that ends waits this long for its releases. The locks that remain expire.
+const SHUTDOWN_TIMEOUT: Duration = Duration::from_secs(2);
+
+impl FileSystem {
+    /// Serves `LOCK_UN` and `F_UNLCK`. The lock is released even if the commit fails.
+    pub(crate) async fn unlock_range(
+        self: &Arc<Self>,
+        inode_number: u64,
+        holder: Holder,
+        range: Range<u64>,
+    ) -> Result<()> {
+        let inode = self.get_inode(inode_number)?;
+        self.release_locks(&inode, range, |lock| lock.holder == holder).await
+    }
+
+    /// Removes `range` at once from the locks on `inode` that satisfy `is_selected`. The caller
+    /// must await the result, which releases them for other mounts.
+    pub(in crate::operations) fn release_locks<Selector: Fn(&Lock) -> bool>(
+        self: &Arc<Self>,
+        inode: &Inode,
+        range: Range<u64>,
+        is_selected: Selector,
+    ) -> impl Future<Output = Result<()>> + use<Selector> {
+        let mut reference = None;
+        if !self.locks.lock().table.is_empty() {
+            let target = get_lock_target(inode, &inode.lock_state());
+            let mut locks = self.locks.lock();
+            if locks.table.remove_locks(&target, &range, is_selected) {
+                reference = Some(self.register_file(&mut locks, target));
+            }
+        }
+        async move {
+            let Some(reference) = reference else { return Ok(()) };
+            Box::pin(reference.file_system.finish_release(&reference)).await
+        }
+    }
+
+    /// Follows a change of the lock table. An outage of the index is no error.
+    pub(super) async fn finish_release(self: &Arc<Self>, reference: &FileReference) -> Result<()> {
+        let (result, needs_retry) = self.lower_index_lock(reference).await;
+        if needs_retry {
+            let reference = self.register_file(&mut self.locks.lock(), reference.target.clone());
+            tokio::spawn(async move {
+                loop {
+                    tokio::time::sleep(RETRY_INTERVAL).await;
+                    if let (_, false) = reference.file_system.lower_index_lock(&reference).await {
+                        break;
+                    }
+                }
+            });
+        }
+        // Not earlier, so that local waiters compete with those of other mounts.
+        reference.file.released.notify_waiters();
+        result
+    }
+
+    /// Commits the writes and lowers the index lock, if the table permits that. Also returns
+    /// whether the call must be repeated.
+    async fn lower_index_lock(&self, reference: &FileReference) -> (Result<()>, bool) {
+        let mut index_lock = reference.file.index_lock.lock().await;
+        let mode = self.locks.lock().table.get_required_mode(&reference.target);
+        let Some(index_lock) = index_lock.as_mut().filter(|it| it.node_lock.may_exceed(mode))
+        else {
+            return (Ok(()), false);
+        };
+        let mode = mode.min(index_lock.node_lock.mode());
+        let mut result = Ok(());
+        for inode in &index_lock.inodes {
+            result = result.and(self.commit_locked_writes(inode, mode.is_some()).await);
+        }
+        index_lock.inodes.retain(|_| mode.is_some());
+        match index_lock.node_lock.set_mode(&self.client, mode).await {
+            Ok(_) => (result, false),
+            Err(error @ Error::Index(IndexError::LockLost)) => {
+                self.discard_lost_lock(&reference.target, index_lock).await;
+                (Err(translate_error(error)), false)
+            }
+            Err(error) => {
+                tracing::warn!(%error, "cannot release a file lock");
+                (result, is_outage(&error))
+            }
+        }
+    }
+
+    /// Ends the mount's locks, after its drafts were committed or kept for recovery.
+    pub(in crate::operations) async fn release_all_locks(&self) {
+        let files = Vec::from_iter(self.locks.lock().files.values().map(|(file, _)| file.clone()));
+        let releases = files.iter().map(async |file| {
+            if let Some(IndexLock { node_lock, .. }) = &mut *file.index_lock.lock().await
+                && node_lock.may_exceed(None)
+            {
+                let _ = node_lock.set_mode(&self.client, None).await;
+            }
+        });
+        let _ = tokio::time::timeout(SHUTDOWN_TIMEOUT, futures::future::join_all(releases)).await;
+    }
+
+    /// Precedes I/O on `inode`. Returns once its index lock, if any, has a live lease, or once the
+    /// handles that depended on it have an error.
+    pub(in crate::operations) async fn validate_lock(&self, inode: &Arc<Inode>) -> Result<()> {
+        let lease = inode.lock_state().lock_lease.as_ref().filter(|it| !it.is_live()).cloned();
+        let Some(lease) = lease else { return Ok(()) };
+        match Box::pin(lease.validate()).await {
+            Err(Error::Index(IndexError::LockLost)) => Box::pin(self.fail_holders(inode)).await,
+            result => result.map_err(translate_error)?,
+        }
+        Ok(())
+    }
+
+    pub(super) async fn discard_lost_lock(&self, target: &LockTarget, index_lock: &mut IndexLock) {
+        for inode in std::mem::take(&mut index_lock.inodes) {
+            self.fail_holders(&inode).await;
+        }
+        self.locks.lock().table.mark_lost(target);
+        index_lock.node_lock.clear_if_lost();
+    }
+
+    /// If the index lock of `inode` has expired, fails its draft and the handles that have locks.
+    async fn fail_holders(&self, inode: &Arc<Inode>) {
+        let mut locked = inode.lock_content().await;
+        let has_draft = {
+            let mut state = locked.lock_state();
+            if state.lock_lease.take_if(|lease| lease.is_lost()).is_none() {
+                return;
+            }
+            let target = get_lock_target(inode, &state);
+            for lock in self.locks.lock().table.iter_locks(&target, &WHOLE_FILE) {
+                for handle in state.iter_covered_handles(&lock) {
+                    handle.commit_error.get_or_insert(Errno::EIO);
+                }
+            }
+            state.draft.is_some() && !state.is_unlinked
+        };
+        let path = self.lock_inodes().describe_path(inode.number);
+        tracing::error!(path, "the lock on a file has expired; its descriptors fail");
+        self.watchdog.send_message(&Message::DropPages { inode_number: inode.number });
+        if has_draft {
+            self.fail_draft(&mut locked, IndexError::LockLost.into()).await;
+        }
+    }
+}

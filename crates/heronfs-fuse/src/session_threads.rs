@@ -1,0 +1,65 @@
+//! A barrier for the requests that the session threads have read.
+//!
+//! `close` returns once its release is queued. One thread can read that release and be preempted,
+//! while the other reads a later request for the lock that the release ends.
+
+use std::cell::OnceCell;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering};
+use std::time::{Duration, Instant};
+
+use parking_lot::Mutex;
+
+use crate::processes::is_runnable;
+
+const POLL_INTERVAL: Duration = Duration::from_millis(1);
+const BARRIER_TIMEOUT: Duration = Duration::from_secs(5);
+
+thread_local! {
+    static CURRENT_THREAD: OnceCell<Arc<SessionThread>> = const { OnceCell::new() };
+}
+
+struct SessionThread {
+    thread_id: u32,
+    /// Incremented before and after the first step of each request, and so odd during one.
+    step_counter: AtomicU64,
+}
+
+#[derive(Default)]
+pub(crate) struct SessionThreads(Mutex<Vec<Arc<SessionThread>>>);
+
+fn get_thread_id() -> u32 {
+    rustix::thread::gettid().as_raw_pid().cast_unsigned()
+}
+
+impl SessionThreads {
+    /// Runs `step`, the part of a request before its first wait, on the calling session thread.
+    pub(crate) fn run_first_step<T>(&self, step: impl FnOnce() -> T) -> T {
+        CURRENT_THREAD.with(|current| {
+            let thread = current.get_or_init(|| {
+                let thread = SessionThread { thread_id: get_thread_id(), step_counter: 0.into() };
+                let thread = Arc::new(thread);
+                self.0.lock().push(thread.clone());
+                thread
+            });
+            thread.step_counter.fetch_add(1, Ordering::Release);
+            let output = step();
+            thread.step_counter.fetch_add(1, Ordering::Release);
+            output
+        })
+    }
+
+    /// Returns once every request that another thread has read has had its first step.
+    pub(crate) async fn wait_for_earlier_requests(&self) {
+        let (mut threads, deadline) = (self.0.lock().clone(), Instant::now() + BARRIER_TIMEOUT);
+        threads.retain(|thread| thread.thread_id != get_thread_id());
+        for thread in threads {
+            let load_counter = || thread.step_counter.load(Ordering::Acquire);
+            let initial = load_counter();
+            let is_idle = || !is_runnable(thread.thread_id) && load_counter().is_multiple_of(2);
+            while load_counter() <= initial | 1 && !is_idle() && Instant::now() < deadline {
+                tokio::time::sleep(POLL_INTERVAL).await;
+            }
+        }
+    }
+}

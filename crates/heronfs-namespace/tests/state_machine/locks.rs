@@ -1,0 +1,171 @@
+//! Advisory locks and their sessions.
+
+use std::time::Duration;
+
+use heronfs_namespace::Operation;
+use heronfs_proto::index::LockMode::{Exclusive, Shared, Upgrading};
+use heronfs_proto::index::*;
+use heronfs_proto::{Access, Role};
+
+use crate::fixture::*;
+
+fn open_session(group: &mut Group) -> LockId {
+    let node_id = group.get_entry("file").unwrap().node_id();
+    match group.apply_mutation(Mutation::OpenLockSession) {
+        Ok(Outcome::LockSession(session_id)) => LockId { session_id, node_id },
+        other => panic!("expected a session, got {other:?}"),
+    }
+}
+
+/// Returns a volume with one file, and the lock IDs of `N` sessions for that file.
+fn create_group<const N: usize>() -> (Group, [LockId; N]) {
+    let mut group = Group::create_volume();
+    group.put_file("file", 1).unwrap();
+    let lock_ids = [(); N].map(|()| open_session(&mut group));
+    (group, lock_ids)
+}
+
+fn set_lock(
+    group: &mut Group,
+    lock_id: LockId,
+    mode: impl Into<Option<LockMode>>,
+) -> Result<Outcome, IndexError> {
+    let sequence = group.create_request_id().sequence;
+    group.apply_mutation(Mutation::SetLock { lock_id, mode: mode.into(), sequence })
+}
+
+fn find_conflict(group: &Group, node_id: NodeId) -> Option<LockMode> {
+    match group.run_query(Query::FindLockConflict { node_id, session_id: None, mode: Exclusive }) {
+        Ok(Reply::LockConflict(mode)) => mode,
+        other => panic!("expected a lock conflict, got {other:?}"),
+    }
+}
+
+fn renew_session(group: &Group, lock_id: LockId) -> Result<Reply, IndexError> {
+    group.apply_request(IndexRequest::RenewLockSession(lock_id.session_id))
+}
+
+fn advance_by_seconds(group: &mut Group, duration: Duration) {
+    for _ in 0..duration.as_secs() {
+        group.run_maintenance();
+        group.now.0 += 1_000_000_000;
+    }
+}
+
+#[test]
+fn only_a_shared_lock_admits_another_session() {
+    for held in [Shared, Upgrading, Exclusive] {
+        for requested in [Shared, Upgrading, Exclusive] {
+            let (mut group, [first, second]) = create_group();
+            set_lock(&mut group, first, held).unwrap();
+            let is_compatible = matches!((held, requested), (Shared, Shared | Upgrading));
+            let expected = (!is_compatible).then_some(IndexError::Locked(held));
+            assert_eq!(set_lock(&mut group, second, requested).err(), expected);
+            set_lock(&mut group, first, None).unwrap();
+            set_lock(&mut group, second, requested).unwrap();
+        }
+    }
+}
+
+#[test]
+fn refused_conversion_keeps_the_lock_and_one_session_can_wait_for_an_upgrade() {
+    let (mut group, [first, second, third]) = create_group();
+    let group = &mut group;
+    set_lock(group, first, Shared).unwrap();
+    set_lock(group, second, Shared).unwrap();
+    assert_eq!(set_lock(group, first, Exclusive), Err(IndexError::Locked(Shared)));
+    set_lock(group, second, Upgrading).unwrap();
+    assert_eq!(set_lock(group, second, Exclusive), Err(IndexError::Locked(Shared)));
+    assert_eq!(set_lock(group, first, Upgrading), Err(IndexError::Locked(Upgrading)));
+    assert_eq!(set_lock(group, third, Shared), Err(IndexError::Locked(Upgrading)));
+    set_lock(group, first, None).unwrap();
+    set_lock(group, second, Exclusive).unwrap();
+    set_lock(group, second, Shared).unwrap();
+    set_lock(group, third, Shared).unwrap();
+}
+
+#[test]
+fn lock_outlasts_versions_and_names_and_reports_the_current_version() {
+    let (mut group, [lock_id]) = create_group();
+    set_lock(&mut group, lock_id, Shared).unwrap();
+    let version = group.put_file("file", 2).unwrap().version;
+    group.apply_mutation(build_rename("file", "moved")).unwrap();
+    assert_eq!(find_conflict(&group, lock_id.node_id), Some(Shared));
+    assert_eq!(set_lock(&mut group, lock_id, Exclusive), Ok(Outcome::LockSet(Some(version))));
+    group.apply_mutation(build_remove("moved", RemoveMode::File)).unwrap();
+    assert_eq!(find_conflict(&group, lock_id.node_id), Some(Exclusive));
+    assert_eq!(set_lock(&mut group, lock_id, Shared), Ok(Outcome::LockSet(None)));
+}
+
+#[test]
+fn delayed_release_does_not_end_a_later_lock() {
+    let (mut group, [lock_id]) = create_group();
+    set_lock(&mut group, lock_id, Exclusive).unwrap();
+    let release = Mutation::SetLock { lock_id, mode: None, sequence: 0 };
+    assert_eq!(group.apply_mutation(release), Err(IndexError::Aborted));
+    assert_eq!(find_conflict(&group, lock_id.node_id), Some(Exclusive));
+}
+
+#[test]
+fn session_without_renewal_loses_all_its_locks_and_cannot_commit() {
+    let (mut group, [lock_id]) = create_group();
+    // More than one command removes.
+    let node_ids = Vec::from_iter((0..1500).map(NodeId));
+    for &node_id in &node_ids {
+        set_lock(&mut group, LockId { node_id, ..lock_id }, Exclusive).unwrap();
+    }
+    for _ in 0..3 {
+        advance_by_seconds(&mut group, LOCK_SESSION_TIMEOUT);
+        renew_session(&group, lock_id).unwrap();
+    }
+    advance_by_seconds(&mut group, LOCK_SESSION_TIMEOUT + Duration::from_secs(3));
+    assert!(node_ids.iter().all(|&node_id| find_conflict(&group, node_id).is_none()));
+    assert_eq!(renew_session(&group, lock_id), Err(IndexError::LockLost));
+    assert_eq!(set_lock(&mut group, lock_id, Shared), Err(IndexError::LockLost));
+    assert_eq!(group.apply_mutation(Mutation::RequireLock(lock_id)), Err(IndexError::LockLost));
+}
+
+#[test]
+fn commit_is_applied_only_while_its_required_lock_is_held() {
+    let (mut group, [lock_id]) = create_group();
+    let batch = vec![Mutation::RequireLock(lock_id), build_commit("file", Content::default())];
+    assert_eq!(group.apply_batch(batch.clone()), vec![Err(IndexError::LockLost); 2]);
+    assert_eq!(group.get_entry("file").unwrap().size, 1);
+    set_lock(&mut group, lock_id, Exclusive).unwrap();
+    assert!(group.apply_batch(batch).iter().all(Result::is_ok));
+    assert_eq!(group.get_entry("file").unwrap().size, 0);
+}
+
+#[test]
+fn step_of_the_wall_clock_does_not_end_a_live_lease() {
+    let (mut group, [lock_id]) = create_group();
+    set_lock(&mut group, lock_id, Exclusive).unwrap();
+    for step_hours in [24, -48, 24] {
+        group.now.0 += step_hours * 3_600_000_000_000;
+        group.run_maintenance();
+    }
+    advance_by_seconds(&mut group, LOCK_LEASE_DURATION);
+    assert_eq!(find_conflict(&group, lock_id.node_id), Some(Exclusive));
+}
+
+#[test]
+fn forced_recovery_ends_every_session() {
+    let (group, [lock_id]) = create_group();
+    group.apply_operation(Operation::StartEpoch(7)).unwrap();
+    assert_eq!(renew_session(&group, lock_id), Err(IndexError::LockLost));
+}
+
+#[test]
+fn reader_locks_in_a_volume_over_quota_but_only_with_its_own_session() {
+    let (mut group, [foreign_id]) = create_group();
+    group.apply_mutation(Mutation::SetQuota(Some(0))).unwrap();
+    group.apply_mutation(Mutation::Grant { user: "reader".into(), access: Access::Read }).unwrap();
+    group.identity = build_identity(Role::User, "reader");
+    let lock_id = open_session(&mut group);
+    set_lock(&mut group, lock_id, Shared).unwrap();
+    renew_session(&group, lock_id).unwrap();
+    assert_eq!(set_lock(&mut group, foreign_id, None), Err(IndexError::LockLost));
+    group.identity = build_identity(Role::User, "other");
+    let expected = Err(IndexError::NoGrant("other".into()));
+    assert_eq!(group.apply_mutation(Mutation::OpenLockSession), expected);
+}

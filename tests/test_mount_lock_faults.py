@@ -1,0 +1,125 @@
+"""File locks of mounts that are stopped, killed, paused, cut off or restricted to reading."""
+
+import os
+import shutil
+import signal
+import subprocess
+from contextlib import ExitStack
+from types import SimpleNamespace
+
+import h5py
+import pytest
+
+from local_cluster import pause_processes, start_cluster
+from lock_helpers import LockProcess
+from mount_helpers import create_directory, list_recovery_files
+
+# For each file of the paused mount, the holder's first call after the pause.
+FIRST_CALLS = {
+    "read": ("pread", 1, 0),
+    "write": ("pwrite", b"x", 0),
+    "fsync": ("fsync",),
+    "unlock": ("set_lock", "flock", "UN"),
+    "convert": ("set_lock", "flock", "SH"),
+}
+
+
+@pytest.fixture(scope="module", autouse=True)
+def expiry(cluster, mount, tmp_path_factory):
+    """Lock files on a live, a paused and a killed mount. Earlier tests run while the locks expire."""
+    root = tmp_path_factory.mktemp("expiry")
+    directory = create_directory(cluster, mount, "lock-expiry")
+    with ExitStack() as stack:
+        daemons = {
+            name: stack.enter_context(cluster.start_mount(root / name, "--cache-dir", root))
+            for name in ("paused", "killed")
+        }
+        stack.callback(subprocess.run, ["fusermount3", "-uz", root / "killed"], check=True)
+        stack.enter_context(cluster.start_mount(root / "waiting", "--timeout", "15s"))
+        holder, waiter = (stack.enter_context(LockProcess()) for _ in range(2))
+        mount_points = {"live": mount} | dict.fromkeys(FIRST_CALLS, root / "paused")
+        descriptors = {}
+        for name, mount_point in (mount_points | {"killed": root / "killed"}).items():
+            directory.write_remote(name, b"aa")
+            descriptors[name] = holder.open_file(mount_point / "data/lock-expiry" / name)
+            assert holder.run_call("wait_for_lock", descriptors[name], "flock", "EX") is None
+            assert holder.run_call("pwrite", descriptors[name], b"b", 0) == 1
+        waiter_directory = root / "waiting/data/lock-expiry"
+        descriptor = waiter.open_file(waiter_directory / "killed")
+        waiter.start_call("wait_for_lock", descriptor, "flock", "EX")
+        daemons["killed"].kill()
+        with pause_processes([daemons["paused"].pid]):
+            yield SimpleNamespace(
+                root=root,
+                directory=directory,
+                paused_daemon=daemons["paused"],
+                holder=holder,
+                descriptors=descriptors,
+                waiter=waiter,
+                waiter_directory=waiter_directory,
+            )
+
+
+@pytest.fixture
+def hdf5_path(tmp_path):
+    with h5py.File(tmp_path / "local.h5", "w") as file:
+        file["value"] = 7
+    return tmp_path / "local.h5"
+
+
+def test_reader_locks_on_a_read_only_mount_over_quota(cluster, mount, prefix, hdf5_path, tmp_path):
+    cluster.run("volume", "create", prefix)
+    shutil.copy(hdf5_path, mount / prefix / "file")
+    cluster.run("volume", "quota", prefix, 10)
+    credential = tmp_path / "user.pem"
+    cluster.run("credential", "create", "--role", "user", "--name", prefix, "--output", credential)
+    cluster.run("volume", "grant", prefix, prefix, "--access", "read")
+    options = "--read-only", "--credential", credential
+    with (
+        cluster.start_mount(tmp_path / "mount", *options),
+        LockProcess() as writer,
+        h5py.File(tmp_path / "mount" / prefix / "file") as file,
+    ):
+        assert file["value"][()] == 7
+        descriptor = writer.open_file(mount / prefix / "file")
+        assert writer.run_call("set_lock", descriptor, "flock", "EX") == "EAGAIN"
+
+
+def test_index_without_writes_grants_no_lock_and_hdf5_still_reads(hdf5_path, tmp_path):
+    path = tmp_path / "mount/data/file"
+    (tmp_path / "cluster").mkdir()
+    with start_cluster(tmp_path / "cluster", 3) as cluster, cluster.start_mount(tmp_path / "mount"):
+        shutil.copy(hdf5_path, path)
+        with pause_processes(cluster.list_peer_process_ids()[:1]), LockProcess() as reader:
+            reader.start_call("set_lock", reader.open_file(path, os.O_RDONLY), "flock", "SH")
+            with h5py.File(path) as file:
+                assert file["value"][()] == 7
+            assert reader.receive_result() == "ENOSYS"
+
+
+def test_killed_and_paused_mounts_lose_their_locks(expiry):
+    holder, waiter = expiry.holder, expiry.waiter
+    # This wait has lasted twice the `--timeout` of its mount.
+    assert waiter.receive_result() is None
+    for name in FIRST_CALLS:
+        descriptor = waiter.open_file(expiry.waiter_directory / name)
+        assert waiter.run_call("wait_for_lock", descriptor, "flock", "EX") is None
+        assert waiter.run_call("close", descriptor) is None
+    descriptor = waiter.open_file(expiry.waiter_directory / "live")
+    assert waiter.run_call("set_lock", descriptor, "flock", "EX") == "EAGAIN"
+    assert holder.run_call("close", expiry.descriptors["live"]) is None
+    assert expiry.directory.read_remote("live") == b"ba"
+
+    expiry.paused_daemon.send_signal(signal.SIGCONT)
+    for name, (function, *arguments) in FIRST_CALLS.items():
+        assert holder.run_call(function, expiry.descriptors[name], *arguments) == "EIO", name
+        assert holder.run_call("pread", expiry.descriptors[name], 1, 0) == "EIO", name
+        assert expiry.directory.read_remote(name) == b"aa", name
+        assert holder.run_call("close", expiry.descriptors[name]) == "EIO", name
+        descriptor = holder.open_file(expiry.root / "paused/data/lock-expiry" / name)
+        assert holder.run_call("wait_for_lock", descriptor, "flock", "EX") is None, name
+        assert holder.run_call("pwrite", descriptor, b"c", 1) == 1
+        assert holder.run_call("close", descriptor) is None
+        assert expiry.directory.read_remote(name) == b"ac"
+    recovered = [path.read_bytes() for path in list_recovery_files(expiry.root)]
+    assert recovered == [b"ba"] * len(FIRST_CALLS)
