@@ -1,4 +1,4 @@
-"""Measures what file locks cost on one mount. The binaries take turns, each with its own cluster."""
+"""Measures what file locks cost on one mount. The binaries alternate, each with a new cluster."""
 
 import argparse
 import os

@@ -26,7 +26,7 @@ FIRST_CALLS = {
 
 @pytest.fixture(scope="module", autouse=True)
 def expiry(cluster, mount, tmp_path_factory):
-    """Lock files on a live, a paused and a killed mount. Earlier tests run while the locks expire."""
+    """Lock files on a live, a paused and a killed mount. Other tests run during the expiry."""
     root = tmp_path_factory.mktemp("expiry")
     directory = create_directory(cluster, mount, "lock-expiry")
     with ExitStack() as stack:

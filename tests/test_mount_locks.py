@@ -225,6 +225,22 @@ def test_edit_from_before_the_lock_is_not_applied_to_a_newer_version(directory, 
     assert directory.read_remote("file") == b"db"
 
 
+@pytest.mark.parametrize("looks_up", [False, True])
+def test_mounts_that_both_create_the_file_lock_one_node(directory, paths, processes, looks_up):
+    descriptor = processes[0].open_file(paths[0])
+    paths[1].touch()
+    assert not looks_up or paths[0].exists()
+    for content in b"a", b"b":
+        replace_under_lock(paths[1], content)
+    with open(paths[1], "rb") as file:
+        fcntl.flock(file, fcntl.LOCK_EX)
+        assert processes[0].run_call("set_lock", descriptor, "flock", "EX") == "EAGAIN"
+    assert processes[0].run_call("wait_for_lock", descriptor, "flock", "EX") is None
+    assert processes[0].run_call("read", descriptor, 9) == b"b"
+    assert processes[0].run_call("close", descriptor) is None
+    assert directory.list_version_sizes("file") == [1, 1, 0]
+
+
 def test_grant_shows_that_the_previous_holder_removed_the_file(paths):
     paths[0].write_bytes(b"a")
     with open(paths[0], "rb") as file:

@@ -33,7 +33,8 @@ def test_h5py_in_every_mode(directory):
             assert np.array_equal(file["frames"], frames)
             assert np.array_equal(file["dark"], dark)
             assert file.attrs["detector"] == "camera-2"
-    assert len(directory.list_version_sizes("scan.h5")) == 3
+    # The lock of the new file commits it empty. Then each of the three writers commits once.
+    assert directory.list_version_sizes("scan.h5")[3:] == [0]
 
 
 def test_edits_of_a_large_file_reuse_its_blob(directory, s3, prefix):

@@ -32,7 +32,11 @@ fn build_attributes(draft: &Draft) -> Attributes {
     Attributes { mode: draft.mode, modified: Some(draft.modified), metadata: None }
 }
 
-fn build_options(state: &InodeState, draft: &Draft, content: &DraftContent) -> WriteOptions {
+pub(super) fn build_options(
+    state: &InodeState,
+    draft: &Draft,
+    content: &DraftContent,
+) -> WriteOptions {
     let reservation = state.creation.as_ref().and_then(|creation| creation.reservation.as_ref());
     let condition = match (reservation, draft.kind) {
         (Some(reservation), _) => reservation.condition(),

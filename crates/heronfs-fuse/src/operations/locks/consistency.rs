@@ -5,13 +5,15 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use fuser::Errno;
-use heronfs_client::{Error, ErrorKind, File, OpenOptions};
+use heronfs_client::{Condition, Error, ErrorKind, File, OpenOptions};
 use heronfs_proto::BootTime;
+use heronfs_proto::index::IndexError;
 
 use super::{FileSystem, IndexLock};
-use crate::draft::DraftKind;
+use crate::draft::{Draft, DraftKind};
 use crate::errno::{Result, translate_node_error};
-use crate::inode::{Inode, InodeState, LockUse};
+use crate::inode::{Inode, InodeState, LockUse, LockedInode};
+use crate::operations::commit::build_options;
 
 /// A page read waits this long for outdated descriptors to be locked or closed.
 const OUTDATED_READER_TIMEOUT: Duration = Duration::from_secs(1);
@@ -25,29 +27,55 @@ fn has_locked_changes(state: &InodeState) -> bool {
     })
 }
 
+/// Ends a draft that only creates the file, which already has a node.
+fn discard_bare_creation(locked: &mut LockedInode<'_>) {
+    let is_bare = |draft: &mut Draft| draft.kind == DraftKind::Append && !draft.has_writes;
+    if locked.lock_state().draft.take_if(is_bare).is_some() {
+        *locked.content = None;
+    }
+}
+
 impl FileSystem {
     /// Commits a new file, because other mounts can see only the locks of a node.
     pub(super) async fn create_node(&self, inode: &Arc<Inode>) -> Result<()> {
         let needs_node = |state: &InodeState| state.creation.is_some() && !state.is_unlinked;
-        self.commit_if(inode, needs_node).await?;
         if !needs_node(&inode.lock_state()) {
             return Ok(());
         }
-        // The empty file was superseded: another client has created the name and written to it.
-        let requested_at = BootTime::now();
-        let entry = self.client.stat(&inode.get_path()).await.map_err(translate_node_error)?;
         let mut locked = inode.lock_content().await;
-        {
-            let mut state = locked.lock_state();
+        let options = {
+            let state = locked.lock_state();
             if !needs_node(&state) {
                 return Ok(());
-            } else if !entry.is_file() {
-                return Err(Errno::ESTALE);
             }
-            state.is_detached = false;
-            state.handles.values_mut().for_each(|handle| handle.is_stale = handle.has_read_draft);
+            let draft = state.draft.as_ref().ok_or(Errno::ESTALE)?;
+            let content = locked.content.as_ref().expect("a draft has content");
+            Some(build_options(&state, draft, content))
+                .filter(|options| !draft.has_writes && options.condition == Condition::NoEntry)
+        };
+        let Some(options) = options else { return self.commit_draft(&mut locked).await };
+        // If another client has created the name, it may hold the lock, so its file is not changed.
+        let (path, requested_at) = (inode.get_path(), BootTime::now());
+        let (entry, is_created) = loop {
+            let (result, is_created) = match self.client.put(&path, &[][..], options.clone()).await
+            {
+                Err(Error::Index(IndexError::AlreadyExists(_))) => {
+                    (self.client.stat(&path).await, false)
+                }
+                result => (result, true),
+            };
+            if is_created || !matches!(result, Err(Error::Index(IndexError::NotFound(_)))) {
+                break (result.map_err(translate_node_error)?, is_created);
+            }
+        };
+        if !entry.is_file() {
+            return Err(Errno::ESTALE);
         }
         self.set_version(&mut locked, entry, requested_at);
+        if is_created {
+            (*locked.content, locked.lock_state().draft) = (None, None);
+        }
+        discard_bare_creation(&mut locked);
         Ok(())
     }
 
@@ -108,6 +136,7 @@ impl FileSystem {
         self.write_back_pages(inode).await;
         let mut locked = inode.lock_content().await;
         if let Some(file) = current {
+            discard_bare_creation(&mut locked);
             while !self.follow_version(&mut locked, file.entry(), requested_at).await
                 && locked.lock_state().can_be_looked_up()
             {
