@@ -9,6 +9,7 @@ import time
 from collections import defaultdict
 from collections.abc import Callable
 from contextlib import closing
+from functools import partial
 from pathlib import Path
 
 import h5py
@@ -25,7 +26,7 @@ def measure_mean_ms(operation: Callable[[], object], duration_s: float) -> float
 
 
 def measure_operations(volume: Path, duration_s: float) -> dict[str, float]:
-    paths = [volume / f"{index}.h5" for index in range(20)]
+    paths = [volume / f"{index}.h5" for index in range(100)]
     for path in paths:
         with h5py.File(path, "w") as file:
             file["value"] = 7
@@ -34,16 +35,21 @@ def measure_operations(volume: Path, duration_s: float) -> dict[str, float]:
         paths.append(paths.pop(0))
         h5py.File(paths[0]).close()
 
-    with closing(sqlite3.connect(volume / "database", isolation_level=None)) as connection:
-        connection.execute("create table sample (value)")
-        operations = {
-            "open and close, no lock": lambda: os.close(os.open(paths[0], os.O_RDONLY)),
-            "h5py open and close, one file": lambda: h5py.File(paths[0]).close(),
-            "h5py open and close, 20 files": open_next_file,
-            "SQLite insert": lambda: connection.execute("insert into sample values (1)"),
-            "SQLite select": lambda: connection.execute("select max(rowid) from sample").fetchall(),
-        }
-        return {name: measure_mean_ms(item, duration_s) for name, item in operations.items()}
+    operations = {
+        "open and close, no lock": lambda: os.close(os.open(paths[0], os.O_RDONLY)),
+        "h5py open and close, one file": lambda: h5py.File(paths[0]).close(),
+        "h5py open and close, 100 files": open_next_file,
+    }
+    results = {name: measure_mean_ms(item, duration_s) for name, item in operations.items()}
+    for journal_mode in "delete", "wal":
+        with closing(sqlite3.connect(volume / journal_mode, isolation_level=None)) as connection:
+            connection.execute(f"pragma journal_mode = {journal_mode}")
+            connection.execute("create table sample (value)")
+            for statement in "insert into sample values (1)", "select max(rowid) from sample":
+                operation = partial(connection.executescript, statement)
+                name = f"SQLite {statement.split()[0]}, journal mode {journal_mode}"
+                results[name] = measure_mean_ms(operation, duration_s)
+    return results
 
 
 def main() -> None:

@@ -85,6 +85,15 @@ def test_reader_locks_on_a_read_only_mount_over_quota(cluster, mount, prefix, hd
         assert writer.run_call("set_lock", descriptor, "flock", "EX") == "EAGAIN"
 
 
+def test_stopped_mount_releases_its_locks(cluster, directory, prefix, tmp_path):
+    with LockProcess() as process:
+        with cluster.start_mount(tmp_path / "mount"):
+            descriptor = process.open_file(tmp_path / "mount/data" / prefix / "file")
+            assert process.run_call("set_lock", descriptor, "flock", "EX") is None
+        descriptor = process.open_file(directory / "file")
+        assert process.run_call("set_lock", descriptor, "flock", "EX") is None
+
+
 def test_index_without_writes_grants_no_lock_and_hdf5_still_reads(hdf5_path, tmp_path):
     path = tmp_path / "mount/data/file"
     (tmp_path / "cluster").mkdir()

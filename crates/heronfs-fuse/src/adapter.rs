@@ -7,10 +7,9 @@ use std::sync::Arc;
 
 use fuser::{
     AccessFlags, CopyFileRangeFlags, Errno, FallocateFlags, FileHandle, FileType, Filesystem,
-    INodeNo, InitFlags, KernelConfig, LockOwner, LockType, Mode, OpenFlags, Owner, RenameFlags,
-    ReplyAttr, ReplyCopyFileRange, ReplyCreate, ReplyData, ReplyDirectory, ReplyEmpty, ReplyEntry,
-    ReplyLock, ReplyOpen, ReplyStatfs, ReplyWrite, Request, RequestId, SecurityContext, SetAttr,
-    WriteFlags,
+    INodeNo, KernelConfig, LockOwner, LockType, Mode, OpenFlags, Owner, RenameFlags, ReplyAttr,
+    ReplyCopyFileRange, ReplyCreate, ReplyData, ReplyDirectory, ReplyEmpty, ReplyEntry, ReplyLock,
+    ReplyOpen, ReplyStatfs, ReplyWrite, Request, RequestId, SecurityContext, SetAttr, WriteFlags,
 };
 use heronfs_client::RemoveMode;
 use rustix::fs::OFlags;
@@ -23,8 +22,6 @@ use crate::operations::{Descriptor, FileSystem, RequestedName};
 use crate::replies::Reply;
 
 pub(crate) const MAX_WRITE_BYTES: u32 = 1 << 20;
-/// The bound on concurrent read-ahead, writeback and release requests.
-const MAX_BACKGROUND_REQUESTS: u16 = 64;
 
 fn convert_flags(flags: OpenFlags) -> OFlags {
     OFlags::from_bits_retain(flags.0.cast_unsigned())
@@ -45,23 +42,7 @@ fn convert_handle(inode: INodeNo, handle: FileHandle) -> Descriptor {
 
 impl Filesystem for Dispatcher {
     fn init(&mut self, _: &Request, config: &mut KernelConfig) -> io::Result<()> {
-        for capability in [
-            InitFlags::FUSE_ATOMIC_O_TRUNC,
-            // A `read` from the page cache then needs valid attributes, and so a lease.
-            InitFlags::FUSE_AUTO_INVAL_DATA,
-            InitFlags::FUSE_PARALLEL_DIROPS,
-            InitFlags::FUSE_POSIX_LOCKS | InitFlags::FUSE_FLOCK_LOCKS,
-            InitFlags::FUSE_DIRECT_IO_ALLOW_MMAP,
-        ] {
-            if config.add_capabilities(capability).is_err() {
-                tracing::warn!(
-                    ?capability,
-                    "the kernel lacks a capability; shared mmap needs Linux 6.6"
-                );
-            }
-        }
-        let _ = config.set_max_write(MAX_WRITE_BYTES);
-        let _ = config.set_max_background(MAX_BACKGROUND_REQUESTS);
+        crate::configure_kernel(config);
         Ok(())
     }
 

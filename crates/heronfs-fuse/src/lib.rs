@@ -32,7 +32,7 @@ use std::path::{Path, PathBuf};
 use std::process::Command;
 use std::sync::Arc;
 
-use fuser::{Config, MountOption, Session, SessionACL};
+use fuser::{Config, InitFlags, KernelConfig, MountOption, Session, SessionACL};
 use heronfs_client::Client;
 use tokio::sync::oneshot;
 
@@ -50,6 +50,8 @@ const MIN_SPOOL_LIMIT_BYTES: u64 = adapter::MAX_WRITE_BYTES as u64 + spool::RANG
 /// The threads that read requests from the kernel. They never wait for the network. The kernel
 /// wakes them in turn, so more of them only make each one colder (journal/mount-performance.md).
 const SESSION_THREAD_COUNT: usize = 2;
+/// The bound on concurrent read-ahead, writeback and release requests.
+const MAX_BACKGROUND_REQUESTS: u16 = 64;
 
 /// The settings of a mount.
 #[derive(Clone, Debug)]
@@ -142,4 +144,24 @@ fn build_session_config(options: &MountOptions) -> Config {
     config.acl = if options.allow_other { SessionACL::All } else { SessionACL::Owner };
     config.n_threads = Some(SESSION_THREAD_COUNT);
     config
+}
+
+fn configure_kernel(config: &mut KernelConfig) {
+    for capability in [
+        InitFlags::FUSE_ATOMIC_O_TRUNC,
+        // A `read` from the page cache then needs valid attributes, and so a lease.
+        InitFlags::FUSE_AUTO_INVAL_DATA,
+        InitFlags::FUSE_PARALLEL_DIROPS,
+        InitFlags::FUSE_POSIX_LOCKS | InitFlags::FUSE_FLOCK_LOCKS,
+        InitFlags::FUSE_DIRECT_IO_ALLOW_MMAP,
+    ] {
+        if config.add_capabilities(capability).is_err() {
+            tracing::warn!(
+                ?capability,
+                "the kernel lacks a capability; shared mmap needs Linux 6.6"
+            );
+        }
+    }
+    let _ = config.set_max_write(adapter::MAX_WRITE_BYTES);
+    let _ = config.set_max_background(MAX_BACKGROUND_REQUESTS);
 }

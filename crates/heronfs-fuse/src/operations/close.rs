@@ -64,7 +64,7 @@ impl FileSystem {
         };
         let result = self.commit_if(&inode, is_due).await;
         let holder = Holder::Record(caller.lock_owner.0);
-        result.and(self.release_locks(&inode, WHOLE_FILE, |lock| lock.holder == holder).await)?;
+        result.and(self.unlock_range(inode_number, holder, WHOLE_FILE).await)?;
         inode.lock_state().get_handle(handle_id).map(drop)
     }
 
@@ -85,7 +85,7 @@ impl FileSystem {
         Descriptor { inode_number, handle_id }: Descriptor,
     ) -> Result<()> {
         let (inode, _commit_token) = (self.get_inode(inode_number)?, self.commits.token());
-        let release = self.release_locks(&inode, WHOLE_FILE, |lock| lock.handle_id == handle_id);
+        self.release_handle_locks(&inode, handle_id);
         let handle = {
             let mut state = inode.lock_state();
             let handle = state.handles.remove(&handle_id);
@@ -103,11 +103,10 @@ impl FileSystem {
             }
             handle
         };
-        let result = release.await;
         if handle.is_some_and(|handle| handle.is_writer) {
             self.commit_if(&inode, is_abandoned).await?;
         }
-        result
+        Ok(())
     }
 
     /// Commits if `is_due`, also after any commit in progress.

@@ -102,7 +102,7 @@ impl FileSystem {
             }
             let state = other.lock_state();
             if !is_raised {
-                index_lock.version = index_lock.version.map(|it| it.max(state.entry.version));
+                index_lock.record_version(state.entry.version);
             }
             if is_open && !state.is_unlinked && !state.is_removed {
                 followers.push((other.clone(), state.entry.version));

@@ -24,11 +24,14 @@ pub(super) struct MountLocks {
     files: HashMap<LockTarget, (Arc<LockedFile>, usize)>,
 }
 
+#[derive(Default)]
 struct LockedFile {
     /// Held for each grant and each change of mode. A [`LockTarget::Inode`] has no index lock.
     index_lock: tokio::sync::Mutex<Option<IndexLock>>,
     /// Notified after a lock in the table was removed or weakened.
     released: Notify,
+    /// Held by the one task that delays a release.
+    release_delay: tokio::sync::Mutex<()>,
 }
 
 struct IndexLock {
@@ -37,6 +40,12 @@ struct IndexLock {
     version: Option<VersionId>,
     /// The inodes that have its lease.
     inodes: Vec<Arc<Inode>>,
+}
+
+impl IndexLock {
+    fn record_version(&mut self, version: VersionId) {
+        self.version = self.version.map(|known| known.max(version));
+    }
 }
 
 /// Keeps a [`LockedFile`] registered during a request.
@@ -78,7 +87,7 @@ impl FileSystem {
                 }
                 LockTarget::Inode(_) => None,
             };
-            (Arc::new(LockedFile { index_lock: index_lock.into(), released: Notify::new() }), 0)
+            (Arc::new(LockedFile { index_lock: index_lock.into(), ..Default::default() }), 0)
         });
         *reference_count += 1;
         FileReference { file_system: self.clone(), target, file: file.clone() }

@@ -5,7 +5,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use fuser::Errno;
-use heronfs_client::Error;
+use heronfs_client::{Error, LockMode};
 use heronfs_proto::index::IndexError;
 
 use super::acquire::is_outage;
@@ -17,11 +17,14 @@ use crate::watchdog::Message;
 
 /// A release that the index has not confirmed is repeated at this interval.
 const RETRY_INTERVAL: Duration = Duration::from_secs(1);
+/// After a `close`, a shared index lock is kept this long for a program that opens the file again.
+/// It is well below the grace period for which another mount's request retries.
+const SHARED_RELEASE_DELAY: Duration = Duration::from_millis(50);
 /// A mount that ends waits this long for its releases. The locks that remain expire.
 const SHUTDOWN_TIMEOUT: Duration = Duration::from_secs(2);
 
 impl FileSystem {
-    /// Serves `LOCK_UN` and `F_UNLCK`. The lock is released even if the commit fails.
+    /// Serves `LOCK_UN`, `F_UNLCK` and a flush. The lock is released even if the commit fails.
     pub(crate) async fn unlock_range(
         self: &Arc<Self>,
         inode_number: u64,
@@ -29,29 +32,63 @@ impl FileSystem {
         range: Range<u64>,
     ) -> Result<()> {
         let inode = self.get_inode(inode_number)?;
-        self.release_locks(&inode, range, |lock| lock.holder == holder).await
+        match self.remove_locks(&inode, range, |lock| lock.holder == holder) {
+            Some(reference) => Box::pin(self.finish_release(&reference)).await,
+            None => Ok(()),
+        }
     }
 
-    /// Removes `range` at once from the locks on `inode` that satisfy `is_selected`. The caller
-    /// must await the result, which releases them for other mounts.
-    pub(in crate::operations) fn release_locks<Selector: Fn(&Lock) -> bool>(
+    /// Ends the locks that were taken through `handle_id`: at once for this mount, and in a task for
+    /// the others. No process waits for the release of a handle.
+    pub(in crate::operations) fn release_handle_locks(
+        self: &Arc<Self>,
+        inode: &Inode,
+        handle_id: u64,
+    ) {
+        let is_selected = |lock: &Lock| lock.handle_id == handle_id;
+        let Some(reference) = self.remove_locks(inode, WHOLE_FILE, is_selected) else { return };
+        tokio::spawn(async move {
+            let file = &reference.file;
+            if reference.file_system.prepare_delayed_release(&reference).await {
+                file.released.notify_waiters();
+                let Ok(_delay_guard) = file.release_delay.try_lock() else { return };
+                tokio::time::sleep(SHARED_RELEASE_DELAY).await;
+            }
+            // A failed commit is logged, and its writers report it.
+            let _ = reference.file_system.finish_release(&reference).await;
+        });
+    }
+
+    /// Returns whether the index lock is shared and unused. Its inodes are then committed and lose
+    /// its lease, so that the release does not commit what is written without a lock meanwhile.
+    async fn prepare_delayed_release(&self, reference: &FileReference) -> bool {
+        let Some(index_lock) = &mut *reference.file.index_lock.lock().await else { return false };
+        let is_used = self.locks.lock().table.get_required_mode(&reference.target).is_some();
+        if is_used || index_lock.node_lock.mode() != Some(LockMode::Shared) {
+            return false;
+        }
+        for inode in std::mem::take(&mut index_lock.inodes) {
+            let _ = self.commit_locked_writes(&inode, false).await;
+            index_lock.record_version(inode.lock_state().entry.version);
+        }
+        true
+    }
+
+    /// Removes `range` from the locks on `inode` that satisfy `is_selected`. If there were any, the
+    /// caller must pass the result to [`Self::finish_release`].
+    fn remove_locks(
         self: &Arc<Self>,
         inode: &Inode,
         range: Range<u64>,
-        is_selected: Selector,
-    ) -> impl Future<Output = Result<()>> + use<Selector> {
-        let mut reference = None;
-        if !self.locks.lock().table.is_empty() {
-            let target = get_lock_target(inode, &inode.lock_state());
-            let mut locks = self.locks.lock();
-            if locks.table.remove_locks(&target, &range, is_selected) {
-                reference = Some(self.register_file(&mut locks, target));
-            }
+        is_selected: impl Fn(&Lock) -> bool,
+    ) -> Option<FileReference> {
+        if self.locks.lock().table.is_empty() {
+            return None;
         }
-        async move {
-            let Some(reference) = reference else { return Ok(()) };
-            Box::pin(reference.file_system.finish_release(&reference)).await
-        }
+        let target = get_lock_target(inode, &inode.lock_state());
+        let mut locks = self.locks.lock();
+        let has_removed = locks.table.remove_locks(&target, &range, is_selected);
+        has_removed.then(|| self.register_file(&mut locks, target))
     }
 
     /// Follows a change of the lock table. An outage of the index is no error.
