@@ -1,0 +1,73 @@
+# File locks between hosts
+
+**Problem.** The mount left `flock` and `fcntl` to the kernel, which granted them for one mount only. With two mounts that each ran
+`flock counter.lock sh -c 'n=$(cat counter); echo $((n+1)) > counter'` 100 times, every command exited 0 and the counter was 102.
+Options marked as not built were only reasoned about.
+
+## What the index knows
+
+| option | result |
+|---|---|
+| Every owner and byte range (not built) | Exact between hosts. Each of SQLite's `fcntl` calls would be a Raft commit, and the state would grow with the ranges. |
+| Name reservations with a mode (not built) | Each reservation is renewed by itself, with a stored outcome: 4,000 hosts with 100 open files would send 40,000 a second. They also need write access, expire by a clock that one command advances by up to 2 minutes, and must outlast their timeout by 7 days. Locks share only the `Maintain` command with them. |
+| Shared locks that the index does not record (not built) | Free for HDF5, but a granted `LOCK_SH` would not exclude a writer. |
+| **One mode for each node and mount, owned by one session for each mount** | Chosen. One renewal covers all of a mount's locks. |
+
+Whole-file locks make two holders of read locks that both want to write wait for each other, which is how every SQLite write starts.
+The mode `Upgrading` lets the first one wait and fails the second. With a WAL database open on one mount, a second mount read the right rows
+and its insert got `database is locked`.
+
+The group's clock follows the leader's wall clock by up to 2 minutes a command, so a leader with a fast clock would have ended every
+session at once. `RequireLock` would still protect the locked file, but not `counter`. Sessions therefore count ticks.
+
+## What the kernel does
+
+Read in `fs/fuse/file.c`, `fs/fuse/dev.c` and `fs/locks.c` of Linux 6.12, and in fuser 0.23.
+
+| fact | consequence |
+|---|---|
+| `locks_remove_posix` returns early if the kernel itself has no lock, so no unlock is sent for a `close`. | The flush ends POSIX locks, and the release ends OFD locks. |
+| `FOPEN_NOFLUSH`, which read-only handles have, suppresses that flush. | A flush for every reader (not built) would add a request to each `close` and block it on a paused daemon. Only files that already have an `fcntl` lock get one. In the remaining case a lock lasts longer than on a local file system. |
+| An OFD request looks like a POSIX one. | OFD locks take part in deadlock detection. |
+| `EINTR` becomes `ERESTARTSYS`. | Any signal can interrupt a wait, but the lock must then not be granted. |
+| Directories have no `lock` and `flock` operations. | Their locks stay local. |
+| A release is a background request. | With 20 busy loops on 10 cores, `close(a); flock(b, LOCK_EX \| LOCK_NB)` failed 7 of 1,163 times, because the second session thread overtook the first. With the barrier in `session_threads.rs`, 0 of 1,335. A release that the kernel itself delays, behind read-ahead, can still be overtaken. |
+
+## Following a replacement
+
+Another client's replacement used to be a new inode, and `ESTALE` for the old one. A process that opens a file and then waits for its
+lock would always get that, so a grant moves the inode.
+
+- Locks are kept by node, because a waiter and a later opener on one mount have different inodes.
+- Refusing the lock while another descriptor has read the old version (not built) would let any `cat` fail the lock. That descriptor fails instead.
+- SQLite takes one POSIX lock for all connections of a process. A grant so moves every open inode of the node, and counts for the process's other descriptors.
+- The watchdog drops the pages, because a thread of the daemon that blocks in an invalidation would keep a killed mount alive. Its pipe became a socket for the reply.
+
+## What failed
+
+- **Committing a new file as `close` does.** If another mount had created the name, the empty draft was appended to that file, and after a
+  concurrent edit that detached the inode. With 9 processes on 3 mounts, 19 of 1,404 increments in the locked file failed with `ESTALE`. A lock now
+  adopts the existing file without a commit, and 0 of 2,268 failed. No run lost an acknowledged increment.
+- **An asynchronous release is not free.** The next open of the same file waited for it, and so paid both commits. Keeping a shared lock for 50 ms after
+  a `close` removed both.
+
+## Costs
+
+`tests/benchmark_locks.py --rounds 7 --duration-s 1`, release builds, 6 peers on loopback, 10 cores of a guest at a load of about 25.
+Measured milliseconds: the median and the range of 7 alternating runs.
+
+| operation | local locks (828522c) | release at once | shared lock kept for 50 ms |
+|---|---|---|---|
+| `open` and `close`, no lock | 0.95 (0.71 to 1.40) | 0.91 (0.63 to 2.03) | 0.94 (0.86 to 1.65) |
+| h5py, one file | 2.31 (1.55 to 3.34) | 6.04 (3.83 to 10.02) | 2.75 (1.92 to 4.46) |
+| h5py, 100 files | 2.81 (1.64 to 5.65) | 5.83 (3.66 to 13.93) | 6.19 (5.26 to 10.46) |
+| SQLite insert | 34.6 (23.2 to 49.7) | 50.4 (36.7 to 116.5) | 48.1 (35.8 to 79.8) |
+| SQLite select | 1.86 (1.44 to 3.35) | 6.85 (5.70 to 10.88) | 7.41 (5.72 to 11.16) |
+| SQLite insert, WAL | 10.9 (9.0 to 17.7) | 43.1 (37.2 to 56.4) | 41.8 (38.4 to 77.9) |
+| SQLite select, WAL | 0.01 | 0.06 (0.04 to 0.07) | 0.05 (0.05 to 0.06) |
+
+An explicit unlock is not delayed, so that its commit error reaches the caller. Keeping exclusive locks too (not built) would remove most
+of SQLite's cost, but needs a recall by the index.
+
+A crowd was simulated with 4,000 concurrent sessions of 40 clients in one process, against 9 real peers. In three rounds, opening the
+sessions and taking shared locks on one node took 0.54, 0.63 and 0.92 s, renewing them 0.15, 0.26 and 0.29 s, and releasing them 0.26, 0.36 and 0.48 s.
