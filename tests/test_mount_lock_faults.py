@@ -4,13 +4,14 @@ import os
 import shutil
 import signal
 import subprocess
+import time
 from contextlib import ExitStack
 from types import SimpleNamespace
 
 import h5py
 import pytest
 
-from local_cluster import pause_processes, start_cluster
+from local_cluster import pause_processes, start_cluster, wait_until
 from lock_helpers import LockProcess
 from mount_helpers import create_directory, list_recovery_files
 
@@ -22,6 +23,10 @@ FIRST_CALLS = {
     "unlock": ("set_lock", "flock", "UN"),
     "convert": ("set_lock", "flock", "SH"),
 }
+# Further files of the paused mount: those that no other client uses, and those with a shared lock.
+UNDISTURBED_FILES = ("writing", "idle")
+SHARED_FILES = ("unchanged", "relocked", "replaced", "appended")
+LOCK_LEASE_DURATION_S = 20
 
 
 @pytest.fixture(scope="module", autouse=True)
@@ -37,13 +42,22 @@ def expiry(cluster, mount, tmp_path_factory):
         stack.callback(subprocess.run, ["fusermount3", "-uz", root / "killed"], check=True)
         stack.enter_context(cluster.start_mount(root / "waiting", "--timeout", "15s"))
         holder, waiter = (stack.enter_context(LockProcess()) for _ in range(2))
-        mount_points = {"live": mount} | dict.fromkeys(FIRST_CALLS, root / "paused")
+        mount_points = {"live": mount} | dict.fromkeys(
+            [*FIRST_CALLS, *UNDISTURBED_FILES], root / "paused"
+        )
         descriptors = {}
         for name, mount_point in (mount_points | {"killed": root / "killed"}).items():
             directory.write_remote(name, b"aa")
             descriptors[name] = holder.open_file(mount_point / "data/lock-expiry" / name)
             assert holder.run_call("wait_for_lock", descriptors[name], "flock", "EX") is None
             assert holder.run_call("pwrite", descriptors[name], b"b", 0) == 1
+        for name in SHARED_FILES:
+            directory.write_remote(name, b"aa")
+            descriptors[name] = holder.open_file(
+                root / "paused/data/lock-expiry" / name, os.O_RDONLY
+            )
+            assert holder.run_call("wait_for_lock", descriptors[name], "flock", "SH") is None
+            assert holder.run_call("pread", descriptors[name], 1, 0) == b"a"
         waiter_directory = root / "waiting/data/lock-expiry"
         descriptor = waiter.open_file(waiter_directory / "killed")
         waiter.start_call("wait_for_lock", descriptor, "flock", "EX")
@@ -99,27 +113,48 @@ def test_index_without_writes_grants_no_lock_and_hdf5_still_reads(hdf5_path, tmp
     (tmp_path / "cluster").mkdir()
     with start_cluster(tmp_path / "cluster", 3) as cluster, cluster.start_mount(tmp_path / "mount"):
         shutil.copy(hdf5_path, path)
-        with pause_processes(cluster.list_peer_process_ids()[:1]), LockProcess() as reader:
-            reader.start_call("set_lock", reader.open_file(path, os.O_RDONLY), "flock", "SH")
-            with h5py.File(path) as file:
-                assert file["value"][()] == 7
-            assert reader.receive_result() == "ENOSYS"
+        with h5py.File(path) as locked_file, LockProcess() as reader:
+            descriptor = reader.open_file(path, os.O_RDONLY)
+            with pause_processes(cluster.list_peer_process_ids()[:1]):
+                time.sleep(LOCK_LEASE_DURATION_S)
+                assert locked_file["value"][()] == 7
+                locked_file.close()
+                # Only the first lock waits for 5 s, also behind that release.
+                deadline = time.monotonic() + 60
+                for _ in range(20):
+                    with h5py.File(path) as file:
+                        assert file["value"][()] == 7
+                    assert time.monotonic() < deadline
+                assert reader.run_call("set_lock", descriptor, "flock", "SH") == "ENOSYS"
+            wait_until(lambda: not reader.run_call("set_lock", descriptor, "flock", "SH"), "a lock")
 
 
-def test_killed_and_paused_mounts_lose_their_locks(expiry):
-    holder, waiter = expiry.holder, expiry.waiter
+@pytest.fixture(scope="module")
+def holder(expiry):
+    """The holder of the locks of `expiry`, after they have expired and its mount has resumed."""
+    waiter = expiry.waiter
     # This wait has lasted twice the `--timeout` of its mount.
     assert waiter.receive_result() is None
     for name in FIRST_CALLS:
         descriptor = waiter.open_file(expiry.waiter_directory / name)
         assert waiter.run_call("wait_for_lock", descriptor, "flock", "EX") is None
         assert waiter.run_call("close", descriptor) is None
+    descriptor = waiter.open_file(expiry.waiter_directory / "relocked")
+    assert waiter.run_call("wait_for_lock", descriptor, "flock", "EX") is None
+    expiry.directory.write_remote("replaced", b"bb")
+    with open(expiry.directory / "appended", "ab") as file:
+        file.write(b"b")
+    expiry.paused_daemon.send_signal(signal.SIGCONT)
+    return expiry.holder
+
+
+def test_killed_and_paused_mounts_lose_their_locks(expiry, holder):
+    waiter = expiry.waiter
     descriptor = waiter.open_file(expiry.waiter_directory / "live")
     assert waiter.run_call("set_lock", descriptor, "flock", "EX") == "EAGAIN"
     assert holder.run_call("close", expiry.descriptors["live"]) is None
     assert expiry.directory.read_remote("live") == b"ba"
 
-    expiry.paused_daemon.send_signal(signal.SIGCONT)
     for name, (function, *arguments) in FIRST_CALLS.items():
         assert holder.run_call(function, expiry.descriptors[name], *arguments) == "EIO", name
         assert holder.run_call("pread", expiry.descriptors[name], 1, 0) == "EIO", name
@@ -132,3 +167,24 @@ def test_killed_and_paused_mounts_lose_their_locks(expiry):
         assert expiry.directory.read_remote(name) == b"ac"
     recovered = [path.read_bytes() for path in list_recovery_files(expiry.root)]
     assert recovered == [b"ba"] * len(FIRST_CALLS)
+
+
+def test_reader_with_an_expired_lock_fails_only_if_the_file_has_changed(expiry, holder):
+    results = [holder.run_call("pread", expiry.descriptors[name], 9, 0) for name in SHARED_FILES]
+    assert results == [b"aa", b"aa", "ESTALE", "EIO"]
+
+
+def test_writer_with_an_expired_lock_continues_if_no_other_client_used_the_file(expiry, holder):
+    descriptor = expiry.descriptors["writing"]
+    assert holder.run_call("pwrite", descriptor, b"c", 1) == 1
+    assert holder.run_call("set_lock", descriptor, "flock", "UN") is None
+    assert expiry.directory.read_remote("writing") == b"bc"
+
+
+@pytest.mark.parametrize("name", ["idle", "unchanged"])
+def test_expired_lock_is_restored_without_a_call_of_its_holder(expiry, holder, name):
+    descriptor = holder.open_file(expiry.waiter_directory / name)
+    wait_until(lambda: holder.run_call("find_conflict", descriptor, "EX"), "the restoration")
+    assert holder.run_call("set_lock", descriptor, "flock", "EX") == "EAGAIN"
+    assert holder.run_call("close", expiry.descriptors[name]) is None
+    assert holder.run_call("wait_for_lock", descriptor, "flock", "EX") is None

@@ -133,8 +133,7 @@ fn classify_index_error(error: &IndexError) -> ErrorKind {
             ErrorKind::Conflict
         }
         MoveIntoItself(_) | VersionMismatch { .. } | VolumeNotEmpty { .. } => ErrorKind::Conflict,
-        Locked(_) => ErrorKind::Conflict,
-        LockLost => ErrorKind::Other,
+        Locked(_) | LockLost | LockSuperseded => ErrorKind::Other,
         AccessDenied { .. } | RoleDenied(_) | NoGrant(_) => ErrorKind::PermissionDenied,
         QuotaExceeded { .. } => ErrorKind::QuotaExceeded,
         InvalidPart(_) | InvalidPath(_) | InvalidRequest(_) | LimitExceeded { .. } => {

@@ -79,7 +79,7 @@ pub use heronfs_proto::index::{
 };
 pub use heronfs_proto::path::{Name, RemotePath};
 pub use heronfs_routing::Group;
-pub use lock::{LockLease, NodeLock};
+pub use lock::NodeLock;
 pub use namespace::WriteOptions;
 pub use progress::ProgressSnapshot;
 pub use read::{File, LEASE_DURATION, Lease, OpenOptions, PrivateCache, ReadStream};

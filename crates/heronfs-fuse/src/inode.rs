@@ -5,7 +5,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use fuser::{Errno, LockOwner};
-use heronfs_client::{Entry, File, LockLease, Name, NameReservation, RemotePath};
+use heronfs_client::{Entry, File, Name, NameReservation, NodeLock, RemotePath};
 use heronfs_proto::BootTime;
 use heronfs_proto::index::UnixTime;
 use parking_lot::{Mutex, MutexGuard};
@@ -52,8 +52,8 @@ pub(crate) struct InodeState {
     pub is_detached: bool,
     /// The grant of a lock has found that another client has removed it.
     pub is_removed: bool,
-    /// The mount's index lock on the node. I/O needs its lease, and a commit requires it.
-    pub lock_lease: Option<LockLease>,
+    /// The mount's index lock on the node, which a commit requires.
+    pub node_lock: Option<Arc<NodeLock>>,
     /// The error of the last commit, until an `fsync` reports it. A shell discards that of a `close`.
     pub sync_error: Option<Errno>,
     /// `ctime`, which never decreases.
@@ -87,7 +87,7 @@ pub(crate) struct Handle {
     pub has_read_draft: bool,
     /// Bytes that it returned were moved or discarded, so its reads fail.
     pub is_stale: bool,
-    /// The error of a commit that may have included its writes, or of the expiry of its lock.
+    /// The error of a commit that may have included its writes, or of the loss of its lock.
     pub commit_error: Option<Errno>,
     /// It has read, or has written at an offset.
     pub has_accessed: bool,
@@ -153,7 +153,7 @@ impl Inode {
             is_unlinked: false,
             is_detached: false,
             is_removed: false,
-            lock_lease: None,
+            node_lock: None,
             sync_error: None,
             handles: BTreeMap::new(),
             writers: Writers::default(),

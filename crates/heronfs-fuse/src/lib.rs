@@ -95,6 +95,7 @@ pub async fn serve_mount(
         file_system.watchdog.repeat_pending_drops();
         file_system.resend_page_deadlines();
     });
+    tokio::spawn(FileSystem::restore_expired_locks(Arc::downgrade(&file_system)));
     // On a single core, polling would only delay the program that sends the next request.
     if std::thread::available_parallelism().is_ok_and(|core_count| core_count.get() > 1) {
         let device = session.as_fd().try_clone_to_owned()?;

@@ -85,7 +85,7 @@ impl<T: Table> State<T> {
             Mutation::CloseVolume(_) => check_role(identity, &[Role::Admin]),
             Mutation::ReleaseSpace { .. } => check_role(identity, &[Role::Admin, Role::Peer]),
             // As on a local file system, whoever can open a file can lock it.
-            Mutation::OpenLockSession | Mutation::SetLock { .. } => {
+            Mutation::OpenLockSession | Mutation::SetLock { .. } | Mutation::RestoreLock { .. } => {
                 self.check_access(identity, Access::Read)
             }
             _ => self.check_access(identity, Access::Write),

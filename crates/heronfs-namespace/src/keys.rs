@@ -294,3 +294,9 @@ pub(crate) fn session_locks(session_id: LockSessionId) -> Key<(NodeId, LockMode)
 pub(crate) fn session_lock(lock_id: LockId) -> Key<(NodeId, LockMode)> {
     session_locks(lock_id.session_id).with_number(lock_id.node_id.0)
 }
+
+/// An exclusive lock that has expired, until its node is locked again. Nodes share 65,536 keys, which
+/// bounds these records without a timeout. A collision only prevents a restoration.
+pub(crate) fn expired_lock(node_id: NodeId) -> Key<LockId> {
+    from_tag(46).with_number(node_id.0 % (1 << 16))
+}

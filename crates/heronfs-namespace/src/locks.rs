@@ -93,6 +93,29 @@ impl<T: Table> State<T> {
         Ok(self.find_lock(lock_id)?.map(drop).ok_or(IndexError::LockLost)?)
     }
 
+    /// Checks the condition of a `RestoreLock`. One that has already succeeded can be repeated.
+    pub fn check_restoration(
+        &self,
+        lock_id: LockId,
+        mode: LockMode,
+        expired_session_id: LockSessionId,
+        version: Option<VersionId>,
+    ) -> Result<()> {
+        let expired_id = LockId { session_id: expired_session_id, ..lock_id };
+        let is_last_holder = mode != LockMode::Exclusive
+            || self.get(&keys::expired_lock(lock_id.node_id))? == Some(expired_id);
+        let is_restorable = self.find_lock(lock_id)?.is_some()
+            || (is_last_holder && self.find_current_version(lock_id.node_id)? == version);
+        if is_restorable { Ok(()) } else { Err(IndexError::LockSuperseded.into()) }
+    }
+
+    fn find_current_version(&self, node_id: NodeId) -> Result<Option<VersionId>> {
+        match self.resolve_path(&VolumePath::from_node(node_id)) {
+            Err(Failure::Refused(IndexError::NoSuchNode(_))) => Ok(None),
+            result => Ok(Some(result?.1.entry.version)),
+        }
+    }
+
     pub fn is_lock_maintenance_due(&self, clock: IndexTime) -> Result<bool, StorageError> {
         let Some((_, (expiry_tick, _))) = self.get_first(keys::lock_session_queue())? else {
             return Ok(false);
@@ -152,11 +175,12 @@ impl WritableState<'_> {
             self.add_lock_records(1)?;
             self.put(keys::node_lock(lock_id, mode), &LockRecord { session_id, mode, sequence })?;
             self.put(keys::session_lock(lock_id), &(node_id, mode))?;
+            let expired_id = self.get(&keys::expired_lock(node_id))?;
+            if expired_id.is_some_and(|expired_id| expired_id.node_id == node_id) {
+                self.delete(keys::expired_lock(node_id))?;
+            }
         }
-        match self.resolve_path(&VolumePath::from_node(node_id)) {
-            Err(Failure::Refused(IndexError::NoSuchNode(_))) => Ok(None),
-            result => Ok(Some(result?.1.entry.version)),
-        }
+        self.find_current_version(node_id)
     }
 
     fn delete_lock(&mut self, lock_id: LockId, mode: LockMode) -> Result<()> {
@@ -190,7 +214,11 @@ impl WritableState<'_> {
         {
             self.spend_work(1);
             if let Some((_, (node_id, mode))) = self.get_first(keys::session_locks(session_id))? {
-                self.delete_lock(LockId { session_id, node_id }, mode)?;
+                let lock_id = LockId { session_id, node_id };
+                self.delete_lock(lock_id, mode)?;
+                if mode == LockMode::Exclusive {
+                    self.put(keys::expired_lock(node_id), &lock_id)?;
+                }
             } else {
                 self.delete(key)?;
                 self.delete(keys::lock_session(session_id))?;

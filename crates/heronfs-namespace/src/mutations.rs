@@ -79,6 +79,10 @@ impl WritableState<'_> {
             Mutation::SetLock { lock_id, mode, sequence } => {
                 self.set_lock(owner, *lock_id, *mode, *sequence).map(Outcome::LockSet)
             }
+            &Mutation::RestoreLock { lock_id, mode, sequence, expired_session_id, version } => {
+                self.check_restoration(lock_id, mode, expired_session_id, version)?;
+                self.set_lock(owner, lock_id, Some(mode), sequence).map(Outcome::LockSet)
+            }
             Mutation::RequireLock(lock_id) => self.require_lock(owner, *lock_id).and(DONE),
             Mutation::CreateMultipart { path, attributes } => {
                 self.create_multipart(path, attributes).map(Outcome::Multipart)

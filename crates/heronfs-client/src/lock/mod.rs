@@ -4,8 +4,11 @@ mod session;
 
 use std::sync::Arc;
 
-use heronfs_proto::index::{IndexError, LockId, LockMode, NodeId, Query, Reply, VersionId};
+use heronfs_proto::index::{
+    IndexError, LockId, LockMode, LockSessionId, Mutation, NodeId, Query, Reply, VersionId,
+};
 use heronfs_proto::path::Name;
+use parking_lot::Mutex;
 use session::LockSession;
 pub(crate) use session::LockSessions;
 
@@ -14,124 +17,193 @@ use crate::{Client, Error, Result};
 
 /// A client's lock on one node. A client and its clones must have at most one for each node.
 ///
+/// An **expired** lock is restored by its next use. If the index refuses that, the lock is **lost**,
+/// and every later call fails with [`IndexError::LockLost`]. Every call can be canceled.
+///
 /// Release it before it is dropped. Otherwise it lasts as long as the client has any lock in the volume.
 pub struct NodeLock {
+    client: Client,
     volume: Name,
     node_id: NodeId,
-    /// Present while the index may have the lock.
+    state: Mutex<LockState>,
+    /// Held for each change of mode and each restoration.
+    change_mutex: tokio::sync::Mutex<()>,
+}
+
+#[derive(Clone, Default)]
+struct LockState {
+    /// Present while the index may have the lock, or may restore it.
     session: Option<Arc<LockSession>>,
-    /// The index has at least this mode, unless the session is lost.
+    /// The index has at least this mode, unless the lock has expired.
     mode: Option<LockMode>,
     /// The outcome of the last change is unknown.
     is_uncertain: bool,
-}
-
-/// Tells whether a [`NodeLock`] has expired.
-#[derive(Clone)]
-pub struct LockLease {
-    session: Arc<LockSession>,
-    node_id: NodeId,
+    version: Option<VersionId>,
+    /// The session with which the lock has expired, until it is restored in `session`.
+    expired_session_id: Option<LockSessionId>,
 }
 
 impl NodeLock {
     /// Creates a lock that is not held.
-    pub fn new(volume: Name, node_id: NodeId) -> Self {
-        Self { volume, node_id, session: None, mode: None, is_uncertain: false }
+    pub fn new(client: Client, volume: Name, node_id: NodeId) -> Self {
+        Self { client, volume, node_id, state: Mutex::default(), change_mutex: Default::default() }
+    }
+
+    /// Creates a lock on the same node that is not held, to replace a lost one.
+    pub fn create_replacement(&self) -> Self {
+        Self::new(self.client.clone(), self.volume.clone(), self.node_id)
+    }
+
+    /// Returns the volume of the node.
+    pub fn volume(&self) -> &Name {
+        &self.volume
     }
 
     /// Returns the mode that the index has granted.
     pub fn mode(&self) -> Option<LockMode> {
-        self.mode
+        self.state.lock().mode
     }
 
     /// Returns whether the index may have a stronger lock than `mode`.
     pub fn may_exceed(&self, mode: Option<LockMode>) -> bool {
-        self.is_uncertain || self.mode > mode
+        let state = self.state.lock();
+        state.is_uncertain || state.mode > mode
     }
 
-    /// Returns the lease, if the lock was granted.
-    pub fn get_lease(&self) -> Option<LockLease> {
-        let session = self.mode.and(self.session.clone())?;
-        Some(LockLease { session, node_id: self.node_id })
+    /// Returns the latest version that is known under this lock, or `None` if the node was removed.
+    pub fn version(&self) -> Option<VersionId> {
+        self.state.lock().version
     }
 
-    /// Makes an expired lock one that is not held.
-    pub fn clear_if_lost(&mut self) {
-        if self.session.take_if(|session| session.is_lost()).is_some() {
-            (self.mode, self.is_uncertain) = (None, false);
-        }
+    /// Records that `version` was current under this lock.
+    pub fn set_version(&self, version: Option<VersionId>) {
+        self.state.lock().version = version;
     }
 
-    /// Takes, converts or releases the lock, and returns the current version of the node, unless
-    /// that was removed. It does not wait: a conflict is [`IndexError::Locked`].
-    ///
-    /// If the lock had expired, the error is [`IndexError::LockLost`], and it is then not held.
-    pub async fn set_mode(
-        &mut self,
-        client: &Client,
-        mode: Option<LockMode>,
-    ) -> Result<Option<VersionId>> {
-        loop {
-            let session = match &self.session {
-                Some(session) => session,
-                None => self.session.insert(client.get_lock_session(&self.volume).await?),
-            };
-            let previous = (self.mode, self.is_uncertain);
-            (self.mode, self.is_uncertain) = (self.mode.min(mode), true);
-            let result = session.set_lock(client, self.node_id, mode).await;
-            let is_lost = matches!(result, Err(Error::Index(IndexError::LockLost)));
-            (self.mode, self.is_uncertain) = match &result {
-                Ok(_) => (mode, false),
-                Err(_) if is_lost => (None, false),
-                Err(Error::OutcomeUnknown(_)) => (self.mode, true),
-                Err(_) => previous,
-            };
-            if !self.may_exceed(None) {
-                self.session = None;
-            }
-            // A session that had expired before this lock was taken is replaced.
-            if !is_lost || previous.0.is_some() {
-                return result;
-            }
-        }
+    /// Like [`Self::set_version`], unless a later version or the removal is known.
+    pub fn advance_version(&self, version: VersionId) {
+        let mut state = self.state.lock();
+        state.version = state.version.map(|known| known.max(version));
     }
 
-    /// Returns a query for the mode of another client's lock that excludes `mode`.
-    pub fn find_conflict(
-        &self,
-        client: &Client,
-        mode: LockMode,
-    ) -> impl Future<Output = Result<Option<LockMode>>> + use<> {
-        let session_id = self.session.as_ref().map(|session| session.id);
-        let query = Query::FindLockConflict { node_id: self.node_id, session_id, mode };
-        let (client, volume) = (client.clone(), self.volume.clone());
-        async move {
-            expect_reply!(client.query(&volume, query).await?, Reply::LockConflict(mode) => mode)
-        }
-    }
-}
-
-impl LockLease {
-    /// Returns the argument for [`Client::with_required_lock`].
-    pub fn lock_id(&self) -> LockId {
-        LockId { session_id: self.session.id, node_id: self.node_id }
-    }
-
-    /// Returns whether the lock is known not to have expired.
+    /// Returns whether the lock is held and known not to have expired.
     pub fn is_live(&self) -> bool {
-        self.session.has_lease()
+        self.find_live_id().is_some()
     }
 
-    /// Returns whether the index has said that the lock has expired.
+    /// Returns whether the index has refused to restore the lock.
     pub fn is_lost(&self) -> bool {
-        self.session.is_lost()
+        let state = self.state.lock();
+        state.mode.is_some() && state.session.is_none()
     }
 
-    /// Returns once the lease is live. Fails with [`IndexError::LockLost`] if the lock has expired.
-    pub async fn validate(&self) -> Result<()> {
-        while !self.is_live() {
-            self.session.renew_lease().await?;
+    fn find_live_id(&self) -> Option<LockId> {
+        let state = self.state.lock();
+        let session = state.mode.and(state.session.as_ref())?;
+        (session.has_lease() && state.expired_session_id.is_none()).then(|| self.build_id(session))
+    }
+
+    fn build_id(&self, session: &LockSession) -> LockId {
+        LockId { session_id: session.id, node_id: self.node_id }
+    }
+
+    fn mark_lost(&self) -> Error {
+        self.state.lock().session = None;
+        IndexError::LockLost.into()
+    }
+
+    /// Makes the lock live, and returns the argument for [`Client::with_required_lock`]. An expired
+    /// shared lock gets [`IndexError::Locked`] while another client's lock excludes it.
+    pub async fn validate(&self) -> Result<LockId> {
+        if let Some(lock_id) = self.find_live_id() {
+            return Ok(lock_id);
         }
-        Ok(())
+        let _change_guard = self.change_mutex.lock().await;
+        self.renew_or_restore().await
+    }
+
+    async fn renew_or_restore(&self) -> Result<LockId> {
+        loop {
+            if let Some(lock_id) = self.find_live_id() {
+                return Ok(lock_id);
+            }
+            let LockState { session, mode, version, expired_session_id, .. } =
+                self.state.lock().clone();
+            let (session, mode) = session.zip(mode).ok_or(IndexError::LockLost)?;
+            let result = if session.is_lost() {
+                self.client.get_lock_session(&self.volume).await.map(|new_session| {
+                    let mut state = self.state.lock();
+                    state.expired_session_id.get_or_insert(session.id);
+                    state.session = Some(new_session);
+                })
+            } else if let Some(expired_session_id) = expired_session_id {
+                let lock_id = self.build_id(&session);
+                let restoration = session.change_lock(|sequence| Mutation::RestoreLock {
+                    lock_id,
+                    mode,
+                    sequence,
+                    expired_session_id,
+                    version,
+                });
+                restoration.await.map(|_| self.state.lock().expired_session_id = None)
+            } else {
+                session.renew_lease().await
+            };
+            match result {
+                Ok(()) | Err(Error::Index(IndexError::LockLost)) => {}
+                Err(Error::Index(IndexError::LockSuperseded)) => return Err(self.mark_lost()),
+                Err(error) => return Err(error),
+            }
+        }
+    }
+
+    /// Takes, converts or releases the lock. It does not wait: a conflict is [`IndexError::Locked`].
+    pub async fn set_mode(&self, mode: Option<LockMode>) -> Result<()> {
+        let _change_guard = self.change_mutex.lock().await;
+        loop {
+            if self.mode().is_some() {
+                match self.renew_or_restore().await {
+                    Err(Error::Index(IndexError::Locked(_))) if mode < self.mode() => {
+                        return Err(self.mark_lost());
+                    }
+                    result => result?,
+                };
+            }
+            let previous = self.state.lock().clone();
+            let session = match previous.session.clone() {
+                Some(session) => session,
+                None => self.client.get_lock_session(&self.volume).await?,
+            };
+            *self.state.lock() = LockState {
+                session: Some(session.clone()),
+                mode: previous.mode.min(mode),
+                is_uncertain: true,
+                ..previous
+            };
+            let lock_id = self.build_id(&session);
+            let result =
+                session.change_lock(|sequence| Mutation::SetLock { lock_id, mode, sequence }).await;
+            let has_expired = matches!(result, Err(Error::Index(IndexError::LockLost)));
+            let mut state = self.state.lock();
+            (state.mode, state.is_uncertain) = match &result {
+                Ok(_) => (mode, false),
+                Err(Error::OutcomeUnknown(_)) => (state.mode, true),
+                Err(_) => (previous.mode, previous.is_uncertain && !has_expired),
+            };
+            if state.mode.is_none() && !state.is_uncertain {
+                state.session = None;
+            }
+            if !has_expired {
+                return result.map(|version| state.version = version);
+            }
+        }
+    }
+
+    /// Returns the mode of another client's lock that excludes `mode`.
+    pub async fn find_conflict(&self, mode: LockMode) -> Result<Option<LockMode>> {
+        let session_id = self.state.lock().session.as_ref().map(|session| session.id);
+        let query = Query::FindLockConflict { node_id: self.node_id, session_id, mode };
+        let reply = self.client.query(&self.volume, query).await?;
+        expect_reply!(reply, Reply::LockConflict(mode) => mode)
     }
 }

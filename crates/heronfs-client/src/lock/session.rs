@@ -6,8 +6,8 @@ use std::sync::{Arc, Weak};
 
 use heronfs_proto::BootTime;
 use heronfs_proto::index::{
-    IndexError, IndexRequest, LOCK_LEASE_DURATION, LOCK_RENEWAL_INTERVAL, LockId, LockMode,
-    LockSessionId, Mutation, NodeId, Outcome, VersionId,
+    IndexError, IndexRequest, LOCK_LEASE_DURATION, LOCK_RENEWAL_INTERVAL, LockSessionId, Mutation,
+    Outcome, VersionId,
 };
 use heronfs_proto::path::Name;
 use parking_lot::Mutex;
@@ -30,6 +30,15 @@ pub(super) struct LockSession {
 }
 
 impl Client {
+    /// Sends a request that has no effect through the log of the index of `volume`.
+    pub async fn probe_index_log(&self, volume: &Name) -> Result<()> {
+        let request = IndexRequest::RenewLockSession(LockSessionId(u64::MAX));
+        match self.call_index(volume, request).await {
+            Err(Error::Index(IndexError::LockLost)) => Ok(()),
+            result => result.map(drop),
+        }
+    }
+
     pub(super) async fn get_lock_session(&self, volume: &Name) -> Result<Arc<LockSession>> {
         let find_session = |sessions: &HashMap<Name, Weak<LockSession>>| {
             sessions.get(volume)?.upgrade().filter(|session| !session.is_lost())
@@ -89,16 +98,13 @@ impl LockSession {
         self.run_renewing_call(self.client.call_index(&self.volume, request)).await.map(drop)
     }
 
-    /// Sends a [`Mutation::SetLock`] with the timeout of `client`.
-    pub async fn set_lock(
+    /// Sends the mutation that `build_mutation` returns for the next sequence number.
+    pub async fn change_lock(
         &self,
-        client: &Client,
-        node_id: NodeId,
-        mode: Option<LockMode>,
+        build_mutation: impl FnOnce(u64) -> Mutation,
     ) -> Result<Option<VersionId>> {
-        let lock_id = LockId { session_id: self.id, node_id };
-        let sequence = self.next_sequence.fetch_add(1, Ordering::Relaxed);
-        let call = client.mutate(&self.volume, Mutation::SetLock { lock_id, mode, sequence });
+        let mutation = build_mutation(self.next_sequence.fetch_add(1, Ordering::Relaxed));
+        let call = self.client.mutate(&self.volume, mutation);
         expect_reply!(self.run_renewing_call(call).await?, Outcome::LockSet(version) => version)
     }
 

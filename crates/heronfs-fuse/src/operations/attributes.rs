@@ -58,7 +58,7 @@ impl FileSystem {
         }
         if let Some(handle_id) = reader_id {
             validation?;
-            self.validate_lock(&inode).await?;
+            self.validate_lock_for_read(&inode).await?;
             inode.lock_state().get_reading_handle(handle_id)?;
         }
         Ok(reply)

@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use fuser::Errno;
 use heronfs_client::{
-    Attributes, Client, Condition, Entry, Error, ErrorKind, LockLease, RemotePath, WriteOptions,
+    Attributes, Client, Condition, Entry, Error, ErrorKind, RemotePath, WriteOptions,
 };
 use heronfs_proto::BootTime;
 use heronfs_proto::index::{IndexError, Query};
@@ -59,7 +59,7 @@ impl FileSystem {
         };
         let Some(draft) = draft else { return Ok(()) };
         let (_commit_token, started_at) = (self.commits.token(), BootTime::now());
-        let entry = match Box::pin(self.publish_draft(locked, &draft)).await {
+        let entry = match Box::pin(self.publish_under_lock(locked, &draft)).await {
             Ok(Publication::Version(entry)) => entry,
             Ok(Publication::Append(entry)) => {
                 self.invalidate_moved_bytes(locked, &entry);
@@ -82,13 +82,35 @@ impl FileSystem {
         Ok(())
     }
 
-    async fn publish_draft(
+    /// Calls [`Self::publish_draft`] with a client that requires the inode's index lock, if any.
+    async fn publish_under_lock(
         &self,
         locked: &mut LockedInode<'_>,
         draft: &Draft,
     ) -> Result<Publication, Error> {
-        let lock_id = locked.lock_state().lock_lease.as_ref().map(LockLease::lock_id);
-        let client = &self.client.with_required_lock(lock_id);
+        let Some(node_lock) = locked.lock_state().node_lock.clone() else {
+            return self.publish_draft(&self.client, locked, draft).await;
+        };
+        loop {
+            let lock_id = node_lock.validate().await?;
+            let client = self.client.with_required_lock(Some(lock_id));
+            let result = self.publish_draft(&client, locked, draft).await;
+            if let Ok(Publication::Version(entry) | Publication::Append(entry)) = &result {
+                node_lock.advance_version(entry.version);
+            }
+            let has_expired = matches!(result, Err(Error::Index(IndexError::LockLost)));
+            if !has_expired || node_lock.validate().await? == lock_id {
+                return result;
+            }
+        }
+    }
+
+    async fn publish_draft(
+        &self,
+        client: &Client,
+        locked: &mut LockedInode<'_>,
+        draft: &Draft,
+    ) -> Result<Publication, Error> {
         loop {
             let (inode, path) = (locked.inode, locked.inode.get_path());
             let creation = inode.lock_state().creation.clone();

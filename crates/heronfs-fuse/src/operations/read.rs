@@ -30,12 +30,12 @@ impl FileSystem {
         }
         // An attempt has no result if the inode's version or draft changes under it.
         let (pieces, expiry) = loop {
-            self.validate_lock(&inode).await?;
             inode.lock_state().get_reading_handle(handle_id)?;
             if is_page_read {
                 self.wait_for_outdated_readers(&inode).await?;
             }
             let file = self.validate_version(&inode).await?;
+            self.validate_lock_for_read(&inode).await?;
             let has_draft = inode.lock_state().draft.is_some();
             let pieces = match &file {
                 Some(file) if !has_draft => read_version(&inode, handle_id, file, &range).await?,

@@ -163,8 +163,8 @@ impl FileSystem {
         length: u64,
     ) -> Result<u64> {
         let source_inode = self.get_inode(source.inode_number)?;
-        self.validate_lock(&source_inode).await?;
         let file = self.validate_version(&source_inode).await?.ok_or(Errno::EOPNOTSUPP)?;
+        self.validate_lock_for_read(&source_inode).await?;
         {
             let mut state = source_inode.lock_state();
             state.get_reading_handle(source.handle_id)?.record_access(None);

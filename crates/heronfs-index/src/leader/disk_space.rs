@@ -44,7 +44,9 @@ fn get_required_level(request: &IndexRequest) -> AcceptedWrites {
         | Mutation::Revoke { .. } => AcceptedWrites::None,
         Mutation::Remove { .. } | Mutation::AbortMultipart { .. } => AcceptedWrites::Removals,
         // Readers take locks too.
-        Mutation::OpenLockSession | Mutation::SetLock { .. } => AcceptedWrites::Removals,
+        Mutation::OpenLockSession | Mutation::SetLock { .. } | Mutation::RestoreLock { .. } => {
+            AcceptedWrites::Removals
+        }
         _ => AcceptedWrites::All,
     };
     match request {

@@ -126,6 +126,43 @@ fn session_without_renewal_loses_all_its_locks_and_cannot_commit() {
 }
 
 #[test]
+fn expired_lock_is_restored_only_if_no_other_client_has_superseded_it() {
+    use IndexError::{LockSuperseded, Locked};
+    // The expired mode, the modes that another session sets, a commit, and the expected error.
+    let cases: [(_, &[_], _, _); 6] = [
+        (Exclusive, &[], false, None),
+        (Exclusive, &[], true, Some(LockSuperseded)),
+        (Exclusive, &[Some(Shared), None], false, Some(LockSuperseded)),
+        (Shared, &[Some(Exclusive), None], false, None),
+        (Shared, &[Some(Exclusive)], false, Some(Locked(Exclusive))),
+        (Shared, &[], true, Some(LockSuperseded)),
+    ];
+    for (mode, other_modes, is_changed, expected) in cases {
+        let (mut group, [expired_id]) = create_group();
+        let version = Some(group.get_entry("file").unwrap().version);
+        set_lock(&mut group, expired_id, mode).unwrap();
+        advance_by_seconds(&mut group, 2 * LOCK_SESSION_TIMEOUT);
+        let [lock_id, other_id] = [(); 2].map(|()| open_session(&mut group));
+        for &other_mode in other_modes {
+            set_lock(&mut group, other_id, other_mode).unwrap();
+        }
+        if is_changed {
+            group.put_file("file", 2).unwrap();
+        }
+        let expired_session_id = expired_id.session_id;
+        for sequence in 0..2 {
+            let mutation =
+                Mutation::RestoreLock { lock_id, mode, sequence, expired_session_id, version };
+            assert_eq!(group.apply_mutation(mutation).err(), expected, "{mode:?} {other_modes:?}");
+        }
+        assert_eq!(
+            group.apply_mutation(Mutation::RequireLock(lock_id)).is_ok(),
+            expected.is_none()
+        );
+    }
+}
+
+#[test]
 fn commit_is_applied_only_while_its_required_lock_is_held() {
     let (mut group, [lock_id]) = create_group();
     let batch = vec![Mutation::RequireLock(lock_id), build_commit("file", Content::default())];
@@ -166,6 +203,10 @@ fn reader_locks_in_a_volume_over_quota_but_only_with_its_own_session() {
     renew_session(&group, lock_id).unwrap();
     assert_eq!(set_lock(&mut group, foreign_id, None), Err(IndexError::LockLost));
     group.identity = build_identity(Role::User, "other");
-    let expected = Err(IndexError::NoGrant("other".into()));
-    assert_eq!(group.apply_mutation(Mutation::OpenLockSession), expected);
+    let expected = Some(IndexError::NoGrant("other".into()));
+    assert_eq!(group.apply_mutation(Mutation::OpenLockSession).err(), expected);
+    assert_eq!(renew_session(&group, lock_id).err(), expected);
+    let query =
+        Query::FindLockConflict { node_id: lock_id.node_id, session_id: None, mode: Exclusive };
+    assert_eq!(group.run_query(query).err(), expected);
 }

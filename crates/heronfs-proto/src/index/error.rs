@@ -85,4 +85,6 @@ pub enum IndexError {
     Locked(LockMode),
     #[error("the lock on the file has expired")]
     LockLost,
+    #[error("another client has changed or locked the file since the lock on it expired")]
+    LockSuperseded,
 }

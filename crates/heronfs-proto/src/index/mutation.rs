@@ -199,6 +199,15 @@ pub enum Mutation {
     SetLock { lock_id: LockId, mode: Option<LockMode>, sequence: u64 },
     /// Fails with `LockLost` unless the lock is held. If it fails, so does the rest of the batch.
     RequireLock(LockId),
+    /// Like `SetLock`, for a lock that expired with `expired_session_id`. Fails with `LockSuperseded`
+    /// unless the node still has `version` and, for `Exclusive`, no session has locked it since.
+    RestoreLock {
+        lock_id: LockId,
+        mode: LockMode,
+        sequence: u64,
+        expired_session_id: LockSessionId,
+        version: Option<VersionId>,
+    },
 }
 
 /// The successful result of a [`Mutation`].

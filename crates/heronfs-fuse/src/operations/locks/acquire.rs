@@ -4,9 +4,10 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use fuser::Errno;
-use heronfs_client::{Client, Error, ErrorKind, LockMode};
+use heronfs_client::{Error, ErrorKind, LockMode};
 use heronfs_proto::index::IndexError;
 
+use super::outage::is_outage;
 use super::{FileReference, FileSystem, IndexLock, get_lock_target};
 use crate::errno::{Result, translate_node_error};
 use crate::inode::{Inode, LockUse};
@@ -19,8 +20,6 @@ const MAX_POLL_INTERVAL: Duration = Duration::from_millis(500);
 /// A request that must not block retries a conflict with another mount for this long, because a
 /// `close` there returns before its `flock` is released.
 const RELEASE_GRACE_PERIOD: Duration = Duration::from_millis(250);
-/// The timeout of the index for `flock(LOCK_SH | LOCK_NB)`, which precedes every read by HDF5.
-const READER_LOCK_TIMEOUT: Duration = Duration::from_secs(5);
 
 /// Why an attempt has not granted a lock.
 enum Refusal {
@@ -36,18 +35,16 @@ struct LockRequest {
     lock: Lock,
     is_blocking: bool,
     interruption: Interruption,
-    client: Client,
     waiter_id: u64,
     /// The index lock may now be stronger than the table requires.
     has_changed_locks: bool,
 }
 
-fn is_reader_lock(lock: &Lock, is_blocking: bool) -> bool {
-    !is_blocking && !lock.holder.is_record() && lock.mode == LockMode::Shared
-}
-
-pub(super) fn is_outage(error: &Error) -> bool {
-    matches!(error.kind(), ErrorKind::Unavailable | ErrorKind::OutcomeUnknown)
+impl LockRequest {
+    /// Returns whether this is `flock(LOCK_SH | LOCK_NB)`, which precedes every read by HDF5.
+    fn is_reader_lock(&self) -> bool {
+        !self.is_blocking && !self.lock.holder.is_record() && self.lock.mode == LockMode::Shared
+    }
 }
 
 /// `fcntl` reports a conflict as `EACCES` too, so that cannot stand for a removed grant.
@@ -97,11 +94,11 @@ impl FileSystem {
         reference: &FileReference,
         mode: LockMode,
     ) -> Result<Option<LockMode>, Error> {
-        let query = match &*reference.file.index_lock.lock().await {
-            Some(index_lock) => index_lock.node_lock.find_conflict(&self.client, mode),
+        let node_lock = match &*reference.file.index_lock.lock().await {
+            Some(index_lock) => index_lock.node_lock.clone(),
             None => return Ok(None),
         };
-        query.await
+        node_lock.find_conflict(mode).await
     }
 
     /// Takes or converts `lock`. If `is_blocking`, neither a conflict nor an outage ends the wait.
@@ -117,17 +114,12 @@ impl FileSystem {
         self.create_node(&inode).await?;
         let target = get_lock_target(&inode, &inode.lock_state());
         let reference = self.register_file(&mut self.locks.lock(), target);
-        let timeout = match is_reader_lock(&lock, is_blocking) {
-            true => self.client.timeout().min(READER_LOCK_TIMEOUT),
-            false => self.client.timeout(),
-        };
         let mut request = LockRequest {
             reference,
             inode,
             lock,
             is_blocking,
             interruption,
-            client: self.client.with_timeout(timeout),
             waiter_id: self.allocate_handle_id(),
             has_changed_locks: false,
         };
@@ -154,9 +146,8 @@ impl FileSystem {
                 }
                 Err(Refusal::Index(error)) => {
                     // After `ENOSYS` HDF5 reads without a lock, which needs no write to the index.
-                    let is_reader = is_reader_lock(&request.lock, request.is_blocking);
                     return Err(match translate_lock_error(error) {
-                        Errno::ENOLCK if is_reader => Errno::ENOSYS,
+                        Errno::ENOLCK if request.is_reader_lock() => Errno::ENOSYS,
                         errno => errno,
                     });
                 }
@@ -228,16 +219,23 @@ impl FileSystem {
         let mut is_raised = false;
         loop {
             request.inode.lock_state().get_handle(request.lock.handle_id).map_err(Refusal::File)?;
-            let result = match index_lock.node_lock.get_lease() {
-                Some(lease) if !lease.is_live() => lease.validate().await,
-                _ if index_lock.node_lock.mode() >= Some(mode) => return Ok(is_raised),
-                _ => {
-                    let result = index_lock.node_lock.set_mode(&request.client, Some(mode)).await;
-                    result.map(|version| (index_lock.version, is_raised) = (version, true))
+            let node_lock = &index_lock.node_lock;
+            let is_raising = node_lock.mode() < Some(mode);
+            if !is_raising && node_lock.is_live() {
+                return Ok(is_raised);
+            }
+            let call = async {
+                match is_raising {
+                    true => node_lock.set_mode(Some(mode)).await,
+                    false => node_lock.validate().await.map(drop),
                 }
             };
+            let result = match request.is_reader_lock() {
+                true => self.run_unless_outage(node_lock.volume(), call).await,
+                false => call.await,
+            };
             match result {
-                Ok(()) => {}
+                Ok(()) => is_raised |= is_raising,
                 Err(Error::Index(IndexError::LockLost)) => {
                     self.discard_lost_lock(&request.reference.target, index_lock).await;
                 }

@@ -5,7 +5,7 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use fuser::Errno;
-use heronfs_client::{Condition, Error, ErrorKind, File, OpenOptions};
+use heronfs_client::{Condition, Error, ErrorKind, File, LockMode, OpenOptions};
 use heronfs_proto::BootTime;
 use heronfs_proto::index::IndexError;
 
@@ -86,10 +86,11 @@ impl FileSystem {
         index_lock: &mut IndexLock,
         is_raised: bool,
     ) -> Result<(), Error> {
+        let node_lock = &index_lock.node_lock;
         let inodes = self.lock_inodes().list_inodes_of_node(inode);
         for other in inodes {
             if !index_lock.inodes.iter().any(|known| Arc::ptr_eq(known, &other)) {
-                other.lock_state().lock_lease = index_lock.node_lock.get_lease();
+                other.lock_state().node_lock = Some(node_lock.clone());
                 index_lock.inodes.push(other);
             }
         }
@@ -102,21 +103,21 @@ impl FileSystem {
             }
             let state = other.lock_state();
             if !is_raised {
-                index_lock.record_version(state.entry.version);
+                node_lock.advance_version(state.entry.version);
             }
             if is_open && !state.is_unlinked && !state.is_removed {
                 followers.push((other.clone(), state.entry.version));
             }
         }
-        index_lock.inodes.retain(|other| other.lock_state().lock_lease.is_some());
-        if followers.iter().any(|&(_, version)| Some(version) != index_lock.version) {
+        index_lock.inodes.retain(|other| other.lock_state().node_lock.is_some());
+        if followers.iter().any(|&(_, version)| Some(version) != node_lock.version()) {
             let requested_at = BootTime::now();
             let file = match self.client.open(&inode.get_path(), OpenOptions::default()).await {
                 Err(error) if error.kind() == ErrorKind::NotFound => None,
                 result => Some(result?),
             };
-            index_lock.version = file.as_ref().map(|file| file.entry().version);
-            followers.retain(|&(_, version)| Some(version) != index_lock.version);
+            node_lock.set_version(file.as_ref().map(|file| file.entry().version));
+            followers.retain(|&(_, version)| Some(version) != node_lock.version());
             for (follower, _) in followers {
                 self.move_to_version(&follower, file.as_ref(), requested_at).await;
             }
@@ -174,17 +175,17 @@ impl FileSystem {
         }
     }
 
-    /// Commits what was written to `inode`. Unless `keeps_lease`, later commits need no lock.
+    /// Commits what was written to `inode`. Unless `keeps_lock`, later commits need no lock.
     pub(super) async fn commit_locked_writes(
         &self,
         inode: &Arc<Inode>,
-        keeps_lease: bool,
+        keeps_lock: bool,
     ) -> Result<()> {
         self.write_back_pages(inode).await;
         let mut locked = inode.lock_content().await;
         let is_due = has_locked_changes(&locked.lock_state());
         let result = if is_due { self.commit_draft(&mut locked).await } else { Ok(()) };
-        locked.lock_state().lock_lease.take_if(|_| !keeps_lease);
+        locked.lock_state().node_lock.take_if(|_| !keeps_lock);
         result
     }
 

@@ -5,12 +5,14 @@
 
 mod acquire;
 mod consistency;
+mod expiry;
+mod outage;
 mod release;
 
 use std::collections::HashMap;
 use std::sync::Arc;
 
-use heronfs_client::{NodeLock, VersionId};
+use heronfs_client::NodeLock;
 use tokio::sync::Notify;
 
 use super::FileSystem;
@@ -22,6 +24,7 @@ pub(super) struct MountLocks {
     table: LockTable,
     /// The files that have a lock or a [`FileReference`], each with its number of references.
     files: HashMap<LockTarget, (Arc<LockedFile>, usize)>,
+    write_outages: outage::WriteOutages,
 }
 
 #[derive(Default)]
@@ -35,17 +38,9 @@ struct LockedFile {
 }
 
 struct IndexLock {
-    node_lock: NodeLock,
-    /// The latest version of the node that is known under this lock, or `None` if it was removed.
-    version: Option<VersionId>,
-    /// The inodes that have its lease.
+    node_lock: Arc<NodeLock>,
+    /// The inodes whose commits require it.
     inodes: Vec<Arc<Inode>>,
-}
-
-impl IndexLock {
-    fn record_version(&mut self, version: VersionId) {
-        self.version = self.version.map(|known| known.max(version));
-    }
 }
 
 /// Keeps a [`LockedFile`] registered during a request.
@@ -57,7 +52,7 @@ struct FileReference {
 
 impl Drop for FileReference {
     fn drop(&mut self) {
-        let MountLocks { table, files } = &mut *self.file_system.locks.lock();
+        let MountLocks { table, files, .. } = &mut *self.file_system.locks.lock();
         let (_, reference_count) = files.get_mut(&self.target).expect("the file is registered");
         *reference_count -= 1;
         if *reference_count == 0 && table.iter_locks(&self.target, &WHOLE_FILE).next().is_none() {
@@ -82,8 +77,8 @@ impl FileSystem {
         let (file, reference_count) = locks.files.entry(target.clone()).or_insert_with(|| {
             let index_lock = match &target {
                 LockTarget::Node(volume, node_id) => {
-                    let node_lock = NodeLock::new(volume.clone(), *node_id);
-                    Some(IndexLock { node_lock, version: None, inodes: Vec::new() })
+                    let node_lock = NodeLock::new(self.client.clone(), volume.clone(), *node_id);
+                    Some(IndexLock { node_lock: Arc::new(node_lock), inodes: Vec::new() })
                 }
                 LockTarget::Inode(_) => None,
             };
@@ -91,6 +86,10 @@ impl FileSystem {
         });
         *reference_count += 1;
         FileReference { file_system: self.clone(), target, file: file.clone() }
+    }
+
+    fn list_locked_files(&self) -> Vec<Arc<LockedFile>> {
+        self.locks.lock().files.values().map(|(file, _)| file.clone()).collect()
     }
 
     /// Returns whether a process has an `fcntl` lock on `inode`, whose state is `state`.

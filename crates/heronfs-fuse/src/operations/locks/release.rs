@@ -4,16 +4,14 @@ use std::ops::Range;
 use std::sync::Arc;
 use std::time::Duration;
 
-use fuser::Errno;
 use heronfs_client::{Error, LockMode};
 use heronfs_proto::index::IndexError;
 
-use super::acquire::is_outage;
+use super::outage::is_outage;
 use super::{FileReference, FileSystem, IndexLock, get_lock_target};
 use crate::errno::{Result, translate_error};
 use crate::inode::Inode;
-use crate::lock_table::{Holder, Lock, LockTarget, WHOLE_FILE};
-use crate::watchdog::Message;
+use crate::lock_table::{Holder, Lock, WHOLE_FILE};
 
 /// A release that the index has not confirmed is repeated at this interval.
 const RETRY_INTERVAL: Duration = Duration::from_secs(1);
@@ -59,8 +57,8 @@ impl FileSystem {
         });
     }
 
-    /// Returns whether the index lock is shared and unused. Its inodes are then committed and lose
-    /// its lease, so that the release does not commit what is written without a lock meanwhile.
+    /// Returns whether the index lock is shared and unused. Its inodes are then committed and no
+    /// longer require it, so that the release does not commit what is written without a lock meanwhile.
     async fn prepare_delayed_release(&self, reference: &FileReference) -> bool {
         let Some(index_lock) = &mut *reference.file.index_lock.lock().await else { return false };
         let is_used = self.locks.lock().table.get_required_mode(&reference.target).is_some();
@@ -69,7 +67,7 @@ impl FileSystem {
         }
         for inode in std::mem::take(&mut index_lock.inodes) {
             let _ = self.commit_locked_writes(&inode, false).await;
-            index_lock.record_version(inode.lock_state().entry.version);
+            index_lock.node_lock.advance_version(inode.lock_state().entry.version);
         }
         true
     }
@@ -125,73 +123,31 @@ impl FileSystem {
             result = result.and(self.commit_locked_writes(inode, mode.is_some()).await);
         }
         index_lock.inodes.retain(|_| mode.is_some());
-        match index_lock.node_lock.set_mode(&self.client, mode).await {
-            Ok(_) => (result, false),
+        let node_lock = &index_lock.node_lock;
+        match self.run_unless_outage(node_lock.volume(), node_lock.set_mode(mode)).await {
+            Ok(()) => (result, false),
             Err(error @ Error::Index(IndexError::LockLost)) => {
                 self.discard_lost_lock(&reference.target, index_lock).await;
                 (Err(translate_error(error)), false)
             }
+            Err(error) if is_outage(&error) => (result, true),
             Err(error) => {
                 tracing::warn!(%error, "cannot release a file lock");
-                (result, is_outage(&error))
+                (result, false)
             }
         }
     }
 
     /// Ends the mount's locks, after its drafts were committed or kept for recovery.
     pub(in crate::operations) async fn release_all_locks(&self) {
-        let files = Vec::from_iter(self.locks.lock().files.values().map(|(file, _)| file.clone()));
+        let files = self.list_locked_files();
         let releases = files.iter().map(async |file| {
-            if let Some(IndexLock { node_lock, .. }) = &mut *file.index_lock.lock().await
+            if let Some(IndexLock { node_lock, .. }) = &*file.index_lock.lock().await
                 && node_lock.may_exceed(None)
             {
-                let _ = node_lock.set_mode(&self.client, None).await;
+                let _ = node_lock.set_mode(None).await;
             }
         });
         let _ = tokio::time::timeout(SHUTDOWN_TIMEOUT, futures::future::join_all(releases)).await;
-    }
-
-    /// Precedes I/O on `inode`. Returns once its index lock, if any, has a live lease, or once the
-    /// handles that depended on it have an error.
-    pub(in crate::operations) async fn validate_lock(&self, inode: &Arc<Inode>) -> Result<()> {
-        let lease = inode.lock_state().lock_lease.as_ref().filter(|it| !it.is_live()).cloned();
-        let Some(lease) = lease else { return Ok(()) };
-        match Box::pin(lease.validate()).await {
-            Err(Error::Index(IndexError::LockLost)) => Box::pin(self.fail_holders(inode)).await,
-            result => result.map_err(translate_error)?,
-        }
-        Ok(())
-    }
-
-    pub(super) async fn discard_lost_lock(&self, target: &LockTarget, index_lock: &mut IndexLock) {
-        for inode in std::mem::take(&mut index_lock.inodes) {
-            self.fail_holders(&inode).await;
-        }
-        self.locks.lock().table.mark_lost(target);
-        index_lock.node_lock.clear_if_lost();
-    }
-
-    /// If the index lock of `inode` has expired, fails its draft and the handles that have locks.
-    async fn fail_holders(&self, inode: &Arc<Inode>) {
-        let mut locked = inode.lock_content().await;
-        let has_draft = {
-            let mut state = locked.lock_state();
-            if state.lock_lease.take_if(|lease| lease.is_lost()).is_none() {
-                return;
-            }
-            let target = get_lock_target(inode, &state);
-            for lock in self.locks.lock().table.iter_locks(&target, &WHOLE_FILE) {
-                for handle in state.iter_covered_handles(&lock) {
-                    handle.commit_error.get_or_insert(Errno::EIO);
-                }
-            }
-            state.draft.is_some() && !state.is_unlinked
-        };
-        let path = self.lock_inodes().describe_path(inode.number);
-        tracing::error!(path, "the lock on a file has expired; its descriptors fail");
-        self.watchdog.send_message(&Message::DropPages { inode_number: inode.number });
-        if has_draft {
-            self.fail_draft(&mut locked, IndexError::LockLost.into()).await;
-        }
     }
 }
