@@ -225,6 +225,31 @@ def test_edit_from_before_the_lock_is_not_applied_to_a_newer_version(directory, 
     assert directory.read_remote("file") == b"db"
 
 
+@pytest.mark.parametrize("release", [("close",), ("set_lock", "flock", "UN")])
+def test_shared_lock_does_not_commit_for_a_writer_without_a_lock(
+    directory, paths, processes, release
+):
+    paths[0].write_bytes(b"old")
+    with open(paths[0], "wb", buffering=0) as writer:
+        writer.write(b"n")
+        descriptor = processes[0].open_file(paths[0], os.O_RDONLY)
+        assert processes[0].run_call("wait_for_lock", descriptor, "flock", "SH") is None
+        assert processes[0].run_call(release[0], descriptor, *release[1:]) is None
+        descriptor = processes[1].open_file(paths[1], os.O_RDONLY)
+        assert processes[1].run_call("wait_for_lock", descriptor, "flock", "EX") is None
+        writer.write(b"ewer")
+    assert directory.list_version_sizes("file") == [5, 3]
+
+
+def test_truncation_before_a_lock_is_committed_only_at_its_release(directory, paths, processes):
+    paths[0].write_bytes(b"old")
+    descriptor = processes[0].open_file(paths[0], os.O_WRONLY | os.O_TRUNC)
+    assert processes[0].run_call("wait_for_lock", descriptor, "flock", "EX") is None
+    assert directory.list_version_sizes("file") == [3]
+    assert processes[0].run_call("set_lock", descriptor, "flock", "UN") is None
+    assert directory.list_version_sizes("file") == [0, 3]
+
+
 @pytest.mark.parametrize("looks_up", [False, True])
 def test_mounts_that_both_create_the_file_lock_one_node(directory, paths, processes, looks_up):
     descriptor = processes[0].open_file(paths[0])

@@ -19,8 +19,15 @@ use crate::operations::commit::build_options;
 const OUTDATED_READER_TIMEOUT: Duration = Duration::from_secs(1);
 const OUTDATED_READER_POLL_INTERVAL: Duration = Duration::from_millis(5);
 
-/// Returns whether the draft is more than the truncation by a process that has not had the lock.
+/// Returns whether a release must commit the draft. It commits neither the truncation by a process
+/// that has not had the lock, nor, under a shared lock, the writes of processes that take no locks.
 fn has_locked_changes(state: &InodeState) -> bool {
+    let mode = state.node_lock.as_ref().and_then(|node_lock| node_lock.mode());
+    let has_locking_writer =
+        state.handles.values().any(|it| it.is_writer && it.lock_use == LockUse::Granted);
+    if mode < Some(LockMode::Exclusive) && state.has_writers() && !has_locking_writer {
+        return false;
+    }
     state.draft.as_ref().is_some_and(|draft| {
         let had_lock = |id| state.handles.get(id).is_none_or(|it| it.lock_use == LockUse::Granted);
         draft.has_writes || draft.openers.keys().all(had_lock)
