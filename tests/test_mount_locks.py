@@ -215,6 +215,21 @@ def test_writer_without_a_lock_fails_until_it_takes_one(paths):
         assert writer.read() == b"b"
 
 
+@pytest.mark.parametrize("kind", LOCK_KINDS)
+def test_conversion_does_not_hide_a_replacement_by_a_client_without_a_lock(directory, kind):
+    directory.write_remote("file", b"aa")
+    with open(directory / "file", "r+b", buffering=0) as file:
+        wait_for_lock(file.fileno(), kind, "SH")
+        assert file.read(1) == b"a"
+        directory.write_remote("file", b"bb")
+        wait_for_lock(file.fileno(), kind, "EX")
+        with expect_errno(errno.ESTALE):
+            file.write(b"a")
+        set_lock(file.fileno(), kind, "UN")
+        wait_for_lock(file.fileno(), kind, "SH")
+        assert file.read() == b"b"
+
+
 def test_edit_from_before_the_lock_is_not_applied_to_a_newer_version(directory, paths, processes):
     paths[0].write_bytes(b"aa")
     descriptor = processes[0].open_file(paths[0])

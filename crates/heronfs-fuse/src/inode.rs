@@ -296,11 +296,12 @@ impl InodeState {
         })
     }
 
-    /// Lets the handles that `lock` covers continue in the known version.
-    pub(crate) fn record_grant(&mut self, lock: &Lock) {
+    /// Lets the handles that `lock` covers continue in the known version, unless `had_lock`: a holder
+    /// that has had a lock all along expects no change.
+    pub(crate) fn record_grant(&mut self, lock: &Lock, had_lock: bool) {
         for handle in self.iter_covered_handles(lock) {
             handle.record_lock_use(LockUse::Granted);
-            handle.is_outdated = false;
+            handle.is_outdated &= had_lock;
         }
     }
 

@@ -81,6 +81,10 @@ impl LockTable {
         self.files.is_empty()
     }
 
+    pub(crate) fn has_lock(&self, target: &LockTarget, holder: Holder) -> bool {
+        self.files.get(target).is_some_and(|holders| holders.contains_key(&holder))
+    }
+
     fn iter_holders<'a>(
         &'a self,
         target: &LockTarget,

@@ -202,8 +202,9 @@ impl FileSystem {
             inode.lock_state().get_handle(lock.handle_id).map_err(Refusal::File)?;
         }
         request.interruption.disable().map_err(Refusal::File)?;
+        let had_lock = self.locks.lock().table.has_lock(&reference.target, lock.holder);
         for inode in index_lock.iter().flat_map(|index_lock| &index_lock.inodes) {
-            inode.lock_state().record_grant(lock);
+            inode.lock_state().record_grant(lock, had_lock);
         }
         self.locks.lock().table.insert_lock(&reference.target, lock);
         Ok(())
@@ -261,8 +262,7 @@ impl FileSystem {
             // As in Linux, the conversion of an `flock` gives up the old lock.
             let has_lost_flock = !lock.holder.is_record()
                 && table.remove_locks(target, &WHOLE_FILE, |held| held.holder == lock.holder);
-            let is_upgrading = !is_local
-                && table.iter_locks(target, &WHOLE_FILE).any(|held| held.holder == lock.holder);
+            let is_upgrading = !is_local && table.has_lock(target, lock.holder);
             let (target, lock) = (target.clone(), lock.clone());
             let waiter = Waiter { target, lock, is_blocking, is_upgrading };
             table.waiters.insert(request.waiter_id, waiter);
