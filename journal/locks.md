@@ -71,3 +71,37 @@ of SQLite's cost, but needs a recall by the index.
 
 A crowd was simulated with 4,000 concurrent sessions of 40 clients in one process, against 9 real peers. In three rounds, opening the
 sessions and taking shared locks on one node took 0.54, 0.63 and 0.92 s, renewing them 0.15, 0.26 and 0.29 s, and releasing them 0.26, 0.36 and 0.48 s.
+
+## Review
+
+A model that had not written the change reviewed it. Each defect has a test that fails without its fix.
+
+| defect | fix |
+|---|---|
+| A reader got `EIO` after a pause of 30 s, and after 20 s of an index without writes. | A version that was current under the lock needs only its read lease. Without the comparison of versions, the reader would follow another holder's append. |
+| Without index writes, each h5py open waited 5 s, and longer behind the retried release of the same file. | One timeout marks the volume until a probe passes through its log. |
+| An idle writer lost its lock although nobody had used the file. | `RestoreLock`. |
+| A reader's unlock committed the partial file of a local writer without a lock: the version sizes were 3, 1 and 5 instead of 3 and 5. | A shared lock commits only for writers that took a lock. |
+| A conversion moved its holder to a version that `heronfs put` had made under the lock, without an error. | Such a holder stays outdated until it unlocks. |
+
+| option for an expired exclusive lock | result |
+|---|---|
+| Compare only the version (not built) | The holder of an empty lock file would never learn that another host had held it. |
+| Keep expired locks until a conflict (not built) | A grant would have to remove any number of expired shared locks, and dead sessions would need a second timeout. |
+| **A record of the expiry under one of 65,536 keys** | Chosen. A grant costs one more read, and a collision only refuses a restoration. |
+
+The restoration is in `NodeLock`, because a commit has the inode's content locked and cannot take the mount's mutex of the index lock.
+Granting shared locks from a query during an outage (not built) would keep SQLite queries working, but such a lock would exclude no writer.
+
+The trial ran 6 processes for each row on 3 mounts and 7 peers. It killed the index leader, cut one mount off with `nft` for 42 s, and then paused
+it for 40 s while another was killed. An h5py reader, an h5py writer and a WAL connection on the first mount continued after each fault.
+
+| counter | acknowledged increments, all distinct | final value |
+|---|---|---|
+| In the file, `flock` | 2,849 | 2,849 |
+| In the file, `fcntl` | 2,077 | 2,078: one failed call had committed |
+| Python `filelock` | 1,524 | 1,524 |
+| A lock file that its holder unlinks or renames | 1,496 | 1,496 |
+| SQLite, with `integrity_check` | 754 | 754 |
+
+`h5py.File(path, "w")` truncates before it locks, so it empties a file that another process has open and then fails. It does so on a local disk too.
