@@ -82,7 +82,7 @@ A model that had not written the change reviewed it. Each defect has a test that
 | Without index writes, each h5py open waited 5 s, and longer behind the retried release of the same file. | One timeout marks the volume until a probe passes through its log. |
 | An idle writer lost its lock although nobody had used the file. | `RestoreLock`. |
 | A reader's unlock committed the partial file of a local writer without a lock: the version sizes were 3, 1 and 5 instead of 3 and 5. | A shared lock commits only for writers that took a lock. |
-| A conversion moved its holder to a version that `heronfs put` had made under the lock, without an error. | Such a holder stays outdated until it unlocks. |
+| A conversion moved its holder to a version that `heronfs put` had made under the lock, without an error. | Such a holder stays outdated until it unlocks, and its mappings get no new page. |
 
 | option for an expired exclusive lock | result |
 |---|---|

@@ -3,6 +3,8 @@
 import ast
 import errno
 import fcntl
+import functools
+import mmap
 import os
 import select
 import struct
@@ -39,6 +41,15 @@ def find_conflict(descriptor: int, mode: str, start=0, length=0) -> tuple | None
     argument = STRUCT_FLOCK.pack(LOCK_TYPES[mode], os.SEEK_SET, start, length, 0)
     lock_type, _, *fields = STRUCT_FLOCK.unpack(fcntl.fcntl(descriptor, fcntl.F_GETLK, argument))
     return None if lock_type == fcntl.F_UNLCK else (lock_type, *fields)
+
+
+@functools.cache
+def get_mapping(descriptor: int) -> mmap.mmap:
+    return mmap.mmap(descriptor, 0, prot=mmap.PROT_READ)
+
+
+def read_mapped_byte(descriptor: int) -> bytes:
+    return get_mapping(descriptor)[:1]
 
 
 class LockProcess(subprocess.Popen):

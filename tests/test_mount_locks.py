@@ -5,6 +5,7 @@ import fcntl
 import mmap
 import os
 import random
+import signal
 import sqlite3
 import subprocess
 import sys
@@ -228,6 +229,21 @@ def test_conversion_does_not_hide_a_replacement_by_a_client_without_a_lock(direc
         set_lock(file.fileno(), kind, "UN")
         wait_for_lock(file.fileno(), kind, "SH")
         assert file.read() == b"b"
+
+
+def test_mapping_under_a_lock_gets_no_page_of_a_replacement(directory, processes):
+    directory.write_remote("file", b"a")
+    holder = processes[0]
+    descriptor = holder.open_file(directory / "file", os.O_RDONLY)
+    assert holder.run_call("wait_for_lock", descriptor, "flock", "SH") is None
+    assert holder.run_call("read_mapped_byte", descriptor) == b"a"
+    directory.write_remote("file", b"b")
+    assert holder.run_call("wait_for_lock", descriptor, "flock", "EX") is None
+    with ByteReader(directory / "file", "mmap") as reader:
+        assert reader.read_byte() == "b"
+        holder.start_call("read_mapped_byte", descriptor)
+        holder.stdin.close()
+        assert holder.wait(TIMEOUT_S) == -signal.SIGBUS
 
 
 def test_edit_from_before_the_lock_is_not_applied_to_a_newer_version(directory, paths, processes):

@@ -101,7 +101,7 @@ pub(crate) struct Handle {
     pub is_outdated: bool,
 }
 
-/// The furthest that any lock request of a handle has come.
+/// The furthest that any lock request of a handle has come. A change under its lock resets this.
 #[derive(Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord)]
 pub(crate) enum LockUse {
     #[default]
@@ -300,8 +300,8 @@ impl InodeState {
     /// that has had a lock all along expects no change.
     pub(crate) fn record_grant(&mut self, lock: &Lock, had_lock: bool) {
         for handle in self.iter_covered_handles(lock) {
-            handle.record_lock_use(LockUse::Granted);
             handle.is_outdated &= had_lock;
+            handle.lock_use = if handle.is_outdated { LockUse::None } else { LockUse::Granted };
         }
     }
 

@@ -9,10 +9,11 @@ use heronfs_client::{Condition, Error, ErrorKind, File, LockMode, OpenOptions};
 use heronfs_proto::BootTime;
 use heronfs_proto::index::IndexError;
 
-use super::{FileSystem, IndexLock};
+use super::{FileSystem, IndexLock, get_lock_target};
 use crate::draft::{Draft, DraftKind};
 use crate::errno::{Result, translate_node_error};
 use crate::inode::{Inode, InodeState, LockUse, LockedInode};
+use crate::lock_table::WHOLE_FILE;
 use crate::operations::commit::build_options;
 
 /// A page read waits this long for outdated descriptors to be locked or closed.
@@ -153,10 +154,10 @@ impl FileSystem {
                     // These writes were made without a lock. Their writers report a conflict.
                     let _ = self.commit_draft(&mut locked).await;
                 } else {
-                    locked.lock_state().mark_handles_outdated();
+                    self.mark_handles_outdated(inode);
                     self.set_version(&mut locked, file.entry().clone(), requested_at);
                     // A handle may have begun its first read meanwhile.
-                    locked.lock_state().mark_handles_outdated();
+                    self.mark_handles_outdated(inode);
                 }
             }
             locked.lock_state().offer_file(file.clone());
@@ -168,6 +169,17 @@ impl FileSystem {
         }
         drop(locked);
         self.watchdog.drop_pages(inode.number).await;
+    }
+
+    /// A handle that has a lock will not ask for one before its next access, so it counts as one that
+    /// takes no locks.
+    fn mark_handles_outdated(&self, inode: &Inode) {
+        let mut state = inode.lock_state();
+        state.mark_handles_outdated();
+        let target = get_lock_target(inode, &state);
+        for lock in self.locks.lock().table.iter_locks(&target, &WHOLE_FILE) {
+            state.record_grant(&lock, true);
+        }
     }
 
     /// Makes the kernel send the modified pages of shared mappings, as it does before it drops them.
