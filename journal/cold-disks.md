@@ -167,3 +167,55 @@ reads with 100 requests at one cache, 300 to 600 ms of latency, and no load at a
 oscillate, since using the holders removes it. Counting readers does not, and each chunk is still read from a disk about once, as without a cache.
 
 A simulated stall found one more fault: a cache that reports a fast disk and never answers got each chunk in turn, until its hedge. It is now suspended for 2 s.
+
+# Workloads that the scheduler was not tuned on
+
+`disks` has one zone, no writer, and reads with `cat`. A smaller copy of it (48 hosts, 24 readers, files of 80 to 130 MiB, default cache) had these p99s,
+two runs at a time on a loaded machine: 1.14 unchanged, **1.20** through the mount, **1.17** through S3, **1.17** beside 3 writers, and **1.18** in 6 zones.
+A log of every load and block gave five causes.
+
+| cause | evidence | change |
+|---|---|---|
+| A cache read an evicted page for another host, on an async worker and under the scheduler's lock. | The host's own read stopped for up to 1.6 s. Samples of the workers' kernel stacks found `pread` 408 times in 140 s, and never after the change. | `RWF_NOWAIT`, as at a holder (2f97b55). |
+| An early chunk completed last. | The link idled at the end of the read-ahead, or the consumer got 50 MB after the last block: 0.22 s in the slowest tenth. | Deadlines, below. |
+| A chunk waited for the zone's one holder while the link idled. | One read used a single holder for its first 1.2 s. | The cost of another zone is bounded by the slack. |
+| A `read` that waits for its own read-ahead is a stream of 16 blocks, and the lowest slack counted for the whole blob. | 1.19 and 1.20 disk bytes for each byte through the mount; 1.14 and 1.15 with all changes. | Hedges by stream. |
+| Concurrent page reads arrive swapped, which started a new run and a second read-ahead. | Seen in a trace; its gain alone was not measured. | Runs are joined (a6c7ccb). |
+
+The first row had been dismissed before, on the assumption that a page stays resident for 1 s after `mincore`.
+
+## Deadlines
+
+The first attempt made the old rule steeper: a factor of 1.4 for each chunk ahead, also in the endgame. One testbed run favored it, but the model did not.
+A deadline for each chunk replaced both the rule for position and that for the endgame. Model, with a consumer of 5 times the link's rate; cells are
+the p50 and the mean of the slowest 5%.
+
+| rule | short `cold-half` | deep `cold-half` | gigabit `cold-half` | gigabit `cold-all` |
+|---|---|---|---|---|
+| Position, then the endgame | 1.044, 1.097 | 1.059, 1.138 | 1.048, 1.109 | 1.084, 1.250 |
+| 1.4 for each chunk ahead | 1.043, 1.088 | 1.061, 1.149 | 1.042, 1.104 | 1.081, 1.264 |
+| **Deadlines** (640 blocks, `URGENT_SHARE` 1) | 1.025, 1.062 | 1.037, 1.102 | 1.039, 1.104 | 1.071, 1.200 |
+
+With an `URGENT_SHARE` of 1, crowds used their holders too little: `zones` went from 1.03 to 1.15. At 0.5 they are unchanged, except that
+short `uploading` has 1.19 to 1.24 instead of 1.15 (48 reads).
+
+On the testbed each read chose a variant at random, about 200 reads each. On an otherwise quiet machine and in one zone the gain is small, because
+its consumer takes 1 GB/s: the p50 went from 1.042 to 1.036, and the slowest tenth from 1.083 to 1.077.
+
+| 6 zones, loaded; each row adds to the one above | p50 | slowest tenth | blocks across zones | disk bytes |
+|---|---|---|---|---|
+| Before | 1.049 | 1.134 | 71% | 1.03 |
+| Deadlines, and a zone cost of at most 0.4 of the slack | 1.046 | 1.096 | 72% | 1.05 |
+| No zone cost for a block with one source | 1.042 | 1.104 | 73% | 1.05 |
+| 0.2 of the slack, and one short load at a holder | 1.040 | 1.095 | 74% | 1.07 |
+
+The product has 0.25. In another run deadlines alone gained nothing with zones (1.105 with and without).
+
+| not kept | result |
+|---|---|
+| One short load at each holder; 8 MiB in quarters | Within the noise on the testbed, and 0.005 worse in the model. |
+| A cost below the plain one for an overdue chunk | No gain in the model or with zones. |
+| Hedges by the measured rate throughout a stream | 0.005 at the p50, for 1.23 to 1.32 disk bytes. |
+| `BACKLOG_FACTOR` 6 | Deep `zones` 1.51 to 1.07 in the model, but `sparse` 1.10 to 1.20. A crowd behind a full zone uplink has two stable states. |
+
+What remains of a read of 4 s is about 0.1 s for the first disk read, 0.08 s in the middle and 0.07 s at the end.
