@@ -126,7 +126,9 @@ impl Scenario {
                     self.scheduler.handle_connected(now, source_id, false);
                 }
             }
-            Output::Send(source_id, ReaderMessage::Get { blocks, .. }) if self.delay_micros == 0 => {
+            Output::Send(source_id, ReaderMessage::Get { blocks, .. })
+                if self.delay_micros == 0 =>
+            {
                 self.queue.extend(blocks.map(|index| (source_id, index, now)));
             }
             Output::Send(source_id, _) if self.is_silent(source_id) => {}
