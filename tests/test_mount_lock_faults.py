@@ -24,8 +24,10 @@ FIRST_CALLS = {
     "convert": ("set_lock", "flock", "SH"),
 }
 # Further files of the paused mount: those that no other client uses, and those with a shared lock.
-UNDISTURBED_FILES = ("writing", "idle")
+UNDISTURBED_FILES = ("writing", "idle", "journaled")
 SHARED_FILES = ("unchanged", "relocked", "replaced", "appended")
+# Those whose holder writes through a second descriptor, as the command of `flock FILE` does.
+REOPENED_FILES = ("opened-before", "opened-after")
 LOCK_LEASE_DURATION_S = 20
 
 
@@ -58,6 +60,18 @@ def expiry(cluster, mount, tmp_path_factory):
             )
             assert holder.run_call("wait_for_lock", descriptors[name], "flock", "SH") is None
             assert holder.run_call("pread", descriptors[name], 1, 0) == b"a"
+        for name in REOPENED_FILES:
+            directory.write_remote(name, b"aa")
+            descriptors[name] = holder.open_file(
+                root / "paused/data/lock-expiry" / name, os.O_RDONLY
+            )
+            assert holder.run_call("wait_for_lock", descriptors[name], "flock", "EX") is None
+        descriptors["appender"] = holder.open_file(
+            root / "paused/data/lock-expiry/opened-before", os.O_WRONLY | os.O_APPEND
+        )
+        for name in ("opened-before-journal", "journaled-journal"):
+            descriptors[name] = holder.open_file(root / "paused/data/lock-expiry" / name)
+            assert holder.run_call("write", descriptors[name], b"j") == 1
         waiter_directory = root / "waiting/data/lock-expiry"
         descriptor = waiter.open_file(waiter_directory / "killed")
         waiter.start_call("wait_for_lock", descriptor, "flock", "EX")
@@ -139,6 +153,11 @@ def holder(expiry):
         descriptor = waiter.open_file(expiry.waiter_directory / name)
         assert waiter.run_call("wait_for_lock", descriptor, "flock", "EX") is None
         assert waiter.run_call("close", descriptor) is None
+    for name in REOPENED_FILES:
+        descriptor = waiter.open_file(expiry.waiter_directory / name)
+        assert waiter.run_call("wait_for_lock", descriptor, "flock", "EX") is None
+        assert waiter.run_call("pwrite", descriptor, b"bb", 0) == 2
+        assert waiter.run_call("close", descriptor) is None
     descriptor = waiter.open_file(expiry.waiter_directory / "relocked")
     assert waiter.run_call("wait_for_lock", descriptor, "flock", "EX") is None
     expiry.directory.write_remote("replaced", b"bb")
@@ -167,6 +186,31 @@ def test_killed_and_paused_mounts_lose_their_locks(expiry, holder):
         assert expiry.directory.read_remote(name) == b"ac"
     recovered = [path.read_bytes() for path in list_recovery_files(expiry.root)]
     assert recovered == [b"ba"] * len(FIRST_CALLS)
+
+
+def test_lost_exclusive_lock_refuses_new_writers_until_its_release(expiry, holder):
+    path = expiry.root / "paused/data/lock-expiry/opened-after"
+    for flags in (os.O_WRONLY | os.O_TRUNC, os.O_WRONLY | os.O_APPEND, os.O_RDWR):
+        assert holder.run_call("open", str(path), flags) == "EIO"
+    assert holder.run_call("truncate", str(path), 0) == "EIO"
+    assert path.read_bytes() == b"bb"
+    holder.run_call("close", expiry.descriptors["opened-after"])
+    wait_until(lambda: holder.run_call("truncate", str(path), 1) is None, "the release")
+    assert expiry.directory.read_remote("opened-after") == b"b"
+
+
+def test_lost_exclusive_lock_fails_every_open_writer(expiry, holder):
+    assert holder.run_call("write", expiry.descriptors["appender"], b"c") == "EIO"
+    assert holder.run_call("close", expiry.descriptors["appender"]) == "EIO"
+    assert expiry.directory.read_remote("opened-before") == b"bb"
+
+
+def test_new_sqlite_journal_is_committed_unless_the_lock_on_its_database_is_lost(expiry, holder):
+    assert holder.run_call("fsync", expiry.descriptors["opened-before-journal"]) == "EIO"
+    assert not expiry.directory.has_remote("opened-before-journal")
+    assert holder.run_call("fsync", expiry.descriptors["journaled-journal"]) is None
+    assert holder.run_call("close", expiry.descriptors["journaled"]) is None
+    assert expiry.directory.read_remote("journaled") == b"ba"
 
 
 def test_reader_with_an_expired_lock_fails_only_if_the_file_has_changed(expiry, holder):

@@ -191,6 +191,32 @@ def test_grant_drops_cached_pages_and_attributes(paths):
         assert os.pread(file.fileno(), 9, 0) == b"newer"
 
 
+def test_grant_drops_a_cached_length_after_an_open_has_followed_an_append(paths):
+    paths[0].write_bytes(b"a")
+    with open(paths[0], "rb") as file:
+        # The kernel caches a length for 50 ms, which a slow iteration exceeds.
+        for expected_size in range(2, 22):
+            with open(paths[1], "ab") as appender:
+                appender.write(b"a")
+            os.fstat(file.fileno())
+            # This open has no lookup, whose reply would give the kernel the new length.
+            os.close(os.open(f"/proc/self/fd/{file.fileno()}", os.O_RDONLY))
+            fcntl.flock(file, fcntl.LOCK_SH)
+            assert os.fstat(file.fileno()).st_size == expected_size
+            fcntl.flock(file, fcntl.LOCK_UN)
+
+
+def test_read_lock_does_not_change_the_inode_number_under_a_write_lock(paths, processes):
+    reader = processes[0]
+    paths[0].write_bytes(b"old")
+    descriptor = reader.open_file(paths[0])
+    replace_under_lock(paths[1], b"new")
+    with open(paths[0], "r+b") as file:
+        wait_for_lock(file.fileno(), "posix", "EX", 0, 1)
+        assert reader.run_call("set_lock", descriptor, "posix", "SH", 1, 1) is None
+        assert paths[0].stat().st_ino == os.fstat(file.fileno()).st_ino
+
+
 @pytest.mark.parametrize("method", READ_METHODS)
 def test_reader_without_a_lock_does_not_follow_a_grant(paths, method):
     paths[0].write_bytes(b"aa")

@@ -52,6 +52,8 @@ pub(crate) struct InodeState {
     pub is_detached: bool,
     /// The grant of a lock has found that another client has removed it.
     pub is_removed: bool,
+    /// A version has changed the length since the last grant of a lock, so the kernel may cache the old one.
+    pub has_new_length: bool,
     /// The mount's index lock on the node, which a commit requires.
     pub node_lock: Option<Arc<NodeLock>>,
     /// The error of the last commit, until an `fsync` reports it. A shell discards that of a `close`.
@@ -71,6 +73,8 @@ pub(crate) struct Creation {
     pub path: RemotePath,
     /// Present after an `open` with `O_EXCL`.
     pub reservation: Option<Arc<NameReservation>>,
+    /// For a SQLite journal, the mount's index lock on its database.
+    pub database_lock: Option<Arc<NodeLock>>,
 }
 
 /// One open file description, which its duplicates and mappings share.
@@ -153,6 +157,7 @@ impl Inode {
             is_unlinked: false,
             is_detached: false,
             is_removed: false,
+            has_new_length: false,
             node_lock: None,
             sync_error: None,
             handles: BTreeMap::new(),

@@ -312,7 +312,8 @@ mod tests {
     fn new_file_keeps_its_number_after_the_kernel_forgets_it() {
         let (mut table, location) = (InodeTable::default(), build_location("a"));
         let path = "/v/a".parse().unwrap();
-        let creation = Creation { location: location.clone(), path, reservation: None };
+        let creation =
+            Creation { location: location.clone(), path, reservation: None, database_lock: None };
         let inode = table.insert_new_file(creation, build_placeholder(0o644));
         table.count_lookup(inode.clone(), &location);
         inode.lock_state().set_entry(build_entry(2), BootTime::ZERO);

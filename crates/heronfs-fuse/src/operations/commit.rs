@@ -1,10 +1,12 @@
 //! The commit of a draft: its conflicts with other clients, and its failure.
 
+use std::sync::Arc;
 use std::time::Duration;
 
 use fuser::Errno;
 use heronfs_client::{
-    Attributes, Client, Condition, Entry, Error, ErrorKind, RemotePath, WriteOptions,
+    Attributes, Client, Condition, Entry, Error, ErrorKind, LockMode, NodeLock, RemotePath,
+    WriteOptions,
 };
 use heronfs_proto::BootTime;
 use heronfs_proto::index::{IndexError, Query};
@@ -82,21 +84,30 @@ impl FileSystem {
         Ok(())
     }
 
-    /// Calls [`Self::publish_draft`] with a client that requires the inode's index lock, if any.
+    /// Calls [`Self::publish_draft`] with a client that requires the inode's index lock, if any. A new
+    /// SQLite journal requires the exclusive lock on its database.
     async fn publish_under_lock(
         &self,
         locked: &mut LockedInode<'_>,
         draft: &Draft,
     ) -> Result<Publication, Error> {
-        let Some(node_lock) = locked.lock_state().node_lock.clone() else {
+        let (own_lock, database_lock) = {
+            let state = locked.lock_state();
+            let database_lock = state.creation.as_ref().and_then(|it| it.database_lock.clone());
+            let is_exclusive = |it: &Arc<NodeLock>| it.mode() == Some(LockMode::Exclusive);
+            (state.node_lock.clone(), database_lock.filter(is_exclusive))
+        };
+        let Some(node_lock) = own_lock.clone().or(database_lock) else {
             return self.publish_draft(&self.client, locked, draft).await;
         };
         loop {
             let lock_id = node_lock.validate().await?;
             let client = self.client.with_required_lock(Some(lock_id));
             let result = self.publish_draft(&client, locked, draft).await;
-            if let Ok(Publication::Version(entry) | Publication::Append(entry)) = &result {
-                node_lock.advance_version(entry.version);
+            if let Ok(Publication::Version(entry) | Publication::Append(entry)) = &result
+                && let Some(own_lock) = &own_lock
+            {
+                own_lock.advance_version(entry.version);
             }
             let has_expired = matches!(result, Err(Error::Index(IndexError::LockLost)));
             if !has_expired || node_lock.validate().await? == lock_id {

@@ -60,7 +60,8 @@ impl FileSystem {
             reservation = Some(Arc::new(result.map_err(translate_error)?));
         }
         self.listed_entries.lock().record_change(BootTime::now(), &location);
-        let creation = Creation { location: location.clone(), path, reservation };
+        let database_lock = self.find_database_lock(&location);
+        let creation = Creation { location: location.clone(), path, reservation, database_lock };
         let inode = self.lock_inodes().insert_new_file(creation, build_placeholder(mode));
         let opened = self.add_handle(&inode, flags | OFlags::CREATE, thread_id).await?;
         Ok((self.publish_inode(&mut self.lock_inodes(), inode, &location), opened))
@@ -105,6 +106,9 @@ impl FileSystem {
         };
         if needs_refresh {
             Box::pin(self.refresh_version(&inode, &path)).await?;
+        }
+        if is_writing(flags) {
+            self.validate_lock_for_new_writer(&inode).await?;
         }
         self.add_handle(&inode, flags, thread_id).await
     }

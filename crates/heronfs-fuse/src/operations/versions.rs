@@ -165,6 +165,7 @@ impl FileSystem {
             true => inodes.detach_node(locked.inode, entry.node_id()),
             false => inodes.assign_node(locked.inode, &entry),
         }
+        state.has_new_length |= entry.size != state.get_length();
         state.set_entry(entry, validated_at);
     }
 }

@@ -132,6 +132,9 @@ impl FileSystem {
         compute_length: impl FnOnce(u64) -> u64,
     ) -> Result<()> {
         self.validate_lock(inode).await?;
+        if handle_id.is_none() {
+            self.validate_lock_for_new_writer(inode).await?;
+        }
         let mut locked = inode.lock_content().await;
         {
             let mut state = locked.lock_state();

@@ -199,6 +199,12 @@ impl FileSystem {
         if let Some(index_lock) = &mut *index_lock {
             let is_raised = self.raise_index_lock(request, index_lock, lock.mode).await?;
             self.synchronize_inodes(inode, index_lock, is_raised).await.map_err(Refusal::Index)?;
+            // Programs compare `fstat` with `stat` to check that they have locked the right file.
+            // A SQLite writer does so while readers lock other ranges.
+            let held_mode = self.locks.lock().table.get_required_mode(&reference.target);
+            if lock.mode == LockMode::Exclusive || held_mode < Some(LockMode::Exclusive) {
+                self.lock_inodes().prefer_inode(inode);
+            }
             inode.lock_state().get_handle(lock.handle_id).map_err(Refusal::File)?;
         }
         request.interruption.disable().map_err(Refusal::File)?;

@@ -130,8 +130,12 @@ impl FileSystem {
                 self.move_to_version(&follower, file.as_ref(), requested_at).await;
             }
         }
-        // Programs compare `fstat` with `stat` to check that they have locked the right file.
-        self.lock_inodes().prefer_inode(inode);
+        // An `open` or a read may have followed an append already, and their replies have no length.
+        for other in &index_lock.inodes {
+            if std::mem::take(&mut other.lock_state().has_new_length) {
+                self.watchdog.drop_pages(other.number).await;
+            }
+        }
         Ok(())
     }
 
@@ -167,6 +171,7 @@ impl FileSystem {
                 (state.is_removed, state.file) = (true, None);
             }
         }
+        locked.lock_state().has_new_length = false;
         drop(locked);
         self.watchdog.drop_pages(inode.number).await;
     }

@@ -3,6 +3,7 @@
 use std::sync::{Arc, Weak};
 
 use fuser::Errno;
+use heronfs_client::LockMode;
 use heronfs_proto::index::{IndexError, LOCK_RENEWAL_INTERVAL};
 
 use super::outage::is_outage;
@@ -64,6 +65,38 @@ impl FileSystem {
         Ok(())
     }
 
+    /// Precedes an `open` for writing, and a `truncate` by path. Fails while a process keeps a lost
+    /// exclusive lock on the node, because the command of `flock FILE` writes through a new descriptor.
+    pub(in crate::operations) async fn validate_lock_for_new_writer(
+        &self,
+        inode: &Inode,
+    ) -> Result<()> {
+        let target = get_lock_target(inode, &inode.lock_state());
+        let file = {
+            let locks = self.locks.lock();
+            let is_locked = locks.table.has_exclusive_lock(&target);
+            locks.files.get(&target).filter(|_| is_locked).map(|(file, _)| file.clone())
+        };
+        let Some(file) = file else { return Ok(()) };
+        let node_lock = file.index_lock.lock().await.as_ref().map(|it| it.node_lock.clone());
+        let Some(node_lock) = node_lock else { return Ok(()) };
+        let mut result = Ok(());
+        if !node_lock.is_live() {
+            let validation = self.run_unless_outage(node_lock.volume(), node_lock.validate());
+            result = Box::pin(validation).await.map(drop);
+        }
+        let is_checked_by_commit = inode.lock_state().node_lock.is_some();
+        let table = &self.locks.lock().table;
+        let is_lost =
+            node_lock.is_lost() || table.get_required_mode(&target) < Some(LockMode::Exclusive);
+        match result {
+            _ if !table.has_exclusive_lock(&target) => Ok(()),
+            _ if is_lost => Err(translate_error(IndexError::LockLost)),
+            Err(error) if is_outage(&error) && is_checked_by_commit => Ok(()),
+            result => result.map_err(translate_error),
+        }
+    }
+
     pub(super) async fn discard_lost_lock(&self, target: &LockTarget, index_lock: &mut IndexLock) {
         for inode in std::mem::take(&mut index_lock.inodes) {
             self.fail_holders(&inode).await;
@@ -73,12 +106,16 @@ impl FileSystem {
     }
 
     /// If the index lock of `inode` is lost, fails its draft and the handles that have locks.
+    /// After an exclusive lock, every writer fails too.
     async fn fail_holders(&self, inode: &Arc<Inode>) {
         let mut locked = inode.lock_content().await;
         let has_draft = {
             let mut state = locked.lock_state();
-            if state.node_lock.take_if(|node_lock| node_lock.is_lost()).is_none() {
-                return;
+            let Some(node_lock) = state.node_lock.take_if(|it| it.is_lost()) else { return };
+            if node_lock.mode() == Some(LockMode::Exclusive) {
+                for handle in state.handles.values_mut().filter(|handle| handle.is_writer) {
+                    handle.commit_error.get_or_insert(Errno::EIO);
+                }
             }
             let target = get_lock_target(inode, &state);
             for lock in self.locks.lock().table.iter_locks(&target, &WHOLE_FILE) {

@@ -17,6 +17,7 @@ use tokio::sync::Notify;
 
 use super::FileSystem;
 use crate::inode::{Inode, InodeState};
+use crate::inode_table::Location;
 use crate::lock_table::{LockTable, LockTarget, WHOLE_FILE};
 
 #[derive(Default)]
@@ -90,6 +91,14 @@ impl FileSystem {
 
     fn list_locked_files(&self) -> Vec<Arc<LockedFile>> {
         self.locks.lock().files.values().map(|(file, _)| file.clone()).collect()
+    }
+
+    /// Returns the index lock on `NAME` if `location` is `NAME-journal`. If such a journal appeared
+    /// after the loss of that lock, SQLite would use it to undo the transactions of later holders.
+    pub(super) fn find_database_lock(&self, location: &Location) -> Option<Arc<NodeLock>> {
+        let name = location.name.strip_suffix("-journal")?.to_owned();
+        let database = self.lock_inodes().find_by_name(&Location { name, ..*location })?;
+        database.lock_state().node_lock.clone()
     }
 
     /// Returns whether a process has an `fcntl` lock on `inode`, whose state is `state`.
