@@ -262,7 +262,7 @@ overlap. It also ran shells, git, SQLite, make, vim and rsync on two mounts.
 
 ## Left open by this check
 
-The [seventh check](#open) has the current list.
+The [eighth check](#open) has the current list.
 
 - **An append failed with `EIO` after 30 s** while one peer accepted no connections and one had a frozen disk. It was refused, and its bytes were
   kept for recovery. It had raced with another append at a retention of 0, so it may have waited for copies of a reclaimed base; that is not
@@ -386,7 +386,7 @@ No upload had fewer than 3 copies on disk at its acknowledgement, and the longes
 | A peer could advertise a copy that it could neither serve nor restore, until its next start. Found by reading; a test reproduces it. | A read error between the store's publication of a chunk and the end of its restore, pull or upload made the store forget it. The core ignored that withdrawal. |
 | The test of removed voters could fail if a live voter missed a timeout of 3 s. Found by reading. | It counted the members that answer. It now waits for the founders, and still fails in 3 of 3 runs without the filter in `list_group_members`. |
 
-## Open
+## Left open by this check
 
 - **`ESTALE` for a directory that another client has moved to another parent.** After `mv p/d q/d` on one mount, `rename("q/d", "s/d")` fails on a
   mount that has used `p/d`, each time until a call such as `stat` looks up `q/d`. So `mv` fails once. That `stat` itself failed in 51 of 120 trials
@@ -397,3 +397,57 @@ No upload had fewer than 3 copies on disk at its acknowledgement, and the longes
 - The items of the fifth and sixth check that are not marked as fixed were not tried again.
 
 Not covered: a real `EIO` of a single file, clock steps and suspend, more than 30 peers, a mount without root, and `put` from NFS or overlayfs.
+
+# The eighth check: file locks and the read scheduler's deadlines
+
+A model that wrote none of the system, except the fixes below (ab8f595), checked ca0e4be. No human has reviewed it, and nobody else has reviewed the fixes.
+It read the changes since 0d9f7dc to locks, the mount, the read scheduler, the cache and the read-ahead.
+
+## Runs (measured, release builds on 10 of 32 shared cores, at a load of 20 to 60)
+
+| code | checker | seed | peers | operations | acknowledged | faults | violations |
+|---|---|---|---|---|---|---|---|
+| ca0e4be | hosts | 51 | 12 | 39,101 | 6,624 | 61 | 0 |
+| ca0e4be | mounts | 53 | 9 | 25,815 | 22,952 | 42 | 0 |
+| ca0e4be | run | 54 | 30 | 19,481 | 3,128 | 25 | 0 |
+| ab8f595 | hosts, with the next release and chunks of 4 MiB | 52 | 12 | 17,476 | 2,849 | 61 | 0 |
+| ab8f595 | mounts | 55 | 9 | 19,540 | 17,308 | 24 | 0 |
+| ab8f595 | run | 56 | 30 | 16,202 | 3,196 | 15 | 0 |
+
+No upload had fewer than 3 copies on disk at its acknowledgement, and the longest repair took 2.6 s. On ca0e4be all 17 scenarios pass, and a test fails for each
+of the 13 mutations of `tests/check_mutations.py`. From reading, no changed test became weaker.
+
+Those checkers take no locks. In a separate trial, 36 processes on two mounts incremented 9 counters under `flock`, POSIX and OFD locks: in place, through a
+mapping, by appends, from shells and in SQLite. Kills and pauses of the 9 peers overlapped kills of mounts and watchdogs, and pauses and cuts of up to 42 s.
+
+| code | seed | `--timeout` | faults | acknowledged increments | lost |
+|---|---|---|---|---|---|
+| ca0e4be | 61 | 30 s | 27 | 14,890 | **3** |
+| ab8f595 | 61 | 30 s | 27 | 12,171 | 0 |
+| ab8f595 | 62 | 4 s | 36 | 27,940 | 0 |
+
+On four hosts, 275,940 shuffled, concurrent, mapped and whole-file reads ran beside evictions from the page cache and 18 faults (seed 71, with all fixes
+but the journal's). None failed or was wrong.
+
+## Findings that are fixed
+
+| finding | cause | after the fix |
+|---|---|---|
+| Without a fault, 17 of 15,942 appenders read an old last record under their lock. | An `open` had followed another mount's append, so the grant left the old length in the kernel's cache. | 0 of 15,079 |
+| After its lock was lost, `flock FILE sh -c '... > FILE'` undid 5 increments of another mount and exited 0. | Only the descriptor that had the lock failed. | `EIO`, also for `>>` and `<>` |
+| A SQLite writer that was paused before its first `fsync` undid 5 committed transactions of another mount. | It committed its journal after its lock was lost, and the next reader rolled that back. | The `fsync` fails, and the rows stay. |
+| Without a fault, 4 of 198 SQLite transactions failed with `SQLITE_READONLY_DBMOVED`. | A local reader's lock changed the inode number of the path under the writer. | 0 of 442 |
+
+The journal is recognized by its name. Requiring a process's locks for all of its commits (not built) would be general, but a thread that locks
+and unlocks in a loop would fail the commits of the others.
+
+## Open
+
+- **The holder of a lost lock can still overwrite a later holder's update**, as documented: by writing a file other than the locked one, or by renaming
+  over the locked one. Both exited 0 in a trial.
+- SQLite reports the `EIO` of a read as `database disk image is malformed`, also on a local disk. One holder of a lost lock got that message; the database was intact.
+- The lock commands have feature level 1, which no release has used. From reading: a voter from before 5cb6489 cannot decode them.
+- The open items of the fifth to seventh check were not tried again.
+
+Not covered: a real suspend, clock steps, more than 30 peers, the limit on locks, and locks under failing disks or in SQLite's WAL mode.
+`EDEADLK`, interrupted waits and an index without writes were checked only by the existing tests.
