@@ -400,7 +400,7 @@ Not covered: a real `EIO` of a single file, clock steps and suspend, more than 3
 
 # The eighth check: file locks and the read scheduler's deadlines
 
-A model that wrote none of the system, except the fixes below (ab8f595), checked ca0e4be. No human has reviewed it, and nobody else has reviewed the fixes.
+A model that wrote none of the system, except the fixes below (7c77cd7), checked ca0e4be. No human has reviewed it, and nobody else has reviewed the fixes.
 It read the changes since 0d9f7dc to locks, the mount, the read scheduler, the cache and the read-ahead.
 
 ## Runs (measured, release builds on 10 of 32 shared cores, at a load of 20 to 60)
@@ -410,9 +410,9 @@ It read the changes since 0d9f7dc to locks, the mount, the read scheduler, the c
 | ca0e4be | hosts | 51 | 12 | 39,101 | 6,624 | 61 | 0 |
 | ca0e4be | mounts | 53 | 9 | 25,815 | 22,952 | 42 | 0 |
 | ca0e4be | run | 54 | 30 | 19,481 | 3,128 | 25 | 0 |
-| ab8f595 | hosts, with the next release and chunks of 4 MiB | 52 | 12 | 17,476 | 2,849 | 61 | 0 |
-| ab8f595 | mounts | 55 | 9 | 19,540 | 17,308 | 24 | 0 |
-| ab8f595 | run | 56 | 30 | 16,202 | 3,196 | 15 | 0 |
+| 7c77cd7 | hosts, with the next release and chunks of 4 MiB | 52 | 12 | 17,476 | 2,849 | 61 | 0 |
+| 7c77cd7 | mounts | 55 | 9 | 19,540 | 17,308 | 24 | 0 |
+| 7c77cd7 | run | 56 | 30 | 16,202 | 3,196 | 15 | 0 |
 
 No upload had fewer than 3 copies on disk at its acknowledgement, and the longest repair took 2.6 s. On ca0e4be all 17 scenarios pass, and a test fails for each
 of the 13 mutations of `tests/check_mutations.py`. From reading, no changed test became weaker.
@@ -423,8 +423,8 @@ mapping, by appends, from shells and in SQLite. Kills and pauses of the 9 peers 
 | code | seed | `--timeout` | faults | acknowledged increments | lost |
 |---|---|---|---|---|---|
 | ca0e4be | 61 | 30 s | 27 | 14,890 | **3** |
-| ab8f595 | 61 | 30 s | 27 | 12,171 | 0 |
-| ab8f595 | 62 | 4 s | 36 | 27,940 | 0 |
+| 7c77cd7 | 61 | 30 s | 27 | 12,171 | 0 |
+| 7c77cd7 | 62 | 4 s | 36 | 27,940 | 0 |
 
 On four hosts, 275,940 shuffled, concurrent, mapped and whole-file reads ran beside evictions from the page cache and 18 faults (seed 71, with all fixes
 but the journal's). None failed or was wrong.
