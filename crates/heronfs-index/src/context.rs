@@ -9,7 +9,7 @@ use heronfs_proto::consensus::{
 };
 use heronfs_proto::control::Response;
 use heronfs_proto::index::UnixTime;
-use heronfs_proto::{BootTime, Contact, PeerId, VolumeId};
+use heronfs_proto::{BootTime, Contact, FeatureLevel, PeerId, VolumeId};
 use rand::{RngExt, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 
@@ -22,6 +22,8 @@ pub(crate) struct Host {
     pub(crate) config: IndexConfig,
     pub(crate) now: BootTime,
     pub(crate) wall_time: UnixTime,
+    /// It selects what a leader proposes. Applying an entry must not depend on it.
+    pub(crate) feature_level: FeatureLevel,
     pub(crate) availability: Availability,
     pub(crate) database: Database,
     pub(crate) disk: DiskScheduler,
@@ -37,6 +39,7 @@ impl Host {
             config,
             now: BootTime::ZERO,
             wall_time: UnixTime(0),
+            feature_level: FeatureLevel::MIN,
             availability: Availability::Available,
             database: Database::new(storage),
             disk: DiskScheduler::default(),
@@ -66,6 +69,7 @@ pub(crate) struct Sender {
     pub(crate) contact: Contact,
     pub(crate) disk: DiskState,
     pub(crate) availability: Availability,
+    pub(crate) wall_time: Option<UnixTime>,
 }
 
 /// The [`Host`] as seen by one group during one call.
@@ -98,6 +102,7 @@ impl<'a> Context<'a> {
             availability: self.host.availability,
             disk: self.get_disk_state(),
             body: Box::new(body),
+            wall_time: Some(self.host.wall_time),
         };
         if to.peer_id == self.local.peer_id {
             self.host.loopback.push_back(message);

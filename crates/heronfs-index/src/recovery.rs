@@ -188,6 +188,7 @@ impl Recovery {
                 contact: context.local,
                 disk: context.get_disk_state(),
                 availability: context.host.availability,
+                wall_time: None,
             };
             self.reports.insert(
                 own.contact.peer_id,

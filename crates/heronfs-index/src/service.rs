@@ -11,7 +11,7 @@ use heronfs_proto::consensus::{
 };
 use heronfs_proto::control::Response;
 use heronfs_proto::index::{IndexError, UnixTime};
-use heronfs_proto::{BootTime, Contact, Identity, PeerId, RingKey, Role, VolumeId};
+use heronfs_proto::{BootTime, Contact, FeatureLevel, Identity, PeerId, RingKey, Role, VolumeId};
 
 use crate::context::{Context, Host, Sender};
 use crate::database::{StorageResult, is_corruption, is_unreadable};
@@ -73,6 +73,11 @@ impl IndexService {
             is_handing_over: false,
             scrub: Scrub::default(),
         }
+    }
+
+    /// Permits the log commands of `level`, which the cluster has finalized.
+    pub fn set_feature_level(&mut self, level: FeatureLevel) {
+        self.host.feature_level = level;
     }
 
     /// Applies `input`. Pass every queued input before [`Self::poll_output`], so that they share
@@ -322,8 +327,15 @@ impl IndexService {
     }
 
     fn handle_message(&mut self, peer_id: PeerId, message: ConsensusMessage) {
-        let ConsensusMessage { group_id, sender_id, sender_address, availability, disk, body } =
-            message;
+        let ConsensusMessage {
+            group_id,
+            sender_id,
+            sender_address,
+            availability,
+            disk,
+            body,
+            wall_time,
+        } = message;
         // A peer without state answers these, so that the sender learns its member ID.
         if matches!(
             *body,
@@ -336,7 +348,7 @@ impl IndexService {
             self.create_group(group_id);
         }
         let contact = Contact { peer_id, address: sender_address };
-        let sender = Sender { member_id: sender_id, contact, disk, availability };
+        let sender = Sender { member_id: sender_id, contact, disk, availability, wall_time };
         self.update_group(group_id.ring_key(), |group, context| {
             if group.id == group_id {
                 return group.handle_message(context, sender, *body);

@@ -19,8 +19,10 @@ const INTRODUCED_REQUESTS: &[(FeatureLevel, RequestPredicate)] = &[];
 impl FeatureLevel {
     /// The level of a cluster that was never finalized.
     pub const MIN: Self = Self(1);
+    /// The level of release 0.2.0.
+    pub const LEVEL_2: Self = Self(2);
     /// The highest level that this release supports.
-    pub const MAX: Self = Self(1);
+    pub const MAX: Self = Self(2);
 
     /// Returns the level at which every voter can decode `request` and applies it alike.
     pub fn get_required_by(request: &IndexRequest) -> Self {

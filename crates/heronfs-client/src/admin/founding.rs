@@ -39,6 +39,11 @@ impl Client {
     /// The signed genesis record is fsynced at `genesis_path` before it is sent. A repeat only
     /// resends that record, so it never founds a second group.
     pub async fn bootstrap(&self, genesis_path: &Path, min_peer_count: usize) -> Result<bool> {
+        let is_new = self.found_root_group(genesis_path, min_peer_count).await?;
+        self.finalize_new_cluster().await.map(|()| is_new)
+    }
+
+    async fn found_root_group(&self, genesis_path: &Path, min_peer_count: usize) -> Result<bool> {
         self.require_admin_role()?;
         if let Some(record) = self.load_genesis_record(genesis_path)? {
             return self.found_group(record).await.map(|()| false);

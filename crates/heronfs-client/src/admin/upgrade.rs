@@ -25,6 +25,14 @@ pub struct UpgradeStatus {
     pub unreachable_peers: Vec<Contact>,
 }
 
+impl UpgradeStatus {
+    /// Returns whether [`Client::finalize_upgrade`] would raise the level now.
+    pub fn is_finalization_due(&self) -> bool {
+        self.finalized_level < FeatureLevel::MAX
+            && check_peer_support(self, FeatureLevel::MAX).is_ok()
+    }
+}
+
 /// The release that a peer runs.
 #[derive(Clone, Debug)]
 pub struct PeerRelease {
@@ -64,6 +72,23 @@ impl Client {
         if level > status.finalized_level {
             check_peer_support(&status, level)?;
         }
+        self.raise_feature_level(&status, level).await.map(|()| level)
+    }
+
+    /// Finalizes this release's level in a cluster without volumes, which has nothing to downgrade
+    /// for, unless a peer of an earlier release answers.
+    pub(super) async fn finalize_new_cluster(&self) -> Result<()> {
+        if self.list_volumes().try_next().await?.is_some() {
+            return Ok(());
+        }
+        let status = self.get_upgrade_status().await?;
+        if status.peers.iter().any(|peer| peer.levels.supported < FeatureLevel::MAX) {
+            return Ok(());
+        }
+        self.raise_feature_level(&status, FeatureLevel::MAX).await
+    }
+
+    async fn raise_feature_level(&self, status: &UpgradeStatus, level: FeatureLevel) -> Result<()> {
         self.mutate(Group::Root, Mutation::RaiseFeatureLevel(level)).await?;
         // A peer that misses this call learns the level from its neighbors.
         let contacts = status.peers.iter().map(|peer| peer.contact).collect();
@@ -73,7 +98,7 @@ impl Client {
                 "feature level {level} is committed, but no peer confirmed it; repeat the command"
             )));
         }
-        Ok(level)
+        Ok(())
     }
 
     /// Converts what release 0.1.0 has stored in `volume`, and returns the number of rewritten files.

@@ -14,7 +14,9 @@ use heronfs_proto::consensus::MessageBody;
 use heronfs_proto::control::Response;
 use heronfs_proto::index::UnixTime;
 use heronfs_proto::ring::PeerInfo;
-use heronfs_proto::{BootTime, ChunkSize, Contact, Incarnation, PeerId, RingKey, VolumeId};
+use heronfs_proto::{
+    BootTime, ChunkSize, Contact, FeatureLevel, Incarnation, PeerId, RingKey, VolumeId,
+};
 use rand::{RngExt, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 
@@ -39,6 +41,8 @@ pub struct Peer {
     pub contact: Contact,
     pub first_address: SocketAddr,
     pub zone: String,
+    /// Added to its wall clock.
+    pub clock_error_seconds: i64,
     pub storage: MemoryStorage,
     pub hosting: Option<HostedGroup>,
     pub is_handover_complete: bool,
@@ -71,6 +75,7 @@ pub struct Cluster {
     pub replies: BTreeMap<ReplyToken, Response>,
     /// Added to the wall clock of every peer.
     pub wall_clock_offset: Duration,
+    pub feature_level: FeatureLevel,
     /// By arrival time and sequence number: the recipient, its start count and the input.
     queue: BTreeMap<(BootTime, u64), (usize, u64, IndexInput)>,
     last_arrivals: BTreeMap<(usize, usize), BootTime>,
@@ -93,6 +98,7 @@ impl Cluster {
             snapshot_page_count: 0,
             replies: BTreeMap::new(),
             wall_clock_offset: Duration::ZERO,
+            feature_level: FeatureLevel::MAX,
             queue: BTreeMap::new(),
             last_arrivals: BTreeMap::new(),
             last_number: 0,
@@ -107,6 +113,11 @@ impl Cluster {
         self.volume_id.ring_key()
     }
 
+    /// Returns the wall clock of a peer without a clock error.
+    pub fn get_wall_time(&self) -> UnixTime {
+        UnixTime((self.now - BootTime::ZERO + self.wall_clock_offset).as_nanos() as i64)
+    }
+
     pub fn add_peer(&mut self) -> usize {
         let peer = self.peers.len();
         let address = SocketAddr::from(([10, 0, (peer >> 8) as u8, peer as u8], 1));
@@ -114,6 +125,7 @@ impl Cluster {
             contact: Contact { peer_id: PeerId(self.random.random()), address },
             first_address: address,
             zone: String::new(),
+            clock_error_seconds: 0,
             storage: MemoryStorage::default(),
             hosting: None,
             is_handover_complete: false,
@@ -317,9 +329,10 @@ impl Cluster {
                 },
             };
         self.now = self.now.max(time);
-        let wall_time =
-            UnixTime((self.now - BootTime::ZERO + self.wall_clock_offset).as_nanos() as i64);
+        let clock_error = self.peers[peer].clock_error_seconds * 1_000_000_000;
+        let wall_time = UnixTime(self.get_wall_time().0 + clock_error);
         let Peer { service: Some(service), disk_job, .. } = &mut self.peers[peer] else { return };
+        service.set_feature_level(self.feature_level);
         if matches!(input, Some(IndexInput::DiskJobFinished(_))) {
             disk_job.take().expect("a job is running").run();
         }

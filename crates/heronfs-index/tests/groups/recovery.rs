@@ -164,6 +164,7 @@ fn sealed_peers_ignore_a_delayed_join_of_the_old_generation() {
             availability: Availability::Available,
             disk: Default::default(),
             body: Box::new(body),
+            wall_time: None,
         };
         cluster.inject(peer, IndexInput::Message { sender: leader.peer_id, message });
     }

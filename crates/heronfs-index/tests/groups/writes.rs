@@ -131,6 +131,7 @@ fn delayed_heartbeat_responses_do_not_confirm_a_read_on_a_deposed_leader() {
             availability: Default::default(),
             disk: Default::default(),
             body: Box::new(body),
+            wall_time: None,
         };
         cluster.inject(leader, IndexInput::Message { sender: contact.peer_id, message });
     }

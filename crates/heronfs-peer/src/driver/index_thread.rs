@@ -8,7 +8,8 @@ use std::thread::JoinHandle;
 use std::time::{Duration, Instant, SystemTime};
 
 use heronfs_index::{DiskJob, FileStorage, IndexConfig, IndexInput, IndexService};
-use heronfs_proto::BootTime;
+use heronfs_proto::{BootTime, FeatureLevel};
+use tokio::sync::watch;
 
 use super::data_plane::{CoreCommand, CoreHandle};
 use super::index_queue::ClientQueue;
@@ -43,6 +44,7 @@ impl IndexThread {
         storage: FileStorage,
         core: CoreHandle,
         client_queue: Arc<ClientQueue>,
+        levels: watch::Receiver<FeatureLevel>,
     ) -> io::Result<Self> {
         let (inputs, receiver) = mpsc::channel();
         let queue_length = Arc::new(AtomicUsize::new(0));
@@ -58,7 +60,15 @@ impl IndexThread {
         let shared_length = queue_length.clone();
         let thread = std::thread::Builder::new().name("index".to_owned()).spawn(move || {
             let service = IndexService::new(config, Box::new(storage));
-            run_service(service, &receiver, &shared_length, &disk_jobs, &core, &client_queue);
+            run_service(
+                service,
+                &receiver,
+                &shared_length,
+                &disk_jobs,
+                &core,
+                &client_queue,
+                &levels,
+            );
         })?;
         Ok(Self { inputs, queue_length, thread })
     }
@@ -111,6 +121,7 @@ fn run_service(
     disk_jobs: &mpsc::Sender<DiskJob>,
     core: &CoreHandle,
     client_queue: &ClientQueue,
+    levels: &watch::Receiver<FeatureLevel>,
 ) {
     loop {
         let delay = service.poll_timeout().map_or(Duration::MAX, |at| at - BootTime::now());
@@ -118,6 +129,7 @@ fn run_service(
             Err(mpsc::RecvTimeoutError::Disconnected) => return,
             result => result.ok(),
         };
+        service.set_feature_level(*levels.borrow());
         for input in first_input.into_iter().chain(inputs.try_iter()).take(MAX_BATCH_LENGTH) {
             queue_length.fetch_sub(1, Ordering::Relaxed);
             client_queue.release_slot(&input);

@@ -7,7 +7,7 @@ use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
 use super::{Configuration, Generation, LogPosition, MemberId};
-use crate::index::{IndexRequest, IndexResponse};
+use crate::index::{IndexRequest, IndexResponse, UnixTime};
 use crate::{Contact, Identity, VolumeId};
 
 /// A message between two peers about one group.
@@ -25,6 +25,9 @@ pub struct ConsensusMessage {
     pub disk: DiskState,
     /// The content.
     pub body: Box<MessageBody>,
+    /// The sender's wall clock, unless its release predates this field.
+    #[serde(default)]
+    pub wall_time: Option<UnixTime>,
 }
 
 /// The speed and the free space of the disk that stores a peer's index.

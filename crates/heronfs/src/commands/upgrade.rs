@@ -74,8 +74,12 @@ fn print_status(status: &UpgradeStatus, context: &Context) -> anyhow::Result<()>
     if unreachable_count > 0 {
         write!(text, "\n{unreachable_count} peers do not answer")?;
     }
+    if status.is_finalization_due() {
+        text.push_str("\n`heronfs upgrade finalize` is due: it enables the fixes of the new level");
+    }
     let record = json!({
         "feature_level": status.finalized_level,
+        "is_finalization_due": status.is_finalization_due(),
         "releases": releases,
         "unreachable_peer_count": unreachable_count,
     });

@@ -3,6 +3,7 @@
 use std::fs;
 use std::process::Command;
 
+use heronfs_proto::FeatureLevel;
 use serde_json::Value;
 
 use crate::fixture::{TestCluster, run_command, wait_until};
@@ -52,6 +53,20 @@ fn wait_until_voters_are_current(cluster: &TestCluster) {
         let current_count = voters.iter().filter(is_current).count();
         (current_count == PEER_COUNT).then_some(()).ok_or(format!("{voters:?}"))
     });
+}
+
+#[test]
+fn new_cluster_starts_at_the_highest_level_and_an_existing_one_waits_for_finalization() {
+    let get_levels = |cluster: &TestCluster| {
+        let status = cluster.run(&["upgrade", "status", "--json"]).expect_json();
+        (status["feature_level"].clone(), status["is_finalization_due"].clone())
+    };
+    let finalized = (FeatureLevel::MAX.0.into(), false.into());
+    assert_eq!(get_levels(&TestCluster::start(3)), finalized);
+    let cluster = start_archived_cluster("format-2.tar.gz");
+    assert_eq!(get_levels(&cluster), (1.into(), true.into()));
+    cluster.run(&["upgrade", "finalize"]).expect_success();
+    assert_eq!(get_levels(&cluster), finalized);
 }
 
 #[test]

@@ -144,6 +144,7 @@ impl Simulation {
             };
             Box::new(IndexService::new(config, Box::new(host.disk.content.index.clone())))
         });
+        service.set_feature_level(heronfs_proto::FeatureLevel::MAX);
         if let Some((job, start, end)) = thread.disk_job.take_if(|(_, _, end)| *end <= self.now) {
             job.run();
             service.handle_input(now, wall_time, IndexInput::DiskJobFinished(end - start));
