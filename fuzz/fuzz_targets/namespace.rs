@@ -2,6 +2,8 @@
 
 #![no_main]
 
+use std::time::Duration;
+
 use heronfs_fuzz::samples::{VOLUME, build_blob_id, build_identity, list_index_requests};
 use heronfs_fuzz::{decode_sequence, encode_sequence, write_seeds};
 use heronfs_namespace::{Command, Genesis, Namespace, Operation};
@@ -52,8 +54,12 @@ fn run_actions(database: &Database, actions: Vec<Action>) {
                 transaction = database.begin_write().unwrap();
                 continue;
             }
-            Action::Request(caller, request) => {
+            Action::Request(caller, request) if caller > u8::MAX / 2 => {
                 Operation::Request { identity: build_identity(caller), request }
+            }
+            Action::Request(caller, request) => {
+                let (elapsed, identity) = (Duration::ZERO, build_identity(caller));
+                Operation::Level2Request { elapsed, identity, request }
             }
             Action::Maintain(now) => {
                 time = now;

@@ -198,6 +198,10 @@ impl WritableState<'_> {
             self.delete_entry(&location, existing, RetirementCause::Replacement)?;
         }
         self.record_change(&mut node.entry);
+        if self.is_level_2_request {
+            let byte_count = location.path.as_str().len();
+            self.tighten_subtree_bound(&mut node, byte_count, location.ancestors.len())?;
+        }
         self.unlink_node(&source_location, &node)?;
         self.link_node(&location, &node)?;
         self.touch_parent(&source_location)?;

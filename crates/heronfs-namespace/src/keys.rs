@@ -255,6 +255,16 @@ pub(crate) fn name_reservation_item(
     name_reservation_queue().with_number(renewed.0).with_number(directory.0).with_text(name)
 }
 
+/// The length of a blob that is only a part of an incomplete multipart upload. From feature level 2.
+pub(crate) fn part_blob(blob_id: BlobId) -> Key<u64> {
+    from_tag(50).with_blob(blob_id)
+}
+
+/// The sum of those lengths.
+pub(crate) fn part_total() -> Key<u64> {
+    from_tag(51)
+}
+
 pub(crate) fn feature_level() -> Key<FeatureLevel> {
     from_tag(40)
 }

@@ -7,6 +7,7 @@ mod access;
 mod blobs;
 mod block_references;
 mod children;
+mod discard_scan;
 mod error;
 mod files;
 mod holds;
@@ -27,16 +28,19 @@ mod root;
 mod snapshot;
 mod splice;
 mod state;
+mod subtree_bounds;
 mod tree;
 mod upgrade;
 mod validation;
 mod volume_deletion;
 
+use std::time::Duration;
+
 use heronfs_proto::codec::{DecodeError, decode};
 use heronfs_proto::index::{IndexRequest, IndexResponse, Query, UnixTime};
 use heronfs_proto::path::Name;
 use heronfs_proto::{ChunkSize, Identity, RingKey, VolumeId};
-use redb::{ReadTransaction, TableDefinition, WriteTransaction};
+use redb::{ReadOnlyTable, ReadTransaction, TableDefinition, WriteTransaction};
 use serde::{Deserialize, Serialize};
 
 pub use crate::error::StorageError;
@@ -63,7 +67,7 @@ pub enum Genesis {
 /// The payload of a log entry.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Command {
-    /// The wall clock of the leader that proposed the command.
+    /// The wall time at which the leader proposed the command.
     pub time: UnixTime,
     /// The operation.
     pub operation: Operation,
@@ -73,6 +77,26 @@ impl Command {
     /// Decodes the payload of a log entry.
     pub fn decode(payload: &[u8]) -> Result<Self, DecodeError> {
         decode(payload)
+    }
+
+    /// Returns the caller and the request, if the command has one.
+    fn get_request(&self) -> Option<(&Identity, &IndexRequest)> {
+        match &self.operation {
+            Operation::Format2Request { identity, request }
+            | Operation::Request { identity, request }
+            | Operation::Level2Request { identity, request, .. } => Some((identity, request)),
+            _ => None,
+        }
+    }
+
+    /// Returns the time by which a command of feature level 2 advances the index clock.
+    fn get_elapsed_time(&self) -> Option<Duration> {
+        match self.operation {
+            Operation::Level2Request { elapsed, .. } | Operation::Level2Maintain { elapsed } => {
+                Some(elapsed)
+            }
+            _ => None,
+        }
     }
 }
 
@@ -102,6 +126,21 @@ pub enum Operation {
     /// Expires a bounded number of uploads and retained versions.
     /// See [`Namespace::is_maintenance_due`].
     Maintain,
+    /// Replaces `Request` from feature level 2. Only a commit discards versions for the quota, and
+    /// a rename measures the paths that exist.
+    Level2Request {
+        /// For how long the group has accepted writes since the previous command.
+        elapsed: Duration,
+        /// The authenticated caller.
+        identity: Identity,
+        /// Any request except a query.
+        request: IndexRequest,
+    },
+    /// Replaces `Maintain` from feature level 2.
+    Level2Maintain {
+        /// As in `Level2Request`.
+        elapsed: Duration,
+    },
 }
 
 /// One state in a database: a redb table of its own. The handle holds no data.
@@ -140,11 +179,9 @@ impl Namespace {
         let mut state = State::load(transaction.open_table(self.get_definition())?)?;
         let result = state.apply_command(command)?;
         state.save_header()?;
-        match &command.operation {
-            Operation::Request { identity, .. } | Operation::Format2Request { identity, .. } => {
-                state.build_response(identity, result)
-            }
-            _ => Ok(IndexResponse { sequence: state.header.sequence, result }),
+        match command.get_request() {
+            Some((identity, _)) => state.build_response(identity, result),
+            None => Ok(IndexResponse { sequence: state.header.sequence, result }),
         }
     }
 
@@ -155,19 +192,45 @@ impl Namespace {
         identity: &Identity,
         query: &Query,
     ) -> Result<IndexResponse, StorageError> {
-        let state = State::load(transaction.open_table(self.get_definition())?)?;
+        let state = self.load_state(transaction)?;
         let result = error::split_failure(state.answer_query(identity, query))?;
         state.build_response(identity, result)
     }
 
-    /// Returns whether the leader should propose [`Operation::Maintain`]. It calls this about once
-    /// a second, and again after each `Maintain` is applied.
+    /// Returns whether the leader should propose `command`, a [`Operation::Maintain`] of its
+    /// feature level. It calls this about once a second, and again after each one is applied.
     pub fn is_maintenance_due(
         &self,
         transaction: &ReadTransaction,
-        now: UnixTime,
+        command: &Command,
     ) -> Result<bool, StorageError> {
-        State::load(transaction.open_table(self.get_definition())?)?.is_maintenance_due(now)
+        self.load_state(transaction)?.is_maintenance_due(command)
+    }
+
+    /// Returns false for the state of an earlier release, until any command is applied to it.
+    pub fn has_derived_records(&self, transaction: &ReadTransaction) -> Result<bool, StorageError> {
+        self.load_state(transaction)?.has_derived_records()
+    }
+
+    /// Returns the time of the last applied command.
+    pub fn get_time(&self, transaction: &ReadTransaction) -> Result<UnixTime, StorageError> {
+        Ok(self.load_state(transaction)?.header.wall_time)
+    }
+
+    /// Returns whether `command` would end another client's name reservation that has timed out.
+    pub fn takes_expired_reservation(
+        &self,
+        transaction: &ReadTransaction,
+        command: &Command,
+    ) -> Result<bool, StorageError> {
+        self.load_state(transaction)?.takes_expired_reservation(command)
+    }
+
+    fn load_state(
+        &self,
+        transaction: &ReadTransaction,
+    ) -> Result<State<ReadOnlyTable<RawBytes, RawBytes>>, StorageError> {
+        State::load(transaction.open_table(self.get_definition())?)
     }
 
     /// Deletes the state, if it exists.

@@ -101,9 +101,12 @@ impl WritableState<'_> {
         if let Some(PartRecord { blob: Some(replaced), .. }) =
             self.get(&keys::part(upload_id, number))?
         {
-            self.release_blob_reference(replaced.blob_id)?;
+            self.release_part_blob(replaced)?;
         }
         let blob = self.commit_blobs(owner, content)?.pop();
+        if let Some(blob) = blob.filter(|_| self.is_level_2_request) {
+            self.add_part_bytes(blob)?;
+        }
         let part = Part {
             number,
             size: blob.map_or(0, |blob| blob.length),
@@ -140,12 +143,17 @@ impl WritableState<'_> {
         self.install_version(destination, entry, &record.attributes)
     }
 
+    fn release_part_blob(&mut self, blob: BlobExtent) -> Result<()> {
+        self.remove_part_bytes(blob.blob_id)?;
+        self.release_blob_reference(blob.blob_id)
+    }
+
     pub fn delete_multipart(&mut self, record: &MultipartRecord) -> Result<()> {
         let upload_id = record.upload.upload_id;
         while let Some((key, part)) = self.get_first(keys::parts(upload_id))? {
             self.delete(key)?;
             if let Some(blob) = part.blob {
-                self.release_blob_reference(blob.blob_id)?;
+                self.release_part_blob(blob)?;
             }
         }
         self.spend_work(1);

@@ -4,6 +4,7 @@ use heronfs_proto::Identity;
 use heronfs_proto::codec::encode;
 use heronfs_proto::index::{IndexError, MAX_PAGE_BYTES, Mutation, Outcome};
 
+use crate::discard_scan::DiscardScan;
 use crate::error::{Result, StorageError, check_limit};
 use crate::state::WritableState;
 
@@ -20,17 +21,13 @@ impl WritableState<'_> {
         let mut outcomes = Vec::with_capacity(mutations.len());
         let mut reply_bytes = 0;
         for mutation in mutations {
+            self.forget_inexact_scan(mutation);
             let outcome = self.run_atomically(|state| {
                 check_limit("the size of the batch's reply", reply_bytes, MAX_PAGE_BYTES as u64)?;
                 state.authorize_mutation(identity, mutation)?;
-                let previous_bytes = state.header.usage.stored_bytes;
-                let outcome = state.apply_mutation(identity, mutation)?;
-                let added_bytes = state.header.usage.stored_bytes.saturating_sub(previous_bytes);
-                if added_bytes > 0 {
-                    state.enforce_quota(added_bytes, 0)?;
-                }
-                Ok(outcome)
+                state.mutate_within_quota(|state| state.apply_mutation(identity, mutation))
             })?;
+            self.forget_inexact_scan(mutation);
             if matches!((mutation, &outcome), (Mutation::RequireLock(_), Err(_))) {
                 outcomes.resize(mutations.len(), outcome);
                 break;
@@ -39,6 +36,16 @@ impl WritableState<'_> {
             outcomes.push(outcome);
         }
         Ok(outcomes)
+    }
+
+    /// At feature level 1 the scan must be exact, so no mutation that can change the references of
+    /// retained versions shares it.
+    fn forget_inexact_scan(&mut self, mutation: &Mutation) {
+        let keeps_references = !self.header.retention.is_zero()
+            && matches!(mutation, Mutation::Commit { .. } | Mutation::CreateDirectory { .. });
+        if !keeps_references && !self.is_level_2_request {
+            self.discard_scan = DiscardScan::default();
+        }
     }
 
     fn apply_mutation(&mut self, identity: &Identity, mutation: &Mutation) -> Result<Outcome> {

@@ -6,15 +6,17 @@
 use std::time::Duration;
 
 use heronfs_proto::index::{
-    Condition, Destination, IndexError, NAME_RESERVATION_TIMEOUT, ReservationId, VersionId,
+    Condition, Destination, IndexError, IndexRequest, Mutation, NAME_RESERVATION_TIMEOUT,
+    ReservationId, VersionId,
 };
 use heronfs_proto::path::VolumePath;
 use serde::{Deserialize, Serialize};
 
-use crate::error::{Result, check_argument};
+use crate::Command;
+use crate::error::{Result, StorageError, check_argument, split_failure};
 use crate::keys;
 use crate::records::IndexTime;
-use crate::state::WritableState;
+use crate::state::{State, Table, WritableState};
 use crate::tree::Location;
 
 /// A client that was suspended for up to this long can still commit, unless its name was taken.
@@ -24,6 +26,57 @@ pub(crate) const RECORD_LIFETIME: Duration = Duration::from_secs(7 * 86_400);
 pub(crate) struct NameReservation {
     id: ReservationId,
     renewed: IndexTime,
+}
+
+impl NameReservation {
+    fn has_timed_out(self, clock: IndexTime) -> bool {
+        self.renewed.add_duration(NAME_RESERVATION_TIMEOUT) <= clock
+    }
+}
+
+/// Returns the path that `mutation` requires to be [`Condition::Absent`].
+fn get_exclusive_path(mutation: &Mutation) -> Option<&VolumePath> {
+    let (path, condition) = match mutation {
+        Mutation::ReserveName { path, condition, .. } => (path, condition),
+        Mutation::Commit { destination, .. }
+        | Mutation::Splice { destination, .. }
+        | Mutation::CreateDirectory { destination, .. }
+        | Mutation::CreateSymlink { destination, .. }
+        | Mutation::Rename { destination, .. }
+        | Mutation::Copy { destination, .. }
+        | Mutation::CompleteMultipart { destination, .. } => {
+            (&destination.path, &destination.condition)
+        }
+        _ => return None,
+    };
+    (*condition == Condition::Absent).then_some(path)
+}
+
+impl<T: Table> State<T> {
+    pub fn takes_expired_reservation(&self, command: &Command) -> Result<bool, StorageError> {
+        let Some((_, IndexRequest::Mutate { mutations, .. })) = command.get_request() else {
+            return Ok(false);
+        };
+        let clock = self.header.project_clock(command);
+        for path in mutations.iter().filter_map(get_exclusive_path) {
+            let reservation = split_failure(self.find_name_reservation(path))?.unwrap_or_default();
+            if reservation.is_some_and(|reservation| reservation.has_timed_out(clock)) {
+                return Ok(true);
+            }
+        }
+        Ok(false)
+    }
+
+    /// Returns the reservation of `path`, unless that has an entry or lacks a parent.
+    fn find_name_reservation(&self, path: &VolumePath) -> Result<Option<NameReservation>> {
+        let path = self.resolve_anchor(path)?;
+        let location = self.descend(&path)?;
+        let (directory, name) = location.split_name()?;
+        match self.get(&keys::name_reservation(directory, name))? {
+            Some(_) if location.path != *path || self.find_node(&location)?.is_some() => Ok(None),
+            reservation => Ok(reservation),
+        }
+    }
 }
 
 impl WritableState<'_> {
@@ -65,13 +118,13 @@ impl WritableState<'_> {
             _ => return Ok(()),
         };
         let (directory, name) = location.split_name()?;
-        let has_timed_out = |renewed: IndexTime| {
-            renewed.add_duration(NAME_RESERVATION_TIMEOUT) <= self.header.clock
-        };
         match self.get(&keys::name_reservation(directory, name))? {
             None if expected_id.is_none() => Ok(()),
-            Some(NameReservation { id, renewed })
-                if expected_id.map_or(has_timed_out(renewed), |expected_id| expected_id == id) =>
+            Some(reservation @ NameReservation { id, renewed })
+                if expected_id
+                    .map_or(reservation.has_timed_out(self.header.clock), |expected_id| {
+                        expected_id == id
+                    }) =>
             {
                 self.delete_name_reservation(renewed, directory, name)
             }

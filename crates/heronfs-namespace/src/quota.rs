@@ -1,8 +1,9 @@
 //! The quota, and the reservations that charge uploads to it before their commit.
 
-use heronfs_proto::index::{IndexError, Reply, UNRESERVED_UPLOAD_BYTES};
+use heronfs_proto::index::{BlobExtent, IndexError, Outcome, Reply, UNRESERVED_UPLOAD_BYTES};
 use heronfs_proto::{BlobId, Capability};
 
+use crate::discard_scan::DiscardScan;
 use crate::error::Result;
 use crate::keys::{self, Key};
 use crate::state::{State, Table, WritableState};
@@ -14,6 +15,22 @@ impl<T: Table> State<T> {
 
     fn get_reservation(&self, blob_id: BlobId) -> Result<u64> {
         Ok(self.get(&keys::reservation(blob_id))?.unwrap_or(0))
+    }
+
+    fn get_part_bytes(&self) -> Result<u64> {
+        Ok(self.get(&keys::part_total())?.unwrap_or(0))
+    }
+
+    fn build_quota_error(
+        &self,
+        quota_bytes: u64,
+        added_bytes: u64,
+        pending_bytes: u64,
+    ) -> Result<IndexError> {
+        let stored_bytes =
+            self.header.usage.stored_bytes - added_bytes + self.get_reserved_bytes()?;
+        let required_bytes = added_bytes + pending_bytes;
+        Ok(IndexError::QuotaExceeded { quota_bytes, stored_bytes, required_bytes })
     }
 
     /// Under a quota, the reply permits no more than the smallest reservation of `blob_ids`.
@@ -32,22 +49,78 @@ impl<T: Table> State<T> {
 }
 
 impl WritableState<'_> {
-    /// Makes space for a write, or refuses it. `added_bytes` of the write are already counted in
-    /// the usage, and `pending_bytes` are not.
+    /// Admits a write to the quota, or refuses it. `added_bytes` of the write are already counted
+    /// in the usage, and `pending_bytes` are not. From feature level 2 it discards nothing.
     pub fn enforce_quota(&mut self, added_bytes: u64, pending_bytes: u64) -> Result<()> {
         let Some(quota_bytes) = self.header.quota_bytes else { return Ok(()) };
-        let reserved_bytes = self.get_reserved_bytes()?;
-        let stored_bytes = self.header.usage.stored_bytes - added_bytes + reserved_bytes;
-        if let Some(target_bytes) =
-            quota_bytes.checked_sub(pending_bytes.saturating_add(reserved_bytes))
+        let refusal = self.build_quota_error(quota_bytes, added_bytes, pending_bytes)?;
+        let charged_bytes = pending_bytes.saturating_add(self.get_reserved_bytes()?);
+        let Some(target_bytes) = quota_bytes.checked_sub(charged_bytes) else {
+            return Err(refusal.into());
+        };
+        let excess_bytes = self.header.usage.stored_bytes.saturating_sub(target_bytes);
+        let is_admitted = excess_bytes == 0
+            || if self.is_level_2_request {
+                self.can_discard(excess_bytes)?
+            } else {
+                self.discard_at_level_1(excess_bytes)?
+            };
+        if is_admitted { Ok(()) } else { Err(refusal.into()) }
+    }
+
+    /// Returns whether it has freed `excess_bytes`. Voters of the earlier release always try and
+    /// roll back, so the attempt is skipped only if it would fail and use up the work budget.
+    fn discard_at_level_1(&mut self, excess_bytes: u64) -> Result<bool> {
+        if !self.can_discard(excess_bytes)?
+            && !self.discard_scan.is_truncated()
+            && self.discard_scan.version_count >= self.work_budget
         {
-            self.release_space(target_bytes)?;
-            if self.header.usage.stored_bytes <= target_bytes {
-                return Ok(());
+            self.work_budget = 0;
+            return Ok(false);
+        }
+        self.discard_scan = DiscardScan::default();
+        let target_bytes = self.header.usage.stored_bytes - excess_bytes;
+        self.release_space(target_bytes)?;
+        Ok(self.header.usage.stored_bytes <= target_bytes)
+    }
+
+    /// Runs `mutate`, and applies the quota to the bytes that it has stored or committed.
+    pub fn mutate_within_quota(
+        &mut self,
+        mutate: impl FnOnce(&mut Self) -> Result<Outcome>,
+    ) -> Result<Outcome> {
+        let Some(quota_bytes) = self.header.quota_bytes else { return mutate(self) };
+        let previous_bytes = self.header.usage.stored_bytes;
+        let previous_committed_bytes = previous_bytes - self.get_part_bytes()?;
+        let outcome = mutate(self)?;
+        let (stored_bytes, part_bytes) = (self.header.usage.stored_bytes, self.get_part_bytes()?);
+        let added_bytes = stored_bytes.saturating_sub(previous_bytes);
+        let is_commit =
+            self.is_level_2_request && stored_bytes - part_bytes > previous_committed_bytes;
+        if added_bytes > 0 || is_commit {
+            self.enforce_quota(added_bytes, 0)?;
+        }
+        if is_commit {
+            // The uploads and parts of others may never be committed, so they get no space yet.
+            let refusal = self.build_quota_error(quota_bytes, added_bytes, 0)?;
+            if !self.discard_visited_versions(quota_bytes.saturating_add(part_bytes))? {
+                return Err(refusal.into());
             }
         }
-        let required_bytes = added_bytes + pending_bytes;
-        Err(IndexError::QuotaExceeded { quota_bytes, stored_bytes, required_bytes }.into())
+        Ok(outcome)
+    }
+
+    /// Records that the live blob `blob` is a part, for which no version is discarded yet.
+    pub fn add_part_bytes(&mut self, blob: BlobExtent) -> Result<()> {
+        self.put(keys::part_blob(blob.blob_id), &blob.length)?;
+        self.put_byte_count(keys::part_total(), self.get_part_bytes()? + blob.length)
+    }
+
+    /// Reverts [`Self::add_part_bytes`], if that was called for `blob_id`.
+    pub fn remove_part_bytes(&mut self, blob_id: BlobId) -> Result<()> {
+        let Some(length) = self.get(&keys::part_blob(blob_id))? else { return Ok(()) };
+        self.delete(keys::part_blob(blob_id))?;
+        self.put_byte_count(keys::part_total(), self.get_part_bytes()? - length)
     }
 
     /// Raises the reservation of a pending blob to `length`, if the volume has a quota.

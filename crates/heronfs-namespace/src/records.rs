@@ -11,7 +11,7 @@ use heronfs_proto::index::{
 use heronfs_proto::path::VolumePath;
 use serde::{Deserialize, Serialize};
 
-use crate::Genesis;
+use crate::{Command, Genesis};
 
 /// One command advances the index clock by at most this much, so that a leader whose wall clock is
 /// wrong cannot expire every upload and retained version at once.
@@ -69,9 +69,10 @@ impl Header {
         }
     }
 
-    /// Returns the index clock after a command with the time `now`.
-    pub fn project_clock(&self, now: UnixTime) -> IndexTime {
-        let elapsed = Duration::from_nanos(now.0.saturating_sub(self.wall_time.0).max(0) as u64);
+    /// Returns the index clock after `command`.
+    pub fn project_clock(&self, command: &Command) -> IndexTime {
+        let elapsed =
+            command.get_elapsed_time().unwrap_or(command.time.measure_since(self.wall_time));
         self.clock.add_duration(elapsed.min(MAX_CLOCK_STEP))
     }
 
@@ -107,8 +108,8 @@ impl From<Entry> for Node {
     }
 }
 
-/// The most that any present or past descendant of a directory adds to its path. A rename checks
-/// the path limits against it without visiting the descendants.
+/// At least the most that any descendant of a directory adds to its path. A removal does not lower
+/// it. A rename that it permits need not visit the descendants.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) struct SubtreeBound {
     pub byte_count: usize,

@@ -45,7 +45,7 @@ impl<T: Table> State<T> {
 
 impl WritableState<'_> {
     pub fn apply_command(&mut self, command: &Command) -> Result<RequestResult, StorageError> {
-        self.header.clock = self.header.project_clock(command.time);
+        self.header.clock = self.header.project_clock(command);
         self.header.wall_time = command.time;
         self.add_derived_records()?;
         match &command.operation {
@@ -54,7 +54,11 @@ impl WritableState<'_> {
                 self.apply_request(identity, request)
             }
             Operation::Request { identity, request } => self.apply_request(identity, request),
-            Operation::Format2Maintain | Operation::Maintain => {
+            Operation::Level2Request { identity, request, .. } => {
+                self.is_level_2_request = true;
+                self.apply_request(identity, request)
+            }
+            Operation::Format2Maintain | Operation::Maintain | Operation::Level2Maintain { .. } => {
                 self.is_format_2_request = command.operation == Operation::Format2Maintain;
                 self.run_atomically(|state| state.expire_records().map(|()| Reply::Done))
             }

@@ -3,10 +3,11 @@
 use std::time::Duration;
 
 use heronfs_proto::index::{
-    Entry, MIN_FORCED_RETENTION, RetiredEntry, Retirement, RetirementCause, UnixTime, VersionId,
+    Entry, MIN_FORCED_RETENTION, RetiredEntry, Retirement, RetirementCause, VersionId,
 };
 use heronfs_proto::path::VolumePath;
 
+use crate::Command;
 use crate::error::{Result, StorageError};
 use crate::keys;
 use crate::name_reservations::RECORD_LIFETIME;
@@ -16,7 +17,7 @@ use crate::state::{State, Table, WritableState};
 /// While a deadline is pending, an idle group logs a command this often to advance its clock.
 const CLOCK_TICK: Duration = Duration::from_secs(MAX_CLOCK_STEP.as_secs() / 2);
 /// The number of retained versions that one mutation may discard to make space.
-const MAX_FORCED_EXPIRIES: usize = 16_384;
+pub(crate) const MAX_FORCED_EXPIRIES: usize = 16_384;
 
 impl<T: Table> State<T> {
     /// Returns the entry that a history record or an item of the retention queue refers to.
@@ -27,7 +28,12 @@ impl<T: Table> State<T> {
         Ok(RetiredEntry { entry: node.entry, retirement })
     }
 
-    pub fn is_maintenance_due(&self, now: UnixTime) -> Result<bool, StorageError> {
+    /// Returns for how long a version is retained even if its space is needed.
+    pub fn get_forced_retention(&self) -> Duration {
+        self.header.retention.min(MIN_FORCED_RETENTION)
+    }
+
+    pub fn is_maintenance_due(&self, command: &Command) -> Result<bool, StorageError> {
         let retention = self.header.retention;
         let deadlines = [
             self.get_first(keys::retention_queue())?
@@ -38,10 +44,11 @@ impl<T: Table> State<T> {
             self.get_first(keys::name_reservation_queue())?
                 .map(|(_, (renewed, _))| renewed.add_duration(RECORD_LIFETIME)),
         ];
-        let is_tick_due =
-            Duration::from_nanos(now.0.abs_diff(self.header.wall_time.0)) >= CLOCK_TICK;
-        let clock = self.header.project_clock(now);
-        Ok(!self.has_derived_records()?
+        let clock = self.header.project_clock(command);
+        let is_tick_due = self.header.clock.add_duration(CLOCK_TICK) <= clock;
+        // The clock of feature level 1 stands still until a command has logged a step backwards.
+        Ok(command.time < self.header.wall_time
+            || !self.has_derived_records()?
             || self.is_lock_maintenance_due(clock)?
             || deadlines.into_iter().flatten().any(|deadline| is_tick_due || deadline <= clock))
     }
@@ -78,7 +85,7 @@ impl WritableState<'_> {
 
     /// Destroys the oldest retained version if it has been retained for `min_age`, and returns
     /// whether it did.
-    fn expire_oldest_version(&mut self, min_age: Duration) -> Result<bool> {
+    pub fn expire_oldest_version(&mut self, min_age: Duration) -> Result<bool> {
         let Some((key, (retired, version))) = self.get_first(keys::retention_queue())? else {
             return Ok(false);
         };
@@ -96,7 +103,7 @@ impl WritableState<'_> {
 
     /// Cuts retention short, oldest first, until the volume stores at most `target_bytes`.
     pub fn release_space(&mut self, target_bytes: u64) -> Result<()> {
-        let min_age = self.header.retention.min(MIN_FORCED_RETENTION);
+        let min_age = self.get_forced_retention();
         for _ in 0..MAX_FORCED_EXPIRIES {
             if self.header.usage.stored_bytes <= target_bytes
                 || !self.expire_oldest_version(min_age)?

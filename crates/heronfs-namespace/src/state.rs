@@ -12,6 +12,7 @@ use serde::Serialize;
 use serde::de::DeserializeOwned;
 
 use crate::Genesis;
+use crate::discard_scan::DiscardScan;
 use crate::error::{Result, StorageError, split_failure};
 use crate::files::build_entry;
 use crate::keys::{self, Key};
@@ -35,6 +36,9 @@ pub(crate) struct State<T> {
     pub work_budget: usize,
     /// Whether the command is a [`crate::Operation::Format2Request`].
     pub is_format_2_request: bool,
+    /// Whether the command is a [`crate::Operation::Level2Request`].
+    pub is_level_2_request: bool,
+    pub discard_scan: DiscardScan,
     /// The previous value of each key that the command has written, oldest first.
     undo_log: Vec<(Vec<u8>, Option<Vec<u8>>)>,
 }
@@ -77,6 +81,8 @@ impl<T: Table> State<T> {
             header,
             work_budget: WORK_BUDGET,
             is_format_2_request: false,
+            is_level_2_request: false,
+            discard_scan: DiscardScan::default(),
             undo_log: Vec::new(),
         }
     }

@@ -51,7 +51,7 @@ impl<T: Table> State<T> {
 
     /// Descends along the parents of `path`. Returns the location of `path` or of its first parent
     /// that is not a directory.
-    fn descend(&self, path: &VolumePath) -> Result<Location> {
+    pub fn descend(&self, path: &VolumePath) -> Result<Location> {
         let mut names = path.names().peekable();
         let mut ancestors = Vec::new();
         let mut directory = VersionId::ROOT_DIRECTORY;

@@ -5,7 +5,9 @@ use std::time::Duration;
 use heronfs_namespace::{Command, Genesis, Namespace, Operation};
 use heronfs_proto::index::*;
 use heronfs_proto::path::VolumePath;
-use heronfs_proto::{BlobId, ChunkSize, Hash, Identity, PeerId, RingKey, Role, VolumeId};
+use heronfs_proto::{
+    BlobId, ChunkSize, FeatureLevel, Hash, Identity, PeerId, RingKey, Role, VolumeId,
+};
 use redb::backends::InMemoryBackend;
 use redb::{Database, ReadableDatabase};
 
@@ -57,6 +59,7 @@ pub struct Group {
     pub namespace: Namespace,
     pub identity: Identity,
     pub now: UnixTime,
+    pub feature_level: FeatureLevel,
     nonce: u128,
 }
 
@@ -67,7 +70,14 @@ impl Group {
         namespace.initialize(&transaction, genesis).unwrap();
         transaction.commit().unwrap();
         let identity = build_identity(Role::Admin, "admin");
-        Self { database, namespace, identity, now: UnixTime(1_800_000_000_000_000_000), nonce: 0 }
+        Self {
+            database,
+            namespace,
+            identity,
+            now: UnixTime(1_800_000_000_000_000_000),
+            feature_level: FeatureLevel::MAX,
+            nonce: 0,
+        }
     }
 
     pub fn create_volume() -> Self {
@@ -83,7 +93,17 @@ impl Group {
     }
 
     pub fn apply_request(&self, request: IndexRequest) -> Result<Reply, IndexError> {
-        self.apply_operation(Operation::Request { identity: self.identity.clone(), request })
+        let identity = self.identity.clone();
+        self.apply_operation(match self.measure_elapsed_time() {
+            Some(elapsed) => Operation::Level2Request { elapsed, identity, request },
+            None => Operation::Request { identity, request },
+        })
+    }
+
+    /// Returns the time since the last command, if commands carry that.
+    fn measure_elapsed_time(&self) -> Option<Duration> {
+        let last_time = self.namespace.get_time(&self.database.begin_read().unwrap()).unwrap();
+        (self.feature_level >= FeatureLevel::LEVEL_2).then(|| self.now.measure_since(last_time))
     }
 
     fn get_response(&self, query: &Query) -> IndexResponse {
@@ -183,12 +203,15 @@ impl Group {
 
     /// Proposes maintenance as a leader does.
     pub fn run_maintenance(&self) {
-        while self
-            .namespace
-            .is_maintenance_due(&self.database.begin_read().unwrap(), self.now)
-            .unwrap()
-        {
-            self.apply_operation(Operation::Maintain).unwrap();
+        loop {
+            let operation = (self.measure_elapsed_time())
+                .map_or(Operation::Maintain, |elapsed| Operation::Level2Maintain { elapsed });
+            let (transaction, time) = (self.database.begin_read().unwrap(), self.now);
+            let command = Command { time, operation };
+            if !self.namespace.is_maintenance_due(&transaction, &command).unwrap() {
+                return;
+            }
+            self.apply_operation(command.operation).unwrap();
         }
     }
 

@@ -20,6 +20,16 @@ impl UnixTime {
     pub fn now() -> Self {
         SystemTime::now().into()
     }
+
+    /// Returns the time since `earlier`, or zero if that is later.
+    pub fn measure_since(self, earlier: Self) -> Duration {
+        Duration::from_nanos(self.0.saturating_sub(earlier.0).max(0) as u64)
+    }
+
+    /// Returns the time `duration` later. It saturates.
+    pub fn add_duration(self, duration: Duration) -> Self {
+        Self(self.0.saturating_add(i64::try_from(duration.as_nanos()).unwrap_or(i64::MAX)))
+    }
 }
 
 /// Saturates outside the years 1678 to 2261.
