@@ -1,6 +1,7 @@
 //! The duties of a leader during one term.
 
 mod candidates;
+mod clock;
 mod commit_quorum;
 mod disk_space;
 mod followers;
@@ -13,13 +14,13 @@ mod transfer;
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use heronfs_namespace::{Command, Operation};
 use heronfs_proto::consensus::{
     Availability, Configuration, LogPosition, MemberId, MemberState, MessageBody,
 };
 use heronfs_proto::{BootTime, Contact};
 use raft::eraftpb::MessageType;
 
+use self::clock::Clock;
 use self::commit_quorum::CommitQuorum;
 use self::followers::Followers;
 pub(crate) use self::followers::HEARTBEAT_INTERVAL;
@@ -45,6 +46,7 @@ pub(crate) struct Leader {
     pub(crate) followers: Followers,
     pub(crate) proposals: Proposals,
     pub(crate) membership: Membership,
+    clock: Clock,
     commit_quorum: CommitQuorum,
     snapshots: BTreeMap<MemberId, SnapshotSender>,
     next_maintenance: BootTime,
@@ -62,6 +64,7 @@ impl Leader {
             followers: Followers::new(now, node),
             proposals: Proposals::default(),
             membership: Membership::default(),
+            clock: Clock::new(now),
             commit_quorum: CommitQuorum::default(),
             snapshots: BTreeMap::new(),
             next_maintenance: now,
@@ -196,7 +199,8 @@ impl Leader {
         {
             context.find_address(voter.peer_id);
         }
-        self.proposals.process_pending(context, node, &mut self.followers)?;
+        self.clock.update(context, node, &self.followers)?;
+        self.proposals.process_pending(context, node, &mut self.followers, &mut self.clock)?;
         self.propose_maintenance(context, node)?;
         self.commit_quorum.update(context, node, &self.followers);
         self.followers.send_heartbeats(context, node);
@@ -225,10 +229,14 @@ impl Leader {
         {
             return Ok(());
         }
-        let (transaction, time) = (context.host.database.begin_read()?, context.host.wall_time);
-        if node.store().get_namespace().is_maintenance_due(&transaction, time)? {
-            self.maintenance_index =
-                node.propose_command(&Command { time, operation: Operation::Maintain });
+        let (namespace, transaction) =
+            (node.store().get_namespace(), context.host.database.begin_read()?);
+        let command = self.clock.build_command(context, None);
+        // Two of three voters can commit an expiry, but they refuse the renewal that prevents it.
+        if (self.clock.is_running() || !namespace.has_derived_records(&transaction)?)
+            && namespace.is_maintenance_due(&transaction, &command)?
+        {
+            self.maintenance_index = self.clock.propose_command(node, &command);
             node.raft.bcast_append();
         } else {
             self.next_maintenance = context.now + MAINTENANCE_INTERVAL;

@@ -173,7 +173,10 @@ impl Group {
         if forced_by.is_some() {
             // The epoch precedes the configuration, so that every leader of the generation has it.
             let operation = Operation::StartEpoch(context.host.random.random_range(1..u64::MAX));
-            let data = encode(&Command { time: context.host.wall_time, operation }).into();
+            // The clock of one peer may be wrong, so the command repeats an earlier time.
+            let transaction = context.host.database.begin_read()?;
+            let time = self.idle_store.get_namespace().get_time(&transaction)?;
+            let data = encode(&Command { time, operation }).into();
             entries.push(LogEntry { term, is_configuration: false, data });
             configuration = Configuration {
                 position: LogPosition { term, index: first_index + 1 },

@@ -1,7 +1,7 @@
 //! Refuses the writes for which too few voters have disk space, so that the group stays readable.
 
 use heronfs_proto::consensus::AcceptedWrites;
-use heronfs_proto::index::{IndexRequest, Mutation, UploadRequest};
+use heronfs_proto::index::{Condition, IndexRequest, Mutation, UploadRequest};
 
 use super::followers::{Followers, is_write_quorum};
 use crate::context::Context;
@@ -42,6 +42,9 @@ fn get_required_level(request: &IndexRequest) -> AcceptedWrites {
         | Mutation::CloseVolume(_)
         | Mutation::DeleteVolume { .. }
         | Mutation::Revoke { .. } => AcceptedWrites::None,
+        Mutation::ReserveName { condition: Condition::Reserved(_), .. }
+        | Mutation::ReleaseName { .. }
+        | Mutation::RequireLock(_) => AcceptedWrites::None,
         Mutation::Remove { .. } | Mutation::AbortMultipart { .. } => AcceptedWrites::Removals,
         // Readers take locks too.
         Mutation::OpenLockSession | Mutation::SetLock { .. } | Mutation::RestoreLock { .. } => {
@@ -51,10 +54,14 @@ fn get_required_level(request: &IndexRequest) -> AcceptedWrites {
     };
     match request {
         IndexRequest::Query { .. } | IndexRequest::Abort(_) => AcceptedWrites::None,
-        IndexRequest::Upload(
-            UploadRequest::Abandon(_) | UploadRequest::Hold(_) | UploadRequest::Release(_),
-        ) => AcceptedWrites::Removals,
-        IndexRequest::RenewLockSession(_) => AcceptedWrites::None,
+        IndexRequest::Upload(UploadRequest::Abandon(_) | UploadRequest::Release(_)) => {
+            AcceptedWrites::Removals
+        }
+        // Timeouts run while the disks are full, so every renewal is accepted.
+        IndexRequest::RenewLockSession(_)
+        | IndexRequest::Upload(UploadRequest::KeepAlive(_) | UploadRequest::Hold(_)) => {
+            AcceptedWrites::None
+        }
         IndexRequest::Upload(_) => AcceptedWrites::All,
         IndexRequest::Mutate { mutations, .. } => {
             mutations.iter().map(get_level).max().unwrap_or_default()

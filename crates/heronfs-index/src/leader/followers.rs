@@ -7,6 +7,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use heronfs_proto::consensus::{Availability, DiskState, MIN_VOTER_COUNT, MemberId};
+use heronfs_proto::index::UnixTime;
 use heronfs_proto::{BootTime, PeerId};
 
 use super::three_voters::covers_sets_of_three;
@@ -31,6 +32,8 @@ const QUORUM_TIMEOUT: Duration = Duration::from_secs(2);
 struct Follower {
     peer_id: PeerId,
     last_heard: Option<BootTime>,
+    /// Its wall clock at `last_heard`.
+    wall_time: Option<UnixTime>,
     /// When the oldest unanswered message was sent.
     silent_since: Option<BootTime>,
     next_heartbeat: Option<BootTime>,
@@ -70,6 +73,7 @@ impl Followers {
             self.members.entry(member_id).or_insert(Follower {
                 peer_id: contact.peer_id,
                 last_heard: None,
+                wall_time: None,
                 silent_since: None,
                 next_heartbeat: Some(now),
                 acknowledged_round: 0,
@@ -96,7 +100,7 @@ impl Followers {
             follower.next_heartbeat.take_if(|deadline| *deadline > now);
             follower.acknowledged_round = follower.acknowledged_round.max(round);
             (follower.availability, follower.is_hinted_down) = (sender.availability, false);
-            follower.disk = sender.disk;
+            (follower.disk, follower.wall_time) = (sender.disk, sender.wall_time);
         }
     }
 
@@ -176,6 +180,18 @@ impl Followers {
 
     pub(super) fn get_disk_state(&self, context: &Context, member_id: MemberId) -> DiskState {
         self.members.get(&member_id).map_or_else(|| context.get_disk_state(), |member| member.disk)
+    }
+
+    /// Returns the present readings of the leader's wall clock and of the voters' that are known.
+    pub(super) fn list_wall_times(&self, context: &Context, node: &Node) -> Vec<UnixTime> {
+        let voters = self.members.iter().filter(|(id, _)| node.configuration.is_voter(**id));
+        let times = voters.filter_map(|(_, voter)| {
+            let time = voter.wall_time?.add_duration(context.now - voter.last_heard?);
+            Some((voter.peer_id, time))
+        });
+        // A peer that is a voter twice has one clock.
+        let own_time = (context.local.peer_id, context.host.wall_time);
+        BTreeMap::from_iter(times.chain([own_time])).into_values().collect()
     }
 
     pub(super) fn has_lost_quorum(&self, context: &Context, node: &Node) -> bool {

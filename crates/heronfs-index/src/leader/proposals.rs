@@ -3,11 +3,12 @@
 use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
 
-use heronfs_namespace::{Command, Operation, validate_request};
+use heronfs_namespace::validate_request;
 use heronfs_proto::consensus::{MIN_VOTER_COUNT, MessageBody};
 use heronfs_proto::index::{IndexError, IndexRequest, IndexResponse};
 use heronfs_proto::{BootTime, Identity};
 
+use super::clock::Clock;
 use super::disk_space::{describe_shortage, get_accepted_writes};
 use super::followers::{Followers, has_enough_peers, is_write_quorum};
 use super::three_voters::find_blocking_voter;
@@ -127,12 +128,13 @@ impl Proposals {
         context: &mut Context,
         node: &mut Node,
         followers: &mut Followers,
+        clock: &mut Clock,
     ) -> StorageResult {
         self.announce_commit(context, node);
         // Until then the commit index may lack entries of earlier terms.
         if node.raft.apply_to_current_term() {
             self.answer_reads(context, node, followers);
-            self.admit_requests(context, node, followers)?;
+            self.admit_requests(context, node, followers, clock)?;
         }
         while let Some(queued) = self.queued.pop_front_if(|queued| context.is_due(queued.deadline))
         {
@@ -184,6 +186,7 @@ impl Proposals {
         context: &mut Context,
         node: &mut Node,
         followers: &mut Followers,
+        clock: &mut Clock,
     ) -> StorageResult {
         if self.queued.is_empty() || node.raft.lead_transferee.is_some() {
             return Ok(());
@@ -233,8 +236,16 @@ impl Proposals {
             };
             let QueuedRequest { origin, identity, request, .. } = queued;
             if response.is_none() {
-                let operation = Operation::Request { identity, request };
-                node.propose_command(&Command { time: context.host.wall_time, operation });
+                let command = clock.build_command(context, Some((identity, request)));
+                if clock.awaits_renewals()
+                    && namespace.takes_expired_reservation(&transaction, &command)?
+                {
+                    let reason =
+                        "the name is reserved, and its owner has had no time to renew that";
+                    origin.reply(context, IndexError::Refused(reason.to_owned()).into());
+                    continue;
+                }
+                clock.propose_command(node, &command);
             }
             let reply = PendingReply { origin, deadline: now + DURABILITY_TIMEOUT, response };
             self.replies.entry(index).or_default().push(reply);

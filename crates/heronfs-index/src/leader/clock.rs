@@ -1,0 +1,141 @@
+//! The time of log commands.
+//!
+//! It orders versions, so it increases with each command. It follows the median of the voters' wall
+//! clocks, so no single clock affects it. Timeouts count only the time in which owners can renew.
+
+use std::time::Duration;
+
+use heronfs_namespace::{Command, Operation};
+use heronfs_proto::index::{IndexRequest, UnixTime};
+use heronfs_proto::{BootTime, FeatureLevel, Identity};
+
+use super::followers::{Followers, HEARTBEAT_INTERVAL, is_write_quorum};
+use crate::context::Context;
+use crate::database::StorageResult;
+use crate::node::Node;
+
+/// While the time is ahead of the median, it loses one part in this many.
+const SLEW_DIVISOR: u32 = 10;
+/// A time that is further ahead of the median steps back, because slewing would take weeks.
+const MAX_LEAD: Duration = Duration::from_hours(24);
+/// A leader whose clock is further ahead of the median uses the median.
+const MAX_READING_DELAY: Duration = Duration::from_secs(2);
+/// A longer interval between two updates means that the leader was paused.
+const MAX_UPDATE_INTERVAL: Duration = HEARTBEAT_INTERVAL.saturating_mul(2);
+/// The margin of a name reservation covers this much time in which it could not be renewed.
+const TOLERATED_SKIP: Duration = Duration::from_secs(5);
+/// The owner of a name reservation renews it within this time, once the group accepts writes.
+const RENEWAL_TIME: Duration = Duration::from_secs(20);
+const MAX_SKIP: Duration = TOLERATED_SKIP.saturating_add(RENEWAL_TIME);
+
+#[derive(Debug)]
+pub(super) struct Clock {
+    /// The time of the next command, from the first update.
+    time: Option<UnixTime>,
+    updated_at: BootTime,
+    is_running: bool,
+    /// The increase of `time` since the last command, while the clock was running.
+    elapsed: Duration,
+    /// The increase of `time` in outages and steps, less the running time that has followed.
+    skipped: Duration,
+}
+
+impl Clock {
+    /// The previous leader may have logged a step just before its term ended.
+    pub(super) fn new(now: BootTime) -> Self {
+        let (elapsed, skipped) = (Duration::ZERO, MAX_SKIP);
+        Self { time: None, updated_at: now, is_running: false, elapsed, skipped }
+    }
+
+    /// Returns whether the group accepted writes at the last update.
+    pub(super) fn is_running(&self) -> bool {
+        self.is_running
+    }
+
+    /// Returns whether a live owner may not have renewed its name reservation since a skip.
+    pub(super) fn awaits_renewals(&self) -> bool {
+        self.skipped > TOLERATED_SKIP
+    }
+
+    /// Call it in each pass, before any command is built.
+    pub(super) fn update(
+        &mut self,
+        context: &Context,
+        node: &Node,
+        followers: &Followers,
+    ) -> StorageResult {
+        // Until then the state may lack the last command.
+        if !node.raft.apply_to_current_term() {
+            return Ok(());
+        }
+        let previous = match self.time {
+            Some(time) => time,
+            None => {
+                let transaction = context.host.database.begin_read()?;
+                get_next_instant(node.store().get_namespace().get_time(&transaction)?)
+            }
+        };
+        let (now, interval) = (context.now, context.now - self.updated_at);
+        let earliest = previous.add_duration(interval - interval / SLEW_DIVISOR);
+        let is_heard = |id| followers.is_heard_within(now, id, Duration::MAX);
+        let median = is_write_quorum(node, is_heard)
+            .then(|| select_median(followers.list_wall_times(context, node), earliest))
+            .map(|median| correct_delay(median, context.host.wall_time));
+        let time = match median {
+            Some(median) if earliest.measure_since(median) > MAX_LEAD => median,
+            median => median.map_or(earliest, |median| median.max(earliest)),
+        };
+        let is_running =
+            is_write_quorum(node, |id| is_heard(id) && followers.is_responsive(now, id));
+        let increase = time.measure_since(previous);
+        self.skipped += increase;
+        if self.is_running && is_running && interval <= MAX_UPDATE_INTERVAL {
+            self.elapsed += increase;
+            // One interval is the regular part of the increase, and one is time for renewals.
+            self.skipped = self.skipped.saturating_sub(2 * interval);
+        }
+        self.skipped = self.skipped.min(MAX_SKIP);
+        (self.time, self.updated_at, self.is_running) = (Some(time), now, is_running);
+        Ok(())
+    }
+
+    /// Builds the command for `request`, or else for maintenance, at the cluster's feature level.
+    pub(super) fn build_command(
+        &self,
+        context: &Context,
+        request: Option<(Identity, IndexRequest)>,
+    ) -> Command {
+        let elapsed = self.elapsed;
+        let operation = match (request, context.host.feature_level >= FeatureLevel::LEVEL_2) {
+            (Some((identity, request)), true) => {
+                Operation::Level2Request { elapsed, identity, request }
+            }
+            (Some((identity, request)), false) => Operation::Request { identity, request },
+            (None, true) => Operation::Level2Maintain { elapsed },
+            (None, false) => Operation::Maintain,
+        };
+        Command { time: self.time.expect("the leader has applied an entry of its term"), operation }
+    }
+
+    /// Proposes the last result of [`Self::build_command`], and returns its index.
+    pub(super) fn propose_command(&mut self, node: &mut Node, command: &Command) -> u64 {
+        (self.time, self.elapsed) = (Some(get_next_instant(command.time)), Duration::ZERO);
+        node.propose_command(command)
+    }
+}
+
+fn get_next_instant(time: UnixTime) -> UnixTime {
+    time.add_duration(Duration::from_nanos(1))
+}
+
+/// The readings of other clocks are late by the delay of a message, so `own_time` is more exact.
+fn correct_delay(median: UnixTime, own_time: UnixTime) -> UnixTime {
+    if own_time.measure_since(median) <= MAX_READING_DELAY { own_time.max(median) } else { median }
+}
+
+/// Of the two middle values of an even number of `times`, selects the nearer one to `expected`.
+fn select_median(mut times: Vec<UnixTime>, expected: UnixTime) -> UnixTime {
+    times.sort_unstable();
+    let (lower, upper) = (times[(times.len() - 1) / 2], times[times.len() / 2]);
+    if lower.0.abs_diff(expected.0) <= upper.0.abs_diff(expected.0) { lower } else { upper }
+}
