@@ -7,13 +7,14 @@ import re
 import shutil
 import signal
 import subprocess
+import time
 from collections.abc import Iterator
 from contextlib import ExitStack, contextmanager
 from pathlib import Path
 
 import pytest
 
-from local_cluster import BINARY, TIMEOUT_S, wait_until
+from local_cluster import BINARY, TIMEOUT_S, pause_processes, wait_until
 
 # More than `put -r` opens at once.
 FILE_COUNT = 300
@@ -99,3 +100,36 @@ def test_get_fsyncs_the_directory_after_it_names_a_file(cluster, prefix, tmp_pat
     subprocess.run(argv, env=cluster.environment, check=True, timeout=TIMEOUT_S)
     expected = rf'fdatasync\(.*"file".* fsync\(\d+<{re.escape(str(directory))}>'
     assert re.search(expected, trace.read_text(), re.DOTALL), trace.read_text()
+
+
+@pytest.mark.skipif(os.geteuid() != 0, reason="mounting a loop device needs root")
+def test_put_notices_a_change_that_keeps_the_timestamps(cluster, prefix, tmp_path):
+    """An ext4 with 128-byte inodes stores whole seconds."""
+    image, disk, file_bytes = tmp_path / "image", tmp_path / "disk", 128 << 20
+    path = disk / "file"
+    disk.mkdir()
+    subprocess.run(["mkfs.ext4", "-q", "-I", "128", image, "16M"], check=True)
+    subprocess.run(["mount", "-o", "loop", image, disk], check=True)
+
+    def write_markers(marker: bytes) -> None:
+        with path.open("r+b", buffering=0) as file:
+            for offset in [0, file_bytes - 1]:
+                os.pwrite(file.fileno(), marker, offset)
+
+    def has_started_reading(process_id: int) -> bool:
+        statistics = Path(f"/proc/{process_id}/io").read_text()
+        return int(re.search(r"rchar: (\d+)", statistics)[1]) > 1 << 20
+
+    try:
+        path.touch()
+        with ExitStack() as processes:
+            # The paused peers stop the upload when its window is full.
+            with pause_processes(cluster.list_peer_process_ids()):
+                time.sleep(1.05 - time.time() % 1)
+                write_markers(b"1")
+                process = processes.enter_context(cluster.start("put", path, f"/data/{prefix}"))
+                wait_until(lambda: has_started_reading(process.pid), "put reads the first chunk")
+                write_markers(b"2")
+            assert process.wait(TIMEOUT_S) == 1
+    finally:
+        subprocess.run(["umount", "--lazy", disk], check=True)

@@ -1,6 +1,7 @@
 //! Operations on paths: everything except reading and writing content.
 
 use futures::stream::{self, Stream, TryStreamExt};
+use heronfs_proto::BootTime;
 use heronfs_proto::index::{
     Attributes, Condition, DIRECTORY_LEASE_DURATION, Destination, Entry, IndexError, ListedEntry,
     ListedVersion, MAX_PAGE_LENGTH, Mutation, Outcome, Page, Query, RemoveMode, Reply,
@@ -181,26 +182,38 @@ impl Client {
         source: &RemotePath,
         source_version: Option<VersionId>,
         destination: &RemotePath,
-        options: WriteOptions,
+        mut options: WriteOptions,
     ) -> Result<Entry> {
         let source_path = require_same_volume(source, destination)?;
         let entry = self.stat_version(source, source_version).await?;
+        // Without a condition, a copy onto its source would undo a concurrent write or removal.
+        let is_guarded = source == destination
+            && source_version.is_none()
+            && options.condition == Condition::Always;
+        if is_guarded {
+            options.condition = Condition::Version(entry.version);
+        }
         let mutation = Mutation::Copy {
             source: source_path,
             source_version: Some(entry.version),
             destination: options.build_destination(destination),
             attributes: options.attributes,
         };
+        let build_change_error =
+            || Error::Unavailable(format!("{source} was replaced or removed during its copy"));
         match self.mutate_with_blobs(&destination.volume, mutation, &entry.blobs).await {
             Err(Error::Index(IndexError::NoSuchVersion { .. })) if source_version.is_none() => {
-                Err(Error::Unavailable(format!("{source} was replaced or removed during its copy")))
+                Err(build_change_error())
+            }
+            Err(Error::Index(IndexError::VersionMismatch { .. })) if is_guarded => {
+                Err(build_change_error())
             }
             outcome => expect_reply!(outcome?, Outcome::Entry(entry) => entry),
         }
     }
 
     /// Removes `path` and returns the number of removed entries. A large tree is removed in several
-    /// steps, so an error can leave part of it.
+    /// steps, so an error can leave part of it. It fails if the tree leaves `path` between two steps.
     pub async fn remove(
         &self,
         path: &RemotePath,
@@ -228,11 +241,26 @@ impl Client {
         mode: RemoveMode,
         condition: Condition,
     ) -> Result<u64> {
-        let mut removed_count = 0;
+        let needs_version = mode == RemoveMode::Recursive && condition == Condition::Always;
+        let deadline = BootTime::now() + self.timeout();
+        let (mut removed_count, mut condition) = (0, condition);
         loop {
+            // The version of a directory identifies it, so every step removes from the same tree.
+            let selects_tree = needs_version && removed_count == 0;
+            if selects_tree {
+                condition = Condition::Version(self.stat(path).await?.version);
+            }
             let mutation = Mutation::Remove { path: path.path.clone(), condition, mode };
+            let outcome = match self.mutate(&path.volume, mutation).await {
+                Err(Error::Index(IndexError::VersionMismatch { .. }))
+                    if selects_tree && BootTime::now() < deadline =>
+                {
+                    continue;
+                }
+                result => result?,
+            };
             let (entry_count, is_complete) = expect_reply!(
-                self.mutate(&path.volume, mutation).await?,
+                outcome,
                 Outcome::Removed { entry_count, is_complete } => (entry_count, is_complete)
             )?;
             removed_count += entry_count;

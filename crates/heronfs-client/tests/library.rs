@@ -334,3 +334,31 @@ async fn rename_or_removal_of_a_directory_outlasts_the_leases_on_its_name() {
     let removal = client.remove(&file, mode, Condition::Always);
     check_duration(removal.map(|result| result.unwrap() == 2).boxed()).await;
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn recursive_removal_does_not_continue_in_a_tree_that_takes_its_path() {
+    let cluster = EmbeddedCluster::start().await;
+    let (client, run) = (cluster.create_client(), parse_path("/data/run"));
+    let links = (0..4000).map(|index| PutItem {
+        path: run.join(&format!("{index:04}")).unwrap(),
+        source: PutSource::Symlink("target".to_owned()),
+        options: WriteOptions::default(),
+    });
+    assert!(client.put_batch(stream::iter(links)).all(async |(_, result)| result.is_ok()).await);
+    client
+        .put(&parse_path("/data/next/file"), &b"next"[..], WriteOptions::default())
+        .await
+        .unwrap();
+
+    // Each poll starts at most one of the four steps.
+    let mut removal = client.remove(&run, RemoveMode::Recursive, Condition::Always).boxed();
+    while client.stat(&parse_path("/data/run/0000")).await.is_ok() {
+        assert!(futures::poll!(&mut removal).is_pending());
+    }
+    for (source, destination) in [("/data/run", "/data/previous"), ("/data/next", "/data/run")] {
+        let (source, destination) = (parse_path(source), parse_path(destination));
+        client.rename(&source, &destination, WriteOptions::default()).await.unwrap();
+    }
+    assert_eq!(removal.await.unwrap_err().kind(), ErrorKind::Conflict);
+    assert_eq!(read_file(&client, &parse_path("/data/run/file")).await, "next");
+}

@@ -158,9 +158,9 @@ impl Client {
             }
         }
         for batch in batches {
-            let (paths, mutations, contents): (Vec<_>, _, _) =
+            let (paths, mutations, mut contents): (Vec<_>, _, Vec<_>) =
                 batch.into_iter().map(|item| (item.path, item.mutation, item.content)).collect();
-            let outcomes = self.commit_all(&paths[0].volume, mutations, contents).await;
+            let outcomes = self.commit_all(&paths[0].volume, mutations, &mut contents).await;
             results.extend(paths.into_iter().zip(outcomes.into_iter().map(extract_entry)));
         }
         results

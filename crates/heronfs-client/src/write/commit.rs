@@ -1,7 +1,7 @@
 //! The commit of stored content, which makes it visible.
 
-use std::collections::BTreeMap;
 use std::fs::File;
+use std::slice;
 use std::time::Duration;
 
 use heronfs_proto::hash_tree::hash_content;
@@ -15,7 +15,7 @@ use tokio::io::AsyncRead;
 
 use super::allocation::PendingBlob;
 use crate::error::expect_reply;
-use crate::sequence::{Allocation, Splice, StoredBlob};
+use crate::sequence::{Allocation, Copies, Splice, StoredBlob};
 use crate::{Client, Error, Result, WriteOptions};
 
 /// An upload that has missed a keep-alive may have expired.
@@ -114,10 +114,20 @@ impl Client {
     pub async fn commit(
         &self,
         path: &RemotePath,
-        content: StoredContent,
+        mut content: StoredContent,
         options: WriteOptions,
     ) -> Result<Entry> {
-        self.check_pending(&path.volume, &content).await?;
+        self.try_commit(path, &mut content, options).await
+    }
+
+    /// Like [`Self::commit`]. If the index refuses the commit, `content` can be committed again.
+    pub async fn try_commit(
+        &self,
+        path: &RemotePath,
+        content: &mut StoredContent,
+        options: WriteOptions,
+    ) -> Result<Entry> {
+        self.check_pending(&path.volume, content).await?;
         let mutation = content.build_commit(path, options);
         self.prefetch_placement(&path.volume);
         extract_entry(self.commit_one(&path.volume, mutation, content).await)
@@ -147,7 +157,7 @@ impl Client {
         path: &RemotePath,
         upload_id: MultipartId,
         part_number: u32,
-        content: StoredContent,
+        mut content: StoredContent,
     ) -> Result<()> {
         let mutation = Mutation::CommitPart {
             path: path.path.clone(),
@@ -155,16 +165,16 @@ impl Client {
             part_number,
             content: content.build_content(),
         };
-        self.commit_one(&path.volume, mutation, content).await.map(drop)
+        self.commit_one(&path.volume, mutation, &mut content).await.map(drop)
     }
 
     async fn commit_one(
         &self,
         volume: &Name,
         mutation: Mutation,
-        content: StoredContent,
+        content: &mut StoredContent,
     ) -> Result<Outcome> {
-        let result = self.commit_all(volume, vec![mutation], vec![content]).await.pop();
+        let result = self.commit_all(volume, vec![mutation], slice::from_mut(content)).await.pop();
         expect_reply!(result, Some(result) => result)?
     }
 
@@ -173,14 +183,14 @@ impl Client {
         &self,
         volume: &Name,
         mutations: Vec<Mutation>,
-        mut contents: Vec<StoredContent>,
+        contents: &mut [StoredContent],
     ) -> Vec<Result<Outcome>> {
-        let mut copies = BTreeMap::new();
-        for (blob, _) in contents.iter_mut().filter_map(|content| content.blob.as_mut()) {
-            copies.append(&mut blob.copies);
+        let mut copies = Copies::new();
+        for (blob, _) in contents.iter().filter_map(|content| content.blob.as_ref()) {
+            copies.extend(blob.copies.clone());
         }
-        for splice in contents.iter_mut().filter_map(|content| content.splice.as_mut()) {
-            for (segment_id, mut reused) in std::mem::take(&mut splice.copies) {
+        for splice in contents.iter().filter_map(|content| content.splice.as_ref()) {
+            for (segment_id, mut reused) in splice.copies.clone() {
                 let segment = copies.entry(segment_id).or_default();
                 segment.chunks |= reused.chunks;
                 segment.holders.append(&mut reused.holders);

@@ -8,11 +8,14 @@ use std::path::PathBuf;
 use std::sync::Arc;
 
 use heronfs_proto::Hash;
-use heronfs_proto::index::Attributes;
+use heronfs_proto::index::{Attributes, UnixTime};
 use rustix::fs::{Mode, OFlags, fstatfs, openat};
 
 /// The mode bits that are transferred. Set-user-ID and set-group-ID would change their meaning.
 pub const PERMISSION_BITS: u32 = 0o777;
+
+/// An ext4 with 128-byte inodes stores whole seconds, of a clock that lags by up to a timer tick.
+const MAX_TIMESTAMP_TICK_SECONDS: i64 = 1;
 
 /// A path below an open local directory. No symbolic link in it is ever followed.
 #[derive(Clone, Debug)]
@@ -74,9 +77,12 @@ pub(super) fn has_changed(before: &Metadata, after: &Metadata) -> bool {
 ///
 /// A store through a shared mapping updates them only if it faults, so a current writer can evade
 /// them. On tmpfs a later writer can too, and on overlayfs a lease does not detect a mapping.
-pub(super) fn has_reliable_timestamps(file: &File) -> bool {
+/// A change also keeps a `ctime` that is within the current tick of the file system's clock.
+pub(super) fn has_reliable_timestamps(file: &File, metadata: &Metadata) -> bool {
     let reliable_types = [libc::EXT4_SUPER_MAGIC, libc::XFS_SUPER_MAGIC, libc::BTRFS_SUPER_MAGIC];
-    fstatfs(file).is_ok_and(|status| reliable_types.contains(&(status.f_type as _)))
+    let now_seconds = UnixTime::now().0 / 1_000_000_000;
+    now_seconds - metadata.ctime() > MAX_TIMESTAMP_TICK_SECONDS
+        && fstatfs(file).is_ok_and(|status| reliable_types.contains(&(status.f_type as _)))
         && probe_read_lease(file)
 }
 

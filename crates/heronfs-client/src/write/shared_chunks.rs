@@ -9,7 +9,7 @@ use heronfs_proto::index::{BlobExtent, Entry, Mutation, Outcome};
 use heronfs_proto::path::Name;
 
 use crate::error::expect_reply;
-use crate::sequence::{Copies, CopyCheck, Splice, list_chunks_in_ranges};
+use crate::sequence::{Copies, CopyCheck, Splice, list_chunks_in_ranges, list_file_chunks};
 use crate::{Client, Result};
 
 const MAX_CONCURRENT_LOOKUPS: usize = 32;
@@ -24,16 +24,20 @@ impl Client {
         blobs: &[BlobExtent],
     ) -> Result<Outcome> {
         let ranges = blobs.iter().map(|blob| (blob.blob_id, 0..blob.length));
-        let mut copies = list_chunks_in_ranges(self.parameters().chunk_size, ranges);
-        self.add_holders(&mut copies).await?;
-        // A holder answers for a bounded number of segments at once.
-        while let Some(&segment_id) = copies.keys().nth_back(MAX_CONFIRMED_SEGMENTS) {
-            let mut batch = copies.split_off(&segment_id);
-            copies.extend(batch.pop_first());
-            self.confirm_copies(batch).await?;
-        }
+        let copies = list_chunks_in_ranges(self.parameters().chunk_size, ranges);
+        let copies = self.confirm_leading_batches(copies).await?;
         let result = self.run_mutations(volume.into(), vec![mutation], copies).await?.pop();
         expect_reply!(result, Some(result) => result)?
+    }
+
+    /// Returns whether 3 live peers confirm each chunk of the file `entry` within a few seconds.
+    pub async fn has_required_copies(&self, entry: &Entry) -> bool {
+        let client = self.with_timeout(self.timeout().min(Splice::CONFIRMATION_TIMEOUT));
+        let copies = list_file_chunks(self.parameters().chunk_size, entry);
+        let confirmation =
+            async { client.confirm_copies(client.confirm_leading_batches(copies).await?).await };
+        let result = confirmation.await;
+        result.inspect_err(|error| tracing::info!(%error, "a stored file lacks copies")).is_ok()
     }
 
     /// Prepares a file of `length` bytes that equals `base` in the sorted `unchanged_ranges`.
@@ -56,6 +60,18 @@ impl Client {
         let result = confirmation.await;
         result.inspect_err(|error| tracing::info!(%error, "the base is not reused")).ok()?;
         Some(splice)
+    }
+
+    /// A holder answers for a bounded number of segments at once. This confirms all batches of
+    /// `copies` but one, which it returns with its holders.
+    async fn confirm_leading_batches(&self, mut copies: Copies) -> Result<Copies> {
+        self.add_holders(&mut copies).await?;
+        while let Some(&segment_id) = copies.keys().nth_back(MAX_CONFIRMED_SEGMENTS) {
+            let mut batch = copies.split_off(&segment_id);
+            copies.extend(batch.pop_first());
+            self.confirm_copies(batch).await?;
+        }
+        Ok(copies)
     }
 
     /// Looks up the holders of each segment of `copies`.

@@ -113,8 +113,8 @@ impl Upload {
         let mut remaining_bytes =
             start_offset.map_or(u64::MAX, |offset| metadata.len().saturating_sub(offset));
         // A file in /proc has the length 0, and other content in each read.
-        let reread_offset =
-            start_offset.filter(|_| metadata.len() > 0 && !has_reliable_timestamps(&file));
+        let reread_offset = start_offset
+            .filter(|_| metadata.len() > 0 && !has_reliable_timestamps(&file, &metadata));
         // This fails unless the input is a pipe, and the default size still works.
         let _ = rustix::pipe::fcntl_setpipe_size(&file, PIPE_BYTES);
         let file = Arc::new(file);

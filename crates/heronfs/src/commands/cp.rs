@@ -39,6 +39,10 @@ pub async fn run(arguments: Arguments, context: &Context) -> anyhow::Result<()> 
     let progress = is_transfer.then(|| TransferProgress::start(&client, None));
     if !entry.is_directory() {
         let to = to.resolve(from.path.file_name())?;
+        if to == from {
+            let copy = client.copy(&from, version, &to, WriteOptions::default()).await?;
+            return context.print_entry(&to, &copy);
+        }
         let copy = async |entry: &Entry| Ok(copy_entry(&client, &from, entry, &to).await?);
         let (_, copy) = follow_replacements(&client, &from, entry, version.is_some(), copy).await?;
         drop(progress);
@@ -90,7 +94,9 @@ async fn copy_entry(
             while let Some(bytes) = stream.next().await? {
                 upload.write(&bytes).await?;
             }
-            client.commit(to, upload.finish().await?, options).await
+            let mut content = upload.finish().await?;
+            content.etag = entry.etag.clone();
+            client.commit(to, content, options).await
         }
     }
 }

@@ -14,6 +14,7 @@ use heronfs_client::{Client, OpenOptions, PERMISSION_BITS, read_attributes};
 use heronfs_net::ControlPool;
 use heronfs_proto::index::{Entry, EntryKind, ListedEntry};
 use heronfs_proto::path::RemotePath;
+use rustix::fs::Mode;
 use tokio::sync::Semaphore;
 use tokio::task::spawn_blocking;
 
@@ -40,6 +41,26 @@ fn create_directories(path: &Path) -> io::Result<()> {
     fs::create_dir_all(path)?;
     let mut created = path.ancestors().take(missing_count);
     created.try_for_each(|directory| LocalDirectory::open(get_parent(directory))?.sync_entries())
+}
+
+/// The umask is briefly another, so no other thread may create a file meanwhile.
+fn read_umask() -> u32 {
+    let umask = rustix::process::umask(Mode::from(0o077));
+    rustix::process::umask(umask);
+    umask.bits()
+}
+
+/// Gives the existing `file` the permissions and the time that a download of `entry` would have.
+fn update_attributes(file: &File, entry: &Entry, umask: u32) -> io::Result<()> {
+    let (actual, mode) =
+        (read_attributes(&file.metadata()?), entry.mode & PERMISSION_BITS & !umask);
+    if actual.mode != Some(mode) {
+        file.set_permissions(Permissions::from_mode(mode))?;
+    }
+    if actual.modified != Some(entry.modified) {
+        file.set_modified(entry.modified.into())?;
+    }
+    Ok(())
 }
 
 /// Runs `operation`, which writes `local`, on a blocking thread.
@@ -126,6 +147,7 @@ pub async fn download_tree(
         remote,
         local,
         root: root.with_context(|| format!("cannot create {}", local.display()))?,
+        umask: read_umask(),
         window: Semaphore::new(WINDOW_BYTES as usize),
         progress: TransferProgress::start(client, Some(0)),
         directories: RefCell::new(Vec::from_iter(new_root)),
@@ -154,6 +176,7 @@ struct TreeDownload<'a> {
     remote: &'a RemotePath,
     local: &'a Path,
     root: LocalDirectory,
+    umask: u32,
     window: Semaphore,
     progress: TransferProgress,
     directories: RefCell<Vec<(String, Entry)>>,
@@ -174,17 +197,16 @@ impl TreeDownload<'_> {
         let (parent, name) = relative_path.rsplit_once('/').unwrap_or(("", relative_path));
         let (root, parent, name, expected) =
             (self.root.clone(), parent.to_owned(), name.to_owned(), entry.clone());
+        let umask = self.umask;
         let open_parent_unless_identical = move || {
             let directory = root.open_descendant(&parent)?;
             if let EntryKind::Symlink { target } = &expected.kind {
                 return Ok((!directory.has_symlink(&name, target)).then_some(directory));
             }
             match directory.open_file(name.as_ref()) {
+                // Only the owner can change attributes, so the file of another is replaced.
                 Ok(file) if has_identical_content(&file, &expected)? => {
-                    if read_attributes(&file.metadata()?).modified != Some(expected.modified) {
-                        file.set_modified(expected.modified.into())?;
-                    }
-                    Ok(None)
+                    Ok(update_attributes(&file, &expected, umask).is_err().then_some(directory))
                 }
                 _ => Ok(Some(directory)),
             }

@@ -8,11 +8,14 @@ use std::path::{Path, PathBuf};
 use std::sync::{Arc, Weak};
 
 use anyhow::{Context as _, anyhow, bail};
-use futures::channel::mpsc::{self, Sender};
+use futures::channel::mpsc::{self, Receiver, Sender};
 use futures::executor::block_on;
-use futures::{SinkExt, StreamExt, TryStreamExt, stream};
+use futures::{SinkExt, Stream, StreamExt, TryStreamExt, stream};
 use heronfs_client::{Client, PutItem, PutSource, TreePath, WriteOptions, read_attributes};
-use heronfs_proto::index::{Attributes, Condition, Entry, EntryKind, MAX_REQUEST_BYTES, Mutation};
+use heronfs_net::ControlPool;
+use heronfs_proto::index::{
+    Attributes, Condition, Entry, EntryKind, MAX_REQUEST_BYTES, Mutation, VersionId,
+};
 use heronfs_proto::path::{MAX_PATH_BYTES, RemotePath, VolumePath};
 use rustix::fs::{Dir, Mode, OFlags, open, readlinkat};
 
@@ -23,6 +26,10 @@ use crate::progress::TransferProgress;
 const MAX_QUEUED_ITEMS: usize = 16_384;
 /// This many attribute updates fit in one request even with the longest paths.
 const ATTRIBUTE_BATCH_LENGTH: usize = MAX_REQUEST_BYTES / (2 * MAX_PATH_BYTES);
+/// The bound on stored files whose copies are confirmed at once. A lost file takes 3 s.
+const MAX_CONFIRMATIONS: usize = 256;
+/// A confirmation calls the 6 holders of a segment, and shares the limit with the uploads.
+const CONNECTIONS_PER_CONFIRMATION: usize = 12;
 
 /// Stores the directory `local` as `remote`. Links are stored as links, and nothing is removed.
 pub async fn upload_tree(
@@ -49,28 +56,75 @@ pub async fn upload_tree(
 
     let progress = Arc::new(TransferProgress::start(client, Some(0)));
     let (item_sender, items) = mpsc::channel(MAX_QUEUED_ITEMS);
+    let (identical_sender, identical_files) = mpsc::channel(MAX_QUEUED_ITEMS);
     let (outcome_sender, outcomes) = mpsc::channel(MAX_QUEUED_ITEMS);
+    let confirmed = confirm_files(client, identical_files, item_sender.clone(), &progress);
     let walk = tokio::task::spawn_blocking({
         let progress = Arc::downgrade(&progress);
-        move || planner.walk_tree(item_sender, outcome_sender, &progress)
+        move || planner.walk_tree(item_sender, identical_sender, outcome_sender, &progress)
     });
+    let mut created_directories = HashMap::new();
     let written = client.put_batch(items).map(|(path, result)| {
         let entry = result.with_context(|| format!("cannot store {path}"))?;
+        if entry.is_directory() {
+            created_directories.insert(path.path, entry.version);
+        }
         Ok(ItemOutcome::from_entry(&entry))
     });
-    let summary = TransferSummary::collect(stream::select(written, outcomes)).await?;
-    for batch in walk.await??.chunks(ATTRIBUTE_BATCH_LENGTH) {
-        // An update fails only if its entry was not stored, which is reported, or was replaced.
+    let results = stream::select(written, stream::select(outcomes, confirmed));
+    let summary = TransferSummary::collect(results).await?;
+    let build_mutation = |AttributeUpdate { path, version, attributes }| {
+        let version = version.or_else(|| created_directories.get(&path).copied())?;
+        Some(Mutation::SetAttributes { path, condition: Condition::Version(version), attributes })
+    };
+    let mutations = Vec::from_iter(walk.await??.into_iter().filter_map(build_mutation));
+    for batch in mutations.chunks(ATTRIBUTE_BATCH_LENGTH) {
+        // An update fails only if its entry was replaced or removed.
         client.mutate_batch(&remote.volume, batch.to_vec()).await?;
     }
     Ok(summary)
 }
 
+/// Yields an outcome for each of `files` whose stored version has 3 live copies, and sends the
+/// others to `items`, so that they are stored again.
+fn confirm_files(
+    client: &Client,
+    files: Receiver<(PutItem, Entry)>,
+    items: Sender<PutItem>,
+    progress: &TransferProgress,
+) -> impl Stream<Item = anyhow::Result<ItemOutcome>> {
+    let concurrency = ControlPool::get_connection_limit() / CONNECTIONS_PER_CONFIRMATION;
+    let confirmations = files.map(move |(item, entry)| async move {
+        if client.has_required_copies(&entry).await {
+            return None;
+        }
+        progress.add_total_bytes(entry.size);
+        Some(item)
+    });
+    let confirmations = confirmations.buffer_unordered(concurrency.clamp(1, MAX_CONFIRMATIONS));
+    // The end of the stream drops `items`, which ends the uploads.
+    stream::unfold((confirmations, items), async |(mut confirmations, mut items)| {
+        while let Some(item) = confirmations.next().await? {
+            items.feed(item).await.ok()?;
+        }
+        Some((Ok(ItemOutcome::Skipped), (confirmations, items)))
+    })
+}
+
 enum Plan {
     /// Write the item, which has this many bytes of content.
     Write(PutItem, u64),
-    /// The remote entry already has the same content.
+    /// Write the file only if this entry, which has the same content, lacks copies.
+    Confirm(PutItem, Entry),
+    /// The remote directory or link exists.
     Keep(ItemOutcome),
+}
+
+struct AttributeUpdate {
+    path: VolumePath,
+    /// `None` for a directory that is still to be created.
+    version: Option<VersionId>,
+    attributes: Attributes,
 }
 
 struct Planner {
@@ -80,7 +134,7 @@ struct Planner {
     pending_paths: Vec<TreePath>,
     stored_entries: HashMap<VolumePath, Entry>,
     /// These are applied last, because a write changes the time of its directory.
-    attribute_updates: Vec<Mutation>,
+    attribute_updates: Vec<AttributeUpdate>,
 }
 
 impl Planner {
@@ -88,9 +142,10 @@ impl Planner {
     fn walk_tree(
         mut self,
         mut items: Sender<PutItem>,
+        mut identical_files: Sender<(PutItem, Entry)>,
         mut outcomes: Sender<anyhow::Result<ItemOutcome>>,
         progress: &Weak<TransferProgress>,
-    ) -> anyhow::Result<Vec<Mutation>> {
+    ) -> anyhow::Result<Vec<AttributeUpdate>> {
         while let Some(local) = self.pending_paths.pop() {
             let plan = self.plan_item(&local).with_context(|| {
                 format!("cannot store {}", self.local.join(&local.relative_path).display())
@@ -100,6 +155,7 @@ impl Planner {
                     progress.upgrade().inspect(|progress| progress.add_total_bytes(bytes));
                     block_on(items.feed(item))?;
                 }
+                Ok(Plan::Confirm(item, entry)) => block_on(identical_files.feed((item, entry)))?,
                 Ok(Plan::Keep(outcome)) => block_on(outcomes.feed(Ok(outcome)))?,
                 Err(error) => block_on(outcomes.feed(Err(error)))?,
             }
@@ -131,8 +187,9 @@ impl Planner {
         let mut attributes = read_attributes(&metadata);
         let (source, bytes) = if metadata.is_dir() {
             self.push_children(local)?;
-            self.queue_update(&path, Condition::Always, &attributes);
-            if stored.is_some_and(|entry| entry.is_directory()) {
+            let version = stored.filter(Entry::is_directory).map(|entry| entry.version);
+            self.queue_update(&path, version, &attributes);
+            if version.is_some() {
                 return Ok(Plan::Keep(ItemOutcome::Directory));
             }
             (PutSource::Directory, 0)
@@ -154,9 +211,10 @@ impl Planner {
                 if (attributes.mode, attributes.modified)
                     != (Some(entry.mode), Some(entry.modified))
                 {
-                    self.queue_update(&path, Condition::Version(entry.version), &attributes);
+                    self.queue_update(&path, Some(entry.version), &attributes);
                 }
-                return Ok(Plan::Keep(ItemOutcome::Skipped));
+                let (source, options) = (PutSource::File(local.clone()), WriteOptions::default());
+                return Ok(Plan::Confirm(PutItem { path, source, options }, entry));
             }
             // The upload reads them again, because the file can change until then.
             attributes = Attributes::default();
@@ -168,8 +226,13 @@ impl Planner {
         Ok(Plan::Write(PutItem { path, source, options }, bytes))
     }
 
-    fn queue_update(&mut self, path: &RemotePath, condition: Condition, attributes: &Attributes) {
+    fn queue_update(
+        &mut self,
+        path: &RemotePath,
+        version: Option<VersionId>,
+        attributes: &Attributes,
+    ) {
         let (path, attributes) = (path.path.clone(), attributes.clone());
-        self.attribute_updates.push(Mutation::SetAttributes { path, condition, attributes });
+        self.attribute_updates.push(AttributeUpdate { path, version, attributes });
     }
 }

@@ -129,3 +129,42 @@ fn put_reports_an_invalid_name_and_stores_the_rest() {
     cluster.run(&["put", "-r", "source", "/data/tree"]).expect_failure(1, "not UTF-8");
     assert_eq!(cluster.list_paths("/data/tree"), ["/data/tree/valid"]);
 }
+
+#[test]
+fn repeated_put_stores_a_file_again_whose_copies_are_lost() {
+    let cluster = TestCluster::start(3);
+    write_file(&cluster.get_local_path("source/lost"), b"lost");
+    transfer_tree(&cluster, ["put", "source", "/data/tree"]);
+    cluster.kill_peers(&[0, 1, 2]);
+    for peer in cluster.peers() {
+        let chunks = WalkDir::new(peer.data_directory().join("chunks")).into_iter();
+        for chunk in chunks.map(Result::unwrap).filter(|entry| entry.file_type().is_file()) {
+            fs::remove_file(chunk.path()).unwrap();
+        }
+    }
+    cluster.restart_peers(&[0, 1, 2]).unwrap();
+    cluster.put("/data/tree/intact", b"intact");
+    write_file(&cluster.get_local_path("source/intact"), b"intact");
+    assert_eq!(transfer_tree(&cluster, ["put", "source", "/data/tree"]), (1, 1));
+    cluster.assert_content("/data/tree/lost", b"lost");
+}
+
+#[test]
+fn permissions_follow_a_skipped_file_and_not_a_refused_directory() {
+    let cluster = TestCluster::start(3);
+    let (source, copy) =
+        (cluster.get_local_path("source/file"), cluster.get_local_path("copy/file"));
+    write_file(&source, b"content");
+    for mode in [0o700, 0o400] {
+        fs::set_permissions(&source, Permissions::from_mode(mode)).unwrap();
+        transfer_tree(&cluster, ["put", "source", "/data/tree"]);
+        transfer_tree(&cluster, ["get", "/data/tree", "copy"]);
+        assert_eq!(fs::metadata(&copy).unwrap().mode() & 0o777, mode);
+    }
+
+    let get_entry = || cluster.run(&["stat", "--json", "/data/tree/file"]).expect_json();
+    let expected = get_entry();
+    fs::remove_file(&source).and_then(|()| fs::create_dir(&source)).unwrap();
+    cluster.run(&["put", "-r", "source", "/data/tree"]).expect_failure(7, "exists");
+    assert_eq!(get_entry(), expected);
+}
