@@ -7,7 +7,7 @@
 
 use std::sync::Arc;
 
-use hyper::header::{HeaderName, HeaderValue};
+use hyper::header::{CONTENT_LENGTH, HeaderName, HeaderValue};
 use hyper::http::Extensions;
 use hyper::{HeaderMap, Method, Uri};
 use s3s::route::S3Route;
@@ -16,7 +16,8 @@ use s3s::{Body, HttpRequest, S3Error, S3Request, S3Response, S3Result, TrailingH
 
 use crate::copy::COPY_SOURCE_HEADER;
 use crate::keep_alive::KeepAlive;
-use crate::request_body::verify_xml_body;
+use crate::request_body::read_xml_body;
+use crate::xml::{escape_carriage_returns, expand_cdata_sections};
 
 /// The headers that the operations take from the input types of `s3s`.
 const PARSED_HEADERS: [&str; 5] = [
@@ -67,7 +68,9 @@ impl S3Route for Adapter {
         let uri = move_parameters_to_headers(&request.uri, &mut request.headers)?;
         let mut body = std::mem::take(&mut request.input);
         if request.method == Method::POST && parse_query(&uri).any(|(name, _)| name == "delete") {
-            verify_xml_body(&request, &mut body).await?;
+            let document = expand_cdata_sections(&read_xml_body(&request, body).await?)?;
+            request.headers.insert(CONTENT_LENGTH, document.len().into());
+            body = document.into();
         }
 
         let mut forwarded = HttpRequest::new(body);
@@ -84,7 +87,10 @@ impl S3Route for Adapter {
         }));
         let operations = self.operations.clone();
         let response = keep_alive.build_response(async move {
-            operations.call(forwarded).await.map_err(|error| s3_error!(InternalError, "{error:?}"))
+            let result = operations.call(forwarded).await;
+            result
+                .map(escape_carriage_returns)
+                .map_err(|error| s3_error!(InternalError, "{error:?}"))
         });
         let (parts, body) = response.await?.into_parts();
         Ok(S3Response { headers: parts.headers, ..S3Response::with_status(body, parts.status) })

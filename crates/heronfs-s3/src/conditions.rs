@@ -1,9 +1,9 @@
-//! Conditional requests, as RFC 9110 section 13 orders them.
+//! Conditional reads, as RFC 9110 section 13 orders them.
 
 use futures::future::try_join_all;
 use futures::{StreamExt, TryStreamExt};
 use heronfs_client::Client;
-use heronfs_proto::index::{Condition, Entry, MAX_PAGE_LENGTH, UnixTime};
+use heronfs_proto::index::{Entry, MAX_PAGE_LENGTH, UnixTime};
 use heronfs_proto::path::{RemotePath, VolumePath};
 use hyper::HeaderMap;
 use hyper::header::ETAG;
@@ -12,7 +12,7 @@ use s3s::{S3Result, s3_error};
 
 use crate::error::{convert_error, is_missing_object};
 use crate::guard::get_header;
-use crate::object::{ObjectKey, get_etag, truncate_to_second};
+use crate::object::{get_etag, truncate_to_second};
 
 /// The value of `If-Match` or `If-None-Match`.
 pub(crate) struct ETagList(pub Vec<ETagCondition>);
@@ -20,14 +20,14 @@ pub(crate) struct ETagList(pub Vec<ETagCondition>);
 impl ETagList {
     /// Returns `None` if `headers` has no `name`, or it is empty. No object has an ETag that is
     /// malformed or contains a comma, so such items are dropped.
-    fn from_header(headers: &HeaderMap, name: &str) -> Option<Self> {
+    pub fn from_header(headers: &HeaderMap, name: &str) -> Option<Self> {
         let values = headers.get_all(name);
         let items = values.iter().flat_map(|value| value.as_bytes().split(|byte| *byte == b','));
         let etags = items.flat_map(|item| ETagCondition::parse_http_header(item.trim_ascii()));
         values.iter().any(|value| !value.is_empty()).then(|| Self(etags.collect()))
     }
 
-    fn matches_entry(&self, entry: &Entry, compare: fn(&ETag, &ETag) -> bool) -> bool {
+    pub fn matches_entry(&self, entry: &Entry, compare: fn(&ETag, &ETag) -> bool) -> bool {
         let actual = get_etag(entry);
         self.0.iter().any(|item| item.as_etag().is_none_or(|etag| compare(etag, &actual)))
     }
@@ -148,37 +148,4 @@ pub(crate) async fn check_read_conditions(
             Err(error)
         }
     }
-}
-
-/// Converts the conditional `headers` of a write to a condition that the index checks atomically
-/// with the commit.
-pub(crate) async fn resolve_write_condition(
-    client: &Client,
-    key: &ObjectKey,
-    headers: &HeaderMap,
-) -> S3Result<Condition> {
-    let if_match = ETagList::from_header(headers, "if-match");
-    match ETagList::from_header(headers, "if-none-match") {
-        None => resolve_if_match(client, key, if_match).await,
-        Some(etags) if etags.0 == [ETagCondition::Any] && if_match.is_none() => {
-            Ok(Condition::Absent)
-        }
-        Some(_) => Err(s3_error!(
-            NotImplemented,
-            "a write supports If-None-Match only as '*' and without If-Match"
-        )),
-    }
-}
-
-pub(crate) async fn resolve_if_match(
-    client: &Client,
-    key: &ObjectKey,
-    if_match: Option<ETagList>,
-) -> S3Result<Condition> {
-    let Some(etags) = if_match else { return Ok(Condition::Always) };
-    let entry = key.get_entry(client).await?;
-    if !etags.matches_entry(&entry, ETag::strong_cmp) {
-        return Err(s3_error!(PreconditionFailed, "If-Match does not match the object's ETag"));
-    }
-    Ok(Condition::Version(entry.version))
 }

@@ -2,7 +2,7 @@
 
 use std::ops::Range;
 
-use heronfs_client::{Client, File, StoredContent, WriteOptions};
+use heronfs_client::{Client, File, StoredContent};
 use heronfs_proto::index::{Attributes, Entry, UnixTime};
 use heronfs_proto::path::Name;
 use hyper::HeaderMap;
@@ -13,13 +13,15 @@ use s3s::{S3Request, S3Response, S3Result, s3_error};
 
 use crate::adapter::VerifiedRequest;
 use crate::checksum::ContentHasher;
-use crate::conditions::{ReadDecision, evaluate_read_conditions, resolve_write_condition};
+use crate::conditional_write::{ConditionalWrite, Precondition, build_options};
+use crate::conditions::{ReadDecision, evaluate_read_conditions};
+use crate::directories::{put_marker, store_marker};
 use crate::error::convert_error;
 use crate::object::{
-    ObjectKey, build_attributes, build_headers, check_version_id, convert_time, get_etag,
+    ObjectKey, bind_content_headers, build_attributes, build_headers, check_version_id,
+    convert_time, get_etag,
 };
 use crate::read::open_object;
-use crate::write::create_directory_marker;
 
 pub(crate) const COPY_SOURCE_HEADER: &str = "x-amz-copy-source";
 
@@ -88,25 +90,21 @@ fn is_metadata_replaced(input: &CopyObjectInput) -> S3Result<bool> {
     }
 }
 
-/// Within a bucket the copy shares the source's blobs. Otherwise its bytes pass through here.
-pub(crate) async fn copy_object(
+/// Checks the request on `entry`, the current version of `source`, and returns the attributes of
+/// the copy.
+async fn prepare_copy(
     client: &Client,
-    request: S3Request<CopyObjectInput>,
-) -> S3Result<S3Response<CopyObjectOutput>> {
-    let (input, headers) = (request.input, &request.headers);
-    let (source, key) = (parse_copy_source(headers)?, ObjectKey::parse(&input.bucket, &input.key)?);
-    let is_transfer = source.path.volume != key.path.volume && !source.is_directory;
-    let file = if is_transfer { Some(open_object(client, &source, None).await?) } else { None };
-    let source_entry = match &file {
-        Some(file) => file.entry(),
-        None => &source.get_entry(client).await?,
-    };
-    check_source_conditions(client, &source, source_entry, headers).await?;
+    request: &S3Request<CopyObjectInput>,
+    source: &ObjectKey,
+    entry: &Entry,
+    key: &ObjectKey,
+) -> S3Result<Attributes> {
+    let headers = &request.headers;
+    check_source_conditions(client, source, entry, headers).await?;
     if source.is_directory != key.is_directory {
         return Err(s3_error!(InvalidArgument, "only one of the two keys of the copy ends in '/'"));
     }
-
-    let is_replaced = is_metadata_replaced(&input)?;
+    let is_replaced = is_metadata_replaced(&request.input)?;
     // S3 refuses this too. A client that moves an object onto itself would delete it next.
     if source.path == key.path && !is_replaced && !headers.contains_key("x-amz-storage-class") {
         return Err(s3_error!(
@@ -115,27 +113,70 @@ pub(crate) async fn copy_object(
         ));
     }
     let mut attributes =
-        if is_replaced { build_attributes(headers) } else { inherit_attributes(source_entry) };
+        if is_replaced { build_attributes(headers) } else { inherit_attributes(entry) };
     attributes.modified.get_or_insert_with(UnixTime::now);
-    let condition = resolve_write_condition(client, &key, headers).await?;
-    let options = WriteOptions { condition, create_parents: true, attributes };
-    let entry = match &file {
-        Some(file) => {
-            let content = copy_content(
-                client,
-                file,
-                0..source_entry.size,
-                &key.path.volume,
-                &request.extensions,
-            )
-            .await?;
-            client.commit(&key.path, content, options).await.map_err(convert_error)?
+    Ok(attributes)
+}
+
+/// Copies the file `source` to another bucket. Its bytes pass through here.
+async fn transfer_object(
+    write: &mut ConditionalWrite<'_>,
+    request: &S3Request<CopyObjectInput>,
+    source: &ObjectKey,
+) -> S3Result<Entry> {
+    let (client, key) = (write.client, write.key);
+    let file = open_object(client, source, None).await?;
+    let attributes = prepare_copy(client, request, source, file.entry(), key).await?;
+    // A condition that already fails saves the transfer.
+    write.resolve_condition().await?;
+    let range = 0..file.entry().size;
+    let content = copy_content(client, &file, range, &key.path.volume, &request.extensions).await?;
+    write.commit_content(content, attributes).await
+}
+
+/// Copies a marker, or a file within its bucket, whose blobs the copy then shares.
+async fn share_object(
+    write: &mut ConditionalWrite<'_>,
+    request: &S3Request<CopyObjectInput>,
+    source: &ObjectKey,
+) -> S3Result<Entry> {
+    let (client, key) = (write.client, write.key);
+    loop {
+        let entry = source.get_entry(client).await?;
+        let mut attributes = prepare_copy(client, request, source, &entry, key).await?;
+        // Without a condition, a copy onto its source would undo a concurrent write or removal.
+        let condition = if source.path == key.path {
+            write.require_entry(&entry)?
+        } else if key.is_directory {
+            return put_marker(write, &attributes).await;
+        } else {
+            write.resolve_condition().await?
+        };
+        let result = if key.is_directory {
+            store_marker(client, &key.path, condition, &attributes).await
+        } else {
+            bind_content_headers(&mut attributes, &entry);
+            let options = build_options(condition, &attributes);
+            client.copy(&source.path, Some(entry.version), &key.path, options).await
+        };
+        match result {
+            Ok(entry) => return Ok(entry),
+            Err(error) => write.handle_failure(error).await?,
         }
-        None if key.is_directory => create_directory_marker(client, &key, options).await?,
-        None => client
-            .copy(&source.path, Some(source_entry.version), &key.path, options)
-            .await
-            .map_err(convert_error)?,
+    }
+}
+
+pub(crate) async fn copy_object(
+    client: &Client,
+    request: S3Request<CopyObjectInput>,
+) -> S3Result<S3Response<CopyObjectOutput>> {
+    let (input, headers) = (&request.input, &request.headers);
+    let (source, key) = (parse_copy_source(headers)?, ObjectKey::parse(&input.bucket, &input.key)?);
+    let mut write = ConditionalWrite::new(client, &key, Precondition::from_headers(headers)?);
+    let entry = if source.path.volume != key.path.volume && !source.is_directory {
+        transfer_object(&mut write, &request, &source).await?
+    } else {
+        share_object(&mut write, &request, &source).await?
     };
     let result = CopyObjectResult {
         e_tag: Some(get_etag(&entry)),

@@ -6,8 +6,10 @@
 mod adapter;
 mod buckets;
 mod checksum;
+mod conditional_write;
 mod conditions;
 mod copy;
+mod directories;
 mod error;
 mod features;
 mod gateway;
@@ -20,6 +22,7 @@ mod read;
 mod request_body;
 mod server;
 mod write;
+mod xml;
 
 use heronfs_client::Client;
 

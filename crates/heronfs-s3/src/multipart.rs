@@ -2,14 +2,14 @@
 
 use heronfs_client::{Client, Error, StoredContent};
 use heronfs_proto::index::{
-    Destination, IndexError, MAX_BLOBS_PER_VERSION, MAX_PAGE_LENGTH, MultipartId, Mutation,
-    Outcome, Query, Reply,
+    BlobExtent, Destination, Entry, IndexError, MAX_BLOBS_PER_VERSION, MAX_PAGE_LENGTH,
+    MultipartId, Mutation, Outcome, Query, Reply,
 };
 use s3s::dto::*;
 use s3s::{S3Request, S3Response, S3Result, s3_error};
 
 use crate::checksum::{build_checksum_headers, compute_multipart_etag, list_declared_algorithms};
-use crate::conditions::resolve_write_condition;
+use crate::conditional_write::{ConditionalWrite, Precondition};
 use crate::copy::{check_source_conditions, copy_content, parse_copy_source};
 use crate::error::{convert_error, convert_unexpected_reply};
 use crate::listing::{KeyEncoder, clamp_limit};
@@ -151,6 +151,50 @@ fn parse_completed_parts(upload: Option<CompletedMultipartUpload>) -> S3Result<V
     Ok(parts)
 }
 
+async fn list_part_blobs(
+    client: &Client,
+    key: &ObjectKey,
+    upload_id: MultipartId,
+) -> Result<Vec<(u32, BlobExtent)>, Error> {
+    let query = Query::ListPartBlobs { path: key.path.path.clone(), upload_id };
+    match client.query(&key.path.volume, query).await? {
+        Reply::PartBlobs(blobs) => Ok(blobs),
+        other => Err(Error::from_unexpected_reply(other)),
+    }
+}
+
+/// Commits the concatenation of `parts` at the key of `write`.
+async fn commit_parts(
+    write: &mut ConditionalWrite<'_>,
+    upload_id: MultipartId,
+    parts: &[(u32, String)],
+    etag: &str,
+    expected_size: Option<i64>,
+) -> S3Result<()> {
+    let (client, key) = (write.client, write.key);
+    let mut blobs = list_part_blobs(client, key, upload_id).await.map_err(convert_error)?;
+    blobs.retain(|(number, _)| parts.binary_search_by_key(number, |part| part.0).is_ok());
+    let blobs = Vec::from_iter(blobs.into_iter().map(|(_, blob)| blob));
+    let size: u64 = blobs.iter().map(|blob| blob.length).sum();
+    if let Some(expected) = expected_size.filter(|&expected| expected != size as i64) {
+        return Err(s3_error!(
+            InvalidArgument,
+            "the parts have {size} bytes, but x-amz-mp-object-size is {expected}"
+        ));
+    }
+    loop {
+        let condition = write.resolve_condition().await?;
+        let destination = Destination { condition, ..key.path.path.clone().into() };
+        let (parts, etag) = (parts.to_vec(), etag.to_owned());
+        let mutation = Mutation::CompleteMultipart { destination, upload_id, parts, etag };
+        // The parts can be hours old, so their copies are confirmed again.
+        match client.mutate_with_blobs(&key.path.volume, mutation, &blobs).await {
+            Ok(_) => return Ok(()),
+            Err(error) => write.handle_failure(error).await?,
+        }
+    }
+}
+
 pub(crate) async fn complete_upload(
     client: &Client,
     request: S3Request<CompleteMultipartUploadInput>,
@@ -166,35 +210,24 @@ pub(crate) async fn complete_upload(
         (ObjectKey::parse_file(&input.bucket, &input.key)?, parse_upload_id(&input.upload_id)?);
     let parts = parse_completed_parts(input.multipart_upload)?;
     let etag = compute_multipart_etag(&parts)?;
-    let condition = resolve_write_condition(client, &key, &request.headers).await?;
-    let destination = Destination { condition, ..key.path.path.clone().into() };
-    let completion = async {
-        let query = Query::ListPartBlobs { path: key.path.path.clone(), upload_id };
-        let mut blobs = match client.query(&key.path.volume, query).await? {
-            Reply::PartBlobs(blobs) => blobs,
-            other => return Err(Error::from_unexpected_reply(other)),
-        };
-        blobs.retain(|(number, _)| parts.binary_search_by_key(number, |part| part.0).is_ok());
-        let blobs = Vec::from_iter(blobs.into_iter().map(|(_, blob)| blob));
-        let size: u64 = blobs.iter().map(|blob| blob.length).sum();
-        if let Some(expected) = input.mpu_object_size.filter(|&expected| expected != size as i64) {
-            let cause =
-                format!("the parts have {size} bytes, but x-amz-mp-object-size is {expected}");
-            return Err(Error::InvalidArgument(cause));
+    let mut write =
+        ConditionalWrite::new(client, &key, Precondition::from_headers(&request.headers)?);
+    if let Err(error) =
+        commit_parts(&mut write, upload_id, &parts, &etag, input.mpu_object_size).await
+    {
+        // A client that missed the response repeats the request. The first one has then removed
+        // the upload, and has changed the object that the conditions refer to.
+        let is_gone =
+            |result| matches!(result, Err(Error::Index(IndexError::NoSuchMultipartUpload)));
+        if error.status_code().is_some_and(|status| status.is_server_error())
+            || !is_gone(list_part_blobs(client, &key, upload_id).await)
+        {
+            return Err(error);
         }
-        let mutation =
-            Mutation::CompleteMultipart { destination, upload_id, parts, etag: etag.clone() };
-        // The parts can be hours old, so their copies are confirmed again.
-        client.mutate_with_blobs(&key.path.volume, mutation, &blobs).await
-    };
-    if let Err(error) = completion.await {
-        // A client that missed the response repeats the request, after the upload is gone.
-        let is_repeat = matches!(error, Error::Index(IndexError::NoSuchMultipartUpload))
-            && key.find_entry(client).await?.is_some_and(|entry| {
-                entry.version.0 > upload_id.0 && entry.etag.as_ref() == Some(&etag)
-            });
-        if !is_repeat {
-            return Err(convert_error(error));
+        let is_result =
+            |entry: Entry| entry.version.0 > upload_id.0 && entry.etag.as_ref() == Some(&etag);
+        if !key.find_entry(client).await?.is_some_and(is_result) {
+            return Err(convert_error(IndexError::NoSuchMultipartUpload.into()));
         }
     }
     Ok(S3Response::new(CompleteMultipartUploadOutput {

@@ -4,6 +4,8 @@ use std::collections::BTreeMap;
 use std::time::SystemTime;
 
 use heronfs_client::Client;
+use heronfs_proto::codec::encode;
+use heronfs_proto::hash_tree::hash_content;
 use heronfs_proto::index::{Attributes, Entry, UnixTime};
 use heronfs_proto::path::{Name, PathError, RemotePath, VolumePath};
 use hyper::HeaderMap;
@@ -24,6 +26,18 @@ pub(crate) const STORED_HEADERS: [&str; 6] = [
     "content-type",
     "expires",
 ];
+/// The headers that hold for one content only: its encoding, and the hashes that tools store.
+const CONTENT_HEADERS: [&str; 7] = [
+    "content-encoding",
+    "x-amz-meta-checksum",
+    "x-amz-meta-md5",
+    "x-amz-meta-md5chksum",
+    "x-amz-meta-s3cmd-attrs",
+    "x-amz-meta-sha1",
+    "x-amz-meta-sha256",
+];
+/// The metadata key that names the content for which a copy has stored [`CONTENT_HEADERS`].
+const CONTENT_ID_KEY: &str = "s3-content-id";
 const NANOSECONDS_PER_SECOND: i64 = 1_000_000_000;
 
 pub(crate) fn parse_bucket(bucket: &str) -> S3Result<Name> {
@@ -67,12 +81,14 @@ impl ObjectKey {
         Ok(object_key)
     }
 
+    /// Returns whether `entry`, which is at the path, is the object of this key.
+    pub fn is_object(&self, entry: &Entry) -> bool {
+        is_object(entry) && entry.is_directory() == self.is_directory
+    }
+
     pub async fn find_entry(&self, client: &Client) -> S3Result<Option<Entry>> {
         match client.stat(&self.path).await {
-            Ok(entry) => {
-                Ok((is_object(&entry) && entry.is_directory() == self.is_directory)
-                    .then_some(entry))
-            }
+            Ok(entry) => Ok(self.is_object(&entry).then_some(entry)),
             Err(error) if is_missing_object(&error) => Ok(None),
             Err(error) => Err(convert_error(error)),
         }
@@ -167,11 +183,34 @@ pub(crate) fn build_attributes(headers: &HeaderMap) -> Attributes {
     Attributes { mode: None, modified, metadata: Some(metadata) }
 }
 
-/// Returns the stored headers of `entry`.
+/// Returns a value that a copy of the file `entry` keeps, and that every change of content changes.
+fn compute_content_id(entry: &Entry) -> String {
+    entry.blake3.unwrap_or_else(|| hash_content(&encode(&(&entry.blobs, &entry.kind)))).to_string()
+}
+
+/// Makes the content headers in `attributes` valid for a copy of the file `source`.
+pub(crate) fn bind_content_headers(attributes: &mut Attributes, source: &Entry) {
+    let metadata = attributes.metadata.get_or_insert_default();
+    if source.etag.is_none() && CONTENT_HEADERS.iter().any(|name| metadata.contains_key(*name)) {
+        metadata.insert(CONTENT_ID_KEY.to_owned(), compute_content_id(source));
+    }
+}
+
+/// A write through the mount or an append keeps the metadata of a file, and removes its ETag.
+fn has_valid_content_headers(entry: &Entry) -> bool {
+    !entry.is_file()
+        || entry.etag.is_some()
+        || entry.metadata.get(CONTENT_ID_KEY).is_some_and(|id| *id == compute_content_id(entry))
+}
+
+/// Returns the stored headers of `entry` that still hold.
 pub(crate) fn build_headers(entry: &Entry) -> HeaderMap {
     let mut headers = HeaderMap::new();
     headers.insert(CONTENT_TYPE, HeaderValue::from_static("application/octet-stream"));
     for (name, value) in entry.metadata.iter().filter(|(name, _)| is_stored_header(name)) {
+        if CONTENT_HEADERS.contains(&name.as_str()) && !has_valid_content_headers(entry) {
+            continue;
+        }
         // Another front end may have changed the modification time since the upload.
         let is_outdated =
             name == MTIME_HEADER && parse_mtime(value).is_some_and(|time| time != entry.modified);

@@ -4,7 +4,7 @@ use std::ops::Range;
 
 use futures::{StreamExt, stream};
 use heronfs_client::{Client, File, OpenOptions};
-use heronfs_proto::index::{Entry, EntryKind, Layout};
+use heronfs_proto::index::{Entry, Layout};
 use hyper::header::{ACCEPT_RANGES, HeaderValue};
 use hyper::{HeaderMap, Uri};
 use s3s::dto::{
@@ -62,9 +62,11 @@ impl Selection {
     }
 }
 
-/// The slices of a spliced file are no parts: its ETag says that it has one.
+/// The blobs of a file are its parts only if its ETag counts as many. They are not after an edit or
+/// an append, or if an empty part, which has no blob, was uploaded. The file then has one part.
 fn list_parts(entry: &Entry) -> Vec<Range<u64>> {
-    if matches!(entry.kind, EntryKind::SplicedFile { .. }) {
+    let part_count = entry.etag.as_ref().and_then(|etag| etag.split_once('-')?.1.parse().ok());
+    if part_count != Some(entry.blobs.len()) {
         return Vec::from_iter(std::iter::once(0..entry.size));
     }
     let layout = Layout::from_entry(entry);

@@ -4,6 +4,7 @@ use std::io;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering};
 
+use bytes::Bytes;
 use futures::{StreamExt, TryStreamExt, stream};
 use heronfs_client::{Client, StoredContent};
 use heronfs_proto::path::Name;
@@ -110,10 +111,12 @@ pub(crate) async fn store_body<Input: Sync>(
 }
 
 /// Reads `body` into memory, and compares it with each checksum in `request`.
-pub(crate) async fn verify_xml_body(request: &S3Request<Body>, body: &mut Body) -> S3Result<()> {
+pub(crate) async fn read_xml_body(request: &S3Request<Body>, mut body: Body) -> S3Result<Bytes> {
     let mut hasher = ContentHasher::from_headers(&request.headers)?;
-    hasher.update(body.store_all_limited(MAX_XML_BYTES).await.map_err(convert_body_error)?).await?;
-    verify_request_checksums(request, &hasher.finish().await?)
+    let document = body.store_all_limited(MAX_XML_BYTES).await.map_err(convert_body_error)?;
+    hasher.update(document.clone()).await?;
+    verify_request_checksums(request, &hasher.finish().await?)?;
+    Ok(document)
 }
 
 fn verify_request_checksums<Input>(request: &S3Request<Input>, digests: &Digests) -> S3Result<()> {

@@ -1,9 +1,8 @@
 //! PutObject, DeleteObject and DeleteObjects.
 
 use futures::{StreamExt, stream};
-use heronfs_client::{Client, Error, WriteOptions};
-use heronfs_proto::index::{Condition, Entry, IndexError, RemoveMode};
-use hyper::header::CONTENT_TYPE;
+use heronfs_client::Client;
+use heronfs_proto::index::{Condition, RemoveMode};
 use s3s::dto::{
     self, DeleteObjectInput, DeleteObjectOutput, DeleteObjectsInput, DeleteObjectsOutput,
     DeletedObject, ETagCondition, ObjectIdentifier, PutObjectInput, PutObjectOutput,
@@ -12,8 +11,10 @@ use s3s::{S3Request, S3Response, S3Result, s3_error};
 
 use crate::buckets::check_bucket;
 use crate::checksum::build_checksum_headers;
-use crate::conditions::{ETagList, resolve_if_match, resolve_write_condition};
-use crate::error::{convert_error, is_missing_object};
+use crate::conditional_write::{ConditionalWrite, Precondition};
+use crate::conditions::ETagList;
+use crate::directories::{put_marker, remove_marker};
+use crate::error::is_missing_object;
 use crate::object::{ObjectKey, build_attributes, check_version_id, get_etag};
 use crate::request_body::store_body;
 
@@ -32,48 +33,40 @@ pub(crate) async fn put_object(
         Some(_) => ObjectKey::parse_file(&input.bucket, &input.key)?,
     };
     let (content, checksum) = store_body(client, &key.path.volume, &request, body).await?;
-    let condition = resolve_write_condition(client, &key, &request.headers).await?;
-    let options = WriteOptions {
-        condition,
-        create_parents: true,
-        attributes: build_attributes(&request.headers),
-    };
+    let mut write =
+        ConditionalWrite::new(client, &key, Precondition::from_headers(&request.headers)?);
+    let attributes = build_attributes(&request.headers);
     let entry = if key.is_directory && content.length() == 0 {
-        create_directory_marker(client, &key, options).await?
+        put_marker(&mut write, &attributes).await?
     } else {
-        let key = ObjectKey::parse_file(&input.bucket, &input.key)?;
-        client.commit(&key.path, content, options).await.map_err(convert_error)?
+        ObjectKey::parse_file(&input.bucket, &input.key)?;
+        write.commit_content(content, attributes).await?
     };
     let output = PutObjectOutput { e_tag: Some(get_etag(&entry)), ..Default::default() };
     Ok(S3Response::with_headers(output, build_checksum_headers(&checksum)))
 }
 
-pub(crate) async fn create_directory_marker(
+/// As in S3, the removal of a missing object succeeds, unless it has a condition.
+async fn remove_object(
     client: &Client,
     key: &ObjectKey,
-    mut options: WriteOptions,
-) -> S3Result<Entry> {
-    let metadata = options.attributes.metadata.get_or_insert_default();
-    metadata
-        .entry(CONTENT_TYPE.to_string())
-        .or_insert_with(|| "application/x-directory".to_owned());
-    let is_unconditional = options.condition == Condition::Always;
-    client.create_directory(&key.path, options).await.map_err(|error| match error {
-        Error::Index(IndexError::AlreadyExists(path)) if is_unconditional => {
-            convert_error(IndexError::NotADirectory(path).into())
+    precondition: Precondition,
+) -> S3Result<()> {
+    let mut write = ConditionalWrite::new(client, key, precondition);
+    loop {
+        let condition = write.resolve_condition().await?;
+        let result = if key.is_directory {
+            remove_marker(&mut write, condition).await?
+        } else {
+            let mode = RemoveMode::Object { is_directory: false };
+            client.remove(&key.path, mode, condition).await.map(drop)
+        };
+        match result {
+            Ok(()) => return Ok(()),
+            Err(error) if !is_missing_object(&error) => write.handle_failure(error).await?,
+            Err(_) if condition == Condition::Always => return Ok(()),
+            Err(_) => return Err(key.build_missing_error()),
         }
-        error => convert_error(error),
-    })
-}
-
-/// As in S3, the removal of a missing object succeeds.
-async fn remove_object(client: &Client, key: &ObjectKey, condition: Condition) -> S3Result<()> {
-    match client
-        .remove(&key.path, RemoveMode::Object { is_directory: key.is_directory }, condition)
-        .await
-    {
-        Err(error) if !is_missing_object(&error) => Err(convert_error(error)),
-        _ => Ok(()),
     }
 }
 
@@ -84,8 +77,7 @@ pub(crate) async fn delete_object(
     let input = request.input;
     check_version_id(input.version_id.as_deref())?;
     let key = ObjectKey::parse(&input.bucket, &input.key)?;
-    let condition = resolve_write_condition(client, &key, &request.headers).await?;
-    remove_object(client, &key, condition).await?;
+    remove_object(client, &key, Precondition::from_headers(&request.headers)?).await?;
     Ok(S3Response::new(DeleteObjectOutput::default()))
 }
 
@@ -100,7 +92,7 @@ async fn remove_listed_object(
     check_version_id(object.version_id.as_deref())?;
     let key = ObjectKey::parse(bucket, &object.key)?;
     let if_match = object.e_tag.clone().map(|etag| ETagList(vec![ETagCondition::ETag(etag)]));
-    remove_object(client, &key, resolve_if_match(client, &key, if_match).await?).await
+    remove_object(client, &key, if_match.map_or(Precondition::None, Precondition::IfMatch)).await
 }
 
 pub(crate) async fn delete_objects(

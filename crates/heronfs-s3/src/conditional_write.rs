@@ -1,0 +1,133 @@
+//! The conditions of a write. The index checks versions and not ETags, so the headers are evaluated
+//! on an entry, the commit requires that entry, and both are repeated if it has changed.
+
+use heronfs_client::{Client, Error, StoredContent, WriteOptions};
+use heronfs_proto::BootTime;
+use heronfs_proto::index::{Attributes, Condition, Entry, IndexError};
+use hyper::HeaderMap;
+use s3s::dto::{ETag, ETagCondition};
+use s3s::{S3Error, S3Result, s3_error};
+
+use crate::conditions::ETagList;
+use crate::directories::remove_directory_without_objects;
+use crate::error::{convert_error, is_missing_object};
+use crate::object::ObjectKey;
+
+/// The requirement of a request on the object that it replaces or removes.
+pub(crate) enum Precondition {
+    None,
+    IfMatch(ETagList),
+    IfAbsent,
+}
+
+impl Precondition {
+    pub fn from_headers(headers: &HeaderMap) -> S3Result<Self> {
+        let if_match = ETagList::from_header(headers, "if-match");
+        match (if_match, ETagList::from_header(headers, "if-none-match")) {
+            (if_match, None) => Ok(if_match.map_or(Self::None, Self::IfMatch)),
+            (None, Some(etags)) if etags.0 == [ETagCondition::Any] => Ok(Self::IfAbsent),
+            _ => Err(s3_error!(
+                NotImplemented,
+                "a write supports If-None-Match only as '*' and without If-Match"
+            )),
+        }
+    }
+}
+
+pub(crate) fn build_existence_error(key: &ObjectKey) -> S3Error {
+    s3_error!(PreconditionFailed, "the object {:?} exists", key.path.to_string())
+}
+
+/// The attempts of one request to change `key`. Only an attempt that the index refused is repeated.
+pub(crate) struct ConditionalWrite<'a> {
+    pub client: &'a Client,
+    pub key: &'a ObjectKey,
+    pub precondition: Precondition,
+    /// It starts at the first refusal.
+    deadline: Option<BootTime>,
+    /// Whether the last attempt failed because an entry exists.
+    is_name_taken: bool,
+}
+
+impl<'a> ConditionalWrite<'a> {
+    pub fn new(client: &'a Client, key: &'a ObjectKey, precondition: Precondition) -> Self {
+        Self { client, key, precondition, deadline: None, is_name_taken: false }
+    }
+
+    /// Evaluates the precondition on `entry`, the current object, and returns the condition that
+    /// it is still current.
+    pub fn require_entry(&self, entry: &Entry) -> S3Result<Condition> {
+        match &self.precondition {
+            Precondition::IfAbsent => Err(build_existence_error(self.key)),
+            Precondition::IfMatch(etags) if !etags.matches_entry(entry, ETag::strong_cmp) => {
+                Err(s3_error!(PreconditionFailed, "If-Match does not match the object's ETag"))
+            }
+            _ => Ok(Condition::Version(entry.version)),
+        }
+    }
+
+    /// Returns the condition of the next attempt.
+    pub async fn resolve_condition(&self) -> S3Result<Condition> {
+        match self.precondition {
+            Precondition::None => Ok(Condition::Always),
+            Precondition::IfMatch(_) => self.require_entry(&self.key.get_entry(self.client).await?),
+            Precondition::IfAbsent if !self.is_name_taken => Ok(Condition::Absent),
+            // The entry that made an attempt fail need not be an object.
+            Precondition::IfAbsent => match self.client.stat(&self.key.path).await {
+                Ok(entry) if self.key.is_object(&entry) => Err(build_existence_error(self.key)),
+                Ok(entry) => Ok(Condition::Version(entry.version)),
+                // The name is reserved by a mount, or the object was removed after the refusal.
+                Err(error) if is_missing_object(&error) => Err(build_existence_error(self.key)),
+                Err(error) => Err(convert_error(error)),
+            },
+        }
+    }
+
+    /// Returns `Ok` if the attempt that failed with `error` is to be repeated.
+    pub async fn handle_failure(&mut self, error: Error) -> S3Result<()> {
+        let is_exclusive = matches!(self.precondition, Precondition::IfAbsent);
+        self.is_name_taken = matches!(error, Error::Index(IndexError::AlreadyExists(_)));
+        match &error {
+            Error::Index(IndexError::VersionMismatch { .. } | IndexError::NoSuchVersion { .. }) => {
+            }
+            Error::Index(IndexError::AlreadyExists(_)) if is_exclusive => {}
+            Error::Index(IndexError::IsADirectory(_)) => {
+                let removal = remove_directory_without_objects(self.client, &self.key.path);
+                if !removal.await.map_err(convert_error)? {
+                    return Err(convert_error(error));
+                }
+            }
+            _ => return Err(convert_error(error)),
+        }
+        self.check_deadline()
+    }
+
+    /// Fails if attempts have been refused for the client's timeout.
+    pub fn check_deadline(&mut self) -> S3Result<()> {
+        let (now, timeout) = (BootTime::now(), self.client.timeout());
+        if now < *self.deadline.get_or_insert(now + timeout) {
+            return Ok(());
+        }
+        let path = self.key.path.to_string();
+        Err(s3_error!(ServiceUnavailable, "{path:?} changed during each attempt for {timeout:?}"))
+    }
+
+    /// Commits `content` as the file at the key.
+    pub async fn commit_content(
+        &mut self,
+        mut content: StoredContent,
+        attributes: Attributes,
+    ) -> S3Result<Entry> {
+        loop {
+            let options = build_options(self.resolve_condition().await?, &attributes);
+            match self.client.try_commit(&self.key.path, &mut content, options).await {
+                Ok(entry) => return Ok(entry),
+                Err(error) => self.handle_failure(error).await?,
+            }
+        }
+    }
+}
+
+pub(crate) fn build_options(condition: Condition, attributes: &Attributes) -> WriteOptions {
+    WriteOptions { condition, create_parents: true, attributes: attributes.clone() }
+}

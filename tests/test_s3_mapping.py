@@ -1,0 +1,133 @@
+"""Objects whose file, directory or name differs from what S3 clients create."""
+
+import base64
+import hashlib
+import os
+from xml.etree import ElementTree
+
+import pytest
+
+from s3_helpers import BUCKET, expect_error, list_keys, read_object, send_request, sign_headers
+
+CONTENT_HEADERS = {"ContentEncoding": "gzip", "Metadata": {"md5chksum": "hash", "run": "17"}}
+
+
+def get_content_headers(s3, key, bucket=BUCKET):
+    head = s3.head_object(Bucket=bucket, Key=key)
+    metadata = {name: value for name, value in head["Metadata"].items() if name != "mtime"}
+    return {"ContentEncoding": head.get("ContentEncoding"), "Metadata": metadata}
+
+
+def test_headers_of_the_content_end_with_an_edit_on_a_mount(s3, cluster, directory, prefix):
+    key, edited = f"{prefix}/file", {"ContentEncoding": None, "Metadata": {"run": "17"}}
+    source = {"Key": key, "CopySource": f"{BUCKET}/{key}"}
+    s3.put_object(Bucket=BUCKET, Key=key, Body=b"before", **CONTENT_HEADERS)
+    cluster.run("volume", "create", prefix)
+    cluster.run("cp", f"/{BUCKET}/{key}", f"/{prefix}/{key}")
+    assert get_content_headers(s3, key, prefix) == CONTENT_HEADERS
+    for content in [b"edit", b"more"]:
+        assert get_content_headers(s3, key) == CONTENT_HEADERS
+        with open(directory / "file", "r+b") as file:
+            file.write(content)
+        assert get_content_headers(s3, key) == edited
+        s3.copy_object(Bucket=prefix, **source)
+        assert get_content_headers(s3, key, prefix) == edited
+        s3.copy_object(Bucket=BUCKET, **source, MetadataDirective="REPLACE", **CONTENT_HEADERS)
+
+
+@pytest.mark.parametrize("condition", [{}, {"IfNoneMatch": "*"}])
+@pytest.mark.parametrize("operation", ["put", "copy", "multipart"])
+def test_object_replaces_directories_that_contain_nothing(
+    s3, cluster, prefix, operation, condition
+):
+    def write_object(key):
+        arguments = {"Bucket": BUCKET, "Key": key}
+        if operation == "put":
+            s3.put_object(**arguments, Body=b"content", **condition)
+        elif operation == "copy":
+            s3.copy_object(**arguments, CopySource=f"{BUCKET}/{prefix}/source", **condition)
+        else:
+            s3.complete_multipart_upload(**upload_parts(s3, key, [b"content"]), **condition)
+
+    s3.put_object(Bucket=BUCKET, Key=f"{prefix}/source", Body=b"content")
+    s3.put_object(Bucket=BUCKET, Key=f"{prefix}/marked/a/")
+    for path in ["empty/a/b", "empty/c", "marked/b"]:
+        cluster.run("mkdir", f"/{BUCKET}/{prefix}/{path}")
+    write_object(f"{prefix}/empty")
+    assert read_object(s3, f"{prefix}/empty") == b"content"
+    for key in [f"{prefix}/marked", f"{prefix}/marked/a"]:
+        with expect_error("KeyConflict"):
+            write_object(key)
+    assert cluster.run("ls", f"/{BUCKET}/{prefix}/marked").stdout.split() == [b"a", b"b"]
+
+
+def test_deleted_marker_is_not_listed_after_mkdir(s3, cluster, prefix):
+    for key in [f"{prefix}/", f"{prefix}/file"]:
+        s3.put_object(Bucket=BUCKET, Key=key)
+    s3.delete_object(Bucket=BUCKET, Key=f"{prefix}/")
+    cluster.run("mkdir", "-p", f"/{BUCKET}/{prefix}")
+    assert list_keys(s3, prefix) == [f"{prefix}/file"]
+
+
+def test_exclusive_write_replaces_a_link(s3, directory, prefix):
+    os.symlink("target", directory / "link")
+    s3.put_object(Bucket=BUCKET, Key=f"{prefix}/link", Body=b"content", IfNoneMatch="*")
+    assert read_object(s3, f"{prefix}/link") == b"content"
+
+
+def upload_parts(s3, key, contents):
+    """Return the arguments of the completion."""
+    upload = {"Bucket": BUCKET, "Key": key}
+    upload["UploadId"] = s3.create_multipart_upload(**upload)["UploadId"]
+    parts = [
+        {
+            "PartNumber": number,
+            "ETag": s3.upload_part(**upload, PartNumber=number, Body=body)["ETag"],
+        }
+        for number, body in enumerate(contents, 1)
+    ]
+    return upload | {"MultipartUpload": {"Parts": parts}}
+
+
+def test_repeated_conditional_completion_succeeds(s3, prefix):
+    etag = s3.put_object(Bucket=BUCKET, Key=prefix, Body=b"old")["ETag"]
+    completion, rival = (upload_parts(s3, prefix, [content]) for content in [b"new", b"rival"])
+    for _ in range(2):
+        s3.complete_multipart_upload(**completion, IfMatch=etag)
+    with expect_error("PreconditionFailed"):
+        s3.complete_multipart_upload(**rival, IfMatch=etag)
+    assert read_object(s3, prefix) == b"new"
+
+
+def test_part_number_never_selects_another_part(s3, prefix):
+    s3.complete_multipart_upload(**upload_parts(s3, prefix, [b"first", b"", b"third"]))
+    response = s3.get_object(Bucket=BUCKET, Key=prefix, PartNumber=1)
+    assert (response["PartsCount"], response["Body"].read()) == (1, b"firstthird")
+    with expect_error("InvalidRange"):
+        read_object(s3, prefix, PartNumber=2)
+
+
+def test_keys_pass_through_xml_unchanged(s3, s3_endpoint, prefix):
+    def list_xml_keys(method, query, body=b""):
+        url = f"{s3_endpoint}/{BUCKET}?{query}"
+        headers = {
+            "X-Amz-Content-SHA256": hashlib.sha256(body).hexdigest(),
+            "Content-MD5": base64.b64encode(hashlib.md5(body).digest()).decode(),
+        }
+        status, document = send_request(method, url, sign_headers(method, url, headers), body)
+        assert status == 200, document
+        return [key.text for key in ElementTree.fromstring(document).iterfind(".//{*}Key")]
+
+    keys = [f"{prefix}/{name}" for name in ["Icon\r", "R", "R&D"]]
+    for key in keys:
+        s3.put_object(Bucket=BUCKET, Key=key, Body=b"<a>\r</a>", ContentType="application/xml")
+    assert list_xml_keys("GET", f"prefix={prefix}") == keys
+    assert read_object(s3, keys[0]) == b"<a>\r</a>"
+    objects = [
+        f"<Object><Key>{prefix}/{name}</Key></Object>" for name in ["Icon&#13;", "R<![CDATA[&D]]>"]
+    ]
+    assert (
+        list_xml_keys("POST", "delete=", f"<Delete>{''.join(objects)}</Delete>".encode())
+        == keys[::2]
+    )
+    assert list_keys(s3, prefix) == [keys[1]]

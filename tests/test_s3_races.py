@@ -1,0 +1,95 @@
+"""Requests whose check and commit a concurrent request comes between."""
+
+from concurrent.futures import ThreadPoolExecutor
+from threading import Event
+
+import pytest
+from botocore.exceptions import ClientError
+
+from s3_helpers import BUCKET, list_keys, read_object
+
+ROUND_COUNT = 25
+
+
+def get_status(operation, **arguments):
+    try:
+        response = operation(Bucket=BUCKET, **arguments)
+    except ClientError as error:
+        response = error.response
+    return response["ResponseMetadata"]["HTTPStatusCode"]
+
+
+def run_concurrently(*functions):
+    with ThreadPoolExecutor(len(functions)) as pool:
+        return [future.result() for future in [pool.submit(function) for function in functions]]
+
+
+@pytest.mark.parametrize(
+    ("copier", "change"), [("s3", "put"), ("s3", "delete"), ("s3", "delete_marker"), ("cp", "put")]
+)
+def test_copy_onto_its_source_undoes_no_change(s3, cluster, prefix, change, copier):
+    key = f"{prefix}/" if change == "delete_marker" else prefix
+    path, is_changed = f"/{BUCKET}/{key}", Event()
+
+    def copy_until_changed():
+        while not is_changed.is_set():
+            if copier == "cp":
+                assert cluster.run("cp", path, path, check=False).returncode in (0, 3, 4)
+            else:
+                options = {"CopySource": path, "MetadataDirective": "REPLACE"}
+                assert get_status(s3.copy_object, Key=key, **options) in (200, 404)
+
+    def change_object():
+        try:
+            s3.head_object(Bucket=BUCKET, Key=key)
+            if change == "put":
+                s3.put_object(Bucket=BUCKET, Key=key, Body=b"new")
+            else:
+                s3.delete_object(Bucket=BUCKET, Key=key)
+        finally:
+            is_changed.set()
+
+    for _ in range(5 if change == "delete_marker" else ROUND_COUNT):
+        s3.put_object(Bucket=BUCKET, Key=key, Body=b"" if change == "delete_marker" else b"old")
+        is_changed.clear()
+        run_concurrently(*[copy_until_changed] * 3, change_object)
+        if change == "put":
+            assert read_object(s3, key) == b"new"
+        else:
+            assert list_keys(s3, prefix) == []
+
+
+@pytest.mark.parametrize("suffix", ["", "/"])
+def test_exactly_one_concurrent_conditional_delete_succeeds(s3, prefix, suffix):
+    key = f"{prefix}/task{suffix}"
+    if suffix:
+        s3.put_object(Bucket=BUCKET, Key=f"{key}file")
+    for _ in range(3 if suffix else ROUND_COUNT):
+        s3.put_object(Bucket=BUCKET, Key=key)
+        statuses = run_concurrently(
+            *[lambda: get_status(s3.delete_object, Key=key, IfMatch="*")] * 4
+        )
+        assert sorted(statuses) == [204, 404, 404, 404]
+
+
+def test_exactly_one_conditional_marker_is_created_for_an_existing_prefix(s3, prefix):
+    for index in range(5):
+        key = f"{prefix}/{index}/"
+        s3.put_object(Bucket=BUCKET, Key=f"{key}file")
+        statuses = run_concurrently(
+            *[lambda key=key: get_status(s3.put_object, Key=key, IfNoneMatch="*")] * 4
+        )
+        assert sorted(statuses) == [200, 412, 412, 412]
+
+
+def test_if_match_holds_while_another_client_stores_the_same_bytes(s3, prefix):
+    etag = s3.put_object(Bucket=BUCKET, Key=prefix, Body=b"same")["ETag"]
+
+    def put_repeatedly(**condition):
+        arguments = {"Key": prefix, "Body": b"same", **condition}
+        return {get_status(s3.put_object, **arguments) for _ in range(ROUND_COUNT)}
+
+    statuses = run_concurrently(
+        put_repeatedly, lambda: put_repeatedly(IfMatch=etag), lambda: put_repeatedly(IfMatch="*")
+    )
+    assert statuses == [{200}] * 3
