@@ -75,6 +75,10 @@ def run_shell(script: str, directory: Path) -> subprocess.CompletedProcess:
     return subprocess.run(["sh", "-c", script], cwd=directory, capture_output=True, check=False)
 
 
+def find_watchdog(daemon: subprocess.Popen) -> int:
+    return int(subprocess.check_output(["pgrep", "--parent", str(daemon.pid)]))
+
+
 def list_recovery_files(cache_directory: Path) -> list[Path]:
     return sorted((cache_directory / f"heronfs-recovery-{os.geteuid()}").iterdir())
 

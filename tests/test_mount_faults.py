@@ -23,13 +23,10 @@ from mount_helpers import (
     MountedDirectory,
     create_directory,
     expect_errno,
+    find_watchdog,
     is_stale,
     list_recovery_files,
 )
-
-
-def find_watchdog(daemon: subprocess.Popen) -> int:
-    return int(subprocess.check_output(["pgrep", "--parent", str(daemon.pid)]))
 
 
 def wait_for_request(process: subprocess.Popen) -> None:

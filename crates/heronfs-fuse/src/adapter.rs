@@ -15,7 +15,7 @@ use heronfs_client::RemoveMode;
 use rustix::fs::OFlags;
 
 use crate::dispatcher::Dispatcher;
-use crate::draft::Caller;
+use crate::draft::{Caller, WriteOrigin};
 use crate::lock_requests::LockArguments;
 use crate::lock_table::Holder;
 use crate::operations::{Descriptor, FileSystem, RequestedName};
@@ -232,13 +232,15 @@ impl Filesystem for Dispatcher {
         lock_owner: Option<LockOwner>,
         reply: ReplyWrite,
     ) {
-        let is_writeback = write_flags.contains(WriteFlags::FUSE_WRITE_CACHE);
-        let flags = if is_writeback { OFlags::empty() } else { convert_flags(flags) };
         let caller = lock_owner.map(|lock_owner| Caller { thread_id: request.pid(), lock_owner });
+        let origin = match write_flags.contains(WriteFlags::FUSE_WRITE_CACHE) {
+            true => WriteOrigin::Writeback,
+            false => WriteOrigin::Call { flags: convert_flags(flags), caller },
+        };
         let data = data.to_vec();
         self.dispatch_change(request, reply, async move |fs| {
             if !data.is_empty() {
-                fs.write_file(convert_handle(inode, handle), offset, &data, flags, caller).await?;
+                fs.write_file(convert_handle(inode, handle), offset, &data, origin).await?;
             }
             Ok(data.len() as u32)
         });

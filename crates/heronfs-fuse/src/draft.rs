@@ -4,6 +4,7 @@ use std::collections::BTreeMap;
 
 use fuser::LockOwner;
 use heronfs_proto::index::UnixTime;
+use rustix::fs::OFlags;
 
 use crate::processes::{Opener, read_process_id};
 
@@ -35,6 +36,8 @@ pub(crate) struct Draft {
     pub has_writes: bool,
     /// The kernel named no process for one of them, as for a mapping or `ftruncate`.
     pub has_anonymous_writes: bool,
+    /// A system call made one of them, so the `close` of its process will commit it.
+    pub awaits_close: bool,
     /// The unreleased handles whose `open` created or truncated the file, by their IDs.
     pub openers: BTreeMap<u64, Opener>,
 }
@@ -46,6 +49,14 @@ pub(crate) struct Caller {
     pub thread_id: u32,
     /// Identifies its descriptor table, which its threads share.
     pub lock_owner: LockOwner,
+}
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(crate) enum WriteOrigin {
+    /// A system call. `flags` are the present ones of its descriptor, and its `RWF_SYNC`.
+    Call { flags: OFlags, caller: Option<Caller> },
+    /// The modified pages of a shared mapping.
+    Writeback,
 }
 
 struct Writer {

@@ -14,6 +14,7 @@ use crate::draft::{Draft, DraftKind, Writers};
 use crate::draft_content::DraftContent;
 use crate::errno::Result;
 use crate::inode_table::Location;
+use crate::kernel_cache::KernelCache;
 use crate::lock_table::{Holder, Lock};
 
 pub(crate) struct Inode {
@@ -21,6 +22,8 @@ pub(crate) struct Inode {
     pub volume: Name,
     state: Mutex<InodeState>,
     content: tokio::sync::Mutex<Option<Box<DraftContent>>>,
+    /// Held while the kernel is sent an update of [`InodeState::kernel_cache`].
+    pub kernel_update: tokio::sync::Mutex<()>,
 }
 
 /// The exclusive right to change an inode's version, draft or link count.
@@ -52,8 +55,6 @@ pub(crate) struct InodeState {
     pub is_detached: bool,
     /// The grant of a lock has found that another client has removed it.
     pub is_removed: bool,
-    /// A version has changed the length since the last grant of a lock, so the kernel may cache the old one.
-    pub has_new_length: bool,
     /// The mount's index lock on the node, which a commit requires.
     pub node_lock: Option<Arc<NodeLock>>,
     /// The error of the last commit, until an `fsync` reports it. A shell discards that of a `close`.
@@ -65,6 +66,7 @@ pub(crate) struct InodeState {
     /// The total length of the reads that the daemon has answered.
     pub read_bytes: u64,
     pub pages: PageLease,
+    pub kernel_cache: KernelCache,
 }
 
 #[derive(Clone)]
@@ -157,15 +159,16 @@ impl Inode {
             is_unlinked: false,
             is_detached: false,
             is_removed: false,
-            has_new_length: false,
             node_lock: None,
             sync_error: None,
             handles: BTreeMap::new(),
             writers: Writers::default(),
             read_bytes: 0,
             pages: PageLease::default(),
+            kernel_cache: KernelCache::default(),
         };
-        Arc::new(Self { number, volume, state: Mutex::new(state), content: Default::default() })
+        let (content, kernel_update) = Default::default();
+        Arc::new(Self { number, volume, state: Mutex::new(state), content, kernel_update })
     }
 
     pub(crate) fn lock_state(&self) -> MutexGuard<'_, InodeState> {

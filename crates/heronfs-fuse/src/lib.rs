@@ -13,16 +13,19 @@ mod errno;
 mod inode;
 mod inode_table;
 mod interruption;
+mod kernel_cache;
 mod listed_entries;
 mod lock_requests;
 mod lock_table;
 mod operations;
 mod processes;
+mod ranges;
 mod recovery;
 mod replies;
 mod session_threads;
 mod spool;
 mod thread_lookups;
+mod unmount_watch;
 mod watchdog;
 
 use std::ffi::OsString;
@@ -40,6 +43,7 @@ use crate::busy_poll::BusyPoller;
 use crate::dispatcher::Dispatcher;
 use crate::operations::FileSystem;
 use crate::spool::SpoolDirectory;
+use crate::unmount_watch::UnmountWatch;
 pub use crate::watchdog::run_watchdog;
 use crate::watchdog::{Watchdog, supervise_watchdog};
 
@@ -101,16 +105,21 @@ pub async fn serve_mount(
         let device = session.as_fd().try_clone_to_owned()?;
         poller.device.get_or_init(|| device);
     }
+    let unmount_watch = UnmountWatch::new(mount_point);
     let mut unmounter = session.unmount_callable();
     // Not a blocking task: the session of a detached mount lasts until its last file is closed,
     // and the runtime would wait for that.
     let (end_sender, session_end) = oneshot::channel();
     std::thread::Builder::new().spawn(move || end_sender.send(session.run()).is_ok())?;
     on_ready();
+    let shutdown = async {
+        shutdown.await;
+        file_system.write_back_all_pages().await;
+    };
     let result = tokio::select! {
         result = session_end => {
             let result = result.map_err(io::Error::other).flatten();
-            file_system.finish_drafts(result.is_ok()).await;
+            file_system.finish_drafts(unmount_watch.wait_for_unmount().await).await;
             return result;
         }
         result = supervision => result,
@@ -163,6 +172,8 @@ fn configure_kernel(config: &mut KernelConfig) {
             );
         }
     }
+    // The parts of an asynchronous append would otherwise arrive in any order.
+    config.remove_capabilities(InitFlags::FUSE_ASYNC_DIO);
     let _ = config.set_max_write(adapter::MAX_WRITE_BYTES);
     let _ = config.set_max_background(MAX_BACKGROUND_REQUESTS);
 }

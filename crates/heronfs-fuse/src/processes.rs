@@ -25,8 +25,13 @@ pub(crate) fn has_pending_signal(thread_id: u32, signals: &[Signal]) -> bool {
 
 /// Returns whether the daemon's own thread `thread_id` is running, or waits only for a core or a page.
 pub(crate) fn is_runnable(thread_id: u32) -> bool {
-    let stat = fs::read_to_string(format!("/proc/self/task/{thread_id}/stat")).unwrap_or_default();
-    stat.rsplit_once(") ").is_some_and(|(_, fields)| fields.starts_with(['R', 'D']))
+    matches!(read_thread_state(thread_id), Some('R' | 'D'))
+}
+
+/// Returns the state of this process's thread `thread_id`, as `ps` shows it.
+pub(crate) fn read_thread_state(thread_id: u32) -> Option<char> {
+    let stat = fs::read_to_string(format!("/proc/self/task/{thread_id}/stat")).ok()?;
+    stat.rsplit_once(") ")?.1.chars().next()
 }
 
 /// Returns the ID of the process of `thread_id`, or `None` if `/proc` cannot tell.

@@ -1,5 +1,9 @@
 //! The local copy of uncommitted writes: a sparse, unnamed file within a shared size limit.
+//!
+//! Each read is checked against checksums in memory. Linux reports a failed writeback only to `fsync`,
+//! and afterwards returns whatever the disk has.
 
+use std::collections::BTreeMap;
 use std::fs::{DirBuilder, File};
 use std::io;
 use std::ops::Range;
@@ -10,11 +14,15 @@ use std::sync::atomic::{AtomicU64, Ordering};
 
 use rangemap::RangeSet;
 
+use crate::ranges::{intersect_ranges, locate_range};
 use crate::recovery::RecoveryDirectory;
 
 /// Each separate range is charged this much beyond its length, for its partly used disk block.
 /// The size limit therefore also bounds the number of ranges in memory.
 pub(crate) const RANGE_OVERHEAD_BYTES: u64 = 4096;
+
+/// The size of the blocks that have a checksum. A write to a part of one reads the rest.
+const CHECKED_BLOCK_BYTES: u64 = 16 << 10;
 
 /// The location and the size limit of all spools of a mount.
 #[derive(Debug)]
@@ -45,28 +53,50 @@ pub(crate) struct Spool {
     /// Created by the first write.
     file: Option<File>,
     ranges: RangeSet<u64>,
+    /// The CRC-32 of each block that overlaps `ranges`, by its offset. Bytes outside them count as zeros.
+    checksums: BTreeMap<u64, u32>,
     stored_bytes: u64,
     charged_bytes: u64,
 }
 
 impl Spool {
     pub(crate) fn new(directory: Arc<SpoolDirectory>) -> Self {
-        Self { directory, file: None, ranges: RangeSet::new(), stored_bytes: 0, charged_bytes: 0 }
+        let (ranges, checksums) = Default::default();
+        Self { directory, file: None, ranges, checksums, stored_bytes: 0, charged_bytes: 0 }
     }
 
     /// Stores `data`, which is not empty, at `offset`. At the size limit it fails with `ENOSPC` and
     /// changes nothing.
     pub(crate) fn write_at(&mut self, offset: u64, data: &[u8]) -> io::Result<()> {
         let range = offset..offset + data.len() as u64;
-        let added_bytes = self.ranges.gaps(&range).map(|gap| gap.end - gap.start).sum::<u64>();
+        let gaps = self.list_gaps(range.clone());
+        let added_bytes = gaps.iter().map(|gap| gap.end - gap.start).sum::<u64>();
         let is_separate = !self.ranges.overlaps(&(offset.saturating_sub(1)..range.end + 1));
         let range_count = self.ranges.len() + usize::from(is_separate);
         self.set_charge(self.stored_bytes + added_bytes, range_count)?;
+        let mut checksums = Vec::new();
+        for block in list_blocks(&range) {
+            let written = intersect_ranges(&block, &range);
+            let written_data = &data[locate_range(&written, offset)];
+            let checksum = if written == block {
+                crc32fast::hash(written_data)
+            } else {
+                let mut block_data = self.read_block(block.start)?;
+                block_data[locate_range(&written, block.start)].copy_from_slice(written_data);
+                crc32fast::hash(&block_data)
+            };
+            checksums.push((block.start, checksum));
+        }
         let file = match &mut self.file {
             Some(file) => file,
             None => self.file.insert(tempfile::tempfile_in(&self.directory.path)?),
         };
-        file.write_all_at(data, offset)?;
+        // The gaps come first, so that a full disk leaves the stored bytes and their checksums intact.
+        let stored = self.ranges.overlapping(&range).map(|it| intersect_ranges(it, &range));
+        for part in gaps.into_iter().chain(stored) {
+            file.write_all_at(&data[locate_range(&part, offset)], part.start)?;
+        }
+        self.checksums.extend(checksums);
         self.stored_bytes += added_bytes;
         self.ranges.insert(range);
         Ok(())
@@ -80,16 +110,35 @@ impl Spool {
     /// `buffer` that are not stored, as file offsets.
     pub(crate) fn read_at(&self, offset: u64, buffer: &mut [u8]) -> io::Result<Vec<Range<u64>>> {
         let range = offset..offset + buffer.len() as u64;
-        if let Some(file) = &self.file {
-            for stored in self.ranges.overlapping(&range) {
-                let (start, end) = (stored.start.max(range.start), stored.end.min(range.end));
-                file.read_exact_at(
-                    &mut buffer[(start - offset) as usize..(end - offset) as usize],
-                    start,
-                )?;
+        for block in list_blocks(&range).filter(|block| self.ranges.overlaps(block)) {
+            let block_data = self.read_block(block.start)?;
+            let requested = intersect_ranges(&block, &range);
+            for stored in self.ranges.overlapping(&requested) {
+                let part = intersect_ranges(stored, &requested);
+                buffer[locate_range(&part, offset)]
+                    .copy_from_slice(&block_data[locate_range(&part, block.start)]);
             }
         }
         Ok(self.list_gaps(range))
+    }
+
+    /// Returns the block that starts at `offset`, with zeros for the bytes that are not stored.
+    fn read_block(&self, offset: u64) -> io::Result<Vec<u8>> {
+        let block = offset..offset + CHECKED_BLOCK_BYTES;
+        let mut data = vec![0; CHECKED_BLOCK_BYTES as usize];
+        let Some((file, &checksum)) = self.file.as_ref().zip(self.checksums.get(&offset)) else {
+            return Ok(data);
+        };
+        for stored in self.ranges.overlapping(&block) {
+            let part = intersect_ranges(stored, &block);
+            file.read_exact_at(&mut data[locate_range(&part, offset)], part.start)?;
+        }
+        if crc32fast::hash(&data) != checksum {
+            let path = &self.directory.path;
+            let message = format!("the disk of {path:?} has not kept the bytes {block:?}");
+            return Err(io::Error::new(io::ErrorKind::InvalidData, message));
+        }
+        Ok(data)
     }
 
     /// Returns the parts of `range` that are not stored.
@@ -100,15 +149,24 @@ impl Spool {
     /// Discards every byte at or after `length`.
     pub(crate) fn truncate(&mut self, length: u64) -> io::Result<()> {
         if self.ranges.overlaps(&(length..u64::MAX)) {
+            let block_start = length - length % CHECKED_BLOCK_BYTES;
+            let mut last_checksum = None;
+            if block_start < length && self.ranges.overlaps(&(block_start..length)) {
+                let mut data = self.read_block(block_start)?;
+                data[(length - block_start) as usize..].fill(0);
+                last_checksum = Some((block_start, crc32fast::hash(&data)));
+            }
             self.file.as_ref().map_or(Ok(()), |file| file.set_len(length))?;
             self.ranges.remove(length..u64::MAX);
+            self.checksums.split_off(&block_start);
+            self.checksums.extend(last_checksum);
             self.stored_bytes = self.ranges.iter().map(|range| range.end - range.start).sum();
         }
         self.set_charge(self.stored_bytes, self.ranges.len())
     }
 
     /// Moves the bytes to the recovery directory, as a file of `length` bytes that is named after
-    /// `name`, and returns its path. Unless `is_complete`, the stored ranges are listed beside it.
+    /// `name`, and returns its path. Unless `is_complete` and intact, the valid ranges are listed beside it.
     pub(crate) fn save_for_recovery(
         &self,
         name: &str,
@@ -117,7 +175,12 @@ impl Spool {
     ) -> io::Result<PathBuf> {
         let file = self.file.as_ref().ok_or(io::ErrorKind::NotFound)?;
         file.set_len(length)?;
-        self.directory.recovery.save_file(file, name, (!is_complete).then_some(&self.ranges))
+        let mut valid_ranges = self.ranges.clone();
+        for &offset in self.checksums.keys().filter(|&&offset| self.read_block(offset).is_err()) {
+            valid_ranges.remove(offset..offset + CHECKED_BLOCK_BYTES);
+        }
+        let is_complete = is_complete && valid_ranges == self.ranges;
+        self.directory.recovery.save_file(file, name, (!is_complete).then_some(&valid_ranges))
     }
 
     /// A decrease always succeeds.
@@ -135,6 +198,12 @@ impl Spool {
         self.charged_bytes = required_bytes;
         Ok(())
     }
+}
+
+/// Returns the checked blocks that overlap `range`.
+fn list_blocks(range: &Range<u64>) -> impl Iterator<Item = Range<u64>> + use<> {
+    let starts = range.start - range.start % CHECKED_BLOCK_BYTES..range.end;
+    starts.step_by(CHECKED_BLOCK_BYTES as usize).map(|start| start..start + CHECKED_BLOCK_BYTES)
 }
 
 impl Drop for Spool {
@@ -179,14 +248,29 @@ mod tests {
         spool.write_at(0, &[2; 60_000]).unwrap();
     }
 
+    #[test]
+    fn bytes_that_the_disk_has_lost_are_neither_read_nor_listed_as_recovered() {
+        let path = tempfile::tempdir().unwrap();
+        let mut spool = Spool::new(SpoolDirectory::open(path.path(), u64::MAX).unwrap());
+        spool.write_at(10, &[1; 40_000]).unwrap();
+        spool.file.as_ref().unwrap().write_all_at(&[0], 20_000).unwrap();
+        spool.read_at(0, &mut [0; 10_000]).unwrap();
+        assert!(spool.read_at(0, &mut [0; 40_000]).is_err());
+        assert!(spool.write_at(20_001, &[2]).is_err());
+        assert!(spool.truncate(20_001).is_err());
+        let recovery_path = spool.save_for_recovery("result", 40_010, true).unwrap();
+        let ranges = std::fs::read_to_string(recovery_path.with_added_extension("ranges"));
+        assert_eq!(ranges.unwrap(), "10 16374\n32768 7242\n");
+    }
+
     proptest! {
         #[test]
-        fn reads_match_a_model(operations in prop::collection::vec((0..200usize, 0..40usize, any::<u8>()), 1..40)) {
+        fn reads_match_a_model(operations in prop::collection::vec((0..50_000usize, 0..40_000usize, any::<u8>()), 1..40)) {
             let path = tempfile::tempdir().unwrap();
             let mut spool = Spool::new(SpoolDirectory::open(path.path(), u64::MAX).unwrap());
-            let mut model = [None; 240];
+            let mut model = vec![None; 90_000];
             for (offset, length, value) in operations {
-                if length < 5 {
+                if length < 5000 {
                     spool.truncate(offset as u64).unwrap();
                     model[offset..].fill(None);
                 } else {
@@ -194,7 +278,7 @@ mod tests {
                     model[offset..offset + length].fill(Some(value));
                 }
             }
-            let mut buffer = [0; 230];
+            let mut buffer = vec![0; 89_990];
             let gaps = spool.read_at(10, &mut buffer).unwrap();
             let is_stored = |offset| gaps.iter().all(|gap| !gap.contains(&offset));
             let actual: Vec<_> = (10..).zip(buffer).map(|(offset, byte)| is_stored(offset).then_some(byte)).collect();

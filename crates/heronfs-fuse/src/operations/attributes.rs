@@ -52,6 +52,7 @@ impl FileSystem {
             (handle_id.filter(is_readable), !state.is_recently_validated() && state.has_readers())
         };
         let validation = if needs_lease { self.validate_version(&inode).await } else { Ok(None) };
+        self.synchronize_kernel(&inode).await;
         let mut reply = self.build_attributes(&inode);
         if validation.is_err() {
             reply.timeout = Duration::ZERO;
@@ -118,15 +119,6 @@ impl FileSystem {
             }
         }
         if let Some(length) = changes.size {
-            // A truncation to the known length commits nothing, so that length must be current.
-            let needs_refresh = {
-                let state = inode.lock_state();
-                let starts_draft = state.draft.is_none() && !state.is_unlinked;
-                state.creation.is_none() && (handle_id.is_none() || starts_draft)
-            };
-            if needs_refresh {
-                self.refresh_version(&inode, &inode.get_path()).await?;
-            }
             self.resize_file(&inode, handle_id, |_| length).await?;
         }
         let modified = changes.mtime.and_then(|time| match time {
@@ -137,6 +129,9 @@ impl FileSystem {
         let mode = changes.mode.map(|mode| u32::from(mode.bits()) & 0o7777);
         if mode.is_some() || modified.is_some() {
             self.store_attributes(&inode, mode, modified).await?;
+        }
+        if changes.size.is_none() {
+            self.synchronize_kernel(&inode).await;
         }
         // This has not checked the lease, so it must not renew the kernel's attributes.
         Ok(InodeAttributes { timeout: Duration::ZERO, ..self.build_attributes(&inode) })
@@ -181,7 +176,7 @@ impl FileSystem {
 
     pub(super) fn build_attributes(&self, inode: &Inode) -> InodeAttributes {
         let state = inode.lock_state();
-        let (size, draft) = (state.get_length(), state.draft.as_ref());
+        let (size, draft) = (state.get_reported_length(), state.draft.as_ref());
         let mode = draft.and_then(|draft| draft.mode).unwrap_or(state.entry.mode);
         let modified = draft.map_or(state.entry.modified, |draft| draft.modified);
         let attributes = FileAttr {
@@ -202,7 +197,8 @@ impl FileSystem {
             },
             ..self.build_root_attributes()
         };
-        let is_stable = state.has_stable_attributes();
+        let is_stable =
+            state.has_stable_attributes() && state.kernel_cache.get_pending_update().is_none();
         InodeAttributes {
             attributes,
             timeout: if is_stable { FILE_ATTRIBUTE_TIMEOUT } else { Duration::ZERO },

@@ -126,7 +126,7 @@ impl FileSystem {
     }
 
     /// Ends the mount. If `are_files_closed`, the kernel has dropped the releases that would have
-    /// committed the remaining drafts. Otherwise those are incomplete, and are kept for recovery.
+    /// committed the drafts that await no `close`. The others are incomplete, and are kept for recovery.
     pub(crate) async fn finish_drafts(&self, are_files_closed: bool) {
         self.commits.close();
         self.commits.wait().await;
@@ -134,7 +134,8 @@ impl FileSystem {
         let inodes = self.lock_inodes().list_inodes(has_draft);
         for inode in inodes {
             let mut locked = inode.lock_content().await;
-            if are_files_closed {
+            let awaits_close = locked.lock_state().draft.as_ref().is_some_and(|it| it.awaits_close);
+            if are_files_closed && !awaits_close {
                 let _ = self.commit_draft(&mut locked).await;
             } else if has_draft(&locked.lock_state()) {
                 let error = Error::Unavailable("the mount was stopped".to_owned());

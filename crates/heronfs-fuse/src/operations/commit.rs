@@ -16,6 +16,7 @@ use crate::draft::{Draft, DraftKind};
 use crate::draft_content::DraftContent;
 use crate::errno::{Result, translate_node_error};
 use crate::inode::{InodeState, LockedInode};
+use crate::kernel_cache::ALL_PAGES;
 use crate::watchdog::Message;
 
 /// An upload is repeated only if the index answers within this time.
@@ -232,6 +233,8 @@ impl FileSystem {
         let is_replaced = !state.is_extended_by(entry);
         if is_replaced || entry.size != state.get_length() {
             state.is_detached |= is_replaced;
+            let start = if is_replaced { 0 } else { state.entry.size };
+            state.record_external_change(start..ALL_PAGES.end);
             for handle in state.handles.values_mut() {
                 handle.is_stale |= is_replaced || handle.has_read_draft;
             }
@@ -271,7 +274,7 @@ impl FileSystem {
         *locked.content = None;
         let mut inodes = self.lock_inodes();
         let mut state = locked.lock_state();
-        state.draft = None;
+        state.discard_draft();
         if let Some(creation) = &state.creation {
             inodes.remove_new_file(locked.inode, &creation.location);
             inodes.remove_name(locked.inode.number);

@@ -31,6 +31,11 @@ impl FileSystem {
         let mut result = self.find_inode(&path, &mut lookup).await;
         match &mut result {
             Ok(reply) => {
+                if let Ok(inode) = self.get_inode(reply.attributes.ino.0) {
+                    self.synchronize_kernel(&inode).await;
+                    let name_timeout = reply.name_timeout;
+                    *reply = InodeAttributes { name_timeout, ..self.build_attributes(&inode) };
+                }
                 // The kernel would complete a rename between two names of one inode by itself.
                 if lookup.preceding_number == Some(reply.attributes.ino.0) && !reply.is_directory()
                 {

@@ -98,6 +98,7 @@ impl FileSystem {
         // The new name must have the content that the program has written.
         let source_inode = self.lock_inodes().find_by_name(source);
         if let Some(inode) = &source_inode {
+            self.write_back_pages(inode).await;
             self.commit_if(inode, |state| {
                 state.creation.is_some()
                     || state.draft.as_ref().is_some_and(|draft| draft.has_writes)

@@ -110,7 +110,9 @@ impl FileSystem {
         if is_writing(flags) {
             self.validate_lock_for_new_writer(&inode).await?;
         }
-        self.add_handle(&inode, flags, thread_id).await
+        let opened = self.add_handle(&inode, flags, thread_id).await?;
+        self.synchronize_kernel(&inode).await;
+        Ok(opened)
     }
 
     /// `flags` has `O_CREAT` only if the open has created the file.
@@ -131,6 +133,7 @@ impl FileSystem {
             self.prepare_content(&mut locked, &state).truncate(0)?;
             let is_truncating = flags.contains(OFlags::TRUNC);
             let kind = if is_truncating { DraftKind::Replacement } else { DraftKind::Append };
+            state.record_resize(0);
             let draft = state.record_change(kind, 0);
             draft.spooled_bytes = 0;
             draft.openers.insert(handle_id, Opener::new(thread_id));

@@ -1,13 +1,15 @@
-//! The lease on the pages that the kernel has of an open file.
+//! The pages that the kernel has of an open file: their lease, their updates and their writeback.
 
 use std::sync::Arc;
 use std::time::Duration;
 
+use futures::future::join_all;
 use heronfs_client::{File, LEASE_DURATION};
 use heronfs_proto::BootTime;
 
 use super::FileSystem;
 use crate::inode::{Inode, InodeState};
+use crate::kernel_cache::ALL_PAGES;
 use crate::watchdog::Message;
 
 /// How often the lease is checked. A deadline is not extended by less than this.
@@ -15,12 +17,59 @@ const RENEWAL_INTERVAL: Duration = Duration::from_secs(1);
 /// Fewer pages than this are dropped when their lease ends, so idle descriptors cost no queries.
 const MIN_RENEWED_BYTES: u64 = 1 << 20;
 
+fn may_have_dirty_pages(state: &InodeState) -> bool {
+    state.kernel_cache.has_served_pages()
+        && state.handles.values().any(|handle| handle.is_readable && handle.is_writer)
+}
+
 /// Returns the end of the lease on `file`, the result of [`FileSystem::validate_version`].
 pub(super) fn get_lease_expiry(file: Option<&File>) -> BootTime {
     file.map_or_else(|| BootTime::now() + LEASE_DURATION, File::lease_expiry)
 }
 
 impl FileSystem {
+    /// Returns once the kernel's pages and length show every earlier change of `inode`.
+    ///
+    /// This waits for page reads and writebacks, so the caller must hold nothing that they need.
+    pub(super) async fn synchronize_kernel(&self, inode: &Inode) {
+        if inode.lock_state().kernel_cache.get_pending_update().is_some() {
+            Box::pin(self.send_kernel_update(inode)).await;
+        }
+    }
+
+    async fn send_kernel_update(&self, inode: &Inode) {
+        let _update_guard = inode.kernel_update.lock().await;
+        let (update, length) = {
+            let state = inode.lock_state();
+            (state.kernel_cache.get_pending_update(), state.get_length())
+        };
+        let Some(update) = update else { return };
+        let has_inode = self.watchdog.drop_pages(inode.number, update.range.clone()).await;
+        // The reply to an `open` or a lock has no length. After any other reply with a new one, the
+        // kernel zeroes the rest of the last page, which can contain a later append by then.
+        let raised_length = (length > update.safe_length).then_some(length);
+        if raised_length.is_some() {
+            self.watchdog.raise_length(inode.number, length).await;
+        }
+        inode.lock_state().kernel_cache.finish_update(&update, raised_length, has_inode);
+    }
+
+    /// Makes the kernel send the modified pages of shared mappings, as it does before it drops them.
+    pub(super) async fn write_back_pages(&self, inode: &Inode) {
+        if may_have_dirty_pages(&inode.lock_state()) {
+            self.watchdog.drop_pages(inode.number, ALL_PAGES).await;
+        }
+    }
+
+    /// Precedes the end of the mount, so that the drafts contain what was stored through mappings.
+    pub(crate) async fn write_back_all_pages(&self) {
+        let inodes = self.lock_inodes().list_inodes(may_have_dirty_pages);
+        let writebacks = join_all(inodes.iter().map(|inode| self.write_back_pages(inode)));
+        if tokio::time::timeout(self.client.timeout(), writebacks).await.is_err() {
+            tracing::error!("the kernel has not written back all modified pages of mappings");
+        }
+    }
+
     /// Precedes each reply that lets a process reach pages of `inode`, which are valid until `expiry`.
     pub(super) fn extend_page_lease(
         self: &Arc<Self>,

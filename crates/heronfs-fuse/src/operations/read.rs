@@ -27,6 +27,9 @@ impl FileSystem {
             let handle = state.get_reading_handle(handle_id)?;
             handle.record_access(lock_owner);
             handle.uses_pages |= is_page_read;
+            if is_page_read {
+                state.kernel_cache.record_page_read(&range);
+            }
         }
         // An attempt has no result if the inode's version or draft changes under it.
         let (pieces, expiry) = loop {
@@ -46,6 +49,9 @@ impl FileSystem {
                 break (pieces, get_lease_expiry(file.as_ref()));
             }
         };
+        if !is_page_read {
+            self.synchronize_kernel(&inode).await;
+        }
         let mut state = inode.lock_state();
         state.read_bytes += range.end - range.start;
         if is_page_read {

@@ -12,6 +12,7 @@ use crate::draft::DraftKind;
 use crate::draft_content::open_version;
 use crate::errno::{Result, translate_error, translate_node_error};
 use crate::inode::{Inode, LockedInode};
+use crate::kernel_cache::ALL_PAGES;
 
 /// A write does not need the index, so it waits at most this long for a newer base.
 const BASE_REFRESH_TIMEOUT: Duration = Duration::from_secs(1);
@@ -165,7 +166,12 @@ impl FileSystem {
             true => inodes.detach_node(locked.inode, entry.node_id()),
             false => inodes.assign_node(locked.inode, &entry),
         }
-        state.has_new_length |= entry.size != state.get_length();
+        // The bytes of a draft are the same in the new version.
+        if state.draft.is_none() {
+            let start = if entry.extends(&state.entry) { state.entry.size } else { 0 };
+            let end = if start > 0 { entry.size } else { ALL_PAGES.end };
+            state.record_external_change(start..end);
+        }
         state.set_entry(entry, validated_at);
     }
 }

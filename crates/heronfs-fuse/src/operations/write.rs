@@ -1,6 +1,8 @@
 //! The calls that change the content of a file, and so its draft.
 
+use std::ops::Range;
 use std::sync::Arc;
+use std::time::Duration;
 
 use fuser::Errno;
 use heronfs_client::Error;
@@ -8,10 +10,14 @@ use heronfs_proto::MAX_CHUNKS_PER_BLOB;
 use rustix::fs::OFlags;
 
 use super::{Descriptor, FileSystem};
-use crate::draft::{Caller, DraftKind};
+use crate::draft::{Caller, DraftKind, WriteOrigin};
 use crate::draft_content::DraftContent;
 use crate::errno::{Result, is_out_of_space, translate_error};
 use crate::inode::{Inode, InodeState, LockedInode};
+use crate::ranges::locate_range;
+
+/// A truncation suspends writeback, so it waits only this long for the kernel to drop a page.
+const RESIZE_UPDATE_TIMEOUT: Duration = Duration::from_secs(2);
 
 impl FileSystem {
     /// Returns the content of the inode's draft, which the caller starts if `state` has none.
@@ -33,26 +39,44 @@ impl FileSystem {
         })
     }
 
-    /// Writes `data`, which is not empty. `flags` are those of this write, which `fcntl` and
-    /// `pwritev2` can change. The writeback of a mapping has no `caller`.
+    /// Writes `data`, which is not empty.
     pub(crate) async fn write_file(
         &self,
         Descriptor { inode_number, handle_id }: Descriptor,
         offset: u64,
         data: &[u8],
-        flags: OFlags,
-        caller: Option<Caller>,
+        origin: WriteOrigin,
     ) -> Result<()> {
         let inode = self.get_inode(inode_number)?;
-        self.validate_lock(&inode).await?;
+        let result = self.write_draft(&inode, handle_id, offset, data, origin).await;
+        if let WriteOrigin::Call { .. } = origin {
+            self.synchronize_kernel(&inode).await;
+        }
+        result
+    }
+
+    async fn write_draft(
+        &self,
+        inode: &Arc<Inode>,
+        handle_id: u64,
+        offset: u64,
+        data: &[u8],
+        origin: WriteOrigin,
+    ) -> Result<()> {
+        self.validate_lock(inode).await?;
+        let (flags, caller) = match origin {
+            WriteOrigin::Call { flags, caller } => (flags, caller),
+            WriteOrigin::Writeback => (OFlags::empty(), None),
+        };
         let is_append = flags.contains(OFlags::APPEND);
+        let requested = offset..offset.saturating_add(data.len() as u64);
         if !is_append {
-            self.refresh_base(&inode, offset.saturating_add(data.len() as u64)).await;
+            self.refresh_base(inode, requested.end).await;
         }
         let mut can_free_spool = true;
-        let (mut locked, offset) = loop {
+        let (mut locked, pieces) = loop {
             let mut locked = inode.lock_content().await;
-            let (content, offset) = {
+            let (content, pieces) = {
                 let mut state = locked.lock_state();
                 match caller.filter(|_| !is_append) {
                     Some(Caller { lock_owner, .. }) => {
@@ -60,12 +84,21 @@ impl FileSystem {
                     }
                     None => _ = state.get_handle(handle_id)?,
                 }
-                let offset = if is_append { state.get_length() } else { offset };
-                self.check_length(offset.saturating_add(data.len() as u64))?;
-                (self.prepare_content(&mut locked, &state), offset)
+                let pieces = match origin {
+                    WriteOrigin::Writeback => select_current_pieces(&mut state, &requested, data),
+                    _ if is_append => vec![(state.get_length(), data)],
+                    // With `RWF_APPEND`, the kernel has chosen an end that is no longer the end.
+                    _ if state.has_unreported_bytes() && offset == state.get_reported_length() => {
+                        return Err(Errno::ESTALE);
+                    }
+                    _ => vec![(offset, data)],
+                };
+                let Some(&(last_offset, last_data)) = pieces.last() else { return Ok(()) };
+                self.check_length(last_offset.saturating_add(last_data.len() as u64))?;
+                (self.prepare_content(&mut locked, &state), pieces)
             };
-            match content.write_at(offset, data) {
-                Ok(()) => break (locked, offset),
+            match pieces.iter().try_for_each(|&(offset, data)| content.write_at(offset, data)) {
+                Ok(()) => break (locked, pieces),
                 Err(cause) if can_free_spool && is_out_of_space(&cause) => drop(locked),
                 Err(cause) => {
                     let context = "cannot spool a write; see --spool-limit and --cache-dir";
@@ -78,16 +111,27 @@ impl FileSystem {
         let is_streamed = {
             let mut state = inode.lock_state();
             caller.inspect(|&caller| state.writers.insert(caller));
-            let length = state.get_length().max(offset + data.len() as u64);
+            let (mut length, is_call) = (state.get_length(), origin != WriteOrigin::Writeback);
+            if is_call {
+                let range = pieces[0].0..pieces[0].0 + data.len() as u64;
+                length = length.max(range.end);
+                match range == requested {
+                    true => state.record_direct_write(range),
+                    false => state.record_external_change(range),
+                }
+            }
             let kind = if is_append { DraftKind::Append } else { DraftKind::Edit };
             let draft = state.record_change(kind, length);
             (draft.has_writes, draft.spooled_bytes) = (true, content.get_spooled_bytes());
             draft.has_anonymous_writes |= caller.is_none();
+            draft.awaits_close |= is_call;
             // An append to an existing file uploads its bytes behind whichever version is current.
             !state.is_unlinked && (state.is_local() || !is_append)
         };
-        if is_streamed && let Err(error) = content.stream_write(offset, data).await {
-            return Err(self.fail_write(&mut locked, error).await);
+        for (offset, data) in pieces.into_iter().filter(|_| is_streamed) {
+            if let Err(error) = content.stream_write(offset, data).await {
+                return Err(self.fail_write(&mut locked, error).await);
+            }
         }
         // With direct I/O the kernel sends no `fsync` for a synchronous write. `O_SYNC` includes
         // the bit of `O_DSYNC`.
@@ -135,7 +179,16 @@ impl FileSystem {
         if handle_id.is_none() {
             self.validate_lock_for_new_writer(inode).await?;
         }
-        let mut locked = inode.lock_content().await;
+        // A change to the known length commits nothing, so that length must be current.
+        let needs_refresh = {
+            let state = inode.lock_state();
+            let starts_draft = state.draft.is_none() && !state.is_unlinked;
+            state.creation.is_none() && (handle_id.is_none() || starts_draft)
+        };
+        if needs_refresh {
+            self.refresh_version(inode, &inode.get_path()).await?;
+        }
+        let mut locked = self.lock_reported_content(inode).await?;
         {
             let mut state = locked.lock_state();
             handle_id.map(|handle_id| state.get_editing_handle(handle_id)).transpose()?;
@@ -144,16 +197,36 @@ impl FileSystem {
             if length != state.get_length() || state.draft.is_some() {
                 let content = self.prepare_content(&mut locked, &state);
                 content.truncate(length)?;
+                state.record_resize(length);
                 record_anonymous_edit(&mut state, content, length);
             }
         }
         if handle_id.is_none() { self.commit_draft(&mut locked).await } else { Ok(()) }
     }
 
+    /// Locks the content of `inode` at a time when the kernel knows its length.
+    async fn lock_reported_content<'a>(&self, inode: &'a Arc<Inode>) -> Result<LockedInode<'a>> {
+        let mut deadline = None;
+        loop {
+            let locked = inode.lock_content().await;
+            if !locked.lock_state().has_unreported_bytes() {
+                return Ok(locked);
+            }
+            drop(locked);
+            let deadline = *deadline
+                .get_or_insert_with(|| tokio::time::Instant::now() + RESIZE_UPDATE_TIMEOUT);
+            let update = tokio::time::timeout_at(deadline, self.synchronize_kernel(inode));
+            update.await.map_err(|_| Errno::ESTALE)?;
+        }
+    }
+
     /// Serves `fallocate`: extends the file to `min_length`, and reserves nothing.
     pub(crate) async fn extend_file(&self, descriptor: Descriptor, min_length: u64) -> Result<()> {
         let inode = self.get_inode(descriptor.inode_number)?;
-        self.resize_file(&inode, Some(descriptor.handle_id), |length| length.max(min_length)).await
+        self.resize_file(&inode, Some(descriptor.handle_id), |length| length.max(min_length))
+            .await?;
+        self.synchronize_kernel(&inode).await;
+        Ok(())
     }
 
     /// Serves `copy_file_range` at the same `offset` of both files without a transfer, and returns
@@ -189,12 +262,15 @@ impl FileSystem {
             {
                 return Err(Errno::EOPNOTSUPP);
             }
+            state.record_direct_write(offset..end);
             record_anonymous_edit(&mut state, content, end);
             is_synchronous
         };
         if is_synchronous {
             self.commit_draft(&mut locked).await?;
         }
+        drop(locked);
+        self.synchronize_kernel(&inode).await;
         Ok(end - offset)
     }
 
@@ -204,8 +280,26 @@ impl FileSystem {
     }
 }
 
+/// Returns the parts of `data`, a writeback of `range`, that no later change has replaced or removed,
+/// with their offsets. A mapping that has lost its version cannot keep its stores, so it fails.
+fn select_current_pieces<'a>(
+    state: &mut InodeState,
+    range: &Range<u64>,
+    data: &'a [u8],
+) -> Vec<(u64, &'a [u8])> {
+    if state.kernel_cache.has_stale_bytes(range) {
+        let mappable = state.handles.values_mut().filter(|it| it.is_readable && it.is_writer);
+        for handle in mappable.filter(|handle| handle.is_stale || handle.is_outdated) {
+            handle.commit_error.get_or_insert(Errno::ESTALE);
+        }
+    }
+    let end = range.end.min(state.get_length()).max(range.start);
+    let current_ranges = state.kernel_cache.list_current_ranges(range.start..end).into_iter();
+    current_ranges.map(|it| (it.start, &data[locate_range(&it, range.start)])).collect()
+}
+
 fn record_anonymous_edit(state: &mut InodeState, content: &DraftContent, length: u64) {
     let draft = state.record_change(DraftKind::Edit, length);
-    (draft.has_writes, draft.has_anonymous_writes) = (true, true);
+    (draft.has_writes, draft.has_anonymous_writes, draft.awaits_close) = (true, true, true);
     draft.spooled_bytes = content.get_spooled_bytes();
 }

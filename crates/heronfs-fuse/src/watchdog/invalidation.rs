@@ -4,28 +4,30 @@
 //! The kernel drops pages in order, and waits for each one that is being read or written. Each
 //! notification therefore has a thread, and one that is slow is repeated on parts of its range.
 
+use std::collections::HashMap;
 use std::fs::File;
 use std::io::{self, Read, Write};
 use std::ops::Range;
+use std::os::fd::AsRawFd;
 use std::sync::{Arc, mpsc};
 use std::time::Duration;
 
 use bytes::{Buf, BufMut};
 use rustix::io::{Errno, ioctl_fionbio};
+use rustix::process::Pid;
 
 use crate::adapter::MAX_WRITE_BYTES;
+use crate::kernel_cache::{ALL_PAGES, PAGE_BYTES};
+use crate::processes::read_thread_state;
 
 const FUSE_NOTIFY_INVAL_INODE: i32 = 2;
+const FUSE_NOTIFY_STORE: i32 = 4;
 const OUT_HEADER_BYTES: usize = 16;
 
-const PAGE_BYTES: u64 = 4096;
+/// The number of pages in [`ALL_PAGES`] is a power of this.
 const PART_COUNT: u64 = 8;
-/// 256 TiB, which exceeds the size of any file.
-const WHOLE_FILE: Range<u64> = 0..PAGE_BYTES * PART_COUNT.pow(12);
-/// A notification that takes longer than this is repeated on [`PART_COUNT`] parts.
+/// A notification that is blocked after this time is repeated on [`PART_COUNT`] parts.
 const SPLIT_DELAY: Duration = Duration::from_millis(15);
-/// No range is split while this many threads run.
-const MAX_SPLIT_THREAD_COUNT: usize = 2048;
 const RETRY_DELAY: Duration = Duration::from_millis(1);
 
 /// Each thread has a clone.
@@ -42,48 +44,66 @@ impl Invalidator {
     /// Starts to drop the cached attributes and pages of `inode_number`.
     pub(super) fn drop_pages(&self, inode_number: u64) {
         self.spawn_thread(move |invalidator| {
-            let mut ranges = vec![WHOLE_FILE];
+            let mut ranges = vec![ALL_PAGES];
             while !ranges.is_empty() {
-                let slow_ranges = invalidator.drop_ranges(inode_number, ranges);
-                let parts = slow_ranges.into_iter().flat_map(split_range);
-                let limit = MAX_SPLIT_THREAD_COUNT.saturating_sub(invalidator.count_threads());
-                ranges = parts.take(limit).collect();
+                let blocked_ranges = invalidator.drop_ranges(inode_number, ranges);
+                ranges = blocked_ranges.into_iter().flat_map(split_range).collect();
             }
         });
     }
 
-    /// Like [`Self::drop_pages`], and calls `on_completion` once all are written back and dropped.
-    pub(super) fn drop_pages_and_call(
-        &self,
-        inode_number: u64,
-        on_completion: impl FnOnce() + Clone + Send + 'static,
-    ) {
-        self.spawn_thread(move |invalidator| {
-            invalidator.drop_range(inode_number, &WHOLE_FILE);
-            on_completion();
-        });
+    /// Writes back and drops the pages in `range`, and drops the attributes. Returns whether the
+    /// kernel has the inode.
+    pub(super) fn drop_range(&self, inode_number: u64, range: &Range<u64>) -> bool {
+        // A negative offset selects no page.
+        let offset = if range.is_empty() { u64::MAX } else { range.start };
+        let body = [inode_number, offset, range.end - range.start].map(u64::to_ne_bytes);
+        self.write_message(FUSE_NOTIFY_INVAL_INODE, 0, body.as_flattened())
     }
 
-    fn drop_range(&self, inode_number: u64, range: &Range<u64>) {
-        let body = [inode_number, range.start, range.end - range.start].map(u64::to_ne_bytes);
-        self.write_message(FUSE_NOTIFY_INVAL_INODE, 0, body.as_flattened());
+    /// Raises the kernel's length of `inode_number` to `length`, and changes no page.
+    ///
+    /// Only a store of the last byte does that. The kernel sets the length before it copies the
+    /// byte, so that is given an unreadable address, and the call fails with `EFAULT`. A real byte
+    /// could overwrite a later change, and would have to be fetched first.
+    pub(super) fn raise_length(&self, inode_number: u64, length: u64) {
+        let mut body = [inode_number, length - 1].map(u64::to_ne_bytes).concat();
+        body.extend([1_u32, 0].map(u32::to_ne_bytes).concat());
+        let mut message = encode_message(FUSE_NOTIFY_STORE, 0, &[&body[..], &[0]].concat());
+        let vectors = [
+            libc::iovec { iov_base: message.as_mut_ptr().cast(), iov_len: message.len() - 1 },
+            libc::iovec { iov_base: std::ptr::null_mut(), iov_len: 1 },
+        ];
+        // SAFETY: `writev` only reads `vectors` and their memory, and checks each address.
+        #[expect(unsafe_code, reason = "an `IoSlice` cannot denote unreadable memory")]
+        unsafe {
+            libc::writev(self.device.as_raw_fd(), vectors.as_ptr(), 2)
+        };
     }
 
-    /// Returns those of `ranges` whose pages are not dropped within [`SPLIT_DELAY`].
-    fn drop_ranges(&self, inode_number: u64, mut ranges: Vec<Range<u64>>) -> Vec<Range<u64>> {
-        let (sender, completions) = mpsc::channel();
-        for range in ranges.clone() {
+    /// Returns those of `ranges` whose threads are still blocked after [`SPLIT_DELAY`]. A thread
+    /// that only lacks a core is awaited, so the number of threads depends on that of locked pages.
+    fn drop_ranges(&self, inode_number: u64, ranges: Vec<Range<u64>>) -> Vec<Range<u64>> {
+        let (sender, reports) = mpsc::channel();
+        let mut thread_ids = HashMap::<_, _>::from_iter(ranges.iter().map(|it| (it.clone(), None)));
+        for range in ranges {
             let sender = sender.clone();
+            // A thread reports its ID before its notification, and `None` after it.
             self.spawn_thread(move |invalidator| {
+                let _ = sender.send((range.clone(), Some(rustix::thread::gettid())));
                 invalidator.drop_range(inode_number, &range);
-                let _ = sender.send(range);
+                let _ = sender.send((range, None));
             });
         }
-        drop(sender);
-        while let Ok(completed) = completions.recv_timeout(SPLIT_DELAY) {
-            ranges.retain(|range| *range != completed);
+        while !thread_ids.is_empty() {
+            match reports.recv_timeout(SPLIT_DELAY) {
+                Ok((range, None)) => _ = thread_ids.remove(&range),
+                Ok((range, thread_id)) => _ = thread_ids.insert(range, thread_id),
+                Err(_) if thread_ids.values().all(|id| id.is_some_and(is_blocked)) => break,
+                Err(_) => {}
+            }
         }
-        ranges
+        thread_ids.into_keys().collect()
     }
 
     /// After the daemon's exit, fails the kernel's requests until no thread waits for one. Such a
@@ -103,17 +123,13 @@ impl Invalidator {
         Ok(())
     }
 
-    /// Writes a `fuse_out_header` and `body`. The kernel refuses a message about an inode or a
+    /// Returns whether the kernel has accepted the message. It refuses one about an inode or a
     /// request that it no longer has, which needs no action.
-    fn write_message(&self, code: i32, request_id: u64, body: &[u8]) {
-        let mut message = Vec::new();
-        message.put_u32_ne((OUT_HEADER_BYTES + body.len()) as u32);
-        message.put_i32_ne(code);
-        message.put_u64_ne(request_id);
-        message.put_slice(body);
-        if let Err(error) = (&*self.device).write_all(&message) {
-            tracing::debug!(code, %error, "the kernel refused a message");
-        }
+    fn write_message(&self, code: i32, request_id: u64, body: &[u8]) -> bool {
+        let result = (&*self.device).write_all(&encode_message(code, request_id, body));
+        result
+            .inspect_err(|error| tracing::debug!(code, %error, "the kernel refused a message"))
+            .is_ok()
     }
 
     fn count_threads(&self) -> usize {
@@ -121,13 +137,27 @@ impl Invalidator {
     }
 
     /// At the limit on threads, this waits for another one to end.
-    fn spawn_thread(&self, task: impl FnOnce(Self) + Clone + Send + 'static) {
+    pub(super) fn spawn_thread(&self, task: impl FnOnce(Self) + Clone + Send + 'static) {
         let invalidator = self.clone();
         let run_task = move || task(invalidator);
         while std::thread::Builder::new().spawn(run_task.clone()).is_err() {
             std::thread::sleep(RETRY_DELAY);
         }
     }
+}
+
+/// Returns a `fuse_out_header` and `body`.
+fn encode_message(code: i32, request_id: u64, body: &[u8]) -> Vec<u8> {
+    let mut message = Vec::new();
+    message.put_u32_ne((OUT_HEADER_BYTES + body.len()) as u32);
+    message.put_i32_ne(code);
+    message.put_u64_ne(request_id);
+    message.put_slice(body);
+    message
+}
+
+fn is_blocked(thread_id: Pid) -> bool {
+    read_thread_state(thread_id.as_raw_pid().cast_unsigned()) != Some('R')
 }
 
 /// Returns the parts of `range`, or none if it is one page.

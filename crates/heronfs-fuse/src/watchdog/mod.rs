@@ -11,6 +11,7 @@ use std::collections::HashMap;
 use std::ffi::OsString;
 use std::fs::File;
 use std::io::{self, Read, Write};
+use std::ops::Range;
 use std::os::fd::{AsRawFd, BorrowedFd, OwnedFd};
 use std::os::unix::net::UnixStream;
 use std::sync::Arc;
@@ -28,8 +29,8 @@ const FUSE_DEV_IOC_CLONE: Opcode = opcode::read::<u32>(229, 0);
 pub(crate) struct Watchdog {
     daemon_end: UnixStream,
     watchdog_end: UnixStream,
-    /// The callers of [`Self::drop_pages`], by token.
-    pending_drops: Arc<Mutex<HashMap<u64, oneshot::Sender<()>>>>,
+    /// The callers of [`Self::send_request`], by token.
+    pending_drops: Arc<Mutex<HashMap<u64, oneshot::Sender<bool>>>>,
 }
 
 impl Watchdog {
@@ -39,10 +40,11 @@ impl Watchdog {
         let watchdog = Self { daemon_end, watchdog_end, pending_drops: Arc::default() };
         let pending_drops = watchdog.pending_drops.clone();
         std::thread::Builder::new().spawn(move || {
-            let mut token = [0; 8];
-            while replies.read_exact(&mut token).is_ok() {
+            let mut reply = [0; 9];
+            while replies.read_exact(&mut reply).is_ok() {
+                let [token @ .., is_accepted] = reply;
                 if let Some(sender) = pending_drops.lock().remove(&u64::from_ne_bytes(token)) {
-                    let _ = sender.send(());
+                    let _ = sender.send(is_accepted != 0);
                 }
             }
         })?;
@@ -55,20 +57,38 @@ impl Watchdog {
         (&self.daemon_end).write_all(&message.encode()).expect("this process keeps both ends");
     }
 
-    /// Returns once the kernel has no page and no attributes of `inode_number`. The kernel first
-    /// writes modified pages back, so the caller must not have locked the inode's content.
-    pub(crate) async fn drop_pages(&self, inode_number: u64) {
+    /// Drops the attributes of `inode_number` and its pages in `range`, and returns whether the kernel
+    /// has that inode. The kernel first writes modified pages back, so the caller must not have locked
+    /// the inode's content.
+    pub(crate) async fn drop_pages(&self, inode_number: u64, range: Range<u64>) -> bool {
+        self.send_request(|token| Message::DropPagesAndReply {
+            inode_number,
+            range: range.clone(),
+            token,
+        })
+        .await
+    }
+
+    /// Returns once the kernel's length of `inode_number` is at least `length`, which is not 0. This
+    /// waits for a read or a writeback of the last page.
+    pub(crate) async fn raise_length(&self, inode_number: u64, length: u64) {
+        self.send_request(|token| Message::RaiseLengthAndReply { inode_number, length, token })
+            .await;
+    }
+
+    /// Sends the message that `build_message` makes of a token, and returns whether the kernel has accepted it.
+    async fn send_request(&self, build_message: impl Fn(u64) -> Message) -> bool {
         loop {
             let (token, (sender, receiver)) = (rand::random(), oneshot::channel());
             self.pending_drops.lock().insert(token, sender);
-            self.send_message(&Message::DropPagesAndReply { inode_number, token });
-            if receiver.await.is_ok() {
-                return;
+            self.send_message(&build_message(token));
+            if let Ok(is_accepted) = receiver.await {
+                return is_accepted;
             }
         }
     }
 
-    /// Makes each [`Self::drop_pages`] send its message again, to a watchdog that was restarted.
+    /// Makes each [`Self::send_request`] send its message again, to a watchdog that was restarted.
     pub(crate) fn repeat_pending_drops(&self) {
         self.pending_drops.lock().clear();
     }

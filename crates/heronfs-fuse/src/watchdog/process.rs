@@ -71,10 +71,18 @@ pub fn run_watchdog() -> io::Result<()> {
             }
             Ok(Message::CancelDeadline { inode_number }) => deadlines.cancel_deadline(inode_number),
             Ok(Message::DropPages { inode_number }) => invalidator.drop_pages(inode_number),
-            Ok(Message::DropPagesAndReply { inode_number, token }) => {
+            Ok(Message::DropPagesAndReply { inode_number, range, token }) => {
                 let socket = input.clone();
-                let send_reply = move || _ = (&*socket).write_all(&token.to_ne_bytes());
-                invalidator.drop_pages_and_call(inode_number, send_reply);
+                invalidator.spawn_thread(move |invalidator| {
+                    send_reply(&socket, token, invalidator.drop_range(inode_number, &range));
+                });
+            }
+            Ok(Message::RaiseLengthAndReply { inode_number, length, token }) => {
+                let socket = input.clone();
+                invalidator.spawn_thread(move |invalidator| {
+                    invalidator.raise_length(inode_number, length);
+                    send_reply(&socket, token, true);
+                });
             }
             Err(error) if error.kind() == io::ErrorKind::UnexpectedEof => break,
             // The daemon has exited with an unread reply.
@@ -82,5 +90,12 @@ pub fn run_watchdog() -> io::Result<()> {
             Err(error) => return Err(error),
         }
     }
+    // The kernel keeps the pages of a disconnected mount, and no lease can be renewed now.
+    deadlines.by_inode.into_keys().for_each(|inode_number| invalidator.drop_pages(inode_number));
     invalidator.unblock_threads()
+}
+
+/// An error means that the daemon has exited.
+fn send_reply(mut socket: &File, token: u64, is_accepted: bool) {
+    let _ = socket.write_all(&[&token.to_ne_bytes()[..], &[is_accepted.into()]].concat());
 }

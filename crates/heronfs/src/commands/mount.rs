@@ -42,12 +42,13 @@ pub struct Arguments {
 }
 
 pub async fn run(arguments: Arguments, context: &Context) -> anyhow::Result<()> {
-    if arguments.watchdog {
-        return run_watchdog().context("the watchdog of the mount failed");
-    }
     let mut signals = StopSignals::install()?;
     // Jobs that use the mount can outlive the terminal that started it.
     let _hangups = signal(SignalKind::hangup())?;
+    // A service manager signals both processes. The watchdog must drop the pages after the daemon's exit.
+    if arguments.watchdog {
+        return run_watchdog().context("the watchdog of the mount failed");
+    }
     let client = context.connect_daemon(&context.load_credential()?).await?;
     let spool_directory = client.config().cache_directory.clone();
     let options = MountOptions {

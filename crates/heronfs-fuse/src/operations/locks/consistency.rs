@@ -13,6 +13,7 @@ use super::{FileSystem, IndexLock, get_lock_target};
 use crate::draft::{Draft, DraftKind};
 use crate::errno::{Result, translate_node_error};
 use crate::inode::{Inode, InodeState, LockUse, LockedInode};
+use crate::kernel_cache::ALL_PAGES;
 use crate::lock_table::WHOLE_FILE;
 use crate::operations::commit::build_options;
 
@@ -37,8 +38,10 @@ fn has_locked_changes(state: &InodeState) -> bool {
 
 /// Ends a draft that only creates the file, which already has a node.
 fn discard_bare_creation(locked: &mut LockedInode<'_>) {
-    let is_bare = |draft: &mut Draft| draft.kind == DraftKind::Append && !draft.has_writes;
-    if locked.lock_state().draft.take_if(is_bare).is_some() {
+    let is_bare = |draft: &Draft| draft.kind == DraftKind::Append && !draft.has_writes;
+    let mut state = locked.lock_state();
+    if state.draft.as_ref().is_some_and(is_bare) {
+        state.discard_draft();
         *locked.content = None;
     }
 }
@@ -130,11 +133,8 @@ impl FileSystem {
                 self.move_to_version(&follower, file.as_ref(), requested_at).await;
             }
         }
-        // An `open` or a read may have followed an append already, and their replies have no length.
         for other in &index_lock.inodes {
-            if std::mem::take(&mut other.lock_state().has_new_length) {
-                self.watchdog.drop_pages(other.number).await;
-            }
+            self.synchronize_kernel(other).await;
         }
         Ok(())
     }
@@ -150,8 +150,14 @@ impl FileSystem {
         let mut locked = inode.lock_content().await;
         if let Some(file) = current {
             discard_bare_creation(&mut locked);
+            // A detached inode follows no version by itself.
+            let needs_move = |state: &mut InodeState| {
+                !state.is_unlinked
+                    && !state.is_removed
+                    && !state.merge_known_version(file.entry(), requested_at)
+            };
             while !self.follow_version(&mut locked, file.entry(), requested_at).await
-                && locked.lock_state().can_be_looked_up()
+                && needs_move(&mut locked.lock_state())
             {
                 let draft_kind = locked.lock_state().get_draft_kind();
                 if draft_kind.is_some_and(|kind| kind != DraftKind::Replacement) {
@@ -168,12 +174,12 @@ impl FileSystem {
         } else {
             let mut state = locked.lock_state();
             if !state.is_unlinked {
+                state.record_external_change(ALL_PAGES);
                 (state.is_removed, state.file) = (true, None);
             }
         }
-        locked.lock_state().has_new_length = false;
         drop(locked);
-        self.watchdog.drop_pages(inode.number).await;
+        self.synchronize_kernel(inode).await;
     }
 
     /// A handle that has a lock will not ask for one before its next access, so it counts as one that
@@ -184,18 +190,6 @@ impl FileSystem {
         let target = get_lock_target(inode, &state);
         for lock in self.locks.lock().table.iter_locks(&target, &WHOLE_FILE) {
             state.record_grant(&lock, true);
-        }
-    }
-
-    /// Makes the kernel send the modified pages of shared mappings, as it does before it drops them.
-    async fn write_back_pages(&self, inode: &Inode) {
-        let may_have_dirty_pages = {
-            let state = inode.lock_state();
-            state.pages.served_bytes > 0
-                && state.handles.values().any(|handle| handle.is_readable && handle.is_writer)
-        };
-        if may_have_dirty_pages {
-            self.watchdog.drop_pages(inode.number).await;
         }
     }
 

@@ -1,0 +1,139 @@
+//! Where the kernel's pages and length of a file differ from the daemon's content.
+//!
+//! Every change of the content is recorded here before it is made. `synchronize_kernel` then removes
+//! the difference. Until it has, replies report the old length, and writebacks skip the changed bytes.
+
+use std::ops::Range;
+
+use rangemap::RangeSet;
+
+use crate::inode::InodeState;
+use crate::ranges::intersect_ranges;
+
+pub(crate) const PAGE_BYTES: u64 = 4096;
+/// 256 TiB, which exceeds the size of any file.
+pub(crate) const ALL_PAGES: Range<u64> = 0..1 << 48;
+
+#[derive(Default)]
+pub(crate) struct KernelCache {
+    /// The bytes that may be in a cached page, counted from the arrival of its read.
+    served_ranges: RangeSet<u64>,
+    /// Those that have changed since. Only a new read clears them, because the kernel can still
+    /// send a writeback of a page that it has dropped.
+    stale_ranges: RangeSet<u64>,
+    pending: Option<PendingUpdate>,
+}
+
+/// What the kernel must be told.
+#[derive(Clone, Default)]
+pub(crate) struct PendingUpdate {
+    /// Contains the pages to drop. If it is empty, only the attributes are outdated.
+    pub range: Range<u64>,
+    /// Beyond this length, a cached page can have zeros instead of the content.
+    pub safe_length: u64,
+    change_count: u64,
+}
+
+impl KernelCache {
+    /// Precedes the read of the pages in `range`.
+    pub(crate) fn record_page_read(&mut self, range: &Range<u64>) {
+        let range = range.start..range.end.next_multiple_of(PAGE_BYTES);
+        if !range.is_empty() {
+            self.stale_ranges.remove(range.clone());
+            self.served_ranges.insert(range);
+        }
+    }
+
+    pub(crate) fn has_served_pages(&self) -> bool {
+        !self.served_ranges.is_empty()
+    }
+
+    pub(crate) fn has_stale_bytes(&self, range: &Range<u64>) -> bool {
+        self.stale_ranges.overlaps(range)
+    }
+
+    /// Returns the parts of `range` that have not changed since their pages were read.
+    pub(crate) fn list_current_ranges(&self, range: Range<u64>) -> Vec<Range<u64>> {
+        self.stale_ranges.gaps(&range).filter(|gap| !gap.is_empty()).collect()
+    }
+
+    pub(crate) fn get_pending_update(&self) -> Option<PendingUpdate> {
+        self.pending.clone()
+    }
+
+    /// Follows the notifications for `update`, which have raised the kernel's length to `raised_length`.
+    /// The update stays pending unless `has_inode`: a reply that creates the inode can be in flight.
+    pub(crate) fn finish_update(
+        &mut self,
+        update: &PendingUpdate,
+        raised_length: Option<u64>,
+        has_inode: bool,
+    ) {
+        self.pending.take_if(|pending| has_inode && pending.change_count == update.change_count);
+        if let Some(pending) = &mut self.pending {
+            pending.safe_length = raised_length.unwrap_or(pending.safe_length);
+        }
+    }
+}
+
+impl InodeState {
+    /// Returns the length that a reply may contain.
+    pub(crate) fn get_reported_length(&self) -> u64 {
+        let pending = self.kernel_cache.pending.as_ref();
+        self.get_length().min(pending.map_or(u64::MAX, |pending| pending.safe_length))
+    }
+
+    /// Returns whether the content has grown beyond what the kernel may be told.
+    pub(crate) fn has_unreported_bytes(&self) -> bool {
+        self.get_reported_length() < self.get_length()
+    }
+
+    /// Precedes a change of `range`, or of the attributes, that no request of the kernel has caused.
+    pub(crate) fn record_external_change(&mut self, range: Range<u64>) {
+        let (safe_length, has_readers) = (self.get_length(), self.has_readers());
+        let KernelCache { served_ranges, stale_ranges, pending } = &mut self.kernel_cache;
+        let pending =
+            pending.get_or_insert(PendingUpdate { safe_length, ..PendingUpdate::default() });
+        pending.change_count += 1;
+        // No page is in use, and the next open waits for the update. Later writes then need none.
+        if !has_readers && !served_ranges.is_empty() && !range.is_empty() {
+            (*served_ranges, *stale_ranges) = Default::default();
+            pending.range = ALL_PAGES;
+        }
+        for served in served_ranges.overlapping(&range).filter(|_| !range.is_empty()) {
+            let stale = intersect_ranges(served, &range);
+            pending.range = match pending.range.is_empty() {
+                true => stale.clone(),
+                false => pending.range.start.min(stale.start)..pending.range.end.max(stale.end),
+            };
+            stale_ranges.insert(stale);
+        }
+    }
+
+    /// Precedes a write of `range` that bypasses the page cache.
+    pub(crate) fn record_direct_write(&mut self, range: Range<u64>) {
+        let cache = &self.kernel_cache;
+        let is_extension = range.end > self.get_length();
+        if cache.served_ranges.overlaps(&range)
+            || (is_extension && (cache.has_served_pages() || cache.pending.is_some()))
+        {
+            self.record_external_change(range);
+        }
+    }
+
+    /// Precedes a request after which the kernel sets its length to `length`.
+    pub(crate) fn record_resize(&mut self, length: u64) {
+        if length < self.get_length() {
+            self.record_direct_write(length..self.get_length());
+        }
+        if let Some(pending) = &mut self.kernel_cache.pending {
+            pending.safe_length = length;
+        }
+    }
+
+    /// Returns the content to the known version.
+    pub(crate) fn discard_draft(&mut self) {
+        self.record_external_change(ALL_PAGES);
+        self.draft = None;
+    }
+}

@@ -1,0 +1,149 @@
+"""What remains of open files and cached pages when a mount or its spool fails or ends."""
+
+import ctypes
+import errno
+import mmap
+import os
+import platform
+import signal
+import subprocess
+from collections.abc import Iterator
+from contextlib import ExitStack, suppress
+from pathlib import Path
+
+import pytest
+
+from local_cluster import TIMEOUT_S, pause_processes, wait_until
+from mount_helpers import (
+    MIB,
+    ByteReader,
+    MountedDirectory,
+    create_directory,
+    expect_errno,
+    find_watchdog,
+    list_recovery_files,
+)
+
+needs_root = pytest.mark.skipif(os.geteuid() != 0, reason="`umount -f` needs root")
+
+
+@pytest.fixture
+def daemon(cluster, tmp_path) -> Iterator[subprocess.Popen]:
+    with cluster.start_mount(tmp_path / "mount", "--cache-dir", tmp_path) as process:
+        yield process
+    subprocess.run(["fusermount3", "-quz", tmp_path / "mount"], check=False)
+
+
+@pytest.fixture
+def directory(cluster, daemon, prefix, tmp_path) -> MountedDirectory:
+    return create_directory(cluster, tmp_path / "mount", prefix)
+
+
+def has_exited(process_id: int) -> bool:
+    with suppress(FileNotFoundError, ProcessLookupError):
+        stat = Path(f"/proc/{process_id}/stat").read_text()
+        return ") Z " in stat and os.listdir(f"/proc/{process_id}/task") == [str(process_id)]
+    return True
+
+
+@needs_root
+@pytest.mark.parametrize("options", ["-f", "-fl"])
+def test_forced_unmount_commits_no_open_file(daemon, directory, tmp_path, options):
+    descriptors = []
+    for name in "written", "truncated":
+        directory.write_remote(name, b"saved")
+    for name in "written", "truncated":
+        descriptors.append(os.open(directory / name, os.O_WRONLY | os.O_TRUNC))
+    os.write(descriptors[0], b"half")
+    subprocess.run(["umount", options, tmp_path / "mount"], check=False)
+    daemon.wait(TIMEOUT_S)
+    for descriptor in descriptors:
+        with expect_errno(errno.ENOTCONN):
+            os.close(descriptor)
+    assert [directory.read_remote(name) for name in ("written", "truncated")] == [b"saved"] * 2
+    assert [path.read_bytes() for path in list_recovery_files(tmp_path)] == [b"half"]
+
+
+def test_stopped_mount_keeps_the_stores_of_a_mapping(daemon, directory, tmp_path):
+    directory.write_remote("file", b"saved")
+    with suppress(OSError), ExitStack() as stack:
+        file = stack.enter_context(open(directory / "file", "r+b"))
+        stack.enter_context(mmap.mmap(file.fileno(), 0))[:1] = b"S"
+        daemon.terminate()
+        assert daemon.wait(TIMEOUT_S) == 0
+    assert directory.read_remote("file") == b"saved"
+    assert [path.read_bytes() for path in list_recovery_files(tmp_path)] == [b"Saved"]
+
+
+@pytest.mark.parametrize(
+    "cause",
+    [
+        "SIGKILL",
+        "SIGTERM",
+        "SIGTERM to both",
+        pytest.param(
+            "umount -f",
+            marks=[
+                needs_root,
+                pytest.mark.xfail(
+                    int(platform.release().split(".")[0]) >= 7,
+                    strict=True,
+                    reason="an aborted mount accepts no invalidation",
+                ),
+            ],
+        ),
+    ],
+)
+def test_mapping_loses_its_pages_when_the_daemon_ends(daemon, directory, tmp_path, cause):
+    directory.write_remote("file", b"a")
+    watchdog_id = find_watchdog(daemon)
+    with ByteReader(directory / "file", "mmap") as reader:
+        assert reader.read_byte() == "a"
+        if cause == "SIGTERM to both":
+            with pause_processes([daemon.pid]):
+                os.kill(watchdog_id, signal.SIGTERM)
+                daemon.terminate()
+        elif cause == "umount -f":
+            subprocess.run(["umount", "-f", tmp_path / "mount"], check=False)
+        else:
+            daemon.send_signal(signal.Signals[cause])
+        wait_until(lambda: has_exited(watchdog_id), "the exit of the watchdog")
+        assert reader.read_byte() == "SIGBUS"
+
+
+def test_pages_expire_behind_thousands_of_unanswered_reads(daemon, directory):
+    file_bytes, stride_bytes, request_bytes = 32 * MIB, MIB // 2, 128 << 10
+    directory.write_remote("file", b"a" * file_bytes)
+    libc, residency = ctypes.CDLL(None), ctypes.c_ubyte()
+    with (
+        open(directory / "file", "rb") as file,
+        mmap.mmap(file.fileno(), 0, flags=mmap.MAP_PRIVATE) as mapping,
+    ):
+        mapping.madvise(mmap.MADV_RANDOM)
+        # The kernel has room for 64 requests in the background.
+        cached_offset = 62 * stride_bytes - mmap.PAGESIZE
+        assert mapping[cached_offset] == ord("a")
+        address = ctypes.addressof(ctypes.c_char.from_buffer(mapping, cached_offset))
+
+        def is_page_cached() -> bool:
+            assert libc.mincore(ctypes.c_void_p(address), 1, ctypes.byref(residency)) == 0
+            return bool(residency.value & 1)
+
+        with pause_processes([daemon.pid]):
+            for offset in range(stride_bytes - request_bytes, cached_offset, stride_bytes):
+                os.posix_fadvise(file.fileno(), offset, request_bytes, os.POSIX_FADV_WILLNEED)
+            wait_until(lambda: not is_page_cached(), "the end of the page's lease", 30)
+
+
+def test_bytes_that_the_spool_has_lost_are_not_committed(daemon, directory, tmp_path):
+    directory.write_remote("log", b"saved")
+    descriptor = os.open(directory / "log", os.O_WRONLY | os.O_APPEND)
+    os.write(descriptor, b"a" * MIB)
+    links = Path(f"/proc/{daemon.pid}/fd").iterdir()
+    [spool_path] = [link for link in links if os.path.realpath(link).startswith(f"{tmp_path}/#")]
+    # This is what a read returns after a failed writeback.
+    with open(spool_path, "r+b") as spool:
+        os.pwrite(spool.fileno(), bytes(4096), MIB // 2)
+    with expect_errno(errno.EIO):
+        os.close(descriptor)
+    assert directory.read_remote("log") == b"saved"

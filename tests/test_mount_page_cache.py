@@ -1,0 +1,209 @@
+"""The kernel's pages and length of a file, while its content changes without them."""
+
+import ctypes
+import errno
+import fcntl
+import mmap
+import os
+import platform
+import struct
+import subprocess
+import sys
+import threading
+from collections.abc import Callable, Iterator
+from concurrent.futures import ThreadPoolExecutor
+from contextlib import contextmanager
+from pathlib import Path
+
+import pytest
+
+from mount_helpers import MIB, expect_errno
+
+LIBC = ctypes.CDLL(None)
+LIBC.mmap.restype = ctypes.c_void_p
+
+
+def append_bytes(path: Path, content: bytes) -> None:
+    with open(path, "ab") as file:
+        file.write(content)
+
+
+@contextmanager
+def repeat_in_thread(function: Callable[[], object]) -> Iterator[None]:
+    is_stopped = threading.Event()
+
+    def repeat_function() -> None:
+        while not is_stopped.is_set():
+            function()
+
+    with ThreadPoolExecutor(1) as pool:
+        repetition = pool.submit(repeat_function)
+        try:
+            yield
+        finally:
+            is_stopped.set()
+        repetition.result()
+
+
+def test_cached_last_page_never_shows_zeros_for_an_append(directory, second_directory):
+    initial_length = 16 * MIB + 5
+    directory.write_remote("log", b"a" * initial_length)
+    (directory / "log").read_bytes()
+    with open(directory / "log", "rb", buffering=0) as follower:
+
+        def read_tail() -> bytes:
+            tail = os.pread(follower.fileno(), 100, initial_length)
+            assert tail == b"b" * len(tail)
+            return tail
+
+        with repeat_in_thread(read_tail):
+            for append_count in range(1, 11):
+                (directory / "log").read_bytes()
+                append_bytes(second_directory / "log", b"b")
+                os.stat(directory / "log")
+                assert len(read_tail()) == append_count
+
+
+def test_modified_mapping_keeps_the_append_of_another_mount(directory, second_directory):
+    directory.write_remote("file", b"a" * 1000)
+    with open(directory / "file", "r+b") as file, mmap.mmap(file.fileno(), 0) as mapping:
+        mapping[:1] = b"A"
+        append_bytes(second_directory / "file", b"appended")
+        assert os.stat(directory / "file").st_size == 1008
+        mapping.flush()
+    assert directory.read_remote("file") == b"A" + b"a" * 999 + b"appended"
+
+
+def test_open_during_a_listing_has_the_length_of_the_last_append(directory, second_directory):
+    directory.write_remote("log", b"a")
+    for length in range(2, 12):
+        with os.scandir(directory.path) as listing:
+            next(listing)
+            append_bytes(second_directory / "log", b"a")
+            with open(directory / "log", "rb") as file:
+                assert file.read() == b"a" * length
+
+
+def test_open_beside_a_polling_reader_has_the_length_of_the_last_append(
+    directory, second_directory
+):
+    directory.write_remote("log", b"")
+    with open(directory / "log", "rb") as reader:
+        # The kernel discards the reply to a lookup if another reply overtakes it.
+        def refresh_attributes() -> None:
+            at_empty_path, at_statx_force_sync, statx_size = 0x1000, 0x2000, 0x200
+            flags, output = at_empty_path | at_statx_force_sync, ctypes.create_string_buffer(256)
+            assert LIBC.statx(reader.fileno(), b"", flags, statx_size, output) == 0
+
+        with repeat_in_thread(refresh_attributes):
+            for length in range(1, 31):
+                append_bytes(second_directory / "log", b"a")
+                with open(directory / "log", "rb", buffering=0) as file:
+                    assert file.seek(0, os.SEEK_END) == length
+
+
+STORER_SOURCE = """
+import itertools, mmap, os, sys
+mapping = mmap.mmap(os.open(sys.argv[1], os.O_RDWR), 0)
+print(flush=True)
+for count in itertools.count():
+    mapping[0] = count % 256
+"""
+
+
+def test_mapping_does_not_undo_writes_to_other_bytes_of_its_page(directory):
+    directory.write_remote("file", b"." * 2000)
+    argv = [sys.executable, "-c", STORER_SOURCE, directory / "file"]
+    with subprocess.Popen(argv, stdout=subprocess.PIPE) as storer:
+        try:
+            storer.stdout.readline()
+            with open(directory / "file", "r+b", buffering=0) as file:
+                for offset in range(1000, 3000):
+                    os.pwrite(file.fileno(), b"w", offset)
+            assert storer.poll() is None
+        finally:
+            storer.kill()
+    assert directory.read_remote("file")[1:] == b"." * 999 + b"w" * 2000
+
+
+@contextmanager
+def lock_after_change(directory, second_directory, flags: int, length: int) -> Iterator[int]:
+    """Open a file of 10 bytes, let the second mount give it `length` bytes, and lock it."""
+    directory.write_remote("file", b"a" * 10)
+    descriptor = os.open(directory / "file", flags)
+    try:
+        if length > 10:
+            append_bytes(second_directory / "file", b"b" * (length - 10))
+        else:
+            os.truncate(second_directory / "file", length)
+        fcntl.flock(descriptor, fcntl.LOCK_EX)
+        yield descriptor
+    finally:
+        os.close(descriptor)
+
+
+@pytest.mark.parametrize("length", [20, 4097])
+def test_lock_gives_appends_the_current_end(directory, second_directory, length):
+    with lock_after_change(directory, second_directory, os.O_WRONLY, length) as descriptor:
+        os.pwritev(descriptor, [b"c"], 0, os.RWF_APPEND)
+    assert directory.read_remote("file") == (b"a" * 10).ljust(length, b"b")[:length] + b"c"
+    flags = os.O_WRONLY | os.O_APPEND
+    with lock_after_change(directory, second_directory, flags, length) as descriptor:
+        os.write(descriptor, b"c")
+        assert os.lseek(descriptor, 0, os.SEEK_CUR) == length + 1
+
+
+def test_lock_moves_a_descriptor_that_has_appended_to_a_rewritten_file(directory, second_directory):
+    directory.write_remote("log", b"old")
+    with open(directory / "log", "ab", buffering=0) as file:
+        (second_directory / "log").write_bytes(b"new")
+        file.write(b"a")
+        os.fsync(file.fileno())
+        append_bytes(second_directory / "log", b"b")
+        fcntl.flock(file, fcntl.LOCK_EX)
+        assert file.seek(0, os.SEEK_END) == len(b"newab")
+
+
+def test_lock_lets_a_mapping_store_into_appended_bytes(directory, second_directory):
+    with lock_after_change(directory, second_directory, os.O_RDWR, 20) as descriptor:
+        # Python's `mmap` would call `fstat`, which gives the kernel the length.
+        protection = mmap.PROT_READ | mmap.PROT_WRITE
+        address = LIBC.mmap(None, 20, protection, mmap.MAP_SHARED, descriptor, ctypes.c_long(0))
+        assert ctypes.string_at(address, 20) == b"a" * 10 + b"b" * 10
+        ctypes.memmove(address + 15, b"ccc", 3)
+        assert LIBC.munmap(ctypes.c_void_p(address), 20) == 0
+    assert directory.read_remote("file") == b"a" * 10 + b"bbbbbcccbb"
+
+
+def test_rename_publishes_the_stores_of_a_mapping(directory, second_directory):
+    with open(directory / "temporary", "w+b") as file:
+        file.truncate(MIB)
+        with mmap.mmap(file.fileno(), 0) as mapping:
+            mapping[:] = b"a" * MIB
+            os.rename(directory / "temporary", directory / "result")
+            # A child process would close the descriptor, and so commit the file.
+            assert (second_directory / "result").read_bytes().count(b"a") == MIB
+
+
+def test_fallocate_does_not_rely_on_an_outdated_length(directory, second_directory):
+    directory.write_remote("file", b"a" * 1000)
+    with open(directory / "file", "r+b") as file:
+        os.truncate(second_directory / "file", 0)
+        with expect_errno(errno.ESTALE):
+            os.posix_fallocate(file.fileno(), 0, 500)
+
+
+def test_asynchronous_append_keeps_its_parts_in_order(directory):
+    call_numbers = {"x86_64": (206, 207, 208, 209), "aarch64": (0, 1, 4, 2)}
+    io_setup, io_destroy, io_getevents, io_submit = call_numbers[platform.machine()]
+    content = b"".join(bytes([index]) * MIB for index in range(32))
+    context, event = ctypes.c_ulong(), (ctypes.c_int64 * 4)()
+    descriptor = os.open(directory / "file", os.O_WRONLY | os.O_CREAT | os.O_APPEND | os.O_DIRECT)
+    address, pwrite_opcode = ctypes.cast(content, ctypes.c_void_p).value, 1
+    request = struct.pack("16xHxxIQQ24x", pwrite_opcode, descriptor, address, len(content))
+    assert LIBC.syscall(io_setup, 1, ctypes.byref(context)) == 0
+    assert LIBC.syscall(io_submit, context, 1, ctypes.byref(ctypes.c_char_p(request))) == 1
+    assert LIBC.syscall(io_getevents, context, 1, 1, event, None) == 1
+    assert LIBC.syscall(io_destroy, context) == 0
+    os.close(descriptor)
+    assert directory.read_remote("file")[::MIB] == bytes(range(32))
