@@ -8,8 +8,9 @@ use std::path::{Path, PathBuf};
 
 use anyhow::{Context as _, ensure};
 use clap::Args;
-use heronfs_client::{Client, WriteOptions};
-use heronfs_proto::index::{Condition, VersionId};
+use heronfs_client::{Client, Error, WriteOptions};
+use heronfs_proto::index::{Condition, IndexError, VersionId};
+use heronfs_proto::path::RemotePath;
 
 use crate::context::Context;
 use crate::exit::UsageError;
@@ -52,6 +53,25 @@ fn is_standard_input(local: &Path) -> bool {
     local.as_os_str() == "-"
 }
 
+/// Fails before the upload if `remote` does not have the `expected` version, or none. At feature
+/// level 1, an upload can discard retained versions although its commit is refused.
+async fn check_condition(
+    client: &Client,
+    remote: &RemotePath,
+    expected: Option<VersionId>,
+) -> Result<(), Error> {
+    let actual = match client.stat(remote).await {
+        Err(Error::Index(IndexError::NotFound(_))) => None,
+        result => Some(result?.version),
+    };
+    let path = remote.to_string();
+    match expected {
+        _ if actual == expected => Ok(()),
+        None => Err(IndexError::AlreadyExists(path).into()),
+        Some(expected) => Err(IndexError::VersionMismatch { path, expected, actual }.into()),
+    }
+}
+
 async fn put_file(client: &Client, arguments: Arguments, context: &Context) -> anyhow::Result<()> {
     let Arguments { local, remote, if_version, if_absent, size, .. } = arguments;
     let (file, name) = if is_standard_input(&local) {
@@ -65,6 +85,10 @@ async fn put_file(client: &Client, arguments: Arguments, context: &Context) -> a
     let position = (&file).stream_position().unwrap_or(0);
     let remaining_bytes = metadata.as_ref().map(|file| file.len().saturating_sub(position));
     let expected_bytes = size.map(|size| size.0).or(remaining_bytes);
+
+    if if_absent || if_version.is_some() {
+        check_condition(client, &remote, if_version).await?;
+    }
 
     let progress = TransferProgress::start(client, expected_bytes);
     let upload = client.start_upload(&remote.volume, expected_bytes.unwrap_or(0));

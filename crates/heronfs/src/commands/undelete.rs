@@ -6,11 +6,12 @@ mod selection;
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::SystemTime;
 
-use anyhow::Context as _;
 use clap::Args;
 use futures::{StreamExt, TryStreamExt, stream};
 use heronfs_client::{Client, Error, WriteOptions};
-use heronfs_proto::index::{Attributes, Condition, Entry, IndexError, RetiredEntry, UnixTime};
+use heronfs_proto::index::{
+    Attributes, Condition, Entry, IndexError, IndexRequest, RetiredEntry, UnixTime, UploadRequest,
+};
 use heronfs_proto::path::RemotePath;
 use serde_json::json;
 use time::OffsetDateTime;
@@ -21,7 +22,7 @@ use self::selection::{existed_at, find_sequence_start, is_removal};
 use super::restore::build_nothing_retained_error;
 use crate::context::Context;
 use crate::output::{describe_entry, escape_text, print_message};
-use crate::transfer::{ItemOutcome, TransferSummary};
+use crate::transfer::{ItemOutcome, TransferSummary, isolate_unavailable_file};
 use crate::units::TimeSpan;
 
 const MAX_CONCURRENT_REQUESTS: usize = 64;
@@ -105,9 +106,10 @@ fn select_entries(
             let recent = history.into_iter().rev().take_while(|item| item.retirement.time >= time);
             (time, recent.collect())
         }
+        _ if !*recursive => take_last_sequence(&mut Vec::from_iter(history.pop()))?,
         _ => {
             let sequence = take_last_sequence(&mut history)?;
-            if *recursive && let Some((time, earlier)) = take_last_sequence(&mut history) {
+            if let Some((time, earlier)) = take_last_sequence(&mut history) {
                 print_message(format_args!(
                     "{} earlier removals are not undone; the state before them is --at {}",
                     earlier.len(),
@@ -201,9 +203,13 @@ async fn restore_tree(
         let results = stream::iter(level).map(async |(path, entry)| {
             match restore_entry(client, path, entry).await {
                 Err(Error::Index(IndexError::AlreadyExists(_))) => Ok(ItemOutcome::Skipped),
-                result => Ok(ItemOutcome::from_entry(
-                    &result.with_context(|| format!("cannot restore {path}"))?,
-                )),
+                Ok(entry) => Ok(ItemOutcome::from_entry(&entry)),
+                Err(error) => {
+                    let empty_write = IndexRequest::Upload(UploadRequest::KeepAlive(Vec::new()));
+                    let probe = client.call_index(&path.volume, empty_write);
+                    let error = isolate_unavailable_file(error.into(), probe).await;
+                    Err(error.context(format!("cannot restore {path}")))
+                }
             }
         });
         summary.add_all(results.buffer_unordered(MAX_CONCURRENT_REQUESTS)).await?;
@@ -218,7 +224,15 @@ async fn restore_entry(client: &Client, path: &RemotePath, entry: &Entry) -> Res
             modified: Some(entry.modified),
             metadata: Some(entry.metadata.clone()),
         };
-        client.create_directory(path, WriteOptions { attributes, ..WriteOptions::default() }).await
+        // The restoration of a child has created it implicitly. Any other directory is a newer one.
+        let condition = match client.stat(path).await {
+            Ok(current) if current.is_implicit() => Condition::Version(current.version),
+            Ok(current) if current.is_directory() => return Ok(current),
+            Ok(_) | Err(Error::Index(IndexError::NotFound(_))) => Condition::Absent,
+            Err(error) => return Err(error),
+        };
+        let options = WriteOptions { condition, attributes, ..WriteOptions::default() };
+        client.create_directory(path, options).await
     } else {
         let options = WriteOptions { condition: Condition::Absent, ..WriteOptions::default() };
         client.copy(path, Some(entry.version), path, options).await

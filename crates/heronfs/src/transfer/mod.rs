@@ -16,7 +16,7 @@ use heronfs_client::hash_file;
 use heronfs_proto::index::Entry;
 pub use local_directory::LocalDirectory;
 pub use replacement::follow_replacements;
-pub use summary::{ItemOutcome, TransferSummary};
+pub use summary::{ItemOutcome, TransferSummary, isolate_unavailable_file};
 pub use upload::upload_tree;
 
 /// Returns whether the local `file` has the content of `entry`. Equal sizes and times do not prove

@@ -100,7 +100,28 @@ impl TransferSummary {
     }
 }
 
+/// The context of an error that concerns the copies of one file, and not the cluster.
+#[derive(Debug, thiserror::Error)]
+#[error("its holders are missing")]
+struct UnavailableFile;
+
+/// Keeps `error` from stopping a tree if only its file is unavailable. `probe` is a request
+/// that fails if the other files would too.
+pub async fn isolate_unavailable_file<T>(
+    error: anyhow::Error,
+    probe: impl Future<Output = Result<T, Error>>,
+) -> anyhow::Error {
+    if error.downcast_ref().map(Error::kind) == Some(ErrorKind::Unavailable) && probe.await.is_ok()
+    {
+        return error.context(UnavailableFile);
+    }
+    error
+}
+
 fn is_fatal(error: &anyhow::Error) -> bool {
+    if error.is::<UnavailableFile>() {
+        return false;
+    }
     use ErrorKind::{OutcomeUnknown, PermissionDenied, QuotaExceeded, Unavailable};
     let kind = error.downcast_ref().map(Error::kind);
     let local_kind = error.downcast_ref().map(io::Error::kind);

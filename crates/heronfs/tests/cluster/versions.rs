@@ -92,6 +92,53 @@ fn last_version_is_the_one_removed_last_also_if_an_older_file_was_renamed_to_its
 }
 
 #[test]
+fn undelete_restores_the_last_of_two_quick_removals() {
+    let cluster = TestCluster::start(3);
+    for (directory, arguments) in
+        [("/data/a", &["/data/a/result"][..]), ("/data/b", &["-r", "/data/b"])]
+    {
+        let (path, new_path) = (format!("{directory}/result"), format!("{directory}/result.new"));
+        cluster.put(&path, b"first");
+        cluster.put(&new_path, b"last");
+        for command in [&["rm", &path][..], &["mv", &new_path, &path], &["rm", &path]] {
+            cluster.run(command).expect_success();
+        }
+        cluster.run(&[&["undelete"], arguments].concat()).expect_success();
+        cluster.assert_content(&path, b"last");
+    }
+}
+
+#[test]
+fn undelete_restores_the_rest_of_a_tree_with_a_lost_file() {
+    let cluster = TestCluster::start(3);
+    let blob_id = cluster.put("/data/run/deep/lost", b"lost")["blobs"][0].clone();
+    cluster.put("/data/run/kept", b"kept");
+    cluster.run(&["rm", "-r", "/data/run"]).expect_success();
+    cluster.kill_peers(&[0, 1, 2]);
+    let chunks = cluster.peers().iter().flat_map(|peer| peer.list_chunks().unwrap());
+    for chunk in chunks.filter(|chunk| blob_id == chunk.chunk_id.blob_id.to_string()) {
+        fs::remove_file(chunk.path).unwrap();
+    }
+    cluster.restart_peers(&[0, 1, 2]).unwrap();
+    cluster.put("/data/other", b"the index accepts writes again");
+    cluster
+        .run(&["undelete", "-r", "/data/run", "--timeout=5s"])
+        .expect_failure(4, "/data/run/deep/lost");
+    cluster.assert_content("/data/run/kept", b"kept");
+}
+
+#[test]
+fn put_checks_its_condition_before_it_uploads() {
+    let cluster = TestCluster::start(3);
+    cluster.put("/data/file", b"existing");
+    cluster.run(&["volume", "quota", "data", "1KiB"]).expect_success();
+    for (option, cause) in [("--if-absent", "already exists"), ("--if-version=999", "999")] {
+        let arguments = ["put", option, "--size=1MiB", "-", "/data/file"];
+        cluster.run_with_input(&arguments, b"").expect_failure(7, cause);
+    }
+}
+
+#[test]
 fn removed_file_is_reclaimed_when_its_retention_ends() {
     let cluster = TestCluster::start(3);
     cluster.put("/data/kept", b"kept");

@@ -1,5 +1,6 @@
 //! Decides which retired entries `undelete -r` restores.
 
+use std::collections::BTreeSet;
 use std::time::Duration;
 
 use heronfs_proto::index::{RetiredEntry, RetirementCause, UnixTime};
@@ -29,10 +30,11 @@ fn measure_interval(start: UnixTime, end: UnixTime) -> Duration {
 pub fn find_sequence_start(removals: &[RetiredEntry]) -> usize {
     // The last commit of an entry in the sequence. An earlier state of the tree would lack it.
     let mut last_write = UnixTime(i64::MIN);
-    let mut longest_pause = Duration::ZERO;
+    let (mut longest_pause, mut paths) = (Duration::ZERO, BTreeSet::new());
     for index in (1..removals.len()).rev() {
         let (previous, current) = (&removals[index - 1].retirement, &removals[index].retirement);
-        // A later time is from a leader with a wrong clock.
+        paths.insert(&current.path);
+        // A later time is from a leader of an earlier release with a wrong clock.
         if removals[index].entry.created <= current.time {
             last_write = last_write.max(removals[index].entry.created);
         }
@@ -44,6 +46,10 @@ pub fn find_sequence_start(removals: &[RetiredEntry]) -> usize {
             if top.is_some_and(|top| previous.path.strip_prefix(&top.retirement.path).is_some()) {
                 return index;
             }
+        }
+        // A rename has filled the path again. Format 2 also reports that replacement as a removal.
+        if paths.contains(&previous.path) {
+            return index;
         }
         let pause = measure_interval(previous.time, current.time);
         let cleanup = measure_interval(last_write, previous.time);
@@ -100,6 +106,21 @@ mod tests {
         ] {
             assert_eq!(find_sequence_start(&build_removals(&times)), expected_start, "{case}");
         }
+    }
+
+    #[test]
+    fn sequence_removes_no_path_twice() {
+        let mut removals = build_removals(&[(0, 60_000), (0, 60_010), (0, 60_020)]);
+        removals[2].retirement.path = removals[0].retirement.path.clone();
+        assert_eq!(find_sequence_start(&removals), 1);
+    }
+
+    /// The index does not know which process removed an entry.
+    #[test]
+    #[should_panic(expected = "the temporary file is restored")]
+    fn sequence_excludes_a_temporary_file_that_was_removed_just_before_it() {
+        let removals = build_removals(&[(60_000, 60_100), (0, 60_200), (0, 60_210)]);
+        assert_eq!(find_sequence_start(&removals), 1, "the temporary file is restored");
     }
 
     #[test]
