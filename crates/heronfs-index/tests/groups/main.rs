@@ -1,5 +1,6 @@
 //! Index groups in virtual time: real services on simulated disks and links.
 
+mod clocks;
 mod cluster;
 mod disk_errors;
 mod elections;

@@ -197,11 +197,15 @@ fn run_seed(seed: u64) -> usize {
     history.acknowledged.len()
 }
 
-#[test]
-fn random_faults_lose_no_write_and_give_no_stale_read() {
+pub fn get_seed_range() -> std::ops::Range<u64> {
     let range = std::env::var("HERONFS_SEED_RANGE").unwrap_or_else(|_| "0..28".to_owned());
     let (start, end) = range.split_once("..").expect("HERONFS_SEED_RANGE is START..END");
-    let seeds = start.parse().unwrap()..end.parse::<u64>().unwrap();
+    start.parse().unwrap()..end.parse().unwrap()
+}
+
+#[test]
+fn random_faults_lose_no_write_and_give_no_stale_read() {
+    let seeds = get_seed_range();
     let (mut failed_seeds, mut acknowledged_count) = (Vec::new(), 0);
     for seed in seeds.clone() {
         match std::panic::catch_unwind(|| run_seed(seed)) {

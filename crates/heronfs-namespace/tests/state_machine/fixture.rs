@@ -65,7 +65,11 @@ pub struct Group {
 
 impl Group {
     pub fn from_genesis(genesis: &Genesis) -> Self {
-        let (database, namespace) = (create_database(), Namespace::new(RingKey(1), 0));
+        Self::initialize(create_database(), genesis)
+    }
+
+    fn initialize(database: Database, genesis: &Genesis) -> Self {
+        let namespace = Namespace::new(RingKey(1), 0);
         let transaction = database.begin_write().unwrap();
         namespace.initialize(&transaction, genesis).unwrap();
         transaction.commit().unwrap();
@@ -81,8 +85,12 @@ impl Group {
     }
 
     pub fn create_volume() -> Self {
+        Self::create_volume_in(create_database())
+    }
+
+    pub fn create_volume_in(database: Database) -> Self {
         let (name, volume_id) = ("data".parse().unwrap(), VolumeId::new("data", 7));
-        Self::from_genesis(&Genesis::Volume { name, volume_id, chunk_size: ChunkSize::MIN })
+        Self::initialize(database, &Genesis::Volume { name, volume_id, chunk_size: ChunkSize::MIN })
     }
 
     pub fn apply_operation(&self, operation: Operation) -> Result<Reply, IndexError> {

@@ -7,6 +7,7 @@ mod locks;
 mod model;
 mod name_reservations;
 mod nodes;
+mod quota;
 mod requests;
 mod splice;
 mod storage;

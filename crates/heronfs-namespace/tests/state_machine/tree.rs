@@ -62,6 +62,24 @@ fn rename_never_puts_a_descendant_beyond_the_path_limits() {
 }
 
 #[test]
+fn rename_ignores_long_paths_that_no_longer_exist() {
+    let mut group = Group::create_volume();
+    let (long_path, new_name) = (vec!["a".repeat(254); 16].join("/"), "b".repeat(255));
+    for path in [&format!("top/{long_path}"), &format!("top/{}", vec!["c"; 255].join("/"))] {
+        group.put_file(path, 1).unwrap();
+    }
+    group.apply_mutation(build_remove(&format!("top/{long_path}"), RemoveMode::File)).unwrap();
+    group.apply_mutation(build_rename("top", &new_name)).unwrap();
+    let result = group.apply_mutation(build_rename(&new_name, "x/top"));
+    assert_eq!(result, Err(PathError::PathTooDeep(257).into()));
+    let result = group.apply_mutation(build_rename(&format!("{new_name}/c"), "c"));
+    result.and_then(|_| group.apply_mutation(build_rename(&new_name, "x/top"))).unwrap();
+    // The directories of the long path remain.
+    let result = group.apply_mutation(build_rename("x", &format!("{new_name}/{new_name}")));
+    assert_eq!(result, Err(PathError::PathTooLong(511 + 4 + 15 * 255).into()));
+}
+
+#[test]
 fn recursive_remove_proceeds_in_bounded_steps() {
     let mut group = Group::create_volume();
     for directory in 0..10 {

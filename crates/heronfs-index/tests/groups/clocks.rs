@@ -1,0 +1,252 @@
+//! The time of commands, and what expires, with wrong clocks and during outages.
+
+use std::time::Duration;
+
+use heronfs_proto::FeatureLevel;
+use heronfs_proto::index::*;
+use rand::RngExt;
+
+use crate::cluster::{Cluster, milliseconds, seconds};
+use crate::operations::{build_mkdir, build_stat, parse_path};
+
+const LEVELS: [FeatureLevel; 2] = [FeatureLevel::MIN, FeatureLevel::LEVEL_2];
+const HOUR_SECONDS: i64 = 3600;
+const YEAR_SECONDS: i64 = 365 * 24 * HOUR_SECONDS;
+
+impl Cluster {
+    fn with_level(seed: u64, peer_count: usize, feature_level: FeatureLevel) -> Self {
+        let mut cluster = Self::with_group(seed, peer_count);
+        cluster.feature_level = feature_level;
+        cluster.wall_clock_offset = seconds(50 * YEAR_SECONDS as u64);
+        cluster.run_for(seconds(4));
+        cluster
+    }
+
+    /// Repeats `attempt` on the leader while the group is unavailable.
+    fn retry_on_leader<T>(
+        &mut self,
+        mut attempt: impl FnMut(&mut Self, usize) -> Result<T, IndexError>,
+    ) -> Result<T, IndexError> {
+        use IndexError::{NotVoter, Refused, Unavailable};
+        let deadline = self.now + seconds(60);
+        while self.now < deadline {
+            match self.find_leader().map(|leader| attempt(self, leader)) {
+                None | Some(Err(NotVoter | Refused(_) | Unavailable(_))) => {}
+                Some(result) => return result,
+            }
+            self.run_for(milliseconds(200));
+        }
+        panic!("the group is unavailable");
+    }
+
+    fn try_mutation(&mut self, peer: usize, mutation: Mutation) -> Result<Outcome, IndexError> {
+        let request = self.build_write(peer, vec![mutation])?;
+        let Reply::Outcomes(mut outcomes) = self.call(peer, request).result? else { panic!() };
+        outcomes.remove(0)
+    }
+
+    fn apply_mutation(&mut self, mutation: Mutation) -> Result<Outcome, IndexError> {
+        self.retry_on_leader(|cluster, leader| cluster.try_mutation(leader, mutation.clone()))
+    }
+
+    fn apply_request(&mut self, request: IndexRequest) -> Result<Reply, IndexError> {
+        self.retry_on_leader(|cluster, leader| cluster.call(leader, request.clone()).result)
+    }
+
+    fn create_entry(&mut self, mutation: Mutation) -> Entry {
+        let Ok(Outcome::Entry(entry)) = self.apply_mutation(mutation) else { panic!("no entry") };
+        entry
+    }
+
+    fn create_file(&mut self, name: &str) -> Entry {
+        let (destination, (content, attributes)) = (parse_path(name).into(), Default::default());
+        self.create_entry(Mutation::Commit { destination, content, attributes })
+    }
+
+    fn open_lock_session(&mut self) -> LockSessionId {
+        match self.apply_mutation(Mutation::OpenLockSession) {
+            Ok(Outcome::LockSession(session_id)) => session_id,
+            other => panic!("expected a session, got {other:?}"),
+        }
+    }
+
+    fn stop_follower_for(&mut self, duration: Duration) {
+        let follower = self.list_voters()[1];
+        self.power_off(follower);
+        self.run_for(duration);
+        self.start(follower);
+    }
+
+    fn restart_leader(&mut self) {
+        let leader = self.retry_on_leader(|_, leader| Ok(leader)).unwrap();
+        self.power_off(leader);
+        self.run_for(seconds(5));
+        self.start(leader);
+    }
+
+    fn set_leader_clock_error(&mut self, error_seconds: i64) {
+        let leader = self.retry_on_leader(|_, leader| Ok(leader)).unwrap();
+        self.peers.iter_mut().for_each(|peer| peer.clock_error_seconds = 0);
+        self.peers[leader].clock_error_seconds = error_seconds;
+    }
+}
+
+fn build_reservation(condition: Condition, id: u64) -> Mutation {
+    Mutation::ReserveName { path: parse_path("name"), condition, reservation_id: ReservationId(id) }
+}
+
+fn build_renewal() -> Mutation {
+    build_reservation(Condition::Reserved(ReservationId(1)), 1)
+}
+
+#[test]
+fn one_wrong_clock_changes_neither_the_order_nor_the_time_of_commands() {
+    for (level, peer_count) in LEVELS.into_iter().zip([3, 4]) {
+        let mut cluster = Cluster::with_level(1, peer_count, level);
+        let mut previous_time = UnixTime(0);
+        for error_seconds in [600, -2 * HOUR_SECONDS, 10 * YEAR_SECONDS, -10 * YEAR_SECONDS] {
+            cluster.set_leader_clock_error(error_seconds);
+            for _ in 0..2 {
+                let time = cluster.create_file("file").created;
+                let error = Duration::from_nanos(time.0.abs_diff(cluster.get_wall_time().0));
+                assert!(time > previous_time && error < seconds(1), "{error_seconds}: {error:?}");
+                previous_time = time;
+                cluster.restart_leader();
+            }
+        }
+    }
+}
+
+#[test]
+fn time_returns_to_clocks_that_were_all_ahead() {
+    let mut cluster = Cluster::with_level(2, 3, FeatureLevel::MAX);
+    for (lead, is_ordered) in [(seconds(30), true), (Duration::from_hours(48), false)] {
+        cluster.wall_clock_offset += lead;
+        let early_time = cluster.create_file("file").created;
+        cluster.wall_clock_offset -= lead;
+        assert_eq!(cluster.create_file("file").created > early_time, is_ordered);
+        cluster.run_for(seconds(310));
+        assert!(cluster.create_file("file").created <= cluster.get_wall_time());
+    }
+}
+
+#[test]
+fn nothing_expires_while_renewals_are_refused() {
+    for level in LEVELS {
+        let mut cluster = Cluster::with_level(3, 3, level);
+        cluster.apply_mutation(Mutation::SetRetention(seconds(200))).unwrap();
+        let version = cluster.create_file("file").version;
+        cluster.create_file("file");
+        let session_id = cluster.open_lock_session();
+        let begin = UploadRequest::Begin { blob_count: 1, expected_bytes: 0, nonce: None };
+        let Ok(Reply::Uploads { blob_ids, .. }) =
+            cluster.apply_request(IndexRequest::Upload(begin))
+        else {
+            panic!("expected an upload");
+        };
+        cluster.stop_follower_for(UPLOAD_TIMEOUT + seconds(60));
+        cluster.apply_request(IndexRequest::RenewLockSession(session_id)).unwrap();
+        cluster.run_for(seconds(5));
+        let statuses = IndexRequest::from_query(Query::GetBlobStatuses(blob_ids));
+        let expected = Reply::BlobStatuses(vec![BlobStatus::Pending]);
+        assert_eq!(cluster.apply_request(statuses), Ok(expected));
+        let query = Query::Stat { path: parse_path("file"), version: Some(version) };
+        cluster.apply_request(IndexRequest::from_query(query)).unwrap();
+    }
+}
+
+#[test]
+fn outage_takes_nothing_from_a_short_retention() {
+    let mut cluster = Cluster::with_level(4, 3, FeatureLevel::LEVEL_2);
+    cluster.apply_mutation(Mutation::SetRetention(seconds(30))).unwrap();
+    let version = Some(cluster.create_file("file").version);
+    cluster.create_file("file");
+    let stat = IndexRequest::from_query(Query::Stat { path: parse_path("file"), version });
+    cluster.stop_follower_for(seconds(100));
+    cluster.create_file("other");
+    cluster.run_for(seconds(10));
+    cluster.apply_request(stat.clone()).unwrap();
+    cluster.run_for(seconds(30));
+    cluster.apply_request(stat).unwrap_err();
+}
+
+#[test]
+fn owner_renews_its_name_after_an_outage_or_a_step_before_another_client_takes_it() {
+    let faults: [fn(&mut Cluster); 2] = [
+        |cluster| cluster.stop_follower_for(seconds(100)),
+        |cluster| cluster.wall_clock_offset += seconds(100),
+    ];
+    for (level, apply_fault) in
+        LEVELS.into_iter().flat_map(|level| faults.map(|fault| (level, fault)))
+    {
+        let mut cluster = Cluster::with_level(5, 3, level);
+        cluster.apply_mutation(build_reservation(Condition::Absent, 1)).unwrap();
+        cluster.run_for(seconds(30));
+        apply_fault(&mut cluster);
+        cluster.apply_mutation(build_mkdir("other")).unwrap();
+        for _ in 0..15 {
+            let leader = cluster.find_leader().unwrap();
+            cluster.try_mutation(leader, build_reservation(Condition::Absent, 2)).unwrap_err();
+            cluster.run_for(seconds(1));
+        }
+        cluster.apply_mutation(build_renewal()).unwrap();
+        cluster.run_for(NAME_RESERVATION_TIMEOUT + seconds(1));
+        cluster.apply_mutation(build_reservation(Condition::Absent, 2)).unwrap();
+    }
+}
+
+#[test]
+fn session_of_a_dead_client_expires_while_the_clocks_are_behind_the_log() {
+    for level in LEVELS {
+        let mut cluster = Cluster::with_level(6, 3, level);
+        let session_id = cluster.open_lock_session();
+        cluster.wall_clock_offset -= Duration::from_hours(1);
+        for _ in 0..40 {
+            cluster.apply_request(build_stat("file", Consistency::Linearizable)).unwrap_err();
+            cluster.run_for(seconds(1));
+        }
+        let renewal = cluster.apply_request(IndexRequest::RenewLockSession(session_id));
+        assert_eq!(renewal, Err(IndexError::LockLost));
+    }
+}
+
+/// A live client keeps a lock session and a name, and replaces a file, between random faults.
+fn run_random_clock_faults(seed: u64) {
+    let level = LEVELS[seed as usize % 2];
+    let mut cluster = Cluster::with_level(seed, 3 + seed as usize / 2 % 3, level);
+    let session_id = cluster.open_lock_session();
+    cluster.apply_mutation(build_reservation(Condition::Absent, 1)).unwrap();
+    let mut previous_time = cluster.create_file("file").created;
+    for _ in 0..8 {
+        let step_seconds = 1 << cluster.random.random_range(0..28);
+        match cluster.random.random_range(0..5) {
+            0 => cluster.set_leader_clock_error(step_seconds),
+            1 => cluster.set_leader_clock_error(-step_seconds),
+            2 => cluster.restart_leader(),
+            3 => cluster.wall_clock_offset += seconds(step_seconds as u64),
+            _ => {
+                let outage = seconds(cluster.random.random_range(1..200));
+                let peers = Vec::from_iter(2..cluster.peers.len());
+                peers.iter().for_each(|peer| cluster.power_off(*peer));
+                cluster.run_for(outage);
+                cluster.restart_all(&peers);
+            }
+        }
+        let time = cluster.create_file("file").created;
+        assert!(time > previous_time, "seed {seed}: the versions are out of order");
+        previous_time = time;
+        let leader = cluster.retry_on_leader(|_, leader| Ok(leader)).unwrap();
+        let takeover = cluster.try_mutation(leader, build_reservation(Condition::Absent, 2));
+        assert!(takeover.is_err(), "seed {seed}: a live client lost its name");
+        let renewal = cluster.apply_request(IndexRequest::RenewLockSession(session_id));
+        assert!(renewal.is_ok(), "seed {seed}: a live client lost its locks");
+        cluster.apply_mutation(build_renewal()).unwrap();
+        cluster.wait_until_settled(cluster.peers.len());
+        cluster.apply_request(IndexRequest::RenewLockSession(session_id)).unwrap();
+    }
+}
+
+#[test]
+fn random_clock_faults_keep_locks_names_and_the_order_of_versions() {
+    crate::random_faults::get_seed_range().for_each(run_random_clock_faults);
+}

@@ -1,0 +1,161 @@
+//! Which writes discard retained versions for the quota.
+
+use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering};
+
+use heronfs_proto::FeatureLevel;
+use heronfs_proto::index::*;
+use redb::backends::InMemoryBackend;
+use redb::{BackendError, Database, StorageBackend};
+
+use crate::fixture::*;
+
+const MIB: u64 = 1 << 20;
+
+/// Returns a volume that retains four discardable files of 2 MiB under a quota of 10 MiB.
+fn create_volume_near_quota(feature_level: FeatureLevel) -> Group {
+    let mut group = Group::create_volume();
+    group.feature_level = feature_level;
+    group.apply_mutation(Mutation::SetQuota(Some(10 * MIB))).unwrap();
+    for index in 0..4 {
+        group.put_file(&format!("removed{index}"), 2 * MIB).unwrap();
+        group.apply_mutation(build_remove(&format!("removed{index}"), RemoveMode::File)).unwrap();
+    }
+    group.advance_time(MIN_FORCED_RETENTION);
+    group
+}
+
+fn count_retained_versions(group: &Group) -> u64 {
+    group.get_usage().retained_version_count
+}
+
+fn assert_over_quota<T: std::fmt::Debug>(result: Result<T, IndexError>) {
+    assert!(matches!(result, Err(IndexError::QuotaExceeded { .. })), "{result:?}");
+}
+
+fn grow_upload_until_refusal(feature_level: FeatureLevel) {
+    let mut group = create_volume_near_quota(feature_level);
+    let blob_id = group.begin_upload();
+    let reserve_space = |length| {
+        group.apply_request(IndexRequest::Upload(UploadRequest::Reserve { blob_id, length }))
+    };
+    reserve_space(9 * MIB).unwrap();
+    assert_over_quota(reserve_space(11 * MIB));
+    assert_eq!(count_retained_versions(&group), 4, "the reservation discarded versions");
+    group.put_file("other", MIB).unwrap();
+    assert_eq!(count_retained_versions(&group), 4, "another commit made space for the upload");
+    assert_over_quota(group.put_file("beyond the reservation", 1));
+    group.apply_mutation(build_commit("file", build_content(blob_id, 4 * MIB))).unwrap();
+    assert_eq!(count_retained_versions(&group), 2);
+}
+
+#[test]
+fn upload_discards_versions_only_at_its_commit() {
+    grow_upload_until_refusal(FeatureLevel::LEVEL_2);
+}
+
+/// Voters of the earlier release apply the same entries.
+#[test]
+#[should_panic(expected = "the reservation discarded versions")]
+fn upload_discards_versions_only_at_its_commit_before_finalization() {
+    grow_upload_until_refusal(FeatureLevel::MIN);
+}
+
+#[test]
+fn parts_discard_versions_only_at_their_completion() {
+    let mut group = create_volume_near_quota(FeatureLevel::LEVEL_2);
+    let (path, attributes) = (parse_path("file"), Attributes::default());
+    let upload_part = |group: &mut Group| {
+        let creation =
+            Mutation::CreateMultipart { path: path.clone(), attributes: attributes.clone() };
+        let Ok(Outcome::Multipart(upload_id)) = group.apply_mutation(creation) else { panic!() };
+        let (path, content) = (path.clone(), build_content(group.begin_upload(), 6 * MIB));
+        let commit = Mutation::CommitPart { path, upload_id, part_number: 1, content };
+        group.apply_mutation(commit).map(|_| upload_id)
+    };
+    let upload_id = upload_part(&mut group).unwrap();
+    assert_over_quota(upload_part(&mut group));
+    group.put_file("other", MIB).unwrap();
+    group.apply_mutation(Mutation::AbortMultipart { path: path.clone(), upload_id }).unwrap();
+    assert_eq!(count_retained_versions(&group), 4);
+
+    let upload_id = upload_part(&mut group).unwrap();
+    let (destination, parts) = (path.into(), vec![(1, String::new())]);
+    let completion = Mutation::CompleteMultipart { destination, upload_id, parts, etag: "".into() };
+    group.apply_mutation(completion).unwrap();
+    assert_eq!((count_retained_versions(&group), group.get_usage().stored_bytes), (1, 9 * MIB));
+}
+
+#[test]
+fn version_that_shares_its_blob_with_a_current_file_frees_nothing() {
+    let mut group = create_volume_near_quota(FeatureLevel::LEVEL_2);
+    let query = Query::Stat { path: parse_path("removed0"), version: Some(VersionId(2)) };
+    let Ok(Reply::Entry(entry)) = group.run_query(query) else { panic!("expected an entry") };
+    let restoration = Mutation::Copy {
+        source: parse_path("removed0"),
+        source_version: Some(entry.version),
+        destination: parse_path("restored").into(),
+        attributes: Attributes::default(),
+    };
+    // The first commit visits that version before its restoration.
+    let build_write =
+        |path, length| build_commit(path, build_content(group.begin_upload(), length));
+    let batch = vec![build_write("a", 11 * MIB), restoration, build_write("b", 9 * MIB)];
+    let outcomes = group.apply_batch(batch);
+    assert_eq!(Vec::from_iter(outcomes.iter().map(Result::is_ok)), [false, true, false]);
+    assert_over_quota(group.put_file("c", 9 * MIB));
+    assert_eq!(count_retained_versions(&group), 4);
+    group.put_file("d", 8 * MIB).unwrap();
+    assert_eq!(group.get_usage().stored_bytes, 10 * MIB);
+}
+
+/// Counts reads, which measure the work of a database without a cache.
+#[derive(Debug)]
+struct CountingBackend(InMemoryBackend, Arc<AtomicU64>);
+
+impl StorageBackend for CountingBackend {
+    fn len(&self) -> Result<u64, BackendError> {
+        self.0.len()
+    }
+
+    fn read(&self, offset: u64, output: &mut [u8]) -> Result<(), BackendError> {
+        self.1.fetch_add(1, Ordering::Relaxed);
+        self.0.read(offset, output)
+    }
+
+    fn set_len(&self, length: u64) -> Result<(), BackendError> {
+        self.0.set_len(length)
+    }
+
+    fn sync_data(&self) -> Result<(), BackendError> {
+        Ok(())
+    }
+
+    fn write(&self, offset: u64, data: &[u8]) -> Result<(), BackendError> {
+        self.0.write(offset, data)
+    }
+}
+
+#[test]
+fn refused_writes_of_a_batch_share_one_scan_of_the_retained_versions() {
+    for feature_level in [FeatureLevel::MIN, FeatureLevel::LEVEL_2] {
+        let read_count = Arc::new(AtomicU64::new(0));
+        let backend = CountingBackend(InMemoryBackend::new(), read_count.clone());
+        let database = Database::builder().set_cache_size(0).create_with_backend(backend);
+        let mut group = Group::create_volume_in(database.unwrap());
+        group.feature_level = feature_level;
+        group.apply_mutation(Mutation::SetQuota(Some(1))).unwrap();
+        for _ in 0..8 {
+            group.apply_batch(vec![build_commit("empty", Content::default()); MAX_BATCH_LENGTH]);
+        }
+        group.advance_time(MIN_FORCED_RETENTION);
+        let [single_count, batch_count] = [1, 32].map(|batch_length| {
+            let build_write = |_| build_commit("file", build_content(group.begin_upload(), 2));
+            let batch = Vec::from_iter((0..batch_length).map(build_write));
+            read_count.store(0, Ordering::Relaxed);
+            group.apply_batch(batch).into_iter().for_each(assert_over_quota);
+            read_count.load(Ordering::Relaxed)
+        });
+        assert!(batch_count < 3 * single_count, "{batch_count} reads, and {single_count} for one");
+    }
+}
