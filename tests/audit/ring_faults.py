@@ -99,8 +99,6 @@ def check_split_ring(cluster: Cluster) -> None:
     minority = [index for index in others if get_peer_address(index) not in voters]
     majority = [index for index in cluster.peers if index not in minority]
     minority_options = ["--timeout=3s", *(f"--seed={get_peer_address(i)}" for i in minority)]
-    # A client would otherwise fetch blocks from the majority, through its host's cache.
-    minority_options.append("--cache-size=0")
     with cut_connections(list_cuts(minority, majority)):
         time.sleep(SPLIT_DURATION_S / 2)
         restart_peers(cluster, "kill", list(cluster.peers), 0)
@@ -112,8 +110,15 @@ def check_split_ring(cluster: Cluster) -> None:
         send_command(cluster, "rm", "/data/1", majority_option)
         del files["/data/1"]
         for arguments in (("cat", "/data/0"), ("ls", "/data"), ("put", "-", "/data/refused")):
-            result = cluster.run_command(*arguments, *minority_options, input=b"content")
+            # Without the cache, the client does not use its host's peer, which is in the majority.
+            options = [*minority_options, "--cache-size=0"]
+            result = cluster.run_command(*arguments, *options, input=b"content")
             assert result.returncode == 4, f"{arguments} on the minority: {result}"
+        both_options = [majority_option, f"--seed={get_peer_address(minority[0])}"]
+        for options in (both_options, [*both_options, "--cache-size=0"]):
+            for path, content in files.items():
+                result = cluster.run_command("cat", path, *options)
+                assert result.stdout == content, f"{path} with {options}: {result.stderr}"
     start = time.monotonic()
     assert wait_until(lambda: is_repaired(cluster), REPAIR_TIMEOUT_S)
     print(f"  {len(minority)} peers merged after {time.monotonic() - start:.1f} s")

@@ -20,6 +20,8 @@ const RELAY_CALL_TIMEOUT: Duration = Duration::from_secs(15);
 const MIN_POLL_HEDGE_DELAY: Duration = Duration::from_millis(100);
 /// Without a voter after this long, the root group is asked whether the volume exists.
 const EXISTENCE_CHECK_DELAY: Duration = Duration::from_millis(500);
+/// Voters that have not answered for this long may be a minority in their part of a split ring.
+const EVERY_SEED_DELAY: Duration = Duration::from_secs(3);
 /// During an outage, the interval between lookups of the voters grows to this.
 const MAX_LOOKUP_INTERVAL: Duration = Duration::from_secs(2);
 
@@ -200,8 +202,9 @@ impl IndexCall {
             // One peer's list may be what failed, so a retry merges the lists of several.
             let answer_count = if self.last_error.is_some() { 3 } else { 1 };
             let (subject, timeout) = (Subject::Voters(self.key), self.deadline - now);
-            self.lookup =
-                Some(Lookup::with_answer_count(now, &self.router, subject, timeout, answer_count));
+            let lookup =
+                Lookup::with_answer_count(now, &self.router, subject, timeout, answer_count);
+            self.lookup = Some(lookup.with_every_seed(now - self.started_at >= EVERY_SEED_DELAY));
         }
     }
 
@@ -230,7 +233,10 @@ impl IndexCall {
             Ok(_) if self.caller.is_some() && self.delivery_count == 0 => self.abort(),
             Ok(_) => {
                 let hint = match self.group {
-                    Group::Root => "; a new cluster needs `heronfs bootstrap`",
+                    Group::Root => {
+                        "; `heronfs status` shows whether a seed has joined the ring. Only a new \
+                         cluster needs `heronfs bootstrap`"
+                    }
                     _ => "",
                 };
                 self.last_error.get_or_insert(format!("no voter was found{hint}"));

@@ -2,13 +2,15 @@
 //!
 //! A client first lets one peer relay the lookup, and hedges with further relays. If they find
 //! nothing, it searches iteratively, as a peer does from the start, except in its index calls.
+//! Those peers may be outside the ring, or in one part of it, so it asks every seed before it ends
+//! without a useful answer.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::net::SocketAddr;
 use std::time::Duration;
 
 use heronfs_proto::control::{Answer, CallError, Location, Request, Response, Subject, Target};
-use heronfs_proto::{BootTime, Contact, PeerId, RingKey};
+use heronfs_proto::{BootTime, Contact, MIN_COPIES, PeerId, RingKey};
 
 use crate::hedging::{DelayCause, HedgeTimer, MAX_HEDGE_DELAY, RELAY_DELAY_FACTOR};
 use crate::router::{CallClass, Health};
@@ -42,7 +44,7 @@ enum Progress {
     Failed,
 }
 
-/// Finds the [`Answer`] for a [`Subject`]. It finishes at the first answer that is not empty.
+/// Finds the [`Answer`] for a [`Subject`]. It finishes at the first useful answer.
 ///
 /// The outcome is an empty answer if the swarm was reached but knows no holder or voter. That
 /// never proves absence; a caller that needs one starts another lookup after a delay.
@@ -57,12 +59,20 @@ pub struct Lookup {
     unasked_seeds: Vec<SocketAddr>,
     /// The next relay last.
     unasked_relays: Vec<Target>,
+    /// The addresses that were asked to relay the lookup.
+    relay_addresses: BTreeSet<SocketAddr>,
+    /// Whether every seed is asked even if there is a useful answer.
+    asks_every_seed: bool,
     required_answer_count: usize,
     /// The answers so far by responder, empty ones included.
     answers: Vec<(PeerId, Answer)>,
     /// Only relays have been asked, and no round has started.
     is_relaying: bool,
+    /// The search has settled, and waits for the seeds that it had not asked.
+    is_asking_remaining_seeds: bool,
     has_reply: bool,
+    /// A peer with a neighbor has answered. Until then the lookup waits for slow peers.
+    has_ring_answer: bool,
     rejection: Option<RoutingError>,
     last_error: Option<String>,
     hedge_timer: HedgeTimer,
@@ -98,6 +108,11 @@ impl Lookup {
         Self::start(now, router, subject, timeout, answer_count, answer_count == 1)
     }
 
+    /// Makes the lookup merge the answers from every seed, because the usual ones have not helped.
+    pub(crate) fn with_every_seed(self, asks_every_seed: bool) -> Self {
+        Self { asks_every_seed, ..self }
+    }
+
     fn start(
         now: BootTime,
         router: &Router,
@@ -114,10 +129,14 @@ impl Lookup {
             candidates: BTreeMap::new(),
             unasked_seeds: Vec::new(),
             unasked_relays: Vec::new(),
+            relay_addresses: BTreeSet::new(),
+            asks_every_seed: false,
             required_answer_count: answer_count,
             answers: Vec::new(),
             is_relaying: false,
+            is_asking_remaining_seeds: false,
             has_reply: false,
+            has_ring_answer: false,
             rejection: None,
             last_error: None,
             hedge_timer: HedgeTimer::new(now, router, CallClass::Locate, subject.ring_key()),
@@ -176,6 +195,7 @@ impl Lookup {
             return self.start_round(now);
         }
         for relay in std::iter::from_fn(|| self.unasked_relays.pop()).take(relay_count) {
+            self.relay_addresses.insert(relay.address);
             self.calls.start_call(now, relay, Request::Resolve(self.subject));
         }
     }
@@ -223,9 +243,36 @@ impl Lookup {
             if self.calls.iter_pending().all(|call| call.target.address != address) {
                 let may_relay = self.required_answer_count == 1;
                 let request = if may_relay { Request::Resolve } else { Request::Locate };
+                self.relay_addresses.extend(may_relay.then_some(address));
                 self.calls.start_call(now, address.into(), request(self.subject));
             }
         }
+    }
+
+    /// Lets further seeds relay the lookup through their rings, and returns whether any was left.
+    fn ask_remaining_seeds(&mut self, now: BootTime) -> bool {
+        let mut addresses = self.router.lock_state().list_entry_addresses();
+        addresses.retain(|address| !self.relay_addresses.contains(address));
+        addresses.truncate(SEED_BATCH_SIZE);
+        for &address in &addresses {
+            self.relay_addresses.insert(address);
+            self.calls.start_call(now, address.into(), Request::Resolve(self.subject));
+        }
+        !addresses.is_empty()
+    }
+
+    /// A peer without neighbors is the whole swarm of every key, which is too small for any purpose.
+    fn is_useful(&self, answer: &Answer) -> bool {
+        match (self.subject, answer) {
+            (Subject::Swarm(_) | Subject::Placement(_), Answer::Peers(peers)) => {
+                peers.len() >= MIN_COPIES.into()
+            }
+            _ => !answer.is_empty(),
+        }
+    }
+
+    fn count_useful_answers(&self) -> usize {
+        self.answers.iter().filter(|(_, answer)| self.is_useful(answer)).count()
     }
 
     /// Asks the nearest candidates until enough calls that have not stalled are pending. A suspect
@@ -255,11 +302,12 @@ impl Lookup {
         self.router.record_reply(now, responder.into());
         self.router.add_contacts(now, nearest.iter().copied());
         self.set_progress(responder.into(), Progress::Replied);
+        let has_neighbor = nearest.iter().any(|contact| *contact != responder);
         self.add_candidates(nearest);
         if let Some(answer) = answer
             && self.answers.iter().all(|(peer_id, _)| *peer_id != responder.peer_id)
         {
-            if self.answers.is_empty() {
+            if has_neighbor && !std::mem::replace(&mut self.has_ring_answer, true) {
                 self.straggler_deadline = Some(now + STRAGGLER_TIMEOUT);
             }
             self.answers.push((responder.peer_id, answer));
@@ -285,9 +333,11 @@ impl Lookup {
 
     /// Finishes if the answers suffice, and otherwise issues the calls that are due.
     fn run_due_work(&mut self, now: BootTime) {
-        let useful_count = self.answers.iter().filter(|(_, answer)| !answer.is_empty()).count();
-        let is_complete = useful_count >= self.required_answer_count
+        let useful_count = self.count_useful_answers();
+        let needs_every_seed = useful_count == 0 || self.asks_every_seed;
+        let has_answers = useful_count >= self.required_answer_count
             || self.answers.len() >= EMPTY_ANSWER_QUORUM.max(self.required_answer_count);
+        let is_complete = has_answers && !(needs_every_seed && self.is_asking_remaining_seeds);
         if !is_complete && !self.ask_candidates(now) && self.answers.is_empty() {
             while self.calls.iter_pending().next().is_none() && !self.unasked_seeds.is_empty() {
                 self.ask_seeds(now);
@@ -300,7 +350,20 @@ impl Lookup {
         if !is_settled {
             return;
         }
-        if let Some(answer) = merge_answers(std::mem::take(&mut self.answers)) {
+        if needs_every_seed
+            && !self.answers.is_empty()
+            && now < self.deadline
+            && self.ask_remaining_seeds(now)
+        {
+            let relay_delay = self.router.get_hedge_delay(CallClass::Locate) * RELAY_DELAY_FACTOR;
+            self.straggler_deadline =
+                self.has_ring_answer.then(|| now + STRAGGLER_TIMEOUT.max(relay_delay));
+            self.is_asking_remaining_seeds = true;
+            return;
+        }
+        let mut answers = std::mem::take(&mut self.answers);
+        answers.retain(|(_, answer)| useful_count == 0 || self.is_useful(answer));
+        if let Some(answer) = merge_answers(answers) {
             for (&(_, target), &progress) in &self.candidates {
                 if progress == Progress::Stalled {
                     self.router.record_failure(now, target);
@@ -373,7 +436,7 @@ impl Procedure for Lookup {
         }
         if self.is_relaying && !self.has_reply {
             self.ask_relays(now, 1);
-        } else if self.is_relaying && self.answers.iter().all(|(_, answer)| answer.is_empty()) {
+        } else if self.is_relaying && self.count_useful_answers() == 0 {
             self.start_round(now);
         }
         self.run_due_work(now);

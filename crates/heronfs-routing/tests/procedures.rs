@@ -463,3 +463,89 @@ fn voters_that_are_off_do_not_exhaust_the_retry_budget() {
         "{outcome:?} after {duration:?}"
     );
 }
+
+/// Answers like the first seed if it has no neighbor, and like `ring`, but slowly, for any other peer.
+fn answer_with_isolated_seed(ring: &RingModel, target: Target, request: &Request) -> DelayedResult {
+    let responder = build_contact(0);
+    if target.address != responder.address {
+        let (_, result) = ring.answer_with_relay(&mut BTreeMap::new(), target, request).unwrap();
+        return (Duration::from_millis(400), result);
+    }
+    let peers = match request {
+        Request::Locate(Subject::Voters(_)) | Request::Resolve(Subject::Voters(_)) => Vec::new(),
+        Request::Locate(_) | Request::Resolve(_) => vec![responder],
+        _ => return (ROUND_TRIP, Ok(Response::Failed("no voter was found".to_owned()))),
+    };
+    let location =
+        Location { responder, nearest: vec![responder], answer: Some(Answer::Peers(peers)) };
+    (ROUND_TRIP, Ok(Response::Location(location)))
+}
+
+#[test]
+fn seed_outside_the_ring_fails_neither_an_index_call_nor_a_placement() {
+    let (mut ring, mut driver) = (RingModel::new(400), ScriptedDriver::default());
+    ring.peers.retain(|peer| *peer != build_contact(0));
+    let answer =
+        |target, request: &Request| Some(answer_with_isolated_seed(&ring, target, request));
+    for request in [build_query(), build_write()] {
+        let router = create_client_router(&ring, 0);
+        let call = IndexCall::new(driver.now, &router, Group::Root, request, TIMEOUT);
+        assert_eq!(run_with_delays(&mut driver, call, answer).0.unwrap().result, Ok(Reply::Done));
+    }
+    let (router, key) = (create_client_router(&ring, 0), RingKey(7));
+    let lookup = Lookup::new(driver.now, &router, Subject::Swarm(key), TIMEOUT);
+    let (outcome, _) = run_with_delays(&mut driver, lookup, answer);
+    assert_eq!(outcome, Ok(Answer::Peers(ring.list_swarm(key))));
+}
+
+/// Returns the two parts of a split ring. The seed at index 0 is in the first, and the others are not.
+fn split_ring() -> [RingModel; 2] {
+    [true, false].map(|is_first| {
+        let mut ring = RingModel::new(400);
+        ring.peers.retain(|peer| matches!(peer.address.port(), 0 | 200..) == is_first);
+        ring
+    })
+}
+
+#[test]
+fn lookup_in_a_split_ring_asks_the_seeds_of_the_other_part() {
+    let ([mut first, second], mut driver) = (split_ring(), ScriptedDriver::default());
+    first.groups.clear();
+    let (router, key) = (first.create_router(), RingKey::root_group());
+    router.record_reply(driver.now, build_contact(0).into());
+    for answer_count in [3, 1] {
+        let lookup = Lookup::with_answer_count(
+            driver.now,
+            &router,
+            Subject::Voters(key),
+            TIMEOUT,
+            answer_count,
+        );
+        let (outcome, _) = run_with_delays(&mut driver, lookup, |target, request| {
+            let is_first = first.peers.contains(&build_contact(target.address.port()));
+            let ring = if is_first { &first } else { &second };
+            ring.answer_with_relay(&mut BTreeMap::new(), target, request)
+        });
+        assert_eq!(outcome, Ok(Answer::Peers(second.list_voters(key))));
+    }
+}
+
+#[test]
+fn index_call_leaves_the_part_of_a_split_ring_whose_voters_have_no_quorum() {
+    let ([first, second], mut driver) = (split_ring(), ScriptedDriver::default());
+    let router = first.create_router();
+    router.record_reply(driver.now, build_contact(0).into());
+    router.set_voters(driver.now, RingKey::root_group(), first.list_voters(RingKey::root_group()));
+    let call = IndexCall::new(driver.now, &router, Group::Root, build_query(), TIMEOUT);
+    let (outcome, _) = run_with_delays(&mut driver, call, |target, request| {
+        match (first.peers.contains(&build_contact(target.address.port())), request) {
+            (true, Request::Index { .. }) => {
+                let error = IndexError::Unavailable("no leader".to_owned());
+                Some((ROUND_TRIP, Ok(Response::Index(error.into()))))
+            }
+            (true, _) => first.answer_with_relay(&mut BTreeMap::new(), target, request),
+            (false, _) => second.answer_with_relay(&mut BTreeMap::new(), target, request),
+        }
+    });
+    assert_eq!(outcome.unwrap().result, Ok(Reply::Done));
+}
