@@ -54,8 +54,11 @@ pub(crate) enum Reply {
     Blocks(Vec<Origin>),
     /// The server is running, and waits for a block that is due.
     Heartbeat {
-        /// Whether later blocks of the stream have arrived since the previous reply.
+        /// Whether blocks behind which it queues have arrived since the previous heartbeat.
         has_progressed: bool,
+        /// Whether the server reaches no source of it. The client has other seeds and firewall rules.
+        #[serde(default)]
+        is_unreachable: bool,
     },
     Denied(String),
     Status(CacheStatus),

@@ -57,6 +57,13 @@ impl BlockSet {
             .sum()
     }
 
+    /// Returns whether the set has each member of `other` that is in `indexes`.
+    pub fn covers(&self, other: &Self, indexes: &Range<u32>) -> bool {
+        (indexes.start / u64::BITS..indexes.end.div_ceil(u64::BITS)).all(|index| {
+            other.get_word(index) & get_range_word(indexes, index) & !self.get_word(index) == 0
+        })
+    }
+
     /// Removes the members that `other` lacks.
     pub fn intersect(&mut self, other: &Self) {
         self.words.retain_mut(|(word_index, word)| {

@@ -48,6 +48,8 @@ pub enum StreamEvent {
     Blocks(Vec<DeliveredBlock>),
     /// A holder refused the credential or the capability. Other sources may still deliver.
     Denied(String),
+    /// The next block queues behind others, which have arrived since the last event.
+    Progress,
 }
 
 /// Fetches blocks for all the reads of one client. Dropping it closes its connections.
@@ -310,6 +312,7 @@ impl SharedExchange {
             Output::Deliver(stream_id, batch) => {
                 state.send_event(stream_id, StreamEvent::Blocks(batch))
             }
+            Output::Progress(stream_id) => state.send_event(stream_id, StreamEvent::Progress),
         }
     }
 }
@@ -359,6 +362,11 @@ impl BlockStream {
     /// Returns the number of blocks that have arrived from sources, in any order.
     pub fn count_received_blocks(&self) -> u64 {
         self.shared.inspect_scheduler(|scheduler| scheduler.count_received_blocks(self.stream_id))
+    }
+
+    /// Returns whether no source of the next block has been reachable for a second.
+    pub fn is_unreachable(&self) -> bool {
+        self.shared.inspect_scheduler(|scheduler| scheduler.is_unreachable(self.stream_id))
     }
 
     /// Returns the next event, or `None` for a prefetch. This is cancel safe.

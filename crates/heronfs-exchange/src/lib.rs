@@ -6,6 +6,7 @@
 
 #[expect(missing_docs, reason = "exported only for the simulator")]
 mod block;
+mod block_receiver;
 mod block_set;
 mod cache;
 mod exchange;
@@ -19,10 +20,10 @@ mod subscription;
 mod tracker;
 
 pub use block::{Block, BlockId, DeliveredBlock, Origin};
+pub use block_receiver::BlockReceiver;
 pub use exchange::{BlockStream, Exchange, ExchangeConfig, Locator, StreamEvent, WorkerFactory};
 pub use scheduler::{Extent, MAX_READ_AHEAD_BLOCKS, MIN_DISK_SPEEDUP};
 pub use server::*;
-pub use source_connection::receive_block;
 pub use subscription::Bitmaps;
 pub use tracker::Admission;
 // The simulator drives the scheduler itself.

@@ -7,17 +7,16 @@ use std::pin::pin;
 use std::sync::Weak;
 use std::task::Poll;
 
-use heronfs_memory::BlockBuffer;
 use heronfs_net::{
     ConnectError, ConnectionKind, ConnectionReader, ConnectionWriter, FrameError, Network,
 };
 use heronfs_proto::control::Target;
-use heronfs_proto::hash_tree::{evaluate_proof, hash_block};
-use heronfs_proto::read::{BlockHeader, MAX_QUEUED_BLOCKS, ReaderMessage, SourceMessage};
-use heronfs_proto::{BLOCK_BYTES, BootTime, ChunkSize};
+use heronfs_proto::read::{MAX_QUEUED_BLOCKS, ReaderMessage, SourceMessage};
+use heronfs_proto::{BootTime, ChunkSize};
 use tokio::io::AsyncWriteExt;
 use tokio::sync::mpsc::UnboundedReceiver;
 
+use crate::block_receiver::BlockReceiver;
 use crate::exchange::SharedExchange;
 use crate::scheduler::{ReceivedBlock, Scheduler, SourceId};
 
@@ -108,9 +107,9 @@ impl SourceConnection {
         &self,
         mut reader: ConnectionReader,
     ) -> Result<Infallible, SourceError> {
-        let mut replies = Vec::new();
+        let (mut replies, mut receiver) = (Vec::new(), BlockReceiver::new(self.chunk_size));
         loop {
-            let mut receive = pin!(self.receive_reply(&mut reader));
+            let mut receive = pin!(self.receive_reply(&mut reader, &mut receiver));
             let result = std::future::poll_fn(|context| {
                 let poll = receive.as_mut().poll(context);
                 if !matches!(poll, Poll::Ready(Ok(_))) {
@@ -129,10 +128,14 @@ impl SourceConnection {
     async fn receive_reply(
         &self,
         reader: &mut ConnectionReader,
+        receiver: &mut BlockReceiver,
     ) -> Result<SourceReply, SourceError> {
         match reader.read_frame().await? {
             SourceMessage::Block(header) => {
-                Ok(SourceReply::Block(receive_block(reader, self.chunk_size, header).await?))
+                let on_heartbeat = || {
+                    self.update_scheduler(|it, now| it.handle_partial_block(now, self.source_id))
+                };
+                Ok(SourceReply::Block(receiver.receive_block(reader, header, on_heartbeat).await?))
             }
             SourceMessage::Denied(cause) => Err(SourceError::Denied(cause)),
             message => Ok(SourceReply::Message(message)),
@@ -154,31 +157,6 @@ impl SourceConnection {
             });
         });
     }
-}
-
-/// Reads the payload that follows `header`, and evaluates its proof.
-pub async fn receive_block(
-    reader: &mut ConnectionReader,
-    chunk_size: ChunkSize,
-    header: BlockHeader,
-) -> io::Result<ReceivedBlock> {
-    let (header_received_at, length) = (BootTime::now(), header.length as usize);
-    let data = match length {
-        BLOCK_BYTES => {
-            let mut buffer = BlockBuffer::allocate()?;
-            reader.read_payload_into(buffer.as_mut()).await?;
-            buffer.freeze()
-        }
-        1..BLOCK_BYTES => reader.read_payload(length).await?,
-        _ => {
-            let message = format!("block has {length} bytes, expected 1 to {BLOCK_BYTES}");
-            return Err(io::Error::new(io::ErrorKind::InvalidData, message));
-        }
-    };
-    let block_hash = hash_block(header.block_index.into(), &data);
-    let leaf_index = header.block_index % chunk_size.block_count();
-    let chunk_hash = evaluate_proof(block_hash, leaf_index, header.leaf_count, &header.proof);
-    Ok(ReceivedBlock { header, header_received_at, data, block_hash, chunk_hash })
 }
 
 async fn send_messages(

@@ -20,7 +20,7 @@ use tokio::io::{AsyncWriteExt, Interest};
 use tokio::net::UnixStream;
 use tokio::net::unix::{ReadHalf, WriteHalf};
 use tokio::sync::{mpsc, watch};
-use tokio::time::{Instant, timeout, timeout_at};
+use tokio::time::{Instant, timeout_at};
 
 use self::records::{receive_records, verify_records};
 use super::connector::Dial;
@@ -30,12 +30,9 @@ use crate::protocol::{MAX_BATCH_BLOCKS, Reply, Request, encode_frame, read_frame
 
 /// The cache has failed if it sends no heartbeat for this long.
 const SILENCE_TIMEOUT: Duration = Duration::from_secs(1);
-/// It has also failed if it receives no block of the stream for this share of the client's timeout.
+/// It has also failed if the stream makes no progress there for this share of the client's timeout.
 /// The peer's own credential may be revoked, for example.
 const STALL_TIMEOUT_SHARE: f64 = 0.33;
-/// A crowd's blocks arrive out of order, and a fallback discards those that wait in the peer. While
-/// they arrive, the next block may take this share, which still leaves time to fetch it directly.
-const ORDER_TIMEOUT_SHARE: f64 = 0.8;
 /// The stream becomes direct after this many connections in a row have failed without a block.
 const MAX_FAILURE_COUNT: u32 = 2;
 
@@ -224,23 +221,24 @@ impl Transfer {
         reader: &mut ReadHalf<'_>,
         position: u64,
     ) -> io::Result<(Extent, Vec<Origin>)> {
-        let [stall_timeout, order_timeout] = [STALL_TIMEOUT_SHARE, ORDER_TIMEOUT_SHARE]
-            .map(|it| self.get_timeout(self.shared.timeout.mul_f64(it)));
-        let receive_reply = async {
-            let mut deadline = Instant::now() + stall_timeout;
-            loop {
-                let frame_deadline =
-                    deadline.min(Instant::now() + self.get_timeout(SILENCE_TIMEOUT));
-                match timeout_at(frame_deadline, read_frame(reader)).await?? {
-                    Reply::Heartbeat { has_progressed: true } => {
-                        deadline = Instant::now() + stall_timeout
-                    }
-                    Reply::Heartbeat { .. } => {}
-                    reply => return io::Result::Ok(reply),
+        let stall_timeout = self.get_timeout(self.shared.timeout.mul_f64(STALL_TIMEOUT_SHARE));
+        let mut deadline = Instant::now() + stall_timeout;
+        let reply = loop {
+            let frame_deadline = deadline.min(Instant::now() + self.get_timeout(SILENCE_TIMEOUT));
+            match timeout_at(frame_deadline, read_frame(reader)).await?? {
+                Reply::Heartbeat { is_unreachable: true, .. }
+                    if !self.shared.is_warming.load(Ordering::Relaxed) =>
+                {
+                    return Err(io::Error::new(io::ErrorKind::TimedOut, "it reaches no holder"));
                 }
+                Reply::Heartbeat { has_progressed: true, .. } => {
+                    deadline = Instant::now() + stall_timeout;
+                    self.send_event(StreamEvent::Progress);
+                }
+                Reply::Heartbeat { .. } => {}
+                reply => break reply,
             }
         };
-        let reply = timeout(order_timeout, receive_reply).await??;
         let demand = self.demand.borrow();
         if let Reply::Blocks(origins) = &reply
             && origins.len() <= MAX_BATCH_BLOCKS
@@ -263,10 +261,16 @@ impl Transfer {
         let stream = self.shared.exchange.open_stream(self.block_count, is_prefetch, locator);
         let mut changes = self.demand.subscribe();
         changes.mark_changed();
+        let mut sent_count = changes.borrow().received_count;
         loop {
+            // The blocks of a stalled consumer stay in the exchange, which limits their total.
+            let is_block_due = is_prefetch || sent_count < changes.borrow().limits.send_count;
             tokio::select! {
                 _ = changes.changed() => {}
-                Some(event) = stream.receive_event() => {
+                Some(event) = stream.receive_event(), if is_block_due => {
+                    if let StreamEvent::Blocks(blocks) = &event {
+                        sent_count += blocks.len() as u64;
+                    }
                     self.send_event(event);
                     continue;
                 }

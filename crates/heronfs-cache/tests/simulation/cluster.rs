@@ -5,8 +5,8 @@ use std::path::PathBuf;
 use std::sync::Arc;
 use std::time::Duration;
 
-use heronfs_cache::{CacheConfig, CachedExchange, Host, HostCache};
-use heronfs_exchange::{BlockServer, Exchange, ExchangeConfig, Origin, StreamEvent};
+use heronfs_cache::{CacheConfig, CachedExchange, CachedStream, Host, HostCache};
+use heronfs_exchange::{BlockServer, Exchange, ExchangeConfig, Locator, Origin, StreamEvent};
 use heronfs_net::{Connection, ControlPool, Credential, Network, NewCluster, create_cluster};
 use heronfs_proto::control::Holder;
 use heronfs_proto::{
@@ -22,7 +22,7 @@ use crate::volume::{Blob, Volume, get_chunk_size};
 
 pub const CACHE_BYTES: u64 = 12 << 20;
 /// As in the product's client.
-const READ_TIMEOUT: Duration = Duration::from_secs(30);
+pub const READ_TIMEOUT: Duration = Duration::from_secs(30);
 const CONDITION_TIMEOUT: Duration = Duration::from_secs(600);
 const ZONE: &str = "reader-zone";
 
@@ -56,7 +56,7 @@ pub struct Cluster {
     pub peer: Option<Process>,
     pub is_peer_paused: bool,
     holders: Process,
-    readers: Process,
+    pub readers: Process,
     directory: TempDir,
 }
 
@@ -173,39 +173,47 @@ impl Cluster {
     }
 }
 
-/// Reads until the end, or until no block arrives for [`READ_TIMEOUT`]. Panics on a wrong byte,
-/// and if the read takes over [`CONDITION_TIMEOUT`] without the consumer's own time.
-async fn run_read(read: Read, volume: Volume) -> ReadResult {
-    let Read {
-        user, capability, blob, first_block, uses_cache, read_ahead_count, batch_time, ..
-    } = read;
-    let network = Network::new(&user).unwrap();
+/// Opens the stream of `read` in a new client, which finds holders with `locator`.
+pub fn open_stream(read: &Read, locator: Locator) -> CachedStream {
+    let network = Network::new(&read.user).unwrap();
     let exchange =
-        CachedExchange::new(create_exchange(&network), network, uses_cache, READ_TIMEOUT);
+        CachedExchange::new(create_exchange(&network), network, read.uses_cache, READ_TIMEOUT);
     if read.is_warming {
         exchange.start_warming();
     }
+    let extent = read.blob.build_extent(read.first_block, read.capability.clone());
+    let stream = exchange.open_stream(extent.blocks.len() as u64, false, locator);
+    stream.push_extent(extent);
+    stream
+}
+
+/// Reads until the end, or until there is no progress for [`READ_TIMEOUT`]. Panics on a wrong byte,
+/// and if the read takes over [`CONDITION_TIMEOUT`] without the consumer's own time.
+async fn run_read(read: Read, volume: Volume) -> ReadResult {
+    let mut stream = open_stream(&read, volume.create_locator());
+    let Read { blob, first_block, read_ahead_count, batch_time, .. } = read;
     let mut expected = blob.content[first_block as usize * BLOCK_BYTES..].chunks(BLOCK_BYTES);
-    let mut stream = exchange.open_stream(expected.len() as u64, false, volume.create_locator());
-    stream.push_extent(blob.build_extent(first_block, capability));
     let mut origins = Vec::new();
     let mut deadline = BootTime::now() + CONDITION_TIMEOUT;
     while expected.len() > 0 {
         stream.advance(origins.len() as u64, read_ahead_count);
         let receive_blocks = async {
             loop {
-                if let StreamEvent::Blocks(blocks) = stream.receive_event().await.unwrap() {
-                    return blocks;
+                match stream.receive_event().await.unwrap() {
+                    StreamEvent::Blocks(blocks) => return Some(blocks),
+                    StreamEvent::Progress => return None,
+                    StreamEvent::Denied(_) => {}
                 }
             }
         };
         let Ok(blocks) = timeout(READ_TIMEOUT, receive_blocks).await else { break };
+        assert!(BootTime::now() < deadline, "a read has waited for over {CONDITION_TIMEOUT:?}");
+        let Some(blocks) = blocks else { continue };
         for delivered in blocks {
             let (index, is_equal) = (origins.len(), expected.next() == Some(&delivered.block.data));
             assert!(is_equal, "block {index} after {first_block} of {} is wrong", blob.id);
             origins.push(delivered.origin);
         }
-        assert!(BootTime::now() < deadline, "a read has waited for over {CONDITION_TIMEOUT:?}");
         deadline += batch_time;
         sleep(batch_time).await;
     }

@@ -5,6 +5,7 @@
 
 mod cluster;
 mod cold_disk;
+mod fallback;
 mod process;
 mod volume;
 

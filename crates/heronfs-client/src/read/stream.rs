@@ -81,6 +81,7 @@ impl ReadStream {
                     }
                 }
                 Ok(Some(StreamEvent::Denied(cause))) => denial = Some(cause),
+                Ok(Some(StreamEvent::Progress)) => waited = Duration::ZERO,
                 Ok(None) | Err(_) => {
                     waited += WAIT_STEP;
                     // One holder can be wrong, as by its clock, so the index decides. A renewal

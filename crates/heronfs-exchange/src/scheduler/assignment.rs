@@ -51,6 +51,7 @@ impl Scheduler {
         if !has_capacity(self) {
             return;
         }
+        self.request_stalled_blocks(now);
         let later = self.streams.range(self.last_served_stream_id + 1..);
         let earlier = self.streams.range(..=self.last_served_stream_id);
         let mut stream_ids: Vec<_> = later.chain(earlier).map(|(&id, _)| id).collect();

@@ -54,8 +54,10 @@ pub(super) struct Segment {
     pub is_locating: bool,
     /// The lookups since the segment's latest block.
     pub lookup_count: u32,
-    /// The time of the latest lookup result, or of the start of the current read if that is later.
+    /// The time at which the holders became known.
     pub located_at: BootTime,
+    /// The time of the latest lookup result.
+    pub looked_up_at: Option<BootTime>,
     /// The latest time at which a stream contained the segment.
     pub used_at: BootTime,
     /// The time of the latest block or lookup result.
@@ -70,6 +72,7 @@ impl Segment {
             is_locating: false,
             lookup_count: 0,
             located_at: now,
+            looked_up_at: None,
             used_at: now,
             progress_at: now,
         }
@@ -77,7 +80,7 @@ impl Segment {
 }
 
 /// Blocks of one chunk that are reserved at one holder.
-#[derive(Debug)]
+#[derive(Clone, Debug, PartialEq, Eq)]
 pub(super) struct Load {
     pub source_id: SourceId,
     pub blocks: Range<u32>,

@@ -30,7 +30,6 @@ impl Scheduler {
         let link = blob.links.get_mut(&source_id).filter(|link| link.is_cache);
         let (Some(link), Some(position)) = (link, blob.subscribed_position) else { return };
         link.stored.set_words_within(words, get_subscribed_words(position));
-        link.stored.retain_words(get_subscribed_words(position));
 
         // Before a cache's first answer, the first chunks were assigned without it.
         let (is_first_answer, blob) = (!link.has_bitmap, &self.blobs[&blob_id]);

@@ -42,7 +42,7 @@ impl Scheduler {
         let mut movable = source.requests.iter().skip(UNMOVABLE_REQUEST_COUNT);
         let Some(request) = movable.rfind(|request| !request.is_superseded) else { return false };
         let block_id = request.block_id;
-        let Some(other_id) = self.choose_alternative(now, block_id, source_id) else {
+        let Some(other_id) = self.choose_alternative(now, block_id) else {
             return false;
         };
         let other_seconds = self.sources[&other_id].estimate_queue_seconds(1);

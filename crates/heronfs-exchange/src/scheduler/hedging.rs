@@ -54,18 +54,17 @@ impl Scheduler {
     /// occupy the window.
     fn hedge_requests(&mut self, now: BootTime, min_age: Duration, request_limit: usize) {
         let mut late_requests = Vec::new();
-        for (&source_id, source) in &self.sources {
+        for source in self.sources.values() {
             let late = source.requests.iter().take_while(|request| now - request.sent_at > min_age);
             let live = late.filter(|request| !request.is_superseded);
-            late_requests
-                .extend(live.map(|request| (request.sent_at, request.block_id, source_id)));
+            late_requests.extend(live.map(|request| (request.sent_at, request.block_id)));
         }
         late_requests.sort();
-        for (_, block_id, late_source_id) in late_requests {
+        for (_, block_id) in late_requests {
             if self.window_request_count >= request_limit {
                 return;
             }
-            if let Some(source_id) = self.choose_alternative(now, block_id, late_source_id) {
+            if let Some(source_id) = self.choose_alternative(now, block_id) {
                 self.repeat_request(now, source_id, block_id);
             }
         }
@@ -77,18 +76,13 @@ impl Scheduler {
         self.request_blocks(now, source_id, block_id.blob_id, block_id.index..block_id.index + 1);
     }
 
-    pub(super) fn choose_alternative(
-        &self,
-        now: BootTime,
-        block_id: BlockId,
-        late_source_id: SourceId,
-    ) -> Option<SourceId> {
+    /// Returns the cheapest source that has a block in memory, and no request for it.
+    pub(super) fn choose_alternative(&self, now: BootTime, block_id: BlockId) -> Option<SourceId> {
         let blob = self.blobs.get(&block_id.blob_id)?;
         let zone_word = self.get_zone_word(now, blob, block_id.index / u64::BITS);
         let is_in_zone = zone_word >> (block_id.index % u64::BITS) & 1 == 1;
         self.rank_sources(now, blob).into_iter().map(|(source_id, _)| source_id).find(|source_id| {
-            *source_id != late_source_id
-                && !(is_in_zone && self.sources[source_id].is_other_zone)
+            !(is_in_zone && self.sources[source_id].is_other_zone)
                 && blob.links[source_id].available.contains(block_id.index)
                 && self.sources[source_id].requests.iter().all(|other| other.block_id != block_id)
         })

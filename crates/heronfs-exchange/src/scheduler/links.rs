@@ -68,7 +68,7 @@ impl Scheduler {
         holders.shuffle(&mut self.rng);
         holders.sort_by_key(|holder| (holder.zone != self.zone, holder.held.count_zeros()));
 
-        (segment.is_locating, segment.progress_at) = (false, now);
+        (segment.is_locating, segment.progress_at, segment.looked_up_at) = (false, now, Some(now));
         segment.holders = holders.clone();
         for holder in &holders {
             if let Some(&source_id) = self.source_ids.get(&holder.contact.into()) {
@@ -130,6 +130,13 @@ impl Scheduler {
         }
     }
 
+    /// Records that part of a block has arrived from a source, which is therefore only slow.
+    pub fn handle_partial_block(&mut self, now: BootTime, source_id: SourceId) {
+        if let Some(source) = self.sources.get_mut(&source_id) {
+            source.heard_at = now;
+        }
+    }
+
     /// `is_local` says that the source is on this host while others are not.
     pub fn handle_connected(&mut self, now: BootTime, source_id: SourceId, is_local: bool) {
         if let Some(source) = self.sources.get_mut(&source_id) {
@@ -167,14 +174,22 @@ impl Scheduler {
             !is_overloaded && stream.count_needed_blocks() >= MIN_TWO_HOLDER_BLOCKS,
         );
         let fetches: Vec<_> = (stream.fetches.iter())
-            .map(|fetch| (fetch.extent.segment_id, iter_indexes(fetch.needed.iter_words()).next()))
+            .map(|it| {
+                (it.extent.segment_id, it.pushed_at, iter_indexes(it.needed.iter_words()).next())
+            })
             .collect();
         let mut previous_blob_id = None;
-        for (index, (segment_id, first_index)) in fetches.into_iter().enumerate() {
+        for (index, (segment_id, pushed_at, first_index)) in fetches.into_iter().enumerate() {
             let (blob_id, Some(first_index)) = (segment_id.blob_id, first_index) else { continue };
             let has_live_holder = self.has_live_holder(now, blob_id, first_index);
-            self.locate_segment(now, stream_id, segment_id, index == 0, has_live_holder);
-            let age = now - self.blobs[&blob_id].segments[&segment_id.index].located_at;
+            let segment = &self.blobs[&blob_id].segments[&segment_id.index];
+            // The times are those of this read, so other reads of the segment cannot postpone them.
+            let age = now - segment.located_at.max(pushed_at);
+            let stall_time = match index == 0 || segment.holders.is_empty() {
+                true => now - segment.progress_at.max(pushed_at),
+                false => Duration::ZERO,
+            };
+            self.locate_segment(stream_id, segment_id, stall_time, has_live_holder);
             let holder_count = match (is_long, has_live_holder && age >= dial_delay) {
                 (true, _) => usize::MAX,
                 (false, true) => {
@@ -204,27 +219,31 @@ impl Scheduler {
         })
     }
 
-    /// Starts a lookup if the segment has no known holder, or blocks the stream without progress.
+    /// Starts the first lookup of a segment, or another once it has blocked the stream for long.
     fn locate_segment(
         &mut self,
-        now: BootTime,
         stream_id: StreamId,
         id: SegmentId,
-        is_first: bool,
+        stall_time: Duration,
         has_live_holder: bool,
     ) {
         let min_delay = self.hedge_delay * 2 * u32::from(!self.streams[&stream_id].is_long);
-        let blob = self.blobs.get_mut(&id.blob_id).expect("a fetch keeps its blob");
-        let segment = blob.segments.get_mut(&id.index).expect("a fetch keeps its segment");
+        let segment = &self.blobs[&id.blob_id].segments[&id.index];
         let is_retry = segment.lookup_count > 0 || !segment.holders.is_empty();
         let doublings = segment.lookup_count.saturating_sub(1).min(MAX_LOOKUP_RETRY_DOUBLINGS);
         let retry_delay = LOOKUP_RETRY_DELAY * (1 << doublings) + self.window.typical_latency() * 2;
         let retry_delay = retry_delay.max(min_delay)
             + BUSY_HOLDER_DELAY * (u32::from(has_live_holder) << doublings);
-        let may_retry =
-            (is_first || segment.holders.is_empty()) && now - segment.progress_at > retry_delay;
-        if !segment.is_locating && (!is_retry || may_retry) {
-            segment.is_locating = true;
+        if !is_retry || stall_time > retry_delay {
+            self.start_lookup(stream_id, id, is_retry);
+        }
+    }
+
+    /// Starts a lookup of the segment `id`, unless one is running.
+    pub(super) fn start_lookup(&mut self, stream_id: StreamId, id: SegmentId, is_retry: bool) {
+        let blob = self.blobs.get_mut(&id.blob_id).expect("a fetch keeps its blob");
+        let segment = blob.segments.get_mut(&id.index).expect("a fetch keeps its segment");
+        if !std::mem::replace(&mut segment.is_locating, true) {
             segment.lookup_count += 1;
             self.outputs.push_back(Output::Locate { stream_id, segment_id: id, is_retry });
         }
@@ -328,6 +347,7 @@ impl Scheduler {
         for (source_id, link) in &mut blob.links {
             if link.is_joined && !self.sources[source_id].is_holder() {
                 link.available.retain_words(get_subscribed_words(position));
+                link.stored.retain_words(get_subscribed_words(position));
                 reader_ids.push(*source_id);
             }
         }

@@ -63,7 +63,10 @@ impl Scheduler {
             let mut start = 0;
             while let Some((blob_id, blocks)) = self.find_next_load(stream_id, fetch_index, start) {
                 let blob = &self.blobs[&blob_id];
-                start = blocks.end;
+                // A chunk that is skipped takes the smaller ones of its word with it. Otherwise each
+                // message would cost a choice for each of up to 1,024 chunks.
+                let is_small = self.chunk_size.block_count() < u64::BITS;
+                start = if is_small { blocks.end.next_multiple_of(u64::BITS) } else { blocks.end };
                 let Some((mut source_id, _)) = self.choose_holder(now, blob, &blocks) else {
                     continue;
                 };
@@ -79,6 +82,7 @@ impl Scheduler {
                 let is_shared = self.is_shared(blob, &blocks, MIN_SHARING_READERS);
                 let can_load = self.can_load_now(blob, source_id, &blocks);
                 if can_load && (!is_shared || self.is_holder_idle(source_id)) {
+                    start = blocks.end;
                     self.start_load(now, source_id, blob_id, blocks);
                 } else if !is_shared {
                     break;
@@ -170,6 +174,8 @@ impl Scheduler {
         blob: &Blob,
         blocks: &Range<u32>,
     ) -> Option<(SourceId, f64)> {
+        #[cfg(test)]
+        super::tests::stalls::CHOICE_COUNT.with(|count| count.update(|count| count + 1));
         let block_seconds = self.window.get_block_seconds();
         let max_zone_seconds = self.estimate_slack_seconds(blob, blocks) * ZONE_SLACK_FRACTION;
         let candidates = blob.links.iter().filter_map(|(&source_id, link)| {
@@ -283,7 +289,7 @@ impl Scheduler {
         self.send_message(id, blob_id, ReaderMessage::Load(request));
     }
 
-    /// Ends the loads that no stream needs, and gives a second holder to those that are late.
+    /// Ends the loads that are stranded or that no stream needs, and gives a second holder to those that are late.
     pub(super) fn maintain_loads(&mut self, now: BootTime) {
         for blob_id in Vec::from_iter(self.loading_blob_ids.iter().copied()) {
             let Some(blob) = self.blobs.get_mut(&blob_id).filter(|it| !it.loads.is_empty()) else {
@@ -297,7 +303,10 @@ impl Scheduler {
                 let unreceived = fetches.iter().map(|fetch| fetch.get_unreceived_word(index));
                 blob.assigned.set_word(index, word & unreceived.fold(0, |all, word| all | word));
             }
-            self.end_loads(blob_id, |blob, load| blob.assigned.count_range(&load.blocks) == 0);
+            let stranded = self.list_stranded_loads(now, &self.blobs[&blob_id]);
+            self.end_loads(blob_id, |blob, load| {
+                blob.assigned.count_range(&load.blocks) == 0 || stranded.contains(load)
+            });
             self.hedge_blob_loads(now, blob_id);
         }
     }
@@ -335,6 +344,7 @@ impl Scheduler {
             BufferState::Refused | BufferState::Absent => {
                 if state == BufferState::Absent {
                     link.stored.set_range(blocks.clone(), false);
+                    self.record_block_failure(blob_id, &blocks);
                 } else if let Some(source) = self.sources.get_mut(&source_id) {
                     source.refuses_loads_until = now + REFUSAL_DELAY;
                 }

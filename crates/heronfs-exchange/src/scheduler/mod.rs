@@ -13,6 +13,7 @@ mod rate_floor;
 mod read_ahead;
 mod replies;
 mod source;
+mod stalls;
 mod stream;
 mod striping;
 #[cfg(test)]
@@ -39,7 +40,7 @@ pub use self::stream::Extent;
 use self::stream::Stream;
 pub use self::stream::StreamId;
 use self::window::Window;
-use crate::block::DeliveredBlock;
+use crate::block::{BlockId, DeliveredBlock};
 use crate::cache::BlockCache;
 
 /// A stream of this many blocks (4 MiB) joins the reader swarm and uses every holder at once.
@@ -67,6 +68,8 @@ pub enum Output {
     },
     /// The next verified blocks of a stream.
     Deliver(StreamId, Vec<DeliveredBlock>),
+    /// The next block of a stream is late only because it queues behind blocks that have arrived.
+    Progress(StreamId),
 }
 
 #[derive(Debug)]
@@ -98,6 +101,13 @@ pub struct Scheduler {
     /// The pending requests that are not overdue.
     window_request_count: usize,
     last_served_stream_id: StreamId,
+    /// The streams whose next block precedes all others, the longest wait first.
+    stalled_ids: VecDeque<(StreamId, BlockId)>,
+    stalls_checked_at: BootTime,
+    /// The time of the latest verified block.
+    verified_at: BootTime,
+    /// The blobs whose buffers have changed since the last assignment, and when the last did.
+    changed_buffers: (BTreeSet<BlobId>, BootTime),
     next_id: u64,
     ticked_at: BootTime,
     expired_at: BootTime,
@@ -126,6 +136,10 @@ impl Scheduler {
             window: Window::new(),
             window_request_count: 0,
             last_served_stream_id: 0,
+            stalled_ids: VecDeque::new(),
+            stalls_checked_at: BootTime::ZERO,
+            verified_at: BootTime::ZERO,
+            changed_buffers: Default::default(),
             next_id: 0,
             ticked_at: BootTime::ZERO,
             expired_at: BootTime::ZERO,
@@ -212,9 +226,9 @@ impl Scheduler {
         blob.stream_ids.insert(stream_id);
         blob.block_count = extent.blob_length.div_ceil(BLOCK_BYTES as u64) as u32;
         let segment = blob.segments.entry(segment_id.index).or_insert_with(|| Segment::new(now));
-        (segment.used_at, segment.located_at, segment.progress_at) = (now, now, now);
+        segment.used_at = now;
         let capability = extent.capability.clone();
-        stream.push_extent(extent, self.chunk_size);
+        stream.push_extent(now, extent, self.chunk_size);
         self.update_capability(segment_id.blob_id, capability);
         self.refresh_stream(now, stream_id);
     }
@@ -262,6 +276,7 @@ impl Scheduler {
         }
         self.maintain_loads(now);
         self.assign_loads(now);
+        self.check_stalls(now);
         self.hedge_stalled_requests(now);
         self.assign_requests(now);
     }
@@ -277,6 +292,12 @@ impl Scheduler {
 
     /// Returns the next action. Call it until `None` after every input.
     pub fn poll_output(&mut self) -> Option<Output> {
+        // A holder announces the buffers of all its readers, so a batch of them has one assignment.
+        let (blob_ids, changed_at) = std::mem::take(&mut self.changed_buffers);
+        if !blob_ids.is_empty() {
+            blob_ids.into_iter().for_each(|blob_id| self.assign_blob_loads(changed_at, blob_id));
+            self.assign_requests(changed_at);
+        }
         self.outputs.pop_front()
     }
 

@@ -54,13 +54,9 @@ impl Scheduler {
             SourceMessage::SlotGranted(blob_id) => self.handle_slot(source_id, blob_id),
             // A sharing reader can be any user's process, and could grow `Link::buffered` without bound.
             SourceMessage::Buffer { blob_id, blocks, state } if source.is_holder() => {
-                let is_requested = (self.blobs.get(&blob_id))
-                    .is_none_or(|blob| blocks.clone().all(|index| blob.requested.contains(index)));
                 self.handle_buffer(now, source_id, blob_id, blocks, state);
-                self.assign_blob_loads(now, blob_id);
-                if !is_requested {
-                    self.assign_requests(now);
-                }
+                self.changed_buffers.0.insert(blob_id);
+                self.changed_buffers.1 = now;
             }
             SourceMessage::Status(status) => {
                 let is_first = source.status.replace(status).is_none();
@@ -214,11 +210,12 @@ impl Scheduler {
         if let Some(segment) = blob.segments.get_mut(&segment_index) {
             (segment.progress_at, segment.lookup_count) = (now, 0);
         }
-        let source = &self.sources[&source_id];
+        let source = self.sources.get_mut(&source_id).expect("the source had the request");
+        (source.verified_at, self.verified_at) = (now, now);
         let create_origin = if source.is_holder() { Origin::Holder } else { Origin::Reader };
         let delivered = DeliveredBlock { block, origin: create_origin(source.target.address) };
         for (&stream_id, stream) in &mut self.streams {
-            stream.accept_block(block_id, &delivered);
+            stream.accept_block(now, block_id, &delivered);
             while let Some(batch) = stream.poll_batch(now, self.shares.get_batch_length()) {
                 self.outputs.push_back(Output::Deliver(stream_id, batch));
             }
@@ -247,6 +244,7 @@ impl Scheduler {
             link.available.remove(block_id.index);
             link.stored.remove(block_id.index);
         }
+        self.record_block_failure(block_id.blob_id, &(block_id.index..block_id.index + 1));
         self.end_loads(block_id.blob_id, |_, load| {
             load.source_id == source_id && load.blocks.contains(&block_id.index)
         });

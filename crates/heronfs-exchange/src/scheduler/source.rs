@@ -58,6 +58,8 @@ pub(super) struct Source {
     pub requests: VecDeque<PendingRequest>,
     /// The time of the latest block, or of the start or end of connecting.
     pub active_at: BootTime,
+    /// The time of its latest verified block.
+    pub verified_at: BootTime,
     pub busy_until: BootTime,
     latency_seconds: f64,
     /// The average time that it takes for a block while it has requests.
@@ -82,6 +84,7 @@ impl Source {
             heard_at: now,
             requests: VecDeque::new(),
             active_at: now,
+            verified_at: BootTime::ZERO,
             busy_until: BootTime::ZERO,
             latency_seconds: 0.0,
             block_seconds: 0.0,

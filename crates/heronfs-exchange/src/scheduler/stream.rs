@@ -10,6 +10,7 @@ use serde::{Deserialize, Serialize};
 use super::Scheduler;
 use super::blob::Blob;
 use super::read_ahead::MIN_READ_AHEAD_BLOCKS;
+use super::stalls::AwaitedBlock;
 use crate::block::{BlockId, DeliveredBlock, Origin};
 use crate::block_set::{BlockSet, get_range_word, iter_indexes};
 use crate::cache::BlockCache;
@@ -40,6 +41,8 @@ pub struct Extent {
 #[derive(Debug)]
 pub(super) struct Fetch {
     pub extent: Extent,
+    /// When the extent was last pushed or extended.
+    pub pushed_at: BootTime,
     /// The next block to deliver.
     pub cursor: u32,
     /// The end of the blocks that the read-ahead admits.
@@ -124,6 +127,9 @@ pub(super) struct Stream {
     admitted_count: u64,
     /// The blocks that have arrived from sources, in any order.
     pub received_count: u64,
+    /// The time of the latest of them.
+    pub received_at: BootTime,
+    pub awaited: Option<AwaitedBlock>,
     /// The blocks that are next in order and wait for their batch to fill.
     batch: Vec<DeliveredBlock>,
     delivered_at: Option<BootTime>,
@@ -135,18 +141,25 @@ impl Stream {
     }
 
     /// An extent that continues the last one, at a chunk boundary in its segment, is merged into it.
-    pub fn push_extent(&mut self, extent: Extent, chunk_size: ChunkSize) {
+    pub fn push_extent(&mut self, now: BootTime, extent: Extent, chunk_size: ChunkSize) {
         let start = extent.blocks.start;
-        if let Some(Fetch { extent: last, .. }) = self.fetches.back_mut()
+        if let Some(Fetch { extent: last, pushed_at, .. }) = self.fetches.back_mut()
             && (last.segment_id, last.blob_length) == (extent.segment_id, extent.blob_length)
             && last.blocks.end == start
             && start.is_multiple_of(chunk_size.block_count())
         {
-            last.blocks.end = extent.blocks.end;
+            (last.blocks.end, *pushed_at) = (extent.blocks.end, now);
             return last.chunk_hashes.extend(extent.chunk_hashes);
         }
         let (needed, ready) = Default::default();
-        self.fetches.push_back(Fetch { extent, cursor: start, limit: start, needed, ready });
+        self.fetches.push_back(Fetch {
+            extent,
+            pushed_at: now,
+            cursor: start,
+            limit: start,
+            needed,
+            ready,
+        });
     }
 
     /// Lets the stream fetch up to `read_ahead_count` blocks ahead, and at most `share`.
@@ -186,6 +199,20 @@ impl Stream {
 
     pub fn iter_fetches(&self, blob_id: BlobId) -> impl Iterator<Item = &Fetch> {
         self.fetches.iter().filter(move |fetch| fetch.extent.segment_id.blob_id == blob_id)
+    }
+
+    pub fn find_first_needed_block(&self) -> Option<BlockId> {
+        self.fetches.iter().find_map(|fetch| {
+            let index = iter_indexes(fetch.needed.iter_words()).next()?;
+            Some(BlockId { blob_id: fetch.extent.segment_id.blob_id, index })
+        })
+    }
+
+    /// Returns the span of the needed blocks in the first chunk that has any; empty without one.
+    pub fn find_first_needed_range(&self, chunk_size: ChunkSize) -> Range<u32> {
+        let find_blocks =
+            |it: &Fetch| it.find_unassigned_blocks(&BlockSet::default(), 0, chunk_size);
+        self.fetches.iter().find_map(find_blocks).unwrap_or_default()
     }
 
     /// Returns the number of admitted blocks that have not arrived.
@@ -272,12 +299,12 @@ impl Stream {
     }
 
     /// Stores a verified block wherever it is needed.
-    pub fn accept_block(&mut self, block_id: BlockId, delivered: &DeliveredBlock) {
+    pub fn accept_block(&mut self, now: BootTime, block_id: BlockId, delivered: &DeliveredBlock) {
         for fetch in &mut self.fetches {
             if fetch.contains_block(block_id) && fetch.needed.contains(block_id.index) {
                 fetch.needed.remove(block_id.index);
                 fetch.ready.insert(block_id.index, delivered.clone());
-                self.received_count += 1;
+                (self.received_count, self.received_at) = (self.received_count + 1, now);
             }
         }
     }

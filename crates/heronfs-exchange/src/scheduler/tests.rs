@@ -1,6 +1,7 @@
 //! Scenario tests of the scheduler in virtual time, against holders that follow a script.
 
 mod loads;
+pub(super) mod stalls;
 
 use std::net::SocketAddr;
 
@@ -156,7 +157,7 @@ impl Scenario {
             Output::Deliver(_, batch) => {
                 self.output.extend(batch.iter().flat_map(|each| &each.block.data))
             }
-            Output::Send(..) | Output::Disconnect(_) => {}
+            Output::Send(..) | Output::Disconnect(_) | Output::Progress(_) => {}
         }
     }
 

@@ -6,7 +6,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
-use heronfs_exchange::{DiskClass, ReceivedBlock, receive_block};
+use heronfs_exchange::{BlockReceiver, DiskClass, ReceivedBlock};
 use heronfs_net::{ConnectionKind, ConnectionReader, ConnectionWriter, FrameError};
 use heronfs_proto::read::{
     BufferState, HEARTBEAT_INTERVAL, LoadRequest, MissingCause, ReaderMessage, SourceMessage,
@@ -228,7 +228,7 @@ impl Pull {
             Ok(())
         };
         let receive_blocks = async {
-            let chunk_size = self.plane.disk.store().chunk_size();
+            let mut receiver = BlockReceiver::new(self.plane.disk.store().chunk_size());
             for leaf in leaves.clone() {
                 drop(requested_end.wait_for(|&end| leaf < end).await);
                 let requested_at = BootTime::now();
@@ -248,7 +248,7 @@ impl Pull {
                     }
                 };
                 let is_expected = header.block_index == first_index + leaf;
-                let block = timeout(SOURCE_TIMEOUT, receive_block(reader, chunk_size, header));
+                let block = timeout(SOURCE_TIMEOUT, receiver.receive_block(reader, header, || ()));
                 if !(is_expected && self.prefix.push_block(block.await??)) {
                     return Err(PullError::Corrupt);
                 }

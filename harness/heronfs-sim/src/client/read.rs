@@ -87,6 +87,7 @@ impl Reader<'_> {
                     Lookup::with_answer_count(io.now(), &io.router, subject, io.timeout, count);
                 self.lookups.push((segment_id, lookup));
             }
+            Output::Progress(_) => self.progress_at = io.now(),
             Output::Deliver(_, blocks) => {
                 self.progress_at = io.now();
                 for delivered in blocks {

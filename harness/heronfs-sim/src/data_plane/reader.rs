@@ -136,6 +136,7 @@ impl DataPlane {
                 let index = reader.connections[&source_id];
                 self.close_connection(index);
             }
+            Output::Progress(_) => {}
             Output::Deliver(stream_id, batch) => {
                 for (delivered, index) in batch.iter().zip(reader.consumed_count as u32..) {
                     check_delivered_block(&delivered.block.data, Some(index));

@@ -10,6 +10,7 @@ mod planning;
 use std::collections::VecDeque;
 use std::convert::Infallible;
 use std::io::{self, IoSlice};
+use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
 
 use heronfs_exchange::{
@@ -80,6 +81,8 @@ struct Stream<'a> {
     /// In bytes per second; 0 if unknown.
     link_capacity: u64,
     fetch: BlockStream,
+    /// Whether `fetch` has reported progress since the last heartbeat.
+    has_progressed: AtomicBool,
     state: watch::Sender<State>,
 }
 
@@ -103,6 +106,7 @@ pub(super) async fn serve_stream(
         is_warming,
         link_capacity,
         fetch,
+        has_progressed: AtomicBool::new(false),
         state: Default::default(),
     };
     let result = tokio::select! {
@@ -191,6 +195,10 @@ impl Stream<'_> {
                 StreamEvent::Blocks(blocks) => blocks,
                 // Other sources may deliver, and otherwise the client times out.
                 StreamEvent::Denied(_) => continue,
+                StreamEvent::Progress => {
+                    self.has_progressed.store(true, Ordering::Relaxed);
+                    continue;
+                }
             };
             self.record_download();
             let identified_blocks: Vec<_> = self.update_state(|state| {
@@ -233,10 +241,11 @@ impl Stream<'_> {
                 return Err(io::ErrorKind::TimedOut.into());
             }
         }
-        while let Err(has_progressed) = self.wait_with_timeout(HEARTBEAT_INTERVAL, &is_ready).await
-        {
-            timeout(IDLE_TIMEOUT, write_frame(writer, &Reply::Heartbeat { has_progressed }))
-                .await??;
+        while self.wait_with_timeout(HEARTBEAT_INTERVAL, &is_ready).await.is_err() {
+            let has_progressed = self.has_progressed.swap(false, Ordering::Relaxed);
+            let heartbeat =
+                Reply::Heartbeat { has_progressed, is_unreachable: self.fetch.is_unreachable() };
+            timeout(IDLE_TIMEOUT, write_frame(writer, &heartbeat)).await??;
         }
         Ok(())
     }

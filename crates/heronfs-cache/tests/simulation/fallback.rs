@@ -1,0 +1,59 @@
+//! When a client leaves the cache, and what it holds afterwards.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use futures::FutureExt;
+use heronfs_exchange::{Locator, MAX_READ_AHEAD_BLOCKS, StreamEvent};
+use heronfs_proto::BootTime;
+use tokio::time::{sleep, timeout};
+
+use crate::cluster::{READ_TIMEOUT, ReadResult, open_stream};
+use crate::start_with_long_file;
+
+#[test]
+fn paused_stream_takes_only_its_window_after_a_fallback() {
+    let (mut scenario, blob) = start_with_long_file(Duration::ZERO);
+    let (read, volume) = (scenario.describe_whole_read(blob), scenario.cluster.volume.clone());
+    scenario.cluster.is_peer_paused = true;
+    let handle = scenario.cluster.readers.runtime.spawn(async move {
+        let mut stream = open_stream(&read, heronfs_cache::Host::create_locator(&volume));
+        stream.advance(0, MAX_READ_AHEAD_BLOCKS);
+        sleep(Duration::from_secs(10)).await;
+        let mut origins = Vec::new();
+        while let Some(event) = stream.receive_event().now_or_never() {
+            if let Some(StreamEvent::Blocks(blocks)) = event {
+                origins.extend(blocks.iter().map(|delivered| delivered.origin));
+            }
+        }
+        ReadResult { origins, is_complete: false }
+    });
+    // The window has 128 of the 176 blocks, and its last batch can exceed it.
+    let block_count = scenario.cluster.finish_read(handle).origins.len();
+    assert!((128..144).contains(&block_count), "the stream has taken {block_count} blocks");
+}
+
+#[test]
+fn client_leaves_a_peer_that_reaches_no_holder() {
+    let (mut scenario, blob) = start_with_long_file(Duration::ZERO);
+    let holders = std::mem::take(&mut scenario.cluster.volume.0.lock().holders);
+    let locator: Locator = Arc::new(move |_, _| std::future::ready(holders.clone()).boxed());
+    let read = scenario.describe_whole_read(blob);
+    let handle = scenario.cluster.readers.runtime.spawn(async move {
+        let mut stream = open_stream(&read, locator);
+        stream.advance(0, MAX_READ_AHEAD_BLOCKS);
+        let event = timeout(Duration::from_secs(3), stream.receive_event()).await;
+        let is_complete = matches!(event, Ok(Some(StreamEvent::Blocks(_))));
+        ReadResult { origins: Vec::new(), is_complete }
+    });
+    assert!(scenario.cluster.finish_read(handle).is_complete, "no block has arrived in 3 s");
+}
+
+#[test]
+fn read_through_the_cache_outlasts_its_timeout_while_later_blocks_arrive() {
+    let (mut scenario, blob) = start_with_long_file(Duration::from_millis(700));
+    scenario.cluster.volume.0.lock().first_chunk_at = BootTime::now() + READ_TIMEOUT * 3 / 2;
+    let handle = scenario.cluster.start_read(scenario.describe_whole_read(blob.clone()));
+    assert!(scenario.cluster.finish_read(handle).is_complete);
+    assert!(scenario.is_read_from_cache(&blob));
+}
