@@ -9,7 +9,7 @@ use heronfs_net::{CallDriver, ControlPool, Credential, Network};
 use heronfs_proto::codec::encode;
 use heronfs_proto::control::{Answer, CallError, Request, Response, Subject, Target};
 use heronfs_proto::index::{
-    IndexRequest, LockId, Mutation, Outcome, Query, Reply, check_request_size,
+    IndexError, IndexRequest, LockId, Mutation, Outcome, Query, Reply, check_request_size,
 };
 use heronfs_proto::{BootTime, ClusterParameters, SegmentId};
 use heronfs_routing::{Group, IndexCall, Lookup, Router, RoutingError};
@@ -17,10 +17,11 @@ use tokio::runtime::Handle;
 use tokio_util::task::{AbortOnDropHandle, TaskTracker};
 
 use crate::error::expect_reply;
-use crate::lock::LockSessions;
+use crate::lock::{LockSessions, VolumeFences};
 use crate::progress::Progress;
 use crate::read::RenewalBatches;
 use crate::sequence::{MutateCall, SegmentCopies};
+use crate::unsettled_requests::UnsettledRequests;
 use crate::write::WriteState;
 use crate::{ClientConfig, Error, ProgressSnapshot, Result, SeedResolver};
 
@@ -44,6 +45,8 @@ struct SharedState {
     exchange: CachedExchange,
     renewal_batches: RenewalBatches,
     lock_sessions: LockSessions,
+    volume_fences: VolumeFences,
+    unsettled_requests: UnsettledRequests,
     write_state: WriteState,
     runtime: Handle,
     cleanup_tasks: TaskTracker,
@@ -95,6 +98,8 @@ impl Client {
             pool,
             renewal_batches: RenewalBatches::default(),
             lock_sessions: LockSessions::default(),
+            volume_fences: VolumeFences::default(),
+            unsettled_requests: UnsettledRequests::default(),
             write_state: WriteState::new(network),
             runtime: Handle::current(),
             cleanup_tasks: TaskTracker::new(),
@@ -209,22 +214,52 @@ impl Client {
     pub(crate) async fn run_mutations(
         &self,
         group: Group,
+        mutations: Vec<Mutation>,
+        copies: BTreeMap<SegmentId, SegmentCopies>,
+    ) -> Result<Vec<Result<Outcome>>> {
+        let Some(fence_locks) = self.find_fence_locks(&group, &mutations) else {
+            return self.send_mutations(&group, None, mutations, copies).await;
+        };
+        loop {
+            let lock_id = Box::pin(fence_locks.validate()).await?;
+            let results = self
+                .send_mutations(&group, Some(lock_id), mutations.clone(), copies.clone())
+                .await?;
+            let has_expired = matches!(results[..], [Err(Error::Index(IndexError::LockLost)), ..]);
+            if !has_expired || Box::pin(fence_locks.validate()).await? == lock_id {
+                return Ok(results);
+            }
+        }
+    }
+
+    /// Sends `mutations` in one request, which requires `fence_lock` and `self.required_lock`.
+    pub(crate) async fn send_mutations(
+        &self,
+        group: &Group,
+        fence_lock: Option<LockId>,
         mut mutations: Vec<Mutation>,
         copies: BTreeMap<SegmentId, SegmentCopies>,
     ) -> Result<Vec<Result<Outcome>>> {
-        if let Some(lock_id) = self.required_lock {
-            mutations.insert(0, Mutation::RequireLock(lock_id));
-        }
+        let lock_ids = Vec::from_iter(fence_lock.into_iter().chain(self.required_lock));
+        mutations.splice(..0, lock_ids.iter().copied().map(Mutation::RequireLock));
         // A peer closes the connection on a far larger request, which would be retried in vain.
         check_request_size(mutations.len(), encode(&mutations).len())?;
+        self.settle_requests(group.clone()).await?;
         let (now, mutation_count, nonce) = (BootTime::now(), mutations.len(), rand::random());
-        let call =
-            MutateCall::new(now, self.router(), group, mutations, copies, nonce, self.timeout);
-        let results = self.create_call_driver().run_procedure(call).await?;
+        let call = MutateCall::new(
+            now,
+            self.router(),
+            group.clone(),
+            mutations,
+            copies,
+            nonce,
+            self.timeout,
+        );
+        let results = self.run_tracked_call(group, call).await?;
         if results.len() != mutation_count {
             return Err(Error::from_unexpected_reply(results));
         }
-        let results = results.into_iter().skip(self.required_lock.is_some().into());
+        let results = results.into_iter().skip(lock_ids.len());
         Ok(results.map(|result| result.map_err(Error::from)).collect())
     }
 
@@ -264,6 +299,14 @@ impl Client {
 
     pub(crate) fn lock_sessions(&self) -> &LockSessions {
         &self.shared.lock_sessions
+    }
+
+    pub(crate) fn volume_fences(&self) -> &VolumeFences {
+        &self.shared.volume_fences
+    }
+
+    pub(crate) fn unsettled_requests(&self) -> &UnsettledRequests {
+        &self.shared.unsettled_requests
     }
 
     pub(crate) fn write_state(&self) -> &WriteState {

@@ -51,7 +51,8 @@
 //! it, and [`RemotePath::join`] names its children. Every method accepts such paths.
 //!
 //! Every operation retries until [`ClientConfig::timeout`] passes without progress. Dropping the
-//! future of a write cancels it, but a commit that was already sent may still be applied.
+//! future of a write cancels it, but a commit that was already sent may still be applied. It is never
+//! applied after a later mutation of the same client in its volume.
 
 mod admin;
 mod client;
@@ -63,6 +64,7 @@ mod progress;
 mod read;
 mod seeds;
 pub mod sequence;
+mod unsettled_requests;
 mod write;
 
 pub use admin::{
@@ -79,7 +81,7 @@ pub use heronfs_proto::index::{
 };
 pub use heronfs_proto::path::{Name, RemotePath};
 pub use heronfs_routing::Group;
-pub use lock::NodeLock;
+pub use lock::{NodeLock, VolumeFence};
 pub use namespace::WriteOptions;
 pub use progress::ProgressSnapshot;
 pub use read::{File, LEASE_DURATION, Lease, OpenOptions, PrivateCache, ReadStream};

@@ -56,6 +56,32 @@ pub trait Procedure {
     fn poll_output(&mut self) -> Option<Output<Self::Outcome>>;
 }
 
+/// Lets a caller inspect a procedure after its driver has stopped.
+impl<P: Procedure> Procedure for &mut P {
+    type Outcome = P::Outcome;
+
+    fn handle_response(
+        &mut self,
+        now: BootTime,
+        call_id: CallId,
+        result: Result<Response, CallError>,
+    ) {
+        (**self).handle_response(now, call_id, result);
+    }
+
+    fn handle_timeout(&mut self, now: BootTime) {
+        (**self).handle_timeout(now);
+    }
+
+    fn poll_timeout(&self) -> Option<BootTime> {
+        (**self).poll_timeout()
+    }
+
+    fn poll_output(&mut self) -> Option<Output<Self::Outcome>> {
+        (**self).poll_output()
+    }
+}
+
 /// A lookup or an index call ended without an answer.
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
 pub enum RoutingError {

@@ -1,9 +1,12 @@
 //! Advisory locks between clients.
 
+mod fence;
 mod session;
 
 use std::sync::Arc;
 
+pub use fence::VolumeFence;
+pub(crate) use fence::VolumeFences;
 use heronfs_proto::index::{
     IndexError, LockId, LockMode, LockSessionId, Mutation, NodeId, Query, Reply, VersionId,
 };

@@ -1,6 +1,6 @@
 //! The session that owns a client's locks in one volume, and its lease.
 
-use std::collections::HashMap;
+use std::collections::{BTreeMap, HashMap};
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
 use std::sync::{Arc, Weak};
 
@@ -39,6 +39,13 @@ impl Client {
         }
     }
 
+    /// Like [`Self::mutate`], without the fences, whose locks this restores and releases.
+    async fn mutate_locks(&self, volume: &Name, mutation: Mutation) -> Result<Outcome> {
+        let mut results =
+            self.send_mutations(&volume.into(), None, vec![mutation], BTreeMap::new()).await?;
+        expect_reply!(results.pop(), Some(result) => result)?
+    }
+
     pub(super) async fn get_lock_session(&self, volume: &Name) -> Result<Arc<LockSession>> {
         let find_session = |sessions: &HashMap<Name, Weak<LockSession>>| {
             sessions.get(volume)?.upgrade().filter(|session| !session.is_lost())
@@ -47,7 +54,7 @@ impl Client {
             return Ok(session);
         }
         let requested_at = BootTime::now();
-        let outcome = self.mutate(volume, Mutation::OpenLockSession).await?;
+        let outcome = self.mutate_locks(volume, Mutation::OpenLockSession).await?;
         let mut sessions = self.lock_sessions().0.lock();
         // If a concurrent call was faster, the new session expires unused.
         if let Some(session) = find_session(&sessions) {
@@ -104,7 +111,7 @@ impl LockSession {
         build_mutation: impl FnOnce(u64) -> Mutation,
     ) -> Result<Option<VersionId>> {
         let mutation = build_mutation(self.next_sequence.fetch_add(1, Ordering::Relaxed));
-        let call = self.client.mutate(&self.volume, mutation);
+        let call = self.client.mutate_locks(&self.volume, mutation);
         expect_reply!(self.run_renewing_call(call).await?, Outcome::LockSet(version) => version)
     }
 

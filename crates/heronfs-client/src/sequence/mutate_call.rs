@@ -49,6 +49,7 @@ pub struct MutateCall {
     preparation_deadline: BootTime,
     calls: CallSet<Result<MutationResults>>,
     phase: Phase,
+    unsettled_request_id: Option<RequestId>,
 }
 
 impl MutateCall {
@@ -73,6 +74,7 @@ impl MutateCall {
             preparation_deadline: now + timeout,
             calls: CallSet::new(router),
             phase: Phase::Finished,
+            unsettled_request_id: None,
         };
         call.phase = match router.get_sequence(now, call.group.ring_key(), MAX_PROBE_AGE) {
             Some(_) => call.start_confirmation(now),
@@ -80,6 +82,11 @@ impl MutateCall {
         };
         call.run_due_work(now);
         call
+    }
+
+    /// Returns the ID of the request if it was sent and its outcome is not known.
+    pub fn get_unsettled_request_id(&self) -> Option<RequestId> {
+        self.unsettled_request_id
     }
 
     fn start_index_call(
@@ -107,8 +114,9 @@ impl MutateCall {
     /// Returns whether this is an edit that shares chunks. Missing copies of those may never
     /// return, because the base can be discarded meanwhile, so its writer does not wait for them.
     fn has_base(&self) -> bool {
-        let ([Mutation::RequireLock(_), changes @ ..] | changes) = &self.mutations[..];
-        matches!(changes, [Mutation::Splice { base: Some(_), .. }])
+        let lock_count =
+            self.mutations.iter().take_while(|it| matches!(it, Mutation::RequireLock(_))).count();
+        matches!(self.mutations[lock_count..], [Mutation::Splice { base: Some(_), .. }])
     }
 
     fn start_mutation(&mut self, now: BootTime) -> Phase {
@@ -117,6 +125,7 @@ impl MutateCall {
             return self.start_probe(now);
         };
         let request_id = RequestId { sequence, nonce: self.nonce };
+        self.unsettled_request_id = Some(request_id);
         let mutations = std::mem::take(&mut self.mutations);
         let timeout = self.timeout - self.timeout / ABORT_TIMEOUT_DIVISOR;
         let request = IndexRequest::Mutate { request_id, mutations };
@@ -165,6 +174,7 @@ impl MutateCall {
             },
             Phase::Finished => return None,
         };
+        self.unsettled_request_id.take_if(|_| !matches!(outcome, Err(Error::OutcomeUnknown(_))));
         self.calls.finish(outcome);
         Some(Phase::Finished)
     }
