@@ -4,7 +4,7 @@ import errno
 import os
 import stat
 from concurrent.futures import ThreadPoolExecutor
-from contextlib import ExitStack
+from contextlib import ExitStack, nullcontext
 from functools import partial
 from pathlib import Path
 
@@ -78,7 +78,9 @@ def test_replacement_in_progress_does_not_hide_a_newer_version(directory, exists
         file.write(content)
         directory.write_remote("file", b"remote")
         assert (directory / "file").read_bytes() == b"remote"
-        os.fsync(file.fileno())
+        # The newer version may be an edit, in which the truncated bytes remain.
+        with expect_errno(errno.ESTALE) if exists and not content else nullcontext():
+            os.fsync(file.fileno())
     assert (
         (directory / "file").read_bytes() == directory.read_remote("file") == (content or b"remote")
     )

@@ -1,5 +1,6 @@
 """File locks of mounts that are stopped, killed, paused, cut off or restricted to reading."""
 
+import errno
 import os
 import shutil
 import signal
@@ -13,7 +14,7 @@ import pytest
 
 from local_cluster import pause_processes, start_cluster, wait_until
 from lock_helpers import LockProcess
-from mount_helpers import create_directory, list_recovery_files
+from mount_helpers import create_directory, expect_errno, list_recovery_files
 
 # For each file of the paused mount, the holder's first call after the pause.
 FIRST_CALLS = {
@@ -23,7 +24,9 @@ FIRST_CALLS = {
     "unlock": ("set_lock", "flock", "UN"),
     "convert": ("set_lock", "flock", "SH"),
 }
-# Further files of the paused mount: those that no other client uses, and those with a shared lock.
+# A lost exclusive lock refuses all changes by its mount, so these are separate mounts.
+PAUSED_MOUNTS = ("paused", "undisturbed", "opened-before", "opened-after")
+# The files that no other client uses, and those with a shared lock.
 UNDISTURBED_FILES = ("writing", "idle", "journaled")
 SHARED_FILES = ("unchanged", "relocked", "replaced", "appended")
 # Those whose holder writes through a second descriptor, as the command of `flock FILE` does.
@@ -39,14 +42,13 @@ def expiry(cluster, mount, tmp_path_factory):
     with ExitStack() as stack:
         daemons = {
             name: stack.enter_context(cluster.start_mount(root / name, "--cache-dir", root))
-            for name in ("paused", "killed")
+            for name in (*PAUSED_MOUNTS, "killed")
         }
         stack.callback(subprocess.run, ["fusermount3", "-uz", root / "killed"], check=True)
         stack.enter_context(cluster.start_mount(root / "waiting", "--timeout", "15s"))
         holder, waiter = (stack.enter_context(LockProcess()) for _ in range(2))
-        mount_points = {"live": mount} | dict.fromkeys(
-            [*FIRST_CALLS, *UNDISTURBED_FILES], root / "paused"
-        )
+        mount_points = {"live": mount} | dict.fromkeys(FIRST_CALLS, root / "paused")
+        mount_points |= dict.fromkeys(UNDISTURBED_FILES, root / "undisturbed")
         descriptors = {}
         for name, mount_point in (mount_points | {"killed": root / "killed"}).items():
             directory.write_remote(name, b"aa")
@@ -62,25 +64,26 @@ def expiry(cluster, mount, tmp_path_factory):
             assert holder.run_call("pread", descriptors[name], 1, 0) == b"a"
         for name in REOPENED_FILES:
             directory.write_remote(name, b"aa")
-            descriptors[name] = holder.open_file(
-                root / "paused/data/lock-expiry" / name, os.O_RDONLY
-            )
+            path = root / name / "data/lock-expiry" / name
+            descriptors[name] = holder.open_file(path, os.O_RDONLY)
             assert holder.run_call("wait_for_lock", descriptors[name], "flock", "EX") is None
         descriptors["appender"] = holder.open_file(
-            root / "paused/data/lock-expiry/opened-before", os.O_WRONLY | os.O_APPEND
+            root / "opened-before/data/lock-expiry/opened-before", os.O_WRONLY | os.O_APPEND
         )
-        for name in ("opened-before-journal", "journaled-journal"):
-            descriptors[name] = holder.open_file(root / "paused/data/lock-expiry" / name)
+        journals = {"opened-before-journal": "opened-before", "journaled-journal": "undisturbed"}
+        for name, mount_name in journals.items():
+            descriptors[name] = holder.open_file(root / mount_name / "data/lock-expiry" / name)
             assert holder.run_call("write", descriptors[name], b"j") == 1
         waiter_directory = root / "waiting/data/lock-expiry"
         descriptor = waiter.open_file(waiter_directory / "killed")
         waiter.start_call("wait_for_lock", descriptor, "flock", "EX")
         daemons["killed"].kill()
-        with pause_processes([daemons["paused"].pid]):
+        paused_daemons = [daemons[name] for name in PAUSED_MOUNTS]
+        with pause_processes([daemon.pid for daemon in paused_daemons]):
             yield SimpleNamespace(
                 root=root,
                 directory=directory,
-                paused_daemon=daemons["paused"],
+                paused_daemons=paused_daemons,
                 holder=holder,
                 descriptors=descriptors,
                 waiter=waiter,
@@ -122,7 +125,7 @@ def test_stopped_mount_releases_its_locks(cluster, directory, prefix, tmp_path):
         assert process.run_call("set_lock", descriptor, "flock", "EX") is None
 
 
-def test_index_without_writes_grants_no_lock_and_hdf5_still_reads(hdf5_path, tmp_path):
+def test_index_without_writes_grants_no_lock_and_reports_enolck(hdf5_path, tmp_path):
     path = tmp_path / "mount/data/file"
     (tmp_path / "cluster").mkdir()
     with start_cluster(tmp_path / "cluster", 3) as cluster, cluster.start_mount(tmp_path / "mount"):
@@ -136,10 +139,12 @@ def test_index_without_writes_grants_no_lock_and_hdf5_still_reads(hdf5_path, tmp
                 # Only the first lock waits for 5 s, also behind that release.
                 deadline = time.monotonic() + 60
                 for _ in range(20):
-                    with h5py.File(path) as file:
-                        assert file["value"][()] == 7
+                    with expect_errno(errno.ENOLCK):
+                        h5py.File(path)
                     assert time.monotonic() < deadline
-                assert reader.run_call("set_lock", descriptor, "flock", "SH") == "ENOSYS"
+                assert reader.run_call("set_lock", descriptor, "flock", "SH") == "ENOLCK"
+                with h5py.File(path, locking=False) as file:
+                    assert file["value"][()] == 7
             wait_until(lambda: not reader.run_call("set_lock", descriptor, "flock", "SH"), "a lock")
 
 
@@ -163,7 +168,8 @@ def holder(expiry):
     expiry.directory.write_remote("replaced", b"bb")
     with open(expiry.directory / "appended", "ab") as file:
         file.write(b"b")
-    expiry.paused_daemon.send_signal(signal.SIGCONT)
+    for daemon in expiry.paused_daemons:
+        daemon.send_signal(signal.SIGCONT)
     return expiry.holder
 
 
@@ -175,21 +181,25 @@ def test_killed_and_paused_mounts_lose_their_locks(expiry, holder):
     assert expiry.directory.read_remote("live") == b"ba"
 
     for name, (function, *arguments) in FIRST_CALLS.items():
-        assert holder.run_call(function, expiry.descriptors[name], *arguments) == "EIO", name
-        assert holder.run_call("pread", expiry.descriptors[name], 1, 0) == "EIO", name
+        expected = "ESTALE" if function == "pread" else "EIO"
+        assert holder.run_call(function, expiry.descriptors[name], *arguments) == expected, name
+        assert holder.run_call("pread", expiry.descriptors[name], 1, 0) == "ESTALE", name
         assert expiry.directory.read_remote(name) == b"aa", name
         assert holder.run_call("close", expiry.descriptors[name]) == "EIO", name
-        descriptor = holder.open_file(expiry.root / "paused/data/lock-expiry" / name)
+    paused_directory = expiry.root / "paused/data/lock-expiry"
+    wait_until(lambda: not holder.run_call("mkdir", str(paused_directory / "new")), "the releases")
+    for name in FIRST_CALLS:
+        descriptor = holder.open_file(paused_directory / name)
         assert holder.run_call("wait_for_lock", descriptor, "flock", "EX") is None, name
         assert holder.run_call("pwrite", descriptor, b"c", 1) == 1
         assert holder.run_call("close", descriptor) is None
         assert expiry.directory.read_remote(name) == b"ac"
     recovered = [path.read_bytes() for path in list_recovery_files(expiry.root)]
-    assert recovered == [b"ba"] * len(FIRST_CALLS)
+    assert recovered.count(b"ba") == len(FIRST_CALLS)
 
 
 def test_lost_exclusive_lock_refuses_new_writers_until_its_release(expiry, holder):
-    path = expiry.root / "paused/data/lock-expiry/opened-after"
+    path = expiry.root / "opened-after/data/lock-expiry/opened-after"
     for flags in (os.O_WRONLY | os.O_TRUNC, os.O_WRONLY | os.O_APPEND, os.O_RDWR):
         assert holder.run_call("open", str(path), flags) == "EIO"
     assert holder.run_call("truncate", str(path), 0) == "EIO"
@@ -215,7 +225,7 @@ def test_new_sqlite_journal_is_committed_unless_the_lock_on_its_database_is_lost
 
 def test_reader_with_an_expired_lock_fails_only_if_the_file_has_changed(expiry, holder):
     results = [holder.run_call("pread", expiry.descriptors[name], 9, 0) for name in SHARED_FILES]
-    assert results == [b"aa", b"aa", "ESTALE", "EIO"]
+    assert results == [b"aa", b"aa", "ESTALE", "ESTALE"]
 
 
 def test_writer_with_an_expired_lock_continues_if_no_other_client_used_the_file(expiry, holder):

@@ -215,7 +215,7 @@ impl Filesystem for Dispatcher {
             fs.read_file(convert_handle(inode, handle), range, lock_owner).await
         };
         match is_page_read {
-            true => self.dispatch_change(request, reply, read),
+            true => self.dispatch_unordered(request, reply, read),
             false => self.dispatch_query(request, reply, read),
         }
     }
@@ -295,7 +295,7 @@ impl Filesystem for Dispatcher {
     ) {
         let file = convert_handle(inode, handle);
         let caller = Caller { thread_id: request.pid(), lock_owner };
-        self.dispatch_change(request, reply, async move |fs| fs.flush_file(file, caller).await);
+        self.dispatch_unordered(request, reply, async move |fs| fs.flush_file(file, caller).await);
     }
 
     fn fsync(

@@ -34,11 +34,13 @@ struct InterruptPolicy {
     signals: Option<&'static [Signal]>,
     /// Present if the operation must have no effect after `EINTR`.
     interruption: Option<Interruption>,
+    /// After `EINTR`, the operation must still end before its caller's locks pass to another holder.
+    precedes_releases: bool,
 }
 
 impl From<&'static [Signal]> for InterruptPolicy {
     fn from(signals: &'static [Signal]) -> Self {
-        Self { signals: Some(signals), interruption: None }
+        Self { signals: Some(signals), interruption: None, precedes_releases: false }
     }
 }
 
@@ -99,6 +101,21 @@ impl Dispatcher {
         reply: impl Reply<T>,
         operation: impl FnOnce(Arc<FileSystem>) -> F,
     ) {
+        let policy = InterruptPolicy { precedes_releases: true, ..CHANGE_SIGNALS.into() };
+        self.dispatch(request, reply, policy, operation);
+    }
+
+    /// Like [`Self::dispatch_change`], but no release of a lock waits for `operation`, because that
+    /// is a release itself or changes nothing.
+    pub(crate) fn dispatch_unordered<
+        T: Send + 'static,
+        F: Future<Output = Result<T>> + Send + 'static,
+    >(
+        &self,
+        request: &Request,
+        reply: impl Reply<T>,
+        operation: impl FnOnce(Arc<FileSystem>) -> F,
+    ) {
         self.dispatch(request, reply, CHANGE_SIGNALS.into(), operation);
     }
 
@@ -112,7 +129,11 @@ impl Dispatcher {
     ) {
         let (signals, interruption) =
             ((!is_blocking).then_some(CHANGE_SIGNALS), Interruption::default());
-        let policy = InterruptPolicy { signals, interruption: Some(interruption.clone()) };
+        let policy = InterruptPolicy {
+            signals,
+            interruption: Some(interruption.clone()),
+            precedes_releases: false,
+        };
         self.dispatch(request, reply, policy, |file_system| operation(file_system, interruption));
     }
 
@@ -138,11 +159,14 @@ impl Dispatcher {
         let (request_id, thread_id) = (request.request_id().0, request.pid());
         let (interrupts, file_system) = (self.interrupts.clone(), self.file_system.clone());
         let interrupt = interrupts.lock().entry(request_id).or_default().clone();
+        let precedes_releases = policy.precedes_releases;
         self.runtime.spawn(async move {
             tokio::select! {
                 biased;
                 result = &mut operation => reply.send_result(result),
                 () = policy.wait_for_signal(thread_id, &interrupt) => {
+                    let _change_guard = precedes_releases
+                        .then(|| file_system.interrupted_changes.register_change());
                     reply.send_result(Err(Errno::EINTR));
                     if let Ok(output) = operation.await {
                         R::discard_output(file_system, output);

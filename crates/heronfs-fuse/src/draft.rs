@@ -3,6 +3,7 @@
 use std::collections::BTreeMap;
 
 use fuser::LockOwner;
+use heronfs_proto::BootTime;
 use heronfs_proto::index::UnixTime;
 use rustix::fs::OFlags;
 
@@ -32,6 +33,10 @@ pub(crate) struct Draft {
     /// The result of a `chmod`.
     pub mode: Option<u32>,
     pub modified: UnixTime,
+    /// The time of its last change of content, which unlike `modified` no program can set.
+    pub changed_at: BootTime,
+    /// It was changed during an exclusive lock that is released, so it must replace no later version.
+    pub has_outlasted_lock: bool,
     /// It has changes other than a creation or a truncation by `open`.
     pub has_writes: bool,
     /// The kernel named no process for one of them, as for a mapping or `ftruncate`.
@@ -89,6 +94,12 @@ impl Writers {
         if self.0.len() <= MAX_WRITER_COUNT && self.0.iter().all(|writer| writer.caller != caller) {
             self.0.push(Writer { caller, process_id: read_process_id(caller.thread_id) });
         }
+    }
+
+    /// 0 stands for a process that is not known.
+    pub(crate) fn iter_process_ids(&self) -> impl Iterator<Item = u32> {
+        let overflow = (self.0.len() > MAX_WRITER_COUNT).then_some(0);
+        self.0.iter().map(|writer| writer.process_id.unwrap_or(0)).chain(overflow)
     }
 
     pub(crate) fn contains(&self, caller: Caller) -> bool {

@@ -5,7 +5,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use fuser::{Errno, LockOwner};
-use heronfs_client::{Entry, File, Name, NameReservation, NodeLock, RemotePath};
+use heronfs_client::{Entry, File, Name, NameReservation, RemotePath};
 use heronfs_proto::BootTime;
 use heronfs_proto::index::UnixTime;
 use parking_lot::{Mutex, MutexGuard};
@@ -55,10 +55,6 @@ pub(crate) struct InodeState {
     pub is_detached: bool,
     /// The grant of a lock has found that another client has removed it.
     pub is_removed: bool,
-    /// The mount's index lock on the node, which a commit requires.
-    pub node_lock: Option<Arc<NodeLock>>,
-    /// The error of the last commit, until an `fsync` reports it. A shell discards that of a `close`.
-    pub sync_error: Option<Errno>,
     /// `ctime`, which never decreases.
     pub changed: UnixTime,
     pub handles: BTreeMap<u64, Handle>,
@@ -75,13 +71,13 @@ pub(crate) struct Creation {
     pub path: RemotePath,
     /// Present after an `open` with `O_EXCL`.
     pub reservation: Option<Arc<NameReservation>>,
-    /// For a SQLite journal, the mount's index lock on its database.
-    pub database_lock: Option<Arc<NodeLock>>,
 }
 
 /// One open file description, which its duplicates and mappings share.
 #[derive(Default)]
 pub(crate) struct Handle {
+    /// The thread that called `open`, or 0 outside the daemon's PID namespace.
+    pub opener_id: u32,
     pub is_readable: bool,
     /// It can write, or its `open` created or truncated the file.
     pub is_writer: bool,
@@ -159,8 +155,6 @@ impl Inode {
             is_unlinked: false,
             is_detached: false,
             is_removed: false,
-            node_lock: None,
-            sync_error: None,
             handles: BTreeMap::new(),
             writers: Writers::default(),
             read_bytes: 0,
@@ -274,6 +268,7 @@ impl InodeState {
         let draft = self.draft.get_or_insert_default();
         (draft.kind, draft.length, draft.modified) =
             (draft.kind.max(kind), length, UnixTime::now());
+        draft.changed_at = BootTime::now();
         draft
     }
 
@@ -283,9 +278,12 @@ impl InodeState {
         handle.commit_error.map_or(Ok(handle), Err)
     }
 
-    /// Like [`Self::get_handle`], for a read.
+    /// Like [`Self::get_handle`], for a read. SQLite would report `EIO` as a corrupt database.
     pub(crate) fn get_reading_handle(&mut self, handle_id: u64) -> Result<&mut Handle> {
-        Some(self.get_handle(handle_id)?).filter(|it| !it.refuses_reads()).ok_or(Errno::ESTALE)
+        let handle = self.get_handle(handle_id);
+        let handle =
+            handle.map_err(|errno| if errno == Errno::EIO { Errno::ESTALE } else { errno });
+        Some(handle?).filter(|it| !it.refuses_reads()).ok_or(Errno::ESTALE)
     }
 
     /// Like [`Self::get_handle`], for a change that depends on the version.
@@ -326,6 +324,18 @@ impl InodeState {
     pub(crate) fn has_outdated_page_reader(&self) -> bool {
         let mut outdated = self.handles.values().filter(|handle| handle.is_outdated);
         outdated.any(|handle| handle.uses_pages && handle.lock_use == LockUse::None)
+    }
+
+    /// Returns whether the draft only removes the bytes of the known version.
+    pub(crate) fn has_bare_truncation(&self) -> bool {
+        self.draft.as_ref().is_some_and(|draft| !draft.has_writes && draft.length < self.entry.size)
+    }
+
+    /// Returns whether the draft is only the effect of an `open` whose handle waits for a lock.
+    pub(crate) fn is_truncated_before_lock(&self) -> bool {
+        let is_waiting =
+            |id| self.handles.get(id).is_some_and(|it| it.lock_use == LockUse::Requested);
+        self.draft.as_ref().is_some_and(|it| !it.has_writes && it.openers.keys().any(is_waiting))
     }
 
     pub(crate) fn is_open(&self) -> bool {

@@ -53,11 +53,13 @@ pub(crate) struct InodeTable {
     records: HashMap<u64, InodeRecord>,
     /// A record outlasts its inode if the number cannot be derived from the entry.
     nodes: HashMap<(Name, NodeId), NodeRecord>,
-    /// The numbers of the inodes that share a node with the one in `nodes`.
+    /// The numbers of the inodes that belong to a node, but are not the one in `nodes`.
     displaced: BTreeSet<(NodeId, u64)>,
     names: HashMap<Location, u64>,
     /// The files that await their first commit.
     new_files: BTreeMap<Location, Arc<Inode>>,
+    /// By number, the inodes that have a writer or a draft, and some that have had one.
+    written: HashMap<u64, Arc<Inode>>,
 }
 
 /// Returns the number that the versions from `append_base` on have on mounts that did not write it.
@@ -99,6 +101,20 @@ impl InodeTable {
     pub(crate) fn list_inodes(&self, is_selected: impl Fn(&InodeState) -> bool) -> Vec<Arc<Inode>> {
         let inodes = self.records.values().map(|record| &record.inode);
         inodes.filter(|inode| is_selected(&inode.lock_state())).cloned().collect()
+    }
+
+    /// Follows an `open` of `inode` for writing.
+    pub(crate) fn record_writer(&mut self, inode: &Arc<Inode>) {
+        self.written.insert(inode.number, inode.clone());
+    }
+
+    /// Returns the inodes that were opened for writing, and still have a writer or a draft.
+    pub(crate) fn list_changing_inodes(&mut self) -> Vec<Arc<Inode>> {
+        self.written.retain(|_, inode| {
+            let state = inode.lock_state();
+            state.draft.is_some() || state.has_writers()
+        });
+        self.written.values().cloned().collect()
     }
 
     /// Returns the number that a lookup would give to `entry`, unless that conflicts with a draft.
@@ -178,15 +194,26 @@ impl InodeTable {
         }
     }
 
-    /// Returns `inode` and the other inodes of its node that are open, possibly with repeats.
+    /// Returns the open inodes of a node, those with the oldest changes first.
+    pub(crate) fn list_open_inodes(&self, volume: &Name, node_id: NodeId) -> Vec<Arc<Inode>> {
+        let displaced = self.displaced.range((node_id, 0)..=(node_id, u64::MAX));
+        let current = self.nodes.get(&(volume.clone(), node_id));
+        let numbers = displaced.map(|&(_, number)| number).chain(current.map(|it| it.inode_number));
+        let numbers = BTreeSet::from_iter(numbers).into_iter();
+        let mut inodes = Vec::from_iter(numbers.filter_map(|number| self.get_inode(number).ok()));
+        inodes.retain(|inode| inode.volume == *volume && inode.lock_state().is_open());
+        inodes
+            .sort_by_cached_key(|inode| inode.lock_state().draft.as_ref().map(|it| it.changed_at));
+        inodes
+    }
+
+    /// Returns `inode` and the other inodes of its node that are open.
     pub(crate) fn list_inodes_of_node(&self, inode: &Arc<Inode>) -> Vec<Arc<Inode>> {
         let node_id = inode.lock_state().entry.node_id();
-        let displaced = self.displaced.range((node_id, 0)..=(node_id, u64::MAX));
-        let current = self.nodes.get(&(inode.volume.clone(), node_id));
-        let numbers = displaced.map(|&(_, number)| number).chain(current.map(|it| it.inode_number));
-        let mut inodes = Vec::from_iter(numbers.filter_map(|number| self.get_inode(number).ok()));
-        inodes.retain(|other| other.volume == inode.volume && other.lock_state().is_open());
-        inodes.push(inode.clone());
+        let mut inodes = self.list_open_inodes(&inode.volume, node_id);
+        if !inodes.iter().any(|other| Arc::ptr_eq(other, inode)) {
+            inodes.push(inode.clone());
+        }
         inodes
     }
 
@@ -196,6 +223,7 @@ impl InodeTable {
         if self.nodes.get(&key).is_some_and(|node| node.inode_number == inode.number) {
             self.nodes.remove(&key);
         }
+        self.record_displacement(node_id, inode.number);
     }
 
     /// Counts a reply that gives the kernel a reference to `inode` at `location`.
@@ -262,6 +290,7 @@ impl InodeTable {
         let inode = record.inode.clone();
         self.remove_name(number);
         self.records.remove(&number);
+        self.written.remove(&number);
         let state = inode.lock_state();
         self.displaced.remove(&(state.entry.node_id(), number));
         let derived_number =
@@ -312,8 +341,7 @@ mod tests {
     fn new_file_keeps_its_number_after_the_kernel_forgets_it() {
         let (mut table, location) = (InodeTable::default(), build_location("a"));
         let path = "/v/a".parse().unwrap();
-        let creation =
-            Creation { location: location.clone(), path, reservation: None, database_lock: None };
+        let creation = Creation { location: location.clone(), path, reservation: None };
         let inode = table.insert_new_file(creation, build_placeholder(0o644));
         table.count_lookup(inode.clone(), &location);
         inode.lock_state().set_entry(build_entry(2), BootTime::ZERO);

@@ -69,6 +69,12 @@ impl ListedEntries {
         self.remove_entry(location);
     }
 
+    /// Follows the grant of a lock, whose holder must see what the previous one has changed.
+    pub(crate) fn clear(&mut self, now: BootTime) {
+        self.changed_at = now;
+        self.directories.clear();
+    }
+
     /// Makes the next lookup of `location` ask the index.
     pub(crate) fn remove_entry(&mut self, location: &Location) {
         if let Some(entries) = self.directories.get_mut(&location.parent) {

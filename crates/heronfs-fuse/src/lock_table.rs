@@ -3,7 +3,7 @@
 use std::collections::{BTreeSet, HashMap};
 use std::ops::Range;
 
-use heronfs_client::{LockMode, Name, NodeId};
+use heronfs_client::{LockMode, Name, NodeId, NodeLock};
 use indexmap::IndexMap;
 use rangemap::RangeMap;
 
@@ -20,6 +20,12 @@ pub(crate) enum LockTarget {
     Node(Name, NodeId),
     /// The number of an inode that was unlinked before its first commit.
     Inode(u64),
+}
+
+impl From<&NodeLock> for LockTarget {
+    fn from(node_lock: &NodeLock) -> Self {
+        Self::Node(node_lock.volume().clone(), node_lock.node_id())
+    }
 }
 
 /// The kernel's lock owner. Owners of different variants never conflict.

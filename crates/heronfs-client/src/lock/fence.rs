@@ -13,9 +13,11 @@ use tokio_util::task::task_tracker::TaskTrackerToken;
 use super::NodeLock;
 use crate::{Client, Result};
 
-/// The locks of the fences in each volume, each with the mutations in progress that depend on it.
+/// The lock of a fence, and the mutations in progress that depend on it.
+type FenceRecord = (Arc<NodeLock>, TaskTracker);
+
 #[derive(Default)]
-pub(crate) struct VolumeFences(Mutex<HashMap<Name, Vec<(Arc<NodeLock>, TaskTracker)>>>);
+pub(crate) struct VolumeFences(Mutex<HashMap<Name, Vec<FenceRecord>>>);
 
 /// While this exists, the index applies the client's mutations in the volume of a lock only under
 /// that lock. They restore it if it has expired, and fail with `LockLost` if it is lost.

@@ -62,6 +62,11 @@ impl NodeLock {
         &self.volume
     }
 
+    /// Returns the node that is locked.
+    pub fn node_id(&self) -> NodeId {
+        self.node_id
+    }
+
     /// Returns the mode that the index has granted.
     pub fn mode(&self) -> Option<LockMode> {
         self.state.lock().mode

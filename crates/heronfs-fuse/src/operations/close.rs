@@ -8,7 +8,7 @@ use super::{Descriptor, FileSystem};
 use crate::draft::Caller;
 use crate::errno::Result;
 use crate::inode::{Inode, InodeState};
-use crate::lock_table::{Holder, WHOLE_FILE};
+use crate::lock_table::Holder;
 use crate::processes::Opener;
 
 /// Returns whether a `close` of `handle_id` by `caller` must acknowledge writes.
@@ -45,6 +45,17 @@ impl FileSystem {
         caller: Caller,
     ) -> Result<()> {
         let inode = self.get_inode(inode_number)?;
+        let commit = self.commit_at_close(&inode, handle_id, caller);
+        self.release_record_locks(&inode, Holder::Record(caller.lock_owner.0), commit).await?;
+        inode.lock_state().get_handle(handle_id).map(drop)
+    }
+
+    async fn commit_at_close(
+        &self,
+        inode: &Arc<Inode>,
+        handle_id: u64,
+        caller: Caller,
+    ) -> Result<()> {
         let (opener, is_new) = {
             let state = inode.lock_state();
             let opener = find_only_opener(&state, handle_id).filter(|_| !state.is_unlinked);
@@ -54,7 +65,7 @@ impl FileSystem {
         // committed only if it replaces nothing.
         let may_have_duplicate = match opener {
             Some(opener) => {
-                opener.find_duplicate(caller.thread_id, inode_number).await.unwrap_or(!is_new)
+                opener.find_duplicate(caller.thread_id, inode.number).await.unwrap_or(!is_new)
             }
             None => true,
         };
@@ -62,21 +73,25 @@ impl FileSystem {
             has_writes_of(state, handle_id, caller)
                 || (!may_have_duplicate && find_only_opener(state, handle_id).is_some())
         };
-        let result = self.commit_if(&inode, is_due).await;
-        let holder = Holder::Record(caller.lock_owner.0);
-        result.and(self.unlock_range(inode_number, holder, WHOLE_FILE).await)?;
-        inode.lock_state().get_handle(handle_id).map(drop)
+        self.commit_if(inode, is_due).await
     }
 
     /// Serves `fsync`, which commits the writes through every descriptor of the file.
     pub(crate) async fn sync_file(&self, descriptor: Descriptor) -> Result<()> {
         let inode = self.get_inode(descriptor.inode_number)?;
-        let mut locked = inode.lock_content().await;
-        let mut result = locked.lock_state().get_handle(descriptor.handle_id).map(drop);
-        if result.is_ok() {
-            result = self.commit_draft(&mut locked).await;
+        let get_handle_error = || inode.lock_state().get_handle(descriptor.handle_id).map(drop);
+        let mut result = get_handle_error();
+        let inodes = self.lock_inodes().list_inodes_of_node(&inode);
+        for other in inodes {
+            // The kernel has written back only the pages of `inode`.
+            if !Arc::ptr_eq(&other, &inode) {
+                self.write_back_pages(&other).await;
+            }
+            if result.is_ok() {
+                result = self.commit_draft(&mut other.lock_content().await).await;
+            }
         }
-        result.and(locked.lock_state().sync_error.take().map_or(Ok(()), Err))
+        result.and(get_handle_error()).and(self.take_sync_error(&inode).map_or(Ok(()), Err))
     }
 
     /// Follows the last `close` and the last `munmap` of a handle, which do not wait for it.

@@ -1,12 +1,10 @@
 //! The commit of a draft: its conflicts with other clients, and its failure.
 
-use std::sync::Arc;
 use std::time::Duration;
 
 use fuser::Errno;
 use heronfs_client::{
-    Attributes, Client, Condition, Entry, Error, ErrorKind, LockMode, NodeLock, RemotePath,
-    WriteOptions,
+    Attributes, Client, Condition, Entry, Error, ErrorKind, RemotePath, WriteOptions,
 };
 use heronfs_proto::BootTime;
 use heronfs_proto::index::{IndexError, Query};
@@ -15,7 +13,7 @@ use super::FileSystem;
 use crate::draft::{Draft, DraftKind};
 use crate::draft_content::DraftContent;
 use crate::errno::{Result, translate_node_error};
-use crate::inode::{InodeState, LockedInode};
+use crate::inode::{Inode, InodeState, LockedInode};
 use crate::kernel_cache::ALL_PAGES;
 use crate::watchdog::Message;
 
@@ -43,7 +41,9 @@ pub(super) fn build_options(
     let reservation = state.creation.as_ref().and_then(|creation| creation.reservation.as_ref());
     let condition = match (reservation, draft.kind) {
         (Some(reservation), _) => reservation.condition(),
-        (None, DraftKind::Replacement) if draft.has_writes => Condition::Always,
+        (None, DraftKind::Replacement) if draft.has_writes && !draft.has_outlasted_lock => {
+            Condition::Always
+        }
         _ if state.creation.is_some() => Condition::NoEntry,
         _ if content.starts_with(&state.entry) => Condition::AppendTo(state.entry.version),
         _ => Condition::Version(state.entry.version),
@@ -75,40 +75,34 @@ impl FileSystem {
             }
             Err(error) => return Err(Box::pin(self.fail_draft(locked, error)).await),
         };
+        // Any other version still lacks the writes of a failed commit.
+        let is_new = draft.kind != DraftKind::Append && locked.lock_state().creation.is_some();
+        if is_new || draft.kind == DraftKind::Replacement {
+            self.take_sync_error(locked.inode);
+        }
         *locked.content = None;
         self.set_version(locked, entry, started_at);
         let mut state = locked.lock_state();
         state.draft = None;
-        // Any other version still lacks the writes of a failed commit.
-        state.sync_error.take_if(|_| draft.kind == DraftKind::Replacement);
         state.handles.values_mut().for_each(|handle| handle.has_read_draft = false);
         Ok(())
     }
 
-    /// Calls [`Self::publish_draft`] with a client that requires the inode's index lock, if any. A new
-    /// SQLite journal requires the exclusive lock on its database.
+    /// Calls [`Self::publish_draft`] with a client that requires the inode's index lock, if any.
     async fn publish_under_lock(
         &self,
         locked: &mut LockedInode<'_>,
         draft: &Draft,
     ) -> Result<Publication, Error> {
-        let (own_lock, database_lock) = {
-            let state = locked.lock_state();
-            let database_lock = state.creation.as_ref().and_then(|it| it.database_lock.clone());
-            let is_exclusive = |it: &Arc<NodeLock>| it.mode() == Some(LockMode::Exclusive);
-            (state.node_lock.clone(), database_lock.filter(is_exclusive))
-        };
-        let Some(node_lock) = own_lock.clone().or(database_lock) else {
+        let Some(node_lock) = self.find_required_lock(locked.inode, &locked.lock_state()) else {
             return self.publish_draft(&self.client, locked, draft).await;
         };
         loop {
             let lock_id = node_lock.validate().await?;
             let client = self.client.with_required_lock(Some(lock_id));
             let result = self.publish_draft(&client, locked, draft).await;
-            if let Ok(Publication::Version(entry) | Publication::Append(entry)) = &result
-                && let Some(own_lock) = &own_lock
-            {
-                own_lock.advance_version(entry.version);
+            if let Ok(Publication::Version(entry) | Publication::Append(entry)) = &result {
+                node_lock.advance_version(entry.version);
             }
             let has_expired = matches!(result, Err(Error::Index(IndexError::LockLost)));
             if !has_expired || node_lock.validate().await? == lock_id {
@@ -174,6 +168,10 @@ impl FileSystem {
                 let node_path = RemotePath::from_node(path.volume, current.node_id());
                 return Self::append_content(client, &node_path, content, draft).await;
             } else if !draft.has_writes && !is_appended {
+                // An edit looks like a replacement, but keeps bytes that the truncation has removed.
+                if current.size > 0 && inode.lock_state().has_bare_truncation() {
+                    self.record_sync_error(inode, Errno::ESTALE);
+                }
                 return Ok(Publication::Superseded);
             } else {
                 return Err(conflict);
@@ -261,12 +259,26 @@ impl FileSystem {
         }
         locked.release_name().await;
         let errno = translate_node_error(error);
-        locked.lock_state().sync_error = Some(errno);
+        self.record_sync_error(locked.inode, errno);
         for handle in locked.lock_state().handles.values_mut().filter(|handle| handle.is_writer) {
             handle.commit_error.get_or_insert(errno);
         }
         self.discard_draft(locked);
         errno
+    }
+
+    /// Makes the next `fsync` of the file of `inode` report `errno`.
+    pub(super) fn record_sync_error(&self, inode: &Inode, errno: Errno) {
+        let paths = self.list_paths(inode);
+        self.sync_errors.lock().insert_error(paths, errno);
+    }
+
+    pub(super) fn take_sync_error(&self, inode: &Inode) -> Option<Errno> {
+        if self.sync_errors.lock().is_empty() {
+            return None;
+        }
+        let paths = self.list_paths(inode);
+        self.sync_errors.lock().take_error(&paths)
     }
 
     /// Returns the inode to its last version. A new file has none, and so ceases to exist.

@@ -32,9 +32,11 @@ use tokio_util::task::TaskTracker;
 use crate::errno::{Result, translate_error};
 use crate::inode::Inode;
 use crate::inode_table::{InodeTable, Location, ROOT_INODE};
+use crate::interrupted_changes::InterruptedChanges;
 use crate::listed_entries::ListedEntries;
 use crate::session_threads::SessionThreads;
 use crate::spool::SpoolDirectory;
+use crate::sync_errors::SyncErrors;
 use crate::thread_lookups::ThreadLookups;
 use crate::watchdog::Watchdog;
 
@@ -47,7 +49,9 @@ pub(crate) struct FileSystem {
     spool_directory: Arc<SpoolDirectory>,
     pub watchdog: Watchdog,
     pub session_threads: SessionThreads,
+    pub interrupted_changes: InterruptedChanges,
     locks: Mutex<locks::MountLocks>,
+    sync_errors: Mutex<SyncErrors>,
     inodes: Mutex<InodeTable>,
     directories: Mutex<HashMap<u64, Arc<tokio::sync::Mutex<directory::OpenDirectory>>>>,
     next_handle_id: AtomicU64,
@@ -89,7 +93,9 @@ impl FileSystem {
             spool_directory,
             watchdog,
             session_threads: SessionThreads::default(),
+            interrupted_changes: InterruptedChanges::default(),
             locks: Mutex::default(),
+            sync_errors: Mutex::default(),
             inodes: Mutex::default(),
             directories: Mutex::default(),
             next_handle_id: AtomicU64::new(1),
@@ -123,6 +129,15 @@ impl FileSystem {
             parent => self.get_inode(parent)?.get_path().join(name),
         }
         .map_err(translate_error)
+    }
+
+    /// Returns the paths by which [`SyncErrors`] knows the file of `inode`.
+    fn list_paths(&self, inode: &Inode) -> Vec<RemotePath> {
+        let location = self.lock_inodes().get_location(inode.number);
+        let mut paths = vec![inode.get_path()];
+        paths.extend(location.and_then(|location| self.build_path(&location)));
+        paths.dedup();
+        paths
     }
 
     fn resolve_name(&self, requested: &RequestedName) -> Result<(Location, RemotePath)> {

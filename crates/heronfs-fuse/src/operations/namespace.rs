@@ -1,6 +1,7 @@
 //! Creating, removing and renaming entries.
 
 use std::path::Path;
+use std::sync::Arc;
 
 use fuser::{Errno, RenameFlags};
 use heronfs_client::{
@@ -11,7 +12,7 @@ use heronfs_proto::index::IndexError;
 
 use super::{FileSystem, RequestedName};
 use crate::errno::{Result, translate_error};
-use crate::inode::LockedInode;
+use crate::inode::{Inode, LockedInode};
 use crate::inode_table::Location;
 use crate::replies::InodeAttributes;
 
@@ -96,8 +97,7 @@ impl FileSystem {
             return Err(Errno::EINVAL);
         }
         // The new name must have the content that the program has written.
-        let source_inode = self.lock_inodes().find_by_name(source);
-        if let Some(inode) = &source_inode {
+        for inode in &self.list_inodes_at(source) {
             self.write_back_pages(inode).await;
             self.commit_if(inode, |state| {
                 state.creation.is_some()
@@ -113,6 +113,7 @@ impl FileSystem {
             false => rename(Condition::Absent).await.map_err(translate_error)?,
         };
         self.listed_entries.lock().record_change(BootTime::now(), source);
+        self.sync_errors.lock().remove_path(source_path);
         let mut inodes = self.lock_inodes();
         if let Some(inode) = inodes.find_by_node(&source_path.volume, &entry) {
             inodes.move_inode(inode.number, destination);
@@ -143,6 +144,7 @@ impl FileSystem {
             Self::mark_unlinked(&locked, None);
         }
         self.listed_entries.lock().record_change(BootTime::now(), location);
+        self.sync_errors.lock().remove_path(path);
         Ok(output)
     }
 
@@ -178,6 +180,8 @@ impl FileSystem {
                     let output = result.map_err(translate_error)?;
                     self.record_unlink(&locked);
                     Self::mark_unlinked(&locked, held_file);
+                    drop(locked);
+                    self.unlink_other_drafts(&inode).await;
                     return Ok(output);
                 }
             }
@@ -190,6 +194,24 @@ impl FileSystem {
             };
         }
         mutate(Condition::Always).await.map_err(translate_error)
+    }
+
+    /// Ends the drafts of the other inodes of the node, which has just lost its name through `inode`.
+    async fn unlink_other_drafts(&self, inode: &Arc<Inode>) {
+        let inodes = self.lock_inodes().list_inodes_of_node(inode);
+        for other in inodes.iter().filter(|other| !Arc::ptr_eq(other, inode)) {
+            let locked = other.lock_content().await;
+            if locked.lock_state().draft.is_some() {
+                self.record_unlink(&locked);
+                Self::mark_unlinked(&locked, None);
+            }
+        }
+    }
+
+    /// Returns the inodes of the file that the last lookup of `location` has found.
+    fn list_inodes_at(&self, location: &Location) -> Vec<Arc<Inode>> {
+        let inodes = self.lock_inodes();
+        inodes.find_by_name(location).map_or(Vec::new(), |inode| inodes.list_inodes_of_node(&inode))
     }
 
     fn record_unlink(&self, locked: &LockedInode<'_>) {

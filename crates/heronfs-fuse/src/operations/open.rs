@@ -54,14 +54,14 @@ impl FileSystem {
             return Err(Errno::ENOENT);
         }
         self.require_write_access(&path.volume).await?;
+        self.validate_fences(&path.volume).await?;
         let mut reservation = None;
         if flags.contains(OFlags::EXCL) {
             let result = Box::pin(self.client.reserve_name(&path)).await;
             reservation = Some(Arc::new(result.map_err(translate_error)?));
         }
         self.listed_entries.lock().record_change(BootTime::now(), &location);
-        let database_lock = self.find_database_lock(&location);
-        let creation = Creation { location: location.clone(), path, reservation, database_lock };
+        let creation = Creation { location: location.clone(), path, reservation };
         let inode = self.lock_inodes().insert_new_file(creation, build_placeholder(mode));
         let opened = self.add_handle(&inode, flags | OFlags::CREATE, thread_id).await?;
         Ok((self.publish_inode(&mut self.lock_inodes(), inode, &location), opened))
@@ -141,8 +141,14 @@ impl FileSystem {
         let (is_readable, is_writer) = (!flags.contains(OFlags::WRONLY), is_writing(flags));
         let is_synchronous = flags.intersects(OFlags::SYNC);
         let uses_pages = !is_writer && state.expects_repeated_read();
-        let handle =
-            Handle { is_readable, is_writer, is_synchronous, uses_pages, ..Handle::default() };
+        let handle = Handle {
+            opener_id: thread_id,
+            is_readable,
+            is_writer,
+            is_synchronous,
+            uses_pages,
+            ..Handle::default()
+        };
         state.handles.insert(handle_id, handle);
         if is_readable && state.pages.served_bytes > 0 {
             let expiry = state.validated_at + LEASE_DURATION;
@@ -153,6 +159,10 @@ impl FileSystem {
         // Only a flush tells which process closes a descriptor, and so loses its POSIX locks.
         let needs_flush = is_writer || self.has_record_locks(inode, &state);
         reply_flags.set(FopenFlags::FOPEN_NOFLUSH, !needs_flush);
+        drop(state);
+        if is_writer {
+            self.lock_inodes().record_writer(inode);
+        }
         let descriptor = Descriptor { inode_number: inode.number, handle_id };
         Ok(OpenedFile { descriptor, flags: reply_flags })
     }

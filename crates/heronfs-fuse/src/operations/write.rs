@@ -64,6 +64,10 @@ impl FileSystem {
         origin: WriteOrigin,
     ) -> Result<()> {
         self.validate_lock(inode).await?;
+        // The pages of a refused writeback would not reach the recovery directory.
+        if origin != WriteOrigin::Writeback {
+            self.validate_fences(&inode.volume).await?;
+        }
         let (flags, caller) = match origin {
             WriteOrigin::Call { flags, caller } => (flags, caller),
             WriteOrigin::Writeback => (OFlags::empty(), None),
@@ -176,9 +180,7 @@ impl FileSystem {
         compute_length: impl FnOnce(u64) -> u64,
     ) -> Result<()> {
         self.validate_lock(inode).await?;
-        if handle_id.is_none() {
-            self.validate_lock_for_new_writer(inode).await?;
-        }
+        self.validate_fences(&inode.volume).await?;
         // A change to the known length commits nothing, so that length must be current.
         let needs_refresh = {
             let state = inode.lock_state();
@@ -250,6 +252,7 @@ impl FileSystem {
         }
         let inode = self.get_inode(destination.inode_number)?;
         self.validate_lock(&inode).await?;
+        self.validate_fences(&inode.volume).await?;
         let mut locked = inode.lock_content().await;
         let end = offset.saturating_add(length).min(file.entry().size);
         let is_synchronous = {

@@ -46,8 +46,6 @@ fn get_required_level(request: &IndexRequest) -> AcceptedWrites {
         | Mutation::ReleaseName { .. }
         | Mutation::RequireLock(_) => AcceptedWrites::None,
         Mutation::Remove { .. } | Mutation::AbortMultipart { .. } => AcceptedWrites::Removals,
-        // It stores nothing, and precedes the removals of a client that holds a lock.
-        Mutation::RequireLock(_) => AcceptedWrites::None,
         // Readers take locks too.
         Mutation::OpenLockSession | Mutation::SetLock { .. } | Mutation::RestoreLock { .. } => {
             AcceptedWrites::Removals

@@ -1,14 +1,16 @@
 //! Taking a lock, waiting for one, and testing for one.
 
+use std::ops::Range;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use fuser::Errno;
-use heronfs_client::{Error, ErrorKind, LockMode};
+use heronfs_client::{Error, ErrorKind, LockMode, NodeLock};
+use heronfs_proto::BootTime;
 use heronfs_proto::index::IndexError;
 
 use super::outage::is_outage;
-use super::{FileReference, FileSystem, IndexLock, get_lock_target};
+use super::{FileReference, FileSystem, get_lock_target};
 use crate::errno::{Result, translate_node_error};
 use crate::inode::{Inode, LockUse};
 use crate::interruption::Interruption;
@@ -20,6 +22,8 @@ const MAX_POLL_INTERVAL: Duration = Duration::from_millis(500);
 /// A request that must not block retries a conflict with another mount for this long, because a
 /// `close` there returns before its `flock` is released.
 const RELEASE_GRACE_PERIOD: Duration = Duration::from_millis(250);
+/// SQLite takes a journal for a live transaction's, and skips its rollback, if this byte is locked.
+const SQLITE_RESERVED_BYTE: Range<u64> = 0x4000_0001..0x4000_0002;
 
 /// Why an attempt has not granted a lock.
 enum Refusal {
@@ -70,7 +74,9 @@ impl FileSystem {
             return Ok(Some(conflict));
         }
         let result = self.find_remote_conflict(&reference, lock.mode).await;
-        let mode = result.map_err(translate_lock_error)?;
+        // SQLite never takes a read lock there, and its readers hold one on other bytes.
+        let mode = (result.map_err(translate_lock_error)?)
+            .filter(|&mode| mode == LockMode::Exclusive || lock.range != SQLITE_RESERVED_BYTE);
         Ok(mode.map(|mode| Lock { range: WHOLE_FILE, mode, process_id: 0, ..lock }))
     }
 
@@ -95,7 +101,7 @@ impl FileSystem {
         mode: LockMode,
     ) -> Result<Option<LockMode>, Error> {
         let node_lock = match &*reference.file.index_lock.lock().await {
-            Some(index_lock) => index_lock.node_lock.clone(),
+            Some(node_lock) => node_lock.clone(),
             None => return Ok(None),
         };
         node_lock.find_conflict(mode).await
@@ -144,13 +150,7 @@ impl FileSystem {
                     interruption.run_until_interrupt(tokio::time::sleep(MAX_POLL_INTERVAL)).await?;
                     continue;
                 }
-                Err(Refusal::Index(error)) => {
-                    // After `ENOSYS` HDF5 reads without a lock, which needs no write to the index.
-                    return Err(match translate_lock_error(error) {
-                        Errno::ENOLCK if request.is_reader_lock() => Errno::ENOSYS,
-                        errno => errno,
-                    });
-                }
+                Err(Refusal::Index(error)) => return Err(translate_lock_error(error)),
                 Err(Refusal::File(errno)) => return Err(errno),
             };
             self.prepare_wait(request, is_local).await?;
@@ -196,9 +196,17 @@ impl FileSystem {
             return Err(Refusal::LocalConflict);
         }
         request.has_changed_locks = true;
-        if let Some(index_lock) = &mut *index_lock {
-            let is_raised = self.raise_index_lock(request, index_lock, lock.mode).await?;
-            self.synchronize_inodes(inode, index_lock, is_raised).await.map_err(Refusal::Index)?;
+        if let Some(node_lock) = &mut *index_lock {
+            self.wait_for_local_holders(request, node_lock).await?;
+            let is_raised = self.raise_index_lock(request, node_lock, lock.mode).await?;
+            if lock.mode == LockMode::Exclusive && self.has_lost_fence(&reference.target) {
+                return Err(Refusal::Index(IndexError::LockLost.into()));
+            }
+            if is_raised {
+                self.listed_entries.lock().clear(BootTime::now());
+            }
+            *reference.file.required_lock.lock() = Some(node_lock.clone());
+            self.synchronize_inodes(inode, node_lock, is_raised).await.map_err(Refusal::Index)?;
             // Programs compare `fstat` with `stat` to check that they have locked the right file.
             // A SQLite writer does so while readers lock other ranges.
             let held_mode = self.locks.lock().table.get_required_mode(&reference.target);
@@ -209,24 +217,43 @@ impl FileSystem {
         }
         request.interruption.disable().map_err(Refusal::File)?;
         let had_lock = self.locks.lock().table.has_lock(&reference.target, lock.holder);
-        for inode in index_lock.iter().flat_map(|index_lock| &index_lock.inodes) {
-            inode.lock_state().record_grant(lock, had_lock);
+        if let Some(node_lock) = &*index_lock {
+            for inode in self.list_locked_inodes(node_lock) {
+                inode.lock_state().record_grant(lock, had_lock);
+            }
+            if lock.mode == LockMode::Exclusive {
+                self.start_fence(inode, node_lock, lock);
+            }
         }
         self.locks.lock().table.insert_lock(&reference.target, lock);
         Ok(())
+    }
+
+    /// Returns once no change by an earlier exclusive holder on this mount can still be applied.
+    async fn wait_for_local_holders(
+        &self,
+        request: &LockRequest,
+        node_lock: &NodeLock,
+    ) -> Result<(), Refusal> {
+        // The writers report a failure.
+        let _ = self.finish_fence(&request.reference.target).await;
+        if node_lock.mode() != Some(LockMode::Exclusive) {
+            return Ok(());
+        }
+        self.interrupted_changes.wait_for_changes().await;
+        self.client.settle_requests(node_lock.volume()).await.map_err(Refusal::Index)
     }
 
     /// Ensures a live lease on at least `mode`, and returns whether that has needed a change.
     async fn raise_index_lock(
         &self,
         request: &LockRequest,
-        index_lock: &mut IndexLock,
+        node_lock: &mut Arc<NodeLock>,
         mode: LockMode,
     ) -> Result<bool, Refusal> {
         let mut is_raised = false;
         loop {
             request.inode.lock_state().get_handle(request.lock.handle_id).map_err(Refusal::File)?;
-            let node_lock = &index_lock.node_lock;
             let is_raising = node_lock.mode() < Some(mode);
             if !is_raising && node_lock.is_live() {
                 return Ok(is_raised);
@@ -244,7 +271,7 @@ impl FileSystem {
             match result {
                 Ok(()) => is_raised |= is_raising,
                 Err(Error::Index(IndexError::LockLost)) => {
-                    self.discard_lost_lock(&request.reference.target, index_lock).await;
+                    self.discard_lost_lock(node_lock).await;
                 }
                 Err(Error::Index(IndexError::Locked(_))) => return Err(Refusal::RemoteConflict),
                 Err(error) => return Err(Refusal::Index(error)),
@@ -280,10 +307,10 @@ impl FileSystem {
         }
         // Two mounts that keep their shared locks would wait for each other. The second one fails.
         if is_upgrading
-            && let Some(index_lock) = &mut *reference.file.index_lock.lock().await
-            && index_lock.node_lock.mode() == Some(LockMode::Shared)
+            && let Some(node_lock) = &mut *reference.file.index_lock.lock().await
+            && node_lock.mode() == Some(LockMode::Shared)
             && let Err(Refusal::RemoteConflict) =
-                self.raise_index_lock(request, index_lock, LockMode::Upgrading).await
+                self.raise_index_lock(request, node_lock, LockMode::Upgrading).await
         {
             return Err(if is_blocking { Errno::EDEADLK } else { Errno::EAGAIN });
         }

@@ -5,11 +5,11 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use fuser::Errno;
-use heronfs_client::{Condition, Error, ErrorKind, File, LockMode, OpenOptions};
+use heronfs_client::{Condition, Error, ErrorKind, File, LockMode, NodeLock, OpenOptions};
 use heronfs_proto::BootTime;
 use heronfs_proto::index::IndexError;
 
-use super::{FileSystem, IndexLock, get_lock_target};
+use super::{FileSystem, get_lock_target};
 use crate::draft::{Draft, DraftKind};
 use crate::errno::{Result, translate_node_error};
 use crate::inode::{Inode, InodeState, LockUse, LockedInode};
@@ -23,8 +23,7 @@ const OUTDATED_READER_POLL_INTERVAL: Duration = Duration::from_millis(5);
 
 /// Returns whether a release must commit the draft. It commits neither the truncation by a process
 /// that has not had the lock, nor, under a shared lock, the writes of processes that take no locks.
-fn has_locked_changes(state: &InodeState) -> bool {
-    let mode = state.node_lock.as_ref().and_then(|node_lock| node_lock.mode());
+fn has_locked_changes(state: &InodeState, mode: Option<LockMode>) -> bool {
     let has_locking_writer =
         state.handles.values().any(|it| it.is_writer && it.lock_use == LockUse::Granted);
     if mode < Some(LockMode::Exclusive) && state.has_writers() && !has_locking_writer {
@@ -36,9 +35,11 @@ fn has_locked_changes(state: &InodeState) -> bool {
     })
 }
 
-/// Ends a draft that only creates the file, which already has a node.
-fn discard_bare_creation(locked: &mut LockedInode<'_>) {
-    let is_bare = |draft: &Draft| draft.kind == DraftKind::Append && !draft.has_writes;
+/// Ends a draft that only creates the file, which already has a node. If `is_changed`, another client
+/// has written to it since the `open`, so a draft that only truncates it ends too.
+fn discard_bare_draft(locked: &mut LockedInode<'_>, is_changed: bool) {
+    let is_bare =
+        |draft: &Draft| (is_changed || draft.kind == DraftKind::Append) && !draft.has_writes;
     let mut state = locked.lock_state();
     if state.draft.as_ref().is_some_and(is_bare) {
         state.discard_draft();
@@ -86,7 +87,7 @@ impl FileSystem {
         if is_created {
             (*locked.content, locked.lock_state().draft) = (None, None);
         }
-        discard_bare_creation(&mut locked);
+        discard_bare_draft(&mut locked, true);
         Ok(())
     }
 
@@ -94,33 +95,24 @@ impl FileSystem {
     pub(super) async fn synchronize_inodes(
         &self,
         inode: &Arc<Inode>,
-        index_lock: &mut IndexLock,
+        node_lock: &NodeLock,
         is_raised: bool,
     ) -> Result<(), Error> {
-        let node_lock = &index_lock.node_lock;
         let inodes = self.lock_inodes().list_inodes_of_node(inode);
-        for other in inodes {
-            if !index_lock.inodes.iter().any(|known| Arc::ptr_eq(known, &other)) {
-                other.lock_state().node_lock = Some(node_lock.clone());
-                index_lock.inodes.push(other);
-            }
-        }
         let mut followers = Vec::new();
-        for other in index_lock.inodes.clone() {
-            let is_open = other.lock_state().is_open();
-            if !Arc::ptr_eq(&other, inode) {
+        for other in &inodes {
+            if !Arc::ptr_eq(other, inode) {
                 // The writers of that inode report a failure.
-                let _ = self.commit_locked_writes(&other, is_open).await;
+                let _ = self.commit_locked_writes(other, node_lock).await;
             }
             let state = other.lock_state();
             if !is_raised {
                 node_lock.advance_version(state.entry.version);
             }
-            if is_open && !state.is_unlinked && !state.is_removed {
+            if state.is_open() && !state.is_unlinked && !state.is_removed {
                 followers.push((other.clone(), state.entry.version));
             }
         }
-        index_lock.inodes.retain(|other| other.lock_state().node_lock.is_some());
         if followers.iter().any(|&(_, version)| Some(version) != node_lock.version()) {
             let requested_at = BootTime::now();
             let file = match self.client.open(&inode.get_path(), OpenOptions::default()).await {
@@ -133,7 +125,7 @@ impl FileSystem {
                 self.move_to_version(&follower, file.as_ref(), requested_at).await;
             }
         }
-        for other in &index_lock.inodes {
+        for other in &inodes {
             self.synchronize_kernel(other).await;
         }
         Ok(())
@@ -149,7 +141,18 @@ impl FileSystem {
         self.write_back_pages(inode).await;
         let mut locked = inode.lock_content().await;
         if let Some(file) = current {
-            discard_bare_creation(&mut locked);
+            let (is_changed, loses_truncation) = {
+                let state = locked.lock_state();
+                let is_changed = file.entry().version > state.entry.version
+                    && !state.is_identical_to(file.entry());
+                // The truncated bytes remain in a version that extends them.
+                let keeps_bytes = is_changed && file.entry().extends(&state.entry);
+                (is_changed, keeps_bytes && state.has_bare_truncation())
+            };
+            if loses_truncation {
+                self.record_sync_error(inode, Errno::ESTALE);
+            }
+            discard_bare_draft(&mut locked, is_changed);
             // A detached inode follows no version by itself.
             let needs_move = |state: &mut InodeState| {
                 !state.is_unlinked
@@ -193,18 +196,29 @@ impl FileSystem {
         }
     }
 
-    /// Commits what was written to `inode`. Unless `keeps_lock`, later commits need no lock.
+    /// Commits what was written to `inode` under `node_lock`.
     pub(super) async fn commit_locked_writes(
         &self,
         inode: &Arc<Inode>,
-        keeps_lock: bool,
+        node_lock: &NodeLock,
     ) -> Result<()> {
         self.write_back_pages(inode).await;
-        let mut locked = inode.lock_content().await;
-        let is_due = has_locked_changes(&locked.lock_state());
-        let result = if is_due { self.commit_draft(&mut locked).await } else { Ok(()) };
-        locked.lock_state().node_lock.take_if(|_| !keeps_lock);
-        result
+        self.commit_if(inode, |state| has_locked_changes(state, node_lock.mode())).await
+    }
+
+    /// Fails the drafts that the release of `node_lock` would commit.
+    pub(super) async fn fail_locked_writes(&self, node_lock: &NodeLock) {
+        for inode in self.list_locked_inodes(node_lock) {
+            let mut locked = inode.lock_content().await;
+            let is_due = {
+                let state = locked.lock_state();
+                !state.is_unlinked && has_locked_changes(&state, node_lock.mode())
+            };
+            if is_due {
+                let cause = "another file that was written under its lock is not saved";
+                self.fail_draft(&mut locked, Error::Unavailable(cause.to_owned())).await;
+            }
+        }
     }
 
     /// Precedes a reply with pages. Every mapping of `inode` would see them, so this fails while

@@ -6,6 +6,7 @@
 mod acquire;
 mod consistency;
 mod expiry;
+mod fence;
 mod outage;
 mod release;
 
@@ -13,11 +14,11 @@ use std::collections::HashMap;
 use std::sync::Arc;
 
 use heronfs_client::NodeLock;
+use parking_lot::Mutex;
 use tokio::sync::Notify;
 
 use super::FileSystem;
 use crate::inode::{Inode, InodeState};
-use crate::inode_table::Location;
 use crate::lock_table::{LockTable, LockTarget, WHOLE_FILE};
 
 #[derive(Default)]
@@ -25,23 +26,20 @@ pub(super) struct MountLocks {
     table: LockTable,
     /// The files that have a lock or a [`FileReference`], each with its number of references.
     files: HashMap<LockTarget, (Arc<LockedFile>, usize)>,
+    fences: HashMap<LockTarget, fence::Fence>,
     write_outages: outage::WriteOutages,
 }
 
 #[derive(Default)]
 struct LockedFile {
     /// Held for each grant and each change of mode. A [`LockTarget::Inode`] has no index lock.
-    index_lock: tokio::sync::Mutex<Option<IndexLock>>,
+    index_lock: tokio::sync::Mutex<Option<Arc<NodeLock>>>,
+    /// The index lock, from its grant until its release or loss. Each commit of the node requires it.
+    required_lock: Mutex<Option<Arc<NodeLock>>>,
     /// Notified after a lock in the table was removed or weakened.
     released: Notify,
     /// Held by the one task that delays a release.
     release_delay: tokio::sync::Mutex<()>,
-}
-
-struct IndexLock {
-    node_lock: Arc<NodeLock>,
-    /// The inodes whose commits require it.
-    inodes: Vec<Arc<Inode>>,
 }
 
 /// Keeps a [`LockedFile`] registered during a request.
@@ -79,7 +77,7 @@ impl FileSystem {
             let index_lock = match &target {
                 LockTarget::Node(volume, node_id) => {
                     let node_lock = NodeLock::new(self.client.clone(), volume.clone(), *node_id);
-                    Some(IndexLock { node_lock: Arc::new(node_lock), inodes: Vec::new() })
+                    Some(Arc::new(node_lock))
                 }
                 LockTarget::Inode(_) => None,
             };
@@ -93,12 +91,24 @@ impl FileSystem {
         self.locks.lock().files.values().map(|(file, _)| file.clone()).collect()
     }
 
-    /// Returns the index lock on `NAME` if `location` is `NAME-journal`. If such a journal appeared
-    /// after the loss of that lock, SQLite would use it to undo the transactions of later holders.
-    pub(super) fn find_database_lock(&self, location: &Location) -> Option<Arc<NodeLock>> {
-        let name = location.name.strip_suffix("-journal")?.to_owned();
-        let database = self.lock_inodes().find_by_name(&Location { name, ..*location })?;
-        database.lock_state().node_lock.clone()
+    fn find_locked_file(&self, target: &LockTarget) -> Option<Arc<LockedFile>> {
+        self.locks.lock().files.get(target).map(|(file, _)| file.clone())
+    }
+
+    /// Returns the index lock on the node of `inode`, whose state is `state`.
+    pub(super) fn find_required_lock(
+        &self,
+        inode: &Inode,
+        state: &InodeState,
+    ) -> Option<Arc<NodeLock>> {
+        if self.locks.lock().files.is_empty() {
+            return None;
+        }
+        self.find_locked_file(&get_lock_target(inode, state))?.required_lock.lock().clone()
+    }
+
+    fn list_locked_inodes(&self, node_lock: &NodeLock) -> Vec<Arc<Inode>> {
+        self.lock_inodes().list_open_inodes(node_lock.volume(), node_lock.node_id())
     }
 
     /// Returns whether a process has an `fcntl` lock on `inode`, whose state is `state`.

@@ -4,11 +4,11 @@ use std::ops::Range;
 use std::sync::Arc;
 use std::time::Duration;
 
-use heronfs_client::{Error, LockMode};
+use heronfs_client::{Error, LockMode, NodeLock};
 use heronfs_proto::index::IndexError;
 
 use super::outage::is_outage;
-use super::{FileReference, FileSystem, IndexLock, get_lock_target};
+use super::{FileReference, FileSystem, get_lock_target};
 use crate::errno::{Result, translate_error};
 use crate::inode::Inode;
 use crate::lock_table::{Holder, Lock, WHOLE_FILE};
@@ -22,7 +22,7 @@ const SHARED_RELEASE_DELAY: Duration = Duration::from_millis(50);
 const SHUTDOWN_TIMEOUT: Duration = Duration::from_secs(2);
 
 impl FileSystem {
-    /// Serves `LOCK_UN`, `F_UNLCK` and a flush. The lock is released even if the commit fails.
+    /// Serves `LOCK_UN` and `F_UNLCK`. The lock is released even if the commit fails.
     pub(crate) async fn unlock_range(
         self: &Arc<Self>,
         inode_number: u64,
@@ -34,6 +34,26 @@ impl FileSystem {
             Some(reference) => Box::pin(self.finish_release(&reference)).await,
             None => Ok(()),
         }
+    }
+
+    /// Ends the POSIX locks that `holder` has now, around `commit`, that of a flush of `inode`. After
+    /// `EINTR` another process can get the same `holder`, so this does not wait for `commit` first.
+    pub(in crate::operations) async fn release_record_locks(
+        self: &Arc<Self>,
+        inode: &Inode,
+        holder: Holder,
+        commit: impl Future<Output = Result<()>>,
+    ) -> Result<()> {
+        let Some(reference) = self.remove_locks(inode, WHOLE_FILE, |lock| lock.holder == holder)
+        else {
+            return commit.await;
+        };
+        let index_lock = reference.file.index_lock.lock().await;
+        // The writers of the other files report a failure.
+        let _ = self.finish_fence(&reference.target).await;
+        let result = commit.await;
+        drop(index_lock);
+        result.and(Box::pin(self.finish_release(&reference)).await)
     }
 
     /// Ends the locks that were taken through `handle_id`: at once for this mount, and in a task for
@@ -60,16 +80,37 @@ impl FileSystem {
     /// Returns whether the index lock is shared and unused. Its inodes are then committed and no
     /// longer require it, so that the release does not commit what is written without a lock meanwhile.
     async fn prepare_delayed_release(&self, reference: &FileReference) -> bool {
-        let Some(index_lock) = &mut *reference.file.index_lock.lock().await else { return false };
+        let Some(node_lock) = &*reference.file.index_lock.lock().await else { return false };
         let is_used = self.locks.lock().table.get_required_mode(&reference.target).is_some();
-        if is_used || index_lock.node_lock.mode() != Some(LockMode::Shared) {
+        if is_used || node_lock.mode() != Some(LockMode::Shared) {
             return false;
         }
-        for inode in std::mem::take(&mut index_lock.inodes) {
-            let _ = self.commit_locked_writes(&inode, false).await;
-            index_lock.node_lock.advance_version(inode.lock_state().entry.version);
-        }
+        let _ = self.commit_locked_file(reference, node_lock, false).await;
         true
+    }
+
+    /// Commits what was written to the node. Unless `keeps_lock`, later commits need no lock.
+    async fn commit_locked_file(
+        &self,
+        reference: &FileReference,
+        node_lock: &NodeLock,
+        keeps_lock: bool,
+    ) -> Result<()> {
+        if reference.file.required_lock.lock().is_none() {
+            return Ok(());
+        }
+        let mut result = Ok(());
+        for inode in self.list_locked_inodes(node_lock) {
+            result = result.and(self.commit_locked_writes(&inode, node_lock).await);
+        }
+        if !keeps_lock {
+            *reference.file.required_lock.lock() = None;
+            // A commit that has started meanwhile still requires the lock.
+            for inode in self.list_locked_inodes(node_lock) {
+                drop(inode.lock_content().await);
+            }
+        }
+        result
     }
 
     /// Removes `range` from the locks on `inode` that satisfy `is_selected`. If there were any, the
@@ -112,22 +153,24 @@ impl FileSystem {
     /// whether the call must be repeated.
     async fn lower_index_lock(&self, reference: &FileReference) -> (Result<()>, bool) {
         let mut index_lock = reference.file.index_lock.lock().await;
-        let mode = self.locks.lock().table.get_required_mode(&reference.target);
-        let Some(index_lock) = index_lock.as_mut().filter(|it| it.node_lock.may_exceed(mode))
-        else {
-            return (Ok(()), false);
+        let (result, mode) = loop {
+            let result = self.finish_fence(&reference.target).await;
+            let locks = self.locks.lock();
+            // Otherwise the last exclusive holder has left since that call.
+            if !locks.has_unused_fence(&reference.target) {
+                break (result, locks.table.get_required_mode(&reference.target));
+            }
         };
-        let mode = mode.min(index_lock.node_lock.mode());
-        let mut result = Ok(());
-        for inode in &index_lock.inodes {
-            result = result.and(self.commit_locked_writes(inode, mode.is_some()).await);
-        }
-        index_lock.inodes.retain(|_| mode.is_some());
-        let node_lock = &index_lock.node_lock;
+        let Some(node_lock) = index_lock.as_mut().filter(|it| it.may_exceed(mode)) else {
+            return (result, false);
+        };
+        let mode = mode.min(node_lock.mode());
+        let result =
+            result.and(self.commit_locked_file(reference, node_lock, mode.is_some()).await);
         match self.run_unless_outage(node_lock.volume(), node_lock.set_mode(mode)).await {
             Ok(()) => (result, false),
             Err(error @ Error::Index(IndexError::LockLost)) => {
-                self.discard_lost_lock(&reference.target, index_lock).await;
+                self.discard_lost_lock(node_lock).await;
                 (Err(translate_error(error)), false)
             }
             Err(error) if is_outage(&error) => (result, true),
@@ -142,7 +185,7 @@ impl FileSystem {
     pub(in crate::operations) async fn release_all_locks(&self) {
         let files = self.list_locked_files();
         let releases = files.iter().map(async |file| {
-            if let Some(IndexLock { node_lock, .. }) = &*file.index_lock.lock().await
+            if let Some(node_lock) = &*file.index_lock.lock().await
                 && node_lock.may_exceed(None)
             {
                 let _ = node_lock.set_mode(None).await;
