@@ -18,6 +18,14 @@ TIMEOUT_S = 120
 ACCESS_KEY = "test-access-key"
 SECRET_KEY = "test-secret-key"
 
+# With these, `FAKETIME` or `FAKETIME_TIMESTAMP_FILE` offsets the wall clock of one process.
+FAKETIME_VARIABLES = {
+    "LD_PRELOAD": "/usr/$LIB/faketime/libfaketimeMT.so.1",
+    "FAKETIME_DONT_FAKE_MONOTONIC": "1",
+    "FAKETIME_NO_CACHE": "1",
+    "NO_FAKE_STAT": "1",
+}
+
 
 def wait_until(condition: Callable[[], object], description: str, timeout_s: float = 60) -> None:
     deadline = time.monotonic() + timeout_s

@@ -17,10 +17,12 @@ from pathlib import Path
 
 import boto3
 
-from local_cluster import ACCESS_KEY, SECRET_KEY, Cluster, start_cluster
+from local_cluster import ACCESS_KEY, FAKETIME_VARIABLES, SECRET_KEY, Cluster, start_cluster
 
 PEER_COUNT = 5
 MIN_PART_BYTES = 5 << 20
+# The clocks start this far behind, so that retained versions become discardable.
+CLOCK_LAG_S = 4000
 
 
 def build_content(label: str, length: int) -> bytes:
@@ -76,6 +78,24 @@ def write_with_s3(cluster: Cluster) -> None:
                 s3.complete_multipart_upload(**upload, MultipartUpload={"Parts": parts})
 
 
+def write_at_limits(cluster: Cluster, offset_path: Path) -> None:
+    """Log the commands whose effect depends on the feature level."""
+    cluster.run("volume", "quota", "private", "1MiB")
+    for index in range(3):
+        cluster.run("put", "-", "/private/file", input=build_content(f"old {index}", 300_000))
+    # One command advances the index clock by at most 2 minutes.
+    for offset_s in range(-CLOCK_LAG_S, 1, 100):
+        offset_path.with_suffix(".new").write_text(f"{offset_s:+}")
+        offset_path.with_suffix(".new").rename(offset_path)
+        cluster.run("volume", "retention", "private", "7d")
+    # Its reservation discards a version.
+    cluster.run("put", "-", "/private/refused", "--if-version=1", input=bytes(300_000), check=False)
+    long_path = "/".join(["a" * 254] * 16)
+    cluster.run("put", "-", f"/private/short/{long_path}")
+    cluster.run("rm", f"/private/short/{long_path}")
+    cluster.run("mv", "/private/short", "/private/" + "b" * 255, check=False)
+
+
 def record_outputs(cluster: Cluster) -> list[dict]:
     outputs = []
 
@@ -96,11 +116,15 @@ def record_outputs(cluster: Cluster) -> list[dict]:
 
 
 def write_archive(archive_path: Path, directory: Path) -> None:
-    with start_cluster(directory, PEER_COUNT) as cluster:
+    offset_path = directory / "clock-offset"
+    offset_path.write_text(f"-{CLOCK_LAG_S}")
+    variables = FAKETIME_VARIABLES | {"FAKETIME_TIMESTAMP_FILE": str(offset_path)}
+    with start_cluster(directory, PEER_COUNT, **variables) as cluster:
         lagging_id, *other_ids = cluster.list_peer_process_ids()
         write_with_commands(cluster)
         # This voter must receive the later entries from the logs of the others.
         os.kill(lagging_id, signal.SIGKILL)
+        write_at_limits(cluster, offset_path)
         write_with_mount(cluster)
         write_with_s3(cluster)
         cluster.run("cp", "/data/directory/file", "/data/source/copy")

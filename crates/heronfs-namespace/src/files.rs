@@ -77,6 +77,10 @@ impl WritableState<'_> {
                         (entry.mode, entry.metadata) =
                             (node.entry.mode, node.entry.metadata.clone());
                     }
+                    let is_append = matches!(destination.condition, Condition::AppendTo(_));
+                    if self.is_level_2_request && is_append && entry.size == node.entry.size {
+                        entry.modified = node.entry.modified;
+                    }
                 }
                 self.delete_entry(&location, node, RetirementCause::Replacement)?;
             }

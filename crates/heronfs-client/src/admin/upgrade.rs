@@ -126,12 +126,8 @@ impl Client {
     /// Appends no bytes, which uploads those blocks again. Open descriptors follow such a version.
     async fn rewrite_partly_used_blocks(&self, path: &RemotePath) -> Result<()> {
         let base = self.open(path, OpenOptions::default()).await?;
-        let entry = base.entry();
-        let attributes = Attributes {
-            mode: Some(entry.mode),
-            modified: Some(entry.modified),
-            metadata: Some(entry.metadata.clone()),
-        };
+        // The commit keeps the attributes that the file has by then.
+        let attributes = Attributes::default();
         self.append_to(&base, 0, &|_| future::ok(Bytes::new()), attributes).await.map(drop)
     }
 

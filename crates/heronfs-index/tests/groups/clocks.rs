@@ -200,6 +200,7 @@ fn session_of_a_dead_client_expires_while_the_clocks_are_behind_the_log() {
     for level in LEVELS {
         let mut cluster = Cluster::with_level(6, 3, level);
         let session_id = cluster.open_lock_session();
+        cluster.run_for(seconds(5));
         cluster.wall_clock_offset -= Duration::from_hours(1);
         for _ in 0..40 {
             cluster.apply_request(build_stat("file", Consistency::Linearizable)).unwrap_err();

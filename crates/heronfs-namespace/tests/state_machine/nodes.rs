@@ -34,6 +34,23 @@ fn commit_file(
 }
 
 #[test]
+fn append_of_no_bytes_keeps_attributes_that_changed_since_its_base() {
+    let mut group = Group::create_volume();
+    let base = group.put_file("file", 1).unwrap();
+    let attributes = Attributes { mode: Some(0o600), modified: Some(UnixTime(7)), metadata: None };
+    let (path, condition) = (VolumePath::from_node(base.node_id()), Condition::Always);
+    group
+        .apply_mutation(Mutation::SetAttributes { path: path.clone(), condition, attributes })
+        .unwrap();
+    let condition = Condition::AppendTo(base.version);
+    let destination = Destination { path, condition, create_parents: false };
+    let (content, attributes) = (build_content(group.begin_upload(), 1), Attributes::default());
+    group.apply_mutation(Mutation::Commit { destination, content, attributes }).unwrap();
+    let entry = group.get_entry("file").unwrap();
+    assert_eq!((entry.mode, entry.modified), (0o600, UnixTime(7)));
+}
+
+#[test]
 fn anchored_paths_follow_a_renamed_directory() {
     let mut group = Group::create_volume();
     let file = VolumePath::from_node(group.put_file("current/out", 1).unwrap().node_id());

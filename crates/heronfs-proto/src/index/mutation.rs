@@ -22,7 +22,8 @@ pub enum Condition {
     /// The entry has this version; otherwise the error is `VersionMismatch`.
     Version(VersionId),
     /// Like `Version`. The writer also states that the new content starts with all the bytes of
-    /// this version, so that its readers can continue; see [`Entry::extends`].
+    /// this version, so that its readers can continue; see [`Entry::extends`]. From feature level
+    /// 2, an append of no bytes keeps the modification time.
     AppendTo(VersionId),
     /// Like `Absent`, but a reservation of the name is ignored.
     NoEntry,

@@ -256,7 +256,7 @@ pub struct VolumeInfo {
     pub grants: BTreeMap<String, Access>,
     /// The [`super::IndexResponse::sequence`] of this answer.
     pub sequence: u64,
-    /// The leader's wall clock at the last change.
+    /// The time of the last log command.
     pub changed: UnixTime,
 }
 

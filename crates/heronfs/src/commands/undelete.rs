@@ -3,12 +3,12 @@
 mod journals;
 mod selection;
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 use std::time::SystemTime;
 
 use clap::Args;
 use futures::{StreamExt, TryStreamExt, stream};
-use heronfs_client::{Client, Error, WriteOptions};
+use heronfs_client::{Client, Error, ErrorKind, WriteOptions};
 use heronfs_proto::index::{
     Attributes, Condition, Entry, IndexError, IndexRequest, RetiredEntry, UnixTime, UploadRequest,
 };
@@ -36,7 +36,7 @@ pub struct Arguments {
     recursive: bool,
     /// Restore what existed at this time, such as 2027-01-08T14:30:00Z, or this long ago, such as 2h
     #[arg(long, value_name = "TIME", value_parser = parse_time)]
-    at: Option<UnixTime>,
+    at: Option<TimeArgument>,
     /// Restore everything that was removed within this time, such as 1h, temporary files included
     #[arg(long, value_name = "DURATION", conflicts_with = "at")]
     within: Option<TimeSpan>,
@@ -45,13 +45,50 @@ pub struct Arguments {
     dry_run: bool,
 }
 
-fn subtract_from_now(span: TimeSpan) -> UnixTime {
-    (SystemTime::now() - span.0).into()
+#[derive(Clone, Copy)]
+enum TimeArgument {
+    Absolute(UnixTime),
+    BeforeNow(TimeSpan),
 }
 
-fn parse_time(text: &str) -> Result<UnixTime, String> {
+/// The [`Arguments`] that select entries, with times on the clock of the index.
+struct Selector<'a> {
+    remote: &'a RemotePath,
+    recursive: bool,
+    at: Option<UnixTime>,
+    since: Option<UnixTime>,
+}
+
+/// Sends a request that enters the log and changes nothing.
+async fn send_empty_write(client: &Client, remote: &RemotePath) -> Result<(), Error> {
+    let request = IndexRequest::Upload(UploadRequest::KeepAlive(Vec::new()));
+    match client.call_index(&remote.volume, request).await {
+        Err(error) if error.kind() != ErrorKind::PermissionDenied => Err(error),
+        _ => Ok(()),
+    }
+}
+
+/// This host's clock can differ by hours from the one that dates the removals.
+async fn resolve_time(
+    client: &Client,
+    remote: &RemotePath,
+    time: Option<TimeArgument>,
+) -> Result<Option<UnixTime>, Error> {
+    Ok(match time {
+        None => None,
+        Some(TimeArgument::Absolute(time)) => Some(time),
+        Some(TimeArgument::BeforeNow(span)) => {
+            send_empty_write(client, remote).await?;
+            let now = client.get_volume_info(&remote.volume).await?.changed;
+            Some((SystemTime::from(now) - span.0).into())
+        }
+    })
+}
+
+fn parse_time(text: &str) -> Result<TimeArgument, String> {
     let time = OffsetDateTime::parse(text, &Rfc3339).map(|time| SystemTime::from(time).into());
-    time.or_else(|_| text.parse().map(subtract_from_now)).map_err(|_| {
+    let time = time.map(TimeArgument::Absolute);
+    time.or_else(|_| text.parse().map(TimeArgument::BeforeNow)).map_err(|_| {
         "expected a time with its zone, like 2027-01-08T14:30:00Z, or a duration, like 2h"
             .to_owned()
     })
@@ -68,9 +105,12 @@ fn take_last_sequence(removals: &mut Vec<RetiredEntry>) -> Option<(UnixTime, Vec
     Some((UnixTime(sequence.first()?.retirement.time.0 - 1), sequence))
 }
 
-/// Lists the retired entries that `arguments` can select, sorted by time.
-async fn list_history(client: &Client, arguments: &Arguments) -> Result<Vec<RetiredEntry>, Error> {
-    let Arguments { remote, recursive, at, .. } = arguments;
+/// Lists the retired entries that `selector` can select, sorted by time.
+async fn list_history(
+    client: &Client,
+    selector: &Selector<'_>,
+) -> Result<Vec<RetiredEntry>, Error> {
+    let Selector { remote, recursive, at, .. } = selector;
     let mut history: Vec<_> = client.list_retired_entries(remote).try_collect().await?;
     history.retain(|retired| {
         (*recursive || retired.retirement.path == remote.path && !retired.entry.is_directory())
@@ -97,10 +137,10 @@ fn print_omitted_journals(remote: &RemotePath, journals: Vec<RetiredEntry>) {
 /// Returns the time of the state to restore and its entries, or `None` if there are none.
 fn select_entries(
     mut history: Vec<RetiredEntry>,
-    arguments: &Arguments,
+    selector: &Selector,
 ) -> Option<(UnixTime, BTreeMap<RemotePath, Entry>)> {
-    let Arguments { remote, recursive, at, within, .. } = arguments;
-    let (time, candidates) = match (*at, within.map(subtract_from_now)) {
+    let Selector { remote, recursive, at, since } = selector;
+    let (time, candidates) = match (*at, *since) {
         (Some(time), _) => (time, history),
         (_, Some(time)) => {
             let recent = history.into_iter().rev().take_while(|item| item.retirement.time >= time);
@@ -128,7 +168,11 @@ fn select_entries(
 
 pub async fn run(arguments: Arguments, context: &Context) -> anyhow::Result<()> {
     let (client, remote) = (context.connect().await?, &arguments.remote);
-    let mut history = list_history(&client, &arguments).await?;
+    let at = resolve_time(&client, remote, arguments.at).await?;
+    let since =
+        resolve_time(&client, remote, arguments.within.map(TimeArgument::BeforeNow)).await?;
+    let selector = Selector { remote, recursive: arguments.recursive, at, since };
+    let mut history = list_history(&client, &selector).await?;
     let last_sequence =
         history.get(find_sequence_start(&history)).map(|first| first.retirement.time);
     let mut journals = Vec::new();
@@ -136,7 +180,7 @@ pub async fn run(arguments: Arguments, context: &Context) -> anyhow::Result<()> 
         journals =
             take_stale_journals(&client, remote, &mut history, arguments.at.is_some()).await?;
     }
-    let selection = select_entries(history, &arguments);
+    let selection = select_entries(history, &selector);
     // Older journals would not have been selected.
     let start_time =
         last_sequence.into_iter().chain(selection.as_ref().map(|(time, _)| *time)).min();
@@ -191,12 +235,9 @@ async fn restore_tree(
     client: &Client,
     entries: &BTreeMap<RemotePath, Entry>,
 ) -> anyhow::Result<TransferSummary> {
-    let parents = BTreeSet::from_iter(entries.keys().filter_map(|path| path.path.parent()));
     let mut levels = BTreeMap::<usize, Vec<_>>::new();
     for (path, entry) in entries {
-        if !(entry.is_implicit() && parents.contains(&path.path)) {
-            levels.entry(path.path.names().count()).or_default().push((path, entry));
-        }
+        levels.entry(path.path.names().count()).or_default().push((path, entry));
     }
     let mut summary = TransferSummary::default();
     for level in levels.into_values().rev() {
@@ -205,8 +246,7 @@ async fn restore_tree(
                 Err(Error::Index(IndexError::AlreadyExists(_))) => Ok(ItemOutcome::Skipped),
                 Ok(entry) => Ok(ItemOutcome::from_entry(&entry)),
                 Err(error) => {
-                    let empty_write = IndexRequest::Upload(UploadRequest::KeepAlive(Vec::new()));
-                    let probe = client.call_index(&path.volume, empty_write);
+                    let probe = send_empty_write(client, path);
                     let error = isolate_unavailable_file(error.into(), probe).await;
                     Err(error.context(format!("cannot restore {path}")))
                 }
@@ -226,6 +266,10 @@ async fn restore_entry(client: &Client, path: &RemotePath, entry: &Entry) -> Res
         };
         // The restoration of a child has created it implicitly. Any other directory is a newer one.
         let condition = match client.stat(path).await {
+            Ok(current) if current.is_implicit() && entry.is_implicit() => {
+                let condition = Condition::Version(current.version);
+                return client.set_attributes(path, condition, attributes).await;
+            }
             Ok(current) if current.is_implicit() => Condition::Version(current.version),
             Ok(current) if current.is_directory() => return Ok(current),
             Ok(_) | Err(Error::Index(IndexError::NotFound(_))) => Condition::Absent,

@@ -71,7 +71,17 @@ fn new_cluster_starts_at_the_highest_level_and_an_existing_one_waits_for_finaliz
 
 #[test]
 fn crashed_cluster_of_format_2_opens_whole() {
-    let cluster = start_archived_cluster("format-2.tar.gz");
+    assert_archive_opens_whole("format-2.tar.gz");
+}
+
+/// Its logs have a reservation that discarded a version, and a rename that level 2 would permit.
+#[test]
+fn crashed_cluster_of_feature_level_1_opens_whole() {
+    assert_archive_opens_whole("feature-level-1.tar.gz");
+}
+
+fn assert_archive_opens_whole(archive_name: &str) {
+    let cluster = start_archived_cluster(archive_name);
     assert_recorded_outputs(&cluster);
     wait_until_voters_are_current(&cluster);
 
