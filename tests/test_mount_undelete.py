@@ -1,4 +1,4 @@
-"""`undelete -r` beside SQLite databases on a mount."""
+"""`undelete -r` of what programs have done on a mount."""
 
 import shlex
 import shutil
@@ -36,6 +36,15 @@ def test_removal_directly_after_a_transaction_keeps_it(directory, journal_mode, 
     directory.cluster.run("undelete", "-r", directory.remote_path, *options)
     assert list_names(directory) == ["it's.db"]
     assert count_rows(directory) == 1
+
+
+def test_directory_that_put_created_as_a_parent_returns_with_its_mode(directory):
+    directory.write_remote("private/file", b"content")
+    (directory / "private").chmod(0o700)
+    directory.cluster.run("rm", "-r", directory.remote_path)
+    directory.cluster.run("undelete", "-r", directory.remote_path)
+    entry = directory.cluster.get_entry(f"{directory.remote_path}/private")
+    assert entry["mode"] == "0700"
 
 
 def test_journal_of_a_running_program_is_printed_and_hides_no_removal(directory):

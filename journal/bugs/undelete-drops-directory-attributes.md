@@ -5,4 +5,4 @@
 - **Cause:** An implicit directory was left to its restored children, which create it with default attributes.
 - **Fix:** Its attributes are set afterwards, and it stays implicit.
 - **Cost:** A lookup and a write for each directory.
-- **Test:** `undelete_restores_the_time_of_a_directory_that_put_created_as_a_parent` failed before.
+- **Test:** `test_directory_that_put_created_as_a_parent_returns_with_its_mode` failed before.

@@ -128,18 +128,6 @@ fn undelete_restores_the_rest_of_a_tree_with_a_lost_file() {
 }
 
 #[test]
-fn undelete_restores_the_time_of_a_directory_that_put_created_as_a_parent() {
-    let cluster = TestCluster::start(3);
-    cluster.put("/data/run/inner/file", b"content");
-    let get_time =
-        || cluster.run(&["stat", "--json", "/data/run"]).expect_json()["modified"].clone();
-    let expected_time = get_time();
-    cluster.run(&["rm", "-r", "/data/run"]).expect_success();
-    cluster.run(&["undelete", "-r", "/data/run"]).expect_success();
-    assert_eq!(get_time(), expected_time);
-}
-
-#[test]
 fn put_checks_its_condition_before_it_uploads() {
     let cluster = TestCluster::start(3);
     cluster.put("/data/file", b"existing");
