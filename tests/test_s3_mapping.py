@@ -69,6 +69,20 @@ def test_deleted_marker_is_not_listed_after_mkdir(s3, cluster, prefix):
     assert list_keys(s3, prefix) == [f"{prefix}/file"]
 
 
+@pytest.mark.parametrize("deleted_name", ["", "input"])
+def test_delete_keeps_the_directory_of_a_new_file_on_a_mount(
+    s3, cluster, directory, prefix, deleted_name
+):
+    if deleted_name:
+        s3.put_object(Bucket=BUCKET, Key=f"{prefix}/output/input")
+    else:
+        (directory / "output").mkdir()
+    with open(directory / "output" / "result", "wb") as file:
+        file.write(b"result")
+        s3.delete_object(Bucket=BUCKET, Key=f"{prefix}/output/{deleted_name}")
+    assert read_object(s3, f"{prefix}/output/result") == b"result"
+
+
 def test_exclusive_write_replaces_a_link(s3, directory, prefix):
     os.symlink("target", directory / "link")
     s3.put_object(Bucket=BUCKET, Key=f"{prefix}/link", Body=b"content", IfNoneMatch="*")

@@ -106,13 +106,17 @@ pub(crate) async fn remove_marker(
     let removal = async {
         let mode = RemoveMode::Object { is_directory: true };
         let entry = client.stat(&key.path).await?;
-        if !key.is_object(&entry) || client.list(&key.path, false).try_next().await?.is_none() {
-            return client.remove(&key.path, mode, condition).await.map(drop);
+        // A directory that is no object stays: a mount may have a new file in it.
+        if !key.is_object(&entry) {
+            return Err(IndexError::NotFound(key.path.to_string()).into());
         }
         let condition = match condition {
             Condition::Always => Condition::Version(entry.version),
             condition => condition,
         };
+        if client.list(&key.path, false).try_next().await?.is_none() {
+            return client.remove(&key.path, mode, condition).await.map(drop);
+        }
         let attributes = Attributes { metadata: Some(BTreeMap::new()), ..Attributes::default() };
         client.set_attributes(&key.path, condition, attributes).await?;
         // The object is deleted. This only lets the directory go with its last entry.

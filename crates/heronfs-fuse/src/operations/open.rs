@@ -4,7 +4,7 @@ use std::sync::Arc;
 use std::sync::atomic::Ordering;
 
 use fuser::{Errno, FopenFlags};
-use heronfs_client::{Entry, EntryKind, LEASE_DURATION, VersionId};
+use heronfs_client::{Entry, EntryKind, LEASE_DURATION, VersionId, WriteOptions};
 use heronfs_proto::BootTime;
 use heronfs_proto::index::UnixTime;
 use rustix::fs::OFlags;
@@ -50,11 +50,13 @@ impl FileSystem {
     ) -> Result<(InodeAttributes, OpenedFile)> {
         let thread_id = requested.thread_id;
         let (location, path) = self.resolve_mutable_name(&requested)?;
-        if self.get_inode(location.parent)?.lock_state().is_unlinked {
+        let parent = self.get_inode(location.parent)?;
+        if parent.lock_state().is_unlinked {
             return Err(Errno::ENOENT);
         }
         self.require_write_access(&path.volume).await?;
         self.validate_fences(&path.volume).await?;
+        Box::pin(self.make_explicit(&parent)).await?;
         let mut reservation = None;
         if flags.contains(OFlags::EXCL) {
             let result = Box::pin(self.client.reserve_name(&path)).await;
@@ -65,6 +67,23 @@ impl FileSystem {
         let inode = self.lock_inodes().insert_new_file(creation, build_placeholder(mode));
         let opened = self.add_handle(&inode, flags | OFlags::CREATE, thread_id).await?;
         Ok((self.publish_inode(&mut self.lock_inodes(), inode, &location), opened))
+    }
+
+    /// The delete of an S3 object removes an implicit `directory` that the index sees as empty, as
+    /// it does until the first commit of a new file.
+    async fn make_explicit(&self, directory: &Inode) -> Result<()> {
+        let mut options = WriteOptions { create_parents: false, ..WriteOptions::default() };
+        {
+            let entry = &directory.lock_state().entry;
+            if !entry.is_implicit() {
+                return Ok(());
+            }
+            // Those of a deleted S3 marker would make the directory an object again.
+            options.attributes.metadata = (!entry.metadata.is_empty()).then(Default::default);
+        }
+        let result = self.client.create_directory(&directory.get_path(), options).await;
+        directory.lock_state().entry.history = result.map_err(translate_error)?.history;
+        Ok(())
     }
 
     /// After `ESTALE` the kernel repeats the lookup.
