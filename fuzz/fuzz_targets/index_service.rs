@@ -86,7 +86,6 @@ impl Harness {
         self.start_count += 1;
         let config = IndexConfig {
             local: build_contact(index),
-            first_address: None,
             chunk_size: ChunkSize::MIN,
             seed: self.start_count,
             scrub_period: Duration::from_secs(10),

@@ -74,6 +74,7 @@ impl Harness {
             },
             replica: ReplicaConfig::new(ClusterParameters::default(), 1_800_000_000, 1),
             has_index_database: false,
+            history: None,
             leave_timeout: Duration::from_secs(5),
         };
         let inventory = BTreeMap::from([(build_segment_id(0), 3), (build_segment_id(1), u64::MAX)]);

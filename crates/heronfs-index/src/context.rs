@@ -15,7 +15,7 @@ use rand_chacha::ChaCha8Rng;
 
 use crate::database::{Database, SyncNumber};
 use crate::disk_job::DiskScheduler;
-use crate::{IndexConfig, IndexOutput, IndexStorage, ReplyToken};
+use crate::{IndexConfig, IndexOutput, IndexStorage, PeerHistory, ReplyToken};
 
 /// The state that all groups of a peer share.
 pub(crate) struct Host {
@@ -25,6 +25,9 @@ pub(crate) struct Host {
     /// It selects what a leader proposes. Applying an entry must not depend on it.
     pub(crate) feature_level: FeatureLevel,
     pub(crate) availability: Availability,
+    pub(crate) history: PeerHistory,
+    /// Whether the peer stores a log or a removal of the root group.
+    pub(crate) has_root_state: bool,
     pub(crate) database: Database,
     pub(crate) disk: DiskScheduler,
     pub(crate) random: ChaCha8Rng,
@@ -41,6 +44,8 @@ impl Host {
             wall_time: UnixTime(0),
             feature_level: FeatureLevel::MIN,
             availability: Availability::Available,
+            history: PeerHistory::default(),
+            has_root_state: false,
             database: Database::new(storage),
             disk: DiskScheduler::default(),
             random: ChaCha8Rng::seed_from_u64(config.seed),

@@ -39,8 +39,8 @@ pub(crate) struct Group {
     pub(crate) member_id: MemberId,
     /// The next time at which [`Self::run_due_work`] is due. The service maintains it.
     pub(crate) deadline: Option<BootTime>,
-    /// When the group last received an input.
-    pub(crate) last_input: BootTime,
+    /// When the group last received a message, or else when it was created.
+    pub(crate) last_message: BootTime,
     /// Whether a leaving peer still has to wait for this group.
     pub(crate) is_handover_pending: bool,
     /// The store while no instance runs; an instance owns it otherwise.
@@ -67,7 +67,7 @@ impl Group {
             id: store.record().group_id,
             member_id: host.generate_member_id(),
             deadline: None,
-            last_input: host.now,
+            last_message: host.now,
             is_handover_pending: false,
             idle_store: store,
             instance: None,
@@ -116,7 +116,7 @@ impl Group {
     }
 
     fn describe_state(&self, context: &Context) -> MemberState {
-        let store = self.store();
+        let (store, history) = (self.store(), context.host.history);
         let successors = store.get_removal().into_iter().flat_map(Configuration::list_voters);
         MemberState {
             position: store.get_position(),
@@ -124,7 +124,9 @@ impl Group {
             promised: store.record().promised,
             is_running: self.instance.is_some(),
             leader: self.get_leader(context.now),
-            is_at_first_address: context.host.config.first_address == Some(context.local.address),
+            is_at_first_address: history.first_address == Some(context.local.address),
+            has_seen_large_cluster: history.has_seen_large_cluster,
+            lacks_root_state: !context.host.has_root_state,
             successors: successors.map(|(_, contact)| contact).collect(),
         }
     }
@@ -216,7 +218,8 @@ impl Group {
             instance.run_due_work(context, needs_leader, self.requests.has_reads())?;
         }
         self.abandon_empty_instance(context)?;
-        self.requests.process_pending(context, self.instance.as_ref())?;
+        let missing_voters = self.recovery.as_ref().map_or(&[][..], Recovery::list_missing_voters);
+        self.requests.process_pending(context, self.instance.as_ref(), missing_voters)?;
         self.advance_recovery(context)?;
         self.advance_deletion_checks(context.host);
         self.update_hosting(context);

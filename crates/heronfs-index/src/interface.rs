@@ -8,15 +8,13 @@ use heronfs_proto::consensus::{Availability, ConsensusMessage, GroupRequest};
 use heronfs_proto::control::Response;
 use heronfs_proto::index::IndexRequest;
 use heronfs_proto::ring::PeerInfo;
-use heronfs_proto::{ChunkSize, Contact, Identity, PeerId, RingKey, VolumeId};
+use heronfs_proto::{BootTime, ChunkSize, Contact, Identity, PeerId, RingKey, VolumeId};
 
 /// The settings of an [`crate::IndexService`].
 #[derive(Clone, Copy, Debug)]
 pub struct IndexConfig {
     /// This peer and its advertised address.
     pub local: Contact,
-    /// The address that the peer had when its ID was created, if that is known.
-    pub first_address: Option<std::net::SocketAddr>,
     /// The chunk size of the cluster.
     pub chunk_size: ChunkSize,
     /// The seed of all random choices. Member IDs derive from it, so safety requires a different
@@ -24,6 +22,16 @@ pub struct IndexConfig {
     pub seed: u64,
     /// The interval between background scrubs of the database. More than a day counts as a day.
     pub scrub_period: Duration,
+}
+
+/// The facts that decide whether a recovery counts this peer as a voter with an empty disk.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct PeerHistory {
+    /// The address at which the peer first joined the ring, if it may stand for a voter there.
+    pub first_address: Option<std::net::SocketAddr>,
+    /// Whether, since the peer last lost its database, it has had so many neighbors that a group
+    /// can be complete without it.
+    pub has_seen_large_cluster: bool,
 }
 
 /// Chosen by the caller to match an [`IndexOutput::Reply`] with its request.
@@ -51,10 +59,14 @@ pub enum IndexInput {
     SetAvailability(Availability),
     /// The advertised address of this peer has changed.
     SetAddress(std::net::SocketAddr),
+    /// The history of this peer. It precedes every message, and follows each change.
+    SetHistory(PeerHistory),
     /// Verifies every page of the database now, and asks for [`IndexOutput::ScrubFinished`].
     StartScrub,
     /// The root group has committed the deletion of this volume.
     VolumeDeleted(VolumeId),
+    /// Echoes an [`IndexOutput::ConfirmVolume`] whose volume was not deleted.
+    VolumeConfirmed { volume_id: VolumeId, request_time: BootTime },
     /// [`crate::DiskJob::run`] has returned, after this long. This input must not be dropped.
     DiskJobFinished(Duration),
 }
@@ -73,6 +85,11 @@ pub enum IndexOutput {
     FindAddress(PeerId),
     /// Asks for [`IndexInput::VolumeDeleted`] if that is so. The service asks again if it matters.
     CheckDeletion(VolumeId),
+    /// Asks for [`IndexInput::VolumeDeleted`] or [`IndexInput::VolumeConfirmed`], from a linearizable
+    /// read of the root group that starts after this output. The service asks again if it matters.
+    ConfirmVolume { volume_id: VolumeId, request_time: BootTime },
+    /// There is no database: none was created yet, or it was deleted or discarded.
+    DatabaseMissing,
     /// This peer's role in `group` has changed. `None` means that it is no longer a voter.
     Hosting { group: RingKey, status: Option<HostedGroup> },
     /// After [`Availability::Leaving`]: every role that another peer can take is handed over.

@@ -4,14 +4,15 @@
 mod attempt;
 pub(crate) mod quorum;
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
+use std::net::SocketAddr;
 use std::ops::Range;
 use std::time::Duration;
 
 use heronfs_proto::consensus::{
     Configuration, Generation, GroupResponse, LogPosition, MemberState, MessageBody,
 };
-use heronfs_proto::{BootTime, Contact, PeerId};
+use heronfs_proto::{BootTime, Contact, PeerId, RingKey};
 use rand::RngExt;
 use rand::seq::IteratorRandom;
 
@@ -19,9 +20,9 @@ use self::attempt::{Attempt, AttemptStatus, get_attempt_timeout};
 use self::quorum::{
     QUORUM_RULE, QuorumReply, TOLERATED_DISK_COUNT, has_recovery_quorum, is_counted,
 };
-use crate::ReplyToken;
 use crate::context::{Context, Host, Sender};
 use crate::store::Store;
+use crate::{IndexOutput, ReplyToken};
 
 /// The interval between polls grows through this range with the time that they have taken.
 const POLL_INTERVAL: Range<Duration> = Duration::from_millis(200)..Duration::from_secs(2);
@@ -39,6 +40,8 @@ const DEFERRAL: Duration = Duration::from_secs(3);
 const BACKOFF: Range<Duration> = Duration::from_millis(200)..Duration::from_secs(1);
 /// How long a forced recovery polls before it gives up on the other voters.
 const FORCED_POLL_DURATION: Duration = Duration::from_millis(1500);
+/// The interval between requests for the root group's confirmation that the volume exists.
+const CONFIRMATION_INTERVAL: Duration = Duration::from_millis(500);
 /// The largest number of peers that are polled or remembered.
 const MAX_PEER_COUNT: usize = 64;
 /// The low bits of a generation are random, so that concurrent proposers rarely tie.
@@ -51,6 +54,8 @@ struct Report {
     sender: Sender,
     state: MemberState,
     time: BootTime,
+    /// When this incarnation first reported.
+    first_time: BootTime,
 }
 
 /// A generation that this peer may found.
@@ -70,6 +75,11 @@ pub(crate) struct Recovery {
     /// Peers to poll beside the voters, and newer addresses of voters.
     hints: BTreeMap<PeerId, Contact>,
     reports: BTreeMap<PeerId, Report>,
+    /// The voters that do not count, while the reports are no quorum.
+    missing_voters: Vec<SocketAddr>,
+    /// The latest time at which the volume is known not to have been deleted.
+    confirmation_time: Option<BootTime>,
+    next_confirmation: BootTime,
     quorum_since: Option<BootTime>,
     earliest_attempt: BootTime,
     /// When another proposer last sealed this peer.
@@ -88,6 +98,9 @@ impl Recovery {
             next_lookup: now + delay,
             hints: BTreeMap::new(),
             reports: BTreeMap::new(),
+            missing_voters: Vec::new(),
+            confirmation_time: None,
+            next_confirmation: now,
             quorum_since: None,
             earliest_attempt: now + delay,
             last_seal: None,
@@ -116,6 +129,14 @@ impl Recovery {
         self.forced.is_some()
     }
 
+    pub(crate) fn list_missing_voters(&self) -> &[SocketAddr] {
+        &self.missing_voters
+    }
+
+    pub(crate) fn confirm_volume(&mut self, request_time: BootTime) {
+        self.confirmation_time = self.confirmation_time.max(Some(request_time));
+    }
+
     /// Polls `contact` from now on. `is_current` lets its address replace an earlier one.
     pub(crate) fn add_hint(&mut self, now: BootTime, contact: Contact, is_current: bool) {
         let known = self.hints.get(&contact.peer_id);
@@ -131,16 +152,17 @@ impl Recovery {
         state.leader.iter().for_each(|leader| self.add_hint(now, *leader, true));
         state.successors.iter().for_each(|successor| self.add_hint(now, *successor, false));
         let peer_id = sender.contact.peer_id;
-        if self
-            .reports
-            .get(&peer_id)
-            .is_none_or(|report| report.sender.member_id != sender.member_id)
-        {
+        let previous = self.reports.get(&peer_id);
+        let first_time = previous
+            .filter(|report| report.sender.member_id == sender.member_id)
+            .map(|report| report.first_time);
+        if first_time.is_none() {
             // A new incarnation may complete a quorum, for which the other reports must be fresh.
             self.next_poll = self.next_poll.min(now + POLL_INTERVAL.start / 4);
         }
         if self.hints.contains_key(&peer_id) {
-            self.reports.insert(peer_id, Report { sender, state, time: now });
+            let first_time = first_time.unwrap_or(now);
+            self.reports.insert(peer_id, Report { sender, state, time: now, first_time });
         }
     }
 
@@ -192,7 +214,7 @@ impl Recovery {
             };
             self.reports.insert(
                 own.contact.peer_id,
-                Report { sender: own, state: own_state, time: context.now },
+                Report { sender: own, state: own_state, time: context.now, first_time: self.start },
             );
             self.attempt =
                 self.consider_attempt(context, configuration, store.log().get_last_position());
@@ -274,8 +296,32 @@ impl Recovery {
             .iter()
             .map(|it| (it.sender.contact.peer_id, QuorumReply::new(it.sender, &it.state)))
             .collect();
-        let is_possible = !has_other_leader
-            && has_recovery_quorum(configuration, position, &replies, QUORUM_RULE);
+        let has_quorum = |replies: &_| {
+            !has_other_leader && has_recovery_quorum(configuration, position, replies, QUORUM_RULE)
+        };
+        let is_possible_if_confirmed = has_quorum(&replies);
+        self.missing_voters = if is_possible_if_confirmed || has_other_leader {
+            Vec::new()
+        } else {
+            list_voters_without_log(configuration, &replies)
+        };
+        // A peer that has freed the group of a deleted volume reports like an empty disk, unless
+        // it also lacks the root group.
+        let is_root = context.group_id.ring_key() == RingKey::root_group();
+        for (peer_id, reply) in &mut replies {
+            let Report { state, first_time, .. } = &self.reports[peer_id];
+            reply.can_count_as_empty &=
+                is_root || state.lacks_root_state || Some(*first_time) <= self.confirmation_time;
+        }
+        let is_possible = has_quorum(&replies);
+        if is_possible_if_confirmed
+            && !is_possible
+            && context.poll_interval(&mut self.next_confirmation, CONFIRMATION_INTERVAL)
+        {
+            let request =
+                IndexOutput::ConfirmVolume { volume_id: context.group_id, request_time: now };
+            context.host.outputs.push_back(request);
+        }
         replies.retain(|peer_id, reply| {
             *peer_id == local_id || is_counted(configuration, reply.contact)
         });
@@ -313,13 +359,19 @@ impl Recovery {
         let round = last_round + if is_forced { FORCED_ROUND_STEP } else { 1 };
         let tie_break = context.host.random.random_range(0..1 << TIE_BREAK_BITS);
         let generation = Generation(round << TIE_BREAK_BITS | tie_break);
-        Some(Attempt::new(
-            now,
-            generation,
-            is_forced,
-            replies.values().map(|reply| reply.contact).collect(),
-        ))
+        Some(Attempt::new(now, generation, is_forced, &replies))
     }
+}
+
+/// Returns the addresses of the voters of `configuration` for which `replies` have no log.
+fn list_voters_without_log(
+    configuration: &Configuration,
+    replies: &BTreeMap<PeerId, QuorumReply>,
+) -> Vec<SocketAddr> {
+    let voters = configuration.list_voters().map(|(_, contact)| contact);
+    let has_log = |voter: &Contact| replies.get(&voter.peer_id).is_some_and(|reply| reply.has_log);
+    let addresses = voters.filter(|voter| !has_log(voter)).map(|voter| voter.address);
+    Vec::from_iter(addresses.collect::<BTreeSet<_>>())
 }
 
 /// Returns how long this peer waits, once a quorum has reported, before it proposes.

@@ -5,6 +5,7 @@
 //! does not depend on the number of waiting queries.
 
 use std::collections::{BTreeMap, VecDeque};
+use std::net::SocketAddr;
 use std::time::Duration;
 
 use heronfs_proto::consensus::{GroupResponse, MessageBody};
@@ -191,11 +192,13 @@ impl Requests {
         }
     }
 
-    /// Answers, forwards and expires the requests that are due.
+    /// Answers, forwards and expires the requests that are due. The error of an expired one names
+    /// `missing_voters`, for which a recovery waits.
     pub(crate) fn process_pending(
         &mut self,
         context: &mut Context,
         instance: Option<&Instance>,
+        missing_voters: &[SocketAddr],
     ) -> StorageResult {
         if let Some(instance) = instance {
             self.answer_reads(context, instance)?;
@@ -204,15 +207,22 @@ impl Requests {
                 self.request_read_index(context, leader, instance.node.raft.term);
             }
         }
-        self.expire_requests(context);
+        self.expire_requests(context, missing_voters);
         let first_token = self.reads.front().map_or(u64::MAX, |pending| pending.token);
         self.read_indexes.retain(|&token, _| token >= first_token);
         Ok(())
     }
 
-    fn expire_requests(&mut self, context: &mut Context) {
+    fn expire_requests(&mut self, context: &mut Context, missing_voters: &[SocketAddr]) {
         let fail_request = |pending: PendingRequest, host: &mut Host| {
-            pending.fail(host, &format!("no quorum of voters answered within {REQUEST_TIMEOUT:?}"));
+            let mut reason = format!("no quorum of voters answered within {REQUEST_TIMEOUT:?}");
+            if !missing_voters.is_empty() {
+                reason += &format!(
+                    "; the recovery needs more of the voters {missing_voters:?}, which are silent \
+                     or have lost the index"
+                );
+            }
+            pending.fail(host, &reason);
         };
         for reads in [&mut self.tentative_reads, &mut self.reads] {
             while let Some(pending) = reads.pop_front_if(|pending| context.is_due(pending.deadline))

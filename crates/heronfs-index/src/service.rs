@@ -20,9 +20,12 @@ use crate::scrub::Scrub;
 use crate::store::Store;
 use crate::{DiskJob, IndexConfig, IndexInput, IndexOutput, IndexStatus, IndexStorage, ReplyToken};
 
-/// The largest number of groups in which the peer is no member, or no longer one. Beyond it the
-/// least recently used one is forgotten, which a recovery counts like an empty disk.
-const MAX_INACTIVE_GROUP_COUNT: usize = 512;
+/// The number of groups in which the peer is no member, or no longer one, beyond which it evicts
+/// the least recently used ones.
+const RETAINED_INACTIVE_GROUP_COUNT: usize = 512;
+/// A group is not evicted for this long after a message. Its member ID would change, while a leader
+/// or a recovery is adding the previous one.
+const MIN_EVICTION_AGE: Duration = Duration::from_secs(60);
 /// The delay before the database is opened again doubles through this range with each error.
 const REOPEN_DELAY: Range<Duration> = Duration::from_millis(500)..Duration::from_secs(16);
 /// The delay is reset after this long without an error.
@@ -124,6 +127,13 @@ impl IndexService {
             }
             IndexInput::DiskJobFinished(duration) => self.finish_disk_job(duration),
             IndexInput::VolumeDeleted(volume_id) => self.delete_group(volume_id),
+            IndexInput::VolumeConfirmed { volume_id, request_time } => {
+                self.update_group(volume_id.ring_key(), |group, _| {
+                    group.handle_volume_confirmation(volume_id, request_time);
+                    Ok(())
+                });
+            }
+            IndexInput::SetHistory(history) => self.host.history = history,
             IndexInput::StartScrub => self.scrub.request_pass(now),
             IndexInput::SetAvailability(availability) => {
                 (self.host.availability, self.status) = (availability, None);
@@ -225,7 +235,7 @@ impl IndexService {
         }
         self.failure = None;
         if !self.host.database.storage.exists() {
-            return;
+            return self.host.outputs.push_back(IndexOutput::DatabaseMissing);
         }
         match Store::load_all(&self.host.database) {
             Ok(stores) => stores.into_iter().for_each(|store| self.insert_group(store)),
@@ -247,7 +257,8 @@ impl IndexService {
         {
             return;
         }
-        if let Err(error) = self.evict_inactive_group() {
+        self.remove_group(group_id.ring_key(), "another volume with this name is being created");
+        if let Err(error) = self.evict_inactive_groups() {
             self.handle_storage_error(&error);
         }
         if self.load_deadline.is_none() {
@@ -268,22 +279,31 @@ impl IndexService {
         let key = volume_id.ring_key();
         if self.groups.get(&key).is_some_and(|group| group.id == volume_id) {
             self.deleted_ids.push_front(volume_id);
-            self.deleted_ids.truncate(MAX_INACTIVE_GROUP_COUNT);
+            self.deleted_ids.truncate(RETAINED_INACTIVE_GROUP_COUNT);
             self.update_group(key, Group::delete_state);
             self.remove_group(key, "the volume is deleted");
         }
     }
 
-    fn evict_inactive_group(&mut self) -> StorageResult {
+    /// A stored record stays as long as a recovery would count its absence as an empty disk.
+    fn evict_inactive_groups(&mut self) -> StorageResult {
+        let Host { now, history, .. } = self.host;
         let inactive = self.groups.iter().filter(|(_, group)| group.is_inactive());
-        let oldest =
-            inactive.clone().min_by_key(|(_, group)| (group.store().is_stored(), group.last_input));
-        if inactive.count() >= MAX_INACTIVE_GROUP_COUNT
-            && let Some((&key, _)) = oldest
-            && let Some(group) = self.remove_group(key, "the peer has too many inactive groups")
-            && group.store().is_stored()
-        {
-            group.store().delete_record(&self.host.database)?;
+        let excess_count =
+            (inactive.clone().count() + 1).saturating_sub(RETAINED_INACTIVE_GROUP_COUNT);
+        let mut candidates: Vec<_> = inactive
+            .map(|(key, group)| (group.store().is_stored(), group.last_message, *key))
+            .filter(|&(is_stored, last_message, _)| {
+                now - last_message >= MIN_EVICTION_AGE
+                    && (!is_stored || history.has_seen_large_cluster)
+            })
+            .collect();
+        candidates.sort_unstable();
+        for (is_stored, _, key) in candidates.into_iter().take(excess_count) {
+            let group = self.remove_group(key, "the peer has too many inactive groups");
+            if let Some(group) = group.filter(|_| is_stored) {
+                group.store().delete_record(&self.host.database)?;
+            }
         }
         Ok(())
     }
@@ -295,8 +315,8 @@ impl IndexService {
         key: RingKey,
         update: impl FnOnce(&mut Group, &mut Context) -> StorageResult<T>,
     ) -> Option<T> {
+        self.update_root_state();
         let group = self.groups.get_mut(&key)?;
-        group.last_input = self.host.now;
         self.dirty_keys.insert(key);
         let mut context = Context::new(&mut self.host, group.id, group.member_id);
         update(group, &mut context).inspect_err(|error| self.handle_storage_error(error)).ok()
@@ -311,7 +331,13 @@ impl IndexService {
         }
     }
 
+    fn update_root_state(&mut self) {
+        let root = self.groups.get(&RingKey::root_group());
+        self.host.has_root_state = root.is_some_and(|group| group.store().get_position().is_some());
+    }
+
     fn advance_group(&mut self, key: RingKey) {
+        self.update_root_state();
         let Some(group) = self.groups.get_mut(&key) else { return };
         let mut context = Context::new(&mut self.host, group.id, group.member_id);
         if let Err(error) = group.run_due_work(&mut context) {
@@ -351,6 +377,7 @@ impl IndexService {
         let sender = Sender { member_id: sender_id, contact, disk, availability, wall_time };
         self.update_group(group_id.ring_key(), |group, context| {
             if group.id == group_id {
+                group.last_message = context.now;
                 return group.handle_message(context, sender, *body);
             }
             group.handle_key_conflict(context.host);

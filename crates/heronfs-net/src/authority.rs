@@ -27,7 +27,8 @@ pub const MAX_CREDENTIAL_NAME_BYTES: usize = 64;
 pub const DEFAULT_VALIDITY: Duration = Duration::from_secs(3653 * 24 * 3600);
 
 /// The file in a data directory that holds the peer's private key.
-const IDENTITY_FILE_NAME: &str = "identity";
+/// The file in a data directory that holds the key of the peer.
+pub const IDENTITY_FILE_NAME: &str = "identity";
 
 /// The credentials of a new cluster.
 #[derive(Debug)]

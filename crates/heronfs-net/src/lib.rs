@@ -26,8 +26,8 @@ mod tls;
 mod trust;
 
 pub use authority::{
-    ADMIN_NAME, DEFAULT_VALIDITY, FLEET_NAME, MAX_CREDENTIAL_NAME_BYTES, NewCluster,
-    create_cluster, validate_credential_name,
+    ADMIN_NAME, DEFAULT_VALIDITY, FLEET_NAME, IDENTITY_FILE_NAME, MAX_CREDENTIAL_NAME_BYTES,
+    NewCluster, create_cluster, validate_credential_name,
 };
 pub use call_driver::CallDriver;
 pub use capability::{CapabilityError, ReadPermit};

@@ -13,5 +13,5 @@ pub mod uptime;
 pub use config::{MAX_ZONE_BYTES, PeerConfig};
 pub use driver::{PeerError, run};
 pub use peer_core::{
-    CoreConfig, HostState, PeerCore, PeerFault, PeerInput, PeerOutput, RequestToken,
+    CoreConfig, HostState, PeerCore, PeerFault, PeerInput, PeerOutput, RequestToken, StoredHistory,
 };

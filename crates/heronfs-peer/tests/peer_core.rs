@@ -4,8 +4,10 @@ use std::collections::BTreeMap;
 use std::net::SocketAddr;
 use std::time::Duration;
 
-use heronfs_index::{HostedGroup, IndexInput, IndexOutput};
-use heronfs_peer::{CoreConfig, HostState, PeerCore, PeerInput, PeerOutput, RequestToken};
+use heronfs_index::{HostedGroup, IndexInput, IndexOutput, PeerHistory};
+use heronfs_peer::{
+    CoreConfig, HostState, PeerCore, PeerInput, PeerOutput, RequestToken, StoredHistory,
+};
 use heronfs_proto::consensus::GroupRequest;
 use heronfs_proto::control::{Answer, MAX_CONFIRMED_SEGMENTS, Request, Response, Subject};
 use heronfs_proto::ring::{DialOutcome, PeerInfo};
@@ -53,23 +55,24 @@ fn call_core(
     }
 }
 
+fn build_core(index: usize, peer_count: usize, history: Option<StoredHistory>) -> PeerCore {
+    let peer_id = PeerId(u128::MAX / peer_count as u128 * index as u128);
+    let local = PeerInfo::new(Contact { peer_id, address: build_address(index) }, Incarnation(1));
+    let (seeds, random_seed) = (vec![build_address(0)], index as u64);
+    let config = CoreConfig {
+        ring: RingConfig { local, seeds, recent_neighbors: Vec::new(), random_seed },
+        replica: ReplicaConfig::new(Default::default(), 0, random_seed),
+        has_index_database: false,
+        history,
+        leave_timeout: LEAVE_TIMEOUT,
+    };
+    PeerCore::new(BootTime::ZERO, config, BTreeMap::new(), BTreeMap::new())
+}
+
 impl Cluster {
     /// Starts peers that are evenly spaced on the ring, and waits until their views are stable.
     fn start(peer_count: usize) -> Self {
-        let build_core = |index: usize| {
-            let peer_id = PeerId(u128::MAX / peer_count as u128 * index as u128);
-            let local =
-                PeerInfo::new(Contact { peer_id, address: build_address(index) }, Incarnation(1));
-            let (seeds, random_seed) = (vec![build_address(0)], index as u64);
-            let config = CoreConfig {
-                ring: RingConfig { local, seeds, recent_neighbors: Vec::new(), random_seed },
-                replica: ReplicaConfig::new(Default::default(), 0, random_seed),
-                has_index_database: false,
-                leave_timeout: LEAVE_TIMEOUT,
-            };
-            PeerCore::new(BootTime::ZERO, config, BTreeMap::new(), BTreeMap::new())
-        };
-        let cores = (0..peer_count).map(build_core).collect();
+        let cores = (0..peer_count).map(|index| build_core(index, peer_count, None)).collect();
         let actions = (0..peer_count).map(|_| Vec::new()).collect();
         let mut cluster = Self { now: BootTime::ZERO, cores, actions };
         cluster.advance_time(Duration::from_secs(30));
@@ -337,4 +340,31 @@ fn new_address_reaches_the_index_and_the_voter_records_of_neighbors() {
     assert!(cluster.actions[0].iter().any(is_notice));
     let expected = Answer::Peers(vec![Contact { peer_id: PeerId(0), address }]);
     assert_eq!(cluster.locate_voters(1, group), Some(expected));
+}
+
+#[test]
+fn history_has_the_address_at_the_first_neighbor_and_ends_in_a_large_cluster() {
+    let get_history = |cluster: &Cluster| {
+        cluster.actions[0].iter().rev().find_map(|action| match action {
+            PeerOutput::PersistHistory(stored) => Some(stored.history),
+            _ => None,
+        })
+    };
+    let expected =
+        PeerHistory { first_address: Some(build_address(0)), has_seen_large_cluster: false };
+    assert_eq!(get_history(&Cluster::start(9)), Some(expected));
+    let expected = PeerHistory { first_address: None, has_seen_large_cluster: true };
+    assert_eq!(get_history(&Cluster::start(10)), Some(expected));
+}
+
+#[test]
+fn peer_that_loses_its_index_forgets_that_the_cluster_was_large() {
+    let history = PeerHistory { first_address: None, has_seen_large_cluster: true };
+    for has_stored_log in [false, true] {
+        let mut core = build_core(0, 1, Some(StoredHistory { history, has_stored_log }));
+        let is_reset = std::iter::from_fn(|| core.poll_output()).any(|output| {
+            matches!(output, PeerOutput::PersistHistory(it) if it == StoredHistory::default())
+        });
+        assert_eq!(is_reset, has_stored_log);
+    }
 }

@@ -32,6 +32,7 @@ pub struct Backup {
     pub(crate) metadata: BTreeMap<SegmentId, Vec<u8>>,
     pub(crate) recent_neighbors: Vec<Contact>,
     pub(crate) is_retiring: bool,
+    pub(crate) history: heronfs_peer::StoredHistory,
     pub(crate) index: MemoryStorage,
 }
 
@@ -42,6 +43,7 @@ impl Clone for Backup {
             metadata: self.metadata.clone(),
             recent_neighbors: self.recent_neighbors.clone(),
             is_retiring: self.is_retiring,
+            history: self.history,
             index: self.index.copy_synced(),
         }
     }

@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use heronfs_proto::consensus::GroupResponse;
-use heronfs_proto::{RingKey, VolumeId};
+use heronfs_proto::{BootTime, RingKey, VolumeId};
 
 use super::Group;
 use crate::IndexOutput;
@@ -51,6 +51,17 @@ impl Group {
         }
         self.request_deletion_check(host, Duration::ZERO);
         GroupResponse::AlreadyExists(self.id)
+    }
+
+    /// Records that `volume_id` was not deleted at `request_time`.
+    pub(crate) fn handle_volume_confirmation(
+        &mut self,
+        volume_id: VolumeId,
+        request_time: BootTime,
+    ) {
+        if let Some(recovery) = self.recovery.as_mut().filter(|_| volume_id == self.id) {
+            recovery.confirm_volume(request_time);
+        }
     }
 
     /// Deletes everything that the group has stored, before it is dropped.

@@ -4,11 +4,11 @@
 //! sealed at exactly this generation. Without it, a peer could promise two proposers, losing its
 //! first promise with its disk, and both would count it.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 use std::time::Duration;
 
-use heronfs_proto::consensus::{Generation, MemberState, MessageBody};
+use heronfs_proto::consensus::{Generation, MemberId, MemberState, MessageBody};
 use heronfs_proto::{BootTime, Contact, PeerId};
 
 use super::quorum::{QUORUM_RULE, QuorumReply, has_recovery_quorum};
@@ -43,6 +43,8 @@ pub(super) struct Attempt {
     /// A forced attempt needs no quorum.
     pub(super) is_forced: bool,
     recipients: Vec<Contact>,
+    /// The incarnations that may count without a log.
+    empty_ids: BTreeSet<MemberId>,
     promises: BTreeMap<PeerId, QuorumReply>,
     /// Present in the second round, when `promises` no longer changes.
     confirmations: Option<BTreeMap<PeerId, QuorumReply>>,
@@ -56,12 +58,14 @@ impl Attempt {
         now: BootTime,
         generation: Generation,
         is_forced: bool,
-        recipients: Vec<Contact>,
+        replies: &BTreeMap<PeerId, QuorumReply>,
     ) -> Self {
+        let empty_replies = replies.values().filter(|reply| reply.can_count_as_empty);
         Self {
             generation,
             is_forced,
-            recipients,
+            recipients: replies.values().map(|reply| reply.contact).collect(),
+            empty_ids: empty_replies.map(|reply| reply.member_id).collect(),
             promises: BTreeMap::new(),
             confirmations: None,
             quorum_since: None,
@@ -77,7 +81,8 @@ impl Attempt {
         state: &MemberState,
     ) {
         let Sender { member_id, contact, .. } = sender;
-        let reply = QuorumReply::new(sender, state);
+        let mut reply = QuorumReply::new(sender, state);
+        reply.can_count_as_empty &= self.empty_ids.contains(&member_id);
         let promised_id = self.promises.get(&contact.peer_id).map(|promise| promise.member_id);
         let replies = match (&mut self.confirmations, is_confirmation) {
             _ if state.promised != self.generation => return,

@@ -31,8 +31,13 @@ pub struct QuorumReply {
     pub member_id: MemberId,
     /// Its contact.
     pub contact: Contact,
-    /// The end of its log, or `None` if it has no state.
+    /// The end of its log or the configuration that removed it, or `None` if it has no state.
     pub position: Option<LogPosition>,
+    /// Whether it stores a log.
+    pub has_log: bool,
+    /// Whether only a lost disk explains that it stores no log. A peer in good health also lacks
+    /// the log of a group that does not need it, and of a deleted volume.
+    pub can_count_as_empty: bool,
     /// Whether it may be a substitute. A peer that has moved to an address says nothing of its voter.
     pub is_at_first_address: bool,
 }
@@ -40,7 +45,14 @@ pub struct QuorumReply {
 impl QuorumReply {
     pub(super) fn new(sender: Sender, state: &MemberState) -> Self {
         let MemberState { position, is_at_first_address, .. } = *state;
-        Self { member_id: sender.member_id, contact: sender.contact, position, is_at_first_address }
+        Self {
+            member_id: sender.member_id,
+            contact: sender.contact,
+            position,
+            has_log: state.applied.index > 0,
+            can_count_as_empty: !state.has_seen_large_cluster,
+            is_at_first_address,
+        }
     }
 }
 
@@ -64,7 +76,7 @@ pub fn match_replies(
         .values()
         .filter(|reply| reply.is_at_first_address && is_substitute(voters, reply.contact));
     let mut substitutes: BTreeMap<_, _> = substitutes
-        .map(|reply| (reply.contact.address, QuorumReply { position: None, ..*reply }))
+        .map(|reply| (reply.contact.address, QuorumReply { has_log: false, ..*reply }))
         .collect();
     let match_voter = |(member_id, voter): (&MemberId, &Contact)| {
         let own_reply = replies.get(&voter.peer_id).copied();
@@ -79,6 +91,9 @@ pub fn match_replies(
 /// The quorum is a majority, and shares a voter with a current disk with every other majority.
 /// Each voter that may have an old disk raises it by one, up to the tolerated number. That is a voter
 /// that has restarted, and in a small group any voter, because a substitute may have answered for it.
+///
+/// A reply without a log takes one of the tolerated disks, so it must come from a disk that is
+/// still bad. Only a small cluster can know that: its groups add every peer, which then has a log.
 pub fn has_recovery_quorum(
     configuration: &Configuration,
     position: LogPosition,
@@ -87,11 +102,10 @@ pub fn has_recovery_quorum(
 ) -> bool {
     let QuorumRule { tolerated_disk_count, full_voter_count } = rule;
     let has_quorum = |voters: &Members| {
-        let (stateless, stateful): (Vec<QuorumReply>, _) = match_replies(voters, replies)
-            .into_values()
-            .partition(|reply| reply.position.is_none());
-        let counted: Vec<_> =
-            stateful.into_iter().chain(stateless.into_iter().take(tolerated_disk_count)).collect();
+        let (mut counted, without_log): (Vec<QuorumReply>, _) =
+            match_replies(voters, replies).into_values().partition(|reply| reply.has_log);
+        let empty = without_log.into_iter().filter(|reply| reply.can_count_as_empty);
+        counted.extend(empty.take(tolerated_disk_count));
         let suspect_count = counted
             .iter()
             .filter(|reply| {

@@ -7,10 +7,10 @@ use std::time::Duration;
 
 use heronfs_index::{
     DiskJob, HostedGroup, IndexConfig, IndexInput, IndexOutput, IndexService, IndexStatus,
-    MemoryStorage, ReplyToken,
+    MemoryStorage, PeerHistory, ReplyToken,
 };
 use heronfs_proto::admin::IndexCondition;
-use heronfs_proto::consensus::MessageBody;
+use heronfs_proto::consensus::{MessageBody, TARGET_VOTER_COUNT};
 use heronfs_proto::control::Response;
 use heronfs_proto::index::UnixTime;
 use heronfs_proto::ring::PeerInfo;
@@ -39,7 +39,8 @@ type Filter = Box<dyn FnMut(usize, usize, &MessageBody) -> bool>;
 
 pub struct Peer {
     pub contact: Contact,
-    pub first_address: SocketAddr,
+    /// It is updated as the daemon does. [`Cluster::replace_disk`] resets `has_seen_large_cluster`.
+    pub history: PeerHistory,
     pub zone: String,
     /// Added to its wall clock.
     pub clock_error_seconds: i64,
@@ -76,6 +77,8 @@ pub struct Cluster {
     /// Added to the wall clock of every peer.
     pub wall_clock_offset: Duration,
     pub feature_level: FeatureLevel,
+    /// The root group's answer to whether the volume is deleted, or `None` while it is unavailable.
+    pub is_volume_deleted: Option<bool>,
     /// By arrival time and sequence number: the recipient, its start count and the input.
     queue: BTreeMap<(BootTime, u64), (usize, u64, IndexInput)>,
     last_arrivals: BTreeMap<(usize, usize), BootTime>,
@@ -99,6 +102,7 @@ impl Cluster {
             replies: BTreeMap::new(),
             wall_clock_offset: Duration::ZERO,
             feature_level: FeatureLevel::MAX,
+            is_volume_deleted: Some(false),
             queue: BTreeMap::new(),
             last_arrivals: BTreeMap::new(),
             last_number: 0,
@@ -123,7 +127,7 @@ impl Cluster {
         let address = SocketAddr::from(([10, 0, (peer >> 8) as u8, peer as u8], 1));
         self.peers.push(Peer {
             contact: Contact { peer_id: PeerId(self.random.random()), address },
-            first_address: address,
+            history: PeerHistory { first_address: Some(address), has_seen_large_cluster: false },
             zone: String::new(),
             clock_error_seconds: 0,
             storage: MemoryStorage::default(),
@@ -159,13 +163,8 @@ impl Cluster {
         self.power_off(peer);
         let (seed, peer) = (self.random.random(), &mut self.peers[peer]);
         let chunk_size = ChunkSize::try_from(64 << 10).unwrap();
-        let config = IndexConfig {
-            local: peer.contact,
-            first_address: Some(peer.first_address),
-            chunk_size,
-            seed,
-            scrub_period: SCRUB_PERIOD,
-        };
+        let config =
+            IndexConfig { local: peer.contact, chunk_size, seed, scrub_period: SCRUB_PERIOD };
         peer.service = Some(IndexService::new(config, Box::new(peer.storage.clone())));
     }
 
@@ -188,7 +187,33 @@ impl Cluster {
     pub fn replace_disk(&mut self, peer: usize, storage: MemoryStorage) {
         self.power_off(peer);
         self.peers[peer].storage = storage;
+        self.peers[peer].history.has_seen_large_cluster = false;
         self.start(peer);
+    }
+
+    /// Stops `peer` for good, and starts a new peer at its address. Returns the new one.
+    pub fn wipe_peer(&mut self, peer: usize) -> usize {
+        self.power_off(peer);
+        let (new_peer, address) = (self.add_peer(), self.peers[peer].contact.address);
+        self.peers[new_peer].contact.address = address;
+        self.peers[new_peer].history.first_address = Some(address);
+        self.start(new_peer);
+        new_peer
+    }
+
+    /// Updates the history of each running peer with the peers that it reaches.
+    fn observe_neighbors(&mut self) {
+        let running = self.list_running();
+        for &peer in &running {
+            let neighbors =
+                running.iter().filter(|other| !self.cut_links.contains(&(**other, peer)));
+            if !self.peers[peer].history.has_seen_large_cluster
+                && neighbors.count() > TARGET_VOTER_COUNT
+            {
+                self.peers[peer].history =
+                    PeerHistory { first_address: None, has_seen_large_cluster: true };
+            }
+        }
     }
 
     /// Cuts every link between `side` and the other peers.
@@ -239,8 +264,25 @@ impl Cluster {
 
     fn handle_output(&mut self, source: usize, output: IndexOutput) {
         match output {
-            IndexOutput::CheckDeletion(_) => {}
-            IndexOutput::Send { to, message } => {
+            IndexOutput::CheckDeletion(volume_id)
+            | IndexOutput::ConfirmVolume { volume_id, .. }
+                if self.is_volume_deleted == Some(true) && volume_id == self.volume_id =>
+            {
+                self.inject(source, IndexInput::VolumeDeleted(volume_id));
+            }
+            IndexOutput::ConfirmVolume { volume_id, request_time }
+                if self.is_volume_deleted.is_some() =>
+            {
+                self.inject(source, IndexInput::VolumeConfirmed { volume_id, request_time });
+            }
+            IndexOutput::CheckDeletion(_)
+            | IndexOutput::ConfirmVolume { .. }
+            | IndexOutput::DatabaseMissing => {}
+            IndexOutput::Send { to, mut message } => {
+                // No root group runs here. Each peer reports as if it had caught up with one.
+                if let MessageBody::State(state) = &mut *message.body {
+                    state.lacks_root_state = false;
+                }
                 let target = self.peers.iter().position(|peer| peer.contact == to);
                 let target = target.unwrap_or_else(|| self.find_peer(to.peer_id));
                 assert_ne!(source, target, "peer {source} sent a message to itself");
@@ -331,8 +373,11 @@ impl Cluster {
         self.now = self.now.max(time);
         let clock_error = self.peers[peer].clock_error_seconds * 1_000_000_000;
         let wall_time = UnixTime(self.get_wall_time().0 + clock_error);
-        let Peer { service: Some(service), disk_job, .. } = &mut self.peers[peer] else { return };
+        let Peer { service: Some(service), disk_job, history, .. } = &mut self.peers[peer] else {
+            return;
+        };
         service.set_feature_level(self.feature_level);
+        service.handle_input(self.now, wall_time, IndexInput::SetHistory(*history));
         if matches!(input, Some(IndexInput::DiskJobFinished(_))) {
             disk_job.take().expect("a job is running").run();
         }
@@ -364,6 +409,7 @@ impl Cluster {
     ) -> bool {
         const MAX_STEPS_PER_INSTANT: u32 = 200_000;
         let (deadline, mut step_count) = (self.now + timeout, 0);
+        self.observe_neighbors();
         while !condition(self) {
             let previous = self.now;
             if previous >= deadline {

@@ -6,6 +6,7 @@ mod disk_errors;
 mod elections;
 mod founding;
 mod membership;
+mod old_disks;
 mod operations;
 mod overload;
 mod random_faults;

@@ -317,6 +317,15 @@ fn wiped_voter_is_found_at_a_new_address_outside_the_swarm() {
         cluster.replace_disk(2, MemoryStorage::default());
         assert!(!cluster.list_swarm(0).contains(&2));
         cluster.run_for(seconds(15));
+        if is_power_cut {
+            // Two old disks and a founder that was reinstalled long ago would report the same.
+            assert_eq!(cluster.find_leader(), None);
+            let response = cluster.call_group(0, GroupRequest::ForceRecovery(cluster.get_key()));
+            assert!(
+                matches!(&response, GroupResponse::Recovered { missing, .. } if missing.is_empty()),
+                "{response:?}"
+            );
+        }
         cluster.wait_until_settled(9);
         assert_eq!(cluster.read(cluster.list_voters()[8], "a"), Ok(true));
     }

@@ -4,15 +4,6 @@ use heronfs_index::MemoryStorage;
 
 use crate::cluster::{Cluster, seconds};
 
-/// Stops `peer` for good, and starts a new peer at its address.
-fn wipe_peer(cluster: &mut Cluster, peer: usize) {
-    cluster.power_off(peer);
-    let new_peer = cluster.add_peer();
-    cluster.peers[new_peer].contact.address = cluster.peers[peer].contact.address;
-    cluster.peers[new_peer].first_address = cluster.peers[peer].contact.address;
-    cluster.start(new_peer);
-}
-
 /// Writes "a" to as few voters as an acknowledgement needs, and returns the voters, those first.
 fn write_to_fewest_voters(cluster: &mut Cluster) -> Vec<usize> {
     let voters = cluster.list_voters();
@@ -31,7 +22,9 @@ fn groups_of_each_size_recover_with_two_wiped_voters() {
             if is_power_cut {
                 cluster.restart_all(&voters);
             }
-            voters[..wiped_count].iter().for_each(|peer| wipe_peer(&mut cluster, *peer));
+            for peer in &voters[..wiped_count] {
+                cluster.wipe_peer(*peer);
+            }
             assert!(cluster.wait_until_settled(peer_count) < seconds(15));
             cluster.write(peer_count, "b").unwrap();
             assert_eq!(cluster.read(peer_count, "a"), Ok(true));
@@ -44,7 +37,9 @@ fn three_empty_disks_are_no_quorum() {
     for peer_count in [4, 5] {
         let mut cluster = Cluster::with_group(1, peer_count);
         let voters = write_to_fewest_voters(&mut cluster);
-        voters[..2].iter().for_each(|peer| wipe_peer(&mut cluster, *peer));
+        for peer in &voters[..2] {
+            cluster.wipe_peer(*peer);
+        }
         cluster.replace_disk(voters[2], MemoryStorage::default());
         cluster.run_for(seconds(60));
         assert_eq!(cluster.find_leader(), None);

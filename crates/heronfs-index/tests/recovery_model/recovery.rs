@@ -177,7 +177,14 @@ fn describe_promises(
             let position = promise.has_state.then(LogPosition::default);
             replies.insert(
                 contact.peer_id,
-                QuorumReply { member_id, contact, position, is_at_first_address: true },
+                QuorumReply {
+                    member_id,
+                    contact,
+                    position,
+                    has_log: promise.has_state,
+                    can_count_as_empty: true,
+                    is_at_first_address: true,
+                },
             );
         }
     }

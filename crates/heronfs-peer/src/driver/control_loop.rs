@@ -228,6 +228,7 @@ impl ControlLoop {
             PeerOutput::PersistNeighbors(contacts) => {
                 self.state.persist_state(|state| state.recent_neighbors = contacts);
             }
+            PeerOutput::PersistHistory(history) => self.state.persist_history(history),
             PeerOutput::PersistRetiring(is_retiring) => {
                 self.state.persist_state(|state| state.is_retiring = is_retiring);
             }
@@ -286,7 +287,6 @@ impl ControlLoop {
                 let config = IndexConfig {
                     local: self.core.view().local().contact,
                     chunk_size: self.plane.network.parameters().chunk_size,
-                    first_address: self.index_settings.first_address,
                     seed: rand::random(),
                     scrub_period: self.index_settings.scrub_period,
                 };

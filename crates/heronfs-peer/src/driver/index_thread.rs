@@ -25,7 +25,6 @@ const MAX_BATCH_LENGTH: usize = 1024;
 
 /// What the service is configured with, apart from what the core knows.
 pub(super) struct IndexSettings {
-    pub first_address: Option<std::net::SocketAddr>,
     pub path: PathBuf,
     pub scrub_period: Duration,
     pub client_queue: Arc<ClientQueue>,

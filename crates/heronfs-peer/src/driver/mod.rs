@@ -10,6 +10,7 @@
 
 mod chunk_scan;
 mod client_service;
+mod cluster_file;
 mod connections;
 mod control_loop;
 mod data_plane;
@@ -17,6 +18,7 @@ mod dial_back;
 mod disk;
 mod disk_monitor;
 mod feature_level;
+mod history_files;
 mod host;
 mod host_cache;
 mod host_monitor;
@@ -186,7 +188,6 @@ async fn run_peer(
     let bound_address = listener.local_address();
     let seeds = host::resolve_seeds(&config.seeds, true);
     let host_state = resources.measure_host(&config, bound_address, &seeds);
-    let first_address = resources.load_first_address(host_state.address);
     let core = resources.build_core(&config, host_state, seeds.clone())?;
     let contact = core.view().local().contact;
 
@@ -238,7 +239,6 @@ async fn run_peer(
     bulk.spawn(memory::run_memory_release());
     bulk.spawn(scrub::run_background_scrub(plane.clone(), state.clone(), config.scrub_period));
     let index_settings = index_thread::IndexSettings {
-        first_address,
         path: resources.index_path,
         scrub_period: config.scrub_period,
         client_queue,

@@ -6,7 +6,7 @@ use std::sync::Arc;
 use std::time::SystemTime;
 
 use heronfs_index::{FileStorage, IndexStorage};
-use heronfs_net::{Credential, Network, write_private_file};
+use heronfs_net::{Credential, IDENTITY_FILE_NAME, Network};
 use heronfs_proto::ring::PeerInfo;
 use heronfs_proto::{BootTime, Contact, Incarnation};
 use heronfs_replica::ReplicaConfig;
@@ -14,13 +14,14 @@ use heronfs_ring::RingConfig;
 use heronfs_store::{Store, StoreOptions, create_private_directory};
 
 use super::PeerError;
+use super::cluster_file::{adopt_cluster_id, check_cluster_id};
 use super::feature_level::load_feature_level;
+use super::history_files::{load_history, reset_history};
 use super::host::{find_local_address, get_unix_seconds, resolve_advertised_name};
 use super::state_file::StateWriter;
 use crate::{CoreConfig, HostState, MAX_ZONE_BYTES, PeerConfig, PeerCore};
 
 const INDEX_FILE: &str = "index.redb";
-const FIRST_ADDRESS_FILE: &str = "first_address";
 /// The default reserve is a twentieth of the file system, and at most this.
 const MAX_DEFAULT_RESERVE_BYTES: u64 = 10 << 30;
 
@@ -45,6 +46,8 @@ impl Resources {
             tracing::warn!("{warning}");
         }
         let directory = &config.data_directory;
+        let cluster_id = fleet_credential.cluster_id();
+        check_cluster_id(directory, &cluster_id)?;
         let feature_level = load_feature_level(directory)?;
         create_private_directory(directory)?;
         let disk_bytes = rustix::fs::statvfs(directory)
@@ -56,6 +59,10 @@ impl Resources {
         let store = Store::open(directory, options)?;
         let default_reserve_bytes = (disk_bytes / 20).min(MAX_DEFAULT_RESERVE_BYTES);
         store.set_reserve(config.reserve_bytes.unwrap_or(default_reserve_bytes));
+        adopt_cluster_id(directory, &cluster_id);
+        if !directory.join(IDENTITY_FILE_NAME).exists() {
+            reset_history(directory)?;
+        }
         let network = Network::new(&fleet_credential.derive_peer(directory)?)?;
         network.raise_feature_level(feature_level);
         Ok(Self {
@@ -100,18 +107,6 @@ impl Resources {
         }
     }
 
-    /// Returns the address at which the peer first ran. A peer that has had no neighbor records `address`.
-    pub(super) fn load_first_address(&self, address: SocketAddr) -> Option<SocketAddr> {
-        let path = self.index_path.with_file_name(FIRST_ADDRESS_FILE);
-        if !path.exists()
-            && self.state.update_state(|state| state.recent_neighbors.is_empty())
-            && let Err(error) = write_private_file(&path, address.to_string().as_bytes())
-        {
-            tracing::warn!(?path, %error, "cannot record the first address of the peer");
-        }
-        std::fs::read_to_string(path).ok()?.parse().ok()
-    }
-
     pub(super) fn build_core(
         &self,
         config: &PeerConfig,
@@ -135,6 +130,7 @@ impl Resources {
         replica.absence_timeout = config.absence_timeout;
         let recent_neighbors = state.recent_neighbors;
         let core_config = CoreConfig {
+            history: load_history(&config.data_directory, !recent_neighbors.is_empty()),
             ring: RingConfig { local, seeds, recent_neighbors, random_seed: rand::random() },
             replica,
             has_index_database: FileStorage::new(self.index_path.clone()).exists(),

@@ -15,9 +15,10 @@ use tokio::sync::Notify;
 
 use super::data_plane::CoreHandle;
 use super::disk::{Disk, Priority};
+use super::history_files::store_history;
 use super::host::get_unix_seconds;
-use crate::PeerInput;
 use crate::uptime::UptimeHistory;
+use crate::{PeerInput, StoredHistory};
 
 const STATE_FILE: &str = "peer.state";
 const MAX_REMOTE_ADDRESS_COUNT: usize = 8;
@@ -46,7 +47,7 @@ impl PeerState {
     }
 }
 
-/// Writes the state file and segment metadata behind the control thread. A later update replaces
+/// Writes the state file, the history and segment metadata behind the control thread. A later update replaces
 /// an earlier one that is not written yet, so a slow disk does not grow a queue.
 pub(super) struct StateWriter {
     path: PathBuf,
@@ -59,6 +60,7 @@ pub(super) struct StateWriter {
 struct Pending {
     state: PeerState,
     is_state_changed: bool,
+    history: Option<StoredHistory>,
     metadata: BTreeMap<SegmentId, Option<Vec<u8>>>,
 }
 
@@ -78,7 +80,8 @@ impl StateWriter {
             uptime: UptimeHistory::new(get_unix_seconds()),
             scrub_cursor: None,
         });
-        let pending = Pending { state, is_state_changed: false, metadata: BTreeMap::new() };
+        let pending =
+            Pending { state, is_state_changed: false, history: None, metadata: BTreeMap::new() };
         Self { path, pending: pending.into(), has_updates: Notify::new(), write_lock: ().into() }
     }
 
@@ -92,6 +95,11 @@ impl StateWriter {
         let mut pending = self.pending.lock();
         update(&mut pending.state);
         pending.is_state_changed = true;
+        self.has_updates.notify_one();
+    }
+
+    pub(super) fn persist_history(&self, history: StoredHistory) {
+        self.pending.lock().history = Some(history);
         self.has_updates.notify_one();
     }
 
@@ -134,14 +142,19 @@ impl StateWriter {
     /// Writes what has changed, which blocks. Returns the state if it was written.
     pub(super) fn write_updates(&self, store: &Store) -> Result<Option<PeerState>, StoreError> {
         let _guard = self.write_lock.lock();
-        let (state, metadata) = {
+        let (state, history, metadata) = {
             let mut pending = self.pending.lock();
             let is_changed = std::mem::take(&mut pending.is_state_changed);
-            (is_changed.then(|| pending.state.clone()), std::mem::take(&mut pending.metadata))
+            let state = is_changed.then(|| pending.state.clone());
+            (state, pending.history, std::mem::take(&mut pending.metadata))
         };
         let metadata_result = metadata.into_iter().try_for_each(|(segment_id, value)| {
             store.set_segment_metadata(segment_id, value.as_deref())
         });
+        if let Some(history) = history {
+            store_history(self.path.parent().expect("the path is in a directory"), history)?;
+            self.pending.lock().history.take_if(|latest| *latest == history);
+        }
         if let Some(state) = &state {
             write_file_atomically(&self.path, &encode_record(state))?;
         }

@@ -11,7 +11,7 @@ use heronfs_proto::ring::PeerInfo;
 use heronfs_proto::{BootTime, Contact, Incarnation, PeerId, RingKey};
 
 use super::procedures::LookupUser;
-use super::{PeerCore, PeerOutput, RequestToken};
+use super::{PeerCore, PeerOutput, RequestToken, StoredHistory};
 
 /// What the core knows of the `IndexService`.
 #[derive(Debug, Default)]
@@ -22,6 +22,8 @@ pub(super) struct IndexState {
     /// The result of the latest requested scrub, once it has one.
     pub condition: Option<IndexCondition>,
     pub status: IndexStatus,
+    /// `None` until the peer has had a neighbor.
+    pub history: Option<StoredHistory>,
     /// The `FindPeers` requests for groups whose swarm this peer is not in, one for each group.
     searches: BTreeMap<RingKey, PeerSearch>,
     /// The keys of the peers whose addresses are being looked up.
@@ -37,6 +39,7 @@ struct PeerSearch {
 impl PeerCore {
     pub(super) fn start_index(&mut self) {
         if !std::mem::replace(&mut self.index.is_started, true) {
+            self.report_history();
             self.report_availability();
         }
     }
@@ -71,15 +74,24 @@ impl PeerCore {
                 self.outputs.push_back(PeerOutput::Reply(RequestToken(token), response));
             }
             IndexOutput::CheckDeletion(volume_id) => {
-                self.procedures.check_deletion(now, self.ring.view(), volume_id)
+                self.procedures.check_deletion(now, self.ring.view(), volume_id, None)
             }
+            IndexOutput::ConfirmVolume { volume_id, request_time } => {
+                self.procedures.check_deletion(now, self.ring.view(), volume_id, Some(request_time))
+            }
+            IndexOutput::DatabaseMissing => self.handle_missing_database(),
             IndexOutput::FindPeers(group) => self.find_group_peers(now, group),
             IndexOutput::FindAddress(peer_id) => {
                 if self.index.address_searches.insert(peer_id.ring_key()) {
                     self.start_lookup(now, LookupUser::IndexAddress, peer_id.ring_key());
                 }
             }
-            IndexOutput::Hosting { group, status } => self.update_hosted_group(now, group, status),
+            IndexOutput::Hosting { group, status } => {
+                if status.is_some() {
+                    self.record_stored_log();
+                }
+                self.update_hosted_group(now, group, status);
+            }
             IndexOutput::HandoverComplete => self.index.is_handover_complete = true,
             IndexOutput::ScrubFinished(condition) => self.index.condition = Some(condition),
             IndexOutput::Status(status) => self.index.status = status,

@@ -13,6 +13,8 @@ use heronfs_replica::{ReplicaConfig, VerifyId};
 use heronfs_ring::{ConnectionFailure, RingConfig};
 use heronfs_routing::CallId;
 
+use super::StoredHistory;
+
 /// The inputs of [`super::PeerCore::new`].
 #[derive(Clone, Debug)]
 pub struct CoreConfig {
@@ -22,6 +24,8 @@ pub struct CoreConfig {
     pub replica: ReplicaConfig,
     /// The index database exists, so the `IndexService` must run from the start.
     pub has_index_database: bool,
+    /// The last [`PeerOutput::PersistHistory`], or `None` if this peer ID has never had a neighbor.
+    pub history: Option<StoredHistory>,
     /// The longest time between [`PeerInput::Leave`] and [`PeerOutput::Exit`].
     pub leave_timeout: Duration,
 }
@@ -139,6 +143,8 @@ pub enum PeerOutput {
     PersistMetadata(SegmentId, Option<Vec<u8>>),
     /// Store these contacts as `recent_neighbors` of the next start.
     PersistNeighbors(Vec<Contact>),
+    /// Store `history` of the next start, no later than the next [`Self::PersistNeighbors`].
+    PersistHistory(StoredHistory),
     /// Store `retiring` of the local peer for the next start.
     PersistRetiring(bool),
     /// The leave is complete. Flush the messages before this output, then end the process.

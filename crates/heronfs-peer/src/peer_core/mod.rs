@@ -1,6 +1,7 @@
 //! The sans-IO state machine of one peer.
 
 mod faults;
+mod history;
 mod index_adapter;
 mod interface;
 mod lifecycle;
@@ -23,6 +24,7 @@ use heronfs_ring::{ConnectionFailure, DownReason, Ring, RingEvent, RingOutput, V
 
 use self::faults::Faults;
 pub use self::faults::PeerFault;
+pub use self::history::StoredHistory;
 use self::index_adapter::IndexState;
 pub use self::interface::*;
 use self::lifecycle::Phase;
@@ -107,9 +109,12 @@ impl PeerCore {
             last_clone: None,
             outputs: VecDeque::new(),
         };
+        core.index.history = config.history;
         core.handle_local_change();
         if config.has_index_database {
             core.start_index();
+        } else {
+            core.handle_missing_database();
         }
         core.drain_components(now);
         core
@@ -337,6 +342,7 @@ impl PeerCore {
             RingOutput::DialBack(contact) => self.outputs.push_back(PeerOutput::DialBack(contact)),
             RingOutput::Event(event) => {
                 self.handle_ring_event(now, &event);
+                self.observe_neighbors();
                 self.notify_replica(now, ReplicaInput::Ring(event));
             }
         }
@@ -409,14 +415,11 @@ impl PeerCore {
 
     fn handle_completion(&mut self, now: BootTime, completion: Completion) {
         match completion {
-            Completion::Volume { volume_id, is_deleted } => {
-                if is_deleted {
-                    self.notify_index(IndexInput::VolumeDeleted(volume_id));
-                }
-            }
+            Completion::Volume(input) => input.into_iter().for_each(|it| self.notify_index(it)),
             Completion::Blobs { blob_ids, dead_blob_ids } => {
                 let dead_blob_ids = dead_blob_ids.unwrap_or_else(|| {
-                    self.procedures.check_deletion(now, self.ring.view(), blob_ids[0].volume_id);
+                    let volume_id = blob_ids[0].volume_id;
+                    self.procedures.check_deletion(now, self.ring.view(), volume_id, None);
                     Vec::new()
                 });
                 self.notify_replica(now, ReplicaInput::BlobsChecked { blob_ids, dead_blob_ids });

@@ -3,6 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
+use heronfs_index::IndexInput;
 use heronfs_proto::control::{Answer, CallError, Location, Response, Subject};
 use heronfs_proto::index::{BlobStatus, Consistency, IndexRequest, IndexResponse, Query, Reply};
 use heronfs_proto::{BlobId, BootTime, Contact, RingKey, VolumeId};
@@ -25,8 +26,8 @@ pub(super) enum Completion {
     Peers(LookupUser, RingKey, Vec<Contact>),
     /// The blobs of a query, and those that the index declared dead, unless no group knew them.
     Blobs { blob_ids: Vec<BlobId>, dead_blob_ids: Option<Vec<BlobId>> },
-    /// Whether the root group has confirmed that a volume is deleted.
-    Volume { volume_id: VolumeId, is_deleted: bool },
+    /// What the index must learn from the root group's answer about the deletion of a volume.
+    Volume(Option<IndexInput>),
 }
 
 /// The purpose of a lookup.
@@ -48,7 +49,7 @@ pub(super) enum LookupUser {
 enum Task {
     Lookup(LookupUser, RingKey, Box<Lookup>),
     Blobs(Vec<BlobId>, Box<IndexCall>),
-    Deletion(VolumeId, Box<IndexCall>),
+    Deletion(VolumeId, Option<BootTime>, Box<IndexCall>),
     Relay((Subject, RelayMode), Box<Relay>),
 }
 
@@ -108,18 +109,31 @@ impl Procedures {
         self.insert_task(Task::Blobs(blob_ids, call.into()));
     }
 
-    /// Asks the root group whether `volume_id` is deleted, unless such a query is running.
-    pub(super) fn check_deletion(&mut self, now: BootTime, view: &View, volume_id: VolumeId) {
-        if self.tasks.values().any(|task| matches!(task, Task::Deletion(id, _) if *id == volume_id))
-        {
+    /// Asks the root group whether `volume_id` is deleted, unless such a query is running. With the
+    /// `request_time` of an `IndexOutput::ConfirmVolume`, a negative answer is reported too.
+    pub(super) fn check_deletion(
+        &mut self,
+        now: BootTime,
+        view: &View,
+        volume_id: VolumeId,
+        request_time: Option<BootTime>,
+    ) {
+        let is_equivalent = |task: &Task| {
+            matches!(task, Task::Deletion(id, time, _)
+                if *id == volume_id && time.is_some() == request_time.is_some())
+        };
+        if self.tasks.values().any(is_equivalent) {
             return;
         }
         self.add_contacts(now, view, RingKey::root_group());
-        // The volume was closed for good before its deletion was proposed, so any voter may answer.
-        let query = Query::GetDeletedVolume(volume_id);
-        let request = IndexRequest::Query { query, consistency: Consistency::Tentative };
+        // The volume was closed for good before its deletion was proposed, so any voter may report
+        // the deletion. Only a linearizable read proves that there was none.
+        let consistency =
+            request_time.map_or(Consistency::Tentative, |_| Consistency::Linearizable);
+        let request =
+            IndexRequest::Query { query: Query::GetDeletedVolume(volume_id), consistency };
         let call = IndexCall::new(now, &self.router, Group::Root, request, PROCEDURE_TIMEOUT);
-        self.insert_task(Task::Deletion(volume_id, call.into()));
+        self.insert_task(Task::Deletion(volume_id, request_time, call.into()));
     }
 
     pub(super) fn has_capacity_for_relay(&self) -> bool {
@@ -164,7 +178,7 @@ impl Procedures {
         let Some(task_id) = self.task_ids.remove(&call_id) else { return };
         match self.tasks.get_mut(&task_id) {
             Some(Task::Lookup(.., lookup)) => lookup.handle_response(now, call_id, result),
-            Some(Task::Blobs(_, call) | Task::Deletion(_, call)) => {
+            Some(Task::Blobs(_, call) | Task::Deletion(.., call)) => {
                 call.handle_response(now, call_id, result)
             }
             Some(Task::Relay(_, relay)) => relay.handle_response(now, call_id, result),
@@ -178,7 +192,7 @@ impl Procedures {
             if task.poll_timeout().is_some_and(|deadline| deadline <= now) {
                 match task {
                     Task::Lookup(.., lookup) => lookup.handle_timeout(now),
-                    Task::Blobs(_, call) | Task::Deletion(_, call) => call.handle_timeout(now),
+                    Task::Blobs(_, call) | Task::Deletion(.., call) => call.handle_timeout(now),
                     Task::Relay(_, relay) => relay.handle_timeout(now),
                 }
                 self.ready_ids.push(*task_id);
@@ -215,12 +229,21 @@ impl Procedures {
                         )
                     })
                 }
-                Some(Task::Deletion(volume_id, call)) => {
+                Some(&mut Task::Deletion(volume_id, request_time, ref mut call)) => {
                     drain_outputs(&mut **call, task_id, task_ids, outputs).map(|result| {
-                        let reply = result.map(|response| response.result);
-                        let is_deleted = matches!(reply, Ok(Ok(Reply::DeletedVolume(Some(_)))));
-                        self.deleted_volume_ids.extend(is_deleted.then_some(*volume_id));
-                        Completion::Volume { volume_id: *volume_id, is_deleted }
+                        Completion::Volume(match result.map(|response| response.result) {
+                            Ok(Ok(Reply::DeletedVolume(Some(_)))) => {
+                                self.deleted_volume_ids.insert(volume_id);
+                                Some(IndexInput::VolumeDeleted(volume_id))
+                            }
+                            Ok(Ok(Reply::DeletedVolume(None))) => {
+                                request_time.map(|request_time| IndexInput::VolumeConfirmed {
+                                    volume_id,
+                                    request_time,
+                                })
+                            }
+                            _ => None,
+                        })
                     })
                 }
                 Some(Task::Relay(key, relay)) => {
@@ -248,7 +271,7 @@ impl Task {
     fn poll_timeout(&self) -> Option<BootTime> {
         match self {
             Self::Lookup(.., lookup) => lookup.poll_timeout(),
-            Self::Blobs(_, call) | Self::Deletion(_, call) => call.poll_timeout(),
+            Self::Blobs(_, call) | Self::Deletion(.., call) => call.poll_timeout(),
             Self::Relay(_, relay) => relay.poll_timeout(),
         }
     }

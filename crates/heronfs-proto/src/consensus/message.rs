@@ -138,6 +138,14 @@ pub struct MemberState {
     pub successors: Vec<Contact>,
     /// Whether its peer ID was created at its present address, as after a wipe.
     pub is_at_first_address: bool,
+    /// Whether the peer has had more possible voters as neighbors than a group takes, so that the
+    /// lack of a log is no sign of a lost disk.
+    #[serde(default)]
+    pub has_seen_large_cluster: bool,
+    /// Whether the peer has no state of the root group. In a small cluster it has then not caught
+    /// up since it lost its disk.
+    #[serde(default)]
+    pub lacks_root_state: bool,
 }
 
 /// The kinds of Raft messages that cross the network.

@@ -68,3 +68,30 @@ fn newer_format_is_refused_and_left_unchanged() {
     assert!(error.contains(&expected_cause) && error.contains("upgrade heronfs"), "{error}");
     assert!(chunk_path.exists() && fs::read(format_path).unwrap() == record);
 }
+
+#[test]
+fn data_directory_of_another_cluster_is_refused_and_left_unchanged() {
+    let (earlier, later) = (TestCluster::start(3), TestCluster::start(3));
+    earlier.kill_peers(&[0]);
+    let peer = &later.peers()[0];
+    peer.kill();
+    copy_directory(&earlier.peers()[0].data_directory(), &peer.data_directory());
+    let error = peer.start().unwrap_err().to_string();
+    assert!(error.contains("belongs to cluster"), "{error}");
+    let directories = [earlier.peers()[0].data_directory(), peer.data_directory()];
+    run_command(Command::new("diff").arg("-r").args(directories), &[]).expect_success();
+}
+
+#[test]
+fn peer_from_an_image_without_an_identity_counts_in_a_recovery() {
+    let cluster = TestCluster::start(3);
+    cluster.put("/data/file", b"content");
+    cluster.kill_peers(&[0, 1, 2]);
+    let directory = cluster.peers()[2].data_directory();
+    copy_directory(&cluster.peers()[0].data_directory(), &directory);
+    for name in ["identity", "index.redb"] {
+        fs::remove_file(directory.join(name)).unwrap();
+    }
+    cluster.restart_peers(&[0, 1, 2]).unwrap();
+    cluster.assert_content("/data/file", b"content");
+}

@@ -39,7 +39,7 @@ pub fn wait_for_voters(cluster: &TestCluster, voter_count: usize) -> Vec<usize> 
 }
 
 /// Returns a copy of the index of a stopped peer.
-fn back_up_index(cluster: &TestCluster, peer_index: usize) -> Vec<u8> {
+pub fn back_up_index(cluster: &TestCluster, peer_index: usize) -> Vec<u8> {
     cluster.kill_peers(&[peer_index]);
     let backup = fs::read(get_index_path(cluster, peer_index)).unwrap();
     cluster.restart_peers(&[peer_index]).unwrap();

@@ -21,6 +21,7 @@ mod index_voters;
 mod limits;
 mod local_commands;
 mod namespace;
+mod old_disks;
 mod packaging;
 mod peer_faults;
 mod repair;

@@ -136,8 +136,6 @@ impl Simulation {
             let chunk_size = self.config.parameters.chunk_size;
             let config = IndexConfig {
                 local: host.contact,
-                // A simulated wipe keeps the peer ID, so no peer is a substitute.
-                first_address: None,
                 chunk_size,
                 seed: self.random.random(),
                 scrub_period: self.config.index_scrub_period,

@@ -90,6 +90,8 @@ impl Simulation {
             replica,
             leave_timeout: self.config.leave_timeout,
             has_index_database: content.index.exists(),
+            // A simulated wipe keeps the peer ID, so no peer is new, and none is a substitute.
+            history: Some(content.history),
         };
         let inventory =
             content.segments.iter().map(|(&segment_id, segment)| (segment_id, segment.held));
@@ -258,12 +260,15 @@ impl Simulation {
                 }
                 PeerOutput::DialBack(contact) => self.dial_back(host_id, contact),
                 PeerOutput::StartScrub => self.scrub_chunks(host_id),
-                PeerOutput::PersistMetadata(..) | PeerOutput::PersistNeighbors(_)
+                PeerOutput::PersistMetadata(..)
+                | PeerOutput::PersistNeighbors(_)
+                | PeerOutput::PersistHistory(_)
                     if !disk.is_writable() => {}
                 PeerOutput::PersistMetadata(segment_id, metadata) => {
                     disk.write_metadata(self.now, segment_id, metadata)
                 }
                 PeerOutput::PersistNeighbors(contacts) => disk.write_neighbors(self.now, contacts),
+                PeerOutput::PersistHistory(history) => disk.content.history = history,
                 PeerOutput::PersistRetiring(is_retiring) => {
                     disk.content.is_retiring = is_retiring;
                     self.queue_peer_input(host_id, PeerInput::RetiringPersisted(is_retiring));

@@ -1,0 +1,35 @@
+//! Binds a data directory to one cluster. The index groups of two clusters have the same keys.
+
+use std::path::Path;
+
+use heronfs_proto::codec::{decode_record, encode_record};
+use heronfs_store::write_file_atomically;
+
+use super::PeerError;
+
+const CLUSTER_FILE: &str = "cluster";
+
+fn load_cluster_id(data_directory: &Path) -> Option<String> {
+    decode_record(&std::fs::read(data_directory.join(CLUSTER_FILE)).ok()?).ok()
+}
+
+/// Fails if `data_directory` belongs to another cluster than `cluster_id`. It changes nothing.
+pub(super) fn check_cluster_id(data_directory: &Path, cluster_id: &str) -> Result<(), PeerError> {
+    match load_cluster_id(data_directory) {
+        Some(stored_id) if stored_id != cluster_id => Err(PeerError::InvalidSetting(format!(
+            "data directory {data_directory:?} belongs to cluster {stored_id}, but the credential \
+             to cluster {cluster_id}; use that cluster's credential, or an empty directory"
+        ))),
+        _ => Ok(()),
+    }
+}
+
+/// Records `cluster_id` in a locked directory that has none. A peer runs on a read-only disk too.
+pub(super) fn adopt_cluster_id(data_directory: &Path, cluster_id: &str) {
+    let path = data_directory.join(CLUSTER_FILE);
+    if load_cluster_id(data_directory).is_none()
+        && let Err(error) = write_file_atomically(&path, &encode_record(&cluster_id))
+    {
+        tracing::warn!(%error, "cannot record the cluster of the data directory");
+    }
+}

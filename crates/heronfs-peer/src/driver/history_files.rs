@@ -1,0 +1,48 @@
+//! The files of a [`StoredHistory`].
+//!
+//! | file | content |
+//! |---|---|
+//! | `first_address` | The address as text, [`NEW_IDENTITY`], or nothing. Release 0.1.0 reads it too. |
+//! | `cluster_size` | A record of `has_seen_large_cluster` and `has_stored_log`. |
+
+use std::path::Path;
+
+use heronfs_index::PeerHistory;
+use heronfs_proto::codec::{decode_record, encode_record};
+use heronfs_store::{StoreError, write_file_atomically};
+
+use crate::StoredHistory;
+
+const FIRST_ADDRESS_FILE: &str = "first_address";
+const CLUSTER_SIZE_FILE: &str = "cluster_size";
+/// Marks a directory whose other files may be those of an earlier peer ID.
+const NEW_IDENTITY: &str = "new";
+
+/// Returns `None` if the peer ID has never had a neighbor. A peer that `has_stored_neighbors`, but
+/// no first address, is older than that file.
+pub(super) fn load_history(directory: &Path, has_stored_neighbors: bool) -> Option<StoredHistory> {
+    let first_address = match std::fs::read_to_string(directory.join(FIRST_ADDRESS_FILE)) {
+        Ok(text) if text == NEW_IDENTITY => return None,
+        Err(_) if !has_stored_neighbors => return None,
+        text => text.ok().and_then(|text| text.parse().ok()),
+    };
+    // A damaged record counts as a large cluster, which is the safe value.
+    let (has_seen_large_cluster, has_stored_log) = std::fs::read(directory.join(CLUSTER_SIZE_FILE))
+        .map_or((false, false), |record| decode_record(&record).unwrap_or((true, false)));
+    let history = PeerHistory { first_address, has_seen_large_cluster };
+    Some(StoredHistory { history, has_stored_log })
+}
+
+/// Replaces both files durably.
+pub(super) fn store_history(directory: &Path, stored: StoredHistory) -> Result<(), StoreError> {
+    let PeerHistory { first_address, has_seen_large_cluster } = stored.history;
+    let record = encode_record(&(has_seen_large_cluster, stored.has_stored_log));
+    write_file_atomically(&directory.join(CLUSTER_SIZE_FILE), &record)?;
+    let text = first_address.map_or(String::new(), |address| address.to_string());
+    write_file_atomically(&directory.join(FIRST_ADDRESS_FILE), text.as_bytes())
+}
+
+/// Discards the history before a peer ID is created, because a disk image can contain one.
+pub(super) fn reset_history(directory: &Path) -> Result<(), StoreError> {
+    write_file_atomically(&directory.join(FIRST_ADDRESS_FILE), NEW_IDENTITY.as_bytes())
+}

@@ -1,0 +1,73 @@
+//! Tracks whether a recovery may count this peer as a voter with an empty disk.
+//!
+//! In a small cluster every group adds every peer, so a peer without a group's log has lost its
+//! disk and has not caught up. In a larger one, a healthy peer lacks most logs for good.
+
+use std::collections::BTreeSet;
+
+use heronfs_index::{IndexInput, PeerHistory};
+use heronfs_proto::consensus::{TARGET_VOTER_COUNT, can_become_voter};
+
+use super::{PeerCore, PeerOutput};
+
+/// What a peer stores about its past, outside the index database.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct StoredHistory {
+    /// The part that the index needs.
+    pub history: PeerHistory,
+    /// The index database has had a log, so its absence means that it was lost.
+    pub has_stored_log: bool,
+}
+
+impl PeerCore {
+    /// Records the address at the first neighbor, and the first view of a large cluster.
+    pub(super) fn observe_neighbors(&mut self) {
+        if self.index.history.is_some_and(|stored| stored.history.has_seen_large_cluster) {
+            return;
+        }
+        let (address, neighbors) =
+            (self.view().local().contact.address, self.view().list_neighbors());
+        // A host without an address advertises the loopback address, until the driver measures it again.
+        let has_joined = neighbors
+            .clone()
+            .any(|peer| !address.ip().is_loopback() || peer.contact.address.ip().is_loopback());
+        // A wiped peer and its predecessor are both in the view for a moment.
+        let candidate_addresses: BTreeSet<_> = neighbors
+            .filter(|peer| can_become_voter(peer) && peer.contact.address != address)
+            .map(|peer| peer.contact.address)
+            .collect();
+        if candidate_addresses.len() >= TARGET_VOTER_COUNT {
+            let history = PeerHistory { first_address: None, has_seen_large_cluster: true };
+            self.set_history(StoredHistory { history, ..self.index.history.unwrap_or_default() });
+        } else if has_joined && self.index.history.is_none() {
+            let history =
+                PeerHistory { first_address: Some(address), has_seen_large_cluster: false };
+            self.set_history(StoredHistory { history, has_stored_log: false });
+        }
+    }
+
+    pub(super) fn record_stored_log(&mut self) {
+        if let Some(stored) = self.index.history.filter(|stored| !stored.has_stored_log) {
+            self.set_history(StoredHistory { has_stored_log: true, ..stored });
+        }
+    }
+
+    /// A peer that has lost its database has a bad disk again, also in a cluster that has shrunk.
+    pub(super) fn handle_missing_database(&mut self) {
+        if let Some(stored) = self.index.history.filter(|stored| stored.has_stored_log) {
+            let history = PeerHistory { has_seen_large_cluster: false, ..stored.history };
+            self.set_history(StoredHistory { history, has_stored_log: false });
+            self.observe_neighbors();
+        }
+    }
+
+    pub(super) fn report_history(&mut self) {
+        self.notify_index(IndexInput::SetHistory(self.index.history.unwrap_or_default().history));
+    }
+
+    fn set_history(&mut self, stored: StoredHistory) {
+        self.index.history = Some(stored);
+        self.outputs.push_back(PeerOutput::PersistHistory(stored));
+        self.report_history();
+    }
+}

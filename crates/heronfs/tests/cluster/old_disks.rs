@@ -1,0 +1,52 @@
+//! An index that is restored from a backup, beside healthy peers that do not store its group.
+
+use std::fs;
+
+use crate::fixture::{TestCluster, wait_until};
+use crate::index_voters::{back_up_index, get_index_path, wait_for_voters};
+
+#[test]
+fn restored_founder_and_two_reinstalled_ones_do_not_replace_a_grown_index() {
+    let mut cluster = TestCluster::start(3);
+    cluster.put("/data/file", b"old");
+    let backup = back_up_index(&cluster, 0);
+    cluster.add_peers(9).unwrap();
+    wait_for_voters(&cluster, 9);
+    for founder in [1, 2] {
+        let peer = &cluster.peers()[founder];
+        cluster.run(&["retire", &peer.address().to_string()]).expect_success();
+        peer.kill();
+        fs::remove_dir_all(peer.data_directory()).unwrap();
+        peer.start().unwrap();
+        wait_until(|| match fs::read_to_string(peer.data_directory().join("first_address")) {
+            Ok(address) if address.is_empty() => Ok(()),
+            other => Err(format!("the peer may still stand for a voter: {other:?}")),
+        });
+    }
+    cluster.put("/data/file", b"new");
+
+    let all_peers = Vec::from_iter(0..12);
+    cluster.kill_peers(&all_peers);
+    fs::write(get_index_path(&cluster, 0), backup).unwrap();
+    cluster.restart_peers(&all_peers[..3]).unwrap();
+    cluster.run(&["cat", "/data/file", "--timeout", "4s"]).expect_failure(4, "unavailable");
+    cluster.restart_peers(&all_peers[3..]).unwrap();
+    cluster.assert_content("/data/file", b"new");
+}
+
+#[test]
+fn restored_voter_does_not_revive_a_deleted_volume() {
+    let cluster = TestCluster::start(3);
+    cluster.run(&["volume", "retention", "data", "0s"]).expect_success();
+    cluster.run(&["mkdir", "/data/deleted"]).expect_success();
+    let backup = back_up_index(&cluster, 0);
+    cluster.run(&["rm", "-r", "/data/deleted"]).expect_success();
+    cluster.run(&["volume", "delete", "data"]).expect_success();
+    // Its fsync also stores that the group was freed.
+    cluster.run(&["volume", "create", "other"]).expect_success();
+
+    cluster.kill_peers(&[0, 1, 2]);
+    fs::write(get_index_path(&cluster, 0), backup).unwrap();
+    cluster.restart_peers(&[0, 1, 2]).unwrap();
+    cluster.run(&["ls", "/data"]).expect_failure(3, "not found");
+}
