@@ -24,7 +24,7 @@ from mount_helpers import (
     list_recovery_files,
 )
 
-needs_root = pytest.mark.skipif(os.geteuid() != 0, reason="`umount -f` needs root")
+needs_root = pytest.mark.skipif(os.geteuid() != 0, reason="`mount` and `umount -f` need root")
 
 
 @pytest.fixture
@@ -147,3 +147,38 @@ def test_bytes_that_the_spool_has_lost_are_not_committed(daemon, directory, tmp_
     with expect_errno(errno.EIO):
         os.close(descriptor)
     assert directory.read_remote("log") == b"saved"
+
+
+@needs_root
+def test_failed_edit_lists_its_ranges_and_leaves_the_cache_disk_free(cluster, prefix, tmp_path):
+    cache_directory, offset = tmp_path / "cache", 3 * MIB
+    cache_directory.mkdir()
+    directory = create_directory(cluster, tmp_path / "mount", prefix)
+    directory.write_remote("file", b"a" * 4 * MIB)
+    subprocess.run(["mount", "-t", "tmpfs", "-o", "size=2m", "cache", cache_directory], check=True)
+    options = "--cache-dir", cache_directory, "--cache-size", 0
+    try:
+        with cluster.start_mount(tmp_path / "mount", *options):
+            with expect_errno(errno.ESTALE), open(directory / "file", "r+b", buffering=0) as file:
+                os.pwrite(file.fileno(), b"edit", offset)
+                directory.write_remote("file", b"replaced")
+            recovery_path, list_path = list_recovery_files(cache_directory)
+            assert list_path.read_text() == f"{offset} 4\n"
+            assert recovery_path.read_bytes()[offset : offset + 4] == b"edit"
+            (directory / "other").write_bytes(bytes(MIB))
+    finally:
+        subprocess.run(["umount", "--lazy", cache_directory], check=True)
+
+
+def test_mount_uses_another_recovery_directory_if_the_name_is_taken(cluster, prefix, tmp_path):
+    (tmp_path / f"heronfs-recovery-{os.geteuid()}").symlink_to(tmp_path / "elsewhere")
+    directory = create_directory(cluster, tmp_path / "mount", prefix)
+    for name in "first", "second":
+        with cluster.start_mount(tmp_path / "mount", "--cache-dir", tmp_path):
+            descriptor = os.open(directory / name, os.O_WRONLY | os.O_CREAT)
+            os.write(descriptor, b"half")
+        with suppress(OSError):
+            os.close(descriptor)
+    [substitute] = tmp_path.glob(f"heronfs-recovery-{os.geteuid()}-*")
+    assert substitute.stat().st_mode & 0o777 == 0o700
+    assert [path.read_bytes() for path in substitute.iterdir()] == [b"half"] * 2

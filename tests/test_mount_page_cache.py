@@ -12,12 +12,14 @@ import sys
 import threading
 from collections.abc import Callable, Iterator
 from concurrent.futures import ThreadPoolExecutor
-from contextlib import contextmanager
+from contextlib import contextmanager, suppress
 from pathlib import Path
 
 import pytest
 
-from mount_helpers import MIB, expect_errno
+from concurrent_mounts import run_workload
+from local_cluster import wait_until
+from mount_helpers import LEASE_BOUND_S, MIB, expect_errno
 
 LIBC = ctypes.CDLL(None)
 LIBC.mmap.restype = ctypes.c_void_p
@@ -142,7 +144,7 @@ def lock_after_change(directory, second_directory, flags: int, length: int) -> I
         os.close(descriptor)
 
 
-@pytest.mark.parametrize("length", [20, 4097])
+@pytest.mark.parametrize("length", [3, 20, 4097])
 def test_lock_gives_appends_the_current_end(directory, second_directory, length):
     with lock_after_change(directory, second_directory, os.O_WRONLY, length) as descriptor:
         os.pwritev(descriptor, [b"c"], 0, os.RWF_APPEND)
@@ -185,6 +187,14 @@ def test_rename_publishes_the_stores_of_a_mapping(directory, second_directory):
             assert (second_directory / "result").read_bytes().count(b"a") == MIB
 
 
+def test_rename_of_a_directory_publishes_its_open_files(directory, second_directory):
+    (directory / "temporary/part").mkdir(parents=True)
+    with open(directory / "temporary/part/file", "wb", buffering=0) as file:
+        file.write(b"content")
+        os.rename(directory / "temporary", directory / "result")
+        assert (second_directory / "result/part/file").read_bytes() == b"content"
+
+
 def test_fallocate_does_not_rely_on_an_outdated_length(directory, second_directory):
     directory.write_remote("file", b"a" * 1000)
     with open(directory / "file", "r+b") as file:
@@ -207,3 +217,33 @@ def test_asynchronous_append_keeps_its_parts_in_order(directory):
     assert LIBC.syscall(io_destroy, context) == 0
     os.close(descriptor)
     assert directory.read_remote("file")[::MIB] == bytes(range(32))
+
+
+def test_copy_file_range_sees_an_append_without_another_call(directory, second_directory):
+    for name in "source", "edited":
+        directory.write_remote(name, b"a")
+    with (
+        open(directory / "source", "rb") as source,
+        open(directory / "edited", "r+b", buffering=0) as edited,
+        open(directory / "copy", "wb") as copy,
+    ):
+        for name in "edited", "source":
+            append_bytes(second_directory / name, b"b")
+        wait_until(
+            lambda: os.copy_file_range(source.fileno(), copy.fileno(), 1, 1, 0) == 1,
+            "the appended byte",
+            3 * LEASE_BOUND_S,
+        )
+        # No call has shown that append, so a write at the old end must not replace it.
+        with expect_errno(errno.ESTALE):
+            os.pwrite(edited.fileno(), b"c", 1)
+            os.fsync(edited.fileno())
+        with suppress(OSError):
+            edited.close()
+    assert [directory.read_remote(name) for name in ("copy", "edited")] == [b"b", b"ab"]
+
+
+def test_concurrent_programs_on_two_mounts_see_and_keep_every_byte(
+    directory, second_directory, tmp_path
+):
+    assert run_workload(directory.path, second_directory, tmp_path, duration_s=10) > 0

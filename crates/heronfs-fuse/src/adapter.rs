@@ -412,10 +412,10 @@ impl Filesystem for Dispatcher {
         reply.ok();
     }
 
-    fn access(&self, request: &Request, inode: INodeNo, _: AccessFlags, reply: ReplyEmpty) {
+    fn access(&self, request: &Request, inode: INodeNo, mask: AccessFlags, reply: ReplyEmpty) {
         let thread_id = request.pid();
         self.dispatch_query(request, reply, async move |fs| {
-            fs.check_access(inode.0, thread_id).await
+            fs.check_access(inode.0, mask, thread_id).await
         });
     }
 

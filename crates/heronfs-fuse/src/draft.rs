@@ -33,6 +33,8 @@ pub(crate) struct Draft {
     /// The result of a `chmod`.
     pub mode: Option<u32>,
     pub modified: UnixTime,
+    /// A program has set `modified` since the last change of content.
+    pub is_time_set: bool,
     /// The time of its last change of content, which unlike `modified` no program can set.
     pub changed_at: BootTime,
     /// It was changed during an exclusive lock that is released, so it must replace no later version.

@@ -7,6 +7,7 @@
 
 use std::io;
 use std::ops::Range;
+use std::os::unix::fs::FileExt;
 use std::path::PathBuf;
 use std::sync::Arc;
 use std::time::Duration;
@@ -19,6 +20,7 @@ use heronfs_client::{
 use heronfs_proto::BLOCK_BYTES;
 use rangemap::RangeSet;
 use tokio::sync::OnceCell;
+use tokio::task::spawn_blocking;
 
 use crate::spool::{Spool, SpoolDirectory};
 
@@ -324,23 +326,39 @@ impl DraftContent {
         }
     }
 
-    /// Moves the content, of `length` bytes, to a recovery file that is named after `name`.
+    /// Moves the content, of `length` bytes, to a recovery file that is named after `name`. The
+    /// writes are saved first. The unchanged bytes follow if they take at most half of the free space.
     pub(crate) async fn save_for_recovery(
         mut self,
         name: String,
         length: u64,
     ) -> io::Result<PathBuf> {
-        let is_complete = self.copy_base_to_spool().await.is_some();
-        let save_spool = move || self.spool.save_for_recovery(&name, length, is_complete);
-        tokio::task::spawn_blocking(save_spool).await?
+        let (directory, gaps) =
+            (self.spool.directory.clone(), self.spool.list_gaps(0..self.base.length));
+        let spool = std::mem::replace(&mut self.spool, Spool::new(directory.clone()));
+        let is_complete = gaps.is_empty();
+        let save_spool = move || spool.save_for_recovery(&name, length, is_complete);
+        let (path, is_intact) = spawn_blocking(save_spool).await??;
+        let gap_bytes = gaps.iter().map(|gap| gap.end - gap.start).sum::<u64>();
+        if is_intact
+            && !is_complete
+            && self.base.length <= MAX_RECOVERED_BASE_BYTES
+            && gap_bytes <= directory.measure_free_bytes() / 2
+            && let Ok(file) = std::fs::File::options().write(true).open(&path)
+        {
+            let (is_filled, path) = (self.copy_base(&gaps, &file).await.is_some(), path.clone());
+            spawn_blocking(move || {
+                directory.recovery.finish_filling(&path, &file, &gaps, is_filled)
+            })
+            .await?;
+        }
+        Ok(path)
     }
 
-    async fn copy_base_to_spool(&mut self) -> Option<()> {
-        (self.base.length <= MAX_RECOVERED_BASE_BYTES).then_some(())?;
-        for piece in self.spool.list_gaps(0..self.base.length).into_iter().flat_map(split_range) {
+    async fn copy_base(&self, ranges: &[Range<u64>], destination: &std::fs::File) -> Option<()> {
+        for piece in ranges.iter().cloned().flat_map(split_range) {
             let read = tokio::time::timeout(RECOVERY_READ_TIMEOUT, self.read_range(piece.clone()));
-            let data = read.await.ok()?.ok()?;
-            self.spool.write_at(piece.start, &data).ok()?;
+            destination.write_all_at(&read.await.ok()?.ok()?, piece.start).ok()?;
         }
         Some(())
     }

@@ -5,7 +5,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use fuser::{Errno, LockOwner};
-use heronfs_client::{Entry, File, Name, NameReservation, RemotePath};
+use heronfs_client::{Entry, File, Name, NameReservation, RemotePath, VersionId};
 use heronfs_proto::BootTime;
 use heronfs_proto::index::UnixTime;
 use parking_lot::{Mutex, MutexGuard};
@@ -55,6 +55,10 @@ pub(crate) struct InodeState {
     pub is_detached: bool,
     /// The grant of a lock has found that another client has removed it.
     pub is_removed: bool,
+    /// A poll has found that the inode cannot follow the successor of this version.
+    pub unfollowed_version: Option<VersionId>,
+    /// A poll has followed the appends from here on, and no reply has shown them yet.
+    pub unobserved_offset: Option<u64>,
     /// `ctime`, which never decreases.
     pub changed: UnixTime,
     pub handles: BTreeMap<u64, Handle>,
@@ -83,11 +87,13 @@ pub(crate) struct Handle {
     pub is_writer: bool,
     /// It was opened with `O_SYNC` or `O_DSYNC`.
     pub is_synchronous: bool,
+    /// The kernel's length is at least this, unless bytes were replaced or removed since the `open`.
+    pub min_kernel_length: Option<u64>,
     /// [`InodeState::file`] with a read-ahead of its own.
     pub reader: Option<File>,
     /// It may have returned bytes that only the present draft has.
     pub has_read_draft: bool,
-    /// Bytes that it returned were moved or discarded, so its reads fail.
+    /// Bytes that it returned were moved, replaced or discarded, so its reads and edits fail.
     pub is_stale: bool,
     /// The error of a commit that may have included its writes, or of the loss of its lock.
     pub commit_error: Option<Errno>,
@@ -155,6 +161,8 @@ impl Inode {
             is_unlinked: false,
             is_detached: false,
             is_removed: false,
+            unfollowed_version: None,
+            unobserved_offset: None,
             handles: BTreeMap::new(),
             writers: Writers::default(),
             read_bytes: 0,
@@ -215,6 +223,13 @@ impl InodeState {
         self.creation.is_some() || self.get_draft_kind() == Some(DraftKind::Replacement)
     }
 
+    /// Returns whether this is a new file that would continue another client's file of its name.
+    pub(crate) fn can_merge_creation(&self) -> bool {
+        self.creation.as_ref().is_some_and(|creation| creation.reservation.is_none())
+            && self.get_draft_kind() == Some(DraftKind::Append)
+            && !self.is_unlinked
+    }
+
     /// Returns whether `entry`, of the same node, is the known version or a delayed reply. The
     /// known version takes its attributes, unless they are older than the present ones.
     pub(crate) fn merge_known_version(&mut self, entry: &Entry, requested_at: BootTime) -> bool {
@@ -268,7 +283,7 @@ impl InodeState {
         let draft = self.draft.get_or_insert_default();
         (draft.kind, draft.length, draft.modified) =
             (draft.kind.max(kind), length, UnixTime::now());
-        draft.changed_at = BootTime::now();
+        (draft.changed_at, draft.is_time_set) = (BootTime::now(), false);
         draft
     }
 
@@ -288,7 +303,7 @@ impl InodeState {
 
     /// Like [`Self::get_handle`], for a change that depends on the version.
     pub(crate) fn get_editing_handle(&mut self, handle_id: u64) -> Result<&mut Handle> {
-        Some(self.get_handle(handle_id)?).filter(|it| !it.is_outdated).ok_or(Errno::ESTALE)
+        Some(self.get_handle(handle_id)?).filter(|it| !it.refuses_reads()).ok_or(Errno::ESTALE)
     }
 
     /// Returns the handle of `lock`, and for a POSIX lock the others that its process has accessed.

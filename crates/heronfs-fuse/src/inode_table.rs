@@ -60,6 +60,8 @@ pub(crate) struct InodeTable {
     new_files: BTreeMap<Location, Arc<Inode>>,
     /// By number, the inodes that have a writer or a draft, and some that have had one.
     written: HashMap<u64, Arc<Inode>>,
+    /// By number, the inodes that have a readable handle, and some that have had one.
+    read: HashMap<u64, Arc<Inode>>,
 }
 
 /// Returns the number that the versions from `append_base` on have on mounts that did not write it.
@@ -115,6 +117,28 @@ impl InodeTable {
             state.draft.is_some() || state.has_writers()
         });
         self.written.values().cloned().collect()
+    }
+
+    /// Follows an `open` of `inode` for reading.
+    pub(crate) fn record_reader(&mut self, inode: &Arc<Inode>) {
+        self.read.insert(inode.number, inode.clone());
+    }
+
+    /// Returns the inodes that have a readable handle.
+    pub(crate) fn list_read_inodes(&mut self) -> Vec<Arc<Inode>> {
+        self.read.retain(|_, inode| inode.lock_state().has_readers());
+        self.read.values().cloned().collect()
+    }
+
+    /// Returns whether the kernel last saw the inode `number` below the directory `ancestor`.
+    pub(crate) fn is_below(&self, number: u64, ancestor: u64) -> bool {
+        self.iter_ancestors(number).any(|record| record.location.parent == ancestor)
+    }
+
+    /// Returns the record of the inode `number`, and then those of its ancestors.
+    fn iter_ancestors(&self, number: u64) -> impl Iterator<Item = &InodeRecord> {
+        let find_parent = |record: &&InodeRecord| self.records.get(&record.location.parent);
+        std::iter::successors(self.records.get(&number), find_parent).take(MAX_ANCESTOR_COUNT)
     }
 
     /// Returns the number that a lookup would give to `entry`, unless that conflicts with a draft.
@@ -303,10 +327,8 @@ impl InodeTable {
 
     /// Returns the last known path of the inode `number`, for messages.
     pub(crate) fn describe_path(&self, number: u64) -> String {
-        let find_parent = |record: &&InodeRecord| self.records.get(&record.location.parent);
-        let ancestors =
-            std::iter::successors(self.records.get(&number), find_parent).take(MAX_ANCESTOR_COUNT);
-        ancestors.fold(String::new(), |path, record| format!("/{}{path}", record.location.name))
+        self.iter_ancestors(number)
+            .fold(String::new(), |path, record| format!("/{}{path}", record.location.name))
     }
 }
 

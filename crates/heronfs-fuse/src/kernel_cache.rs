@@ -21,7 +21,12 @@ pub(crate) struct KernelCache {
     /// Those that have changed since. Only a new read clears them, because the kernel can still
     /// send a writeback of a page that it has dropped.
     stale_ranges: RangeSet<u64>,
+    /// The bytes that the running update adds to the kernel's length. Until then the writeback of a
+    /// page zeroes them, so they stay stale even if that page is read again.
+    unraised_range: Range<u64>,
     pending: Option<PendingUpdate>,
+    /// The content has become shorter, which no notification can tell the kernel.
+    pub may_be_too_long: bool,
 }
 
 /// What the kernel must be told.
@@ -31,7 +36,18 @@ pub(crate) struct PendingUpdate {
     pub range: Range<u64>,
     /// Beyond this length, a cached page can have zeros instead of the content.
     pub safe_length: u64,
+    /// An earlier attempt found no inode. A reply in flight may have created it with an older length.
+    pub has_missed_inode: bool,
     change_count: u64,
+}
+
+impl PendingUpdate {
+    fn add_range(&mut self, range: &Range<u64>) {
+        self.range = match self.range.is_empty() {
+            true => range.clone(),
+            false => self.range.start.min(range.start)..self.range.end.max(range.end),
+        };
+    }
 }
 
 impl KernelCache {
@@ -42,6 +58,14 @@ impl KernelCache {
             self.stale_ranges.remove(range.clone());
             self.served_ranges.insert(range);
         }
+        if !self.unraised_range.is_empty() {
+            self.stale_ranges.insert(self.unraised_range.clone());
+        }
+    }
+
+    /// Follows the raise of the kernel's length. Returns the range whose pages must be dropped again.
+    pub(crate) fn finish_raise(&mut self) -> Option<Range<u64>> {
+        Some(std::mem::take(&mut self.unraised_range)).filter(|it| self.has_stale_bytes(it))
     }
 
     pub(crate) fn has_served_pages(&self) -> bool {
@@ -49,7 +73,7 @@ impl KernelCache {
     }
 
     pub(crate) fn has_stale_bytes(&self, range: &Range<u64>) -> bool {
-        self.stale_ranges.overlaps(range)
+        !range.is_empty() && self.stale_ranges.overlaps(range)
     }
 
     /// Returns the parts of `range` that have not changed since their pages were read.
@@ -57,8 +81,8 @@ impl KernelCache {
         self.stale_ranges.gaps(&range).filter(|gap| !gap.is_empty()).collect()
     }
 
-    pub(crate) fn get_pending_update(&self) -> Option<PendingUpdate> {
-        self.pending.clone()
+    pub(crate) fn has_pending_update(&self) -> bool {
+        self.pending.is_some()
     }
 
     /// Follows the notifications for `update`, which have raised the kernel's length to `raised_length`.
@@ -71,12 +95,37 @@ impl KernelCache {
     ) {
         self.pending.take_if(|pending| has_inode && pending.change_count == update.change_count);
         if let Some(pending) = &mut self.pending {
+            pending.has_missed_inode |= !has_inode;
             pending.safe_length = raised_length.unwrap_or(pending.safe_length);
         }
     }
 }
 
 impl InodeState {
+    /// Returns the pending update, which the caller now sends.
+    pub(crate) fn start_kernel_update(&mut self) -> Option<PendingUpdate> {
+        let (length, can_modify_pages) = (self.get_length(), self.can_modify_pages());
+        let cache = &mut self.kernel_cache;
+        let pending = cache.pending.as_mut()?;
+        cache.may_be_too_long |= length < pending.safe_length;
+        cache.unraised_range = 0..0;
+        if can_modify_pages && pending.safe_length < length {
+            cache.unraised_range = pending.safe_length..length;
+            pending.add_range(&cache.unraised_range);
+        }
+        Some(pending.clone())
+    }
+
+    /// Returns whether a handle permits a writable shared mapping.
+    pub(crate) fn can_modify_pages(&self) -> bool {
+        self.handles.values().any(|handle| handle.is_readable && handle.is_writer)
+    }
+
+    /// Returns whether the content has become shorter since the last update.
+    pub(crate) fn has_unreported_truncation(&self) -> bool {
+        self.kernel_cache.pending.as_ref().is_some_and(|it| self.get_length() < it.safe_length)
+    }
+
     /// Returns the length that a reply may contain.
     pub(crate) fn get_reported_length(&self) -> u64 {
         let pending = self.kernel_cache.pending.as_ref();
@@ -91,7 +140,10 @@ impl InodeState {
     /// Precedes a change of `range`, or of the attributes, that no request of the kernel has caused.
     pub(crate) fn record_external_change(&mut self, range: Range<u64>) {
         let (safe_length, has_readers) = (self.get_length(), self.has_readers());
-        let KernelCache { served_ranges, stale_ranges, pending } = &mut self.kernel_cache;
+        if range.start < safe_length {
+            self.forget_kernel_length();
+        }
+        let KernelCache { served_ranges, stale_ranges, pending, .. } = &mut self.kernel_cache;
         let pending =
             pending.get_or_insert(PendingUpdate { safe_length, ..PendingUpdate::default() });
         pending.change_count += 1;
@@ -102,10 +154,7 @@ impl InodeState {
         }
         for served in served_ranges.overlapping(&range).filter(|_| !range.is_empty()) {
             let stale = intersect_ranges(served, &range);
-            pending.range = match pending.range.is_empty() {
-                true => stale.clone(),
-                false => pending.range.start.min(stale.start)..pending.range.end.max(stale.end),
-            };
+            pending.add_range(&stale);
             stale_ranges.insert(stale);
         }
     }
@@ -123,12 +172,26 @@ impl InodeState {
 
     /// Precedes a request after which the kernel sets its length to `length`.
     pub(crate) fn record_resize(&mut self, length: u64) {
+        self.forget_kernel_length();
         if length < self.get_length() {
             self.record_direct_write(length..self.get_length());
         }
         if let Some(pending) = &mut self.kernel_cache.pending {
             pending.safe_length = length;
         }
+    }
+
+    fn forget_kernel_length(&mut self) {
+        self.handles.values_mut().for_each(|handle| handle.min_kernel_length = None);
+    }
+
+    /// Returns whether a write of `range` would replace appended bytes that its caller cannot know. With
+    /// `RWF_APPEND`, or after `SEEK_END`, it has chosen an end that is no longer the end.
+    pub(crate) fn is_blind_write(&self, range: &Range<u64>) -> bool {
+        let is_unobserved =
+            |offset: u64| range.start.max(offset) < range.end.min(self.get_length());
+        (self.has_unreported_bytes() && range.start == self.get_reported_length())
+            || self.unobserved_offset.is_some_and(is_unobserved)
     }
 
     /// Returns the content to the known version.

@@ -18,6 +18,7 @@ mod kernel_cache;
 mod listed_entries;
 mod lock_requests;
 mod lock_table;
+mod open_inodes;
 mod operations;
 mod processes;
 mod ranges;
@@ -98,10 +99,11 @@ pub async fn serve_mount(
         file_system.watchdog.build_command(session.as_fd(), &options.watchdog_arguments)?;
     let watchdog = command.spawn()?;
     let supervision = supervise_watchdog(command, watchdog, || {
-        file_system.watchdog.repeat_pending_drops();
+        file_system.watchdog.repeat_pending_tasks();
         file_system.resend_page_deadlines();
     });
     tokio::spawn(FileSystem::restore_expired_locks(Arc::downgrade(&file_system)));
+    tokio::spawn(FileSystem::poll_open_files(Arc::downgrade(&file_system)));
     // On a single core, polling would only delay the program that sends the next request.
     if std::thread::available_parallelism().is_ok_and(|core_count| core_count.get() > 1) {
         let device = session.as_fd().try_clone_to_owned()?;

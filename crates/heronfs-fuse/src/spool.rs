@@ -44,12 +44,20 @@ impl SpoolDirectory {
         let recovery = RecoveryDirectory::open(path)?;
         Ok(Arc::new(Self { path: path.to_owned(), limit_bytes, charged_bytes: 0.into(), recovery }))
     }
+
+    /// Returns how many more bytes both the size limit and the disk permit.
+    pub(crate) fn measure_free_bytes(&self) -> u64 {
+        let used_bytes =
+            self.charged_bytes.load(Ordering::Relaxed) + self.recovery.get_used_bytes();
+        let disk_bytes = rustix::fs::statvfs(&self.path).map_or(0, |it| it.f_bavail * it.f_frsize);
+        self.limit_bytes.saturating_sub(used_bytes).min(disk_bytes)
+    }
 }
 
 /// Byte ranges of one file, each stored at its own offset.
 #[derive(Debug)]
 pub(crate) struct Spool {
-    directory: Arc<SpoolDirectory>,
+    pub directory: Arc<SpoolDirectory>,
     /// Created by the first write.
     file: Option<File>,
     ranges: RangeSet<u64>,
@@ -166,21 +174,23 @@ impl Spool {
     }
 
     /// Moves the bytes to the recovery directory, as a file of `length` bytes that is named after
-    /// `name`, and returns its path. Unless `is_complete` and intact, the valid ranges are listed beside it.
+    /// `name`, and returns its path and whether they are intact. Unless they are, and `is_complete`,
+    /// the valid ranges are listed beside it.
     pub(crate) fn save_for_recovery(
-        &self,
+        self,
         name: &str,
         length: u64,
         is_complete: bool,
-    ) -> io::Result<PathBuf> {
+    ) -> io::Result<(PathBuf, bool)> {
         let file = self.file.as_ref().ok_or(io::ErrorKind::NotFound)?;
         file.set_len(length)?;
         let mut valid_ranges = self.ranges.clone();
         for &offset in self.checksums.keys().filter(|&&offset| self.read_block(offset).is_err()) {
             valid_ranges.remove(offset..offset + CHECKED_BLOCK_BYTES);
         }
-        let is_complete = is_complete && valid_ranges == self.ranges;
-        self.directory.recovery.save_file(file, name, (!is_complete).then_some(&valid_ranges))
+        let is_intact = valid_ranges == self.ranges;
+        let listed_ranges = (!is_complete || !is_intact).then_some(&valid_ranges);
+        Ok((self.directory.recovery.save_file(file, name, listed_ranges)?, is_intact))
     }
 
     /// A decrease always succeeds.
@@ -236,8 +246,7 @@ mod tests {
         let path = tempfile::tempdir().unwrap();
         let mut spool = Spool::new(SpoolDirectory::open(path.path(), 100_000).unwrap());
         spool.write_at(0, &[1; 60_000]).unwrap();
-        let recovery_path = spool.save_for_recovery("result", 60_000, true).unwrap();
-        drop(spool);
+        let (recovery_path, _) = spool.save_for_recovery("result", 60_000, true).unwrap();
         assert_eq!(std::fs::read(&recovery_path).unwrap(), [1; 60_000]);
 
         let directory = SpoolDirectory::open(path.path(), 100_000).unwrap();
@@ -258,7 +267,7 @@ mod tests {
         assert!(spool.read_at(0, &mut [0; 40_000]).is_err());
         assert!(spool.write_at(20_001, &[2]).is_err());
         assert!(spool.truncate(20_001).is_err());
-        let recovery_path = spool.save_for_recovery("result", 40_010, true).unwrap();
+        let (recovery_path, _) = spool.save_for_recovery("result", 40_010, true).unwrap();
         let ranges = std::fs::read_to_string(recovery_path.with_added_extension("ranges"));
         assert_eq!(ranges.unwrap(), "10 16374\n32768 7242\n");
     }

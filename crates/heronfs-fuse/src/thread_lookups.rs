@@ -24,9 +24,11 @@ pub(crate) struct ThreadLookup {
     pub inode_number: Option<u64>,
     /// The result of the thread's last lookup of another name, which may be the source of a rename.
     pub preceding_number: Option<u64>,
-    /// Its error, if the kernel has cached the name. The kernel then discards the error and repeats
+    /// Its error, if the kernel has cached the name. Some kernels then discard the error and repeat
     /// the lookup at once.
     pub revalidation_error: Option<Errno>,
+    /// The thread's last lookup of this name has just ended with `EIO`.
+    pub follows_timeout: bool,
     /// A listing answered it, so it can be older than the system call.
     pub is_listed: bool,
     /// A small file, which the same read of the index has opened.
@@ -34,12 +36,16 @@ pub(crate) struct ThreadLookup {
 }
 
 impl ThreadLookup {
-    /// Starts the lookup of `location` that follows `previous`. The repeat of a failed revalidation
-    /// fails with the same error, so that `ESTALE` restarts the system call and `EIO` takes one timeout.
+    /// Starts the lookup of `location` that follows `previous`. The repeat of a revalidation that
+    /// has failed with `ESTALE` fails too, which restarts the system call.
     pub(crate) fn new(location: Location, previous: Option<Self>) -> Result<Self> {
+        let follows_timeout = (previous.as_ref())
+            .is_some_and(|it| it.location == location && it.revalidation_error == Some(Errno::EIO));
         let preceding_number = match &previous {
             Some(previous) if previous.location != location => previous.inode_number,
-            Some(Self { revalidation_error: Some(errno), .. }) => return Err(*errno),
+            Some(Self { revalidation_error: Some(Errno::ESTALE), .. }) => {
+                return Err(Errno::ESTALE);
+            }
             Some(previous) => previous.preceding_number,
             None => None,
         };
@@ -48,6 +54,7 @@ impl ThreadLookup {
             inode_number: None,
             preceding_number,
             revalidation_error: None,
+            follows_timeout,
             is_listed: false,
             file: None,
         })

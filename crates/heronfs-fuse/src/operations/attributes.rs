@@ -3,7 +3,7 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use fuser::{Errno, FileAttr, FileType, INodeNo, SetAttr, TimeOrNow};
+use fuser::{AccessFlags, Errno, FileAttr, FileType, INodeNo, SetAttr, TimeOrNow};
 use heronfs_client::{Attributes, Condition, Entry, EntryKind, ErrorKind};
 use heronfs_proto::BootTime;
 use heronfs_proto::index::UnixTime;
@@ -65,13 +65,28 @@ impl FileSystem {
         Ok(reply)
     }
 
-    /// Serves `chdir` and `access`. Access is granted by volume, so the mode is not enforced.
-    pub(crate) async fn check_access(&self, inode_number: u64, thread_id: u32) -> Result<()> {
+    /// Serves `chdir` and `access`. Access is granted by volume. Of the mode, the kernel enforces
+    /// only that a file needs an execute bit to be run.
+    pub(crate) async fn check_access(
+        &self,
+        inode_number: u64,
+        mask: AccessFlags,
+        thread_id: u32,
+    ) -> Result<()> {
         self.finish_lookups(thread_id);
-        if self.is_volume(inode_number) {
-            Box::pin(self.get_directory_attributes(&*self.get_inode(inode_number)?)).await?;
+        if inode_number == ROOT_INODE {
+            return if mask.contains(AccessFlags::W_OK) { Err(Errno::EACCES) } else { Ok(()) };
         }
-        Ok(())
+        let inode = self.get_inode(inode_number)?;
+        if self.is_volume(inode_number) {
+            Box::pin(self.get_directory_attributes(&inode)).await?;
+        }
+        if mask.contains(AccessFlags::W_OK) {
+            self.require_write_access(&inode.volume).await?;
+        }
+        let FileAttr { kind, perm, .. } = self.build_attributes(&inode).attributes;
+        let is_executable = kind != FileType::RegularFile || perm & 0o111 != 0;
+        if is_executable || !mask.contains(AccessFlags::X_OK) { Ok(()) } else { Err(Errno::EACCES) }
     }
 
     /// The kernel caches the name of a volume, which may have been deleted since.
@@ -151,6 +166,7 @@ impl FileSystem {
             if let Some(draft) = &mut state.draft {
                 (draft.mode, draft.modified) =
                     (mode.or(draft.mode), modified.unwrap_or(draft.modified));
+                draft.is_time_set |= modified.is_some();
                 return Ok(());
             }
             if state.is_unlinked || state.creation.is_some() {
@@ -197,8 +213,7 @@ impl FileSystem {
             },
             ..self.build_root_attributes()
         };
-        let is_stable =
-            state.has_stable_attributes() && state.kernel_cache.get_pending_update().is_none();
+        let is_stable = state.has_stable_attributes() && !state.kernel_cache.has_pending_update();
         InodeAttributes {
             attributes,
             timeout: if is_stable { FILE_ATTRIBUTE_TIMEOUT } else { Duration::ZERO },

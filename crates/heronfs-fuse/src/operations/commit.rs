@@ -6,8 +6,8 @@ use fuser::Errno;
 use heronfs_client::{
     Attributes, Client, Condition, Entry, Error, ErrorKind, RemotePath, WriteOptions,
 };
-use heronfs_proto::BootTime;
-use heronfs_proto::index::{IndexError, Query};
+use heronfs_proto::index::{IndexError, Query, UnixTime};
+use heronfs_proto::{BLOCK_BYTES, BootTime};
 
 use super::FileSystem;
 use crate::draft::{Draft, DraftKind};
@@ -19,6 +19,8 @@ use crate::watchdog::Message;
 
 /// An upload is repeated only if the index answers within this time.
 const PROBE_TIMEOUT: Duration = Duration::from_secs(1);
+/// A version whose upload ends later than this after its last change gets the time of its commit.
+const MAX_COMMIT_DELAY: Duration = Duration::from_millis(20);
 
 enum Publication {
     /// The draft is this version.
@@ -29,8 +31,12 @@ enum Publication {
     Superseded,
 }
 
+/// Other clients can use the previous version until the commit, and `make` must take what they have
+/// built from it for older than this version.
 fn build_attributes(draft: &Draft) -> Attributes {
-    Attributes { mode: draft.mode, modified: Some(draft.modified), metadata: None }
+    let is_delayed = !draft.is_time_set && BootTime::now() - draft.changed_at > MAX_COMMIT_DELAY;
+    let modified = if is_delayed { UnixTime::now() } else { draft.modified };
+    Attributes { mode: draft.mode, modified: Some(modified), metadata: None }
 }
 
 pub(super) fn build_options(
@@ -130,8 +136,7 @@ impl FileSystem {
                 Condition::Version(version) | Condition::AppendTo(version) => Some(version),
                 _ => None,
             };
-            let conflict = match Self::commit_content(client, &path, content, draft.length, options)
-                .await
+            let conflict = match Self::commit_content(client, &path, content, draft, options).await
             {
                 Err(Error::Index(IndexError::NoSuchNode(_)))
                     if !draft.has_writes && creation.is_none() =>
@@ -185,14 +190,17 @@ impl FileSystem {
         client: &Client,
         path: &RemotePath,
         content: &mut DraftContent,
-        length: u64,
-        options: WriteOptions,
+        draft: &Draft,
+        mut options: WriteOptions,
     ) -> Result<Entry, Error> {
         let mut unconfirmed_since = None;
         loop {
             let has_streamed_chunks = content.has_streamed_chunks();
-            let result = match content.store_content(length).await {
-                Ok(stored) => client.commit(path, stored, options.clone()).await,
+            let result = match content.store_content(draft.length).await {
+                Ok(stored) => {
+                    options.attributes.modified = build_attributes(draft).modified;
+                    client.commit(path, stored, options.clone()).await
+                }
                 Err(error) => Err(error),
             };
             let is_retriable = match &result {
@@ -221,7 +229,10 @@ impl FileSystem {
     ) -> Result<Publication, Error> {
         let (length, read_range) = (content.get_spooled_bytes(), content.build_append_reader());
         let read_range = |range| std::future::ready(read_range(range));
-        let result = client.append(path, length, read_range, build_attributes(draft)).await;
+        let mut attributes = build_attributes(draft);
+        // After a long upload, the index knows the time of the commit.
+        attributes.modified.take_if(|_| !draft.is_time_set && length > BLOCK_BYTES as u64);
+        let result = client.append(path, length, read_range, attributes).await;
         result.map(Publication::Append)
     }
 

@@ -18,6 +18,8 @@ use crate::thread_lookups::ThreadLookup;
 
 /// A lookup that probably precedes a read fetches this much of the file beside its quorum read.
 const PREFETCH_BYTES: u64 = 128 << 10;
+/// The timeout of a lookup that repeats one that has just had its whole timeout.
+const REPEAT_TIMEOUT: Duration = Duration::from_secs(2);
 
 impl FileSystem {
     /// Asks the index, so that an open sees every acknowledged write and rename.
@@ -32,7 +34,10 @@ impl FileSystem {
         match &mut result {
             Ok(reply) => {
                 if let Ok(inode) = self.get_inode(reply.attributes.ino.0) {
-                    self.synchronize_kernel(&inode).await;
+                    // An update would make the kernel discard this reply, and only a reply lowers its length.
+                    if !inode.lock_state().has_unreported_truncation() {
+                        self.synchronize_kernel(&inode).await;
+                    }
                     let name_timeout = reply.name_timeout;
                     *reply = InodeAttributes { name_timeout, ..self.build_attributes(&inode) };
                 }
@@ -44,7 +49,7 @@ impl FileSystem {
                 }
                 lookup.inode_number = Some(reply.attributes.ino.0);
             }
-            Err(errno @ (Errno::EIO | Errno::ESTALE)) => {
+            Err(errno @ (Errno::EIO | Errno::ESTALE)) if !lookup.follows_timeout => {
                 let is_cached = self.lock_inodes().find_by_name(&lookup.location).is_some();
                 lookup.revalidation_error = is_cached.then_some(*errno);
             }
@@ -121,7 +126,9 @@ impl FileSystem {
             && self.expects_read.swap(false, Ordering::Relaxed);
         // Only a short range is fetched without a delay.
         let range = 0..if expects_read { PREFETCH_BYTES } else { u64::MAX };
-        let query = self.client.stat_or_open(path);
+        let repeating_client = (lookup.follows_timeout)
+            .then(|| self.client.with_timeout(REPEAT_TIMEOUT.min(self.client.timeout() / 2)));
+        let query = repeating_client.as_ref().unwrap_or(&self.client).stat_or_open(path);
         let result = self.client.prefetch_during(path, OpenOptions { version: None, range }, query);
         let result = result.await;
         if let Err(Error::Index(IndexError::NoSuchNode(_))) = result {

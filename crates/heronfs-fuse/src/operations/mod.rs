@@ -9,6 +9,7 @@ mod lookup;
 mod namespace;
 mod open;
 mod page_cache;
+mod polling;
 mod read;
 mod versions;
 mod volume;

@@ -97,7 +97,8 @@ impl FileSystem {
             return Err(Errno::EINVAL);
         }
         // The new name must have the content that the program has written.
-        for inode in &self.list_inodes_at(source) {
+        for inode in &[self.list_inodes_at(source), self.list_changing_descendants(source)].concat()
+        {
             self.write_back_pages(inode).await;
             self.commit_if(inode, |state| {
                 state.creation.is_some()
@@ -120,6 +121,17 @@ impl FileSystem {
             inode.lock_state().advance_change_time();
         }
         Ok(())
+    }
+
+    /// Returns the files below the directory at `location` that have a writer or a draft.
+    fn list_changing_descendants(&self, location: &Location) -> Vec<Arc<Inode>> {
+        let mut inodes = self.lock_inodes();
+        let Some(directory) = inodes.find_by_name(location).filter(|it| it.is_directory()) else {
+            return Vec::new();
+        };
+        let mut files = inodes.list_changing_inodes();
+        files.retain(|file| inodes.is_below(file.number, directory.number));
+        files
     }
 
     /// Runs `mutate`, which removes or replaces whatever is at `location` if its condition holds.

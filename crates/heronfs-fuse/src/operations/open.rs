@@ -165,6 +165,8 @@ impl FileSystem {
             is_readable,
             is_writer,
             is_synchronous,
+            // The kernel may not have finished the truncation or the write of another handle.
+            min_kernel_length: (!state.has_writers()).then(|| state.get_reported_length()),
             uses_pages,
             ..Handle::default()
         };
@@ -179,6 +181,9 @@ impl FileSystem {
         let needs_flush = is_writer || self.has_record_locks(inode, &state);
         reply_flags.set(FopenFlags::FOPEN_NOFLUSH, !needs_flush);
         drop(state);
+        if is_readable {
+            self.lock_inodes().record_reader(inode);
+        }
         if is_writer {
             self.lock_inodes().record_writer(inode);
         }

@@ -1,5 +1,6 @@
 //! The pages that the kernel has of an open file: their lease, their updates and their writeback.
 
+use std::ops::Range;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -10,7 +11,7 @@ use heronfs_proto::BootTime;
 use super::FileSystem;
 use crate::inode::{Inode, InodeState};
 use crate::kernel_cache::ALL_PAGES;
-use crate::watchdog::Message;
+use crate::watchdog::{Message, Task};
 
 /// How often the lease is checked. A deadline is not extended by less than this.
 const RENEWAL_INTERVAL: Duration = Duration::from_secs(1);
@@ -18,8 +19,7 @@ const RENEWAL_INTERVAL: Duration = Duration::from_secs(1);
 const MIN_RENEWED_BYTES: u64 = 1 << 20;
 
 fn may_have_dirty_pages(state: &InodeState) -> bool {
-    state.kernel_cache.has_served_pages()
-        && state.handles.values().any(|handle| handle.is_readable && handle.is_writer)
+    state.kernel_cache.has_served_pages() && state.can_modify_pages()
 }
 
 /// Returns the end of the lease on `file`, the result of [`FileSystem::validate_version`].
@@ -32,32 +32,59 @@ impl FileSystem {
     ///
     /// This waits for page reads and writebacks, so the caller must hold nothing that they need.
     pub(super) async fn synchronize_kernel(&self, inode: &Inode) {
-        if inode.lock_state().kernel_cache.get_pending_update().is_some() {
+        let is_pending = {
+            let mut state = inode.lock_state();
+            state.unobserved_offset = None;
+            state.kernel_cache.has_pending_update()
+        };
+        if is_pending {
             Box::pin(self.send_kernel_update(inode)).await;
         }
     }
 
-    async fn send_kernel_update(&self, inode: &Inode) {
+    pub(super) async fn send_kernel_update(&self, inode: &Inode) {
         let _update_guard = inode.kernel_update.lock().await;
         let (update, length) = {
-            let state = inode.lock_state();
-            (state.kernel_cache.get_pending_update(), state.get_length())
+            let mut state = inode.lock_state();
+            (state.start_kernel_update(), state.get_length())
         };
         let Some(update) = update else { return };
-        let has_inode = self.watchdog.drop_pages(inode.number, update.range.clone()).await;
+        let has_inode = self.drop_pages(inode, update.range.clone()).await;
         // The reply to an `open` or a lock has no length. After any other reply with a new one, the
         // kernel zeroes the rest of the last page, which can contain a later append by then.
         let raised_length = (length > update.safe_length).then_some(length);
-        if raised_length.is_some() {
-            self.watchdog.raise_length(inode.number, length).await;
+        if raised_length.is_some() || (update.has_missed_inode && length > 0) {
+            self.watchdog.run_task(Task::RaiseLength { inode_number: inode.number, length }).await;
+        }
+        let zeroed_range = inode.lock_state().kernel_cache.finish_raise();
+        if let Some(range) = zeroed_range {
+            self.drop_pages(inode, range).await;
         }
         inode.lock_state().kernel_cache.finish_update(&update, raised_length, has_inode);
+    }
+
+    /// Returns whether the kernel has `inode`.
+    async fn drop_pages(&self, inode: &Inode, range: Range<u64>) -> bool {
+        self.watchdog.run_task(Task::DropPages { inode_number: inode.number, range }).await
+    }
+
+    /// Follows the grant of a lock to `process_id`. Only a reply with attributes lowers the kernel's
+    /// length, so the watchdog asks for them through that process's descriptor.
+    pub(crate) async fn lower_kernel_length(&self, inode_number: u64, process_id: u32) {
+        let Ok(inode) = self.get_inode(inode_number) else { return };
+        if inode.lock_state().kernel_cache.may_be_too_long {
+            let refresh =
+                self.watchdog.run_task(Task::RefreshAttributes { inode_number, process_id });
+            if tokio::time::timeout(self.client.timeout(), refresh).await == Ok(true) {
+                inode.lock_state().kernel_cache.may_be_too_long = false;
+            }
+        }
     }
 
     /// Makes the kernel send the modified pages of shared mappings, as it does before it drops them.
     pub(super) async fn write_back_pages(&self, inode: &Inode) {
         if may_have_dirty_pages(&inode.lock_state()) {
-            self.watchdog.drop_pages(inode.number, ALL_PAGES).await;
+            self.drop_pages(inode, ALL_PAGES).await;
         }
     }
 
@@ -80,7 +107,7 @@ impl FileSystem {
         let pages = &mut state.pages;
         if expiry > pages.deadline + RENEWAL_INTERVAL || pages.deadline <= BootTime::now() {
             pages.deadline = pages.deadline.max(expiry);
-            let (inode_number, deadline) = (inode.number, pages.deadline);
+            let (inode_number, deadline) = (inode.number, pages.deadline - BootTime::ZERO);
             self.watchdog.send_message(&Message::SetDeadline { inode_number, deadline });
         }
         if !pages.is_renewing && pages.served_bytes >= MIN_RENEWED_BYTES {
@@ -100,7 +127,8 @@ impl FileSystem {
     pub(crate) fn resend_page_deadlines(&self) {
         for inode in self.lock_inodes().list_inodes(|state| state.pages.deadline != BootTime::ZERO)
         {
-            let (inode_number, deadline) = (inode.number, inode.lock_state().pages.deadline);
+            let (inode_number, deadline) =
+                (inode.number, inode.lock_state().pages.deadline - BootTime::ZERO);
             self.watchdog.send_message(&Message::SetDeadline { inode_number, deadline });
         }
     }

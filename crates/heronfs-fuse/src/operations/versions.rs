@@ -4,7 +4,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use fuser::Errno;
-use heronfs_client::{Entry, Error, File, OpenOptions, RemotePath};
+use heronfs_client::{Entry, Error, ErrorKind, File, OpenOptions, RemotePath};
 use heronfs_proto::BootTime;
 
 use super::FileSystem;
@@ -20,6 +20,13 @@ const BASE_REFRESH_TIMEOUT: Duration = Duration::from_secs(1);
 impl FileSystem {
     /// Returns the inode's version under a live lease, or `None` if its content needs none.
     pub(super) async fn validate_version(&self, inode: &Arc<Inode>) -> Result<Option<File>> {
+        let is_creation_due = {
+            let state = inode.lock_state();
+            state.can_merge_creation() && !state.is_recently_validated()
+        };
+        if is_creation_due {
+            Box::pin(self.refresh_creation(inode)).await?;
+        }
         loop {
             let (file, is_held) = {
                 let state = inode.lock_state();
@@ -38,6 +45,21 @@ impl FileSystem {
             // Boxed, so that the future of a read with a live lease is small.
             Box::pin(self.refresh_version(inode, &inode.get_path())).await?;
         }
+    }
+
+    /// Lets the new file `inode` continue the file that another client may have stored under its name.
+    pub(super) async fn refresh_creation(&self, inode: &Arc<Inode>) -> Result<()> {
+        let requested_at = BootTime::now();
+        match self.client.stat(&inode.get_path()).await {
+            Ok(entry) => self.merge_new_file(inode, &entry, requested_at).await,
+            Err(error) if error.kind() == ErrorKind::NotFound => {}
+            Err(error) => return Err(translate_error(error)),
+        }
+        let mut state = inode.lock_state();
+        if state.creation.is_some() {
+            state.validated_at = state.validated_at.max(requested_at);
+        }
+        Ok(())
     }
 
     /// Opens the current version at `path`. Fails with `ESTALE` unless the inode can follow it.

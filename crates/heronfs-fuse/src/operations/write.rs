@@ -51,6 +51,10 @@ impl FileSystem {
         let result = self.write_draft(&inode, handle_id, offset, data, origin).await;
         if let WriteOrigin::Call { .. } = origin {
             self.synchronize_kernel(&inode).await;
+            if let (Ok(()), Ok(handle)) = (result, inode.lock_state().get_handle(handle_id)) {
+                let end = offset + data.len() as u64;
+                handle.min_kernel_length = handle.min_kernel_length.map(|it| it.max(end));
+            }
         }
         result
     }
@@ -90,11 +94,14 @@ impl FileSystem {
                 }
                 let pieces = match origin {
                     WriteOrigin::Writeback => select_current_pieces(&mut state, &requested, data),
-                    _ if is_append => vec![(state.get_length(), data)],
-                    // With `RWF_APPEND`, the kernel has chosen an end that is no longer the end.
-                    _ if state.has_unreported_bytes() && offset == state.get_reported_length() => {
-                        return Err(Errno::ESTALE);
+                    // `RWF_NOAPPEND` shows only in the offset. Linux before 6.9 refuses it in this way.
+                    _ if is_append
+                        && Some(offset) < state.get_handle(handle_id)?.min_kernel_length =>
+                    {
+                        return Err(Errno::EOPNOTSUPP);
                     }
+                    _ if is_append => vec![(state.get_length(), data)],
+                    _ if state.is_blind_write(&requested) => return Err(Errno::ESTALE),
                     _ => vec![(offset, data)],
                 };
                 let Some(&(last_offset, last_data)) = pieces.last() else { return Ok(()) };

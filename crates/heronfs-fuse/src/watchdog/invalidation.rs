@@ -21,6 +21,7 @@ use crate::kernel_cache::{ALL_PAGES, PAGE_BYTES};
 use crate::processes::read_thread_state;
 
 const FUSE_NOTIFY_INVAL_INODE: i32 = 2;
+const FUSE_NOTIFY_INVAL_ENTRY: i32 = 3;
 const FUSE_NOTIFY_STORE: i32 = 4;
 const OUT_HEADER_BYTES: usize = 16;
 
@@ -59,6 +60,16 @@ impl Invalidator {
         let offset = if range.is_empty() { u64::MAX } else { range.start };
         let body = [inode_number, offset, range.end - range.start].map(u64::to_ne_bytes);
         self.write_message(FUSE_NOTIFY_INVAL_INODE, 0, body.as_flattened())
+    }
+
+    /// Returns whether the kernel had `name` in the directory `parent`.
+    pub(super) fn drop_name(&self, parent: u64, name: &str) -> bool {
+        let mut body = Vec::new();
+        body.put_u64_ne(parent);
+        body.put_u32_ne(name.len() as u32);
+        body.put_u32_ne(0);
+        body.extend(name.bytes().chain([0]));
+        self.write_message(FUSE_NOTIFY_INVAL_ENTRY, 0, &body)
     }
 
     /// Raises the kernel's length of `inode_number` to `length`, and changes no page.

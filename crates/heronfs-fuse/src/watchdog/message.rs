@@ -1,86 +1,63 @@
-//! What the daemon sends to its watchdog through a socket.
+//! What the daemon sends to its watchdog through a socket, one packet each.
 
+use std::ffi::OsString;
 use std::io::{self, Read};
 use std::ops::Range;
 use std::time::Duration;
 
-use bytes::{Buf, BufMut};
-use heronfs_proto::BootTime;
+use serde::{Deserialize, Serialize};
 
-/// The variant, an inode number, and up to three values.
-const MESSAGE_BYTES: usize = 33;
+/// Exceeds the length of a message with the longest path.
+const MAX_MESSAGE_BYTES: usize = 16 << 10;
 
-#[derive(Debug, PartialEq, Eq)]
+#[derive(Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) enum Message {
-    /// Drop the pages of the inode at `deadline`, which replaces any earlier one.
-    SetDeadline { inode_number: u64, deadline: BootTime },
+    /// Drop the pages of the inode at `deadline` after the boot, which replaces any earlier one.
+    SetDeadline { inode_number: u64, deadline: Duration },
     /// Keep the pages: no process can reach them before the next open.
     CancelDeadline { inode_number: u64 },
     /// Drop the pages now.
     DropPages { inode_number: u64 },
-    /// Drop the attributes and the pages in `range` now, and then send `token` back.
-    DropPagesAndReply { inode_number: u64, range: Range<u64>, token: u64 },
-    /// Raise the kernel's length of the file to `length`, and then send `token` back.
-    RaiseLengthAndReply { inode_number: u64, length: u64, token: u64 },
+    /// Run `task`, and then send back `token` and one byte that says whether it has succeeded.
+    RunTask { task: Task, token: u64 },
+}
+
+/// A call into the kernel that can wait for a reply of the daemon.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) enum Task {
+    /// Drops the attributes and the pages in `range`. Modified pages are written back first. Fails
+    /// if the kernel does not have the inode.
+    DropPages { inode_number: u64, range: Range<u64> },
+    /// Makes the kernel's length at least `length`, which is not 0, and waits for I/O on that page.
+    RaiseLength { inode_number: u64, length: u64 },
+    /// Makes the kernel fetch the attributes of an inode that `process_id` has open.
+    RefreshAttributes { inode_number: u64, process_id: u32 },
+    /// Makes the kernel look up each name of `path`, a directory of the mount.
+    LookUpDirectory { path: OsString },
+    /// Makes the kernel forget `name` in the directory `parent`, and waits for that directory's lock.
+    DropName { parent: u64, name: String },
 }
 
 impl Message {
     pub(super) fn encode(&self) -> Vec<u8> {
-        let (variant, inode_number, values) = match self {
-            Self::SetDeadline { inode_number, deadline } => {
-                (0, inode_number, [(*deadline - BootTime::ZERO).as_nanos() as u64, 0, 0])
-            }
-            Self::CancelDeadline { inode_number } => (1, inode_number, [0; 3]),
-            Self::DropPages { inode_number } => (2, inode_number, [0; 3]),
-            Self::DropPagesAndReply { inode_number, range, token } => {
-                (3, inode_number, [*token, range.start, range.end])
-            }
-            Self::RaiseLengthAndReply { inode_number, length, token } => {
-                (4, inode_number, [*token, 0, *length])
-            }
-        };
-        let mut bytes = vec![variant];
-        bytes.put_u64_ne(*inode_number);
-        values.into_iter().for_each(|value| bytes.put_u64_ne(value));
-        bytes
+        postcard::to_stdvec(self).expect("every message can be encoded")
     }
 
-    pub(super) fn read_from(mut input: impl Read) -> io::Result<Self> {
-        let mut bytes = [0; MESSAGE_BYTES];
-        input.read_exact(&mut bytes)?;
-        let mut fields = &bytes[1..];
-        let [inode_number, value, start, end] = std::array::from_fn(|_| fields.get_u64_ne());
-        Ok(match bytes[0] {
-            0 => {
-                let deadline = BootTime::ZERO + Duration::from_nanos(value);
-                Self::SetDeadline { inode_number, deadline }
+    /// Returns `None` once the daemon has exited.
+    pub(super) fn read_from(mut socket: impl Read) -> io::Result<Option<Self>> {
+        let mut packet = [0; MAX_MESSAGE_BYTES];
+        loop {
+            match socket.read(&mut packet) {
+                Ok(0) => return Ok(None),
+                Ok(length) => {
+                    return postcard::from_bytes(&packet[..length])
+                        .map(Some)
+                        .map_err(io::Error::other);
+                }
+                // The daemon has exited with an unread reply. Its last messages still follow.
+                Err(error) if error.kind() == io::ErrorKind::ConnectionReset => {}
+                Err(error) => return Err(error),
             }
-            1 => Self::CancelDeadline { inode_number },
-            2 => Self::DropPages { inode_number },
-            3 => Self::DropPagesAndReply { inode_number, range: start..end, token: value },
-            4 => Self::RaiseLengthAndReply { inode_number, length: end, token: value },
-            _ => return Err(io::ErrorKind::InvalidData.into()),
-        })
-    }
-}
-
-#[cfg(test)]
-mod tests {
-    use super::*;
-
-    #[test]
-    fn consecutive_messages_are_decoded() {
-        let messages = [
-            Message::SetDeadline { inode_number: 1 << 62, deadline: BootTime::now() },
-            Message::CancelDeadline { inode_number: 8 },
-            Message::DropPages { inode_number: 9 },
-            Message::DropPagesAndReply { inode_number: 10, range: 11..12, token: 13 },
-            Message::RaiseLengthAndReply { inode_number: 14, length: 15, token: 16 },
-        ];
-        let bytes = Vec::from_iter(messages.iter().flat_map(Message::encode));
-        let mut input = &bytes[..];
-        for expected in messages {
-            assert_eq!(Message::read_from(&mut input).unwrap(), expected);
         }
     }
 }

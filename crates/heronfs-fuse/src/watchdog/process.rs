@@ -14,8 +14,9 @@ use rustix::time::{
     Itimerspec, TimerfdClockId, TimerfdFlags, TimerfdTimerFlags, timerfd_create, timerfd_settime,
 };
 
-use super::Message;
 use super::invalidation::Invalidator;
+use super::probes::{look_up_directory, refresh_attributes};
+use super::{Message, Task};
 
 /// The time at which the pages of each inode are dropped.
 #[derive(Default)]
@@ -65,29 +66,22 @@ pub fn run_watchdog() -> io::Result<()> {
         if events[0].revents().is_empty() {
             continue;
         }
-        match Message::read_from(&*input) {
-            Ok(Message::SetDeadline { inode_number, deadline }) => {
-                deadlines.set_deadline(inode_number, deadline);
+        let Some(message) = Message::read_from(&*input)? else { break };
+        match message {
+            Message::SetDeadline { inode_number, deadline } => {
+                deadlines.set_deadline(inode_number, BootTime::ZERO + deadline);
             }
-            Ok(Message::CancelDeadline { inode_number }) => deadlines.cancel_deadline(inode_number),
-            Ok(Message::DropPages { inode_number }) => invalidator.drop_pages(inode_number),
-            Ok(Message::DropPagesAndReply { inode_number, range, token }) => {
+            Message::CancelDeadline { inode_number } => deadlines.cancel_deadline(inode_number),
+            Message::DropPages { inode_number } => invalidator.drop_pages(inode_number),
+            Message::RunTask { task, token } => {
                 let socket = input.clone();
                 invalidator.spawn_thread(move |invalidator| {
-                    send_reply(&socket, token, invalidator.drop_range(inode_number, &range));
+                    let is_success = u8::from(run_task(&invalidator, task));
+                    // An error means that the daemon has exited.
+                    let _ =
+                        (&*socket).write_all(&[&token.to_ne_bytes()[..], &[is_success]].concat());
                 });
             }
-            Ok(Message::RaiseLengthAndReply { inode_number, length, token }) => {
-                let socket = input.clone();
-                invalidator.spawn_thread(move |invalidator| {
-                    invalidator.raise_length(inode_number, length);
-                    send_reply(&socket, token, true);
-                });
-            }
-            Err(error) if error.kind() == io::ErrorKind::UnexpectedEof => break,
-            // The daemon has exited with an unread reply.
-            Err(error) if error.kind() == io::ErrorKind::ConnectionReset => break,
-            Err(error) => return Err(error),
         }
     }
     // The kernel keeps the pages of a disconnected mount, and no lease can be renewed now.
@@ -95,7 +89,17 @@ pub fn run_watchdog() -> io::Result<()> {
     invalidator.unblock_threads()
 }
 
-/// An error means that the daemon has exited.
-fn send_reply(mut socket: &File, token: u64, is_accepted: bool) {
-    let _ = socket.write_all(&[&token.to_ne_bytes()[..], &[is_accepted.into()]].concat());
+fn run_task(invalidator: &Invalidator, task: Task) -> bool {
+    match task {
+        Task::DropPages { inode_number, range } => invalidator.drop_range(inode_number, &range),
+        Task::RaiseLength { inode_number, length } => {
+            invalidator.raise_length(inode_number, length);
+            true
+        }
+        Task::RefreshAttributes { inode_number, process_id } => {
+            refresh_attributes(inode_number, process_id)
+        }
+        Task::LookUpDirectory { path } => look_up_directory(path.as_ref()),
+        Task::DropName { parent, name } => invalidator.drop_name(parent, &name),
+    }
 }

@@ -1,0 +1,44 @@
+//! System calls on the mount, for the updates of the kernel that no notification can make.
+//!
+//! The daemon cannot make them itself: if it were killed, its thread would wait for its own reply.
+
+use std::path::Path;
+use std::time::Duration;
+
+use rustix::fs::{AtFlags, CWD, Mode, OFlags, ResolveFlags, StatxFlags, openat2, statx};
+use rustix::io::Errno;
+
+use crate::open_inodes::iter_descriptors;
+
+/// The kernel discards attributes that another reply has overtaken, and moves no directory while
+/// any rename between directories runs. Both calls are therefore repeated.
+const MAX_ATTEMPT_COUNT: usize = 50;
+const RETRY_DELAY: Duration = Duration::from_millis(5);
+
+/// Returns whether the kernel now has the current length of `inode_number`, which `process_id` has open.
+pub(super) fn refresh_attributes(inode_number: u64, process_id: u32) -> bool {
+    let descriptor = iter_descriptors(process_id).find(|(_, number)| *number == inode_number);
+    let Some((path, _)) = descriptor else { return false };
+    let get_length = |flags| statx(CWD, &path, flags, StatxFlags::SIZE).map(|it| it.stx_size);
+    for _ in 0..MAX_ATTEMPT_COUNT {
+        match get_length(AtFlags::STATX_FORCE_SYNC) {
+            Ok(length) if get_length(AtFlags::STATX_DONT_SYNC) == Ok(length) => return true,
+            Ok(_) => {}
+            Err(_) => break,
+        }
+    }
+    false
+}
+
+/// Returns whether the kernel has found the directory `path`, and so has moved it there.
+pub(super) fn look_up_directory(path: &Path) -> bool {
+    let flags = OFlags::PATH | OFlags::DIRECTORY | OFlags::CLOEXEC;
+    for _ in 0..MAX_ATTEMPT_COUNT {
+        // Another client may have replaced a name with a link that leaves the mount.
+        match openat2(CWD, path, flags, Mode::empty(), ResolveFlags::NO_SYMLINKS) {
+            Err(Errno::STALE) => std::thread::sleep(RETRY_DELAY),
+            result => return result.is_ok(),
+        }
+    }
+    false
+}

@@ -1,0 +1,109 @@
+"""Open files that another client changes, and the flags and attributes of calls."""
+
+import errno
+import os
+import time
+from concurrent.futures import ThreadPoolExecutor
+from contextlib import suppress
+
+import pytest
+
+from local_cluster import pause_processes, start_cluster, wait_until
+from mount_helpers import LEASE_BOUND_S, expect_errno
+
+RWF_NOAPPEND = 0x20
+
+
+def test_append_does_not_let_an_edit_of_a_replaced_version_through(directory):
+    directory.write_remote("file", b"count=1\n")
+    with open(directory / "file", "r+b", buffering=0) as editor:
+        assert editor.read() == b"count=1\n"
+        with open(directory / "file", "ab") as appender:
+            directory.write_remote("file", b"count=3\n")
+            appender.write(b"row\n")
+        with expect_errno(errno.ESTALE):
+            os.pwrite(editor.fileno(), b"count=2\n", 0)
+    assert directory.read_remote("file") == b"count=3\nrow\n"
+
+
+def test_reader_of_an_uncommitted_file_sees_the_appends_of_another_mount(
+    directory, second_directory
+):
+    with open(directory / "log", "ab"), open(directory / "log", "rb", buffering=0) as reader:
+        with open(second_directory / "log", "ab") as appender:
+            appender.write(b"line")
+        wait_until(lambda: reader.read() == b"line", "the appended line", 3 * LEASE_BOUND_S)
+
+
+@pytest.mark.parametrize("mode", ["ab", "r+b", "wb"])
+def test_version_is_newer_than_what_was_built_before_its_commit(directory, second_directory, mode):
+    directory.write_remote("input", b"1")
+    with open(directory / "input", mode, buffering=0) as file:
+        file.write(b"2")
+        time.sleep(0.1)
+        (second_directory / "output").write_bytes((second_directory / "input").read_bytes())
+    input_time, output_time = (
+        (second_directory / name).stat().st_mtime_ns for name in ("input", "output")
+    )
+    assert input_time > output_time
+
+
+def test_delayed_commit_keeps_the_time_that_a_program_has_set(directory):
+    with open(directory / "file", "wb", buffering=0) as file:
+        file.write(b"content")
+        os.utime(file.fileno(), ns=(0, 123))
+        time.sleep(0.1)
+    assert (directory / "file").stat().st_mtime_ns == 123
+
+
+def test_access_requires_an_execute_bit_for_a_file(directory):
+    (directory / "file").touch(0o644)
+    assert os.access(directory / "file", os.R_OK | os.W_OK)
+    assert not os.access(directory / "file", os.X_OK)
+    (directory / "file").chmod(0o744)
+    assert os.access(directory / "file", os.X_OK)
+    assert os.access(directory.path, os.X_OK | os.W_OK)
+
+
+def test_lookup_after_an_outage_does_not_repeat_its_error(tmp_path):
+    with (
+        start_cluster(tmp_path / "cluster", peer_count=3) as cluster,
+        cluster.start_mount(tmp_path / "mount", "--timeout", "4s"),
+        ThreadPoolExecutor(1) as pool,
+    ):
+        cluster.run("put", "-", "/data/file")
+        volume = os.open(tmp_path / "mount/data", os.O_RDONLY)
+        os.stat("file", dir_fd=volume)
+        with pause_processes(cluster.list_peer_process_ids()), expect_errno(errno.EIO):
+            os.stat("file", dir_fd=volume)
+        wait_until(
+            lambda: pool.submit(os.access, "file", os.F_OK, dir_fd=volume).result(), "the index"
+        )
+        os.stat("file", dir_fd=volume)
+        os.close(volume)
+
+
+def test_write_that_must_not_append_is_refused(directory):
+    with open(directory / "file", "ab", buffering=0) as file:
+        file.write(b"0123")
+        with expect_errno(errno.EOPNOTSUPP):
+            os.pwritev(file.fileno(), [b"AB"], 0, RWF_NOAPPEND)
+    assert directory.read_remote("file") == b"0123"
+
+
+@pytest.mark.xfail(strict=True, reason="a request of the kernel has at most 256 buffers or pages")
+def test_synchronous_append_of_many_buffers_is_one_version(directory):
+    directory.write_remote("log", b"")
+    descriptor = os.open(directory / "log", os.O_WRONLY | os.O_APPEND | os.O_DSYNC)
+    os.writev(descriptor, [b"a"] * 300)
+    os.close(descriptor)
+    assert directory.list_version_sizes("log") == [300, 0]
+
+
+@pytest.mark.xfail(strict=True, reason="a request of the kernel lacks the flags of `pwritev2`")
+def test_write_that_must_not_append_is_not_appended_after_a_truncation(directory):
+    with open(directory / "file", "ab", buffering=0) as file:
+        file.truncate(4)
+        with suppress(OSError):
+            os.pwritev(file.fileno(), [b"AB"], 0, RWF_NOAPPEND)
+    assert len(directory.read_remote("file")) == 4
