@@ -124,6 +124,32 @@ fn copies_that_are_not_yet_gossiped_are_confirmed_without_a_delay() {
 }
 
 #[test]
+fn thousands_of_segments_are_confirmed_over_a_slow_link() {
+    const SEGMENT_TRANSFER_TIME: Duration = Duration::from_micros(250);
+    let run_check = |lost_index: Option<u32>| {
+        let (mut driver, mut link_free_at) = (ScriptedDriver::default(), BootTime::ZERO);
+        let copies =
+            SegmentCopies { chunks: 1, holders: list_contacts(10..16).into_iter().collect() };
+        let copies = (0..5000).map(|index| (SegmentId { blob_id: BLOB_ID, index }, copies.clone()));
+        let deadline = driver.now + TIMEOUT;
+        let mut check = CopyCheck::new(driver.now, &create_router(), copies.collect(), deadline);
+        let mut answer = |now: BootTime, _, request: &Request| {
+            let Request::ConfirmCopies(segment_ids) = request else { return None };
+            link_free_at = link_free_at.max(now) + SEGMENT_TRANSFER_TIME * segment_ids.len() as u32;
+            let bitmaps = segment_ids.iter().map(|id| (Some(id.index) != lost_index).into());
+            Some((link_free_at - now, Ok(Response::Copies(bitmaps.collect()))))
+        };
+        loop {
+            if let Some(outcome) = driver.run_step_with_delays(&mut check, &mut answer) {
+                return outcome;
+            }
+        }
+    };
+    run_check(None).unwrap();
+    run_check(Some(4999)).unwrap_err();
+}
+
+#[test]
 fn exit_code_follows_from_what_is_known_of_the_commit() {
     let run_with_replies = |to_mutation: CallResult, to_abort: CallResult| {
         let (exit_code, _) = run_commit(|_, request| match request {

@@ -17,16 +17,21 @@ use crate::context::{Context, Sender};
 use crate::database::{StorageResult, SyncNumber};
 use crate::node::{Node, build_snapshot};
 
-/// The approximate size of a page.
+/// The approximate size of a page, unless the window is smaller.
 const PAGE_BYTES: usize = 128 << 10;
-/// The largest number of unacknowledged pages.
-const WINDOW_PAGE_COUNT: usize = 8;
+/// The range of the window of unacknowledged bytes. It starts small, because all groups share a link.
+const MIN_WINDOW_BYTES: usize = 16 << 10;
+const MAX_WINDOW_BYTES: usize = 8 * PAGE_BYTES;
+/// The window doubles if a page is acknowledged within this time, and halves otherwise.
+const TARGET_DELAY: Duration = Duration::from_millis(500);
 /// The receiver acknowledges no page while more than this many are not yet on its disk.
 const MAX_UNSYNCED_PAGE_COUNT: usize = 64;
-/// Unacknowledged pages are sent again after this long without progress.
-const RETRANSMIT_INTERVAL: Duration = Duration::from_secs(1);
+/// Unacknowledged pages are sent again after a time without progress that adapts within this range.
+/// They are lost only with their connection, so a slow link must not get them twice.
+const MIN_RETRANSMIT_INTERVAL: Duration = Duration::from_secs(1);
+const MAX_RETRANSMIT_INTERVAL: Duration = Duration::from_secs(20);
 /// Either end gives up after this long without progress.
-const PROGRESS_TIMEOUT: Duration = Duration::from_secs(10);
+const PROGRESS_TIMEOUT: Duration = Duration::from_secs(60);
 
 /// The state of a [`SnapshotSender`].
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -48,7 +53,12 @@ pub(crate) struct SnapshotSender {
     /// The start of the next page, or `None` after the last.
     cursor: Option<Vec<u8>>,
     next_sequence: u64,
-    unacknowledged: VecDeque<SnapshotPage>,
+    /// Each page, with the time at which it was first sent.
+    unacknowledged: VecDeque<(SnapshotPage, BootTime)>,
+    window_bytes: usize,
+    /// The receiver has discarded the pages that it had acknowledged.
+    is_abandoned: bool,
+    retransmit_interval: Duration,
     last_progress: BootTime,
     next_retransmit: BootTime,
 }
@@ -73,33 +83,54 @@ impl SnapshotSender {
             cursor: Some(Vec::new()),
             next_sequence: 0,
             unacknowledged: VecDeque::new(),
+            window_bytes: MIN_WINDOW_BYTES,
+            is_abandoned: false,
+            retransmit_interval: MIN_RETRANSMIT_INTERVAL,
             last_progress: context.now,
-            next_retransmit: context.now + RETRANSMIT_INTERVAL,
+            next_retransmit: context.now + MIN_RETRANSMIT_INTERVAL,
         })
     }
 
     pub(crate) fn handle_ack(&mut self, now: BootTime, transfer_id: u64, next_sequence: u64) {
-        while transfer_id == self.transfer_id
-            && self.unacknowledged.pop_front_if(|page| page.sequence < next_sequence).is_some()
-        {
-            (self.last_progress, self.next_retransmit) = (now, now + RETRANSMIT_INTERVAL);
+        if transfer_id != self.transfer_id {
+            return;
         }
+        self.is_abandoned |= next_sequence == 0
+            && self.unacknowledged.front().is_some_and(|(page, _)| page.sequence > 0);
+        while let Some((_, sent_at)) =
+            self.unacknowledged.pop_front_if(|(page, _)| page.sequence < next_sequence)
+        {
+            let delay = now - sent_at;
+            self.window_bytes =
+                if delay < TARGET_DELAY { self.window_bytes * 2 } else { self.window_bytes / 2 }
+                    .clamp(MIN_WINDOW_BYTES, MAX_WINDOW_BYTES);
+            self.retransmit_interval =
+                (2 * delay).clamp(MIN_RETRANSMIT_INTERVAL, MAX_RETRANSMIT_INTERVAL);
+            (self.last_progress, self.next_retransmit) = (now, now + self.retransmit_interval);
+        }
+    }
+
+    fn count_unacknowledged_bytes(&self) -> usize {
+        self.unacknowledged.iter().map(|(page, _)| page.data.len()).sum()
     }
 
     /// Fills the window.
     pub(crate) fn send_pages(&mut self, context: &mut Context) -> StorageResult<TransferStatus> {
-        if context.is_due(self.last_progress + PROGRESS_TIMEOUT) {
+        if self.is_abandoned || context.is_due(self.last_progress + PROGRESS_TIMEOUT) {
             return Ok(TransferStatus::Failed);
         }
-        if context.poll_interval(&mut self.next_retransmit, RETRANSMIT_INTERVAL) {
-            for page in &self.unacknowledged {
+        let next_interval = (2 * self.retransmit_interval).min(MAX_RETRANSMIT_INTERVAL);
+        if context.poll_interval(&mut self.next_retransmit, next_interval) {
+            self.retransmit_interval = next_interval;
+            for (page, _) in &self.unacknowledged {
                 context.send(self.contact, MessageBody::SnapshotPage(page.clone()));
             }
         }
-        while self.unacknowledged.len() < WINDOW_PAGE_COUNT
+        while self.count_unacknowledged_bytes() < self.window_bytes
             && let Some(cursor) = &self.cursor
         {
-            let exported = self.namespace.export_page(&self.transaction, cursor, PAGE_BYTES)?;
+            let page_bytes = self.window_bytes.min(PAGE_BYTES);
+            let exported = self.namespace.export_page(&self.transaction, cursor, page_bytes)?;
             let page = SnapshotPage {
                 member_id: self.member_id,
                 term: self.term,
@@ -110,7 +141,7 @@ impl SnapshotSender {
             };
             (self.cursor, self.next_sequence) = (exported.next, self.next_sequence + 1);
             context.send(self.contact, MessageBody::SnapshotPage(page.clone()));
-            self.unacknowledged.push_back(page);
+            self.unacknowledged.push_back((page, context.now));
         }
         let is_complete = self.unacknowledged.is_empty();
         Ok(if is_complete { TransferStatus::Complete } else { TransferStatus::Running })

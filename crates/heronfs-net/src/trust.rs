@@ -2,7 +2,7 @@
 
 use std::collections::HashSet;
 use std::sync::Arc;
-use std::time::SystemTime;
+use std::time::{Duration, SystemTime};
 
 use heronfs_proto::{Identity, PeerId, Role};
 use parking_lot::{Mutex, RwLock};
@@ -17,6 +17,9 @@ use webpki::{EndEntityCert, KeyUsage};
 use crate::capability::{CapabilityCache, CapabilityExpiry};
 use crate::certificate::{CertificateFields, parse_role};
 use crate::revocation::RevocationList;
+
+/// 1975-01-01, from which every certificate is valid. A clock without a battery restarts at 1970.
+const VALIDITY_START: Duration = Duration::from_secs(157_766_400);
 
 /// The signature cache is emptied at this size.
 const MAX_CACHED_SIGNATURES: usize = 1024;
@@ -59,7 +62,7 @@ impl TrustStore {
                 &[&self.signature_cache],
                 &self.anchors,
                 intermediates,
-                now,
+                now.max(UnixTime::since_unix_epoch(VALIDITY_START)),
                 KeyUsage::client_auth(),
                 None,
                 None,
@@ -233,6 +236,8 @@ mod tests {
             trust_store.verify_chain(leaf, intermediates, time).map(drop)
         };
         assert_eq!([-1, 1].map(verify_in_year), [Ok(()), Ok(())]);
+        let reset_time = UnixTime::since_unix_epoch(Duration::ZERO);
+        trust_store.verify_chain(leaf, intermediates, reset_time).expect("a clock at 1970");
         assert_eq!(verify_in_year(11), Err(CertificateError::Expired));
     }
 }

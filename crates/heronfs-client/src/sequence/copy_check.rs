@@ -22,6 +22,8 @@ const MAX_ROUND_INTERVAL: Duration = Duration::from_millis(500);
 /// Only replies to calls that are younger than this count, so the counted holders were alive
 /// at about the same time.
 const CONFIRMATION_LIFETIME: Duration = Duration::from_secs(2);
+/// The size of a batch once a larger one has had no answer within that time, as on a slow link.
+const REDUCED_BATCH_LENGTH: usize = 256;
 /// The bound on concurrent lookups of segments that have too few confirmations.
 const MAX_LOOKUP_COUNT: usize = 32;
 
@@ -68,7 +70,9 @@ pub(crate) fn list_file_chunks(chunk_size: ChunkSize, entry: &Entry) -> Copies {
 pub struct CopyCheck {
     router: Router,
     calls: CallSet<Result<()>>,
+    /// Only the first `batch_length` are checked. They are removed once all are confirmed.
     segments: Copies,
+    batch_length: usize,
     /// The segments in the pending call to each holder, in request order.
     questions: BTreeMap<Target, Vec<SegmentId>>,
     /// Each reply, with the time at which its call started.
@@ -87,6 +91,7 @@ impl CopyCheck {
             router: router.clone(),
             calls: CallSet::new(router),
             segments,
+            batch_length: MAX_CONFIRMED_SEGMENTS,
             questions: BTreeMap::new(),
             confirmations: BTreeMap::new(),
             lookups: BTreeMap::new(),
@@ -105,6 +110,7 @@ impl CopyCheck {
         self.round_interval = (self.round_interval * 2).min(MAX_ROUND_INTERVAL);
         for call in self.calls.cancel_calls(|call| now - call.started_at >= CONFIRMATION_LIFETIME) {
             self.questions.remove(&call.target);
+            self.batch_length = REDUCED_BATCH_LENGTH;
         }
         self.ask_holders(now);
         self.start_lookups(now);
@@ -113,7 +119,7 @@ impl CopyCheck {
     /// Asks each idle holder about the segments for which it has not replied in this round.
     fn ask_holders(&mut self, now: BootTime) {
         let mut questions = BTreeMap::<Target, Vec<SegmentId>>::new();
-        for (&segment_id, copies) in &self.segments {
+        for (&segment_id, copies) in self.segments.iter().take(self.batch_length) {
             let replies = self.confirmations.get(&segment_id);
             let is_unasked = |holder: &&Contact| {
                 let reply = replies.and_then(|replies| replies.get(&holder.peer_id));
@@ -124,16 +130,15 @@ impl CopyCheck {
             }
         }
         questions.retain(|target, _| !self.questions.contains_key(target));
-        for (target, mut segment_ids) in questions {
-            segment_ids.truncate(MAX_CONFIRMED_SEGMENTS);
+        for (target, segment_ids) in questions {
             self.calls.start_call(now, target, Request::ConfirmCopies(segment_ids.clone()));
             self.questions.insert(target, segment_ids);
         }
     }
 
-    /// Returns, for each segment that has one, a chunk below the minimum and its copy count.
+    /// Returns, for each segment of the batch that has one, a chunk below the minimum and its copy count.
     fn iter_shortages(&self, now: BootTime) -> impl Iterator<Item = (ChunkId, usize)> {
-        self.segments.iter().filter_map(move |(segment_id, copies)| {
+        self.segments.iter().take(self.batch_length).filter_map(move |(segment_id, copies)| {
             let replies = self.confirmations.get(segment_id).into_iter().flat_map(BTreeMap::values);
             let recent = replies.filter(|(asked_at, _)| now - *asked_at < CONFIRMATION_LIFETIME);
             let count_copies = |chunk_id: ChunkId| {
@@ -189,6 +194,12 @@ impl CopyCheck {
     fn run_due_work(&mut self, now: BootTime) {
         if self.calls.is_finished() {
             return;
+        }
+        while self.iter_shortages(now).next().is_none()
+            && let Some(&next_id) = self.segments.keys().nth(self.batch_length)
+        {
+            self.segments = self.segments.split_off(&next_id);
+            self.ask_holders(now);
         }
         if self.questions.is_empty() && !self.has_started_lookups {
             self.start_lookups(now);

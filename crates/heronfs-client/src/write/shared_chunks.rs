@@ -4,7 +4,7 @@ use std::ops::Range;
 
 use futures::{StreamExt, stream};
 use heronfs_proto::BootTime;
-use heronfs_proto::control::{Answer, MAX_CONFIRMED_SEGMENTS, Subject};
+use heronfs_proto::control::{Answer, Subject};
 use heronfs_proto::index::{BlobExtent, Entry, Mutation, Outcome};
 use heronfs_proto::path::Name;
 
@@ -24,8 +24,8 @@ impl Client {
         blobs: &[BlobExtent],
     ) -> Result<Outcome> {
         let ranges = blobs.iter().map(|blob| (blob.blob_id, 0..blob.length));
-        let copies = list_chunks_in_ranges(self.parameters().chunk_size, ranges);
-        let copies = self.confirm_leading_batches(copies).await?;
+        let mut copies = list_chunks_in_ranges(self.parameters().chunk_size, ranges);
+        self.add_holders(&mut copies).await?;
         let result = self.run_mutations(volume.into(), vec![mutation], copies).await?.pop();
         expect_reply!(result, Some(result) => result)?
     }
@@ -33,10 +33,8 @@ impl Client {
     /// Returns whether 3 live peers confirm each chunk of the file `entry` within a few seconds.
     pub async fn has_required_copies(&self, entry: &Entry) -> bool {
         let client = self.with_timeout(self.timeout().min(Splice::CONFIRMATION_TIMEOUT));
-        let copies = list_file_chunks(self.parameters().chunk_size, entry);
-        let confirmation =
-            async { client.confirm_copies(client.confirm_leading_batches(copies).await?).await };
-        let result = confirmation.await;
+        let mut copies = list_file_chunks(self.parameters().chunk_size, entry);
+        let result = client.find_and_confirm_copies(&mut copies).await;
         result.inspect_err(|error| tracing::info!(%error, "a stored file lacks copies")).is_ok()
     }
 
@@ -53,25 +51,9 @@ impl Client {
         let chunk_size = self.parameters().chunk_size;
         let mut splice = Splice::from_base(base, chunk_size, unchanged_ranges, length)?;
         let client = self.with_timeout(self.timeout().min(Splice::CONFIRMATION_TIMEOUT));
-        let confirmation = async {
-            client.add_holders(&mut splice.copies).await?;
-            client.confirm_copies(splice.copies.clone()).await
-        };
-        let result = confirmation.await;
+        let result = client.find_and_confirm_copies(&mut splice.copies).await;
         result.inspect_err(|error| tracing::info!(%error, "the base is not reused")).ok()?;
         Some(splice)
-    }
-
-    /// A holder answers for a bounded number of segments at once. This confirms all batches of
-    /// `copies` but one, which it returns with its holders.
-    async fn confirm_leading_batches(&self, mut copies: Copies) -> Result<Copies> {
-        self.add_holders(&mut copies).await?;
-        while let Some(&segment_id) = copies.keys().nth_back(MAX_CONFIRMED_SEGMENTS) {
-            let mut batch = copies.split_off(&segment_id);
-            copies.extend(batch.pop_first());
-            self.confirm_copies(batch).await?;
-        }
-        Ok(copies)
     }
 
     /// Looks up the holders of each segment of `copies`.
@@ -88,10 +70,11 @@ impl Client {
         Ok(())
     }
 
-    /// Waits until 3 live peers have confirmed each chunk of `copies`.
-    async fn confirm_copies(&self, copies: Copies) -> Result<()> {
+    /// Adds the holders to `copies`, and waits until 3 live ones have confirmed each chunk.
+    async fn find_and_confirm_copies(&self, copies: &mut Copies) -> Result<()> {
+        self.add_holders(copies).await?;
         let now = BootTime::now();
-        let check = CopyCheck::new(now, self.router(), copies, now + self.timeout());
+        let check = CopyCheck::new(now, self.router(), copies.clone(), now + self.timeout());
         self.create_call_driver().run_procedure(check).await
     }
 }

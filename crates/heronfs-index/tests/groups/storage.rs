@@ -1,7 +1,12 @@
 //! Snapshots, compaction, and full or corrupt disks.
 
+use std::cell::RefCell;
+use std::collections::{BTreeMap, VecDeque};
+use std::rc::Rc;
+use std::time::Duration;
+
 use heronfs_index::{IndexInput, MemoryStorage};
-use heronfs_proto::consensus::{Availability, MessageBody};
+use heronfs_proto::consensus::{Availability, ConsensusMessage, MessageBody};
 use rand::RngExt;
 
 use crate::cluster::{Cluster, milliseconds, seconds};
@@ -23,6 +28,53 @@ fn lagging_voter_receives_a_streamed_snapshot_despite_loss_and_concurrent_writes
     cluster.wait_until_settled(4);
     assert!(cluster.snapshot_page_count > 20);
     assert_eq!(cluster.list_names(voters[3]).len(), 65 * 250);
+}
+
+#[test]
+fn snapshot_over_a_slow_link_completes_and_repeats_few_pages() {
+    const LINK_BYTES_PER_SECOND: f64 = 20_000.0;
+    let mut cluster = Cluster::with_group(6, 3);
+    let voters = cluster.list_voters();
+    cluster.write_batches(voters[0], 8);
+    cluster.run_for(seconds(15));
+    cluster.replace_disk(voters[2], MemoryStorage::default());
+    // Pages have a stream of their own, so this queue delays no other message.
+    let pages = Rc::new(RefCell::new(VecDeque::new()));
+    let queue = pages.clone();
+    cluster.filter = Box::new(move |source, _, body| {
+        let MessageBody::SnapshotPage(page) = body else { return true };
+        queue.borrow_mut().push_back((source, page.clone()));
+        false
+    });
+    let (deadline, mut sent_bytes) = (cluster.now + seconds(600), 0);
+    let mut distinct_pages = BTreeMap::new();
+    while !cluster.is_settled(3) {
+        assert!(cluster.now < deadline, "no voter after {sent_bytes} bytes");
+        let Some((source, page)) = pages.borrow_mut().pop_front() else {
+            cluster.run_for(milliseconds(10));
+            continue;
+        };
+        sent_bytes += page.data.len();
+        distinct_pages.insert(page.data.clone(), page.data.len());
+        cluster.run_for(Duration::from_secs_f64(page.data.len() as f64 / LINK_BYTES_PER_SECOND));
+        let (contact, sender_id) =
+            (cluster.peers[source].contact, cluster.get_report(source).unwrap().member_id);
+        let message = ConsensusMessage {
+            group_id: cluster.volume_id,
+            sender_id,
+            sender_address: contact.address,
+            availability: Availability::Available,
+            disk: Default::default(),
+            body: Box::new(MessageBody::SnapshotPage(page)),
+            wall_time: None,
+        };
+        cluster.inject(voters[2], IndexInput::Message { sender: contact.peer_id, message });
+    }
+    let snapshot_bytes: usize = distinct_pages.values().sum();
+    assert!(
+        snapshot_bytes > 1 << 20 && sent_bytes < snapshot_bytes * 5 / 4,
+        "{sent_bytes} of {snapshot_bytes}"
+    );
 }
 
 #[test]
