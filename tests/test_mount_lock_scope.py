@@ -1,0 +1,245 @@
+"""What a file lock protects: every inode of its file, and the other files of its holder."""
+
+import fcntl
+import mmap
+import os
+import sqlite3
+import subprocess
+import sys
+from concurrent.futures import ThreadPoolExecutor
+from contextlib import closing, suppress
+
+import pytest
+
+from local_cluster import TIMEOUT_S, pause_processes, wait_until
+from lock_helpers import LOCK_KINDS, LockProcess, set_lock, wait_for_lock
+from mount_helpers import ByteReader
+
+SQLITE_RESERVED_BYTE = 0x40000001
+SQLITE_SHARED_RANGE = (0x40000002, 510)
+
+
+@pytest.mark.parametrize("kind", LOCK_KINDS)
+@pytest.mark.parametrize("exists", [False, True])
+def test_release_commits_the_holders_other_open_files(directory, second_directory, kind, exists):
+    if exists:
+        directory.write_remote("data", b"old")
+    with open(directory / "lock", "wb") as lock, open(directory / "data", "wb", 0) as data:
+        wait_for_lock(lock.fileno(), kind, "EX")
+        data.write(b"new")
+        set_lock(lock.fileno(), kind, "UN")
+        assert (second_directory / "data").read_bytes() == b"new"
+
+
+def test_release_commits_the_holders_mapping_of_another_file(directory, second_directory):
+    directory.write_remote("data", b"a")
+    with open(directory / "lock", "wb") as lock, open(directory / "data", "r+b") as data:
+        fcntl.flock(lock, fcntl.LOCK_EX)
+        with mmap.mmap(data.fileno(), 0) as mapping:
+            mapping[:] = b"b"
+            fcntl.flock(lock, fcntl.LOCK_UN)
+            assert (second_directory / "data").read_bytes() == b"b"
+
+
+def test_release_does_not_publish_the_file_of_an_unrelated_process(directory):
+    directory.write_remote("data", b"old")
+    with LockProcess() as holder, LockProcess() as writer:
+        lock = holder.open_file(directory / "lock")
+        assert holder.run_call("wait_for_lock", lock, "flock", "EX") is None
+        data = writer.open_file(directory / "data", os.O_WRONLY | os.O_TRUNC)
+        assert writer.run_call("write", data, b"n") == 1
+        assert holder.run_call("set_lock", lock, "flock", "UN") is None
+        assert writer.run_call("write", data, b"ewer") == 4
+        assert writer.run_call("close", data) is None
+    assert directory.list_version_sizes("data") == [5, 3]
+
+
+def test_file_that_outlasts_a_lock_does_not_replace_a_later_update(directory):
+    directory.write_remote("data", b"old")
+    with LockProcess() as holder, LockProcess() as writer:
+        lock = holder.open_file(directory / "lock")
+        assert holder.run_call("wait_for_lock", lock, "flock", "EX") is None
+        data = writer.open_file(directory / "data", os.O_WRONLY | os.O_TRUNC)
+        assert writer.run_call("write", data, b"early") == 5
+        assert holder.run_call("set_lock", lock, "flock", "UN") is None
+        directory.write_remote("data", b"later")
+        assert writer.run_call("close", data) == "ESTALE"
+    assert directory.read_remote("data") == b"later"
+
+
+def test_reader_without_a_lock_does_not_detach_a_writer_from_it(directory):
+    directory.write_remote("file", b"aa")
+    with (
+        ByteReader(directory / "file", "mmap") as reader,
+        LockProcess() as holder,
+        LockProcess() as writer,
+    ):
+        assert reader.read_byte() == "a"
+        lock = holder.open_file(directory / "file", os.O_RDONLY)
+        directory.write_remote("file", b"bb")
+        assert holder.run_call("wait_for_lock", lock, "flock", "EX") is None
+        data = writer.open_file(directory / "file", os.O_WRONLY | os.O_TRUNC)
+        assert writer.run_call("write", data, b"cc") == 2
+        assert holder.run_call("set_lock", lock, "flock", "UN") is None
+        assert directory.read_remote("file") == b"cc"
+
+
+@pytest.mark.parametrize("old_content", [None, b"", b"old "])
+def test_truncation_before_a_lock_keeps_what_the_holder_writes_later(
+    directory, second_directory, old_content
+):
+    if old_content is not None:
+        directory.write_remote("file", old_content)
+    with LockProcess() as waiter:
+        descriptor = waiter.open_file(directory / "file", os.O_RDWR | os.O_CREAT | os.O_TRUNC)
+        with open(second_directory / "file", "ab") as holder:
+            fcntl.flock(holder, fcntl.LOCK_EX)
+            holder.write(b"record")
+        assert waiter.run_call("wait_for_lock", descriptor, "flock", "EX") is None
+        assert waiter.run_call("pread", descriptor, 99, 0).endswith(b"record")
+        assert waiter.run_call("fsync", descriptor) == ("ESTALE" if old_content else None)
+        assert waiter.run_call("set_lock", descriptor, "flock", "UN") is None
+    assert directory.read_remote("file").endswith(b"record")
+
+
+def test_remote_reader_does_not_appear_to_hold_the_reserved_byte_of_sqlite(
+    directory, second_directory
+):
+    directory.write_remote("file", b"a")
+    with open(directory / "file", "r+b") as file, LockProcess() as remote:
+        descriptor = remote.open_file(second_directory / "file")
+        query = ("find_conflict", descriptor, "EX", SQLITE_RESERVED_BYTE, 1)
+        set_lock(file.fileno(), "posix", "SH", *SQLITE_SHARED_RANGE)
+        assert remote.run_call(*query) is None
+        assert remote.run_call("find_conflict", descriptor, "EX", *SQLITE_SHARED_RANGE)
+        set_lock(file.fileno(), "posix", "EX", SQLITE_RESERVED_BYTE, 1)
+        assert remote.run_call(*query)
+
+
+SQLITE_WRITER_SOURCE = """
+import os, sqlite3, sys
+path, journal_mode, synchronous = sys.argv[1:]
+connection = sqlite3.connect(path, isolation_level=None)
+connection.executescript(f'''
+    pragma journal_mode = {journal_mode}; pragma synchronous = {synchronous}; pragma cache_size = 5;
+    create table sample (state, payload); begin;
+    {"insert into sample values (0, zeroblob(3000));" * 50} commit;
+    begin immediate; update sample set state = 1;
+''')
+# An exit closes the descriptors in this order, and other hosts can run between any two of them.
+for name in sorted(os.listdir("/proc/self/fd"), key=int)[:-1]:
+    if os.readlink(f"/proc/self/fd/{name}") in (path, f"{path}-shm"):
+        os.close(int(name))
+print(flush=True)
+sys.stdin.read()
+os._exit(0)
+"""
+
+
+@pytest.mark.parametrize("synchronous", ["off", "full"])
+@pytest.mark.parametrize("journal_mode", ["delete", "truncate", "persist", "wal"])
+def test_sqlite_survives_a_writer_whose_exit_is_slow(
+    directory, second_directory, journal_mode, synchronous
+):
+    argv = [sys.executable, "-c", SQLITE_WRITER_SOURCE, directory / "db", journal_mode, synchronous]
+    with subprocess.Popen(argv, stdin=subprocess.PIPE, stdout=subprocess.PIPE) as writer:
+        assert writer.stdout.readline()
+        with closing(sqlite3.connect(second_directory / "db", timeout=TIMEOUT_S)) as connection:
+            query = "select count(*), sum(state) from sample"
+            assert connection.execute(query).fetchall() == [(50, 0)]
+            connection.executescript("update sample set state = 2")
+    with closing(sqlite3.connect(directory / "db", timeout=TIMEOUT_S)) as connection:
+        assert connection.execute(query).fetchall() == [(50, 100)]
+
+
+def test_close_does_not_release_a_lock_that_is_taken_during_its_commit(cluster, directory):
+    directory.write_remote("file", b"a")
+    with (
+        LockProcess() as keeper,
+        LockProcess() as reader,
+        open(directory / "file", "r+b", buffering=0) as file,
+        ThreadPoolExecutor(1) as pool,
+    ):
+        # The mount then grants further ranges without the index.
+        kept = keeper.open_file(directory / "file")
+        assert keeper.run_call("set_lock", kept, "posix", "EX", 9, 1) is None
+        descriptor = reader.open_file(directory / "file", os.O_RDONLY)
+
+        def is_commit_running() -> bool:
+            reader.start_call("pread", descriptor, 1, 0)
+            return not (reader.has_result(0.5) and reader.receive_result())
+
+        file.write(b"b")
+        with pause_processes(cluster.list_peer_process_ids()):
+            closing_result = pool.submit(os.close, os.dup(file.fileno()))
+            wait_until(is_commit_running, "the commit")
+            set_lock(file.fileno(), "posix", "EX", 0, 1)
+        closing_result.result()
+        assert keeper.run_call("set_lock", kept, "posix", "EX", 0, 1) == "EAGAIN"
+
+
+def test_next_holder_waits_for_the_change_of_a_killed_one(cluster, directory):
+    directory.write_remote("data", b"a")
+    with LockProcess() as keeper, LockProcess() as holder:
+        kept, lock = (process.open_file(directory / "lock") for process in (keeper, holder))
+        assert keeper.run_call("set_lock", kept, "posix", "EX", 9, 1) is None
+        assert holder.run_call("set_lock", lock, "posix", "EX", 0, 1) is None
+        data = holder.open_file(directory / "data")
+        with pause_processes(cluster.list_peer_process_ids()):
+            holder.start_call("fchmod", data, 0o600)
+            wait_until(holder.is_waiting_for_mount, "the request")
+            assert not holder.has_result(0.5)
+            holder.kill()
+            holder.wait()
+            keeper.start_call("wait_for_lock", kept, "posix", "EX", 0, 1)
+            assert not keeper.has_result(0.5)
+        assert keeper.receive_result() is None
+        assert (directory / "data").stat().st_mode & 0o777 == 0o600
+
+
+CONTENDER_SOURCE = """
+import contextlib, fcntl, mmap, os, random, select, sys
+role, descriptor = sys.argv[1], os.open("file", os.O_RDWR)
+if role == "store":
+    fcntl.lockf(descriptor, fcntl.LOCK_EX, 1, 0)
+    mapping = mmap.mmap(descriptor, 32768)
+print(flush=True)
+while not select.select([0], [], [], random.random() / 500)[0]:
+    with contextlib.suppress(OSError):
+        if role == "store":
+            mapping[random.randrange(32768)] = 1
+        elif role == "truncate":
+            os.truncate("file", 65536)
+        else:
+            fcntl.lockf(descriptor, fcntl.LOCK_EX, 1, 1)
+            fcntl.lockf(descriptor, fcntl.LOCK_UN, 1, 1)
+"""
+
+
+def test_truncation_by_path_does_not_deadlock_with_a_grant(directory, second_directory):
+    directory.write_remote("file", bytes(65536))
+    options = {"cwd": directory.path, "stdin": subprocess.PIPE, "stdout": subprocess.PIPE}
+    contenders = [
+        subprocess.Popen([sys.executable, "-c", CONTENDER_SOURCE, role], **options)
+        for role in ("store", "lock", "truncate")
+    ]
+    try:
+        assert all(contender.stdout.readline() for contender in contenders)
+        for _ in range(300):
+            with suppress(OSError):
+                os.utime(second_directory / "file")
+        for contender in contenders:
+            contender.communicate(timeout=TIMEOUT_S)
+    finally:
+        for contender in contenders:
+            contender.kill()
+
+
+@pytest.mark.xfail(strict=True, reason="FUSE sends no request for a lock on a directory")
+def test_lock_on_a_directory_excludes_another_mount(directory, second_directory):
+    with LockProcess() as holder, LockProcess() as remote:
+        results = []
+        for process, path in (holder, directory.path), (remote, second_directory):
+            descriptor = process.open_file(path, os.O_RDONLY)
+            results.append(process.run_call("set_lock", descriptor, "flock", "EX"))
+        assert results == [None, "EAGAIN"]

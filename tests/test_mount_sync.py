@@ -1,0 +1,69 @@
+"""`fsync` and `rename` act on a file, whichever of its inodes the kernel passes."""
+
+import errno
+import os
+import subprocess
+
+import pytest
+
+from lock_helpers import LockProcess
+from mount_helpers import expect_errno
+
+
+def sync_path(path) -> None:
+    with open(path, "rb") as file:
+        os.fsync(file)
+
+
+@pytest.mark.parametrize("is_new_node", [False, True])
+def test_sync_reports_a_conflict_once(directory, is_new_node):
+    directory.write_remote("file", b"old")
+    with LockProcess() as writer:
+        assert writer.run_call("pwrite", writer.open_file(directory / "file"), b"n", 0) == 1
+        if is_new_node:
+            directory.run("rm", "file")
+        directory.write_remote("file", b"remote")
+    with expect_errno(errno.ESTALE):
+        sync_path(directory / "file")
+    sync_path(directory / "file")
+
+
+@pytest.mark.skipif(os.geteuid() != 0, reason="a remount needs root")
+def test_sync_reports_a_failure_after_the_eviction_of_its_inode(cluster, mount, prefix):
+    cluster.run("volume", "create", prefix)
+    cluster.run("put", "-", f"/{prefix}/file", input=b"old")
+    cluster.run("volume", "quota", prefix, 1000)
+    with expect_errno(errno.EDQUOT):
+        (mount / prefix / "file").write_bytes(bytes(2000))
+    subprocess.run(["mount", "--internal-only", "-o", "remount", mount], check=True)
+    with expect_errno(errno.EDQUOT):
+        sync_path(mount / prefix / "file")
+
+
+@pytest.mark.parametrize("action", ["sync", "rename", "unlink"])
+def test_open_file_is_not_hidden_by_a_remote_append(directory, second_directory, action):
+    directory.write_remote("file", b"old")
+    with LockProcess() as writer:
+        descriptor = writer.open_file(directory / "file", os.O_WRONLY | os.O_TRUNC)
+        assert writer.run_call("write", descriptor, b"new") == 3
+        with open(second_directory / "file", "ab") as appender:
+            appender.write(b" remote")
+        if action == "sync":
+            sync_path(directory / "file")
+            assert directory.read_remote("file") == b"new"
+        elif action == "rename":
+            (directory / "file").rename(directory / "moved")
+            assert directory.read_remote("moved") == b"new"
+        else:
+            (directory / "file").unlink()
+        assert writer.run_call("close", descriptor) is None
+
+
+def test_sync_reports_a_truncation_that_an_edit_has_overtaken(directory, second_directory):
+    directory.write_remote("file", b"old")
+    with open(directory / "file", "wb") as file:
+        with open(second_directory / "file", "r+b") as editor:
+            editor.write(b"b")
+        with expect_errno(errno.ESTALE):
+            os.fsync(file)
+    assert directory.read_remote("file") == b"bld"
