@@ -7,6 +7,7 @@ import sys
 import pytest
 
 from audit.hosts import BLKIO_ROOT
+from audit.lock_history import check_counter
 from audit.mount_check import check_log, check_state
 from differential.compare import replay_trace
 from differential.generate import generate_trace
@@ -34,6 +35,17 @@ def test_edited_and_copied_files_keep_their_bytes_under_faults(tmp_path):
 @requires_root
 def test_two_mounts_lose_no_acknowledged_byte_under_faults(tmp_path):
     run_module("audit", "mounts", tmp_path, "--program", BINARY, "--peers", 7, "--duration-s", 10)
+
+
+@requires_root
+def test_killed_lock_holders_lose_no_update(tmp_path):
+    run_module("audit", "locks", tmp_path, "--program", BINARY, "--peers", 5, "--duration-s", 12)
+
+
+@requires_root
+def test_request_with_an_unknown_outcome_does_not_follow_a_later_one(tmp_path):
+    options = ("--peers", 9, "--filter", "order_of_a_delayed_request")
+    run_module("audit", "scenarios", tmp_path, "--program", BINARY, *options)
 
 
 @requires_root
@@ -84,3 +96,21 @@ def test_history_check_accepts_only_the_last_acknowledged_state_or_a_later_one()
     ]
     accepted = [it for it in ["a", None, "c", ""] if not list(check_state(it, records))]
     assert accepted == [None, "c"]
+
+
+@pytest.mark.parametrize(
+    ("reads", "final_value", "expected"),
+    [
+        ((0, 1, 1), 2, []),
+        ((0, 1, 2), 3, []),
+        ((0, 1, 1), 1, ["increment that the final counter lacks"]),
+        ((0, 0, 1), 2, ["increment that a later job has not seen"]),
+        ((0, 1, 0), 1, ["two increments of one value", "increment that a later job has not seen"]),
+    ],
+)
+def test_history_check_of_a_counter_whose_second_job_is_killed(reads, final_value, expected):
+    records = [
+        {"read": read, "exit_code": exit_code, "error": "", "start": start, "end": start + 1}
+        for read, exit_code, start in zip(reads, (0, -9, 0), (0, 2, 4), strict=True)
+    ]
+    assert [kind for kind, _ in check_counter(records, final_value)] == expected

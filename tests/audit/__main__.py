@@ -11,6 +11,7 @@ from audit.cluster import start_cluster
 from audit.faults import generate_faults
 from audit.host_faults import generate_host_faults
 from audit.hosts import start_hosts
+from audit.lock_history import print_lock_report, record_lock_history
 from audit.mount_check import print_mount_report
 from audit.mount_history import record_mount_history
 from audit.record import record_history
@@ -28,7 +29,9 @@ def enter_private_namespaces() -> None:
 
 def main() -> int:
     parser = argparse.ArgumentParser(description=__doc__)
-    parser.add_argument("command", choices=["run", "check", "scenarios", "mounts", "hosts"])
+    parser.add_argument(
+        "command", choices=["run", "check", "scenarios", "mounts", "locks", "hosts"]
+    )
     parser.add_argument("directory", type=Path, help="a new directory, which is kept")
     parser.add_argument("--program", type=Path, default="../target/release/heronfs")
     parser.add_argument("--next-program", type=Path, help="to which `hosts` upgrades its peers")
@@ -48,6 +51,10 @@ def main() -> int:
         with start_cluster(program, directory, options.peers, options.chunk_bytes) as cluster:
             record_mount_history(cluster, options.seed, options.duration_s)
         return int(print_mount_report(directory) > 0)
+    if options.command == "locks":
+        with start_cluster(program, directory, options.peers, options.chunk_bytes) as cluster:
+            record_lock_history(cluster, options.seed, options.duration_s)
+        return int(print_lock_report(directory) > 0)
     if options.command == "run":
         limit = ["--bandwidth-limit", options.bandwidth_limit] if options.bandwidth_limit else []
         with start_cluster(

@@ -27,6 +27,7 @@ from audit.clients import (
     upload_parts,
 )
 from audit.cluster import Cluster, start_cluster, wait_until
+from audit.delayed_requests import check_order_of_a_delayed_request
 from audit.hosts import start_hosts
 from audit.record import wait_for_reclaim
 from audit.ring_faults import check_departures_during_repair, check_split_ring
@@ -313,6 +314,7 @@ SCENARIOS: list[Callable[..., None]] = [
     check_return_of_absent_peers,
     check_departures_during_repair,
     check_split_ring,
+    check_order_of_a_delayed_request,
 ]
 
 
