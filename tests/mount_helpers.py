@@ -3,6 +3,7 @@
 import errno
 import json
 import os
+import re
 import signal
 import subprocess
 import sys
@@ -13,7 +14,7 @@ from pathlib import Path
 
 import pytest
 
-from local_cluster import TIMEOUT_S, Cluster
+from local_cluster import TIMEOUT_S, Cluster, wait_until
 
 LEASE_BOUND_S = 10
 MIB = 1 << 20
@@ -77,6 +78,13 @@ def run_shell(script: str, directory: Path) -> subprocess.CompletedProcess:
 
 def find_watchdog(daemon: subprocess.Popen) -> int:
     return int(subprocess.check_output(["pgrep", "--parent", str(daemon.pid)]))
+
+
+def wait_for_request(process: subprocess.Popen) -> None:
+    wait_channel = Path(f"/proc/{process.pid}/wchan")
+    wait_until(
+        lambda: re.search("request_wait_answer|fuse", wait_channel.read_text()), "a FUSE request"
+    )
 
 
 def list_recovery_files(cache_directory: Path) -> list[Path]:

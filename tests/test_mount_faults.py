@@ -2,7 +2,6 @@
 
 import errno
 import os
-import re
 import select
 import shutil
 import signal
@@ -26,14 +25,8 @@ from mount_helpers import (
     find_watchdog,
     is_stale,
     list_recovery_files,
+    wait_for_request,
 )
-
-
-def wait_for_request(process: subprocess.Popen) -> None:
-    wait_channel = Path(f"/proc/{process.pid}/wchan")
-    wait_until(
-        lambda: re.search("request_wait_answer|fuse", wait_channel.read_text()), "a FUSE request"
-    )
 
 
 def test_readers_become_stale_only_if_another_client_changes_their_bytes(

@@ -25,7 +25,7 @@ FIRST_CALLS = {
     "convert": ("set_lock", "flock", "SH"),
 }
 # A lost exclusive lock refuses all changes by its mount, so these are separate mounts.
-PAUSED_MOUNTS = ("paused", "undisturbed", "opened-before", "opened-after")
+PAUSED_MOUNTS = ("paused", "undisturbed", "opened-before", "opened-after", "lock-file")
 # The files that no other client uses, and those with a shared lock.
 UNDISTURBED_FILES = ("writing", "idle", "journaled")
 SHARED_FILES = ("unchanged", "relocked", "replaced", "appended")
@@ -74,6 +74,13 @@ def expiry(cluster, mount, tmp_path_factory):
         for name, mount_name in journals.items():
             descriptors[name] = holder.open_file(root / mount_name / "data/lock-expiry" / name)
             assert holder.run_call("write", descriptors[name], b"j") == 1
+        volume = root / "lock-file/data"
+        directory.write_remote("counter", b"0")
+        descriptors["lock-file"] = holder.open_file(volume / "lock-expiry/lock-file")
+        assert holder.run_call("wait_for_lock", descriptors["lock-file"], "flock", "EX") is None
+        for name in "closed-before-release", "closed-after-release":
+            descriptors[name] = holder.open_file(volume / "lock-expiry" / name)
+            assert holder.run_call("write", descriptors[name], name.encode()) == len(name)
         waiter_directory = root / "waiting/data/lock-expiry"
         descriptor = waiter.open_file(waiter_directory / "killed")
         waiter.start_call("wait_for_lock", descriptor, "flock", "EX")
@@ -154,7 +161,7 @@ def holder(expiry):
     waiter = expiry.waiter
     # This wait has lasted twice the `--timeout` of its mount.
     assert waiter.receive_result() is None
-    for name in FIRST_CALLS:
+    for name in *FIRST_CALLS, "lock-file":
         descriptor = waiter.open_file(expiry.waiter_directory / name)
         assert waiter.run_call("wait_for_lock", descriptor, "flock", "EX") is None
         assert waiter.run_call("close", descriptor) is None
@@ -207,6 +214,31 @@ def test_lost_exclusive_lock_refuses_new_writers_until_its_release(expiry, holde
     holder.run_call("close", expiry.descriptors["opened-after"])
     wait_until(lambda: holder.run_call("truncate", str(path), 1) is None, "the release")
     assert expiry.directory.read_remote("opened-after") == b"b"
+
+
+def test_lost_lock_refuses_every_change_in_its_volume_until_its_release(expiry, holder):
+    directory, descriptors = expiry.root / "lock-file/data/lock-expiry", expiry.descriptors
+    counter, new_path = str(directory / "counter"), str(directory / "new-name")
+    changes = [
+        ("open", counter, os.O_WRONLY | os.O_TRUNC),
+        ("open", new_path, os.O_WRONLY | os.O_CREAT),
+        ("truncate", counter, 0),
+        ("chmod", counter, 0o600),
+        ("rename", counter, new_path),
+        ("unlink", counter),
+        ("mkdir", new_path),
+        ("write", descriptors["closed-after-release"], b"x"),
+        ("close", descriptors["closed-before-release"]),
+    ]
+    assert [holder.run_call(*change) for change in changes] == ["EIO"] * len(changes)
+    assert (directory / "counter").read_bytes() == b"0"
+    assert holder.run_call("set_lock", descriptors["lock-file"], "flock", "UN") == "EIO"
+    assert holder.run_call("close", descriptors["closed-after-release"]) == "EIO"
+    recovered = [path.read_bytes() for path in list_recovery_files(expiry.root)]
+    for name in "closed-before-release", "closed-after-release":
+        assert not expiry.directory.has_remote(name)
+        assert name.encode() in recovered
+    assert holder.run_call("rename", counter, new_path) is None
 
 
 def test_lost_exclusive_lock_fails_every_open_writer(expiry, holder):

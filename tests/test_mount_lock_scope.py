@@ -13,7 +13,7 @@ import pytest
 
 from local_cluster import TIMEOUT_S, pause_processes, wait_until
 from lock_helpers import LOCK_KINDS, LockProcess, set_lock, wait_for_lock
-from mount_helpers import ByteReader
+from mount_helpers import ByteReader, wait_for_request
 
 SQLITE_RESERVED_BYTE = 0x40000001
 SQLITE_SHARED_RANGE = (0x40000002, 510)
@@ -187,7 +187,7 @@ def test_next_holder_waits_for_the_change_of_a_killed_one(cluster, directory):
         data = holder.open_file(directory / "data")
         with pause_processes(cluster.list_peer_process_ids()):
             holder.start_call("fchmod", data, 0o600)
-            wait_until(holder.is_waiting_for_mount, "the request")
+            wait_for_request(holder)
             assert not holder.has_result(0.5)
             holder.kill()
             holder.wait()

@@ -119,6 +119,7 @@ def run_faults(cluster: Cluster, hosts: list[LockHost], seed: int, duration_s: f
 
 def record_lock_history(cluster: Cluster, seed: int, duration_s: float) -> None:
     """Write the logs of jobs and faults, and the `final` tree, to the cluster's directory."""
+    cluster.run_checked("volume", "retention", "data", "0s")
     hosts = [create_host(cluster, index) for index in range(MOUNT_COUNT)]
     volumes = [host.start_mount(host.get_mount_name()) / "data" for host in hosts]
     for name in COUNTERS:
