@@ -90,6 +90,8 @@ struct NetworkState {
     client_config: Arc<ClientConfig>,
     server_config: Arc<ServerConfig>,
     feature_level: watch::Sender<FeatureLevel>,
+    /// It is notified whenever the revocation list grows.
+    revocations_grew: watch::Sender<()>,
 }
 
 impl Network {
@@ -108,6 +110,7 @@ impl Network {
             client_config: Arc::new(client_config),
             server_config: Arc::new(server_config),
             feature_level: watch::Sender::new(FeatureLevel::MIN),
+            revocations_grew: watch::Sender::new(()),
         })))
     }
 
@@ -128,7 +131,13 @@ impl Network {
 
     /// Applies `revocations` from now on, on open connections too. Returns whether any is new.
     pub fn add_revocations(&self, revocations: Revocations) -> bool {
-        self.0.trust_store.revocations.extend(revocations)
+        let has_grown = self.0.trust_store.revocations.extend(revocations);
+        self.0.revocations_grew.send_if_modified(|()| has_grown)
+    }
+
+    /// Returns a receiver that changes whenever [`Self::add_revocations`] adds something.
+    pub(crate) fn watch_revocations(&self) -> watch::Receiver<()> {
+        self.0.revocations_grew.subscribe()
     }
 
     /// Returns whether this process knows that the credential `name` is revoked.

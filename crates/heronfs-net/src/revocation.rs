@@ -65,6 +65,10 @@ impl RevocationList {
         self.name_count.load(Ordering::Acquire)
     }
 
+    pub fn list_names(&self) -> Vec<String> {
+        self.names.read().iter().cloned().collect()
+    }
+
     pub fn contains(&self, name: &str) -> bool {
         self.names.read().contains(name)
     }
@@ -86,7 +90,7 @@ impl RevocationList {
 
     /// Merges the old grant removals, and returns the list, sorted.
     pub fn list_entries(&self) -> Revocations {
-        let names = self.names.read().iter().cloned().collect();
+        let names = self.list_names();
         let mut users = self.grant_removals.write();
         let removals = std::mem::take(&mut *users).into_values().flat_map(BTreeMap::into_values);
         merge_grant_removals(&mut users, removals);

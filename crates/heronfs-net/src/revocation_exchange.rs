@@ -14,8 +14,8 @@ use heronfs_proto::control::{CallError, Request, Response, Target};
 use heronfs_proto::index::{MAX_GRANT_REMOVALS, MAX_REVOCATIONS};
 use heronfs_proto::{BootTime, Contact, Identity, Revocations, Role};
 use serde::de::DeserializeOwned;
-use tokio::sync::{Mutex, Notify};
-use tokio::task::spawn_blocking;
+use tokio::sync::Mutex;
+use tokio::task::{JoinSet, spawn_blocking};
 use tokio::time::{sleep, timeout};
 
 use crate::authority::validate_credential_name;
@@ -58,7 +58,6 @@ impl ControlPool {
 pub struct RevocationExchange {
     pool: ControlPool,
     data_directory: PathBuf,
-    list_grew: Arc<Notify>,
     /// The list that the files have. It is locked while they are written.
     stored_list: Arc<Mutex<Revocations>>,
 }
@@ -74,12 +73,7 @@ impl RevocationExchange {
         let expiry = &pool.network().trust_store().capability_expiry;
         expiry.write().restore_min_sequences(BootTime::now(), &min_sequences);
         let stored_list = Arc::new(Mutex::new(pool.network().list_revocations()));
-        Self {
-            pool,
-            data_directory: data_directory.to_owned(),
-            list_grew: Arc::default(),
-            stored_list,
-        }
+        Self { pool, data_directory: data_directory.to_owned(), stored_list }
     }
 
     /// Answers `request` if it concerns revocations, and otherwise returns `responder`.
@@ -123,9 +117,7 @@ impl RevocationExchange {
             }
             Request::AddRevocations(list) => match validate_additions(network, caller, list) {
                 Ok(()) => {
-                    if network.add_revocations(list.clone()) {
-                        self.list_grew.notify_one();
-                    }
+                    network.add_revocations(list.clone());
                     Response::Revocations(Revocations::default())
                 }
                 Err(cause) => Response::Failed(cause),
@@ -134,13 +126,14 @@ impl RevocationExchange {
         })
     }
 
-    /// Stores, pushes and compares the list until it is dropped.
+    /// Stores, pushes and compares the list. Returns once it has this peer's own credential, which
+    /// no informed host accepts, so that copies on this peer would be lost to the cluster.
     pub async fn run<F: Future<Output = Vec<Contact>>>(self, list_neighbors: impl Fn() -> F) {
-        tokio::join!(
-            self.push_additions(&list_neighbors),
-            self.poll_neighbors(&list_neighbors),
-            self.store_min_sequences(),
-        );
+        tokio::select! {
+            () = self.push_additions(&list_neighbors) => {}
+            () = self.poll_neighbors(&list_neighbors) => {}
+            () = self.store_min_sequences() => {}
+        }
     }
 
     /// Keeps a restart from making expired capabilities valid again.
@@ -163,23 +156,34 @@ impl RevocationExchange {
         &self,
         list_neighbors: &impl Fn() -> F,
     ) {
-        let mut known = self.pool.network().list_revocations();
+        let network = self.pool.network();
+        let mut changes = network.watch_revocations();
+        let mut known = self.stored_list.lock().await.clone();
+        let mut pushes = JoinSet::new();
         loop {
-            self.list_grew.notified().await;
-            let list = self.pool.network().list_revocations();
-            let additions = subtract_revocations(&list, &known);
-            tracing::info!(?additions, "credentials or grants are revoked");
-            for neighbor in list_neighbors().await {
-                let (pool, request) =
-                    (self.pool.clone(), Request::AddRevocations(additions.clone()));
-                tokio::spawn(
-                    async move { timeout(CALL_TIMEOUT, pool.call(neighbor, request)).await },
-                );
+            let list = network.list_revocations();
+            if list != known {
+                let additions = subtract_revocations(&list, &known);
+                tracing::info!(?additions, "credentials or grants are revoked");
+                while pushes.try_join_next().is_some() {}
+                for neighbor in list_neighbors().await {
+                    let (pool, request) =
+                        (self.pool.clone(), Request::AddRevocations(additions.clone()));
+                    pushes.spawn(async move {
+                        timeout(CALL_TIMEOUT, pool.call(neighbor, request)).await
+                    });
+                }
+                if let Err(error) = self.store_list().await {
+                    tracing::warn!(%error, "cannot store revocations");
+                }
+                known = list;
             }
-            if let Err(error) = self.store_list().await {
-                tracing::warn!(%error, "cannot store revocations");
+            if known.names.contains(&network.identity().name) {
+                pushes.join_all().await;
+                return;
             }
-            known = list;
+            // `network` holds the sender.
+            let _ = changes.changed().await;
         }
     }
 
@@ -216,9 +220,6 @@ impl RevocationExchange {
                 Some(index) => self.pool.fetch_revocations(neighbors[index].into()).await.ok(),
                 None => None,
             };
-            if result == Some(true) {
-                self.list_grew.notify_one();
-            }
             sleep(if result.is_some() { REVOCATION_SYNC_INTERVAL } else { RETRY_INTERVAL }).await;
         }
     }

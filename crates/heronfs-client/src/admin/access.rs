@@ -1,16 +1,23 @@
 //! Grants, quotas and revocations.
 
-use futures::future::join_all;
+use std::time::Duration;
+
+use futures::future::{join_all, ready};
+use futures::{StreamExt, TryStreamExt};
 use heronfs_net::validate_credential_name;
-use heronfs_proto::control::Request;
-use heronfs_proto::index::{Mutation, Query, Reply, VolumeInfo};
+use heronfs_proto::control::{Request, Response};
+use heronfs_proto::index::{Mutation, Query, Reply, VolumeInfo, VolumeRecord};
 use heronfs_proto::path::Name;
-use heronfs_proto::{Access, GrantRemoval, MIN_COPIES, Revocations, RingKey};
+use heronfs_proto::{Access, BootTime, Contact, GrantRemoval, MIN_COPIES, Revocations, RingKey};
 use heronfs_routing::Group;
 
 use super::PEER_TIMEOUT;
 use crate::error::expect_reply;
-use crate::{Client, Error, Result};
+use crate::{Client, Error, ErrorKind, Result};
+
+const MAX_CONCURRENT_VOLUMES: usize = 16;
+/// Within this time, the neighbors of a peer that has just gone off stop listing it as live.
+const SILENT_PEER_WAIT: Duration = Duration::from_secs(10);
 
 fn validate_name(name: &str) -> Result<()> {
     validate_credential_name(name).map_err(|error| Error::InvalidArgument(error.to_string()))
@@ -64,14 +71,43 @@ impl Client {
     }
 
     /// Counts the live peers whose fleet credential is `name`. Revoking it would exclude them.
+    /// Fails if a live peer does not answer, unless a grant shows that `name` is a user's.
     pub async fn count_peers_with_credential(&self, name: &str) -> Result<usize> {
-        let crawl = self.crawl_ring().await?;
-        Ok(crawl.peers.iter().filter(|status| status.credential_name == name).count())
+        let deadline = BootTime::now() + SILENT_PEER_WAIT;
+        let mut crawl = self.crawl_ring().await?;
+        let mut silent_peers = std::mem::take(&mut crawl.unreachable_peers);
+        loop {
+            let count = crawl.peers.iter().filter(|status| status.credential_name == name).count();
+            let Some(peer) = silent_peers.first().filter(|_| count == 0) else { return Ok(count) };
+            if self.has_any_grant(name).await {
+                return Ok(0);
+            }
+            if deadline <= BootTime::now() {
+                return Err(Error::Unavailable(format!(
+                    "the live peer {} does not answer, so it may use the credential {name:?}",
+                    peer.address
+                )));
+            }
+            tokio::time::sleep(PEER_TIMEOUT / 3).await;
+            crawl = self.crawl_ring().await?;
+            silent_peers.retain(|peer| crawl.unreachable_peers.contains(peer));
+        }
+    }
+
+    /// Returns whether a volume that answers promptly grants `user` access.
+    async fn has_any_grant(&self, user: &str) -> bool {
+        let client = &self.with_timeout(PEER_TIMEOUT);
+        let has_grant = async |volume: Result<VolumeRecord>| {
+            Result::<_>::Ok(client.get_volume_info(&volume?.name).await?.grants.contains_key(user))
+        };
+        let results = client.list_volumes().map(has_grant).buffer_unordered(MAX_CONCURRENT_VOLUMES);
+        results.any(|result| ready(matches!(result, Ok(true)))).await
     }
 
     /// Revokes every credential named `name`, for good.
     ///
     /// Peers are told first, so the revocation takes effect even if the root group is unavailable.
+    /// It succeeds only once a majority of the voters of every volume refuses `name`.
     pub async fn revoke_credential(&self, name: &str) -> Result<()> {
         self.require_admin_role()?;
         validate_name(name)?;
@@ -91,7 +127,34 @@ impl Client {
                 "peers now refuse {name:?}, but the root index may not have recorded that; repeat \
                  the command ({error})"
             ))
+        })?;
+        let volumes = self.list_volumes().map_ok(|volume| self.inform_voters(volume.name, name));
+        let results = volumes.try_buffer_unordered(MAX_CONCURRENT_VOLUMES);
+        results.try_collect().await.map_err(|error| {
+            Error::OutcomeUnknown(format!(
+                "{name:?} is revoked, but peers that are cut off accept it until they are \
+                 reconnected; repeat the command to check ({error})"
+            ))
         })
+    }
+
+    /// Makes a majority of the voters of `volume` refuse `name`, so that every quorum has one.
+    async fn inform_voters(&self, volume: Name, name: &str) -> Result<()> {
+        let members = self.list_group_members(RingKey::from_volume_name(volume.as_str())).await?;
+        // A member that has just missed a timeout would only miss another.
+        let voters = members.iter().filter(|member| member.report.is_some());
+        let results =
+            self.send_revocations(voters.map(|it| it.contact), Revocations::from_names([name]));
+        let informed_count = results.await.iter().flatten().count();
+        if 2 * informed_count > members.len() {
+            return Ok(());
+        }
+        match self.with_timeout(PEER_TIMEOUT).get_volume_info(&volume).await {
+            Err(error) if error.kind() == ErrorKind::NotFound => Ok(()),
+            _ => Err(Error::Unavailable(format!(
+                "only {informed_count} voters of volume {volume:?} answered"
+            ))),
+        }
     }
 
     /// Returns the revoked names that the root group has recorded, in order.
@@ -100,12 +163,20 @@ impl Client {
         expect_reply!(reply, Reply::Revocations(names) => names)
     }
 
+    async fn send_revocations(
+        &self,
+        peers: impl IntoIterator<Item = Contact>,
+        revocations: Revocations,
+    ) -> Vec<Result<Response>> {
+        let client = self.with_timeout(PEER_TIMEOUT);
+        let push = |peer| client.call_peer(peer, Request::AddRevocations(revocations.clone()));
+        join_all(peers.into_iter().map(push)).await
+    }
+
     /// Sends `revocations` to one swarm, from which they spread. Three peers must accept them.
     async fn push_revocations(&self, revocations: Revocations) -> Result<()> {
         let peers = self.look_up_swarm(RingKey::root_group()).await?;
-        let client = self.with_timeout(PEER_TIMEOUT);
-        let push = |&peer| client.call_peer(peer, Request::AddRevocations(revocations.clone()));
-        let results = join_all(peers.iter().map(push)).await;
+        let results = self.send_revocations(peers, revocations).await;
         let accepted_count = results.iter().filter(|result| result.is_ok()).count();
         match results.into_iter().find_map(Result::err) {
             Some(error) if accepted_count == 0 => Err(error),

@@ -5,8 +5,8 @@ use std::net::SocketAddr;
 use std::sync::Arc;
 use std::time::Duration;
 
-use heronfs_proto::control::{CallError, Target};
-use heronfs_proto::{BootTime, Contact, FeatureLevel, Identity, Role};
+use heronfs_proto::control::{CallError, Request, Target};
+use heronfs_proto::{BootTime, Contact, FeatureLevel, Identity, Revocations, Role};
 use heronfs_routing::ConnectionState;
 use socket2::{SockRef, TcpKeepalive};
 use tokio::io::{AsyncRead, AsyncWrite, AsyncWriteExt};
@@ -16,7 +16,7 @@ use super::link::{Link, Responder};
 use super::wire::{Frame, FrameReader, UnknownFrame, encode_levels_fragment};
 use super::{ControlEvent, PoolState};
 use crate::connection::Connection;
-use crate::tls::describe_rejection;
+use crate::tls::{describe_rejection, is_revocation_alert};
 
 /// The kernel closes a connection whose data stays unacknowledged for this long. The next message
 /// then dials again, and does not wait for TCP's exponential backoff after a partition heals.
@@ -91,6 +91,11 @@ impl LinkDriver {
             return;
         };
         tracing::debug!(%remote_address, %error, "a control connection failed");
+        // The handshake is complete, so only the verified remote peer can have sent the alert.
+        if remote.role == Role::Peer && is_revocation_alert(&error) {
+            let network = &self.pool.network;
+            network.add_revocations(Revocations::from_names([&network.identity().name]));
+        }
         self.link.fail_calls(&classify_failure(remote_address, &error));
         if error.kind() == io::ErrorKind::QuotaExceeded {
             writer.refuse(&error.to_string());
@@ -155,6 +160,7 @@ impl LinkDriver {
     ) -> io::Result<()> {
         let is_peer = remote.role == Role::Peer;
         let (network, mut remote_level) = (&self.pool.network, FeatureLevel::MAX);
+        let mut sent_name_count = 0;
         let mut reader =
             FrameReader::new(reader, remote.role, self.pool.get_memory_budget(remote.role));
         while let Some(frame) = reader.read_frame().await? {
@@ -191,7 +197,14 @@ impl LinkDriver {
                     let sender = Contact { peer_id: remote.key_id, address };
                     ControlEvent::Message { sender, message }
                 }
-                Frame::Hello { .. } | Frame::Message(_) | Frame::Levels(_) => {
+                Frame::RevokedNames(names) if is_peer => {
+                    network.add_revocations(Revocations::from_names(names));
+                    continue;
+                }
+                Frame::Hello { .. }
+                | Frame::Message(_)
+                | Frame::Levels(_)
+                | Frame::RevokedNames(_) => {
                     let cause = format!("unexpected peer message from role {:?}", remote.role);
                     return Err(io::Error::new(io::ErrorKind::InvalidData, cause));
                 }
@@ -204,6 +217,10 @@ impl LinkDriver {
                     if let Some(response) = network.answer_by_feature_level(remote, &request) {
                         responder.reply(response);
                         continue;
+                    }
+                    if !is_peer && matches!(request, Request::Index { .. } | Request::RelayQuery(_))
+                    {
+                        self.send_revoked_names(&mut sent_name_count);
                     }
                     let identity = remote.clone();
                     ControlEvent::Request { identity, remote_address, request, responder }
@@ -227,6 +244,19 @@ impl LinkDriver {
             let _ = self.pool.events.send(event).await;
         }
         Ok(())
+    }
+
+    /// Queues the revoked names unless `sent_count` says that the client has them all.
+    fn send_revoked_names(&self, sent_count: &mut usize) {
+        let revocations = &self.pool.network.trust_store().revocations;
+        if revocations.count_names() == *sent_count {
+            return;
+        }
+        let names = revocations.list_names();
+        let count = names.len();
+        if Frame::RevokedNames(names).encode().and_then(|it| self.link.queue_frame(it)).is_ok() {
+            *sent_count = count;
+        }
     }
 
     /// Ends the call that `frame` belongs to, if any. The connection and its other calls continue.

@@ -74,6 +74,9 @@ pub(super) enum Frame {
     },
     /// Between peers: see [`super::feature_levels`].
     Levels(FeatureLevels),
+    /// From a peer to a client, ahead of a reply of the index. A client that has just started would
+    /// otherwise store chunks on peers whose fleet credential is revoked.
+    RevokedNames(Vec<String>),
 }
 
 /// What is known of a [`Frame`] that this release cannot decode.
@@ -129,7 +132,9 @@ impl Frame {
             _ if bytes.len() > MAX_CONTROL_MESSAGE_BYTES => {
                 return Err(SendError::TooLarge(bytes.len()));
             }
-            Self::Hello { .. } | Self::Message(PeerMessage::Ring(_)) => RING_STREAM,
+            Self::Hello { .. } | Self::RevokedNames(_) | Self::Message(PeerMessage::Ring(_)) => {
+                RING_STREAM
+            }
             Self::Message(PeerMessage::Consensus(_)) => CONSENSUS_STREAM,
             Self::Message(_) => GOSSIP_STREAM,
             _ if bytes.len() <= MAX_FRAGMENT_BYTES => SMALL_CALL_STREAM,

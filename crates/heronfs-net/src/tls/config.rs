@@ -67,10 +67,18 @@ pub(crate) fn build_configs(
     Ok((client, server))
 }
 
+fn is_alert(error: &io::Error, alert: AlertDescription) -> bool {
+    error.get_ref().and_then(|inner| inner.downcast_ref()) == Some(&Error::AlertReceived(alert))
+}
+
 /// Returns whether `error` means that the server has none of the offered ALPN names.
 pub(crate) fn is_protocol_mismatch(error: &io::Error) -> bool {
-    let tls_error = error.get_ref().and_then(|inner| inner.downcast_ref());
-    tls_error == Some(&Error::AlertReceived(AlertDescription::NoApplicationProtocol))
+    is_alert(error, AlertDescription::NoApplicationProtocol)
+}
+
+/// Returns whether `error` means that the other end knows this end's credential as revoked.
+pub(crate) fn is_revocation_alert(error: &io::Error) -> bool {
+    is_alert(error, AlertDescription::CertificateRevoked)
 }
 
 /// Returns the cause if `error` means that one end refused the other's credential, so that a

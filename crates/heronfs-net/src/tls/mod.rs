@@ -14,7 +14,7 @@ mod stream;
 mod tests;
 
 pub use self::config::describe_rejection;
-pub(crate) use self::config::{build_configs, is_protocol_mismatch};
+pub(crate) use self::config::{build_configs, is_protocol_mismatch, is_revocation_alert};
 pub(crate) use self::handshake::{Handshake, QUEUED_NOTICE, accept_tls, connect_tls};
 pub use self::spare_buffer::release_spare_buffers;
 pub(crate) use self::stream::TlsStream;

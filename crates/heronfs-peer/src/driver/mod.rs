@@ -100,6 +100,9 @@ pub enum PeerError {
         max = FeatureLevel::MAX
     )]
     ReleaseTooOld(FeatureLevel),
+    /// The cluster has revoked the peer's fleet credential, which has this name.
+    #[error("the fleet credential {0:?} is revoked; install the current one on this host")]
+    Revoked(String),
     /// A setting is invalid. The text names it.
     #[error("{0}")]
     InvalidSetting(String),
@@ -221,7 +224,8 @@ async fn run_peer(
         tokio::spawn(metrics::serve_metrics(listener, servers.clone()));
     }
     let revocations = RevocationExchange::open(pool.clone(), &config.data_directory);
-    tokio::spawn(exchange_revocations(revocations.clone(), plane.core.clone()));
+    let exchanging = tokio::spawn(exchange_revocations(revocations.clone(), plane.core.clone()));
+    let credential_name = plane.network.identity().name.clone();
     tokio::spawn(join_monitor::monitor_join(pool.clone(), plane.core.clone()));
     forward_signals(&plane.core).map_err(PeerError::Runtime)?;
     bulk.spawn(state.clone().run(disk, plane.core.clone()));
@@ -254,11 +258,13 @@ async fn run_peer(
     let index_thread = tokio::select! {
         result = control_loop.run(events, client_events, commands) => result?,
         error = storing_levels => return Err(error),
+        Ok(()) = exchanging => return Err(PeerError::Revoked(credential_name)),
     };
     tokio::time::sleep(EXIT_FLUSH_DELAY).await;
     Ok(index_thread)
 }
 
+/// Returns once the peer's own credential is revoked.
 async fn exchange_revocations(revocations: RevocationExchange, core: CoreHandle) {
     let list_neighbors = || async {
         let neighbors = core.access_core(|core| {

@@ -3,6 +3,7 @@
 use std::path::PathBuf;
 use std::time::{Duration, SystemTime};
 
+use anyhow::Context as _;
 use clap::{Args, Subcommand, ValueEnum};
 use heronfs_client::Error;
 use heronfs_net::{ADMIN_NAME, Credential, CredentialError, FLEET_NAME, validate_credential_name};
@@ -146,7 +147,8 @@ async fn revoke_credential(name: &str, is_forced: bool, context: &Context) -> an
     let client = context.connect().await?;
     if !is_forced
         && client.network().identity().role == Role::Admin
-        && let peer_count @ 1.. = client.count_peers_with_credential(name).await?
+        && let peer_count @ 1.. = (client.count_peers_with_credential(name).await)
+            .context("cannot check the peers; --force revokes without that")?
     {
         return Err(UsageError(format!(
             "{peer_count} live peers use the fleet credential {name:?} and would be excluded; \
