@@ -56,6 +56,7 @@ impl LocalCluster {
         }
         let directory =
             path::absolute(&options.directory).with_context("find", &options.directory)?;
+        check_own_files(&directory)?;
         create_private_directory(&directory)?;
         let locked_directory = File::open(&directory).with_context("open", &directory)?;
         locked_directory.try_lock().map_err(|_| {
@@ -256,6 +257,26 @@ impl Drop for LocalCluster {
         // A remaining file is harmless: the next start removes it.
         let _ = self.remove_environment_file();
         self.kill_peers(&Vec::from_iter(0..self.peers.len()));
+    }
+}
+
+/// Fails if `directory` has a file that a cluster would replace or remove, and that none has written.
+/// A cluster writes `port`, then its credentials, then the rest.
+fn check_own_files(directory: &Path) -> Result<(), LocalError> {
+    let port = fs::read_to_string(directory.join("port"));
+    let has_port = port.is_ok_and(|text| text.is_empty() || text.parse::<u16>().is_ok());
+    let has_cluster = has_port && directory.join("credentials/admin.pem").exists();
+    let files = [("port", has_port), ("env", has_cluster), ("peers", has_cluster)];
+    let foreign_names = files.into_iter().filter(|(_, is_own)| !is_own).map(|(name, _)| name);
+    match foreign_names
+        .map(|name| directory.join(name))
+        .find(|path| path.symlink_metadata().is_ok())
+    {
+        None => Ok(()),
+        Some(path) => Err(LocalError::InvalidOptions(format!(
+            "{} exists and is not part of a cluster; choose another directory",
+            path.display()
+        ))),
     }
 }
 

@@ -122,6 +122,9 @@ pub struct ScrubProgress {
     pub is_finished: bool,
     /// A scrub is running.
     pub is_running: bool,
+    /// The chunks that the peer still has, but could not read. They are neither intact nor corrupt.
+    #[serde(default)]
+    pub unchecked_chunk_count: u64,
 }
 
 /// What a scrub found in the index database of a peer.

@@ -16,7 +16,7 @@ use crate::error::IoContext;
 use crate::files::{
     create_private_directory, remove_optional_file, sync_directory, write_file_atomically,
 };
-use crate::inspect::check_chunk_formats;
+use crate::inspect::{StoredChunk, check_chunk_formats};
 use crate::inventory::Inventory;
 use crate::layout::{
     CHUNK_DIRECTORY, FORMAT_FILE, METADATA_LOG_FILE, PARTIAL_SUFFIX, check_format,
@@ -219,6 +219,16 @@ impl Store {
         self.release_space(get_footprint(length));
         remove_optional_file(&self.get_chunk_path(chunk_id, length))?;
         Ok(true)
+    }
+
+    /// Removes the file of `chunk`, which has failed its re-hash, unless the inventory has it. A
+    /// concurrent write of the chunk fails if this removes its file.
+    pub fn remove_corrupt_file(&self, chunk: &StoredChunk) -> Result<(), StoreError> {
+        let _guard = self.0.mutation_lock.lock();
+        if self.get_chunk_length(chunk.chunk_id) != Some(chunk.length) {
+            remove_optional_file(&chunk.path)?;
+        }
+        Ok(())
     }
 
     /// Removes a chunk from the inventory, and returns whether it was there. Its file stays for

@@ -9,6 +9,7 @@ mod output;
 mod progress;
 mod remote_target;
 mod signals;
+mod standard_streams;
 mod systemd;
 mod toml_file;
 mod transfer;

@@ -2,6 +2,7 @@
 
 use std::collections::BTreeSet;
 use std::sync::Arc;
+use std::time::Duration;
 
 use futures::future::{Either, join_all, ready};
 use futures::{Stream, StreamExt, TryStreamExt, stream};
@@ -10,7 +11,7 @@ use heronfs_proto::admin::COPY_HISTOGRAM_BUCKETS;
 use heronfs_proto::control::{Answer, Request, Response, Subject};
 use heronfs_proto::index::{Entry, ListedEntry};
 use heronfs_proto::path::RemotePath;
-use heronfs_proto::{ChunkBitmap, Contact, MIN_COPIES, SegmentId};
+use heronfs_proto::{BootTime, ChunkBitmap, Contact, MIN_COPIES, SegmentId};
 use parking_lot::Mutex;
 
 use super::PEER_TIMEOUT;
@@ -24,6 +25,8 @@ const MAX_CONCURRENT_SEGMENTS_PER_FILE: usize = 4;
 const CONNECTIONS_PER_FILE: usize = 6 * MAX_CONCURRENT_SEGMENTS_PER_FILE;
 /// The views of this many swarm members are merged, so that one stale view hides no holder.
 const ANSWER_COUNT: usize = 3;
+/// A peer whose call fails sooner, as with a refused connection, is simply asked each time.
+const MIN_SILENCE: Duration = Duration::from_millis(250);
 
 /// Element `i` counts the chunks with `i` live copies, and the last also those with more.
 type CopyHistogram = [u64; COPY_HISTOGRAM_BUCKETS];
@@ -91,7 +94,7 @@ struct FileChecker {
     client: Client,
     /// Copies in these zones do not count.
     excluded_zones: Arc<[String]>,
-    /// Each silent peer delays the check only once.
+    /// The peers that have a probe and have not answered it. They delay the check only once.
     silent_peers: Arc<Mutex<BTreeSet<Contact>>>,
 }
 
@@ -181,13 +184,29 @@ impl FileChecker {
         if self.silent_peers.lock().contains(&holder) {
             return 0;
         }
-        let request = Request::ConfirmCopies(vec![segment_id]);
-        match self.client.with_timeout(PEER_TIMEOUT).call_peer(holder, request).await {
-            Ok(Response::Copies(bitmaps)) => bitmaps.first().copied().unwrap_or(0),
-            _ => {
-                self.silent_peers.lock().insert(holder);
-                0
-            }
+        let reply = request_copies(&self.client, holder, segment_id).await;
+        if reply.is_none() && self.silent_peers.lock().insert(holder) {
+            let (client, silent_peers) = (self.client.clone(), Arc::downgrade(&self.silent_peers));
+            tokio::spawn(async move {
+                while silent_peers.strong_count() > 0
+                    && request_copies(&client, holder, segment_id).await.is_none()
+                {}
+                silent_peers.upgrade().map(|peers| peers.lock().remove(&holder))
+            });
         }
+        reply.unwrap_or(0)
+    }
+}
+
+/// Returns the chunks that `holder` confirms, or `None` if the call failed only after a long wait.
+async fn request_copies(
+    client: &Client,
+    holder: Contact,
+    segment_id: SegmentId,
+) -> Option<ChunkBitmap> {
+    let (request, start) = (Request::ConfirmCopies(vec![segment_id]), BootTime::now());
+    match client.with_timeout(PEER_TIMEOUT).call_peer(holder, request).await {
+        Ok(Response::Copies(bitmaps)) => Some(bitmaps.first().copied().unwrap_or(0)),
+        _ => (BootTime::now() - start < MIN_SILENCE).then_some(0),
     }
 }

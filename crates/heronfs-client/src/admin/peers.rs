@@ -40,7 +40,8 @@ impl Client {
         address: SocketAddr,
         mut report_progress: impl FnMut(ScrubProgress),
     ) -> Result<ScrubProgress> {
-        let mut response = self.call_starting_peer(address, Request::StartScrub).await?;
+        let peer = self.identify_peer(address).await?;
+        let mut response = self.retry_call(peer, Request::StartScrub, self.timeout()).await?;
         loop {
             let progress = expect_reply!(response, Response::Scrub(progress) => progress)?;
             report_progress(progress);
@@ -50,7 +51,7 @@ impl Client {
             // A peer that restarted has forgotten the scrub.
             let request =
                 if progress.is_running { Request::GetScrubProgress } else { Request::StartScrub };
-            response = self.poll_peer(address, request).await?;
+            response = self.poll_peer(peer, request).await?;
         }
     }
 
@@ -61,14 +62,16 @@ impl Client {
         address: SocketAddr,
         mut report_progress: impl FnMut(RetireProgress),
     ) -> Result<()> {
-        let mut response = self.call_starting_peer(address, Request::SetRetiring(true)).await?;
+        let peer = self.identify_peer(address).await?;
+        let mut response =
+            self.retry_call(peer, Request::SetRetiring(true), self.timeout()).await?;
         loop {
             let progress = expect_reply!(response, Response::Retire(progress) => progress)?;
             report_progress(progress);
             if progress.chunk_count == 0 && progress.group_count == 0 {
                 return Ok(());
             }
-            response = self.poll_peer(address, Request::SetRetiring(true)).await?;
+            response = self.poll_peer(peer, Request::SetRetiring(true)).await?;
         }
     }
 
@@ -77,21 +80,28 @@ impl Client {
         self.call_starting_peer(address, Request::SetRetiring(false)).await.map(drop)
     }
 
+    /// Returns the peer that is at `address` now. No other peer answers a call to the result.
+    async fn identify_peer(&self, address: SocketAddr) -> Result<Target> {
+        let response = self.call_starting_peer(address, Request::GetStatus).await?;
+        let contact = expect_reply!(response, Response::Status(status) => status.summary.contact)?;
+        Ok(Target { address, peer_id: Some(contact.peer_id) })
+    }
+
     /// Sends the first request of a command. The peer may have been started a moment ago.
     async fn call_starting_peer(&self, address: SocketAddr, request: Request) -> Result<Response> {
-        self.retry_call(address, request, STARTUP_TIMEOUT).await
+        self.retry_call(address.into(), request, STARTUP_TIMEOUT).await
     }
 
     /// Sends `request` after one poll interval, and repeats it while the peer is unavailable.
-    async fn poll_peer(&self, address: SocketAddr, request: Request) -> Result<Response> {
+    async fn poll_peer(&self, peer: Target, request: Request) -> Result<Response> {
         tokio::time::sleep(POLL_INTERVAL).await;
-        self.retry_call(address, request, self.timeout()).await
+        self.retry_call(peer, request, self.timeout()).await
     }
 
     /// Repeats `request` for at most `retry_period` while the peer is unavailable.
     async fn retry_call(
         &self,
-        address: SocketAddr,
+        target: Target,
         request: Request,
         retry_period: Duration,
     ) -> Result<Response> {
@@ -100,7 +110,7 @@ impl Client {
             (start + self.timeout(), start + retry_period.min(self.timeout()));
         let mut client = self.clone();
         loop {
-            match client.call_peer(address, request.clone()).await {
+            match client.call_peer(target, request.clone()).await {
                 Err(Error::Unavailable(_)) if BootTime::now() + 2 * POLL_INTERVAL < retry_end => {}
                 result => return result,
             }

@@ -17,7 +17,8 @@ use crate::{PeerCore, PeerInput, RequestToken};
 const MIN_SCAN_INTERVAL: Duration = Duration::from_secs(1);
 const MAX_SCAN_INTERVAL: Duration = Duration::from_secs(300);
 
-/// Makes each chunk file outside the inventory count again once it passes a re-hash.
+/// Makes each chunk file outside the inventory count again once it passes a re-hash, and removes it
+/// if it fails one. A file that cannot be read stays.
 pub(super) async fn restore_chunks(plane: Arc<DataPlane>) {
     let mut interval = MAX_SCAN_INTERVAL;
     loop {
@@ -51,7 +52,14 @@ async fn restore_chunk(plane: &DataPlane, chunk: StoredChunk) -> Result<(), Stor
     let (chunk_id, byte_count) = (chunk.chunk_id, chunk.length.into());
     let class = DiskClass::Replication(TrafficClass::Repair);
     let job = DiskJob { class, byte_count, is_write: false };
-    let chunk = plane.disk.run_queued(job, move |_| chunk.verify().map(|()| chunk)).await?;
+    let verify = move |store: &Store| match chunk.verify() {
+        Err(error @ StoreError::Corrupt { .. }) => {
+            tracing::error!(%chunk_id, %error, "removing a chunk file");
+            store.remove_corrupt_file(&chunk).map(|()| None)
+        }
+        result => result.map(|()| Some(chunk)),
+    };
+    let Some(chunk) = plane.disk.run_queued(job, verify).await? else { return Ok(()) };
     let begin_restore = move |core: &mut PeerCore| core.begin_restore(BootTime::now(), chunk_id);
     if plane.core.access_core(begin_restore).await != Some(true) {
         return Ok(());
@@ -68,7 +76,10 @@ pub(super) async fn count_chunk_files(plane: Arc<DataPlane>, token: RequestToken
     let count_files = |store: &Store| {
         let chunks = store.list_chunk_files(|_| true).map_err(|error| error.to_string())?;
         match chunks.first().map(StoredChunk::verify) {
-            None | Some(Ok(()) | Err(StoreError::NotFound(_))) => Ok(chunks.len() as u64),
+            // The scan restores an intact file, and removes a corrupt one.
+            None | Some(Ok(()) | Err(StoreError::NotFound(_) | StoreError::Corrupt { .. })) => {
+                Ok(chunks.len() as u64)
+            }
             Some(Err(error)) => Err(format!("{} chunk files remain: {error}", chunks.len())),
         }
     };

@@ -31,6 +31,8 @@ pub(super) async fn run_requested_scrub(plane: Arc<DataPlane>) {
         plane.core.send_input(PeerInput::ScrubProgress(progress)).await;
         let outcome = plane.verify_chunk(DiskClass::Idle, chunk_id).await;
         progress.checked_chunk_count += u64::from(outcome != VerifyOutcome::Unknown);
+        let is_stored = plane.disk.store().get_chunk_length(chunk_id).is_some();
+        progress.unchecked_chunk_count += u64::from(outcome == VerifyOutcome::Unknown && is_stored);
         progress.corrupt_chunk_count += u64::from(outcome == VerifyOutcome::Lost);
     }
     let progress = ScrubProgress { is_running: false, is_finished: true, ..progress };

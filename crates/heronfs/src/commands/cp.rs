@@ -3,15 +3,20 @@
 use anyhow::ensure;
 use clap::Args;
 use futures::TryStreamExt;
+use futures::future::try_join;
 use heronfs_client::{Client, Error, OpenOptions, WriteOptions};
-use heronfs_proto::index::{Attributes, Entry, EntryKind, IndexError, ListedEntry, VersionId};
+use heronfs_proto::index::{
+    Attributes, Entry, EntryKind, IndexError, IndexRequest, ListedEntry, UploadRequest, VersionId,
+};
 use heronfs_proto::path::RemotePath;
 
 use crate::context::Context;
 use crate::exit::UsageError;
 use crate::progress::TransferProgress;
 use crate::remote_target::RemoteTarget;
-use crate::transfer::{ItemOutcome, TransferSummary, follow_replacements};
+use crate::transfer::{
+    ItemOutcome, TransferSummary, follow_replacements, isolate_unavailable_file,
+};
 
 const MAX_CONCURRENT_COPIES: usize = 64;
 /// A copy between volumes buffers its read and its write.
@@ -60,8 +65,13 @@ pub async fn run(arguments: Arguments, context: &Context) -> anyhow::Result<()> 
         let source = from.with_path(path);
         let copy =
             async |entry: &Entry| Ok(copy_entry(&client, &source, entry, &destination).await?);
-        let (entry, _) = follow_replacements(&client, &source, entry, false, copy).await?;
-        anyhow::Ok(ItemOutcome::from_entry(&entry))
+        let error = match follow_replacements(&client, &source, entry, false, copy).await {
+            Ok((entry, _)) => return Ok(ItemOutcome::from_entry(&entry)),
+            Err(error) => error,
+        };
+        let empty_write = IndexRequest::Upload(UploadRequest::KeepAlive(Vec::new()));
+        let probe = try_join(client.stat(&from), client.call_index(&to.volume, empty_write));
+        Err(isolate_unavailable_file(error, probe).await.context(format!("cannot copy {source}")))
     };
     let results = client.list(&from, true).err_into().map_ok(copy_descendant);
     let concurrency = if is_transfer { MAX_CONCURRENT_TRANSFERS } else { MAX_CONCURRENT_COPIES };

@@ -49,7 +49,8 @@ pub async fn run(arguments: Arguments, context: &Context) -> anyhow::Result<()> 
             let root = RemotePath::from_volume(volume.name);
             let Err(error) = check.check_tree(&client, &root).await else { continue };
             match error.downcast_ref().map(Error::kind) {
-                Some(ErrorKind::PermissionDenied) => {}
+                // A volume whose deletion has begun is empty.
+                Some(ErrorKind::PermissionDenied | ErrorKind::NotFound) => {}
                 Some(ErrorKind::Unavailable) => unavailable_volume_count += 1,
                 _ => return Err(error),
             }

@@ -1,6 +1,7 @@
 //! `heronfs scrub`
 
 use clap::Args;
+use heronfs_client::Error;
 use heronfs_proto::admin::{IndexCondition, ScrubProgress};
 use serde_json::json;
 
@@ -20,8 +21,13 @@ pub async fn run(arguments: Arguments, context: &Context) -> anyhow::Result<()> 
     let bar = CountProgress::start("chunks checked");
     let update_bar =
         |scrub: ScrubProgress| bar.update(scrub.checked_chunk_count, scrub.total_chunk_count);
-    let ScrubProgress { checked_chunk_count, corrupt_chunk_count, index_condition, .. } =
-        client.scrub_peer(address, update_bar).await?;
+    let ScrubProgress {
+        checked_chunk_count,
+        corrupt_chunk_count,
+        unchecked_chunk_count,
+        index_condition,
+        ..
+    } = client.scrub_peer(address, update_bar).await?;
     drop(bar);
     let record = json!({
         "checked_chunk_count": checked_chunk_count,
@@ -37,5 +43,10 @@ pub async fn run(arguments: Arguments, context: &Context) -> anyhow::Result<()> 
     let text = format_args!(
         "{checked_chunk_count} chunks checked, {corrupt_chunk_count} corrupt and withdrawn; {index_result}"
     );
-    Ok(context.print_record(&record, text)?)
+    context.print_record(&record, text)?;
+    if unchecked_chunk_count > 0 {
+        let cause = format!("the peer cannot read {unchecked_chunk_count} chunks; see its log");
+        return Err(Error::Unavailable(cause).into());
+    }
+    Ok(())
 }

@@ -20,7 +20,7 @@ use tokio::task::spawn_blocking;
 
 use super::{
     ItemOutcome, LocalDirectory, TransferSummary, follow_replacements, get_parent,
-    has_identical_content,
+    has_identical_content, isolate_unavailable_file,
 };
 use crate::progress::TransferProgress;
 
@@ -220,8 +220,10 @@ impl TreeDownload<'_> {
         let download = async |entry: &Entry| {
             download_file(client, &remote, entry, directory.clone(), &local).await
         };
-        let (entry, ()) = follow_replacements(client, &remote, entry, false, download).await?;
-        Ok(ItemOutcome::from_entry(&entry))
+        match follow_replacements(client, &remote, entry, false, download).await {
+            Ok((entry, ())) => Ok(ItemOutcome::from_entry(&entry)),
+            Err(error) => Err(isolate_unavailable_file(error, client.stat(self.remote)).await),
+        }
     }
 
     async fn sync_directory(&self, relative_path: String) -> anyhow::Result<ItemOutcome> {

@@ -1,11 +1,16 @@
 //! Grants, quotas, revocation, fleet rotation and the backup of the CA key.
 
+use std::collections::BTreeSet;
 use std::fs;
 use std::io::{Read, Write};
 use std::os::unix::fs::PermissionsExt;
 use std::process::Stdio;
 use std::time::{Duration, Instant};
 
+use heronfs_proto::RingKey;
+use tokio::runtime::Runtime;
+
+use crate::administration::create_admin_client;
 use crate::fixture::{
     CHUNK_BYTES, Finished, KillOnDrop, TestCluster, build_bare_command, generate_content,
     run_command, wait_until,
@@ -193,6 +198,36 @@ fn revocation_reaches_distant_and_returning_peers() {
     println!("every peer refused the credential after {:?}", start.elapsed());
     assert!(start.elapsed() < REVOCATION_BOUND);
     assert_eq!(cluster.run(&["credential", "revoked"]).expect_success(), b"analyst\n");
+}
+
+#[test]
+fn revoke_fails_while_most_voters_of_a_volume_are_unreachable() {
+    let (cluster, runtime) = (TestCluster::start(24), Runtime::new().unwrap());
+    let client = create_admin_client(&cluster, &runtime);
+    // On opposite sides of the ring, the two indexes share few voters.
+    let get_distance =
+        |name: &String| RingKey::from_volume_name(name).distance_to(RingKey::root_group());
+    let name = (0..100).map(|number| format!("far-{number}")).max_by_key(get_distance).unwrap();
+    cluster.run(&["volume", "create", &name]).expect_success();
+    let list_voters = |key| {
+        let members = runtime.block_on(client.list_group_members(key)).unwrap();
+        BTreeSet::from_iter(members.iter().map(|member| member.contact.address))
+    };
+    let addresses = wait_until(|| {
+        let voters = list_voters(RingKey::from_volume_name(&name));
+        let addresses = &voters - &list_voters(RingKey::root_group());
+        (2 * addresses.len() > voters.len()).then_some(addresses).ok_or(format!("{voters:?}"))
+    });
+    let is_selected = |index: &usize| addresses.contains(&cluster.peers()[*index].address());
+    let indexes = Vec::from_iter((0..cluster.peers().len()).filter(is_selected));
+    cluster.kill_peers(&indexes);
+    let arguments = ["credential", "revoke", "--force", "analyst"];
+    cluster.run(&arguments).expect_failure(5, &name);
+    cluster.restart_peers(&indexes).unwrap();
+    wait_until(|| {
+        let finished = cluster.run(&arguments);
+        (finished.exit_code() == Some(0)).then_some(()).ok_or(finished.get_stderr())
+    });
 }
 
 #[test]

@@ -3,11 +3,16 @@
 use std::fs::{self, File};
 use std::io::Write;
 use std::net::TcpListener;
+use std::process::Stdio;
 use std::thread;
 
+use futures::{StreamExt, TryStreamExt, stream};
+use heronfs_client::{Client, ClientConfig, Credential, PutItem, PutSource, RemotePath};
+use heronfs_proto::index::Mutation;
 use serde_json::json;
+use tokio::runtime::Runtime;
 
-use crate::fixture::{CHUNK_BYTES, TestCluster, generate_content};
+use crate::fixture::{CHUNK_BYTES, KillOnDrop, TestCluster, generate_content, wait_until};
 
 #[test]
 fn scrub_withdraws_a_corrupt_chunk_and_repair_replaces_it() {
@@ -88,4 +93,98 @@ fn status_repeats_a_call_that_a_starting_peer_does_not_answer() {
         peer.start().unwrap();
         assert_eq!(status.join().unwrap()["address"], peer.address().to_string());
     });
+}
+
+pub fn create_admin_client(cluster: &TestCluster, runtime: &Runtime) -> Client {
+    let _context = runtime.enter();
+    let credential = Credential::load(cluster.admin_credential_path()).unwrap();
+    Client::new(&credential, ClientConfig::new(cluster.seeds().to_vec())).unwrap()
+}
+
+#[test]
+fn fsck_counts_the_copies_of_a_peer_that_has_returned() {
+    let (cluster, runtime) = (TestCluster::start(3), Runtime::new().unwrap());
+    let client = create_admin_client(&cluster, &runtime);
+    let root: RemotePath = "/data".parse().unwrap();
+    let items = (0..100).map(|index| PutItem {
+        path: root.join(&index.to_string()).unwrap(),
+        source: PutSource::Bytes("content".into()),
+        options: Default::default(),
+    });
+    assert!(runtime.block_on(client.put_batch(stream::iter(items)).all(async |it| it.1.is_ok())));
+    let wait_until_healthy = || {
+        wait_until(|| {
+            let check = client.check_files(&root).try_all(async |file| !file.is_at_risk());
+            runtime.block_on(check).unwrap().then_some(()).ok_or("a file is at risk".to_owned())
+        })
+    };
+    wait_until_healthy();
+
+    // The stream checks at most 32 files ahead.
+    let mut files = client.check_files(&root);
+    runtime.block_on(files.try_next()).unwrap();
+    cluster.peers()[0].pause();
+    while !runtime.block_on(files.try_next()).unwrap().unwrap().is_at_risk() {}
+    cluster.peers()[0].resume();
+    wait_until_healthy();
+    let files: Vec<_> = runtime.block_on(files.try_collect()).unwrap();
+    assert_eq!(files.last().unwrap().get_min_copy_count(), Some(3));
+}
+
+#[test]
+fn fsck_continues_after_a_volume_whose_deletion_was_interrupted() {
+    let (cluster, runtime) = (TestCluster::start(3), Runtime::new().unwrap());
+    cluster.put("/data/file", b"content");
+    let (client, volume) = (create_admin_client(&cluster, &runtime), "archive".parse().unwrap());
+    runtime.block_on(async {
+        client.create_volume(&volume).await.unwrap();
+        let volume_id = client.get_volume_info(&volume).await.unwrap().volume_id;
+        client.mutate(&volume, Mutation::CloseVolume(volume_id)).await.unwrap();
+    });
+    assert_eq!(cluster.run(&["fsck", "--json"]).expect_json()["file_count"], 1);
+}
+
+#[test]
+fn scrub_fails_for_a_chunk_that_it_cannot_read() {
+    let cluster = TestCluster::start(3);
+    cluster.put("/data/file", b"content");
+    let peer = &cluster.peers()[0];
+    fs::rename(peer.data_directory().join("chunks"), cluster.get_local_path("chunks")).unwrap();
+    cluster
+        .run(&["scrub", "--peer", &peer.address().to_string()])
+        .expect_failure(4, "cannot read 1 chunks");
+}
+
+#[test]
+fn retire_leaves_another_peer_at_its_address_in_service() {
+    // A cluster of 3 has no room for the copies, so the retirement cannot finish.
+    let cluster = TestCluster::start(3);
+    cluster.put("/data/file", b"content");
+    let peer = &cluster.peers()[0];
+    let mut command =
+        cluster.build_command(&["retire", "--timeout=5s", &peer.address().to_string()]);
+    let mut retirement = KillOnDrop(command.stderr(Stdio::null()).spawn().unwrap());
+    let is_retiring = || cluster.get_status(0)["is_retiring"] == true;
+    wait_until(|| is_retiring().then_some(()).ok_or("the peer is in service".to_owned()));
+    peer.kill();
+    fs::rename(peer.data_directory(), cluster.get_local_path("moved")).unwrap();
+    peer.start().unwrap();
+    assert_eq!(retirement.0.wait().unwrap().code(), Some(4));
+    assert!(!is_retiring());
+}
+
+#[test]
+fn retire_removes_a_chunk_file_that_returns_corrupt() {
+    let cluster = TestCluster::start_with(4, |options| options.parameters.target_copies = 3);
+    cluster.run(&["volume", "retention", "data", "0s"]).expect_success();
+    cluster.put("/data/file", b"content");
+    let peer = &cluster.peers()[cluster.list_holders().into_values().next().unwrap()[0]];
+    let path = peer.list_chunks().unwrap().remove(0).path;
+    let mut content = fs::read(&path).unwrap();
+    content[0] ^= 1;
+    cluster.run(&["rm", "/data/file"]).expect_success();
+    cluster.wait_for_copies(0, 0..=0);
+    fs::write(&path, content).unwrap();
+    cluster.run(&["retire", &peer.address().to_string()]).expect_success();
+    assert_eq!(peer.list_chunks().unwrap(), []);
 }

@@ -95,3 +95,14 @@ fn readme_transcript_is_reproduced() {
     let actual = String::from_utf8(run_script(directory.path(), &script).expect_success()).unwrap();
     assert_eq!(Vec::from_iter(actual.lines()), expected);
 }
+
+#[test]
+fn dev_keeps_a_file_that_no_cluster_has_written() {
+    for name in ["env", "port"] {
+        let directory = tempdir().unwrap();
+        fs::write(directory.path().join(name), "NAME=value").unwrap();
+        run_script(directory.path(), "timeout 20 heronfs dev --directory .")
+            .expect_failure(1, "is not part of a cluster");
+        assert_eq!(fs::read(directory.path().join(name)).unwrap(), b"NAME=value");
+    }
+}

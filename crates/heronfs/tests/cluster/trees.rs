@@ -130,11 +130,7 @@ fn put_reports_an_invalid_name_and_stores_the_rest() {
     assert_eq!(cluster.list_paths("/data/tree"), ["/data/tree/valid"]);
 }
 
-#[test]
-fn repeated_put_stores_a_file_again_whose_copies_are_lost() {
-    let cluster = TestCluster::start(3);
-    write_file(&cluster.get_local_path("source/lost"), b"lost");
-    transfer_tree(&cluster, ["put", "source", "/data/tree"]);
+fn remove_all_chunks(cluster: &TestCluster) {
     cluster.kill_peers(&[0, 1, 2]);
     for peer in cluster.peers() {
         let chunks = WalkDir::new(peer.data_directory().join("chunks")).into_iter();
@@ -143,6 +139,29 @@ fn repeated_put_stores_a_file_again_whose_copies_are_lost() {
         }
     }
     cluster.restart_peers(&[0, 1, 2]).unwrap();
+}
+
+#[test]
+fn get_and_cp_continue_after_a_file_whose_copies_are_lost() {
+    let cluster = TestCluster::start(3);
+    cluster.put("/data/tree/a-lost", b"lost");
+    remove_all_chunks(&cluster);
+    cluster.put("/data/tree/intact", b"intact");
+    for (command, destination) in [("get", "copy"), ("cp", "/data/copy")] {
+        let finished =
+            cluster.run(&[command, "-r", "--json", "--timeout=5s", "/data/tree", destination]);
+        let stdout = String::from_utf8_lossy(&finished.output.stdout).into_owned();
+        finished.expect_failure(4, "a-lost");
+        assert!(stdout.contains(r#""failed_count":1"#), "{command}: {stdout}");
+    }
+}
+
+#[test]
+fn repeated_put_stores_a_file_again_whose_copies_are_lost() {
+    let cluster = TestCluster::start(3);
+    write_file(&cluster.get_local_path("source/lost"), b"lost");
+    transfer_tree(&cluster, ["put", "source", "/data/tree"]);
+    remove_all_chunks(&cluster);
     cluster.put("/data/tree/intact", b"intact");
     write_file(&cluster.get_local_path("source/intact"), b"intact");
     assert_eq!(transfer_tree(&cluster, ["put", "source", "/data/tree"]), (1, 1));
