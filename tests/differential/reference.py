@@ -7,6 +7,8 @@ import tempfile
 from collections.abc import Iterable, Iterator
 from contextlib import ExitStack, contextmanager
 from dataclasses import dataclass, field, replace
+from itertools import groupby
+from operator import eq
 from pathlib import Path
 
 from differential.system_calls import MAPPING_BYTES, describe_bytes
@@ -41,11 +43,20 @@ class Inode:
     descriptor: int
     # Each content that the file has had since its first open, the current one last.
     contents: list[str] = field(default_factory=list)
-    # The extents that were written through a shared mapping.
-    mapped_extents: list[slice] = field(default_factory=list)
+    # The offset and the bytes of each store through a shared mapping that is not yet synced.
+    mapped_stores: list[tuple[int, bytes]] = field(default_factory=list)
 
     def get_size(self) -> int:
         return os.fstat(self.descriptor).st_size
+
+    def list_dirty_extents(self) -> Iterator[slice]:
+        """Yield the parts of `mapped_stores` that nothing has overwritten."""
+        for offset, stored in self.mapped_stores:
+            current = os.pread(self.descriptor, len(stored), offset)
+            for is_equal, run in groupby(map(eq, stored, current)):
+                start, offset = offset, offset + sum(1 for _ in run)
+                if is_equal:
+                    yield slice(start, offset)
 
     def record_content(self) -> None:
         content = describe_bytes(os.pread(self.descriptor, self.get_size(), 0))
@@ -159,7 +170,10 @@ class ReferenceRun:
             handle.write_indexes[process] = len(handle.inode.contents) - 1
         if is_mapped_write:
             offset, length = (step.operation.arguments[key] for key in ("offset", "length"))
-            handle.inode.mapped_extents.append(slice(offset, offset + length))
+            stored = os.pread(handle.inode.descriptor, length, offset)
+            handle.inode.mapped_stores.append((offset, stored))
+        if name == "fsync" or (name == "msync" and process in handle.write_indexes):
+            handle.inode.mapped_stores.clear()
         is_synchronous = is_write and "SYNC" in handle.arguments["flags"]
         if process in handle.write_indexes and (
             is_synchronous or name in ("close", "fsync", "msync")
@@ -172,7 +186,7 @@ class ReferenceRun:
                     step.saved_path = str(path.relative_to(self.root))
         if is_synchronous and step.saved_path:
             # Linux writes back only the range of a synchronous write, not other dirty pages.
-            step.ignored_extents = list(handle.inode.mapped_extents)
+            step.ignored_extents = list(handle.inode.list_dirty_extents())
             step.saved_contents = [describe_file(self.root / step.saved_path, step.ignored_extents)]
 
 

@@ -159,5 +159,6 @@ async fn finish_handshake(
     dial: HostDial,
     greeting_timeout: Duration,
 ) -> io::Result<UnixStream> {
-    Ok(timeout(greeting_timeout, dial.finish(network)).await??.socket)
+    let result = timeout(greeting_timeout, dial.finish(network)).await;
+    Ok(result.inspect_err(|_| tracing::debug!("bypassing a cache whose greeting is late"))??.socket)
 }

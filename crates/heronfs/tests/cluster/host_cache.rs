@@ -48,9 +48,14 @@ fn count_source_bytes(
     arguments: &[&str],
     expected: &[u8],
 ) -> usize {
-    let finished = cluster.run(&[&["cat", "--stats", "--json"], arguments].concat());
-    let stderr = finished.get_stderr();
-    assert!(finished.expect_success() == expected, "cat {arguments:?} returned wrong bytes");
+    // On a loaded machine a client can bypass the cache. Only that is a reason to repeat a read.
+    let stderr = wait_until(|| {
+        let options = ["cat", "--stats", "--json", "--log=heronfs_cache::client::connector=debug"];
+        let finished = cluster.run(&[&options, arguments].concat());
+        let stderr = finished.get_stderr();
+        assert!(finished.expect_success() == expected, "cat {arguments:?} returned wrong bytes");
+        if stderr.contains("whose greeting is late") { Err(stderr) } else { Ok(stderr) }
+    });
     let sources = stderr.lines().filter_map(|line| serde_json::from_str::<Value>(line).ok());
     let selected = sources.filter(|record| record["source"] == kind);
     selected.map(|record| record["bytes"].as_u64().unwrap() as usize).sum()
@@ -62,21 +67,12 @@ fn get_used_bytes(cluster: &TestCluster) -> usize {
 }
 
 /// Asserts that the cache has all of [`PATH`], and that `cat` with `options` reads it from there.
-/// That is repeated, because on a loaded machine a client can bypass a peer that answers late.
 #[track_caller]
 fn assert_cached(cluster: &TestCluster, options: &[&str], content: &[u8]) {
     let report = cluster.run(&["cache", "status", "--json", PATH]).expect_json();
     assert_eq!(report["cached_bytes"], FILE_BYTES);
     let arguments = [&[PATH], options].concat();
-    wait_for_count(FILE_BYTES, || count_hit_bytes(cluster, &arguments, content));
-}
-
-#[track_caller]
-fn wait_for_count(expected: usize, mut count_bytes: impl FnMut() -> usize) {
-    wait_until(|| {
-        let actual = count_bytes();
-        (actual == expected).then_some(()).ok_or(format!("{actual} bytes, expected {expected}"))
-    });
+    assert_eq!(count_hit_bytes(cluster, &arguments, content), FILE_BYTES);
 }
 
 fn list_cache_files(peer: &LocalPeer) -> Vec<PathBuf> {
@@ -96,17 +92,13 @@ fn ranges_and_concurrent_reads_fill_the_cache_for_later_processes() {
     let (_directory, cluster, content) = start_cluster();
     let range = [PATH, "--offset=200000", "--length=1000"];
     let read_range = || count_hit_bytes(&cluster, &range, &content[200_000..201_000]);
-    assert_eq!(read_range(), 0);
-    wait_for_count(64 << 10, read_range);
-    assert_eq!(get_used_bytes(&cluster), 64 << 10);
-    wait_for_count(FILE_BYTES, || {
-        thread::scope(|scope| {
-            for _ in 0..4 {
-                scope.spawn(|| cluster.assert_content(PATH, &content));
-            }
-        });
-        get_used_bytes(&cluster)
+    assert_eq!((read_range(), read_range(), get_used_bytes(&cluster)), (0, 64 << 10, 64 << 10));
+    thread::scope(|scope| {
+        for _ in 0..4 {
+            scope.spawn(|| count_hit_bytes(&cluster, &[PATH], &content));
+        }
     });
+    assert_eq!(get_used_bytes(&cluster), FILE_BYTES);
     assert_cached(&cluster, &[], &content);
     assert_eq!(count_hit_bytes(&cluster, &[PATH, "--cache-size=0"], &content), 0);
 
@@ -123,11 +115,8 @@ fn single_pass_stays_within_the_size_and_keeps_a_file_that_was_reused() {
     let large = generate_content("large", 80 << 20);
     cluster.put("/data/large", &large);
     cluster.run(&["cache", "warm", "/data"]).expect_failure(1, "capacity is 64.0 MiB");
-    wait_until(|| {
-        cluster.run(&["cache", "clear", "/data/large"]).expect_success();
-        cluster.assert_content("/data/large", &large);
-        (get_used_bytes(&cluster) > 48 << 20).then_some(()).ok_or("the cache is not full".into())
-    });
+    count_hit_bytes(&cluster, &["/data/large"], &large);
+    assert!(get_used_bytes(&cluster) > 48 << 20);
     let files = list_cache_files(peer);
     assert!(
         files.iter().map(|path| path.metadata().unwrap().blocks() * 512).sum::<u64>() <= 64 << 20
@@ -170,7 +159,7 @@ fn read_continues_when_the_local_peer_is_paused_or_killed() {
         stop_peer(peer);
         pipe.read_to_end(&mut actual).unwrap();
         assert!(reader.0.wait().unwrap().success() && actual == content);
-        assert_eq!(count_hit_bytes(&cluster, &[PATH], &content), 0);
+        cluster.assert_content(PATH, &content);
     }
 }
 
