@@ -9,6 +9,7 @@ use std::net::SocketAddr;
 use std::sync::Arc;
 
 use bytes::{Buf, BufMut, Bytes};
+use heronfs_proto::consensus::MessageBody;
 use heronfs_proto::control::{PeerMessage, Request, Response};
 use heronfs_proto::{FeatureLevels, Role, codec};
 use serde::{Deserialize, Serialize};
@@ -41,9 +42,11 @@ const CONSENSUS_STREAM: usize = 1;
 const GOSSIP_STREAM: usize = 2;
 const SMALL_CALL_STREAM: usize = 3;
 const LARGE_CALL_STREAM: usize = 4;
-const STREAM_COUNT: usize = 5;
+/// On a slow link, heartbeats must not wait behind the pages of index snapshots.
+const SNAPSHOT_STREAM: usize = 5;
+const STREAM_COUNT: usize = 6;
 /// This stream has no queue, and only carries [`Frame::Levels`].
-const LEVELS_STREAM: u8 = 5;
+const LEVELS_STREAM: u8 = 6;
 /// A receiver accepts more streams than this release sends on, so that a later one can add some.
 const MAX_STREAM_COUNT: usize = 8;
 
@@ -135,7 +138,10 @@ impl Frame {
             Self::Hello { .. } | Self::RevokedNames(_) | Self::Message(PeerMessage::Ring(_)) => {
                 RING_STREAM
             }
-            Self::Message(PeerMessage::Consensus(_)) => CONSENSUS_STREAM,
+            Self::Message(PeerMessage::Consensus(message)) => match *message.body {
+                MessageBody::SnapshotPage(_) => SNAPSHOT_STREAM,
+                _ => CONSENSUS_STREAM,
+            },
             Self::Message(_) => GOSSIP_STREAM,
             _ if bytes.len() <= MAX_FRAGMENT_BYTES => SMALL_CALL_STREAM,
             _ => LARGE_CALL_STREAM,
