@@ -30,13 +30,18 @@ def test_content_and_modification_time_agree(cluster, mount, s3, prefix, tmp_pat
     assert mounted.read_bytes() == content
     assert read_object(s3, key) == content
 
-    # S3 reports whole seconds in a header and milliseconds in a listing.
-    modified_ns = mounted.stat().st_mtime_ns
+    # S3 reports the time of the commit, in whole seconds in a header and milliseconds in a listing.
+    modified_ns, changed_ns = mounted.stat().st_mtime_ns, mounted.stat().st_ctime_ns
     assert (tmp_path / "copy").stat().st_mtime_ns == modified_ns
-    header_time = s3.head_object(Bucket=BUCKET, Key=key)["LastModified"]
-    assert header_time.timestamp() == modified_ns // NANOSECONDS
+    head = s3.head_object(Bucket=BUCKET, Key=key)
     [listed] = s3.list_objects_v2(Bucket=BUCKET, Prefix=key)["Contents"]
-    assert round(listed["LastModified"].timestamp() * 1000) == modified_ns // 1_000_000
+    assert head["LastModified"] == listed["LastModified"].replace(microsecond=0)
+    if writer != "mount":
+        assert round(listed["LastModified"].timestamp() * 1000) == changed_ns // 1_000_000
+    if writer.startswith("s3"):
+        assert changed_ns == modified_ns
+    else:
+        assert head["Metadata"]["mtime"].replace(".", "") == str(modified_ns)
 
 
 def test_rclone_and_the_mount_share_the_modification_time(mount, s3, prefix, tmp_path):

@@ -49,3 +49,18 @@ def test_full_file_system_refuses_a_write_and_still_lists_reads_and_deletes(smal
         filler.unlink()
         wait_until(lambda: put_new_file().returncode == 0, "a write after space was freed")
         assert cluster.run("cat", "/data/new").stdout == content
+
+
+def test_revocation_on_a_full_file_system_is_reported_and_stored_later(small_directory):
+    with start_cluster(small_directory, peer_count=3) as cluster:
+        # Without a free inode, no new file can be created.
+        status = os.statvfs(small_directory)
+        options = f"remount,nr_inodes={status.f_files - status.f_ffree}"
+        subprocess.run(["mount", "-o", options, small_directory], check=True)
+        result = cluster.run("credential", "revoke", "analyst", check=False)
+        assert result.returncode == 5, result.stderr
+        subprocess.run(["mount", "-o", "remount,nr_inodes=10000", small_directory], check=True)
+        wait_until(
+            lambda: len(list(small_directory.glob("peers/*/data/revocations"))) == 3,
+            "every peer stores the revocation",
+        )

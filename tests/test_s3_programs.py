@@ -95,3 +95,51 @@ def test_s3fs_file_operations(s3_endpoint, prefix):
     assert file_system.cat(f"{root}/b/file") == content + b"tail"
     file_system.rm(root, recursive=True)
     assert not file_system.exists(root)
+
+
+def test_sync_tools_notice_every_change_that_keeps_the_size(
+    s3, cluster, directory, prefix, tmp_path
+):
+    changes = ["put", "mount", "s3", "mv", "mv_parent", "restore"]
+    root, local = f"/{BUCKET}/{prefix}", tmp_path / "local"
+
+    def put_content(path, content, modified):
+        local.write_bytes(content)
+        os.utime(local, (modified, modified))
+        cluster.run("put", local, f"{root}/{path}")
+
+    def synchronize():
+        source = f"{BUCKET}/{prefix}/source"
+        run_program("aws", "s3", "sync", f"s3://{source}", f"s3://{BUCKET}/{prefix}/aws")
+        run_program("aws", "s3", "sync", "--exact-timestamps", f"s3://{source}", tmp_path / "aws")
+        run_program("rclone", "sync", f"heron:{source}", tmp_path / "rclone")
+        s3fs.S3FileSystem().get(f"{source}/", f"{tmp_path}/s3fs/", recursive=True)
+        copies = [directory / "aws", *(tmp_path / name for name in ["aws", "rclone", "s3fs"])]
+        return [{path.parts[0]: data for path, data in read_tree(it).items()} for it in copies]
+
+    for path in ["source/restore/file", "other/file", "replacement"]:
+        put_content(path, b"new", 1e9)
+    for change in changes:
+        put_content(f"source/{change}/file", b"old", 1.1e9)
+    assert synchronize() == [dict.fromkeys(changes, b"old")] * 4
+
+    put_content("source/put/file", b"new", 1e9)
+    with open(directory / "source/mount/file", "r+b") as file:
+        file.write(b"new")
+    s3.put_object(Bucket=BUCKET, Key=f"{prefix}/source/s3/file", Body=b"new")
+    cluster.run("mv", f"{root}/replacement", f"{root}/source/mv/file")
+    cluster.run("mv", f"{root}/source/mv_parent", f"{root}/previous")
+    cluster.run("mv", f"{root}/other", f"{root}/source/mv_parent")
+    # This changes the moved directory and its parent again, and replaces the former's metadata.
+    for key in ["mv_parent/", "marker/"]:
+        s3.put_object(Bucket=BUCKET, Key=f"{prefix}/source/{key}")
+    cluster.run("restore", f"{root}/source/restore/file")
+    assert synchronize() == [dict.fromkeys(changes, b"new")] * 4
+
+
+@pytest.mark.xfail(strict=True, reason="the AWS CLI downloads only if the local file is newer")
+def test_aws_cli_sync_downloads_a_change_that_keeps_the_size(s3, prefix, tmp_path):
+    for content in [b"old", b"new"]:
+        s3.put_object(Bucket=BUCKET, Key=f"{prefix}/file", Body=content)
+        run_program("aws", "s3", "sync", f"s3://{BUCKET}/{prefix}", tmp_path)
+    assert (tmp_path / "file").read_bytes() == b"new"

@@ -1,6 +1,7 @@
 """Copy sources, conditions, header syntax, and requests that must be refused, not ignored."""
 
 import hashlib
+import itertools
 import os
 import time
 from datetime import UTC, datetime, timedelta
@@ -99,10 +100,8 @@ def test_date_conditions_notice_a_change_to_older_content(s3, cluster, prefix, t
     with expect_error("PreconditionFailed"):
         read_object(s3, key, IfUnmodifiedSince=date)
     new_date = s3.head_object(Bucket=BUCKET, Key=key)["LastModified"]
-    assert read_object(s3, key, IfModifiedSince=new_date) == b"old"
-    if change in ("restore", "put"):
-        # The retained versions show that no other content had this date.
-        assert read_object(s3, key, IfUnmodifiedSince=new_date) == b"old"
+    assert new_date > date
+    assert read_object(s3, key, IfUnmodifiedSince=new_date) == b"old"
     date = datetime.now(UTC) + timedelta(seconds=1)
     assert read_object(s3, key, IfUnmodifiedSince=date) == b"old"
     with expect_error("304"):
@@ -140,10 +139,32 @@ def test_date_shared_by_two_contents_never_gives_not_modified(s3, cluster, prefi
 
     request, date = {"Bucket": prefix, "Key": "current/page"}, datetime.fromtimestamp(1e9, UTC)
     assert s3.get_object(**request, IfModifiedSince=date)["Body"].read() == b"second"
-    # The index cannot tell a recreated key from a new one.
-    if change != "recreate":
-        with expect_error("PreconditionFailed"):
-            s3.get_object(**request, IfUnmodifiedSince=date)
+    with expect_error("PreconditionFailed"):
+        s3.get_object(**request, IfUnmodifiedSince=date)
+
+
+@pytest.mark.parametrize(
+    "is_moved",
+    [
+        False,
+        pytest.param(
+            True, marks=pytest.mark.xfail(strict=True, reason="no record of the key remains")
+        ),
+    ],
+)
+def test_date_of_two_contents_in_one_second_matches_neither(s3, cluster, prefix, is_moved):
+    for index in itertools.count():
+        key = f"{prefix}/{index}"
+        s3.put_object(Bucket=BUCKET, Key=key, Body=b"first")
+        date = s3.head_object(Bucket=BUCKET, Key=key)["LastModified"]
+        if is_moved:
+            cluster.run("mv", f"/{BUCKET}/{key}", f"/{BUCKET}/{key}.moved")
+        s3.put_object(Bucket=BUCKET, Key=key, Body=b"other")
+        if s3.head_object(Bucket=BUCKET, Key=key)["LastModified"] == date:
+            break
+    assert read_object(s3, key, IfModifiedSince=date) == b"other"
+    with expect_error("PreconditionFailed"):
+        read_object(s3, key, IfUnmodifiedSince=date)
 
 
 def test_date_of_an_unchanged_object_gives_not_modified_beside_a_new_object(s3, prefix):

@@ -10,6 +10,7 @@ use heronfs_proto::index::{
 use heronfs_proto::path::{RemotePath, VolumePath};
 
 use crate::error::expect_reply;
+use crate::sequence::list_file_chunks;
 use crate::{Client, Error, Result};
 
 /// How an entry is created or replaced.
@@ -201,7 +202,8 @@ impl Client {
         };
         let build_change_error =
             || Error::Unavailable(format!("{source} was replaced or removed during its copy"));
-        match self.mutate_with_blobs(&destination.volume, mutation, &entry.blobs).await {
+        let chunks = list_file_chunks(self.parameters().chunk_size, &entry);
+        match self.mutate_with_chunks(&destination.volume, mutation, chunks).await {
             Err(Error::Index(IndexError::NoSuchVersion { .. })) if source_version.is_none() => {
                 Err(build_change_error())
             }

@@ -362,3 +362,40 @@ async fn recursive_removal_does_not_continue_in_a_tree_that_takes_its_path() {
     assert_eq!(removal.await.unwrap_err().kind(), ErrorKind::Conflict);
     assert_eq!(read_file(&client, &parse_path("/data/run/file")).await, "next");
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn stream_of_a_removed_file_starts_only_within_its_lease_or_by_version() {
+    let cluster = EmbeddedCluster::start().await;
+    let (client, path) = (cluster.create_client(), parse_path("/data/file"));
+    let entry = client.put(&path, &b"content"[..], WriteOptions::default()).await.unwrap();
+    let file = client.open(&path, OpenOptions::default()).await.unwrap();
+    let options = OpenOptions { version: Some(entry.version), ..OpenOptions::default() };
+    let pinned_file = client.open(&path, options).await.unwrap();
+    let early_stream = file.read_range(0..7);
+    client.remove(&path, RemoveMode::File, Condition::Always).await.unwrap();
+    tokio::time::sleep(heronfs_client::LEASE_DURATION).await;
+    assert_eq!(file.read_range(0..7).next().await.unwrap_err().kind(), ErrorKind::Stale);
+    for mut stream in [early_stream, pinned_file.read_range(0..7)] {
+        assert_eq!(stream.next().await.unwrap().unwrap(), "content");
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn copy_needs_no_chunk_that_an_edit_has_cut_off() {
+    let cluster = EmbeddedCluster::start().await;
+    let (client, path) = (cluster.create_client(), parse_path("/data/file"));
+    let chunk_bytes = client.parameters().chunk_size.bytes();
+    let content = vec![1; 4 * chunk_bytes as usize];
+    let base = client.put(&path, &content[..], WriteOptions::default()).await.unwrap();
+    let kept_range = 0..3 * chunk_bytes;
+    let splice = client.prepare_splice(&base, std::slice::from_ref(&kept_range), kept_range.end);
+    let mut stored = client.start_upload(&path.volume, 0).finish().await.unwrap();
+    stored.set_splice(splice.await.unwrap());
+    client.commit(&path, stored, WriteOptions::default()).await.unwrap();
+    for index in 0..3 {
+        let chunks = std::fs::read_dir(cluster.directory.path().join(format!("{index}/chunks")));
+        let last_path = chunks.unwrap().map(|chunk| chunk.unwrap().path()).max().unwrap();
+        std::fs::remove_file(last_path).unwrap();
+    }
+    client.copy(&path, None, &parse_path("/data/copy"), WriteOptions::default()).await.unwrap();
+}

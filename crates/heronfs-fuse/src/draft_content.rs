@@ -52,7 +52,7 @@ async fn read_retained(file: &File, offset: u64, mut destination: &mut [u8]) -> 
             return Ok(());
         }
     }
-    let mut stream = file.read_range(offset..offset + destination.len() as u64);
+    let mut stream = file.allow_retained().read_range(offset..offset + destination.len() as u64);
     while let Some(piece) = stream.next().await? {
         destination.put_slice(&piece);
     }
@@ -263,7 +263,8 @@ impl DraftContent {
         let base_ranges = Vec::from_iter(ranges.iter().map(|range| self.list_base_ranges(range)));
         let mut base_stream = None;
         if base_ranges.iter().any(|ranges| !ranges.is_empty()) {
-            base_stream = Some(self.open_base().await?.read_ranges(base_ranges.concat()));
+            base_stream =
+                Some(self.open_base().await?.allow_retained().read_ranges(base_ranges.concat()));
         }
         let mut buffer = Vec::new();
         for (range, mut base_ranges) in ranges.iter().zip(base_ranges.iter().map(Vec::as_slice)) {

@@ -5,7 +5,7 @@ use std::collections::BTreeMap;
 use heronfs_proto::PeerId;
 use heronfs_proto::index::{
     Attributes, BlobExtent, Condition, Content, Destination, Entry, EntryKind, IndexError,
-    NodeHistory, RetirementCause, UnixTime, VersionId,
+    MOVE_TIME_KEY, NodeHistory, RetirementCause, UnixTime, VersionId,
 };
 use heronfs_proto::path::{MAX_PATH_BYTES, VolumePath};
 
@@ -176,7 +176,11 @@ impl WritableState<'_> {
         node: Node,
         attributes: &Attributes,
     ) -> Result<Entry> {
+        let move_time = node.entry.metadata.get(MOVE_TIME_KEY).cloned();
         let mut node = Node { entry: apply_attributes(node.entry, attributes)?, ..node };
+        if let Some(time) = move_time.filter(|_| self.is_level_2_request) {
+            node.entry.metadata.insert(MOVE_TIME_KEY.to_owned(), time);
+        }
         self.record_change(&mut node.entry);
         self.replace_node(location, &node)?;
         Ok(node.entry)
@@ -203,6 +207,10 @@ impl WritableState<'_> {
         }
         self.record_change(&mut node.entry);
         if self.is_level_2_request {
+            if is_directory {
+                let time = self.header.wall_time.0.to_string();
+                node.entry.metadata.insert(MOVE_TIME_KEY.to_owned(), time);
+            }
             let byte_count = location.path.as_str().len();
             self.tighten_subtree_bound(&mut node, byte_count, location.ancestors.len())?;
         }

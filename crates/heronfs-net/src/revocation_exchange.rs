@@ -29,6 +29,7 @@ pub(crate) const REVOCATION_SYNC_INTERVAL: Duration = Duration::from_secs(10);
 
 pub(crate) const RETRY_INTERVAL: Duration = Duration::from_millis(250);
 const CALL_TIMEOUT: Duration = Duration::from_secs(3);
+const STORE_RETRY_INTERVAL: Duration = Duration::from_secs(1);
 const NAMES_FILE_NAME: &str = "revocations";
 const GRANT_REMOVALS_FILE_NAME: &str = "grant-removals";
 const MIN_SEQUENCES_FILE_NAME: &str = "capability-expiry";
@@ -93,14 +94,13 @@ impl RevocationExchange {
         None
     }
 
-    /// Capabilities outlast a restart, so a power cut must not lose acknowledged `additions`. A full
-    /// disk does not fail the revocation of a name, which the root group also records.
+    /// Credentials and capabilities outlast a restart, so a power cut must not lose acknowledged
+    /// `additions`. The reply lists the names that are refused but not stored.
     async fn reply_when_stored(self, additions: Revocations, responder: Responder) {
         responder.reply(match self.store_list().await {
-            Err(error) if !additions.grant_removals.is_empty() => {
-                Response::Failed(format!("cannot store the removal of a grant: {error}"))
-            }
-            _ => Response::Revocations(Revocations::default()),
+            Ok(()) => Response::Revocations(Revocations::default()),
+            Err(_) if additions.grant_removals.is_empty() => Response::Revocations(additions),
+            Err(error) => Response::Failed(format!("cannot store the removal of a grant: {error}")),
         });
     }
 
@@ -159,7 +159,7 @@ impl RevocationExchange {
         let network = self.pool.network();
         let mut changes = network.watch_revocations();
         let mut known = self.stored_list.lock().await.clone();
-        let mut pushes = JoinSet::new();
+        let (mut pushes, mut is_stored) = (JoinSet::new(), true);
         loop {
             let list = network.list_revocations();
             if list != known {
@@ -173,17 +173,23 @@ impl RevocationExchange {
                         timeout(CALL_TIMEOUT, pool.call(neighbor, request)).await
                     });
                 }
-                if let Err(error) = self.store_list().await {
-                    tracing::warn!(%error, "cannot store revocations");
-                }
                 known = list;
             }
+            let result = self.store_list().await;
+            if let Err(error) = &result
+                && is_stored
+            {
+                tracing::warn!(%error, "cannot store revocations");
+            }
+            is_stored = result.is_ok();
             if known.names.contains(&network.identity().name) {
                 pushes.join_all().await;
                 return;
             }
-            // `network` holds the sender.
-            let _ = changes.changed().await;
+            tokio::select! {
+                _ = changes.changed() => {}
+                () = sleep(STORE_RETRY_INTERVAL), if !is_stored => {}
+            }
         }
     }
 

@@ -1,10 +1,10 @@
 //! Conditional reads, as RFC 9110 section 13 orders them.
 
-use futures::future::try_join_all;
-use futures::{StreamExt, TryStreamExt};
+use futures::TryStreamExt;
+use futures::future::ready;
 use heronfs_client::Client;
-use heronfs_proto::index::{Entry, MAX_PAGE_LENGTH, UnixTime};
-use heronfs_proto::path::{RemotePath, VolumePath};
+use heronfs_proto::index::{Entry, UnixTime};
+use heronfs_proto::path::RemotePath;
 use hyper::HeaderMap;
 use hyper::header::ETAG;
 use s3s::dto::{ETag, ETagCondition};
@@ -12,6 +12,7 @@ use s3s::{S3Result, s3_error};
 
 use crate::error::{convert_error, is_missing_object};
 use crate::guard::get_header;
+use crate::object::last_modified::{compute_last_modified, stat_parents};
 use crate::object::{get_etag, truncate_to_second};
 
 /// The value of `If-Match` or `If-None-Match`.
@@ -33,62 +34,35 @@ impl ETagList {
     }
 }
 
-/// Whether a key has had other content since a date.
-#[derive(PartialEq)]
-enum DateComparison {
-    Modified,
-    Unmodified,
-    /// The index shows neither. `If-Modified-Since` then sends the object. `If-Unmodified-Since`
-    /// holds, or it would refuse the `LastModified` of every file that `put` has stored.
-    Unknown,
-}
-
-/// `LastModified` is the file's modification time, which a restore, a rename or `put` can move
-/// backward or leave equal. So the time at which `path` got the version `entry` counts too.
-async fn compare_date(
+/// Returns whether the key of `path`, whose current version is `entry`, may have had other content
+/// at or after `date`.
+async fn is_modified_since(
     client: &Client,
     path: &RemotePath,
     entry: &Entry,
     date: UnixTime,
-) -> heronfs_client::Result<DateComparison> {
-    let is_later = |time| truncate_to_second(time) > date;
-    let has_date = |entry: &Entry| truncate_to_second(entry.modified) == date;
-    if is_later(entry.modified) {
-        return Ok(DateComparison::Modified);
-    }
-    let parents = std::iter::successors(path.path.parent(), VolumePath::parent);
-    let parents = Vec::from_iter(parents.map(|parent| path.with_path(parent)));
-    let directories = match try_join_all(parents.iter().map(|parent| client.stat(parent))).await {
-        Err(error) if is_missing_object(&error) => return Ok(DateComparison::Modified),
-        result => result?,
+) -> heronfs_client::Result<bool> {
+    let Some(directories) = stat_parents(client, path).await? else { return Ok(true) };
+    // Before feature level 2, only this shows a rename: it is the last change of both directories.
+    let is_renamed = |(child, parent): (&Entry, &Entry)| {
+        child.changed() == parent.modified
+            && child.changed() != child.modified
+            && truncate_to_second(child.changed()) > date
     };
-    let versions: Vec<_> =
-        client.list_versions(path, false).take(MAX_PAGE_LENGTH).try_collect().await?;
-
-    // A rename changes a directory and its new parent, but so do new entries in both.
-    let changed_links = directories.iter().zip(directories.iter().skip(1));
-    let changed_links = Vec::from_iter(
-        changed_links.filter(|(child, parent)| is_later(child.changed().min(parent.changed()))),
-    );
-    let is_directory_renamed = changed_links.iter().any(|(child, parent)| {
-        child.changed() == parent.modified && child.changed() != child.modified
-    });
-    let has_whole_history = entry.changed() == entry.created
-        && versions.iter().any(|it| it.entry.version.0 == entry.node_id().0);
-    let is_date_shared =
-        versions.iter().any(|it| has_date(&it.entry) && get_etag(&it.entry) != get_etag(entry));
-    let may_have_changed = is_later(entry.changed()) || !changed_links.is_empty();
-    let is_modified = is_date_shared
-        || is_directory_renamed
-        || is_later(entry.changed()) && !has_whole_history
-        || may_have_changed && !has_date(entry);
-    Ok(if is_modified {
-        DateComparison::Modified
-    } else if may_have_changed || versions.len() == MAX_PAGE_LENGTH {
-        DateComparison::Unknown
-    } else {
-        DateComparison::Unmodified
-    })
+    let second = truncate_to_second(compute_last_modified(entry, &directories));
+    if second > date || directories.iter().zip(directories.iter().skip(1)).any(is_renamed) {
+        return Ok(true);
+    }
+    if second < date {
+        return Ok(false);
+    }
+    // A date has no fraction, so an earlier content can have had this one too.
+    let has_date = |other: &Entry| {
+        truncate_to_second(other.changed()) == date && get_etag(other) != get_etag(entry)
+    };
+    let versions = client.list_versions(path, false);
+    let has_other_content = versions.try_any(|it| ready(has_date(&it.entry))).await;
+    has_other_content.or_else(|error| if is_missing_object(&error) { Ok(true) } else { Err(error) })
 }
 
 /// The result of the conditions on the object that a request reads.
@@ -112,18 +86,18 @@ pub(crate) async fn evaluate_read_conditions(
     let compare_header = |name: &'static str| async move {
         let text = get_header(headers, &format!("{prefix}{name}")).unwrap_or_default();
         let Ok(date) = httpdate::parse_http_date(text) else { return Ok(None) };
-        compare_date(client, path, entry, date.into()).await.map(Some).map_err(convert_error)
+        is_modified_since(client, path, entry, date.into()).await.map(Some).map_err(convert_error)
     };
     let is_precondition_met = match get_etags("if-match") {
         Some(etags) => etags.matches_entry(entry, ETag::strong_cmp),
-        None => compare_header("if-unmodified-since").await? != Some(DateComparison::Modified),
+        None => compare_header("if-unmodified-since").await? != Some(true),
     };
     if !is_precondition_met {
         return Ok(ReadDecision::PreconditionFailed);
     }
     let is_unmodified = match get_etags("if-none-match") {
         Some(etags) => etags.matches_entry(entry, ETag::weak_cmp),
-        None => compare_header("if-modified-since").await? == Some(DateComparison::Unmodified),
+        None => compare_header("if-modified-since").await? == Some(false),
     };
     Ok(if is_unmodified { ReadDecision::NotModified } else { ReadDecision::Proceed })
 }

@@ -180,7 +180,7 @@ pub(crate) async fn copy_object(
     };
     let result = CopyObjectResult {
         e_tag: Some(get_etag(&entry)),
-        last_modified: Some(convert_time(entry.modified)),
+        last_modified: Some(convert_time(entry.changed())),
         ..Default::default()
     };
     Ok(S3Response::new(CopyObjectOutput { copy_object_result: Some(result), ..Default::default() }))

@@ -1,7 +1,7 @@
 //! ListObjects and ListObjectsV2.
 
 use heronfs_client::Client;
-use heronfs_proto::index::{Entry, ListedEntry, MAX_PAGE_LENGTH, Page, Query, Reply};
+use heronfs_proto::index::{Entry, ListedEntry, MAX_PAGE_LENGTH, Page, Query, Reply, UnixTime};
 use heronfs_proto::path::{RemotePath, VolumePath};
 use percent_encoding::{AsciiSet, NON_ALPHANUMERIC, percent_decode_str, utf8_percent_encode};
 use s3s::dto::{
@@ -12,6 +12,7 @@ use s3s::{S3Request, S3Response, S3Result, s3_error};
 
 use crate::buckets::check_bucket;
 use crate::error::{convert_error, convert_unexpected_reply, is_missing_object};
+use crate::object::last_modified::KnownDirectories;
 use crate::object::{
     ObjectKey, build_owner, convert_time, get_etag, is_object, parse_bucket, parse_key_path,
 };
@@ -62,8 +63,9 @@ struct Listing<'a> {
     delimiter: Option<&'a str>,
     marker: &'a str,
     limit: usize,
-    /// In key order. An item without an entry is a common prefix.
-    items: Vec<(String, Option<Entry>)>,
+    /// In key order. An object has its entry and its `LastModified`, and a common prefix has neither.
+    items: Vec<(String, Option<(Entry, UnixTime)>)>,
+    directories: KnownDirectories,
     is_truncated: bool,
 }
 
@@ -80,6 +82,7 @@ impl<'a> Listing<'a> {
             marker: marker.unwrap_or_default(),
             limit,
             items: Vec::new(),
+            directories: KnownDirectories::default(),
             is_truncated: false,
         }
     }
@@ -90,18 +93,29 @@ impl<'a> Listing<'a> {
         Some(&key[..self.prefix.len() + index + delimiter.len()])
     }
 
-    fn add_entry(&mut self, key: &str, entry: Entry) {
-        let (key, entry) = match self.find_common_prefix(key) {
-            Some(common_prefix) if entry.is_file() || entry.is_directory() => (common_prefix, None),
-            None if is_object(&entry) => (key, Some(entry)),
-            _ => return,
-        };
-        if key > self.items.last().map_or(self.marker, |(last_key, _)| last_key) {
-            self.is_truncated = self.items.len() == self.limit;
-            if !self.is_truncated {
-                self.items.push((key.to_owned(), entry));
-            }
+    async fn add_entry(&mut self, client: &Client, path: RemotePath, entry: Entry) -> S3Result<()> {
+        let key = format!("{}{}", path.path, if entry.is_directory() { "/" } else { "" });
+        if entry.is_directory() {
+            self.directories.insert_directory(path.path.clone(), entry.clone());
         }
+        let (key, entry) = match self.find_common_prefix(&key) {
+            Some(common_prefix) if entry.is_file() || entry.is_directory() => (common_prefix, None),
+            None if is_object(&entry) => (key.as_str(), Some(entry)),
+            _ => return Ok(()),
+        };
+        if key <= self.items.last().map_or(self.marker, |(last_key, _)| last_key) {
+            return Ok(());
+        }
+        self.is_truncated = self.items.len() == self.limit;
+        if !self.is_truncated {
+            let mut object = None;
+            if let Some(entry) = entry {
+                let time = self.directories.fetch_last_modified(client, &path, &entry).await?;
+                object = Some((entry, time));
+            }
+            self.items.push((key.to_owned(), object));
+        }
+        Ok(())
     }
 
     async fn fill(&mut self, client: &Client, bucket: &str) -> S3Result<()> {
@@ -121,7 +135,7 @@ impl<'a> Listing<'a> {
             && directory_key > self.marker
             && let Some(entry) = directory.find_entry(client).await?
         {
-            self.add_entry(directory_key, entry);
+            self.add_entry(client, directory.path.clone(), entry).await?;
         }
 
         let mut cursor =
@@ -131,10 +145,7 @@ impl<'a> Listing<'a> {
         {
             let page = self.fetch_page(client, &directory.path, name_prefix, start_after).await?;
             for ListedEntry { path, entry } in page.items {
-                self.add_entry(
-                    &format!("{path}{}", if entry.is_directory() { "/" } else { "" }),
-                    entry,
-                );
+                self.add_entry(client, directory.path.with_path(path), entry).await?;
             }
             // Skip the remaining keys of a common prefix that the page ends in.
             cursor = page.next.map(|next| match self.items.last() {
@@ -186,11 +197,11 @@ impl<'a> Listing<'a> {
             let key = Some(encoder.encode(key));
             match entry {
                 None => common_prefixes.push(CommonPrefix { prefix: key }),
-                Some(entry) => objects.push(Object {
+                Some((entry, last_modified)) => objects.push(Object {
                     key,
                     size: entry.size.try_into().ok(),
                     e_tag: Some(get_etag(entry)),
-                    last_modified: Some(convert_time(entry.modified)),
+                    last_modified: Some(convert_time(*last_modified)),
                     owner: has_owner.then(build_owner),
                     storage_class: Some(ObjectStorageClass::from_static(
                         ObjectStorageClass::STANDARD,

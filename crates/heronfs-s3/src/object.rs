@@ -1,5 +1,7 @@
 //! The mapping between objects and entries: keys, ETags and headers.
 
+pub(crate) mod last_modified;
+
 use std::collections::BTreeMap;
 use std::time::SystemTime;
 
@@ -9,7 +11,7 @@ use heronfs_proto::hash_tree::hash_content;
 use heronfs_proto::index::{Attributes, Entry, UnixTime};
 use heronfs_proto::path::{Name, PathError, RemotePath, VolumePath};
 use hyper::HeaderMap;
-use hyper::header::{CONTENT_TYPE, HeaderValue};
+use hyper::header::{CONTENT_TYPE, HeaderName, HeaderValue};
 use s3s::dto::{ETag, Owner, Timestamp};
 use s3s::{S3Result, s3_error};
 
@@ -140,10 +142,6 @@ pub(crate) fn truncate_to_second(time: UnixTime) -> UnixTime {
     UnixTime(time.0.saturating_sub(time.0.rem_euclid(NANOSECONDS_PER_SECOND)))
 }
 
-pub(crate) fn get_modified_second(entry: &Entry) -> Timestamp {
-    convert_time(truncate_to_second(entry.modified))
-}
-
 /// Access is granted by volume, so every bucket and object reports the same owner.
 pub(crate) fn build_owner() -> Owner {
     Owner { id: Some("heronfs".to_owned()), display_name: Some("heronfs".to_owned()) }
@@ -207,6 +205,11 @@ fn has_valid_content_headers(entry: &Entry) -> bool {
 pub(crate) fn build_headers(entry: &Entry) -> HeaderMap {
     let mut headers = HeaderMap::new();
     headers.insert(CONTENT_TYPE, HeaderValue::from_static("application/octet-stream"));
+    // `LastModified` is not the modification time, so rclone needs this for a file of `put` or a mount.
+    if entry.is_file() && entry.etag.is_none() {
+        let value = HeaderValue::try_from(format_mtime(entry.modified));
+        headers.extend(value.map(|value| (HeaderName::from_static(MTIME_HEADER), value)));
+    }
     for (name, value) in entry.metadata.iter().filter(|(name, _)| is_stored_header(name)) {
         if CONTENT_HEADERS.contains(&name.as_str()) && !has_valid_content_headers(entry) {
             continue;
@@ -216,7 +219,7 @@ pub(crate) fn build_headers(entry: &Entry) -> HeaderMap {
             name == MTIME_HEADER && parse_mtime(value).is_some_and(|time| time != entry.modified);
         let value = if is_outdated { &format_mtime(entry.modified) } else { value };
         if let (Ok(name), Ok(value)) =
-            (name.parse::<hyper::header::HeaderName>(), HeaderValue::from_bytes(value.as_bytes()))
+            (name.parse::<HeaderName>(), HeaderValue::from_bytes(value.as_bytes()))
         {
             headers.insert(name, value);
         }

@@ -16,9 +16,8 @@ use crate::adapter::parse_query;
 use crate::conditions::check_read_conditions;
 use crate::error::{convert_error, is_missing_object};
 use crate::guard::get_header;
-use crate::object::{
-    ObjectKey, STORED_HEADERS, build_headers, check_version_id, get_etag, get_modified_second,
-};
+use crate::object::last_modified::fetch_modified_second;
+use crate::object::{ObjectKey, STORED_HEADERS, build_headers, check_version_id, get_etag};
 
 /// A `Range` that is invalid or has several ranges selects the whole object (RFC 9110, 14.2).
 fn parse_range(headers: &HeaderMap) -> Option<dto::Range> {
@@ -148,10 +147,14 @@ pub(crate) async fn get_object(
     };
     check_read_conditions(client, &key.path, entry, &request.headers).await?;
     let selection = Selection::new(entry, input.part_number, &request.headers)?;
-    let body = match &file {
-        Some(file) => Some(stream_range(file, selection.range.clone()).await?),
-        None => None,
+    let start_body = async {
+        match &file {
+            Some(file) => stream_range(file, selection.range.clone()).await.map(Some),
+            None => Ok(None),
+        }
     };
+    let (body, last_modified) =
+        tokio::try_join!(start_body, fetch_modified_second(client, &key.path, entry))?;
 
     // For GetObject, `s3s` adds the overrides itself.
     let mut headers = build_response_headers(entry);
@@ -164,7 +167,7 @@ pub(crate) async fn get_object(
         content_range: selection.content_range,
         parts_count: selection.part_count,
         e_tag: Some(get_etag(entry)),
-        last_modified: Some(get_modified_second(entry)),
+        last_modified: Some(last_modified),
         ..Default::default()
     };
     Ok(S3Response::with_headers(output, headers))
@@ -185,7 +188,7 @@ pub(crate) async fn head_object(
         content_range: selection.content_range,
         parts_count: selection.part_count,
         e_tag: Some(get_etag(&entry)),
-        last_modified: Some(get_modified_second(&entry)),
+        last_modified: Some(fetch_modified_second(client, &key.path, &entry).await?),
         ..Default::default()
     };
     let mut headers = build_response_headers(&entry);

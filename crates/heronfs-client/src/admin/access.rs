@@ -177,15 +177,20 @@ impl Client {
     async fn push_revocations(&self, revocations: Revocations) -> Result<()> {
         let peers = self.look_up_swarm(RingKey::root_group()).await?;
         let results = self.send_revocations(peers, revocations).await;
-        let accepted_count = results.iter().filter(|result| result.is_ok()).count();
-        match results.into_iter().find_map(Result::err) {
-            Some(error) if accepted_count == 0 => Err(error),
-            Some(error) if accepted_count < MIN_COPIES.into() => {
-                Err(Error::OutcomeUnknown(format!(
-                    "only {accepted_count} peers accepted the revocation; repeat the command ({error})"
-                )))
+        let is_stored = |response: &&Response| matches!(response, Response::Revocations(list) if list.is_empty());
+        let accepted_count = results.iter().flatten().count();
+        let stored_count = results.iter().flatten().filter(is_stored).count();
+        let cause = match results.into_iter().find_map(Result::err) {
+            Some(error) if accepted_count == 0 => return Err(error),
+            _ if stored_count >= MIN_COPIES.into() => return Ok(()),
+            _ if stored_count < accepted_count => {
+                "the others cannot write to their disks".to_owned()
             }
-            _ => Ok(()),
-        }
+            Some(error) => error.to_string(),
+            None => return Ok(()),
+        };
+        Err(Error::OutcomeUnknown(format!(
+            "only {stored_count} peers stored the revocation; repeat the command ({cause})"
+        )))
     }
 }

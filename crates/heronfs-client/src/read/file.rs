@@ -15,7 +15,7 @@ use parking_lot::Mutex;
 
 use super::node::VersionHold;
 use super::read_ahead::ReadAhead;
-use super::{Lease, ReadStream};
+use super::{LEASE_DURATION, Lease, ReadStream};
 use crate::error::expect_reply;
 use crate::{Client, Error, Result};
 
@@ -34,6 +34,8 @@ pub struct File {
     version: Arc<PinnedVersion>,
     read_ahead: Arc<Mutex<ReadAhead>>,
     hold: Option<Arc<VersionHold>>,
+    /// Whether streams may start while the version is only retained.
+    reads_retained: bool,
 }
 
 pub(super) struct PinnedVersion {
@@ -48,6 +50,8 @@ pub(super) struct PinnedVersion {
 
 struct VersionState {
     lease: Lease,
+    /// The end of the last lease in which the version was current.
+    current_until: BootTime,
     capability: Capability,
     capability_requested_at: BootTime,
     /// The error of the latest renewal, if the index denied it.
@@ -68,6 +72,7 @@ impl File {
         let pages = chunk_hashes.into_iter();
         let state = VersionState {
             lease: Lease::new(requested_at, status),
+            current_until: requested_at + LEASE_DURATION,
             capability,
             capability_requested_at: requested_at,
             denial: None,
@@ -79,11 +84,22 @@ impl File {
         let layout = Layout::from_entry(&entry);
         let (state, renewal) = (Mutex::new(state), Arc::default());
         let version = PinnedVersion { client, path, entry, layout, state, renewal };
-        Self { version: Arc::new(version), read_ahead: Arc::default(), hold: None }
+        Self {
+            version: Arc::new(version),
+            read_ahead: Arc::default(),
+            hold: None,
+            reads_retained: false,
+        }
     }
 
     pub(super) fn with_hold(&self, hold: VersionHold) -> Self {
         Self { hold: Some(Arc::new(hold)), ..self.clone() }
+    }
+
+    /// Returns a clone whose streams read this version for as long as the index retains it, like
+    /// those of a file that was opened by its version.
+    pub fn allow_retained(&self) -> Self {
+        Self { reads_retained: true, ..self.clone() }
     }
 
     /// Returns the path at which the file was opened.
@@ -107,7 +123,8 @@ impl File {
     }
 
     /// Reads `range`, shortened to the end of the file, as one read: it finishes even if the
-    /// version is replaced meanwhile, as long as the index retains it.
+    /// version is replaced meanwhile, as long as the index retains it. If the file was opened by
+    /// its path, a read that starts after the lease of a replaced version fails with [`Error::Stale`].
     pub fn read_range(&self, range: Range<u64>) -> ReadStream {
         self.read_ranges([range])
     }
@@ -115,7 +132,8 @@ impl File {
     /// Like [`Self::read_range`], for several `ranges` in turn, which are fetched concurrently. No
     /// piece of the stream spans two of them.
     pub fn read_ranges(&self, ranges: impl IntoIterator<Item = Range<u64>>) -> ReadStream {
-        ReadStream::new(self.version.clone(), ranges)
+        let needs_current = !self.reads_retained && self.hold.is_none();
+        ReadStream::new(self.version.clone(), ranges, needs_current.then(BootTime::now))
     }
 
     /// Reads `length` bytes at `offset`, or fewer at the end of the file, and reads ahead if the
@@ -154,10 +172,7 @@ impl File {
         match self.version.get_status().await? {
             VersionStatus::Current => Ok(()),
             VersionStatus::Retained if self.hold.is_some() => Ok(()),
-            _ => Err(Error::Stale {
-                path: self.version.path.to_string(),
-                version: self.entry().version,
-            }),
+            _ => Err(self.version.describe_staleness()),
         }
     }
 
@@ -169,6 +184,15 @@ impl File {
 impl PinnedVersion {
     pub fn get_capability(&self) -> Capability {
         self.state.lock().capability.clone()
+    }
+
+    /// Returns whether `time` is before the end of a lease in which the version was current.
+    pub fn was_current_at(&self, time: BootTime) -> bool {
+        time < self.state.lock().current_until
+    }
+
+    pub fn describe_staleness(&self) -> Error {
+        Error::Stale { path: self.path.to_string(), version: self.entry.version }
     }
 
     /// Returns the status according to a lease that is live at the time of the return.
@@ -230,7 +254,11 @@ impl PinnedVersion {
         let is_denial = |error: &&Error| error.kind() == crate::ErrorKind::PermissionDenied;
         let mut state = self.state.lock();
         state.denial = result.as_ref().err().filter(is_denial).cloned();
-        state.lease = Lease::new(requested_at, result?);
+        let status = result?;
+        state.lease = Lease::new(requested_at, status);
+        if status == VersionStatus::Current {
+            state.current_until = state.lease.expiry();
+        }
         Ok(())
     }
 

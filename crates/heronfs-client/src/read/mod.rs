@@ -108,7 +108,7 @@ impl Client {
                 tokio::time::sleep(TENTATIVE_OPEN_DELAY).await;
             }
             let file = self.open_with_consistency(path, &options, Consistency::Tentative).await?;
-            let mut stream = file.read_range(options.range.clone());
+            let mut stream = file.allow_retained().read_range(options.range.clone());
             stream.start_fetching().await?;
             Result::<_>::Ok(stream)
         };
@@ -118,7 +118,8 @@ impl Client {
             stream = start_tentatively => (confirmation.await?, stream.ok()),
         };
         let confirmed_stream = tentative_stream.and_then(|stream| stream.confirm_version(&file));
-        Ok(confirmed_stream.unwrap_or_else(|| file.read_range(options.range)))
+        // This read started before its open, which found the version current.
+        Ok(confirmed_stream.unwrap_or_else(|| file.allow_retained().read_range(options.range)))
     }
 
     /// Awaits `index_call`, which precedes a read of `path`. If that is slow or the range is short,
@@ -167,7 +168,8 @@ impl Client {
             self.call_index(&path.volume, IndexRequest::Query { query, consistency }).await?;
         let opened = expect_reply!(reply, Reply::Opened(opened) => opened)?;
         tracing::debug!(%path, version = %opened.entry.version, ?consistency, "opened");
-        Ok(File::new(self.clone(), path.clone(), opened, requested_at))
+        let file = File::new(self.clone(), path.clone(), opened, requested_at);
+        Ok(if version.is_some() { file.allow_retained() } else { file })
     }
 }
 

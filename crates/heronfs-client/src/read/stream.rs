@@ -7,6 +7,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use heronfs_exchange::{MAX_READ_AHEAD_BLOCKS, StreamEvent};
+use heronfs_proto::BootTime;
 use heronfs_proto::index::{Entry, VersionStatus};
 use tokio::time::{Instant, timeout_at};
 
@@ -22,16 +23,20 @@ const WAIT_STEP: Duration = Duration::from_millis(500);
 pub struct ReadStream {
     producer: ExtentProducer,
     ready: VecDeque<Bytes>,
+    /// The start of the read, if a lease must show that the version was current then.
+    started_at: Option<BootTime>,
 }
 
 impl ReadStream {
     pub(super) fn new(
         version: Arc<PinnedVersion>,
         ranges: impl IntoIterator<Item = Range<u64>>,
+        started_at: Option<BootTime>,
     ) -> Self {
         Self {
             producer: ExtentProducer::from_ranges(version, ranges, false),
             ready: VecDeque::new(),
+            started_at,
         }
     }
 
@@ -99,8 +104,14 @@ impl ReadStream {
                 .progress()
                 .add_downloaded_bytes(byte_count, client.exchange().count_busy_sources());
         }
-        match self.producer.version.get_status().await? {
-            VersionStatus::Dead => Err(self.producer.version.describe_reclaim()),
+        let version = &self.producer.version;
+        match version.get_status().await? {
+            VersionStatus::Dead => Err(version.describe_reclaim()),
+            VersionStatus::Retained
+                if self.started_at.is_some_and(|time| !version.was_current_at(time)) =>
+            {
+                Err(version.describe_staleness())
+            }
             VersionStatus::Current | VersionStatus::Retained => Ok(()),
         }
     }
@@ -125,7 +136,7 @@ mod tests {
     use std::time::SystemTime;
 
     use heronfs_proto::index::{BlobExtent, BlobSlice, ChunkHashes, EntryKind, Opened, VersionId};
-    use heronfs_proto::{BlobId, BootTime, VolumeId};
+    use heronfs_proto::{BlobId, VolumeId};
 
     use super::*;
     use crate::{Client, ClientConfig};

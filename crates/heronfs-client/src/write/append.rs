@@ -92,7 +92,7 @@ impl Client {
         let upload_bytes = ranges.iter().map(|range| range.end - range.start).sum();
         let mut upload = self.start_upload(&path.volume, upload_bytes);
         for range in ranges {
-            let mut base_bytes = base.read_range(range.clone());
+            let mut base_bytes = base.allow_retained().read_range(range.clone());
             while let Some(bytes) = base_bytes.next().await? {
                 upload.write(&bytes).await?;
             }

@@ -24,7 +24,17 @@ impl Client {
         blobs: &[BlobExtent],
     ) -> Result<Outcome> {
         let ranges = blobs.iter().map(|blob| (blob.blob_id, 0..blob.length));
-        let mut copies = list_chunks_in_ranges(self.parameters().chunk_size, ranges);
+        let copies = list_chunks_in_ranges(self.parameters().chunk_size, ranges);
+        self.mutate_with_chunks(volume, mutation, copies).await
+    }
+
+    /// Like [`Self::mutate_with_blobs`], for only the chunks in `copies`.
+    pub(crate) async fn mutate_with_chunks(
+        &self,
+        volume: &Name,
+        mutation: Mutation,
+        mut copies: Copies,
+    ) -> Result<Outcome> {
         self.add_holders(&mut copies).await?;
         let result = self.run_mutations(volume.into(), vec![mutation], copies).await?.pop();
         expect_reply!(result, Some(result) => result)?

@@ -6,6 +6,10 @@ use serde::{Deserialize, Serialize};
 
 use super::{Entry, UnixTime, VersionId};
 
+/// The metadata key of [`Entry::moved`]. From feature level 2, the index sets it at the rename of a
+/// directory, and keeps it when the metadata is replaced.
+pub const MOVE_TIME_KEY: &str = "heronfs-moved";
+
 /// Identifies a file, a symbolic link or a directory within a volume, like an inode number.
 ///
 /// It is the number of the node's first version, so it is never reused. A rename keeps it, and so
@@ -78,6 +82,12 @@ impl Entry {
     /// Returns the time of the last change of content, name or attributes: the POSIX `ctime`.
     pub fn changed(&self) -> UnixTime {
         self.node_state().changed
+    }
+
+    /// Returns the time of the last rename of this directory, at which every path below it got its
+    /// content. Unlike [`Self::changed`], it does not advance with the directory's entries.
+    pub fn moved(&self) -> Option<UnixTime> {
+        self.metadata.get(MOVE_TIME_KEY)?.parse().ok().map(UnixTime)
     }
 
     /// Returns whether this directory exists only as the parent of other entries.
