@@ -160,6 +160,30 @@ class Workload:
                 tail = change_content(file.fileno(), tail, HEADER_BYTES)
                 time.sleep(0.002)
 
+    def rotate_file(self, directory: Path) -> None:
+        path = directory / "rotated"
+        for _ in self.iterate_steps():
+            # Only a reader that opens a file without a writer uses the page cache.
+            time.sleep(0.01)
+            with open(path, "ab", buffering=0) as file:
+                file.write(b"x" * random.randint(1, 20_000))
+                # On any file system, a read can see the kernel zero the rest of a truncated page.
+                length = random.randrange(0, path.stat().st_size, mmap.PAGESIZE)
+                match random.randrange(6):
+                    case 0:
+                        file.truncate(length)
+                    case 1:
+                        os.truncate(path, length)
+                    case 2:
+                        open(path, "wb").close()
+
+    def follow_rotated_file(self, directory: Path) -> None:
+        for _ in self.iterate_steps():
+            with open(directory / "rotated", "rb", buffering=0) as file:
+                for _ in range(2000):
+                    content = os.pread(file.fileno(), 1 << 20, 0)
+                    assert content.count(b"x") == len(content), (content.count(b"x"), len(content))
+
     def check_array(self, directory: Path) -> None:
         minimums = [self.load_expectation(f"array-{index}") for index in range(SLOT_COUNT)]
         with open(directory / "array", "rb", buffering=0) as file:
@@ -276,7 +300,8 @@ def run_workload(first: Path, second: Path, acknowledged: Path, duration_s: floa
     workload = Workload(acknowledged, 0, duration_s)
     for name in *workload.list_log_names(), "array":
         (first / name).write_bytes(INITIAL_HEADER)
-    (first / "locked").write_bytes(b"")
+    for name in "locked", "rotated":
+        (first / name).write_bytes(b"")
     on_both = [
         workload.append_records,
         workload.follow_logs,
@@ -289,6 +314,7 @@ def run_workload(first: Path, second: Path, acknowledged: Path, duration_s: floa
     calls += [(workload.update_slot, first, index) for index in range(3)]
     calls += [(workload.resize_array, first), (workload.edit_log_headers, second)]
     calls += [(workload.publish_files, second)]
+    calls += [(workload.rotate_file, first), (workload.follow_rotated_file, first)]
     processes = [
         CONTEXT.Process(target=function, args=arguments, name=f"{function.__name__}{arguments}")
         for function, *arguments in calls

@@ -288,9 +288,9 @@ def test_exclusive_creation_reserves_its_name_without_publishing_it(directory, s
 
 def test_failed_exclusive_creation_frees_its_name(cluster, mount, second_mount, prefix):
     cluster.run("volume", "create", prefix)
-    cluster.run("volume", "quota", prefix, 10)
     descriptor = try_exclusive_creation(mount / prefix / "file")
     os.write(descriptor, b"more than the quota")
+    cluster.run("volume", "quota", prefix, 10)
     with expect_errno(errno.EDQUOT):
         os.close(descriptor)
     wait_until(
@@ -325,13 +325,15 @@ def test_inode_number_changes_only_with_another_clients_replacement(directory, s
 
 def test_failed_commits_are_reported_and_kept_for_recovery(cluster, prefix, tmp_path, capfd):
     cluster.run("volume", "create", prefix)
-    cluster.run("volume", "quota", prefix, "1MiB")
     content, volume = os.urandom(2 * MIB), tmp_path / "mount" / prefix
-    (tmp_path / "source").write_bytes(content)
     with cluster.start_mount(
         tmp_path / "mount", "--cache-dir", tmp_path, "--spool-limit", "2500KiB"
     ):
-        assert run_shell(f"cat source > {volume}/copy && rm source", tmp_path).returncode == 1
+        descriptor = os.open(volume / "copy", os.O_WRONLY | os.O_CREAT)
+        os.write(descriptor, content)
+        cluster.run("volume", "quota", prefix, "1MiB")
+        with expect_errno(errno.EDQUOT):
+            os.close(descriptor)
         cluster.run("put", "-", f"/{prefix}/edited", input=b"first version")
         descriptor = os.open(volume / "edited", os.O_WRONLY)
         os.write(descriptor, b"local")

@@ -247,3 +247,22 @@ def test_concurrent_programs_on_two_mounts_see_and_keep_every_byte(
     directory, second_directory, tmp_path
 ):
     assert run_workload(directory.path, second_directory, tmp_path, duration_s=10) > 0
+
+
+def test_cached_reader_never_sees_zeros_for_truncated_bytes(directory):
+    length = 16 * mmap.PAGESIZE
+    directory.write_remote("file", b"a" * length)
+    (directory / "file").read_bytes()
+    with open(directory / "file", "rb", buffering=0) as reader:
+
+        def read_file() -> None:
+            assert b"\0" not in os.pread(reader.fileno(), length, 0)
+
+        def truncate_file() -> None:
+            # The reader then runs first when both get their replies.
+            os.sched_setscheduler(0, os.SCHED_IDLE, os.sched_param(0))
+            for new_length in reversed(range(0, length, mmap.PAGESIZE)):
+                os.truncate(directory / "file", new_length)
+
+        with repeat_in_thread(read_file), ThreadPoolExecutor(1) as pool:
+            pool.submit(truncate_file).result()

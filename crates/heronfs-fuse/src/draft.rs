@@ -30,6 +30,8 @@ pub(crate) struct Draft {
     pub kind: DraftKind,
     pub length: u64,
     pub spooled_bytes: u64,
+    /// The volume's quota had room for this many bytes at the last check, or 0 before the first.
+    pub admitted_bytes: u64,
     /// The result of a `chmod`.
     pub mode: Option<u32>,
     pub modified: UnixTime,

@@ -135,6 +135,13 @@ impl InodeTable {
         self.iter_ancestors(number).any(|record| record.location.parent == ancestor)
     }
 
+    /// Returns whether the kernel has the inode `number` at `path`, and has dropped none of those names.
+    pub(crate) fn has_linked_path(&self, number: u64, path: &str) -> bool {
+        let is_linked =
+            |record: &InodeRecord| self.names.get(&record.location) == Some(&record.inode.number);
+        self.iter_ancestors(number).all(is_linked) && self.describe_path(number) == path
+    }
+
     /// Returns the record of the inode `number`, and then those of its ancestors.
     fn iter_ancestors(&self, number: u64) -> impl Iterator<Item = &InodeRecord> {
         let find_parent = |record: &&InodeRecord| self.records.get(&record.location.parent);

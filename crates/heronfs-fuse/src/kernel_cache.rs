@@ -9,6 +9,7 @@ use rangemap::RangeSet;
 
 use crate::inode::InodeState;
 use crate::ranges::intersect_ranges;
+use crate::truncation::Truncation;
 
 pub(crate) const PAGE_BYTES: u64 = 4096;
 /// 256 TiB, which exceeds the size of any file.
@@ -25,8 +26,11 @@ pub(crate) struct KernelCache {
     /// page zeroes them, so they stay stale even if that page is read again.
     unraised_range: Range<u64>,
     pending: Option<PendingUpdate>,
-    /// The content has become shorter, which no notification can tell the kernel.
-    pub may_be_too_long: bool,
+    /// The kernel's length can be this, although the content is shorter. No notification lowers it,
+    /// and the kernel can discard any reply to a lookup or a `getattr`.
+    max_length: u64,
+    /// The last truncation during which another handle used pages.
+    pub truncation: Option<Truncation>,
 }
 
 /// What the kernel must be told.
@@ -107,7 +111,6 @@ impl InodeState {
         let (length, can_modify_pages) = (self.get_length(), self.can_modify_pages());
         let cache = &mut self.kernel_cache;
         let pending = cache.pending.as_mut()?;
-        cache.may_be_too_long |= length < pending.safe_length;
         cache.unraised_range = 0..0;
         if can_modify_pages && pending.safe_length < length {
             cache.unraised_range = pending.safe_length..length;
@@ -121,9 +124,21 @@ impl InodeState {
         self.handles.values().any(|handle| handle.is_readable && handle.is_writer)
     }
 
-    /// Returns whether the content has become shorter since the last update.
-    pub(crate) fn has_unreported_truncation(&self) -> bool {
-        self.kernel_cache.pending.as_ref().is_some_and(|it| self.get_length() < it.safe_length)
+    /// Returns the bytes that the kernel may still count to the file, and would take for zeros.
+    pub(crate) fn get_excess_range(&self) -> Option<Range<u64>> {
+        Some(self.get_length()..self.kernel_cache.max_length).filter(|range| !range.is_empty())
+    }
+
+    /// Follows a request that gives the kernel the length in any case.
+    pub(crate) fn clear_excess_range(&mut self) {
+        self.kernel_cache.max_length = 0;
+    }
+
+    /// Precedes the reply to a truncation by `thread_id` through `handle_id`.
+    pub(crate) fn delay_padded_pages(&mut self, handle_id: Option<u64>, thread_id: u32) {
+        if self.handles.iter().any(|(&id, handle)| handle.uses_pages && Some(id) != handle_id) {
+            self.kernel_cache.truncation = Some(Truncation::new(thread_id));
+        }
     }
 
     /// Returns the length that a reply may contain.
@@ -142,6 +157,7 @@ impl InodeState {
         let (safe_length, has_readers) = (self.get_length(), self.has_readers());
         if range.start < safe_length {
             self.forget_kernel_length();
+            self.kernel_cache.max_length = self.kernel_cache.max_length.max(safe_length);
         }
         let KernelCache { served_ranges, stale_ranges, pending, .. } = &mut self.kernel_cache;
         let pending =
@@ -176,6 +192,7 @@ impl InodeState {
         if length < self.get_length() {
             self.record_direct_write(length..self.get_length());
         }
+        self.clear_excess_range();
         if let Some(pending) = &mut self.kernel_cache.pending {
             pending.safe_length = length;
         }

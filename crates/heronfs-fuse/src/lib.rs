@@ -28,6 +28,7 @@ mod session_threads;
 mod spool;
 mod sync_errors;
 mod thread_lookups;
+mod truncation;
 mod unmount_watch;
 mod watchdog;
 
@@ -91,7 +92,8 @@ pub async fn serve_mount(
     let spool_limit_bytes = options.spool_limit_bytes.max(MIN_SPOOL_LIMIT_BYTES);
     let spool_directory = SpoolDirectory::open(&options.spool_directory, spool_limit_bytes)?;
     detach_dead_mount(mount_point)?;
-    let file_system = Arc::new(FileSystem::new(client, spool_directory, Watchdog::new()?));
+    let (absolute_path, watchdog) = (mount_point.canonicalize()?, Watchdog::new()?);
+    let file_system = Arc::new(FileSystem::new(client, absolute_path, spool_directory, watchdog));
     let poller = Arc::new(BusyPoller::default());
     let dispatcher = Dispatcher::new(file_system.clone(), poller.clone());
     let mut session = Session::new(dispatcher, mount_point, &build_session_config(&options))?;
@@ -104,6 +106,7 @@ pub async fn serve_mount(
     });
     tokio::spawn(FileSystem::restore_expired_locks(Arc::downgrade(&file_system)));
     tokio::spawn(FileSystem::poll_open_files(Arc::downgrade(&file_system)));
+    tokio::spawn(FileSystem::poll_directories(Arc::downgrade(&file_system)));
     // On a single core, polling would only delay the program that sends the next request.
     if std::thread::available_parallelism().is_ok_and(|core_count| core_count.get() > 1) {
         let device = session.as_fd().try_clone_to_owned()?;

@@ -54,10 +54,7 @@ impl Dispatcher {
             });
         }
         self.dispatch_lock(request, reply, is_blocking, async move |fs, interruption| {
-            let process_id = lock.process_id;
-            fs.acquire_lock(inode_number, lock, is_blocking, interruption).await?;
-            fs.lower_kernel_length(inode_number, process_id).await;
-            Ok(())
+            fs.acquire_lock(inode_number, lock, is_blocking, interruption).await
         });
     }
 }

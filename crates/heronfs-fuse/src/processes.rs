@@ -29,9 +29,9 @@ pub(crate) fn is_runnable(thread_id: u32) -> bool {
     matches!(read_thread_state(thread_id), Some('R' | 'D'))
 }
 
-/// Returns the state of this process's thread `thread_id`, as `ps` shows it.
+/// Returns the state of `thread_id`, as `ps` shows it.
 pub(crate) fn read_thread_state(thread_id: u32) -> Option<char> {
-    let stat = fs::read_to_string(format!("/proc/self/task/{thread_id}/stat")).ok()?;
+    let stat = fs::read_to_string(format!("/proc/{thread_id}/task/{thread_id}/stat")).ok()?;
     stat.rsplit_once(") ")?.1.chars().next()
 }
 
@@ -65,7 +65,7 @@ pub(crate) fn is_unrelated_process(thread_id: u32, process_ids: &BTreeSet<u32>) 
 }
 
 /// Returns whether `/proc` shows the daemon's PID namespace, whose IDs the requests contain.
-fn is_own_namespace() -> bool {
+pub(crate) fn is_own_namespace() -> bool {
     fs::read_link("/proc/self").is_ok_and(|path| path == Path::new(&std::process::id().to_string()))
 }
 

@@ -18,6 +18,12 @@ const LIFETIME: Duration = Duration::from_millis(500);
 /// Expired lookups are removed when there are this many.
 const MIN_PRUNED_COUNT: usize = 256;
 
+/// The watchdog's lookup of a directory that has a new parent.
+pub(crate) struct Relocation {
+    pub task: tokio::task::JoinHandle<()>,
+    pub old_location: Location,
+}
+
 pub(crate) struct ThreadLookup {
     pub location: Location,
     /// The inode number or the alias that the kernel received.
@@ -33,6 +39,8 @@ pub(crate) struct ThreadLookup {
     pub is_listed: bool,
     /// A small file, which the same read of the index has opened.
     pub file: Option<File>,
+    /// Present if it has found a directory that the kernel has in another parent.
+    pub relocation: Option<Relocation>,
 }
 
 impl ThreadLookup {
@@ -57,6 +65,7 @@ impl ThreadLookup {
             follows_timeout,
             is_listed: false,
             file: None,
+            relocation: None,
         })
     }
 }

@@ -1,11 +1,13 @@
 //! Finds how many bytes discarding retained versions would free, without discarding them.
 
 use std::collections::BTreeMap;
+use std::time::Duration;
 
 use heronfs_proto::BlobId;
 
 use crate::error::Result;
 use crate::keys;
+use crate::records::MAX_CLOCK_STEP;
 use crate::retention::MAX_FORCED_EXPIRIES;
 use crate::state::{State, Table, WritableState};
 
@@ -35,14 +37,28 @@ impl DiscardScan {
 }
 
 impl<T: Table> State<T> {
-    /// Continues `scan` until it has found `required_bytes`, or may go no further.
-    fn extend_discard_scan(&self, scan: &mut DiscardScan, required_bytes: u64) -> Result<()> {
+    /// Returns what the next command could free at most, counted up to about `limit_bytes`.
+    pub fn count_discardable_bytes(&self, limit_bytes: u64) -> Result<u64> {
+        let mut scan = DiscardScan::default();
+        self.extend_discard_scan(&mut scan, limit_bytes, MAX_CLOCK_STEP)?;
+        Ok(scan.byte_count)
+    }
+
+    /// Continues `scan` until it has found `required_bytes`, or may go no further by the time that
+    /// the clock has advanced by `delay`.
+    fn extend_discard_scan(
+        &self,
+        scan: &mut DiscardScan,
+        required_bytes: u64,
+        delay: Duration,
+    ) -> Result<()> {
         let mut items = self.scan(keys::retention_queue(), &scan.last_key)?;
         while scan.byte_count < required_bytes
             && scan.visited_version_count < MAX_FORCED_EXPIRIES
             && !scan.is_truncated()
             && let Some((key, (retired, version))) = items.next().transpose()?
-            && retired.add_duration(self.get_forced_retention()) <= self.header.clock
+            && retired.add_duration(self.get_forced_retention())
+                <= self.header.clock.add_duration(delay)
         {
             for blob in self.get_retired_entry(version)?.entry.blobs {
                 let (length, reference_count) = self.get_live_blob(blob.blob_id)?;
@@ -65,7 +81,7 @@ impl WritableState<'_> {
     /// the command has copied after its visit still counts.
     pub fn can_discard(&mut self, required_bytes: u64) -> Result<bool> {
         let mut scan = std::mem::take(&mut self.discard_scan);
-        self.extend_discard_scan(&mut scan, required_bytes)?;
+        self.extend_discard_scan(&mut scan, required_bytes, Duration::ZERO)?;
         self.discard_scan = scan;
         Ok(self.discard_scan.byte_count >= required_bytes)
     }

@@ -8,7 +8,7 @@ use heronfs_proto::index::{
 };
 use heronfs_proto::path::{MAX_PATH_DEPTH, VolumePath};
 
-use crate::error::{Result, StorageError};
+use crate::error::{Failure, Result, StorageError};
 use crate::keys;
 use crate::state::{State, Table};
 
@@ -38,6 +38,14 @@ impl<T: Table> State<T> {
         }
         names.reverse();
         Ok(Cow::Owned(VolumePath::try_from(names.join("/"))?.join(path.as_str())?))
+    }
+
+    /// Returns the path of `node_id` relative to the root directory, unless it was removed.
+    pub fn find_node_path(&self, node_id: NodeId) -> Result<Option<VolumePath>> {
+        match self.resolve_anchor(&VolumePath::from_node(node_id)) {
+            Err(Failure::Refused(IndexError::NoSuchNode(_))) => Ok(None),
+            path => Ok(Some(path?.into_owned())),
+        }
     }
 
     /// Records that the name or the attributes of `entry` change in this command.

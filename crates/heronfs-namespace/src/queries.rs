@@ -89,6 +89,14 @@ impl<T: Table> State<T> {
             Query::FindLockConflict { node_id, session_id, mode } => {
                 Reply::LockConflict(self.find_lock_conflict(*node_id, *session_id, *mode)?)
             }
+            Query::GetNodePaths(node_ids) => {
+                check_limit("the number of nodes", node_ids.len() as u64, MAX_PAGE_LENGTH as u64)?;
+                let paths = node_ids.iter().map(|&node_id| self.find_node_path(node_id));
+                Reply::NodePaths(paths.collect::<Result<_>>()?)
+            }
+            Query::CountDiscardableBytes { limit_bytes } => {
+                Reply::ByteCount(self.count_discardable_bytes(*limit_bytes)?)
+            }
             Query::GetVolumeInfo => Reply::VolumeInfo(self.get_volume_info(identity)?),
             Query::ListParts { path, upload_id, start_after, limit } => {
                 Reply::Parts(self.list_parts(path, *upload_id, *start_after, *limit)?)

@@ -260,4 +260,8 @@ pub enum Reply {
     FeatureLevel(crate::FeatureLevel),
     /// The mode of a conflicting lock, if there is one.
     LockConflict(Option<LockMode>),
+    /// The current path of each node, or `None` if it was removed.
+    NodePaths(Vec<Option<crate::path::VolumePath>>),
+    /// A number of bytes.
+    ByteCount(u64),
 }

@@ -12,6 +12,7 @@ use super::FileSystem;
 use crate::errno::{Result, translate_error, translate_node_error};
 use crate::inode::Inode;
 use crate::inode_table::{ALIAS_MARKER, ROOT_INODE};
+use crate::open_inodes::is_working_directory_visible;
 use crate::replies::{FILE_ATTRIBUTE_TIMEOUT, InodeAttributes};
 
 /// `st_blksize`. Programs size their buffers by it, and each system call is a round trip.
@@ -81,6 +82,12 @@ impl FileSystem {
         if self.is_volume(inode_number) {
             Box::pin(self.get_directory_attributes(&inode)).await?;
         }
+        if mask == AccessFlags::X_OK
+            && inode.is_directory()
+            && !is_working_directory_visible(thread_id)
+        {
+            self.directory_users.lock().hidden_numbers.insert(inode_number);
+        }
         if mask.contains(AccessFlags::W_OK) {
             self.require_write_access(&inode.volume).await?;
         }
@@ -90,7 +97,7 @@ impl FileSystem {
     }
 
     /// The kernel caches the name of a volume, which may have been deleted since.
-    fn is_volume(&self, inode_number: u64) -> bool {
+    pub(super) fn is_volume(&self, inode_number: u64) -> bool {
         self.lock_inodes().get_location(inode_number).is_ok_and(|it| it.parent == ROOT_INODE)
     }
 
@@ -134,7 +141,7 @@ impl FileSystem {
             }
         }
         if let Some(length) = changes.size {
-            self.resize_file(&inode, handle_id, |_| length).await?;
+            self.resize_file(&inode, handle_id, thread_id, |_| length).await?;
         }
         let modified = changes.mtime.and_then(|time| match time {
             TimeOrNow::SpecificTime(time) => Some(time.into()),

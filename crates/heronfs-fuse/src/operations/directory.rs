@@ -68,6 +68,7 @@ impl FileSystem {
         self.finish_lookups(thread_id);
         let handle_id = self.allocate_handle_id();
         self.directories.lock().insert(handle_id, Arc::default());
+        self.directory_users.lock().handles.insert(handle_id, inode_number);
         let descriptor = Descriptor { inode_number, handle_id };
         OpenedDirectory(OpenedFile { descriptor, flags: FopenFlags::empty() })
     }
@@ -75,6 +76,7 @@ impl FileSystem {
     pub(crate) fn release_directory(&self, Descriptor { inode_number, handle_id }: Descriptor) {
         self.listed_entries.lock().remove_directory(inode_number);
         self.directories.lock().remove(&handle_id);
+        self.directory_users.lock().handles.remove(&handle_id);
     }
 
     /// Returns the next items after `offset`, which is 0 or the offset of an earlier item.

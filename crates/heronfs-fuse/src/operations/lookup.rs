@@ -26,18 +26,23 @@ impl FileSystem {
     ///
     /// A directory is remembered for [`DIRECTORY_LEASE_DURATION`]. The kernel cannot do that: it
     /// starts a timeout only when the calling thread runs again (journal/mount-file-model.md).
-    pub(crate) async fn look_up(&self, requested: RequestedName) -> Result<InodeAttributes> {
+    pub(crate) async fn look_up(
+        self: &Arc<Self>,
+        requested: RequestedName,
+    ) -> Result<InodeAttributes> {
         let (location, path) = self.resolve_name(&requested)?;
-        let previous = self.thread_lookups.lock().take_lookup(requested.thread_id);
+        let mut previous = self.thread_lookups.lock().take_lookup(requested.thread_id);
+        if let Some(previous) = &mut previous
+            && let Some(relocation) = previous.relocation.take()
+        {
+            Box::pin(self.finish_relocation(relocation, previous.location == location)).await;
+        }
         let mut lookup = ThreadLookup::new(location, previous)?;
         let mut result = self.find_inode(&path, &mut lookup).await;
         match &mut result {
             Ok(reply) => {
                 if let Ok(inode) = self.get_inode(reply.attributes.ino.0) {
-                    // An update would make the kernel discard this reply, and only a reply lowers its length.
-                    if !inode.lock_state().has_unreported_truncation() {
-                        self.synchronize_kernel(&inode).await;
-                    }
+                    self.synchronize_kernel(&inode).await;
                     let name_timeout = reply.name_timeout;
                     *reply = InodeAttributes { name_timeout, ..self.build_attributes(&inode) };
                 }
@@ -55,6 +60,21 @@ impl FileSystem {
             }
             Err(_) => {}
         }
+        match &result {
+            Ok(reply) if reply.is_directory() => {
+                self.directory_users.lock().thread_ids.insert(requested.thread_id);
+            }
+            Ok(_) => {}
+            // The kernel drops the name, which `getcwd` needs.
+            Err(_) => {
+                let mut inodes = self.lock_inodes();
+                if let Some(inode) =
+                    inodes.find_by_name(&lookup.location).filter(|it| it.is_directory())
+                {
+                    inodes.remove_name(inode.number);
+                }
+            }
+        }
         self.thread_lookups.lock().insert_lookup(requested.thread_id, lookup);
         result
     }
@@ -65,7 +85,7 @@ impl FileSystem {
     }
 
     async fn find_inode(
-        &self,
+        self: &Arc<Self>,
         path: &RemotePath,
         lookup: &mut ThreadLookup,
     ) -> Result<InodeAttributes> {
@@ -103,13 +123,18 @@ impl FileSystem {
         }
         let entry = result?;
         // A directory cannot have an alias, so the kernel is made to restart the system call.
+        let mut old_location = None;
         if entry.is_directory() {
             let mut inodes = self.lock_inodes();
-            if let Some(inode) = inodes.find_by_node(&path.volume, &entry)
-                && lookup.preceding_number.take_if(|number| *number == inode.number).is_some()
-            {
-                inodes.remove_name(inode.number);
-                return Err(Errno::ESTALE);
+            if let Some(inode) = inodes.find_by_node(&path.volume, &entry) {
+                if lookup.preceding_number.take_if(|number| *number == inode.number).is_some() {
+                    inodes.remove_name(inode.number);
+                    return Err(Errno::ESTALE);
+                }
+                old_location = inodes
+                    .get_location(inode.number)
+                    .ok()
+                    .filter(|it| it.parent != location.parent);
             }
         }
         let reply = self.publish_entry(location, path, entry, requested_at).await;
@@ -117,6 +142,8 @@ impl FileSystem {
             let expiry = requested_at + DIRECTORY_LEASE_DURATION;
             self.lock_inodes().set_lease_expiry(reply.attributes.ino.0, location, expiry);
         }
+        lookup.relocation =
+            old_location.map(|it| self.start_relocation(reply.attributes.ino.0, it));
         Ok(reply)
     }
 
@@ -173,7 +200,7 @@ impl FileSystem {
             };
             let is_known = {
                 let mut state = inode.lock_state();
-                if state.has_outdated_page_reader() {
+                if state.has_outdated_page_reader() || state.get_excess_range().is_some() {
                     replaced_number = Some(inode.number);
                     continue;
                 }

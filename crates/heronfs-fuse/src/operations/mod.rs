@@ -6,6 +6,7 @@ mod commit;
 mod directory;
 mod locks;
 mod lookup;
+mod moved_directories;
 mod namespace;
 mod open;
 mod page_cache;
@@ -17,6 +18,7 @@ mod write;
 
 use std::collections::{HashMap, HashSet};
 use std::ffi::OsStr;
+use std::path::PathBuf;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
 use std::time::SystemTime;
@@ -47,6 +49,7 @@ use crate::watchdog::Watchdog;
 /// another inode, the inode table, the state of one inode, `locks`.
 pub(crate) struct FileSystem {
     client: Client,
+    mount_point: PathBuf,
     spool_directory: Arc<SpoolDirectory>,
     pub watchdog: Watchdog,
     pub session_threads: SessionThreads,
@@ -55,6 +58,7 @@ pub(crate) struct FileSystem {
     sync_errors: Mutex<SyncErrors>,
     inodes: Mutex<InodeTable>,
     directories: Mutex<HashMap<u64, Arc<tokio::sync::Mutex<directory::OpenDirectory>>>>,
+    directory_users: Mutex<moved_directories::DirectoryUsers>,
     next_handle_id: AtomicU64,
     listed_entries: Mutex<ListedEntries>,
     thread_lookups: Mutex<ThreadLookups>,
@@ -86,11 +90,13 @@ pub(crate) struct RequestedName {
 impl FileSystem {
     pub(crate) fn new(
         client: Client,
+        mount_point: PathBuf,
         spool_directory: Arc<SpoolDirectory>,
         watchdog: Watchdog,
     ) -> Self {
         Self {
             client,
+            mount_point,
             spool_directory,
             watchdog,
             session_threads: SessionThreads::default(),
@@ -99,6 +105,7 @@ impl FileSystem {
             sync_errors: Mutex::default(),
             inodes: Mutex::default(),
             directories: Mutex::default(),
+            directory_users: Mutex::default(),
             next_handle_id: AtomicU64::new(1),
             listed_entries: Mutex::default(),
             thread_lookups: Mutex::default(),

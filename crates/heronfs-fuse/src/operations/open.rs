@@ -129,6 +129,11 @@ impl FileSystem {
         if is_writing(flags) {
             self.validate_lock_for_new_writer(&inode).await?;
         }
+        // After `O_TRUNC` the kernel drops all pages itself, and must not find its length raised later.
+        if flags.contains(OFlags::TRUNC) {
+            self.synchronize_kernel(&inode).await;
+            return self.add_handle(&inode, flags, thread_id).await;
+        }
         let opened = self.add_handle(&inode, flags, thread_id).await?;
         self.synchronize_kernel(&inode).await;
         Ok(opened)
@@ -152,6 +157,9 @@ impl FileSystem {
             self.prepare_content(&mut locked, &state).truncate(0)?;
             let is_truncating = flags.contains(OFlags::TRUNC);
             let kind = if is_truncating { DraftKind::Replacement } else { DraftKind::Append };
+            if state.get_length() > 0 {
+                state.delay_padded_pages(None, thread_id);
+            }
             state.record_resize(0);
             let draft = state.record_change(kind, 0);
             draft.spooled_bytes = 0;

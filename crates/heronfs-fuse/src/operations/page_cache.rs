@@ -68,16 +68,14 @@ impl FileSystem {
         self.watchdog.run_task(Task::DropPages { inode_number: inode.number, range }).await
     }
 
-    /// Follows the grant of a lock to `process_id`. Only a reply with attributes lowers the kernel's
-    /// length, so the watchdog asks for them through that process's descriptor.
-    pub(crate) async fn lower_kernel_length(&self, inode_number: u64, process_id: u32) {
-        let Ok(inode) = self.get_inode(inode_number) else { return };
-        if inode.lock_state().kernel_cache.may_be_too_long {
-            let refresh =
-                self.watchdog.run_task(Task::RefreshAttributes { inode_number, process_id });
-            if tokio::time::timeout(self.client.timeout(), refresh).await == Ok(true) {
-                inode.lock_state().kernel_cache.may_be_too_long = false;
-            }
+    /// Precedes the grant of a lock to `process_id`. Only a reply with attributes lowers the kernel's
+    /// length, so the watchdog asks for them through that process's descriptor. If `/proc` does not
+    /// show it, the holder's next `fstat` or read does so.
+    pub(super) async fn lower_kernel_length(&self, inode: &Inode, process_id: u32) {
+        if inode.lock_state().get_excess_range().is_some() {
+            let task = Task::RefreshAttributes { inode_number: inode.number, process_id };
+            let _ = tokio::time::timeout(self.client.timeout(), self.watchdog.run_task(task)).await;
+            inode.lock_state().clear_excess_range();
         }
     }
 

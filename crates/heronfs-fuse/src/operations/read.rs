@@ -4,7 +4,7 @@ use std::ops::Range;
 use std::sync::Arc;
 
 use bytes::Bytes;
-use fuser::LockOwner;
+use fuser::{Errno, LockOwner};
 use heronfs_client::{Error, File};
 
 use super::page_cache::get_lease_expiry;
@@ -49,8 +49,11 @@ impl FileSystem {
                 break (pieces, get_lease_expiry(file.as_ref()));
             }
         };
+        let end = range.start + pieces.iter().map(|piece| piece.len() as u64).sum::<u64>();
         if !is_page_read {
             self.synchronize_kernel(&inode).await;
+        } else if end < range.end {
+            check_padding(&inode, end).await?;
         }
         let mut state = inode.lock_state();
         state.read_bytes += range.end - range.start;
@@ -60,6 +63,22 @@ impl FileSystem {
         }
         Ok(pieces)
     }
+}
+
+/// Precedes the reply to a page read whose bytes end at `end`. The kernel fills the rest with zeros,
+/// and shows those that are within its own length.
+async fn check_padding(inode: &Inode, end: u64) -> Result<()> {
+    let (excess_range, truncation) = {
+        let state = inode.lock_state();
+        (state.get_excess_range(), state.kernel_cache.truncation)
+    };
+    if excess_range.is_some_and(|excess_range| end < excess_range.end) {
+        return Err(Errno::ESTALE);
+    }
+    if let Some(truncation) = truncation {
+        truncation.wait_for_kernel().await;
+    }
+    Ok(())
 }
 
 async fn read_version(

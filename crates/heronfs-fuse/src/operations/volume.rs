@@ -3,17 +3,21 @@
 use std::time::Duration;
 
 use fuser::Errno;
-use heronfs_client::Name;
-use heronfs_proto::index::VolumeInfo;
+use heronfs_client::{Client, Error, Name};
+use heronfs_proto::index::{IndexError, Query, Reply, VolumeInfo};
 use heronfs_proto::{Access, BootTime, Role};
 
 use super::FileSystem;
+use crate::draft::DraftKind;
 use crate::errno::{Result, translate_error};
+use crate::inode::Inode;
 use crate::inode_table::ROOT_INODE;
 use crate::replies::Capacity;
 
 /// How long the usage of a volume, and the access to it, are reused.
 const VOLUME_INFO_LIFETIME: Duration = Duration::from_secs(2);
+/// A write does not need the index, so it waits at most this long for each answer about the quota.
+const QUOTA_CHECK_TIMEOUT: Duration = Duration::from_secs(3);
 /// The free space that a volume without a quota reports: no peer knows the cluster's total.
 const UNLIMITED_FREE_BYTES: u64 = 1 << 50;
 
@@ -47,14 +51,82 @@ impl FileSystem {
         }
     }
 
+    /// Follows a write to the draft of `inode`, and fails if the quota is known to refuse its commit.
+    /// A shell reports the error of a write, but not that of a `close`.
+    pub(super) async fn check_quota(&self, inode: &Inode) -> Result<(), Error> {
+        let (draft_bytes, is_first_check, replaced_bytes) = {
+            let state = inode.lock_state();
+            match state.draft.as_ref().filter(|_| !state.is_unlinked) {
+                Some(it) if it.spooled_bytes > it.admitted_bytes => {
+                    let is_append = it.kind == DraftKind::Append;
+                    (
+                        it.spooled_bytes,
+                        it.admitted_bytes == 0,
+                        if is_append { 0 } else { state.entry.size },
+                    )
+                }
+                _ => return Ok(()),
+            }
+        };
+        let client = self.client.with_timeout(self.client.timeout().min(QUOTA_CHECK_TIMEOUT));
+        let is_reusable = |info: &VolumeInfo| info.quota_bytes.is_none();
+        let info = Box::pin(self.fetch_volume_info(&client, &inode.volume, is_reusable)).await;
+        let mut admitted_bytes = u64::MAX;
+        if let Ok(info @ VolumeInfo { quota_bytes: Some(quota_bytes), .. }) = &info {
+            // Later on, the reservations include that of this draft's own upload.
+            let stored_bytes =
+                info.usage.stored_bytes + if is_first_check { info.reserved_bytes } else { 0 };
+            // Without retention, the commit frees the version that it replaces.
+            let mut limit_bytes = quota_bytes.saturating_add(if info.retention.is_zero() {
+                replaced_bytes
+            } else {
+                0
+            });
+            if stored_bytes + draft_bytes > limit_bytes && info.usage.retained_version_count > 0 {
+                let query = Query::CountDiscardableBytes {
+                    limit_bytes: stored_bytes + 2 * draft_bytes - limit_bytes,
+                };
+                limit_bytes = match Box::pin(client.query(&inode.volume, query)).await {
+                    Ok(Reply::ByteCount(byte_count)) => limit_bytes.saturating_add(byte_count),
+                    _ => u64::MAX,
+                };
+            }
+            admitted_bytes = limit_bytes.saturating_sub(stored_bytes);
+            if admitted_bytes < draft_bytes {
+                let (quota_bytes, required_bytes) = (*quota_bytes, draft_bytes);
+                return Err(IndexError::QuotaExceeded {
+                    quota_bytes,
+                    stored_bytes,
+                    required_bytes,
+                }
+                .into());
+            }
+        }
+        if let Some(draft) = &mut inode.lock_state().draft {
+            draft.admitted_bytes = admitted_bytes;
+        }
+        Ok(())
+    }
+
     async fn get_volume_info(&self, volume: &Name) -> Result<VolumeInfo> {
+        self.fetch_volume_info(&self.client, volume, |_| true).await.map_err(translate_error)
+    }
+
+    /// Returns a recent answer if it `is_reusable`, and otherwise asks the index through `client`.
+    async fn fetch_volume_info(
+        &self,
+        client: &Client,
+        volume: &Name,
+        is_reusable: impl Fn(&VolumeInfo) -> bool,
+    ) -> Result<VolumeInfo, Error> {
         let requested_at = BootTime::now();
         if let Some((fetched_at, info)) = self.volumes.lock().get(volume)
             && requested_at - *fetched_at < VOLUME_INFO_LIFETIME
+            && is_reusable(info)
         {
             return Ok(info.clone());
         }
-        let info = self.client.get_volume_info(volume).await.map_err(translate_error)?;
+        let info = client.get_volume_info(volume).await?;
         self.volumes.lock().insert(volume.clone(), (requested_at, info.clone()));
         Ok(info)
     }

@@ -139,6 +139,11 @@ impl FileSystem {
             // An append to an existing file uploads its bytes behind whichever version is current.
             !state.is_unlinked && (state.is_local() || !is_append)
         };
+        if origin != WriteOrigin::Writeback
+            && let Err(error) = self.check_quota(inode).await
+        {
+            return Err(self.fail_write(&mut locked, error).await);
+        }
         for (offset, data) in pieces.into_iter().filter(|_| is_streamed) {
             if let Err(error) = content.stream_write(offset, data).await {
                 return Err(self.fail_write(&mut locked, error).await);
@@ -179,11 +184,12 @@ impl FileSystem {
     }
 
     /// Changes the length to `compute_length` of the present one. Without a handle, as for
-    /// `truncate` by path, no `close` will follow, so this commits.
+    /// `truncate` by path, no `close` will follow, so this commits. `thread_id` is 0 if unknown.
     pub(super) async fn resize_file(
         &self,
         inode: &Arc<Inode>,
         handle_id: Option<u64>,
+        thread_id: u32,
         compute_length: impl FnOnce(u64) -> u64,
     ) -> Result<()> {
         self.validate_lock(inode).await?;
@@ -198,19 +204,27 @@ impl FileSystem {
             self.refresh_version(inode, &inode.get_path()).await?;
         }
         let mut locked = self.lock_reported_content(inode).await?;
-        {
+        let is_shortened = {
             let mut state = locked.lock_state();
             handle_id.map(|handle_id| state.get_editing_handle(handle_id)).transpose()?;
             let length = compute_length(state.get_length());
             self.check_length(length)?;
+            let is_shortened = length < state.get_length();
             if length != state.get_length() || state.draft.is_some() {
                 let content = self.prepare_content(&mut locked, &state);
                 content.truncate(length)?;
                 state.record_resize(length);
                 record_anonymous_edit(&mut state, content, length);
             }
+            is_shortened
+        };
+        if handle_id.is_none() {
+            self.commit_draft(&mut locked).await?;
         }
-        if handle_id.is_none() { self.commit_draft(&mut locked).await } else { Ok(()) }
+        if is_shortened {
+            locked.lock_state().delay_padded_pages(handle_id, thread_id);
+        }
+        Ok(())
     }
 
     /// Locks the content of `inode` at a time when the kernel knows its length.
@@ -232,7 +246,7 @@ impl FileSystem {
     /// Serves `fallocate`: extends the file to `min_length`, and reserves nothing.
     pub(crate) async fn extend_file(&self, descriptor: Descriptor, min_length: u64) -> Result<()> {
         let inode = self.get_inode(descriptor.inode_number)?;
-        self.resize_file(&inode, Some(descriptor.handle_id), |length| length.max(min_length))
+        self.resize_file(&inode, Some(descriptor.handle_id), 0, |length| length.max(min_length))
             .await?;
         self.synchronize_kernel(&inode).await;
         Ok(())

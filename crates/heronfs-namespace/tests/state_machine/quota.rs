@@ -62,6 +62,17 @@ fn upload_discards_versions_only_at_its_commit_before_finalization() {
 }
 
 #[test]
+fn discardable_bytes_are_counted_up_to_the_limit_without_young_versions() {
+    let mut group = create_volume_near_quota(FeatureLevel::LEVEL_2);
+    group.put_file("young", MIB).unwrap();
+    group.apply_mutation(build_remove("young", RemoveMode::File)).unwrap();
+    for (limit_bytes, expected_bytes) in [(3 * MIB, 4 * MIB), (u64::MAX, 8 * MIB)] {
+        let reply = group.run_query(Query::CountDiscardableBytes { limit_bytes });
+        assert_eq!(reply, Ok(Reply::ByteCount(expected_bytes)));
+    }
+}
+
+#[test]
 fn parts_discard_versions_only_at_their_completion() {
     let mut group = create_volume_near_quota(FeatureLevel::LEVEL_2);
     let (path, attributes) = (parse_path("file"), Attributes::default());

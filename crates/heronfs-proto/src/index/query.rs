@@ -85,6 +85,12 @@ pub enum Query {
 
     /// `LockConflict`: a lock on `node_id` that excludes `mode` and is not of `session_id`.
     FindLockConflict { node_id: NodeId, session_id: Option<LockSessionId>, mode: LockMode },
+
+    /// `NodePaths`, for at most [`super::MAX_PAGE_LENGTH`] nodes.
+    GetNodePaths(Vec<NodeId>),
+    /// `ByteCount`: what the next write could free by discarding retained versions. The count stops
+    /// once it has reached `limit_bytes`.
+    CountDiscardableBytes { limit_bytes: u64 },
 }
 
 /// Part of a sorted list.

@@ -207,6 +207,7 @@ impl FileSystem {
             }
             *reference.file.required_lock.lock() = Some(node_lock.clone());
             self.synchronize_inodes(inode, node_lock, is_raised).await.map_err(Refusal::Index)?;
+            self.lower_kernel_length(inode, lock.process_id).await;
             // Programs compare `fstat` with `stat` to check that they have locked the right file.
             // A SQLite writer does so while readers lock other ranges.
             let held_mode = self.locks.lock().table.get_required_mode(&reference.target);

@@ -1,0 +1,126 @@
+//! Moves the kernel's entry of a directory that another client has moved.
+//!
+//! The kernel resolves `..` and `getcwd` without a request, and moves an entry only when its new
+//! name is looked up outside a `rename`. The watchdog therefore looks that name up.
+
+use std::collections::{HashMap, HashSet};
+use std::sync::{Arc, Weak};
+use std::time::Duration;
+
+use futures::future::join_all;
+use heronfs_client::Name;
+use heronfs_proto::index::{Query, Reply};
+use tokio::task::spawn_blocking;
+use tokio::time::timeout;
+
+use super::FileSystem;
+use super::polling::{POLL_INTERVAL, split_into_batches};
+use crate::inode::Inode;
+use crate::inode_table::Location;
+use crate::open_inodes::{iter_descriptors, iter_working_directories};
+use crate::thread_lookups::Relocation;
+use crate::watchdog::Task;
+
+/// A lookup waits this long for the watchdog, whose call can need a lock that the lookup's holds.
+const RELOCATION_TIMEOUT: Duration = Duration::from_secs(1);
+
+/// What tells the directories that a process can resolve `..` from. The kernel also keeps unused ones.
+#[derive(Default)]
+pub(super) struct DirectoryUsers {
+    /// The threads that have looked up a directory since the last poll, or had one open then.
+    /// An `O_PATH` descriptor causes no other request.
+    pub thread_ids: HashSet<u32>,
+    /// The inode number of each directory handle.
+    pub handles: HashMap<u64, u64>,
+    /// The directories that a process has entered which `/proc` does not show.
+    pub hidden_numbers: HashSet<u64>,
+}
+
+impl FileSystem {
+    /// Moves the directories that are in use to their current paths, until the mount ends.
+    pub(crate) async fn poll_directories(file_system: Weak<Self>) {
+        let mut has_used_directories = false;
+        loop {
+            tokio::time::sleep(POLL_INTERVAL).await;
+            let Some(file_system) = file_system.upgrade() else { return };
+            let thread_ids = std::mem::take(&mut file_system.directory_users.lock().thread_ids);
+            if has_used_directories || !thread_ids.is_empty() {
+                let scanner = file_system.clone();
+                let scan = spawn_blocking(move || scanner.list_used_directories(thread_ids));
+                let directories = scan.await.unwrap_or_default();
+                has_used_directories = !directories.is_empty();
+                for (volume, batch) in split_into_batches(directories) {
+                    tokio::spawn(file_system.clone().poll_paths(volume, batch));
+                }
+            }
+        }
+    }
+
+    fn list_used_directories(&self, mut thread_ids: HashSet<u32>) -> Vec<Arc<Inode>> {
+        // No client can move a volume.
+        let find_directory = |number| {
+            self.get_inode(number).ok().filter(|it| it.is_directory() && !self.is_volume(number))
+        };
+        let mut numbers = HashSet::<u64>::from_iter(iter_working_directories());
+        thread_ids.retain(|&thread_id| {
+            let open_numbers = iter_descriptors(thread_id).map(|(_, number)| number);
+            let directories = Vec::from_iter(open_numbers.filter_map(find_directory));
+            numbers.extend(directories.iter().map(|directory| directory.number));
+            !directories.is_empty()
+        });
+        let mut users = self.directory_users.lock();
+        users.thread_ids.extend(thread_ids);
+        users.hidden_numbers.retain(|&number| find_directory(number).is_some());
+        numbers.extend(users.handles.values().chain(&users.hidden_numbers));
+        numbers.into_iter().filter_map(find_directory).collect()
+    }
+
+    async fn poll_paths(self: Arc<Self>, volume: Name, directories: Vec<Arc<Inode>>) {
+        let node_ids = directories.iter().map(|directory| directory.lock_state().entry.node_id());
+        let (client, query) =
+            (self.client.with_timeout(POLL_INTERVAL), Query::GetNodePaths(node_ids.collect()));
+        // After an error, the next poll asks again.
+        let Ok(Reply::NodePaths(paths)) = client.query(&volume, query).await else { return };
+        let moves = directories.iter().zip(paths).filter_map(|(directory, path)| {
+            let path = format!("/{volume}/{}", path?.as_str());
+            let is_known = self.lock_inodes().has_linked_path(directory.number, &path);
+            (!is_known).then(|| self.look_up_in_kernel(directory.number, path))
+        });
+        join_all(moves).await;
+    }
+
+    /// `path` leads from the mount point to the directory `number`.
+    async fn look_up_in_kernel(&self, number: u64, path: String) {
+        let mut absolute_path = self.mount_point.clone().into_os_string();
+        absolute_path.push(path);
+        if !self.watchdog.run_task(Task::LookUpDirectory { path: absolute_path }).await {
+            // The next poll tries again.
+            self.lock_inodes().remove_name(number);
+        }
+    }
+
+    /// Precedes the reply that shows the directory `number`, which was at `old_location`, in another
+    /// parent. If any rename holds the kernel's lock, that system call restarts once with `ESTALE`.
+    pub(super) fn start_relocation(
+        self: &Arc<Self>,
+        number: u64,
+        old_location: Location,
+    ) -> Relocation {
+        let (file_system, path) = (self.clone(), self.lock_inodes().describe_path(number));
+        let task = tokio::spawn(async move { file_system.look_up_in_kernel(number, path).await });
+        Relocation { task, old_location }
+    }
+
+    /// Precedes the thread's next lookup, which may be the first of a restarted `rename`. If that
+    /// `is_same_name`, it holds the kernel's lock again, and only an unused entry can be removed.
+    pub(super) async fn finish_relocation(&self, relocation: Relocation, is_same_name: bool) {
+        let Relocation { task, old_location } = relocation;
+        if !is_same_name {
+            let _ = timeout(RELOCATION_TIMEOUT, task).await;
+        } else if !task.is_finished() && self.lock_inodes().find_by_name(&old_location).is_none() {
+            let Location { parent, name } = old_location;
+            let removal = self.watchdog.run_task(Task::DropName { parent, name });
+            let _ = timeout(RELOCATION_TIMEOUT, removal).await;
+        }
+    }
+}

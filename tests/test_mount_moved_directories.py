@@ -1,0 +1,77 @@
+"""Directories that the kernel still has in their old parent after another client has moved them."""
+
+import os
+from contextlib import ExitStack
+
+import pytest
+
+from local_cluster import wait_until
+from lock_helpers import LockProcess
+from mount_helpers import LEASE_BOUND_S
+
+
+def test_parent_and_working_directory_follow_the_move_of_another_client(
+    directory, second_directory
+):
+    for name in "old/entered", "old/opened", "old/outer/inner", "new", "renamed":
+        (directory / name).mkdir(parents=True)
+    new_parent = (directory / "new").stat().st_ino
+    with LockProcess() as entered, LockProcess() as inner, LockProcess() as renamed:
+        entered.run_call("chdir", str(directory / "old/entered"))
+        inner.run_call("chdir", str(directory / "old/outer/inner"))
+        renamed.run_call("chdir", str(directory / "renamed"))
+        descriptor = os.open(directory / "old/opened", os.O_PATH)
+        for name in "entered", "opened", "outer":
+            (second_directory / "old" / name).rename(second_directory / "new" / name)
+        (second_directory / "renamed").rename(second_directory / "renamed-again")
+        # The kernel now drops that name.
+        assert not (directory / "renamed").exists()
+
+        def has_followed() -> bool:
+            paths = [process.run_call("getcwd") for process in (entered, inner, renamed)]
+            names = "new/entered", "new/outer/inner", "renamed-again"
+            return os.stat("..", dir_fd=descriptor).st_ino == new_parent and paths == [
+                str(directory / name) for name in names
+            ]
+
+        wait_until(has_followed, "the new paths", 3 * LEASE_BOUND_S)
+        os.close(descriptor)
+
+
+@pytest.mark.parametrize(
+    ("is_in_use", "is_relative"),
+    [
+        (False, False),
+        (True, False),
+        (False, True),
+        pytest.param(
+            True,
+            True,
+            marks=pytest.mark.xfail(strict=True, reason="the kernel holds its rename lock"),
+        ),
+    ],
+)
+def test_directory_that_another_client_has_moved_can_be_renamed(
+    directory, second_directory, is_in_use, is_relative
+):
+    for name in "first", "second", "third":
+        (directory / name).mkdir()
+    with ExitStack() as stack:
+
+        def open_directory(name: str) -> int:
+            descriptor = os.open(directory / name, os.O_RDONLY)
+            stack.callback(os.close, descriptor)
+            return descriptor
+
+        # A poll, which also moves the directory, can precede one of the renames.
+        for name in "abcde":
+            (directory / "first" / name).mkdir()
+            if is_in_use:
+                open_directory(f"first/{name}")
+            (second_directory / "first" / name).rename(second_directory / "second" / name)
+            if is_relative:
+                source, destination = open_directory("second"), open_directory("third")
+                os.rename(name, name, src_dir_fd=source, dst_dir_fd=destination)
+            else:
+                os.rename(directory / "second" / name, directory / "third" / name)
+    assert sorted(os.listdir(second_directory / "third")) == list("abcde")
