@@ -415,7 +415,10 @@ impl PeerCore {
 
     fn handle_completion(&mut self, now: BootTime, completion: Completion) {
         match completion {
-            Completion::Volume(input) => input.into_iter().for_each(|it| self.notify_index(it)),
+            Completion::Volume(input) => {
+                input.into_iter().for_each(|input| self.notify_index(input));
+                self.procedures.start_queued_check(now, self.ring.view());
+            }
             Completion::Blobs { blob_ids, dead_blob_ids } => {
                 let dead_blob_ids = dead_blob_ids.unwrap_or_else(|| {
                     let volume_id = blob_ids[0].volume_id;

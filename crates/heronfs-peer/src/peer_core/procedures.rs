@@ -1,6 +1,6 @@
 //! The lookups and index calls that a peer makes for itself, and the lookups that it relays.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::time::Duration;
 
 use heronfs_index::IndexInput;
@@ -18,6 +18,8 @@ use super::{PeerOutput, RequestToken};
 const PROCEDURE_TIMEOUT: Duration = Duration::from_secs(3);
 /// Beyond this many subjects, a lookup is answered without a relay.
 const MAX_RELAY_COUNT: usize = 512;
+/// Further queries about deletions are queued. Each input of the core visits every running task.
+const MAX_DELETION_CHECK_COUNT: usize = 16;
 
 /// The outcome of a procedure.
 #[derive(Debug)]
@@ -63,6 +65,10 @@ pub(super) struct Procedures {
     relay_callers: BTreeMap<(Subject, RelayMode), Vec<RequestToken>>,
     /// The deleted volumes of which this peer has stored a chunk or the index since its start.
     deleted_volume_ids: BTreeSet<VolumeId>,
+    /// The arguments of the deletion checks that have not started, oldest first.
+    queued_checks: VecDeque<(VolumeId, Option<BootTime>)>,
+    /// The volume of each queued or running check, and whether the check is linearizable.
+    pending_checks: BTreeSet<(VolumeId, bool)>,
     next_task_id: u64,
     /// The tasks that may have outputs.
     ready_ids: Vec<u64>,
@@ -76,6 +82,8 @@ impl Procedures {
             task_ids: BTreeMap::new(),
             relay_callers: BTreeMap::new(),
             deleted_volume_ids: BTreeSet::new(),
+            queued_checks: VecDeque::new(),
+            pending_checks: BTreeSet::new(),
             next_task_id: 0,
             ready_ids: Vec::new(),
         }
@@ -109,7 +117,7 @@ impl Procedures {
         self.insert_task(Task::Blobs(blob_ids, call.into()));
     }
 
-    /// Asks the root group whether `volume_id` is deleted, unless such a query is running. With the
+    /// Asks the root group whether `volume_id` is deleted, unless such a query is pending. With the
     /// `request_time` of an `IndexOutput::ConfirmVolume`, a negative answer is reported too.
     pub(super) fn check_deletion(
         &mut self,
@@ -118,13 +126,20 @@ impl Procedures {
         volume_id: VolumeId,
         request_time: Option<BootTime>,
     ) {
-        let is_equivalent = |task: &Task| {
-            matches!(task, Task::Deletion(id, time, _)
-                if *id == volume_id && time.is_some() == request_time.is_some())
-        };
-        if self.tasks.values().any(is_equivalent) {
-            return;
+        if self.pending_checks.insert((volume_id, request_time.is_some())) {
+            self.queued_checks.push_back((volume_id, request_time));
+            self.start_queued_check(now, view);
         }
+    }
+
+    /// Starts the next deletion check, unless too many are running.
+    pub(super) fn start_queued_check(&mut self, now: BootTime, view: &View) {
+        let running_count = self.pending_checks.len() - self.queued_checks.len();
+        let Some((volume_id, request_time)) =
+            self.queued_checks.pop_front_if(|_| running_count < MAX_DELETION_CHECK_COUNT)
+        else {
+            return;
+        };
         self.add_contacts(now, view, RingKey::root_group());
         // The volume was closed for good before its deletion was proposed, so any voter may report
         // the deletion. Only a linearizable read proves that there was none.
@@ -231,6 +246,7 @@ impl Procedures {
                 }
                 Some(&mut Task::Deletion(volume_id, request_time, ref mut call)) => {
                     drain_outputs(&mut **call, task_id, task_ids, outputs).map(|result| {
+                        self.pending_checks.remove(&(volume_id, request_time.is_some()));
                         Completion::Volume(match result.map(|response| response.result) {
                             Ok(Ok(Reply::DeletedVolume(Some(_)))) => {
                                 self.deleted_volume_ids.insert(volume_id);

@@ -1,6 +1,6 @@
 //! Voter registration, by which a lookup finds an index group whose voters have left its swarm.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use heronfs_index::HostedGroup;
@@ -22,19 +22,30 @@ const MAX_VOTER_RECORD_COUNT: usize = 16_384;
 
 /// The groups in which this peer is a voter, and when each is registered next.
 #[derive(Debug, Default)]
-pub(super) struct HostedGroups(BTreeMap<RingKey, (HostedGroup, BootTime)>);
+pub(super) struct HostedGroups {
+    groups: BTreeMap<RingKey, (HostedGroup, BootTime)>,
+    /// The same times in order. Each input of the core asks for the first.
+    deadlines: BTreeSet<(BootTime, RingKey)>,
+}
 
 impl HostedGroups {
     pub(super) fn poll_timeout(&self) -> Option<BootTime> {
-        self.0.values().map(|(_, refresh_at)| *refresh_at).min()
+        self.deadlines.first().map(|(refresh_at, _)| *refresh_at)
+    }
+
+    fn set_refresh_time(&mut self, group: RingKey, time: BootTime) {
+        if let Some((_, refresh_at)) = self.groups.get_mut(&group) {
+            self.deadlines.remove(&(std::mem::replace(refresh_at, time), group));
+            self.deadlines.insert((time, group));
+        }
     }
 
     pub(super) fn contains(&self, group: RingKey) -> bool {
-        self.0.contains_key(&group)
+        self.groups.contains_key(&group)
     }
 
     pub(super) fn list_summaries(&self) -> impl ExactSizeIterator<Item = GroupSummary> {
-        self.0.iter().map(|(group, (hosted, _))| GroupSummary {
+        self.groups.iter().map(|(group, (hosted, _))| GroupSummary {
             group: *group,
             voters: hosted.voters.clone(),
             leader_id: hosted.leader,
@@ -61,7 +72,7 @@ impl VoterRecords {
         message: &VoterRegistration,
     ) {
         let key = (message.group, peer_id);
-        if !self.0.contains_key(&key) {
+        if self.0.len() >= MAX_VOTER_RECORD_COUNT && !self.0.contains_key(&key) {
             self.0.retain(|_, record| now - record.received_at < NEIGHBOR_RECORD_LIFETIME);
             if self.0.len() >= MAX_VOTER_RECORD_COUNT {
                 return;
@@ -93,7 +104,7 @@ impl PeerCore {
         records.sort_by_key(|record| (!record.is_leader, now - record.received_at));
         let mut voters = self
             .hosted_groups
-            .0
+            .groups
             .get(&group)
             .map_or(Vec::new(), |(hosted, _)| hosted.voters.clone());
         for record in records {
@@ -116,7 +127,10 @@ impl PeerCore {
         status: Option<HostedGroup>,
     ) {
         let local_id = Some(self.view().local().peer_id());
-        let previous = self.hosted_groups.0.remove(&group);
+        let previous = self.hosted_groups.groups.remove(&group);
+        if let Some((_, refresh_at)) = &previous {
+            self.hosted_groups.deadlines.remove(&(*refresh_at, group));
+        }
         let was_leader = previous.as_ref().map(|(hosted, _)| hosted.leader == local_id);
         let is_leader = status.as_ref().map(|hosted| hosted.leader == local_id);
         if is_leader != was_leader {
@@ -125,29 +139,27 @@ impl PeerCore {
         }
         if let Some(hosted) = status {
             let refresh_at = previous.filter(|_| is_leader == was_leader).map_or(now, |(_, at)| at);
-            self.hosted_groups.0.insert(group, (hosted, refresh_at));
+            self.hosted_groups.groups.insert(group, (hosted, refresh_at));
+            self.hosted_groups.deadlines.insert((refresh_at, group));
             self.refresh_registrations(now);
         }
     }
 
     /// Makes every registration due, because the advertised address has changed.
     pub(super) fn expire_registrations(&mut self, now: BootTime) {
-        self.hosted_groups.0.values_mut().for_each(|(_, refresh_at)| *refresh_at = now);
+        for (_, group) in self.hosted_groups.deadlines.clone() {
+            self.hosted_groups.set_refresh_time(group, now);
+        }
     }
 
     pub(super) fn refresh_registrations(&mut self, now: BootTime) {
-        let mut due_groups = Vec::new();
-        for (group, (_, refresh_at)) in &mut self.hosted_groups.0 {
-            if *refresh_at <= now {
-                let members: Option<Vec<_>> = (self.ring.view().get_swarm(*group))
-                    .map(|swarm| swarm.list_members().map(|peer| peer.contact).collect());
-                let is_member = members.is_some();
-                *refresh_at =
-                    now + if is_member { MEMBER_REFRESH_INTERVAL } else { GUEST_REFRESH_INTERVAL };
-                due_groups.push((*group, members));
-            }
-        }
-        for (group, members) in due_groups {
+        while let Some(&(_, group)) = self.hosted_groups.deadlines.first().filter(|it| it.0 <= now)
+        {
+            let members: Option<Vec<_>> = (self.ring.view().get_swarm(group))
+                .map(|swarm| swarm.list_members().map(|peer| peer.contact).collect());
+            let interval =
+                if members.is_some() { MEMBER_REFRESH_INTERVAL } else { GUEST_REFRESH_INTERVAL };
+            self.hosted_groups.set_refresh_time(group, now + interval);
             match members {
                 Some(members) => self.send_registration(group, members),
                 None => self.start_lookup(now, LookupUser::VoterRegistration, group),
@@ -157,7 +169,7 @@ impl PeerCore {
 
     /// Registers at a new or restarted neighbor that is, or may soon be, in a group's swarm.
     pub(super) fn register_at_neighbor(&mut self, neighbor: Contact) {
-        for group in self.hosted_groups.0.keys().copied().collect::<Vec<_>>() {
+        for group in self.hosted_groups.groups.keys().copied().collect::<Vec<_>>() {
             if self.view().get_swarm(group).is_none_or(|swarm| swarm.contains(neighbor.peer_id)) {
                 self.send_registration(group, vec![neighbor]);
             }
@@ -165,7 +177,7 @@ impl PeerCore {
     }
 
     pub(super) fn send_registration(&mut self, group: RingKey, receivers: Vec<Contact>) {
-        let Some((hosted, _)) = self.hosted_groups.0.get(&group) else { return };
+        let Some((hosted, _)) = self.hosted_groups.groups.get(&group) else { return };
         let Contact { peer_id: local_id, address } = self.view().local().contact;
         let is_leader = hosted.leader == Some(local_id);
         let message =
