@@ -151,12 +151,16 @@ impl Group {
 
     pub(crate) fn handle_peers(
         &mut self,
-        context: &Context,
+        context: &mut Context,
         swarm: Vec<Arc<PeerInfo>>,
         voters: Vec<Contact>,
     ) {
         let configuration = self.store().get_last_configuration().cloned().unwrap_or_default();
+        if self.is_leader() {
+            self.poll_other_voters(context, &voters);
+        }
         if let Some(recovery) = &mut self.recovery {
+            recovery.record_lookup(context.now);
             let members = swarm.iter().map(|peer| peer.contact);
             for contact in voters {
                 let is_in_swarm = members.clone().any(|member| member.peer_id == contact.peer_id);
@@ -168,6 +172,17 @@ impl Group {
         }
         if let Some(Instance { node, leader: Some(leader), .. }) = &mut self.instance {
             leader.membership.update_swarm(context, node, swarm);
+        }
+    }
+
+    /// Polls the registered `voters` that are no members. They may belong to another generation,
+    /// which then yields or prevails, or to a deleted volume with the same name.
+    fn poll_other_voters(&self, context: &mut Context, voters: &[Contact]) {
+        let members = || self.get_configuration().into_iter().flat_map(Configuration::list_members);
+        for voter in voters {
+            if members().all(|(_, member)| member.peer_id != voter.peer_id) {
+                context.send(*voter, MessageBody::Poll(self.describe_state(context)));
+            }
         }
     }
 

@@ -115,6 +115,7 @@ impl Instance {
         if (kind == RaftMessageKind::TimeoutNow && !self.node.can_campaign())
             || (matches!(kind, RaftMessageKind::PreVote | RaftMessageKind::Vote)
                 && !self.node.can_vote())
+            || self.is_acknowledgement_beyond_log(&message)
         {
             return;
         }
@@ -137,6 +138,13 @@ impl Instance {
             (RaftMessageKind::TimeoutNow, None) => self.monitor.defer_campaign(context),
             _ => {}
         }
+    }
+
+    /// A follower of release 0.1.0 that kept a diverged log acknowledges the end of that log.
+    fn is_acknowledgement_beyond_log(&self, message: &RaftMessage) -> bool {
+        message.kind == RaftMessageKind::AppendResponse
+            && !message.reject
+            && message.index > self.node.raft.raft_log.last_index()
     }
 
     /// Creates or ends the leader's state after Raft has changed role or term.

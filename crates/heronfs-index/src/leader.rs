@@ -27,7 +27,7 @@ pub(crate) use self::followers::HEARTBEAT_INTERVAL;
 use self::membership::Membership;
 pub(crate) use self::proposals::Origin;
 use self::proposals::Proposals;
-pub(crate) use self::three_voters::get_three_voters;
+pub(crate) use self::three_voters::list_sets_of_three;
 use self::three_voters::{find_blocking_voter, is_change_incomplete};
 use crate::context::{Context, Sender};
 use crate::database::StorageResult;
@@ -128,6 +128,7 @@ impl Leader {
                 member_id: sender.member_id,
                 configuration: configuration.clone(),
                 diverged_position: has_diverged(node, state.applied).then_some(state.applied),
+                checked_position: Some(state.applied),
             };
             context.send(sender.contact, body);
             self.followers.request_heartbeat(context.now, sender.member_id);
@@ -202,7 +203,7 @@ impl Leader {
         self.clock.update(context, node, &self.followers)?;
         self.proposals.process_pending(context, node, &mut self.followers, &mut self.clock)?;
         self.propose_maintenance(context, node)?;
-        self.commit_quorum.update(context, node, &self.followers);
+        self.commit_quorum.update(context, node, &self.followers, &self.proposals);
         self.followers.send_heartbeats(context, node);
         Ok(())
     }

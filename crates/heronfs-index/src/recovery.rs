@@ -34,6 +34,12 @@ const ADDRESS_LOOKUP_DELAY: Duration = Duration::from_secs(5);
 const REPORT_TIMEOUT: Duration = Duration::from_secs(1);
 /// How long a proposer waits for the other voters once a quorum has reported.
 const SETTLE_DELAY: Duration = Duration::from_millis(150);
+/// A forced recovery may have continued the group from a voter that is missing now. So a proposer
+/// that lacks one waits for a lookup of the registered voters that ends in this range after its
+/// quorum has reported, when a restarted peer has its neighbors again.
+const LOOKUP_WAIT: Range<Duration> = Duration::from_millis(400)..Duration::from_secs(4);
+/// The time that the voters of that lookup then have to answer.
+const REGISTERED_VOTER_TIMEOUT: Duration = Duration::from_millis(400);
 /// How long a peer leaves the recovery to one with an equal log, or to an ordinary election.
 const DEFERRAL: Duration = Duration::from_secs(3);
 /// The delay after a failed attempt.
@@ -56,6 +62,12 @@ struct Report {
     time: BootTime,
     /// When this incarnation first reported.
     first_time: BootTime,
+}
+
+impl Report {
+    fn is_fresh(&self, now: BootTime) -> bool {
+        now - self.time < REPORT_TIMEOUT
+    }
 }
 
 /// A generation that this peer may found.
@@ -81,6 +93,8 @@ pub(crate) struct Recovery {
     confirmation_time: Option<BootTime>,
     next_confirmation: BootTime,
     quorum_since: Option<BootTime>,
+    /// The end of the first lookup within [`LOOKUP_WAIT`] of the present or an earlier quorum.
+    lookup_time: BootTime,
     earliest_attempt: BootTime,
     /// When another proposer last sealed this peer.
     last_seal: Option<BootTime>,
@@ -102,6 +116,7 @@ impl Recovery {
             confirmation_time: None,
             next_confirmation: now,
             quorum_since: None,
+            lookup_time: BootTime::ZERO,
             earliest_attempt: now + delay,
             last_seal: None,
             attempt: None,
@@ -135,6 +150,33 @@ impl Recovery {
 
     pub(crate) fn confirm_volume(&mut self, request_time: BootTime) {
         self.confirmation_time = self.confirmation_time.max(Some(request_time));
+    }
+
+    pub(crate) fn record_lookup(&mut self, now: BootTime) {
+        let earliest = self.quorum_since.map(|time| time + LOOKUP_WAIT.start);
+        if earliest.is_some_and(|earliest| self.lookup_time < earliest && earliest <= now) {
+            self.lookup_time = now;
+        }
+    }
+
+    /// Returns when the registered voters will have answered, for a quorum at `quorum_since`.
+    fn get_lookup_deadline(&self, quorum_since: BootTime) -> BootTime {
+        if self.lookup_time >= quorum_since + LOOKUP_WAIT.start {
+            self.lookup_time + REGISTERED_VOTER_TIMEOUT
+        } else {
+            quorum_since + LOOKUP_WAIT.end
+        }
+    }
+
+    /// Returns whether another peer leads the generation of the log that ends at `position`, or a
+    /// later one. The leader of an earlier one yields when it is polled.
+    fn has_other_leader(&self, context: &Context, position: LogPosition) -> bool {
+        self.reports.values().filter(|report| report.is_fresh(context.now)).any(
+            |Report { state, .. }| {
+                state.leader.is_some_and(|leader| leader.peer_id != context.local.peer_id)
+                    && state.promised >= Generation::from_term(position.term)
+            },
+        )
     }
 
     /// Polls `contact` from now on. `is_current` lets its address replace an earlier one.
@@ -203,6 +245,11 @@ impl Recovery {
         own_state: MemberState,
     ) -> Option<Decision> {
         let configuration = store.get_last_configuration()?;
+        let position = store.log().get_last_position();
+        // A voter with a leader refuses its seal, and a forced attempt would continue without it.
+        if self.has_other_leader(context, position) {
+            self.attempt.take_if(|attempt| attempt.is_forced);
+        }
         if self.attempt.is_none() {
             self.poll_peers(context, configuration, &own_state);
             let own = Sender {
@@ -216,8 +263,7 @@ impl Recovery {
                 own.contact.peer_id,
                 Report { sender: own, state: own_state, time: context.now, first_time: self.start },
             );
-            self.attempt =
-                self.consider_attempt(context, configuration, store.log().get_last_position());
+            self.attempt = self.consider_attempt(context, configuration, position);
         }
         let sync_latency = self.get_sync_latency(context, configuration);
         let attempt = self.attempt.as_mut()?;
@@ -286,12 +332,8 @@ impl Recovery {
         position: LogPosition,
     ) -> Option<Attempt> {
         let (now, local_id) = (context.now, context.local.peer_id);
-        let reports: Vec<_> =
-            self.reports.values().filter(|report| now - report.time < REPORT_TIMEOUT).collect();
-        let has_other_leader = reports
-            .iter()
-            .filter_map(|report| report.state.leader)
-            .any(|leader| leader.peer_id != local_id);
+        let reports: Vec<_> = self.reports.values().filter(|report| report.is_fresh(now)).collect();
+        let has_other_leader = self.has_other_leader(context, position);
         let mut replies: BTreeMap<_, _> = reports
             .iter()
             .map(|it| (it.sender.contact.peer_id, QuorumReply::new(it.sender, &it.state)))
@@ -341,7 +383,14 @@ impl Recovery {
             }
         } else if is_possible {
             let delay = choose_delay(context, configuration, position, &reports);
-            let start = *self.quorum_since.get_or_insert(now) + delay;
+            let quorum_since = *self.quorum_since.get_or_insert(now);
+            let mut start = quorum_since + delay;
+            if self.reports[&local_id].state.leader.is_none()
+                && !list_voters_without_log(configuration, &replies).is_empty()
+            {
+                start = start.max(self.get_lookup_deadline(quorum_since));
+                self.next_lookup = self.next_lookup.min(now + LOOKUP_WAIT.start);
+            }
             self.next_poll = self.next_poll.min(now + POLL_INTERVAL.start);
             context.wake_at(self.next_poll);
             let deferral = get_attempt_timeout(self.get_sync_latency(context, configuration)) / 2;

@@ -3,7 +3,9 @@
 use std::collections::BTreeMap;
 
 use futures::future::join_all;
-use heronfs_proto::consensus::{GroupReport, GroupRequest, GroupResponse, MIN_VOTER_COUNT};
+use heronfs_proto::consensus::{
+    Generation, GroupReport, GroupRequest, GroupResponse, MIN_VOTER_COUNT,
+};
 use heronfs_proto::control::{Answer, Subject};
 use heronfs_proto::{BootTime, Contact, RingKey};
 use tokio::time::sleep;
@@ -83,7 +85,7 @@ impl Client {
         loop {
             let target = match redirect.take() {
                 Some(contact) => Some(contact),
-                None => self.find_best_log(key).await?,
+                None => self.select_proposer(key).await?,
             };
             let response = match target {
                 Some(peer) => {
@@ -110,10 +112,17 @@ impl Client {
         }
     }
 
-    async fn find_best_log(&self, key: RingKey) -> Result<Option<Contact>> {
+    /// Returns the member that decides about a forced recovery: in the latest generation, a leader,
+    /// or else a member that has one, or else the best log. A member that is cut off from a working
+    /// quorum would find none.
+    async fn select_proposer(&self, key: RingKey) -> Result<Option<Contact>> {
         let members = self.list_group_members(key).await?.into_iter();
-        let logs =
-            members.filter_map(|member| Some((member.report?.last_position, member.contact)));
-        Ok(logs.max().map(|(_, contact)| contact))
+        let ranks = members.filter_map(|MemberStatus { contact, report }| {
+            let GroupReport { leader, last_position, .. } = report?;
+            let generation = Generation::from_term(last_position.term);
+            let is_leader = leader.map(|leader_id| leader_id == contact.peer_id);
+            Some((generation, is_leader, last_position, contact))
+        });
+        Ok(ranks.max().map(|(.., contact)| contact))
     }
 }

@@ -16,7 +16,7 @@ use crate::ReplyToken;
 use crate::context::{Context, Host};
 use crate::database::{StorageResult, SyncNumber};
 use crate::instance::Instance;
-use crate::leader::get_three_voters;
+use crate::leader::list_sets_of_three;
 use crate::recovery::Recovery;
 use crate::requests::Caller;
 use crate::store::tables::update_reservations;
@@ -124,7 +124,7 @@ impl Group {
         {
             match leader {
                 Some(leader) if leader.has_blocking_voter(now, node) => {}
-                None if get_three_voters(&node.configuration).is_some() => {
+                None if list_sets_of_three(&node.configuration).next().is_some() => {
                     return Some(GroupResponse::Redirect(contact));
                 }
                 _ => return Some(GroupResponse::NotRequired),

@@ -8,7 +8,7 @@ use std::time::Duration;
 use heronfs_namespace::{Command, Operation};
 use heronfs_proto::codec::encode;
 use heronfs_proto::consensus::{
-    Configuration, Generation, GroupResponse, LogEntry, LogPosition, MessageBody,
+    Configuration, Generation, GroupResponse, LogEntry, LogPosition, MemberState, MessageBody,
 };
 use rand::RngExt;
 
@@ -47,6 +47,7 @@ impl Group {
         sender: Sender,
         configuration: Configuration,
         diverged_position: Option<LogPosition>,
+        checked_position: Option<LogPosition>,
     ) -> StorageResult {
         let generation = Generation::from_term(configuration.position.term);
         let record = self.store().record();
@@ -55,16 +56,41 @@ impl Group {
         {
             return Ok(());
         }
-        let has_diverged = diverged_position == Some(record.applied);
+        // An instance that outlived a forced recovery may have applied more since it reported.
+        let has_diverged = diverged_position.is_some_and(|position| {
+            Generation::from_term(position.term) == Generation::from_term(record.applied.term)
+        });
+        if !has_diverged && checked_position.is_some_and(|position| position != record.applied) {
+            self.send_state(context, sender);
+            return Ok(());
+        }
         self.stop_instance(context);
         if has_diverged {
             tracing::warn!(group = %self.id, "discarding index entries that a recovery did not keep");
-            self.idle_store.clear(&context.host.database, None)?;
+            // Until the snapshot arrives, this position keeps the earlier generation from recovering.
+            self.idle_store.clear(&context.host.database, Some(configuration.clone()))?;
         }
         self.idle_store.record_promise(&context.host.database, generation)?;
         let instance = self.start_instance(context, configuration)?;
         instance.monitor.record_heard(context.now, sender.member_id);
         Ok(())
+    }
+
+    /// Ends the incarnation of a leader, and keeps its log, if `state` has an entry of a later
+    /// generation. A later promise alone may be left from a failed attempt.
+    pub(super) fn yield_to_later_generation(&mut self, context: &mut Context, state: &MemberState) {
+        let generation = state.position.map(|position| Generation::from_term(position.term));
+        if self.is_leader() && generation > Some(self.store().record().promised) {
+            tracing::warn!(group = %self.id, "a later generation of the index group exists");
+            self.stop_instance(context);
+            self.replace_member_id(context);
+            self.get_recovery(context.now);
+        }
+    }
+
+    fn replace_member_id(&mut self, context: &mut Context) {
+        (self.member_id, self.sealed_by) = (context.host.generate_member_id(), None);
+        context.member_id = self.member_id;
     }
 
     /// Deletes the state, unless this peer knows a later configuration than `configuration`.
@@ -107,8 +133,7 @@ impl Group {
         self.idle_store.clear(&context.host.database, removal)?;
         context.host.database.is_compaction_due = true;
         self.requests.fail_all(context.host, "the peer is no longer a member of the group");
-        (self.member_id, self.sealed_by) = (context.host.generate_member_id(), None);
-        context.member_id = self.member_id;
+        self.replace_member_id(context);
         Ok(())
     }
 

@@ -84,10 +84,10 @@ impl Group {
             }
             MessageBody::Invite => self.send_state(context, sender),
             MessageBody::State(state) => self.handle_state(context, sender, state),
-            MessageBody::Join { member_id, configuration, diverged_position }
+            MessageBody::Join { member_id, configuration, diverged_position, checked_position }
                 if member_id == own_id =>
             {
-                self.join(context, sender, configuration, diverged_position)?;
+                self.join(context, sender, configuration, diverged_position, checked_position)?;
             }
             MessageBody::Remove { configuration } => self.handle_removal(context, configuration)?,
             MessageBody::NoReplacement => self.has_no_replacement = true,
@@ -126,6 +126,7 @@ impl Group {
         if peer_id == context.local.peer_id {
             return;
         }
+        self.yield_to_later_generation(context, &state);
         if let Some(instance) = &mut self.instance {
             if let Some(leader) = &mut instance.leader {
                 leader.handle_state(context, &instance.node, sender, &state);

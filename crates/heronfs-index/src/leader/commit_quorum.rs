@@ -1,16 +1,17 @@
 //! The voters that must store an entry before it is committed, and so becomes visible to reads.
 //!
 //! A majority of three is two peers, and the group tolerates the loss of two disks. So it commits
-//! only what every voter has. It falls back to a majority while a voter lags, which is then one of
-//! the failed peers, because reads and elections must continue without it.
+//! only what every voter has. While a voter lags, a majority commits the first entry of a leader and
+//! a change of members, because reads and repairs need those. A client's write alone stays invisible.
 
 use std::ops::Range;
 use std::time::Duration;
 
 use heronfs_proto::BootTime;
-use heronfs_proto::consensus::MIN_VOTER_COUNT;
 
 use super::followers::Followers;
+use super::proposals::Proposals;
+use super::three_voters::list_sets_of_three;
 use crate::context::Context;
 use crate::node::Node;
 
@@ -26,9 +27,18 @@ pub(super) struct CommitQuorum {
 
 impl CommitQuorum {
     /// Selects the quorum for the responses that follow.
-    pub(super) fn update(&mut self, context: &mut Context, node: &mut Node, followers: &Followers) {
-        let is_three = node.configuration.list_voter_sets().any(|set| set.len() == MIN_VOTER_COUNT);
-        let requires_all = is_three && !self.has_lagging_voter(context, node, followers);
+    pub(super) fn update(
+        &mut self,
+        context: &mut Context,
+        node: &mut Node,
+        followers: &Followers,
+        proposals: &Proposals,
+    ) {
+        let is_changing =
+            node.raft.has_pending_conf() || !node.configuration.outgoing_voters.is_empty();
+        let can_wait = !is_changing && proposals.has_write_after(node.raft.raft_log.committed);
+        let requires_all = list_sets_of_three(&node.configuration).next().is_some()
+            && (!self.has_lagging_voter(context, node, followers) || can_wait);
         if requires_all != node.raft.group_commit() {
             // No voter is assigned to a commit group, so Raft then commits the lowest matched index.
             node.raft.enable_group_commit(requires_all);

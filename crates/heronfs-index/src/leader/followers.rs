@@ -160,7 +160,7 @@ impl Followers {
     }
 
     /// Returns how long a message to `member_id` has been unanswered.
-    fn measure_silence(&self, now: BootTime, member_id: MemberId) -> Duration {
+    pub(super) fn measure_silence(&self, now: BootTime, member_id: MemberId) -> Duration {
         let silent_since = self.members.get(&member_id).and_then(|follower| follower.silent_since);
         silent_since.map_or(Duration::ZERO, |start| now - start)
     }

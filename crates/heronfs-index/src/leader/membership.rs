@@ -20,6 +20,7 @@ use super::three_voters::{can_begin_change, is_change_incomplete};
 use super::transfer::LeadershipTransfer;
 use crate::context::{Context, Sender};
 use crate::node::Node;
+use crate::recovery::quorum::{TOLERATED_DISK_COUNT, count_required_replies};
 
 /// The time that an invited peer has to answer before the next one is invited.
 const INVITATION_TIMEOUT: Duration = Duration::from_millis(500);
@@ -33,6 +34,10 @@ const MAX_OFFER_COUNT: usize = 64;
 const CATCH_UP_LAG: Duration = Duration::from_millis(250);
 /// The largest number of misplaced voters that are replaced at once.
 const MAX_MOVE_COUNT: usize = 2;
+/// A voter without a replacement is removed after this much silence.
+const REMOVAL_DELAY: Duration = Duration::from_secs(600);
+/// The same while the other voters are too few for a recovery, so that restarts would stop the group.
+const URGENT_REMOVAL_DELAY: Duration = Duration::from_secs(20);
 
 /// The condition of a member, the most urgent to replace first.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -158,7 +163,7 @@ impl Membership {
             let can_promote = can_begin_change(now, node, followers);
             self.plan_promotion(context, node, &healths, can_promote)
                 .or_else(|| self.plan_learners(context, current, followers, &healths))
-                .or_else(|| self.plan_departures(context, current, &healths, can_promote))
+                .or_else(|| self.plan_departures(context, node, followers, &healths, can_promote))
         };
         if let Some(next) = next {
             node.propose_configuration(next);
@@ -213,12 +218,15 @@ impl Membership {
             let is_full = next.voters.len() >= TARGET_VOTER_COUNT;
             let replaceable_ids = current.voters.iter().filter(|(id, voter)| {
                 let health = healths.get_health(**id);
+                let is_due = health < Health::Misplaced || (health == Health::Misplaced && is_full);
+                // A learner on the voter's peer takes its place, unless that has lost its address too.
+                let successor_id = find_member_on(&current.learners, voter.peer_id);
+                let has_moved =
+                    successor_id.is_some_and(|id| current.learners[&id].address != contact.address);
                 **id != context.member_id
                     && next.voters.contains_key(id)
-                    && find_member_on(&current.learners, voter.peer_id).is_none()
-                    && (voter.address == contact.address
-                        || health < Health::Misplaced
-                        || (health == Health::Misplaced && is_full))
+                    && ((voter.address == contact.address && !has_moved)
+                        || (is_due && successor_id.is_none()))
             });
             // A voter whose address the learner has is gone, even if its timeout has not passed.
             let worst_id = replaceable_ids
@@ -292,7 +300,8 @@ impl Membership {
             let is_selected = sender.availability == Availability::Available
                 && peer_ids.len() < target_count
                 && (self.invitations.contains_key(&peer_id)
-                    || self.candidates.select_best(context, &[], |id| id == peer_id).is_some());
+                    || (self.candidates.select_best(context, &[], |id| id == peer_id).is_some()
+                        && self.candidates.can_replace_live_voter(peer_id)));
             if is_selected {
                 learners.insert(sender.member_id, sender.contact);
                 peer_ids.push(peer_id);
@@ -337,15 +346,16 @@ impl Membership {
         }
     }
 
-    /// When no replacement exists, releases leaving voters and removes a retiring one.
+    /// When no replacement exists, releases leaving voters and removes a retiring or dead one.
     fn plan_departures(
         &mut self,
         context: &mut Context,
-        current: &Configuration,
+        node: &Node,
+        followers: &Followers,
         healths: &MemberHealths,
         can_promote: bool,
     ) -> Option<Configuration> {
-        let now = context.now;
+        let (now, current) = (context.now, &node.configuration);
         self.notified_ids.retain(|id| healths.0.get(id) == Some(&Health::Leaving));
         let is_inviting = self.invitations.values().any(|time| now - *time < INVITATION_TIMEOUT);
         let has_replacement = can_promote && !current.learners.is_empty();
@@ -359,15 +369,32 @@ impl Membership {
                 context.send(*contact, MessageBody::NoReplacement);
             }
         }
-        let is_retiring = |id: &&MemberId| {
-            **id != context.member_id && healths.get_health(**id) == Health::Retiring
-        };
-        let mut voters = current.voters.clone();
-        voters.remove(current.voters.keys().find(is_retiring)?);
-        let next =
-            Configuration { voters, outgoing_voters: current.voters.clone(), ..current.clone() };
         let is_live = |id| healths.get_health(id) != Health::Failed;
-        let live_count = next.voters.keys().filter(|id| is_live(**id)).count();
-        (live_count >= MIN_VOTER_COUNT && next.has_quorum(is_live)).then_some(next)
+        let live_voters = || current.voters.iter().filter(|(id, _)| is_live(**id));
+        let can_recover = live_voters().count()
+            >= count_required_replies(current.voters.len(), TOLERATED_DISK_COUNT);
+        let delay = if can_recover { REMOVAL_DELAY } else { URGENT_REMOVAL_DELAY };
+        let is_departing = |id, voter: &Contact| match healths.get_health(id) {
+            Health::Failed => {
+                followers.measure_silence(now, id) >= delay
+                    || live_voters().any(|(_, other)| other.address == voter.address)
+            }
+            health => health == Health::Retiring && id != context.member_id,
+        };
+        // A change that one of three remaining voters misses cannot complete until that returns.
+        let is_current = |id| {
+            followers.is_responsive(now, id) && node.get_matched_index(id) >= self.catch_up_target.0
+        };
+        let departing = current.voters.iter().filter(|(id, voter)| is_departing(**id, voter));
+        let mut changes = departing.map(|(id, _)| {
+            let mut next =
+                Configuration { outgoing_voters: current.voters.clone(), ..current.clone() };
+            next.voters.remove(id);
+            next
+        });
+        changes.find(|next| {
+            next.voters.keys().filter(|id| is_current(**id)).count() >= MIN_VOTER_COUNT
+                && next.has_quorum(is_live)
+        })
     }
 }

@@ -109,6 +109,11 @@ impl Proposals {
         self.queued.push_back(QueuedRequest { origin, identity, request, deadline, barrier: None });
     }
 
+    /// Returns whether this leader has proposed a client's write after `index`.
+    pub(super) fn has_write_after(&self, index: u64) -> bool {
+        self.replies.range(index + 1..).next().is_some()
+    }
+
     /// Records the result of applying the entry at `index`.
     pub(crate) fn record_response(&mut self, index: u64, response: IndexResponse) {
         if let Some(reply) = self.replies.get_mut(&index).and_then(|replies| replies.first_mut()) {

@@ -1,9 +1,9 @@
 //! The extra rules for the membership changes of a group with three voters.
 //!
 //! A recovery counts in the last configuration that its peers know, and two of them may have old or
-//! empty disks. So during a change, a write must be on three peers of each set of voters, and the
-//! change itself on three peers of the outgoing set. In a larger set a majority has that size. In
-//! a set of three it takes every peer.
+//! empty disks. So during a change, a write must be on three peers of each set of voters, and so must
+//! the change itself, and with it every earlier write, before the outgoing voters are released. In a
+//! larger set a majority has that size. In a set of three it takes every peer.
 
 use heronfs_proto::consensus::{Configuration, MIN_VOTER_COUNT, MemberId, Members};
 use heronfs_proto::{BootTime, Contact};
@@ -11,13 +11,9 @@ use heronfs_proto::{BootTime, Contact};
 use super::followers::Followers;
 use crate::node::Node;
 
-fn is_three(voters: &&Members) -> bool {
-    voters.len() == MIN_VOTER_COUNT
-}
-
-/// Returns the set of voters that a pending or a future change leaves, if it has three.
-pub(crate) fn get_three_voters(configuration: &Configuration) -> Option<&Members> {
-    configuration.list_voter_sets().last().filter(is_three)
+/// Returns the sets of voters in `configuration` that have three.
+pub(crate) fn list_sets_of_three(configuration: &Configuration) -> impl Iterator<Item = &Members> {
+    configuration.list_voter_sets().filter(|voters| voters.len() == MIN_VOTER_COUNT)
 }
 
 fn is_new_peer(voters: &Members, contact: Contact) -> bool {
@@ -45,21 +41,20 @@ fn find_voter_without(
 
 /// Returns whether the voters that satisfy `predicate` are on every peer of each set of three.
 pub(super) fn covers_sets_of_three(node: &Node, predicate: impl Fn(MemberId) -> bool) -> bool {
-    let mut sets = node.configuration.list_voter_sets().filter(is_three);
     let is_counted = |id| node.configuration.is_voter(id) && predicate(id);
-    sets.all(|voters| find_voter_without(node, voters, is_counted).is_none())
+    list_sets_of_three(&node.configuration)
+        .all(|voters| find_voter_without(node, voters, is_counted).is_none())
 }
 
-/// Returns whether one of three outgoing voters lacks the configuration or fails `predicate`.
+/// Returns whether a voter in a set of three lacks the configuration or fails `predicate`.
 fn has_lagging_voter(node: &Node, predicate: impl Fn(MemberId) -> bool) -> bool {
     let is_current =
         |id| node.get_matched_index(id) >= node.configuration.position.index && predicate(id);
-    get_three_voters(&node.configuration)
-        .and_then(|voters| find_voter_without(node, voters, is_current))
-        .is_some()
+    list_sets_of_three(&node.configuration)
+        .any(|voters| find_voter_without(node, voters, is_current).is_some())
 }
 
-/// Returns whether a joint configuration is not yet on all three outgoing peers. Until it is, the
+/// Returns whether a joint configuration is not yet on all peers of each set of three. Until it is, the
 /// leader does not leave it.
 pub(super) fn is_change_incomplete(node: &Node) -> bool {
     !node.configuration.outgoing_voters.is_empty() && has_lagging_voter(node, |_| true)
@@ -77,7 +72,8 @@ pub(super) fn find_blocking_voter(
     node: &Node,
     followers: &Followers,
 ) -> Option<Contact> {
-    let voters = get_three_voters(&node.configuration)?;
-    node.configuration.list_members().find(|(_, member)| is_new_peer(voters, *member))?;
-    find_voter_without(node, voters, |id| !followers.is_failed(now, id))
+    list_sets_of_three(&node.configuration).find_map(|voters| {
+        node.configuration.list_members().find(|(_, member)| is_new_peer(voters, *member))?;
+        find_voter_without(node, voters, |id| !followers.is_failed(now, id))
+    })
 }

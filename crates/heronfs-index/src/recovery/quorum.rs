@@ -85,6 +85,12 @@ pub fn match_replies(
     voters.iter().filter_map(match_voter).collect()
 }
 
+/// Returns the size of a quorum of `voter_count` voters that tolerates `bad_disk_count` bad disks.
+pub(crate) fn count_required_replies(voter_count: usize, bad_disk_count: usize) -> usize {
+    let count = (voter_count.div_ceil(2) + bad_disk_count).max(voter_count / 2 + 1);
+    count.max(MIN_VOTER_COUNT).min(voter_count)
+}
+
 /// Returns whether `replies` prove that a log which ends at `position`, and whose last
 /// configuration is `configuration`, contains every committed entry.
 ///
@@ -112,9 +118,8 @@ pub fn has_recovery_quorum(
                 voters.len() < full_voter_count || !voters.contains_key(&reply.member_id)
             })
             .count();
-        let required_count = voters.len().div_ceil(2) + suspect_count.min(tolerated_disk_count);
-        counted.len() > voters.len() / 2
-            && counted.len() >= required_count.max(MIN_VOTER_COUNT).min(voters.len())
+        counted.len()
+            >= count_required_replies(voters.len(), suspect_count.min(tolerated_disk_count))
     };
     // A forced recovery can leave one or two voters, all of whose disks may be old.
     let peer_ids: BTreeSet<_> = configuration.list_voters().map(|(_, it)| it.peer_id).collect();

@@ -79,6 +79,8 @@ pub struct Cluster {
     pub feature_level: FeatureLevel,
     /// The root group's answer to whether the volume is deleted, or `None` while it is unavailable.
     pub is_volume_deleted: Option<bool>,
+    /// Lookups find no registered voter.
+    pub hides_registrations: bool,
     /// By arrival time and sequence number: the recipient, its start count and the input.
     queue: BTreeMap<(BootTime, u64), (usize, u64, IndexInput)>,
     last_arrivals: BTreeMap<(usize, usize), BootTime>,
@@ -103,6 +105,7 @@ impl Cluster {
             wall_clock_offset: Duration::ZERO,
             feature_level: FeatureLevel::MAX,
             is_volume_deleted: Some(false),
+            hides_registrations: false,
             queue: BTreeMap::new(),
             last_arrivals: BTreeMap::new(),
             last_number: 0,
@@ -322,7 +325,7 @@ impl Cluster {
                 let voters = self
                     .peers
                     .iter()
-                    .filter(|peer| peer.hosting.is_some())
+                    .filter(|peer| peer.hosting.is_some() && !self.hides_registrations)
                     .map(|peer| peer.contact)
                     .collect();
                 self.enqueue(

@@ -2,8 +2,10 @@
 
 mod clocks;
 mod cluster;
+mod dead_voters;
 mod disk_errors;
 mod elections;
+mod forced_recovery;
 mod founding;
 mod membership;
 mod old_disks;

@@ -156,6 +156,7 @@ fn sealed_peers_ignore_a_delayed_join_of_the_old_generation() {
             member_id,
             configuration: configuration.clone(),
             diverged_position: None,
+            checked_position: None,
         };
         let message = ConsensusMessage {
             group_id: cluster.volume_id,

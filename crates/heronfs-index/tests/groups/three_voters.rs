@@ -175,3 +175,38 @@ fn reads_continue_after_the_leader_fails_or_a_disk_stalls_during_a_write() {
         assert_eq!(cluster.read(voters[1], "a"), Ok(true));
     }
 }
+
+/// Sends a write that the third voter does not receive, calls `inject_fault`, and reads. The
+/// result must not change when the other two voters lose their disks.
+fn check_read_survives_a_lagging_voter(inject_fault: impl FnOnce(&mut Cluster, &[usize])) {
+    let mut cluster = Cluster::with_group(8, 3);
+    let voters = cluster.list_voters();
+    let request = cluster.build_write(voters[0], vec![build_mkdir("a")]).unwrap();
+    let third = voters[2];
+    cluster.filter = Box::new(move |_, to, body| {
+        to != third || !matches!(body, MessageBody::Raft(it) if !it.entries.is_empty())
+    });
+    cluster.send_request(voters[0], request);
+    cluster.run_for(seconds(10));
+    inject_fault(&mut cluster, &voters);
+    let is_visible = cluster.read(voters[1], "a").unwrap();
+
+    voters[..2].iter().for_each(|peer| cluster.replace_disk(*peer, MemoryStorage::default()));
+    cluster.heal();
+    cluster.wait_until_settled(3);
+    assert_eq!(cluster.read(third, "a"), Ok(is_visible), "a write that a read saw is lost");
+}
+
+#[test]
+fn write_that_one_of_three_voters_lacks_stays_invisible() {
+    check_read_survives_a_lagging_voter(|_, _| {});
+}
+
+#[test]
+#[should_panic(expected = "a write that a read saw is lost")]
+fn write_that_one_of_three_voters_lacks_stays_invisible_after_an_election() {
+    check_read_survives_a_lagging_voter(|cluster, voters| {
+        cluster.pause(voters[0], seconds(5));
+        cluster.run_for(seconds(10));
+    });
+}

@@ -175,11 +175,13 @@ fn follower_alone_reports_a_live_blob_but_not_a_dead_one() {
     cluster.run_for(milliseconds(500));
     assert_eq!(cluster.message_count, message_count);
 
-    // The blob's end is committed and applied, but on only two peers.
+    // The next leader commits and applies the blob's end, which is on only two peers.
     let lagging_peer = voters[2];
     cluster.filter =
         Box::new(move |_, to, body| to != lagging_peer || !is_append_with_entries(body));
     cluster.call(voters[0], IndexRequest::Upload(UploadRequest::Abandon(blob_ids)));
+    cluster.pause(voters[0], seconds(5));
+    cluster.run_for(seconds(10));
     for peer in [voters[0], voters[1]] {
         let result = cluster.call(peer, request.clone()).result;
         assert!(matches!(result, Err(IndexError::Unavailable(_))), "{result:?}");

@@ -98,7 +98,7 @@ impl PeerCore {
         }
     }
 
-    fn find_group_peers(&mut self, now: BootTime, group: RingKey) {
+    pub(super) fn find_group_peers(&mut self, now: BootTime, group: RingKey) {
         if let Some(swarm) = self.ring.view().get_swarm(group) {
             let swarm = swarm.list_members().cloned().collect();
             let voters = self.list_voters(now, group);

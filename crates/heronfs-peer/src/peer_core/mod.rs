@@ -297,6 +297,7 @@ impl PeerCore {
             }
             PeerMessage::VoterRegistration(registration) => {
                 self.voter_records.insert_record(now, sender_id, &registration);
+                self.check_registered_voter(now, registration.group, sender_id);
             }
         }
     }

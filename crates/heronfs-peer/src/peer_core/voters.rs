@@ -120,6 +120,21 @@ impl PeerCore {
         voters
     }
 
+    /// Tells the leader of `group` at once of a voter outside it, which may be in another generation.
+    pub(super) fn check_registered_voter(
+        &mut self,
+        now: BootTime,
+        group: RingKey,
+        peer_id: PeerId,
+    ) {
+        if let Some((hosted, _)) = self.hosted_groups.groups.get(&group)
+            && hosted.leader == Some(self.view().local().peer_id())
+            && hosted.voters.iter().all(|voter| voter.peer_id != peer_id)
+        {
+            self.find_group_peers(now, group);
+        }
+    }
+
     pub(super) fn update_hosted_group(
         &mut self,
         now: BootTime,

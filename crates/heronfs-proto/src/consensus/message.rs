@@ -97,11 +97,14 @@ pub enum MessageBody {
     /// Answers a `Poll`, an `Invite`, or a Raft message for an instance that the sender does not run.
     State(MemberState),
     /// From the leader: starts the Raft instance of `member_id`. The recipient first discards its
-    /// state if its applied position is `diverged_position`.
+    /// state if it has applied `diverged_position`. Otherwise, if it has applied more than the
+    /// `checked_position` that the leader found in its own log, it reports again instead.
     Join {
         member_id: MemberId,
         configuration: Configuration,
         diverged_position: Option<LogPosition>,
+        #[serde(default)]
+        checked_position: Option<LogPosition>,
     },
     /// From the leader: the committed `configuration` has no member on the recipient.
     Remove { configuration: Configuration },

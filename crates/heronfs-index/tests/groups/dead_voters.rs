@@ -1,0 +1,92 @@
+//! Voters that leave a group which has no replacement for them.
+
+use heronfs_index::{IndexInput, MemoryStorage};
+use heronfs_proto::consensus::{Availability, GroupRequest, GroupResponse, MessageBody};
+
+use crate::cluster::{Cluster, milliseconds, seconds};
+
+#[test]
+fn group_that_has_lost_voters_for_good_recovers_from_a_power_cut() {
+    for (peer_count, live_count) in [(4, 3), (5, 3), (5, 4), (7, 4), (9, 5), (9, 6)] {
+        let mut cluster = Cluster::with_group(1, peer_count);
+        cluster.write(0, "a").unwrap();
+        (live_count..peer_count).for_each(|peer| cluster.power_off(peer));
+        cluster.run_for(seconds(30));
+        cluster.restart_all(&cluster.list_running());
+        assert_eq!(cluster.read(0, "a"), Ok(true), "{live_count} of {peer_count}");
+        cluster.restart_all(&Vec::from_iter(live_count..peer_count));
+        cluster.wait_until_settled(peer_count);
+    }
+}
+
+#[test]
+fn dead_voter_that_no_recovery_needs_stays_for_ten_minutes() {
+    let mut cluster = Cluster::with_group(2, 9);
+    cluster.power_off(8);
+    cluster.run_for(seconds(590));
+    assert_eq!(cluster.list_voters().len(), 9);
+    cluster.wait_until_settled(8);
+}
+
+#[test]
+fn wiped_peer_replaces_a_voter_whose_restart_left_a_learner() {
+    let mut cluster = Cluster::with_group(3, 3);
+    let voters = cluster.list_voters();
+    // The leader appends the learner, and cannot commit that.
+    cluster.isolate(&voters[1..2]);
+    cluster.start(voters[2]);
+    cluster.run_for(seconds(5));
+    let new_peer = cluster.wipe_peer(voters[2]);
+    cluster.heal();
+    assert!(cluster.run_until(seconds(15), |cluster| cluster.peers[new_peer].hosting.is_some()));
+    cluster.run_for(milliseconds(900));
+    assert_eq!(cluster.list_voters().len(), 3);
+}
+
+/// In a group of 4, writes "a" while the last voter gets no entry, and retires the third.
+fn retire_beside_a_lagging_voter() -> (Cluster, Vec<usize>) {
+    let mut cluster = Cluster::with_group(4, 4);
+    let voters = cluster.list_voters();
+    let lagging_voter = voters[3];
+    cluster.filter = Box::new(move |_, to, body| {
+        to != lagging_voter || !matches!(body, MessageBody::Raft(it) if !it.entries.is_empty())
+    });
+    cluster.write(voters[0], "a").unwrap();
+    cluster.inject(voters[2], IndexInput::SetAvailability(Availability::Retiring));
+    cluster.run_for(seconds(2));
+    (cluster, voters)
+}
+
+#[test]
+fn voter_retires_only_when_three_remaining_voters_store_the_log() {
+    let (mut cluster, voters) = retire_beside_a_lagging_voter();
+    assert!(!cluster.peers[voters[2]].status.is_retired);
+    cluster.heal();
+    assert!(cluster.run_until(seconds(10), |cluster| cluster.peers[voters[2]].status.is_retired));
+    cluster.power_off(voters[2]);
+    voters[..2].iter().for_each(|peer| cluster.replace_disk(*peer, MemoryStorage::default()));
+    assert_eq!(cluster.read(voters[3], "a"), Ok(true));
+}
+
+#[test]
+fn retirement_that_a_remaining_voter_missed_ends_with_its_restart_or_by_force() {
+    for is_forced in [false, true] {
+        let mut cluster = Cluster::with_group(5, 4);
+        let voters = cluster.list_voters();
+        cluster.write(voters[0], "a").unwrap();
+        cluster.run_for(milliseconds(100));
+        cluster.power_off(voters[3]);
+        cluster.inject(voters[2], IndexInput::SetAvailability(Availability::Retiring));
+        cluster.run_for(seconds(10));
+        assert!(!cluster.peers[voters[2]].status.is_retired);
+        if is_forced {
+            let response =
+                cluster.call_group(voters[0], GroupRequest::ForceRecovery(cluster.get_key()));
+            assert!(matches!(response, GroupResponse::Recovered { .. }), "{response:?}");
+        } else {
+            cluster.start(voters[3]);
+        }
+        cluster.wait_until_settled(3);
+        cluster.write(voters[0], "b").unwrap();
+    }
+}

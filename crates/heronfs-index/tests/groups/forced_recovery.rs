@@ -1,0 +1,143 @@
+//! The voters that a forced recovery left out, when they return.
+
+use std::cell::Cell;
+use std::rc::Rc;
+
+use heronfs_index::IndexInput;
+use heronfs_proto::Role;
+use heronfs_proto::consensus::{GroupRequest, GroupResponse, MessageBody};
+use heronfs_proto::index::IndexRequest;
+
+use crate::cluster::{Cluster, milliseconds, seconds};
+use crate::operations::build_mkdir;
+
+fn force_recovery(cluster: &mut Cluster, peer: usize) {
+    cluster.run_for(seconds(10));
+    let response = cluster.call_group(peer, GroupRequest::ForceRecovery(cluster.get_key()));
+    assert!(matches!(response, GroupResponse::Recovered { .. }), "{response:?}");
+    cluster.run_for(seconds(10));
+}
+
+fn assert_every_voter_has_only(cluster: &mut Cluster, voter_count: usize, name: &str) {
+    cluster.wait_until_settled(voter_count);
+    for peer in cluster.list_voters() {
+        assert_eq!(Vec::from_iter(cluster.list_names(peer)), [name], "peer {peer}");
+    }
+}
+
+#[test]
+fn voters_that_return_while_they_commit_writes_discard_their_logs() {
+    for seed in 0..4 {
+        let mut cluster = Cluster::with_group(seed, 6);
+        let voters = cluster.list_voters();
+        cluster.isolate(&voters[4..]);
+        force_recovery(&mut cluster, voters[5]);
+        let new_peer = cluster.add_peer();
+        cluster.isolate(&voters[..4]);
+        cluster.run_for(seconds(5));
+        cluster.write(new_peer, "kept").unwrap();
+
+        // The earlier leader does not learn of the later generation, and commits all the time.
+        cluster.heal();
+        cluster.latency = (milliseconds(20), milliseconds(20));
+        let (old_leader, later_peers) = (voters[0], [voters[4], voters[5], new_peer]);
+        cluster.filter =
+            Box::new(move |from, to, _| to != old_leader || !later_peers.contains(&from));
+        let mut request = cluster.build_write(old_leader, vec![build_mkdir("lost")]).unwrap();
+        for _ in 0..1000 {
+            if let IndexRequest::Mutate { request_id, .. } = &mut request {
+                request_id.nonce += 1;
+            }
+            cluster.send_request(old_leader, request.clone());
+            cluster.run_for(milliseconds(10));
+        }
+        cluster.heal();
+        assert_every_voter_has_only(&mut cluster, 7, "kept");
+    }
+}
+
+/// Forces a recovery from 2 voters, in a part of 11 peers that grows it to 9 voters, while the
+/// other 7 voters and 2 spare peers are cut off. Returns the cluster and the peers that are.
+fn split_into_two_generations() -> (Cluster, Vec<usize>) {
+    let mut cluster = Cluster::with_group(1, 20);
+    let voters = cluster.list_voters();
+    let spare_peers = (0..20).filter(|peer| !voters.contains(peer));
+    let cut_peers: Vec<_> = voters[..7].iter().copied().chain(spare_peers.take(2)).collect();
+    cluster.isolate(&cut_peers);
+    force_recovery(&mut cluster, voters[8]);
+    cluster.write(voters[8], "kept").unwrap();
+    cluster.write(voters[0], "lost").unwrap();
+    (cluster, cut_peers)
+}
+
+#[test]
+fn earlier_generation_with_other_voters_ends_when_the_partition_does() {
+    let (mut cluster, _) = split_into_two_generations();
+    cluster.heal();
+    assert_every_voter_has_only(&mut cluster, 9, "kept");
+}
+
+#[test]
+fn earlier_generation_yields_to_a_later_one_that_has_no_leader() {
+    let (mut cluster, cut_peers) = split_into_two_generations();
+    let is_later_voter =
+        |peer: &usize| !cut_peers.contains(peer) && cluster.peers[*peer].hosting.is_some();
+    let later_voters: Vec<_> = (0..20).filter(is_later_voter).collect();
+    later_voters[1..].iter().for_each(|peer| cluster.power_off(*peer));
+    cluster.run_for(seconds(5));
+    cluster.heal();
+    cluster.run_for(seconds(30));
+    assert_eq!(cluster.find_leader(), None);
+    cluster.restart_all(&later_voters);
+    assert_every_voter_has_only(&mut cluster, 9, "kept");
+}
+
+#[test]
+fn returning_voters_find_the_later_generation_before_they_recover_their_own() {
+    let mut cluster = Cluster::with_group(2, 20);
+    let voters = cluster.list_voters();
+    voters[..7].iter().for_each(|peer| cluster.power_off(*peer));
+    force_recovery(&mut cluster, voters[8]);
+    cluster.write(voters[8], "kept").unwrap();
+    voters[7..].iter().for_each(|peer| cluster.power_off(*peer));
+    cluster.wait_until_settled(9);
+
+    let returning_peers = voters[..7].to_vec();
+    cluster.filter = Box::new(move |from, _, body| {
+        assert!(!matches!(body, MessageBody::Seal { .. }) || !returning_peers.contains(&from));
+        true
+    });
+    // The first lookups of a peer that has just started find no registration.
+    cluster.hides_registrations = true;
+    cluster.restart_all(&voters[..7]);
+    cluster.run_for(milliseconds(350));
+    cluster.hides_registrations = false;
+    assert_every_voter_has_only(&mut cluster, 9, "kept");
+}
+
+#[test]
+fn forced_recovery_is_abandoned_when_a_voter_with_a_leader_refuses_its_seal() {
+    let mut cluster = Cluster::with_group(3, 9);
+    let voters = cluster.list_voters();
+    let (proposer, follower) = (voters[8], voters[7]);
+    cluster.isolate(&[proposer, follower]);
+    cluster.run_for(seconds(10));
+    // Only the follower reaches the leader again, between the last poll and the seal.
+    let has_sealed = Rc::new(Cell::new(false));
+    let flag = has_sealed.clone();
+    cluster.filter = Box::new(move |_, _, body| {
+        flag.set(flag.get() || matches!(body, MessageBody::Seal { .. }));
+        !matches!(body, MessageBody::Seal { .. })
+    });
+    let request = GroupRequest::ForceRecovery(cluster.get_key());
+    let token = cluster.send_group_request(proposer, Role::Admin, request);
+    assert!(cluster.run_until(seconds(5), |_| has_sealed.get()));
+    cluster.cut_links.retain(|(from, to)| *from == proposer || *to == proposer);
+    cluster.inject(voters[0], IndexInput::PeerDown(cluster.peers[follower].contact.peer_id));
+    cluster.run_for(milliseconds(100));
+    cluster.filter = Box::new(|_, _, _| true);
+    assert_eq!(cluster.wait_for_group_response(token), GroupResponse::NotRequired);
+    cluster.write(voters[0], "kept").unwrap();
+    cluster.heal();
+    assert_every_voter_has_only(&mut cluster, 9, "kept");
+}
