@@ -23,6 +23,7 @@ mod peer;
 mod random_faults;
 mod random_run;
 mod simulation;
+mod timeouts;
 
 pub use client::{CachedFile, ClientIo, FileVersion, OperationHandle};
 pub use config::{NetworkConditions, PeerSettings, SimulationConfig};

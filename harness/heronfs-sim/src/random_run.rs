@@ -17,6 +17,7 @@ use rand::{RngExt, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 
 use crate::random_faults::FaultInjector;
+use crate::timeouts::check_timeouts;
 use crate::{
     CachedFile, ClientIo, Counters, FileVersion, HostId, PeerSettings, Simulation, SimulationConfig,
 };
@@ -92,6 +93,10 @@ pub fn run_seed(seed: u64) -> RunReport {
             })
         })
         .collect();
+    let (owner, is_owner_stopped) = (simulation.add_client(), is_stopped.clone());
+    let timeout_check = simulation.start_operation(owner, async move |io| {
+        check_timeouts(io, &volume, &is_owner_stopped).await
+    });
     let groups = vec![root.group_key(), root.group_key(), RingKey::root_group()];
     let mut injector = FaultInjector::new(&mut simulation, clients, groups, is_mild);
     injector.inject_faults(&mut simulation, FAULT_PHASE_DURATION);
@@ -109,6 +114,7 @@ pub fn run_seed(seed: u64) -> RunReport {
     assert!(index_recovery_time < INDEX_RECOVERY_TIMEOUT, "it took {index_recovery_time:?}");
     let results: Vec<_> =
         workloads.into_iter().flat_map(|handle| simulation.wait_for_operation(handle)).collect();
+    simulation.wait_for_operation(timeout_check);
     let failed_operation_count = results.iter().filter(|&&is_answered| !is_answered).count();
     assert!(
         !is_mild || failed_operation_count == 0,

@@ -91,8 +91,8 @@ impl Clock {
         self.skipped += increase;
         if self.is_running && is_running && interval <= MAX_UPDATE_INTERVAL {
             self.elapsed += increase;
-            // One interval is the regular part of the increase, and one is time for renewals.
-            self.skipped = self.skipped.saturating_sub(2 * interval);
+            // The regular part of the increase is no skip, and the interval is time for renewals.
+            self.skipped = self.skipped.saturating_sub(increase.min(interval) + interval);
         }
         self.skipped = self.skipped.min(MAX_SKIP);
         (self.time, self.updated_at, self.is_running) = (Some(time), now, is_running);
