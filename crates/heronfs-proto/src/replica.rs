@@ -49,6 +49,8 @@ pub enum ReplicaBody {
     PageAvailable(PageId),
     /// Answers [`Self::PageAvailable`]. A request for a page that was already sent is ignored.
     RequestPage(PageId),
+    /// The sender has stored no chunk lately only because its sources are busy, so its claims stand.
+    RenewClaims,
 }
 
 /// One page of a snapshot.

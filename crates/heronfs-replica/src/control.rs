@@ -155,6 +155,7 @@ impl ReplicaControl {
             ReplicaInput::PullFinished { chunk_id, is_stored } => {
                 self.finish_pull(now, chunk_id, is_stored)
             }
+            ReplicaInput::PullsDelayed => self.handle_pull_delay(now),
             ReplicaInput::ChunkLost(chunk_id) => {
                 let index = self.table.find_or_insert(chunk_id.segment_id());
                 // The store publishes a chunk before its transfer ends here, and may have lost it since.
@@ -421,6 +422,7 @@ impl ReplicaControl {
             ReplicaBody::RequestPage(page_id) => {
                 self.publisher.handle_page_request(now, sender_id, page_id, &mut self.outbox)
             }
+            ReplicaBody::RenewClaims => self.subscriber.renew_claims(now, sender_id),
             ReplicaBody::Register(_) => {}
             ReplicaBody::Filled(segment_id) => self.set_filling(segment_id, false),
             ReplicaBody::Moved(segment_id) => self.set_filling(segment_id, true),

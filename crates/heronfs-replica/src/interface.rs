@@ -27,6 +27,9 @@ pub enum ReplicaInput {
         /// It is verified and fsynced.
         is_stored: bool,
     },
+    /// A pull is slow or waits, because its live source serves others. Repeat it every second or
+    /// two while that lasts, which keeps the claims of the local peer valid.
+    PullsDelayed,
     /// A stored chunk is corrupt or missing. It is withdrawn at once, and a
     /// [`ReplicaOutput::Delete`] follows.
     ChunkLost(ChunkId),

@@ -28,6 +28,8 @@ const CLAIM_DELAY: Duration = Duration::from_millis(100);
 const INDEX_TIMEOUT: Duration = Duration::from_secs(1);
 /// A source whose oldest pull is older than this is congested, and repair spreads to the others.
 const CONGESTION_AGE: Duration = Duration::from_secs(1);
+/// Delayed pulls renew their claims at this interval, a quarter of the time for which those are valid.
+const CLAIM_RENEWAL_INTERVAL: Duration = Duration::from_secs(5);
 /// The sources of repairs are probed at this interval.
 const SOURCE_PROBE_INTERVAL: Duration = Duration::from_millis(250);
 
@@ -75,19 +77,21 @@ pub(crate) struct Pulls {
     pub repair_backlog: u32,
     active: BTreeMap<ChunkId, ActivePull>,
     pub probe_deadline: Deadline,
+    /// No claim needs a renewal before this time.
+    renewal_time: BootTime,
 }
 
 #[derive(Debug)]
 struct ActivePull {
-    /// The source that it tries first.
-    source_id: Option<PeerId>,
+    /// The sources, in the order in which it tries them.
+    source_ids: Vec<PeerId>,
     class: TrafficClass,
     start_time: BootTime,
 }
 
 impl Pulls {
     fn list_active(&self, source_id: PeerId) -> impl Iterator<Item = &ActivePull> + Clone {
-        self.active.values().filter(move |pull| pull.source_id == Some(source_id))
+        self.active.values().filter(move |pull| pull.source_ids.first() == Some(&source_id))
     }
 
     /// Returns whether a further pull of `class` would only wait at `source_id`.
@@ -115,12 +119,16 @@ impl ReplicaControl {
         plan: PullPlan,
         deadline: &mut Deadline,
     ) {
-        let segment = &mut self.table[index];
+        let segment = &self.table[index];
         if plan == PullPlan::default() && !segment.has_activity() {
             return;
         }
         let segment_id = segment.id;
-        let state = &mut segment.activity_mut().pull;
+        // Such a pull would otherwise wait for the long timeout of a last source.
+        let orphaned = self.select_pulls(index, |pull, holder_ids| {
+            !pull.source_ids.iter().any(|id| holder_ids.contains(id))
+        });
+        let state = &mut self.table[index].activity_mut().pull;
         state.plan = plan;
         self.pulls.repair_backlog -= state.repair_backlog;
         state.repair_backlog = (plan.repairs & plan.claimed).count_ones();
@@ -128,7 +136,9 @@ impl ReplicaControl {
         for chunk_id in segment_id.list_chunks(state.active & !state.cancelled) {
             // A pull whose class has risen starts again, or it would wait for the rest of its segment.
             let class = self.pulls.active[&chunk_id].class;
-            if plan.get_class(chunk_id.bit()).is_none_or(|planned_class| planned_class < class) {
+            if plan.get_class(chunk_id.bit()).is_none_or(|planned_class| planned_class < class)
+                || orphaned & chunk_id.bit() != 0
+            {
                 state.cancelled |= chunk_id.bit();
                 self.outbox.push(ReplicaOutput::CancelPull(chunk_id));
             }
@@ -148,6 +158,44 @@ impl ReplicaControl {
         });
         self.pulls.update_queue(index, state, is_ready);
         state.backoff.expire_failures(now, deadline);
+    }
+
+    /// Returns the chunks of a segment whose running pull satisfies `is_selected`, which also gets
+    /// the current holders of that chunk.
+    fn select_pulls(
+        &self,
+        index: SegmentIndex,
+        is_selected: impl Fn(&ActivePull, &[PeerId]) -> bool,
+    ) -> ChunkBitmap {
+        let segment = &self.table[index];
+        let state = &segment.activity().pull;
+        let selected = segment.id.list_chunks(state.active & !state.cancelled).filter(|chunk_id| {
+            let records = self.subscriber.list_records(segment);
+            let holders = records.filter(|(record, _)| record.held & chunk_id.bit() != 0);
+            let holder_ids = Vec::from_iter(holders.map(|(_, link)| link.peer.peer_id()));
+            is_selected(&self.pulls.active[chunk_id], &holder_ids)
+        });
+        selected.fold(0, |chunks, chunk_id| chunks | chunk_id.bit())
+    }
+
+    /// Renews the claims, so that a slow source gets no further claimants, and restarts the old pulls
+    /// of chunks that have gained a holder. A pull keeps its verified blocks.
+    pub(crate) fn handle_pull_delay(&mut self, now: BootTime) {
+        if self.pulls.renewal_time <= now && !self.pulls.active.is_empty() {
+            self.pulls.renewal_time = now + CLAIM_RENEWAL_INTERVAL;
+            self.publisher.renew_claims(&mut self.outbox);
+        }
+        for segment_id in BTreeSet::from_iter(self.pulls.active.keys().map(|id| id.segment_id())) {
+            let index = self.table.find(segment_id).expect("a pull keeps its segment");
+            let outdated = self.select_pulls(index, |pull, holder_ids| {
+                now - pull.start_time > CONGESTION_AGE
+                    && holder_ids.iter().any(|id| !pull.source_ids.contains(id))
+            });
+            self.table[index].activity_mut().pull.cancelled |= outdated;
+            for chunk_id in segment_id.list_chunks(outdated) {
+                self.outbox.push(ReplicaOutput::CancelPull(chunk_id));
+            }
+        }
     }
 
     /// Returns the first queue entry that can start a pull, and its chunks that have a free source.
@@ -185,8 +233,8 @@ impl ReplicaControl {
             self.pulls.update_queue(index, state, true);
             let chunk_id = segment_id.list_chunks(bit).next().expect("one bit is set");
             let sources = self.list_sources(now, view, index, bit, class);
-            let source_id = sources.first().map(|source| source.peer_id);
-            self.pulls.active.insert(chunk_id, ActivePull { source_id, class, start_time: now });
+            let source_ids = sources.iter().map(|source| source.peer_id).collect();
+            self.pulls.active.insert(chunk_id, ActivePull { source_ids, class, start_time: now });
             self.outbox.push(ReplicaOutput::Pull { chunk_id, sources, class });
             if class == TrafficClass::Repair {
                 self.pulls.probe_deadline.schedule(now + SOURCE_PROBE_INTERVAL);
@@ -197,7 +245,9 @@ impl ReplicaControl {
     /// Probes the sources of repairs, whose failure would leave a last copy.
     pub(crate) fn probe_sources(&mut self, now: BootTime) {
         let repairs = self.pulls.active.values().filter(|pull| pull.class == TrafficClass::Repair);
-        for source_id in BTreeSet::from_iter(repairs.filter_map(|pull| pull.source_id)) {
+        for source_id in
+            BTreeSet::from_iter(repairs.filter_map(|pull| pull.source_ids.first().copied()))
+        {
             self.outbox.push(ReplicaOutput::Probe(source_id));
             self.pulls.probe_deadline.schedule(now + SOURCE_PROBE_INTERVAL);
         }
@@ -242,6 +292,7 @@ impl ReplicaControl {
         let (state, bit) = (&mut self.table[index].activity_mut().pull, chunk_id.bit());
         let Some(pull) = self.pulls.active.remove(&chunk_id) else { return };
         if is_stored {
+            self.pulls.renewal_time = now + CLAIM_RENEWAL_INTERVAL;
             state.backoff = Backoff::default();
             state.plan.claimed &= !bit;
         } else if state.cancelled & bit == 0 && state.backoff.retry_time <= now {

@@ -17,7 +17,7 @@ use tokio::sync::{Notify, mpsc, oneshot};
 
 use super::disk::{Disk, Priority};
 use super::limiter::Limiter;
-use super::pull::PullConnections;
+use super::pull::SharedPullState;
 use crate::repair_rate::Direction;
 use crate::{PeerCore, PeerInput};
 
@@ -59,7 +59,7 @@ pub(super) struct DataPlane {
     pub core: CoreHandle,
     pub disk: Disk,
     pub limiter: Limiter,
-    pub pull_connections: PullConnections,
+    pub pulls: SharedPullState,
     /// The write of a chunk has failed since the disk monitor last ran.
     pub has_write_error: AtomicBool,
     /// Requests a scan for chunk files that are not in the inventory.
@@ -235,6 +235,29 @@ mod tests {
     use rustix::io::Errno;
 
     use super::*;
+
+    impl DataPlane {
+        /// Returns an empty store's directory, its data plane, and what that sends to the core.
+        pub(in crate::driver) fn create_for_test(
+            runtime: &tokio::runtime::Handle,
+        ) -> (tempfile::TempDir, Self, mpsc::Receiver<CoreCommand>) {
+            let directory = tempfile::tempdir().unwrap();
+            let options = StoreOptions { chunk_size: ChunkSize::DEFAULT, capacity_bytes: None };
+            let store = Store::open(directory.path(), options).unwrap();
+            let credential = heronfs_net::create_cluster(Default::default()).unwrap().peer;
+            let (sender, commands) = mpsc::channel(1);
+            let plane = Self {
+                network: Network::new(&credential).unwrap(),
+                core: CoreHandle(sender),
+                disk: Disk::new(store, directory.path(), runtime.clone(), runtime.clone()),
+                limiter: Limiter::new(None),
+                pulls: Default::default(),
+                has_write_error: false.into(),
+                scan_request: Default::default(),
+            };
+            (directory, plane, commands)
+        }
+    }
 
     #[test]
     fn withdrawal_after_an_io_error_keeps_the_file() {

@@ -16,6 +16,8 @@ use parking_lot::Mutex;
 use tokio::runtime::{Builder, Handle, Runtime};
 use tokio::sync::oneshot;
 
+use super::running_operations::RunningOperations;
+
 /// A blocking thread exits after this long without work, so an idle peer has none.
 pub(super) const THREAD_KEEP_ALIVE: Duration = Duration::from_secs(1);
 const MAX_BACKGROUND_THREAD_COUNT: usize = 2;
@@ -40,6 +42,7 @@ pub(super) struct Disk {
     foreground: Handle,
     background: Handle,
     state: Arc<Mutex<QueueState>>,
+    pub running: RunningOperations,
 }
 
 #[derive(Default)]
@@ -111,7 +114,7 @@ impl Disk {
     ) -> Self {
         let statistics = open_device_statistics(data_directory).ok();
         let state = Arc::new(Mutex::new(QueueState { statistics, ..QueueState::default() }));
-        Self { store, foreground, background, state }
+        Self { store, foreground, background, state, running: RunningOperations::default() }
     }
 
     /// Returns the store, for the methods that answer from memory.
@@ -165,7 +168,11 @@ impl Disk {
             // Users' reads wait for every other read, so none of them may wait for a busy CPU.
             _ => Priority::Foreground,
         };
-        self.run_blocking(priority, move |store| (operation(store), drop(turn)).0).await
+        self.run_blocking(priority, move |store| {
+            let _running = turn.disk.running.start_operation();
+            (operation(store), drop(turn)).0
+        })
+        .await
     }
 
     /// Runs a short `operation` without queueing. It completes even if the future is dropped.

@@ -6,16 +6,18 @@ use std::time::{Duration, Instant};
 
 use heronfs_proto::{ChunkBitmap, ChunkId, SegmentId};
 use heronfs_store::{Store, StoreError};
+use tokio::sync::watch;
+use tokio::time::{sleep, timeout};
 
 use super::data_plane::{DataPlane, VerifyOutcome, classify_check};
-use super::disk::Priority;
+use super::disk::{Disk, Priority};
 use crate::{PeerInput, RequestToken};
 
 /// The interval of the checks that write nothing.
 const CHECK_INTERVAL: Duration = Duration::from_secs(5);
 /// The interval of a test write. One also follows every failed write of a chunk.
 const WRITE_PROBE_INTERVAL: Duration = Duration::from_secs(60);
-/// A disk that takes longer for the checks and the test write has failed.
+/// A disk that takes longer for the test write, or for one operation on a chunk, has failed.
 const DISK_TIMEOUT: Duration = Duration::from_secs(120);
 /// The file of each chunk is checked once in this many intervals, which is 5 minutes.
 const INTERVALS_PER_PASS: usize = 60;
@@ -28,12 +30,12 @@ pub(super) async fn check_copies(
     token: RequestToken,
     mut copies: Vec<(SegmentId, ChunkBitmap)>,
 ) {
-    let store = plane.disk.store().clone();
+    let disk = plane.disk.clone();
     let check_files = move || {
         let mut lost_ids = Vec::new();
         for (segment_id, chunks) in &mut copies {
             for chunk_id in segment_id.list_chunks(*chunks) {
-                let outcome = check_file(&store, chunk_id);
+                let outcome = check_file(&disk, chunk_id);
                 if outcome != VerifyOutcome::Intact {
                     *chunks &= !chunk_id.bit();
                 }
@@ -48,7 +50,8 @@ pub(super) async fn check_copies(
     withdraw_chunks(&plane, lost_ids).await;
 }
 
-fn check_file(store: &Store, chunk_id: ChunkId) -> VerifyOutcome {
+fn check_file(disk: &Disk, chunk_id: ChunkId) -> VerifyOutcome {
+    let (store, _running) = (disk.store(), disk.running.start_operation());
     classify_check(store, chunk_id, &store.check_chunk_file(chunk_id))
 }
 
@@ -64,22 +67,42 @@ async fn withdraw_chunks(plane: &DataPlane, lost_ids: Vec<ChunkId>) {
 
 /// Reports lost chunk files and each change in the condition of the disk.
 pub(super) async fn monitor_disk(plane: Arc<DataPlane>) {
-    let (mut cursor, mut has_failed, mut probed_at) = (None, false, Instant::now());
-    loop {
-        tokio::time::sleep(CHECK_INTERVAL).await;
-        let is_probe_due = plane.has_write_error.swap(false, Ordering::Relaxed)
-            || has_failed
-            || probed_at.elapsed() >= WRITE_PROBE_INTERVAL;
-        if is_probe_due {
-            probed_at = Instant::now();
+    run_monitor(&plane, CHECK_INTERVAL, DISK_TIMEOUT).await;
+}
+
+/// The loop that reports never waits for the disk. A hung check is awaited and not repeated, because
+/// each would keep a thread.
+async fn run_monitor(plane: &DataPlane, interval: Duration, disk_timeout: Duration) {
+    let (error_sender, mut errors) = watch::channel(None);
+    let check_disk = async {
+        let (mut cursor, mut probed_at) = (None, Instant::now());
+        loop {
+            sleep(interval).await;
+            let is_probe_due = plane.has_write_error.swap(false, Ordering::Relaxed)
+                || error_sender.borrow().is_some()
+                || probed_at.elapsed() >= WRITE_PROBE_INTERVAL;
+            if is_probe_due {
+                probed_at = Instant::now();
+            }
+            error_sender.send_replace(find_disk_failure(plane, is_probe_due).await);
+            cursor = check_next_files(plane, cursor).await;
         }
-        let failure = find_disk_failure(&plane, is_probe_due).await;
-        if std::mem::replace(&mut has_failed, failure.is_some()) && !has_failed {
-            plane.scan_request.notify_one();
+    };
+    let report_condition = async {
+        let mut has_failed = false;
+        loop {
+            let _ = timeout(interval * 2, errors.changed()).await;
+            let is_hung = plane.disk.running.get_longest_duration() >= disk_timeout;
+            let hang =
+                is_hung.then(|| format!("a disk operation has not returned for {disk_timeout:?}"));
+            let failure = hang.or_else(|| errors.borrow().clone());
+            if std::mem::replace(&mut has_failed, failure.is_some()) && !has_failed {
+                plane.scan_request.notify_one();
+            }
+            plane.core.send_input(PeerInput::DiskChecked(failure)).await;
         }
-        plane.core.send_input(PeerInput::DiskChecked(failure)).await;
-        cursor = check_next_files(&plane, cursor).await;
-    }
+    };
+    tokio::join!(check_disk, report_condition);
 }
 
 /// Returns the reason why the disk is unusable. A lack of space or of descriptors is none.
@@ -88,15 +111,9 @@ async fn find_disk_failure(plane: &DataPlane, is_probe_due: bool) -> Option<Stri
         store.check_directory()?;
         if is_probe_due { store.probe_write() } else { Ok(()) }
     };
-    let mut check = std::pin::pin!(plane.disk.run_blocking(Priority::Foreground, check_disk));
-    let result = match tokio::time::timeout(DISK_TIMEOUT, &mut check).await {
-        Ok(result) => result,
-        Err(_) => {
-            let cause = format!("a disk operation has not returned for {DISK_TIMEOUT:?}");
-            plane.core.send_input(PeerInput::DiskChecked(Some(cause))).await;
-            check.await
-        }
-    };
+    // It counts from now, because other hung operations may have taken every thread.
+    let _running = plane.disk.running.start_operation();
+    let result = plane.disk.run_blocking(Priority::Foreground, check_disk).await;
     let is_failure = |error: &StoreError| !error.is_resource_shortage();
     result.err().filter(is_failure).map(|error| error.to_string())
 }
@@ -106,12 +123,15 @@ async fn find_disk_failure(plane: &DataPlane, is_probe_due: bool) -> Option<Stri
 async fn check_next_files(plane: &DataPlane, mut cursor: Option<ChunkId>) -> Option<ChunkId> {
     let mut has_wrapped = cursor.is_none();
     loop {
+        let disk = plane.disk.clone();
+        let waiting = disk.running.start_operation();
         let check_batch = move |store: &Store| {
+            drop(waiting);
             let chunk_count = store.get_usage().chunk_count as usize;
             let batch_length = chunk_count.div_ceil(INTERVALS_PER_PASS).max(MIN_BATCH_LENGTH);
             let mut chunk_ids = store.list_chunks_after(cursor, batch_length);
             let next_cursor = chunk_ids.get(batch_length - 1).copied();
-            chunk_ids.retain(|&chunk_id| check_file(store, chunk_id) == VerifyOutcome::Lost);
+            chunk_ids.retain(|&chunk_id| check_file(&disk, chunk_id) == VerifyOutcome::Lost);
             (next_cursor, chunk_ids)
         };
         let lost_ids;
@@ -121,6 +141,53 @@ async fn check_next_files(plane: &DataPlane, mut cursor: Option<ChunkId>) -> Opt
         withdraw_chunks(plane, lost_ids).await;
         if is_finished {
             return cursor;
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use heronfs_exchange::{DiskClass, DiskJob};
+    use tokio::runtime::Builder;
+    use tokio::sync::mpsc;
+
+    use super::*;
+    use crate::driver::data_plane::CoreCommand;
+
+    async fn wait_for_condition(commands: &mut mpsc::Receiver<CoreCommand>, has_failed: bool) {
+        let is_expected = |command| matches!(command, Some(CoreCommand::Input(PeerInput::DiskChecked(cause))) if cause.is_some() == has_failed);
+        let wait = async { while !is_expected(commands.recv().await) {} };
+        timeout(Duration::from_secs(30), wait).await.expect("the condition is reported");
+    }
+
+    /// With one thread the monitor's own checks hang too, and with two only the operation on a chunk.
+    #[test]
+    fn hung_operation_is_reported_until_it_returns() {
+        for thread_count in [1, 2] {
+            let mut builder = Builder::new_current_thread();
+            let runtime = builder.enable_all().max_blocking_threads(thread_count).build().unwrap();
+            let (_directory, plane, mut commands) = DataPlane::create_for_test(runtime.handle());
+            let (release, released) = std::sync::mpsc::channel::<()>();
+            let hang = async {
+                let operation = move |_: &Store| _ = released.recv();
+                let job = DiskJob { class: DiskClass::Upload, byte_count: 1, is_write: true };
+                match thread_count {
+                    1 => plane.disk.run_blocking(Priority::Foreground, operation).await,
+                    _ => plane.disk.run_queued(job, operation).await,
+                }
+            };
+            let check_reports = async {
+                wait_for_condition(&mut commands, true).await;
+                drop(release);
+                wait_for_condition(&mut commands, false).await;
+            };
+            let [interval, disk_timeout] = [10, 500].map(Duration::from_millis);
+            runtime.block_on(async {
+                tokio::select! {
+                    _ = async { tokio::join!(hang, check_reports) } => {}
+                    () = run_monitor(&plane, interval, disk_timeout) => {}
+                }
+            });
         }
     }
 }

@@ -52,7 +52,7 @@ impl HostMonitor {
         let (started_at, mut recorded_seconds) = (Instant::now(), 0);
         loop {
             timer.sleep_until(BootTime::now() + MEASUREMENT_INTERVAL).await;
-            self.plane.pull_connections.close_expired();
+            self.plane.pulls.remove_expired();
             self.plane.disk.sample_device();
             let previous = host;
             let running_seconds = started_at.elapsed().as_secs() - recorded_seconds;

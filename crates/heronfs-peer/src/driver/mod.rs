@@ -30,6 +30,7 @@ mod memory;
 mod metrics;
 mod pull;
 mod reads;
+mod running_operations;
 mod scrub;
 mod startup;
 mod state_file;
@@ -202,7 +203,7 @@ async fn run_peer(
         core: CoreHandle(command_sender),
         disk: disk.clone(),
         limiter: Limiter::new(config.bandwidth_limit),
-        pull_connections: Default::default(),
+        pulls: Default::default(),
         has_write_error: false.into(),
         scan_request: Default::default(),
     });

@@ -70,6 +70,8 @@ pub enum PeerInput {
     /// Ends a [`PeerOutput::Pull`], also a cancelled one, with the length of the chunk if it is
     /// verified and fsynced.
     PullFinished(ChunkId, Option<u32>),
+    /// A pull is slow or waits, because its live source serves others. It repeats while that lasts.
+    PullsDelayed,
     /// Ends a restore that [`super::PeerCore::begin_restore`] accepted, like [`Self::UploadFinished`].
     RestoreFinished(ChunkId, Option<u32>),
     /// A stored chunk is corrupt, unreadable or missing. A [`PeerOutput::Delete`] follows, which

@@ -211,6 +211,7 @@ impl PeerCore {
                 let is_stored = self.record_stored_chunk(chunk_id, length);
                 self.notify_replica(now, ReplicaInput::PullFinished { chunk_id, is_stored });
             }
+            PeerInput::PullsDelayed => self.notify_replica(now, ReplicaInput::PullsDelayed),
             PeerInput::ChunkLost(chunk_id) => {
                 self.notify_replica(now, ReplicaInput::ChunkLost(chunk_id));
             }

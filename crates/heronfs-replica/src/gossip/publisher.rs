@@ -253,6 +253,13 @@ impl Publisher {
         });
     }
 
+    /// Tells every subscriber that the local claims are still valid.
+    pub fn renew_claims(&self, outbox: &mut Outbox) {
+        for stream in self.streams.values().filter(|stream| stream.subscription.is_some()) {
+            outbox.send(stream.contact, ReplicaBody::RenewClaims);
+        }
+    }
+
     /// Sends the queued changes if they fill an update, which bounds the work of one flush.
     pub fn flush_if_full(&mut self, now: BootTime, outbox: &mut Outbox) {
         if self.changes.len() >= MAX_SEGMENTS_PER_UPDATE {

@@ -29,7 +29,7 @@ const RADIUS: usize = SWARM_PEERS_PER_SIDE + 2;
 const MAX_RADIUS: usize = SWARM_PEERS_PER_SIDE + 5;
 /// Decisions wait at most this long for the snapshot of a live peer.
 const SNAPSHOT_TIMEOUT: Duration = Duration::from_secs(20);
-/// The pulling bits of a peer that stores no chunk for this long are ignored.
+/// The pulling bits of a peer that neither stores a chunk nor renews them for this long are ignored.
 const PROGRESS_TIMEOUT: Duration = Duration::from_secs(20);
 
 const _: () = assert!(MAX_RADIUS <= NEAR_NEIGHBORS_PER_SIDE);
@@ -342,6 +342,12 @@ impl Subscriber {
             } else {
                 self.schedule_subscribe(now, link_index);
             }
+        }
+    }
+
+    pub fn renew_claims(&mut self, now: BootTime, sender_id: PeerId) {
+        if let Some(&link_index) = self.indexes.get(&sender_id) {
+            self.links[link_index].progress_deadline = now + PROGRESS_TIMEOUT;
         }
     }
 

@@ -39,6 +39,8 @@ pub struct Peer {
     pub is_disk_stalled: bool,
     pub process: Option<(ReplicaControl, View)>,
     pub pulls: BTreeSet<ChunkId>,
+    /// The sources of the latest pull of each chunk.
+    pub pull_sources: BTreeMap<ChunkId, Vec<Contact>>,
     /// The volume of each of its blob checks.
     pub checked_volume_ids: Vec<VolumeId>,
 }
@@ -94,6 +96,7 @@ impl Cluster {
                 is_disk_stalled: false,
                 process: None,
                 pulls: BTreeSet::new(),
+                pull_sources: BTreeMap::new(),
                 checked_volume_ids: Vec::new(),
             }
         };
@@ -387,6 +390,7 @@ impl Cluster {
             ReplicaOutput::Pull { chunk_id, sources, .. } => {
                 assert!(peer.pulls.insert(chunk_id), "{chunk_id} is pulled twice");
                 assert!(peer.pulls.len() <= heronfs_replica::MAX_ACTIVE_PULL_COUNT);
+                peer.pull_sources.insert(chunk_id, sources.clone());
                 if !peer.is_disk_stalled {
                     self.schedule(PULL_DURATION, index, Event::Pull(chunk_id, sources));
                 }

@@ -9,3 +9,4 @@ mod moves;
 mod rank;
 mod reclaim;
 mod repair;
+mod slow_links;

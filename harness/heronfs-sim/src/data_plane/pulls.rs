@@ -7,6 +7,7 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use heronfs_exchange::BlockId;
+use heronfs_peer::PeerInput;
 use heronfs_peer::repair_rate::{Direction, LinkCounters, PullPriority, RepairRateLimiter};
 use heronfs_proto::read::{BufferState, HEARTBEAT_INTERVAL, LoadRequest};
 use heronfs_proto::transfer::TrafficClass;
@@ -22,6 +23,8 @@ use crate::event::LocalEvent;
 const GOSSIP_RATE: f64 = 2000.0;
 /// The daemon tries the next source first if this one needs longer to read the chunk.
 const MAX_DISK_DELAY: Duration = Duration::from_secs(3);
+/// The daemon reports delayed pulls at this interval.
+const DELAY_REPORT_INTERVAL: Duration = Duration::from_secs(1);
 
 /// One chunk on its way from a holder to a peer that pulls it. Transfers are ordered as a peer's
 /// limiter serves them: by priority, then the oldest first.
@@ -54,6 +57,7 @@ pub(super) struct Limiter {
     counters: LinkCounters,
     reader_times: [Duration; 2],
     sampled_at: BootTime,
+    delay_reported_at: BootTime,
     /// The token buckets, by direction and by class: the bytes, and the time of their last refill.
     buckets: [[(f64, BootTime); 3]; 2],
 }
@@ -66,7 +70,7 @@ impl Limiter {
         control.handle_sample(BootTime::ZERO + (now - BootTime::ZERO - START_OFFSET), [0; 2]);
         control.handle_sample(now, counters);
         let (reader_times, buckets) = Default::default();
-        Self { control, counters, reader_times, sampled_at: now, buckets }
+        Self { control, counters, reader_times, sampled_at: now, delay_reported_at: now, buckets }
     }
 
     /// Spends `bytes`. Also with none, `class` has a backlog.
@@ -261,10 +265,15 @@ impl DataPlane {
         self.pulls.transfers.insert(transfer, progress);
         if progress.moved_bytes == ChunkSize::DEFAULT.bytes() {
             self.end_transfer(transfer, TransferOutcome::Complete);
-        } else if transfer.may_switch_source
-            && self.now - progress.granted_at.max(loaded_at) >= HEARTBEAT_INTERVAL
-        {
-            self.end_transfer(transfer, TransferOutcome::Busy);
+        } else if self.now - progress.granted_at.max(loaded_at) >= HEARTBEAT_INTERVAL {
+            let reported_at = &mut self.hosts[to].limiter.delay_reported_at;
+            if transfer.may_switch_source {
+                self.end_transfer(transfer, TransferOutcome::Busy);
+            } else if self.now - *reported_at >= DELAY_REPORT_INTERVAL {
+                *reported_at = self.now;
+                let event = LocalEvent::Input(Box::new(PeerInput::PullsDelayed));
+                self.peer_events.push_back((transfer.destination, event));
+            }
         } else if progress.moved_bytes / BLOCK_BYTES as u64 > leaf_index {
             // A block that is read renews the reservation.
             let index = get_chunk_blocks(transfer.chunk_id).start + leaf_index as u32;
