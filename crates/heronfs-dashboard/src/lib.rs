@@ -75,7 +75,7 @@ impl Dashboard {
             state.lock().volumes.record_result(result, |report, rows, _| *report = rows);
         });
         tokio::select! {
-            result = axum::serve(self.listener, router) => result,
+            never = heronfs_http::serve_router(self.listener, router) => match never {},
             () = survey_ring => Ok(()),
             () = survey_volumes => Ok(()),
             () = files::watch_files(&client, &state) => Ok(()),

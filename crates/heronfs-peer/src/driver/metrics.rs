@@ -28,9 +28,7 @@ const OPENMETRICS_TYPE: &str = "application/openmetrics-text; version=1.0.0; cha
 
 pub(super) async fn serve_metrics(listener: TcpListener, servers: Arc<BulkServers>) {
     let router = Router::new().route("/metrics", get(get_metrics)).with_state(servers);
-    if let Err(error) = axum::serve(listener, router).await {
-        tracing::error!(%error, "the metrics endpoint failed");
-    }
+    match heronfs_http::serve_router(listener, router).await {}
 }
 
 async fn get_metrics(
