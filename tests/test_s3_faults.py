@@ -1,6 +1,10 @@
 """An endpoint whose cluster has lost its quorum."""
 
+import socket
+import time
 from concurrent.futures import ThreadPoolExecutor
+from http.client import HTTPConnection
+from urllib.parse import urlsplit
 
 from local_cluster import pause_processes, start_cluster
 from s3_helpers import BUCKET, send_request, sign_headers
@@ -23,3 +27,39 @@ def test_writes_just_after_the_loss_of_two_of_three_peers_are_refused(tmp_path):
         with pause_processes(cluster.list_peer_process_ids()[:2]), ThreadPoolExecutor() as pool:
             assert list(pool.map(get_status, methods, keys)) == [503, 503, 503]
         assert cluster.run("ls", f"/{BUCKET}").stdout == b"object\n"
+
+
+def test_uploads_without_a_quorum_do_not_wait_for_each_other(tmp_path):
+    timeout_s, upload_count, body = 3, 64, bytes(8 << 20)
+    with (
+        start_cluster(tmp_path, peer_count=3) as cluster,
+        cluster.start_s3("--timeout", f"{timeout_s}s") as endpoint,
+    ):
+
+        def put_object(index: int) -> int:
+            url = f"{endpoint}/{BUCKET}/{index}"
+            headers = sign_headers("PUT", url, {"X-Amz-Content-SHA256": "UNSIGNED-PAYLOAD"})
+            return send_request("PUT", url, headers, body)[0]
+
+        assert put_object(0) == 200
+        with (
+            pause_processes(cluster.list_peer_process_ids()[:2]),
+            ThreadPoolExecutor(upload_count) as pool,
+        ):
+            start_s = time.monotonic()
+            assert set(pool.map(put_object, range(upload_count))) == {503}
+            # The window has 16 chunks, so uploads that took it in turn would need 4 timeouts or more.
+            assert time.monotonic() - start_s < 3.5 * timeout_s
+
+
+def test_botocore_gets_interim_responses_while_its_upload_waits(tmp_path):
+    with start_cluster(tmp_path, peer_count=3) as cluster, cluster.start_s3() as endpoint:
+        url = f"{endpoint}/{BUCKET}/object"
+        headers = sign_headers("PUT", url, {"X-Amz-Content-SHA256": "UNSIGNED-PAYLOAD"})
+        connection = HTTPConnection(urlsplit(endpoint).netloc, timeout=15)
+        with pause_processes(cluster.list_peer_process_ids()):
+            headers = {**headers, "User-Agent": "aiobotocore/2"}
+            connection.request("PUT", f"/{BUCKET}/object", b"content", headers)
+            assert connection.sock.recv(100, socket.MSG_PEEK).startswith(b"HTTP/1.1 100 ")
+        assert connection.getresponse().status == 200
+        assert cluster.run("cat", f"/{BUCKET}/object").stdout == b"content"

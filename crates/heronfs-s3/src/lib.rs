@@ -14,6 +14,7 @@ mod error;
 mod features;
 mod gateway;
 mod guard;
+mod interim_response;
 mod keep_alive;
 mod listing;
 mod multipart;

@@ -28,6 +28,7 @@ use tokio_util::sync::CancellationToken;
 use crate::adapter::Adapter;
 use crate::features::FeatureCheck;
 use crate::gateway::Gateway;
+use crate::interim_response::{SharedStream, accepts_interim_responses};
 use crate::{Account, error, guard, request_body};
 
 /// Further connections wait in the listen queue.
@@ -76,6 +77,14 @@ pub fn load_tls_config(certificate_path: &Path, key_path: &Path) -> Result<Serve
         .with_safe_default_protocol_versions()?
         .with_no_client_auth()
         .with_single_cert(chain, key)?)
+}
+
+fn configure_socket(stream: &TcpStream, idle_timeout: Duration) -> std::io::Result<()> {
+    let socket = SockRef::from(stream);
+    socket.set_tcp_nodelay(true)?;
+    socket.set_tcp_keepalive(&TcpKeepalive::new().with_time(idle_timeout))?;
+    // This also ends a connection whose client answers probes, but reads nothing of its response.
+    socket.set_tcp_user_timeout(Some(idle_timeout))
 }
 
 /// An S3 endpoint.
@@ -144,9 +153,7 @@ impl Server {
         mut stream: TcpStream,
         buffer_bytes: usize,
     ) -> Result<(), s3s::StdError> {
-        let socket = SockRef::from(&stream);
-        socket.set_tcp_nodelay(true)?;
-        socket.set_tcp_keepalive(&TcpKeepalive::new().with_time(IDLE_TIMEOUT))?;
+        configure_socket(&stream, IDLE_TIMEOUT)?;
         match &self.tls_acceptor {
             Some(acceptor) => {
                 let stream = timeout(IDLE_TIMEOUT, acceptor.accept(&mut stream)).await??;
@@ -167,13 +174,19 @@ impl Server {
         stream: impl AsyncRead + AsyncWrite + Unpin,
         buffer_bytes: usize,
     ) -> Result<(), s3s::StdError> {
-        let service = service_fn(|request| self.handle_request(request));
+        let stream = SharedStream::new(stream);
+        let service = service_fn(|request| async {
+            match accepts_interim_responses(&request) {
+                true => stream.share().await_response(self.handle_request(request)).await,
+                false => self.handle_request(request).await,
+            }
+        });
         let mut connection = pin!(
             http1::Builder::new()
                 .timer(TokioTimer::new())
                 .header_read_timeout(IDLE_TIMEOUT)
                 .max_buf_size(buffer_bytes)
-                .serve_connection(TokioIo::new(stream), service)
+                .serve_connection(TokioIo::new(stream.share()), service)
         );
         if let Some(result) = self.shutdown.run_until_cancelled(connection.as_mut()).await {
             return Ok(result?);
@@ -199,5 +212,22 @@ impl Server {
             response.headers_mut().insert(CONNECTION, HeaderValue::from_static("close"));
         }
         Ok(response)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use tokio::io::AsyncWriteExt;
+
+    use super::*;
+
+    #[tokio::test]
+    async fn response_that_the_client_does_not_read_times_out() {
+        let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
+        let _client = TcpStream::connect(listener.local_addr().unwrap()).await.unwrap();
+        let (mut stream, _) = listener.accept().await.unwrap();
+        configure_socket(&stream, Duration::from_secs(1)).unwrap();
+        let write_response = async { while stream.write_all(&[0; 1 << 16]).await.is_ok() {} };
+        timeout(Duration::from_secs(20), write_response).await.expect("the write fails");
     }
 }

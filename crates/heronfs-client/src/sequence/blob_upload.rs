@@ -167,9 +167,14 @@ impl BlobUpload {
         self.run_due_work(now);
     }
 
+    /// Returns whether the capability covers every chunk so far.
+    pub fn is_permitted(&self) -> bool {
+        self.manifest.length <= self.allocation.limit_bytes
+    }
+
     /// Returns the next chunk to send.
     pub fn poll_transfer(&mut self) -> Option<ChunkTransfer> {
-        let is_permitted = self.manifest.length <= self.allocation.limit_bytes;
+        let is_permitted = self.is_permitted();
         let (chunk_id, candidates) = self.transfers.pop_front_if(|(chunk_id, _)| {
             is_permitted || chunk_id.index < self.permitted_chunk_count
         })?;

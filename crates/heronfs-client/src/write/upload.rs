@@ -2,6 +2,7 @@
 
 use std::fs::File;
 use std::io::{self, Read, Seek};
+use std::pin::pin;
 use std::sync::Arc;
 
 use bytes::{BufMut, Bytes};
@@ -10,7 +11,7 @@ use heronfs_proto::path::Name;
 use heronfs_proto::{BLOCK_BYTES, ChunkSize, MAX_CHUNKS_PER_BLOB};
 use heronfs_transfer::{MAX_CONCURRENT_CHUNKS, UPLOAD_WINDOW_BYTES};
 use tokio::io::{AsyncRead, AsyncReadExt};
-use tokio::sync::{OwnedSemaphorePermit, mpsc};
+use tokio::sync::{OwnedSemaphorePermit, mpsc, watch};
 use tokio::task::{JoinError, spawn_blocking};
 use tokio_util::task::AbortOnDropHandle;
 
@@ -18,11 +19,13 @@ use super::StoredContent;
 use super::chunk::HashedChunk;
 use super::chunk_buffer::ChunkBuffer;
 use super::local_file::{has_changed, has_reliable_timestamps, hash_file, read_attributes};
-use super::upload_task::{PendingChunk, upload_blob};
+use super::upload_task::{LINK_CHECKS_PER_TIMEOUT, PendingChunk, upload_blob};
 use crate::{Client, Error, Result};
 
 /// A chunk takes at least this much of the window, which bounds the number of chunks in flight.
 const MIN_WINDOW_SHARE: usize = UPLOAD_WINDOW_BYTES / MAX_CONCURRENT_CHUNKS;
+/// Uploads that wait for their index leave this much of the window to those of other volumes.
+const RESERVED_WINDOW_BYTES: usize = UPLOAD_WINDOW_BYTES / 2;
 /// Up to this size, hashing takes less time than a handover to another thread.
 const MAX_INLINE_HASH_BYTES: usize = 2 * BLOCK_BYTES;
 /// The default pipe buffer of 64 KiB costs the producer and the reader a wake-up for each block.
@@ -39,13 +42,15 @@ pub struct Upload {
     /// The start of the next chunk.
     buffer: ChunkBuffer,
     chunk_count: u32,
-    /// Started by the first chunk, so an empty file allocates no blob.
+    /// Started for the first chunk, so an empty file allocates no blob.
     task: Option<UploadTask>,
     failure: Option<Error>,
 }
 
 struct UploadTask {
     sender: mpsc::Sender<PendingChunk>,
+    /// Whether the index has permitted every chunk so far.
+    is_permitted: watch::Receiver<bool>,
     handle: AbortOnDropHandle<Result<StoredContent>>,
 }
 
@@ -170,6 +175,8 @@ impl Upload {
         if self.buffer.len() > 0 {
             self.send_buffer().await?;
         }
+        // A wait for the window can start the task before the input turns out to be empty.
+        self.task.take_if(|_| self.chunk_count == 0);
         self.join_upload_task().await
     }
 
@@ -192,10 +199,54 @@ impl Upload {
         }
     }
 
-    async fn acquire_window(&self, byte_count: usize) -> Result<OwnedSemaphorePermit> {
+    /// Fails if no upload of the client makes progress for the timeout.
+    async fn acquire_window(&mut self, byte_count: usize) -> Result<OwnedSemaphorePermit> {
+        self.failure.clone().map_or(Ok(()), Err)?;
         let window = self.client.write_state().window.clone();
-        let permit = window.acquire_many_owned(byte_count.max(MIN_WINDOW_SHARE) as u32).await;
-        permit.map_err(|_| Error::Unavailable("the client is closed".to_owned()))
+        let permit_count = byte_count.max(MIN_WINDOW_SHARE);
+        if byte_count > 0
+            && window.available_permits() < RESERVED_WINDOW_BYTES + permit_count
+            && self.get_or_start_task().is_permitted.wait_for(|&it| it).await.is_err()
+        {
+            return Err(self.record_task_failure().await);
+        }
+        let (uploader, timeout) = (&self.client.write_state().uploader, self.client.timeout());
+        let mut permit = pin!(window.acquire_many_owned(permit_count as u32));
+        let mut idle_count = 0;
+        while idle_count < LINK_CHECKS_PER_TIMEOUT {
+            let progress_at = uploader.get_last_progress();
+            if let Ok(permit) =
+                tokio::time::timeout(timeout / LINK_CHECKS_PER_TIMEOUT, &mut permit).await
+            {
+                return permit.map_err(|_| Error::Unavailable("the client is closed".to_owned()));
+            }
+            idle_count =
+                if uploader.get_last_progress() == progress_at { idle_count + 1 } else { 0 };
+        }
+        let cause = format!("no holder received a byte of the earlier chunks in {timeout:?}");
+        Err(self.failure.insert(Error::Unavailable(cause)).clone())
+    }
+
+    fn get_or_start_task(&mut self) -> &mut UploadTask {
+        self.task.get_or_insert_with(|| {
+            let (sender, receiver) = mpsc::channel(MAX_CONCURRENT_CHUNKS);
+            let (permission, is_permitted) = watch::channel(false);
+            let (client, volume) = (self.client.clone(), self.volume.clone());
+            let upload = upload_blob(client, volume, self.expected_bytes, receiver, permission);
+            UploadTask {
+                sender,
+                is_permitted,
+                handle: AbortOnDropHandle::new(tokio::spawn(upload)),
+            }
+        })
+    }
+
+    /// The task ends before its input only with an error.
+    async fn record_task_failure(&mut self) -> Error {
+        let error = self.join_upload_task().await.err();
+        self.failure
+            .insert(error.unwrap_or(Error::Unavailable("the upload ended".to_owned())))
+            .clone()
     }
 
     async fn send_chunk_if_full(&mut self) -> Result<()> {
@@ -226,25 +277,17 @@ impl Upload {
         } else {
             spawn_blocking(hash_chunk).map(join_task).boxed()
         };
-        let task = self.task.get_or_insert_with(|| {
-            let (sender, receiver) = mpsc::channel(MAX_CONCURRENT_CHUNKS);
-            let (client, volume) = (self.client.clone(), self.volume.clone());
-            let handle = tokio::spawn(upload_blob(client, volume, self.expected_bytes, receiver));
-            UploadTask { sender, handle: AbortOnDropHandle::new(handle) }
-        });
-        if task.sender.send(chunk).await.is_err() {
-            // The task ends before its input only with an error.
-            let error = self.join_upload_task().await.err();
-            self.failure = error.or(Some(Error::Unavailable("the upload ended".to_owned())));
+        if self.get_or_start_task().sender.send(chunk).await.is_err() {
+            return Err(self.record_task_failure().await);
         }
-        self.failure.clone().map_or(Ok(()), Err)
+        Ok(())
     }
 
     async fn join_upload_task(&mut self) -> Result<StoredContent> {
         if let Some(error) = &self.failure {
             return Err(error.clone());
         }
-        let Some(UploadTask { sender, handle }) = self.task.take() else {
+        let Some(UploadTask { sender, handle, .. }) = self.task.take() else {
             return Ok(StoredContent::new_empty());
         };
         drop(sender);

@@ -10,7 +10,7 @@ use futures::{FutureExt, StreamExt};
 use heronfs_proto::path::Name;
 use heronfs_proto::{BootTime, ChunkId, Contact};
 use heronfs_transfer::{Chain, OutgoingChunk, UploadError};
-use tokio::sync::mpsc;
+use tokio::sync::{mpsc, watch};
 
 use super::StoredContent;
 use super::allocation::PendingBlob;
@@ -19,17 +19,19 @@ use crate::sequence::{BlobUpload, ChunkTransfer};
 use crate::{Client, Result};
 
 /// How often an upload that only waits checks whether bytes are still arriving at holders.
-const LINK_CHECKS_PER_TIMEOUT: u32 = 8;
+pub(super) const LINK_CHECKS_PER_TIMEOUT: u32 = 8;
 
 /// A chunk that another thread may still be hashing.
 pub(super) type PendingChunk = BoxFuture<'static, Result<HashedChunk>>;
 
-/// Uploads the chunks from `receiver` in order, until it is closed.
+/// Uploads the chunks from `receiver` in order, until it is closed. `permission` says whether no
+/// chunk waits for the index.
 pub(super) async fn upload_blob(
     client: Client,
     volume: Name,
     expected_bytes: u64,
     mut receiver: mpsc::Receiver<PendingChunk>,
+    permission: watch::Sender<bool>,
 ) -> Result<StoredContent> {
     let allocation = client.allocate_blob(&volume, expected_bytes).await?;
     let pending_blob = PendingBlob::new(client.clone(), allocation.blob_id);
@@ -53,6 +55,7 @@ pub(super) async fn upload_blob(
         if let Some(outcome) = driver.apply_outputs(&mut upload) {
             return Ok(StoredContent::new(outcome?, root_hasher.finalize(), pending_blob));
         }
+        permission.send_replace(upload.is_permitted());
         while let Some(transfer) = upload.poll_transfer() {
             let chain = chains.get_chain(&transfer.candidates, client.parameters().target_copies);
             let chunk = &unstored_chunks[&transfer.chunk_id];
