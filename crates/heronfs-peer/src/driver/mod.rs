@@ -8,6 +8,7 @@
 //! | 2 index threads, on voters only | The `IndexService`; its writes and fsyncs. |
 //! | blocking threads, while in use | Chunk I/O, at normal or low priority. |
 
+mod background_scrub;
 mod chunk_scan;
 mod client_service;
 mod cluster_file;
@@ -242,7 +243,14 @@ async fn run_peer(
     };
     clients.spawn(accept_connections(listener, pools, servers, bulk.clone()));
     bulk.spawn(memory::run_memory_release());
-    bulk.spawn(scrub::run_background_scrub(plane.clone(), state.clone(), config.scrub_period));
+    let (directory, cursor) =
+        (config.data_directory.clone(), state.update_state(|it| it.scrub_cursor));
+    bulk.spawn(background_scrub::run_background_scrub(
+        plane.clone(),
+        directory,
+        cursor,
+        config.scrub_period,
+    ));
     let index_settings = index_thread::IndexSettings {
         path: resources.index_path,
         scrub_period: config.scrub_period,

@@ -45,6 +45,24 @@ fn background_scrub_finds_corrupt_truncated_and_missing_chunks() {
 }
 
 #[test]
+fn background_scrub_progresses_although_each_run_is_shorter_than_its_interval() {
+    let cluster = TestCluster::start_with(3, |options| {
+        options.peer_arguments.push("--scrub-period=6s".into())
+    });
+    cluster.put("/data/file", b"content");
+    let peer = &cluster.peers()[0];
+    let chunk = peer.list_chunks().unwrap().remove(0);
+    corrupt_file(&chunk.path);
+    wait_until(|| {
+        if fs::read(&chunk.path).is_ok_and(|content| content.starts_with(b"corrupt")) {
+            peer.restart().unwrap();
+            return Err("the corrupt chunk is still stored".to_owned());
+        }
+        Ok(())
+    });
+}
+
+#[test]
 fn readers_get_the_right_bytes_and_make_holders_withdraw_corrupt_copies() {
     let cluster = TestCluster::start(3);
     let content = generate_content("reader", 8 * CHUNK_BYTES);

@@ -1,0 +1,112 @@
+//! Re-hashes each chunk once in a period of wall-clock time, which includes the time that the peer is off.
+
+use std::path::PathBuf;
+use std::sync::Arc;
+use std::time::{Duration, SystemTime};
+
+use heronfs_exchange::DiskClass;
+use heronfs_proto::ChunkId;
+use heronfs_proto::codec::{decode_record, encode_record};
+use heronfs_store::write_file_atomically;
+use serde::{Deserialize, Serialize};
+use tokio::time::{Instant, sleep};
+
+use super::data_plane::DataPlane;
+use super::disk::Priority;
+
+const POSITION_FILE: &str = "scrub.state";
+/// The scrub never reads faster than this, in bytes per second, also when it catches up.
+const MAX_RATE: f64 = 16e6;
+/// The longest interval between two chunks.
+const MAX_CHUNK_INTERVAL: Duration = Duration::from_secs(3600);
+/// The clock is read and the position is stored at this interval, or at a thousandth of the period.
+/// A sleep does not count a suspend.
+const MAX_UPDATE_INTERVAL: Duration = Duration::from_secs(60);
+
+/// The content of the position file. It may be lost or old.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+struct Position {
+    /// The last chunk that was checked, and the time at which that was due.
+    cursor: Option<ChunkId>,
+    due_at: SystemTime,
+}
+
+impl Position {
+    /// Returns when the next of `chunk_count` chunks is due. The scrub is at most one pass behind, and
+    /// never ahead of a clock that was set back.
+    fn get_next_time(&mut self, now: SystemTime, period: Duration, chunk_count: u64) -> SystemTime {
+        let interval = period.div_f64(chunk_count.max(1) as f64).min(MAX_CHUNK_INTERVAL);
+        let earliest = now.checked_sub(interval.mul_f64(chunk_count as f64)).unwrap_or(now);
+        self.due_at = self.due_at.clamp(earliest.max(SystemTime::UNIX_EPOCH).min(now), now);
+        self.due_at + interval
+    }
+}
+
+/// Checks the chunks evenly spread over `period`. Without a position in `data_directory`, it starts
+/// after `initial_cursor`.
+pub(super) async fn run_background_scrub(
+    plane: Arc<DataPlane>,
+    data_directory: PathBuf,
+    initial_cursor: Option<ChunkId>,
+    period: Duration,
+) {
+    let (store, path) = (plane.disk.store(), data_directory.join(POSITION_FILE));
+    let read_path = path.clone();
+    let record = plane.disk.run_blocking(Priority::Background, |_| std::fs::read(read_path)).await;
+    let mut stored: Option<Position> = record.ok().and_then(|record| decode_record(&record).ok());
+    let mut position =
+        stored.unwrap_or(Position { cursor: initial_cursor, due_at: SystemTime::now() });
+    let min_delay = Duration::from_secs_f64(store.chunk_size().bytes() as f64 / MAX_RATE);
+    let update_interval = (period / 1000).min(MAX_UPDATE_INTERVAL).max(min_delay);
+    let (mut next_write_at, mut pass_chunk_count) = (Instant::now(), 0);
+    loop {
+        // The withdrawal of corrupt chunks must not slow the rest of the pass.
+        pass_chunk_count = store.get_usage().chunk_count.max(pass_chunk_count);
+        let now = SystemTime::now();
+        let next_time = position.get_next_time(now, period, pass_chunk_count);
+        let delay = next_time.duration_since(now).unwrap_or_default();
+        if delay.is_zero() {
+            let find_next_chunk = |cursor| store.list_chunks_after(cursor, 1).pop();
+            let cursor = find_next_chunk(position.cursor).or_else(|| {
+                pass_chunk_count = 0;
+                find_next_chunk(None)
+            });
+            if let Some(chunk_id) = cursor {
+                plane.verify_chunk(DiskClass::Idle, chunk_id).await;
+            }
+            position = Position { cursor, due_at: next_time };
+        }
+        if stored != Some(position) && pass_chunk_count > 0 && next_write_at <= Instant::now() {
+            (stored, next_write_at) = (Some(position), Instant::now() + update_interval);
+            let (path, record) = (path.clone(), encode_record(&position));
+            let write = plane
+                .disk
+                .run_blocking(Priority::Background, move |_| write_file_atomically(&path, &record));
+            if let Err(error) = write.await {
+                tracing::debug!(%error, "cannot store the position of the scrub");
+            }
+        }
+        sleep(delay.clamp(min_delay, update_interval)).await;
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn scrub_catches_up_by_at_most_one_pass_and_follows_a_clock_that_was_set_back() {
+        let (start, period) = (SystemTime::now(), Duration::from_secs(1000));
+        let count_due_chunks = |now: SystemTime| {
+            let mut position = Position { cursor: None, due_at: start };
+            let take_chunk = || {
+                position.due_at = position.get_next_time(now, period, 100);
+                assert!(position.due_at <= now + period / 100);
+                (position.due_at <= now).then_some(())
+            };
+            std::iter::from_fn(take_chunk).count()
+        };
+        let times = [start - period, start + period / 2, start + period * 9];
+        assert_eq!(times.map(count_due_chunks), [0, 50, 100]);
+    }
+}
