@@ -138,6 +138,9 @@ pub struct WitnessRequest {
     pub chunks_to_verify: ChunkBitmap,
     /// The sender's address; a guest may not know it.
     pub reply_address: SocketAddr,
+    /// Another peer should replace the copy, even if [`ReplicaBody::Moved`] is lost.
+    #[serde(default)]
+    pub is_move: bool,
 }
 
 /// The copies of a witness at a time after the mark.

@@ -430,7 +430,7 @@ impl ReplicaControl {
                 self.handle_drop_proposal(now, view, segment_id, plan)
             }
             ReplicaBody::RequestWitness(request) => {
-                self.handle_witness_request(view, sender_id, request)
+                self.handle_witness_request(now, view, sender_id, request)
             }
             ReplicaBody::Witness(reply) => self.handle_witness_reply(now, sender_id, reply),
         }
@@ -440,6 +440,7 @@ impl ReplicaControl {
         if let Some(index) =
             self.table.find(segment_id).filter(|&index| self.table[index].held != 0)
         {
+            self.table[index].activity_mut().move_deadline = None;
             self.set_fill_state(index, FillState { is_filling, below_target_since: None });
             self.table.mark_dirty(index);
         }

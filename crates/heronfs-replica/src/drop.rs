@@ -19,6 +19,8 @@ use crate::{DeleteReason, ReplicaControl, ReplicaOutput, VerifyId};
 
 /// Every reply must arrive within this time of the mark. A plan is discarded after the same time.
 const WITNESS_TIMEOUT: Duration = Duration::from_secs(10);
+/// A witness learns the outcome of a move within this time, from a digest at the latest.
+const MOVE_OUTCOME_TIMEOUT: Duration = Duration::from_secs(90);
 /// No further drop starts while this many chunks are marked.
 pub(crate) const MAX_MARKED_CHUNK_COUNT: u32 = 64;
 /// A witness that has this many chunks to re-hash declines to re-hash more.
@@ -125,6 +127,7 @@ impl ReplicaControl {
                 segment_id,
                 chunks_to_verify,
                 reply_address: local.address,
+                is_move: plan.is_move,
             };
             self.outbox.send(contact, ReplicaBody::RequestWitness(request));
         }
@@ -211,10 +214,15 @@ impl ReplicaControl {
 
     pub(crate) fn handle_witness_request(
         &mut self,
+        now: BootTime,
         view: &View,
         sender_id: PeerId,
         mut request: WitnessRequest,
     ) {
+        if let Some(index) = self.table.find(request.segment_id).filter(|_| request.is_move) {
+            self.table[index].activity_mut().move_deadline = Some(now + MOVE_OUTCOME_TIMEOUT);
+            self.table.mark_dirty(index);
+        }
         let contact = Contact { peer_id: sender_id, address: request.reply_address };
         let verifications = self.drops.verifications.values();
         let backlog: u32 =

@@ -7,7 +7,7 @@ use heronfs_proto::replica::{DropPlan, ReplicaBody, SegmentFlags, SegmentState};
 use heronfs_proto::{BootTime, ChunkBitmap, Contact, MIN_COPIES};
 use heronfs_ring::View;
 
-use crate::plan::drop::plan_drops;
+use crate::plan::drop::{get_surplus_start, plan_drops};
 use crate::plan::fill::plan_fill;
 use crate::plan::pull::{PullPlan, count_blocked_repairs, plan_pull};
 use crate::plan::rank::PeerClass;
@@ -46,7 +46,9 @@ impl ReplicaControl {
 
         let segment = &mut self.table[index];
         if segment.has_activity() {
-            segment.activity_mut().drop_backoff.expire_failures(now, &mut schedule.deadline);
+            let activity = segment.activity_mut();
+            activity.drop_backoff.expire_failures(now, &mut schedule.deadline);
+            activity.move_deadline.take_if(|time| !schedule.deadline.wait_until(now, *time));
             segment.release_idle_activity();
         }
         let segment = &self.table[index];
@@ -101,12 +103,16 @@ impl ReplicaControl {
         let pull_plan = plan_pull(&context, schedule);
         let drop_plans = plan_drops(&context, schedule);
         count_blocked_repairs(&context, schedule);
+        let surplus_since = get_surplus_start(&context);
 
         for guest in fill_plan.filled_guests {
             self.outbox.send(guest, ReplicaBody::Filled(segment.id));
         }
         if segment.activity().filled_since != fill_plan.filled_since {
             self.table[index].activity_mut().filled_since = fill_plan.filled_since;
+        }
+        if self.table[index].activity().surplus_since != surplus_since {
+            self.table[index].activity_mut().surplus_since = surplus_since;
         }
         if self.set_fill_state(index, fill_plan.state) {
             self.table.mark_dirty(index);
@@ -119,6 +125,7 @@ impl ReplicaControl {
     fn suspend_decisions(&mut self, index: SegmentIndex) {
         if self.table[index].has_activity() {
             let activity = self.table[index].activity_mut();
+            activity.surplus_since = None;
             (activity.filled_since, activity.next_proposal_time) = (None, BootTime::ZERO);
         }
     }

@@ -73,6 +73,11 @@ pub(crate) struct Activity {
     pub next_proposal_time: BootTime,
     /// The time since which a filling segment has been at its target.
     pub filled_since: Option<BootTime>,
+    /// The time since which a chunk that the local peer holds has had a surplus.
+    pub surplus_since: Option<BootTime>,
+    /// The local peer has witnessed a move whose end it has not heard of. Until this time a shortage
+    /// starts the refill.
+    pub move_deadline: Option<BootTime>,
     /// The time until which the local peer advertises that the blob is dead.
     pub dead_notice_deadline: Option<BootTime>,
 }

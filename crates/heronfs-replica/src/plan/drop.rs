@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use heronfs_proto::replica::DropPlan;
-use heronfs_proto::{ChunkBitmap, Contact, MAX_COPIES, MIN_COPIES, PeerId};
+use heronfs_proto::{BootTime, ChunkBitmap, Contact, MAX_COPIES, MIN_COPIES, PeerId};
 
 use super::rank::{PeerClass, Ranking, get_free_bytes};
 use super::{Context, Replica, Schedule};
@@ -13,6 +13,21 @@ use crate::counts::CopyCounts;
 const RETRY_INTERVAL: Duration = Duration::from_secs(3);
 /// An offer that no peer has room for is evaluated at this interval.
 const OFFER_INTERVAL: Duration = Duration::from_secs(60);
+/// A surplus that outlasts this is dropped by the next holder, because the worst may not reach 6
+/// witnesses. It exceeds the queue of drops after a morning.
+const SURPLUS_TIMEOUT: Duration = Duration::from_secs(180);
+/// Each better holder waits this much longer.
+const SURPLUS_RANK_DELAY: Duration = Duration::from_secs(45);
+
+/// Returns since when a local chunk has had a surplus. A mark hides one, and may be withdrawn.
+pub(crate) fn get_surplus_start(context: &Context<'_>) -> Option<BootTime> {
+    let Context { now, census, segment, .. } = context;
+    let previous = segment.activity().surplus_since;
+    match census.counts.select_at_least(MAX_COPIES + 1) & segment.held {
+        0 => previous.filter(|_| census.has_flag(|flags| flags.is_dropping)),
+        _ => previous.or(Some(*now)),
+    }
+}
 
 /// Returns the drops that the local peer attempts itself or proposes to guests.
 pub(crate) fn plan_drops(
@@ -42,8 +57,15 @@ pub(crate) fn plan_drops(
     let mut drops = Vec::new();
     if surplus != 0 {
         let mut kept = CopyCounts::default();
-        for holder in holders {
-            drops.push((holder, holder.state.held & kept.select_at_least(MAX_COPIES), MAX_COPIES));
+        let worse_counts = (0..holders.len() as u32).rev();
+        for (holder, worse_count) in holders.into_iter().zip(worse_counts) {
+            let is_overdue = holder.is_local()
+                && get_surplus_start(context).is_some_and(|since| {
+                    context.now - since
+                        >= SURPLUS_TIMEOUT + SURPLUS_RANK_DELAY * worse_count.saturating_sub(1)
+                });
+            let chunks = if is_overdue { surplus } else { kept.select_at_least(MAX_COPIES) };
+            drops.push((holder, holder.state.held & chunks, MAX_COPIES));
             kept.add(holder.state.held);
         }
     } else {

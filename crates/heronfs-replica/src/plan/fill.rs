@@ -52,7 +52,8 @@ pub(crate) fn plan_fill(context: &Context<'_>, schedule: &mut Schedule) -> FillP
                 plan.state.get_remaining_absence(*unix_seconds, context.config.absence_timeout);
             schedule.deadline.wait_until(*now, *now + remaining.unwrap_or_default());
             let mut members = census.list_holders().filter(|holder| !holder.state.flags.is_guest);
-            plan.state.is_filling = members.all(|holder| holder.state.flags.is_overdue);
+            plan.state.is_filling = members.all(|holder| holder.state.flags.is_overdue)
+                || segment.activity().move_deadline.is_some_and(|deadline| *now < deadline);
         }
         return plan;
     }

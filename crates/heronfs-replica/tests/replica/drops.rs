@@ -142,3 +142,17 @@ fn replies_to_a_mark_whose_chunks_were_lost_do_not_decide_a_later_mark() {
     cluster.advance_time(seconds(20));
     cluster.assert_copy_count(segment_id, 6);
 }
+
+#[test]
+fn surplus_is_dropped_although_one_holder_reaches_no_sixth_witness() {
+    for cut_index in 0..7 {
+        let (mut cluster, segment_id, holders) = start_with_segment(1, 9, 7);
+        let cut = [holders[cut_index], holders[(cut_index + 1) % 7]];
+        cluster.message_filter = Box::new(move |from, to, _| {
+            (!(cut.contains(&from) && cut.contains(&to))).then_some(Duration::from_millis(1))
+        });
+        cluster.advance_time(seconds(600));
+        cluster.assert_copy_count(segment_id, 6);
+        assert_eq!(cluster.get_count_bounds(), (6, 6));
+    }
+}

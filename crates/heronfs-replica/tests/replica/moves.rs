@@ -1,6 +1,9 @@
 //! Guests, full disks and retirement.
 
+use std::time::Duration;
+
 use heronfs_proto::SegmentId;
+use heronfs_proto::replica::ReplicaBody;
 
 use crate::cluster::*;
 
@@ -191,4 +194,17 @@ fn receiver_releases_its_background_claims_at_the_pull_limit() {
     set_used_percent(&mut cluster, receiver, 86);
     cluster.advance_time(seconds(60));
     assert!(cluster.pull_count < CHUNK_COUNT, "{} chunks were pulled", cluster.pull_count);
+}
+
+#[test]
+fn move_is_refilled_although_its_notice_is_lost() {
+    for seed in 0..5 {
+        let (mut cluster, segment_id, guest) = start_with_distant_guest(seed, 6, 5);
+        cluster.message_filter = Box::new(|_, _, body| {
+            (!matches!(body, ReplicaBody::Moved(_))).then_some(Duration::from_millis(1))
+        });
+        cluster.advance_time(seconds(120));
+        assert!(!cluster.list_holders(segment_id).contains(&guest));
+        cluster.assert_copy_count(segment_id, 6);
+    }
 }
