@@ -108,6 +108,23 @@ fn commit_is_sent_only_when_3_live_peers_confirm_every_chunk() {
 }
 
 #[test]
+fn holders_that_the_client_cannot_reach_are_confirmed_through_another() {
+    // Only peer 10 answers the client. It reaches the peers from 14 on, which have `held`.
+    let run_with_bitmap = |held: u64| {
+        run_commit(|port, request| match request {
+            Request::ConfirmCopies(_) => (port != 10).then_some(None),
+            Request::RelayConfirmation(holder_id, _) => {
+                let is_reached = (14..16).any(|index| build_contact(index).peer_id == *holder_id);
+                let failure = Response::Failed("no answer".to_owned());
+                Some(Some(Ok(if is_reached { Response::Copies(vec![held]) } else { failure })))
+            }
+            _ => None,
+        })
+    };
+    assert_eq!([0b11, 0b01].map(run_with_bitmap), [(0, true), (4, false)]);
+}
+
+#[test]
 fn copies_that_are_not_yet_gossiped_are_confirmed_without_a_delay() {
     let mut driver = ScriptedDriver::default();
     let copies = SegmentCopies { chunks: 0b11, holders: [build_contact(10)].into() };

@@ -122,6 +122,9 @@ pub enum Request {
     /// Reports that the root group has committed a level. For administrators. The reply is
     /// [`Response::FeatureLevels`].
     RaiseFeatureLevel(FeatureLevel),
+    /// Has the receiver send [`Self::ConfirmCopies`] to a holder that the caller cannot reach, and
+    /// return its reply.
+    RelayConfirmation(PeerId, Vec<SegmentId>),
 }
 
 impl Request {

@@ -24,6 +24,8 @@ const MAX_ROUND_INTERVAL: Duration = Duration::from_millis(500);
 const CONFIRMATION_LIFETIME: Duration = Duration::from_secs(2);
 /// The size of a batch once a larger one has had no answer within that time, as on a slow link.
 const REDUCED_BATCH_LENGTH: usize = 256;
+/// After this long, the holders that have not answered are also asked through a relay.
+const RELAY_DELAY: Duration = Duration::from_millis(400);
 /// The bound on concurrent lookups of segments that have too few confirmations.
 const MAX_LOOKUP_COUNT: usize = 32;
 
@@ -65,7 +67,9 @@ pub(crate) fn list_file_chunks(chunk_size: ChunkSize, entry: &Entry) -> Copies {
     list_chunks_in_ranges(chunk_size, ranges)
 }
 
-/// Asks holders directly until [`MIN_COPIES`] distinct peers have confirmed each chunk.
+/// Asks holders until [`MIN_COPIES`] distinct peers have confirmed each chunk.
+///
+/// An upload's chain can reach a holder that the client cannot, so another holder relays that question.
 #[derive(Debug)]
 pub struct CopyCheck {
     router: Router,
@@ -73,12 +77,17 @@ pub struct CopyCheck {
     /// Only the first `batch_length` are checked. They are removed once all are confirmed.
     segments: Copies,
     batch_length: usize,
-    /// The segments in the pending call to each holder, in request order.
-    questions: BTreeMap<Target, Vec<SegmentId>>,
+    /// The holder that the pending call to each peer is about, and the segments in request order.
+    questions: BTreeMap<Target, (PeerId, Vec<SegmentId>)>,
+    /// When each holder has last answered directly, and when each peer was last asked through a
+    /// relay or as one.
+    answer_times: BTreeMap<Target, BootTime>,
+    relay_times: BTreeMap<PeerId, BootTime>,
     /// Each reply, with the time at which its call started.
     confirmations: BTreeMap<SegmentId, BTreeMap<PeerId, (BootTime, ChunkBitmap)>>,
     lookups: BTreeMap<SegmentId, Vec<Lookup>>,
     has_started_lookups: bool,
+    started_at: BootTime,
     round_started_at: BootTime,
     round_interval: Duration,
     deadline: BootTime,
@@ -93,9 +102,12 @@ impl CopyCheck {
             segments,
             batch_length: MAX_CONFIRMED_SEGMENTS,
             questions: BTreeMap::new(),
+            answer_times: BTreeMap::new(),
+            relay_times: BTreeMap::new(),
             confirmations: BTreeMap::new(),
             lookups: BTreeMap::new(),
             has_started_lookups: false,
+            started_at: now,
             round_started_at: now,
             round_interval: MIN_ROUND_INTERVAL,
             deadline,
@@ -118,7 +130,7 @@ impl CopyCheck {
 
     /// Asks each idle holder about the segments for which it has not replied in this round.
     fn ask_holders(&mut self, now: BootTime) {
-        let mut questions = BTreeMap::<Target, Vec<SegmentId>>::new();
+        let mut questions = BTreeMap::<Contact, Vec<SegmentId>>::new();
         for (&segment_id, copies) in self.segments.iter().take(self.batch_length) {
             let replies = self.confirmations.get(&segment_id);
             let is_unasked = |holder: &&Contact| {
@@ -126,13 +138,44 @@ impl CopyCheck {
                 reply.is_none_or(|(asked_at, _)| *asked_at < self.round_started_at)
             };
             for &holder in copies.holders.iter().filter(is_unasked) {
-                questions.entry(holder.into()).or_default().push(segment_id);
+                questions.entry(holder).or_default().push(segment_id);
             }
         }
-        questions.retain(|target, _| !self.questions.contains_key(target));
-        for (target, segment_ids) in questions {
-            self.calls.start_call(now, target, Request::ConfirmCopies(segment_ids.clone()));
-            self.questions.insert(target, segment_ids);
+        questions.retain(|&holder, _| !self.questions.contains_key(&holder.into()));
+        for (holder, segment_ids) in questions {
+            self.calls.start_call(now, holder.into(), Request::ConfirmCopies(segment_ids.clone()));
+            self.questions.insert(holder.into(), (holder.peer_id, segment_ids));
+        }
+    }
+
+    /// Has each idle peer that answers ask one silent holder, at most once a round for each holder.
+    fn ask_relays(&mut self, now: BootTime) {
+        let has_answered = |target: &Target| {
+            self.answer_times.get(target).is_some_and(|&time| now - time < CONFIRMATION_LIFETIME)
+        };
+        let mut questions = BTreeMap::<_, Vec<SegmentId>>::new();
+        for (segment_id, copies) in self.segments.iter().take(self.batch_length) {
+            for holder in copies.holders.iter().filter(|&&holder| !has_answered(&holder.into())) {
+                let relayed_at = self.relay_times.get(&holder.peer_id).copied();
+                if relayed_at < Some(self.round_started_at) {
+                    questions.entry((relayed_at, holder.peer_id)).or_default().push(*segment_id);
+                }
+            }
+        }
+        // The rotation gets past a relay that cannot reach the holder either, or is too old to relay.
+        let mut relays: Vec<_> = (self.answer_times.keys().copied())
+            .filter(|relay| has_answered(relay) && !self.questions.contains_key(relay))
+            .collect();
+        relays.sort_by_key(|relay| relay.peer_id.and_then(|id| self.relay_times.get(&id)));
+        for (((_, holder_id), segment_ids), relay) in questions.into_iter().zip(relays) {
+            self.relay_times
+                .extend([Some(holder_id), relay.peer_id].into_iter().flatten().map(|id| (id, now)));
+            self.calls.start_call(
+                now,
+                relay,
+                Request::RelayConfirmation(holder_id, segment_ids.clone()),
+            );
+            self.questions.insert(relay, (holder_id, segment_ids));
         }
     }
 
@@ -208,9 +251,15 @@ impl CopyCheck {
             self.collect_lookup_answers();
             self.ask_holders(now);
         }
-        let outcome = match self.iter_shortages(now).next() {
+        let shortage = self.iter_shortages(now).next();
+        let outcome = match shortage {
             None => Ok(()),
-            Some(_) if now < self.deadline => return,
+            Some(_) if now < self.deadline => {
+                if now - self.started_at >= RELAY_DELAY {
+                    self.ask_relays(now);
+                }
+                return;
+            }
             Some((chunk_id, copy_count)) => Err(Error::Unavailable(format!(
                 "{copy_count} live peers confirmed chunk {chunk_id}, but {MIN_COPIES} are required"
             ))),
@@ -238,20 +287,25 @@ impl Procedure for CopyCheck {
             }
             return self.run_due_work(now);
         };
-        let segment_ids = self.questions.remove(&call.target).unwrap_or_default();
+        let (holder_id, segment_ids) =
+            self.questions.remove(&call.target).expect("each call has a question");
         let bitmaps = match result {
             Ok(Response::Copies(bitmaps)) if bitmaps.len() == segment_ids.len() => {
                 // The holder is now connected, so the lookups of nearby keys can start at it.
                 self.router.record_reply(now, call.target);
+                self.answer_times.insert(call.target, now);
                 bitmaps
             }
+            // The holder may still answer directly.
+            _ if call.target.peer_id != Some(holder_id) => Vec::new(),
             // A failure withdraws the holder's earlier confirmations.
             _ => vec![0; segment_ids.len()],
         };
         for (segment_id, held) in segment_ids.into_iter().zip(bitmaps) {
-            let confirmation =
-                call.target.peer_id.map(|peer_id| (peer_id, (call.started_at, held)));
-            self.confirmations.entry(segment_id).or_default().extend(confirmation);
+            self.confirmations
+                .entry(segment_id)
+                .or_default()
+                .insert(holder_id, (call.started_at, held));
         }
         self.run_due_work(now);
     }

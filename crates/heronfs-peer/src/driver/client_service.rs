@@ -10,10 +10,10 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use heronfs_net::{CallDriver, ControlEvent, ControlPool, Network, Responder};
-use heronfs_proto::control::{GroupQuery, Request, Response};
+use heronfs_proto::control::{Answer, GroupQuery, Request, Response, Subject};
 use heronfs_proto::index::{IndexRequest, IndexResponse};
-use heronfs_proto::{BootTime, Identity, RingKey, Role};
-use heronfs_routing::{IndexCall, Router};
+use heronfs_proto::{BootTime, Identity, PeerId, RingKey, Role, SegmentId};
+use heronfs_routing::{IndexCall, Lookup, Router};
 use parking_lot::Mutex;
 use tokio::sync::{Semaphore, mpsc};
 
@@ -86,6 +86,13 @@ impl ClientService {
                 Request::RelayQuery(query) => {
                     tokio::spawn(self.clone().relay_query(identity, query, responder));
                 }
+                Request::RelayConfirmation(holder_id, segment_ids) => {
+                    tokio::spawn(self.clone().relay_confirmation(
+                        holder_id,
+                        segment_ids,
+                        responder,
+                    ));
+                }
                 request => {
                     let event =
                         ControlEvent::Request { identity, remote_address, request, responder };
@@ -143,6 +150,27 @@ impl ClientService {
             }
             Err(error) => responder.reply(Response::Index(error.into())),
         }
+    }
+
+    /// The ring gives the holder's address, so a client cannot make this peer dial any other.
+    async fn relay_confirmation(
+        self: Arc<Self>,
+        holder_id: PeerId,
+        segment_ids: Vec<SegmentId>,
+        responder: Responder,
+    ) {
+        let confirm_copies = async {
+            let _permit = self.relay_permits.try_acquire().ok()?;
+            let subject = Subject::Peer(holder_id.ring_key());
+            let lookup = Lookup::new(BootTime::now(), &self.router, subject, MAX_RELAY_TIMEOUT);
+            let answer = CallDriver::new(&self.pool, &self.router).run_procedure(lookup).await;
+            let Ok(Answer::Peers(peers)) = answer else { return None };
+            let holder = peers.into_iter().find(|peer| peer.peer_id == holder_id)?;
+            self.pool.call(holder, Request::ConfirmCopies(segment_ids)).await.ok()
+        };
+        let response = tokio::time::timeout(MAX_RELAY_TIMEOUT, confirm_copies).await.ok().flatten();
+        let describe_failure = || Response::Failed(format!("peer {holder_id} did not answer"));
+        responder.reply(response.unwrap_or_else(describe_failure));
     }
 
     /// Sends `query` to a voter as a new request, so it is as linearizable as the client's own.

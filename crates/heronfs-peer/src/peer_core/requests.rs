@@ -20,6 +20,7 @@ fn requires_admin(request: &Request) -> bool {
         | Request::Forward(_)
         | Request::Index { .. }
         | Request::RelayQuery(_)
+        | Request::RelayConfirmation(..)
         | Request::DelegatedQuery { .. }
         | Request::ConfirmCopies(_)
         | Request::GetStatus
@@ -86,7 +87,9 @@ impl PeerCore {
                 ))
             }
             Request::ConfirmCopies(segment_ids) => return self.check_copies(token, segment_ids),
-            Request::RelayQuery(_) | Request::DelegatedQuery { .. } => {
+            Request::RelayQuery(_)
+            | Request::DelegatedQuery { .. }
+            | Request::RelayConfirmation(..) => {
                 Response::Failed("queries are relayed only on a client connection".to_owned())
             }
             Request::GetStatus => {
