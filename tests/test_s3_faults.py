@@ -48,7 +48,7 @@ def test_uploads_without_a_quorum_do_not_wait_for_each_other(tmp_path):
         ):
             start_s = time.monotonic()
             assert set(pool.map(put_object, range(upload_count))) == {503}
-            # The window has 16 chunks, so uploads that took it in turn would need 4 timeouts or more.
+            # The window has 16 chunks, so uploads that took it in turn would need 4 timeouts.
             assert time.monotonic() - start_s < 3.5 * timeout_s
 
 
