@@ -4,7 +4,7 @@ import errno
 import os
 import time
 from concurrent.futures import ThreadPoolExecutor
-from contextlib import suppress
+from contextlib import ExitStack, suppress
 
 import pytest
 
@@ -24,6 +24,39 @@ def test_append_does_not_let_an_edit_of_a_replaced_version_through(directory):
         with expect_errno(errno.ESTALE):
             os.pwrite(editor.fileno(), b"count=2\n", 0)
     assert directory.read_remote("file") == b"count=3\nrow\n"
+
+
+def test_edit_at_the_old_offset_of_a_moved_append_fails(directory, second_directory):
+    directory.write_remote("log", b"")
+    with (
+        open(directory / "log", "ab", buffering=0) as appender,
+        open(directory / "log", "r+b", buffering=0) as editor,
+    ):
+        appender.write(b"mine")
+        assert editor.read() == b"mine"
+        with open(second_directory / "log", "ab") as other_appender:
+            other_appender.write(b"other")
+        os.fsync(appender.fileno())
+        with expect_errno(errno.ESTALE):
+            os.pwrite(editor.fileno(), b"MINE", 0)
+    assert directory.read_remote("log") == b"othermine"
+
+
+def test_file_that_is_opened_during_its_local_replacement_stays_readable(cluster, mount, prefix):
+    cluster.run("volume", "create", prefix)
+    cluster.run("volume", "retention", prefix, "0s")
+    temporary_path, path = mount / prefix / "temporary", mount / prefix / "file"
+    path.write_bytes(b"content")
+    with ExitStack() as stack, ThreadPoolExecutor(1) as pool:
+        readers = []
+        for index in range(60):
+            temporary_path.write_bytes(b"content")
+            replacement = pool.submit(temporary_path.rename, path)
+            time.sleep(index * 0.0001)
+            readers.append(stack.enter_context(open(path, "rb")))
+            replacement.result()
+        time.sleep(LEASE_BOUND_S)
+        assert {reader.read() for reader in readers} == {b"content"}
 
 
 def test_reader_of_an_uncommitted_file_sees_the_appends_of_another_mount(

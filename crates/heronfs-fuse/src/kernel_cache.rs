@@ -193,6 +193,7 @@ impl InodeState {
             self.record_direct_write(length..self.get_length());
         }
         self.clear_excess_range();
+        self.unobserved_offset = None;
         if let Some(pending) = &mut self.kernel_cache.pending {
             pending.safe_length = length;
         }

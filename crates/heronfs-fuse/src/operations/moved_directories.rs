@@ -93,7 +93,10 @@ impl FileSystem {
     async fn look_up_in_kernel(&self, number: u64, path: String) {
         let mut absolute_path = self.mount_point.clone().into_os_string();
         absolute_path.push(path);
-        if !self.watchdog.run_task(Task::LookUpDirectory { path: absolute_path }).await {
+        // Outdated locations can form a cycle.
+        if absolute_path.len() >= libc::PATH_MAX as usize
+            || !self.watchdog.run_task(Task::LookUpDirectory { path: absolute_path }).await
+        {
             // The next poll tries again.
             self.lock_inodes().remove_name(number);
         }

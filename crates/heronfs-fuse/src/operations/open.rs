@@ -148,6 +148,10 @@ impl FileSystem {
     ) -> Result<OpenedFile> {
         let handle_id = self.allocate_handle_id();
         let mut locked = inode.lock_content().await;
+        // The name was taken since the lookup, when the file had no reader for which to hold its version.
+        if locked.lock_state().is_unlinked && !flags.contains(OFlags::WRONLY) {
+            Self::mark_unlinked(&locked, Box::pin(self.hold_version(inode)).await?);
+        }
         let mut state = locked.lock_state();
         if state.creation.is_some() && state.draft.is_none() && !flags.contains(OFlags::CREATE) {
             // The first commit has failed since the lookup.
