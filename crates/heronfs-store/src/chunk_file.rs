@@ -5,7 +5,7 @@ use std::io;
 use std::os::unix::fs::FileExt;
 use std::path::{Path, PathBuf};
 
-use heronfs_proto::codec::{DISK_FORMAT_VERSION, DecodeError, decode_record};
+use heronfs_proto::codec::{DISK_FORMAT_VERSION, DecodeError, decode_record, encode_record};
 use heronfs_proto::hash_tree::ChunkTree;
 use heronfs_proto::{BLOCK_BYTES, ChunkId, ChunkSize, Hash};
 use serde::{Deserialize, Serialize};
@@ -30,6 +30,13 @@ impl Trailer {
     /// Returns an upper bound on the encoded size of the trailer for `length` bytes of data.
     pub fn get_max_bytes(length: u32) -> usize {
         128 + size_of::<Hash>() * (length as usize).div_ceil(BLOCK_BYTES)
+    }
+
+    /// Returns the size of the record that this release writes for a chunk of `length` bytes.
+    pub fn compute_record_bytes(chunk_id: ChunkId, chunk_size: ChunkSize, length: u32) -> usize {
+        let chunk_hash = Hash([0; 32]);
+        let block_hashes = vec![chunk_hash; (length as usize).div_ceil(BLOCK_BYTES)];
+        encode_record(&Self { chunk_id, chunk_size, length, chunk_hash, block_hashes }).len()
     }
 
     /// Returns the tree of the block hashes if the trailer is self-consistent and belongs to this file.

@@ -7,13 +7,15 @@ use std::os::unix::fs::MetadataExt;
 use heronfs_proto::ChunkId;
 use rustix::fs::Access;
 
+use crate::chunk_file::Trailer;
 use crate::error::IoContext;
 use crate::files::{open_private_file, remove_optional_file};
 use crate::inspect::list_stored_chunks;
-use crate::{Store, StoreError, StoredChunk};
+use crate::{ChunkFile, Store, StoreError, StoredChunk};
 
 impl Store {
-    /// Checks, without a read, that the file of a chunk is longer than its data and may be opened.
+    /// Checks that the file of a chunk has the expected size and may be opened. It reads only the
+    /// trailer of a file of another size, which a later format may have.
     pub fn check_chunk_file(&self, chunk_id: ChunkId) -> Result<(), StoreError> {
         let length = self.get_chunk_length(chunk_id).ok_or(StoreError::NotFound(chunk_id))?;
         let path = self.get_chunk_path(chunk_id, length);
@@ -23,11 +25,15 @@ impl Store {
             }
             result => result.with_context("stat", &path)?,
         };
-        if metadata.is_file() && metadata.len() > length.into() {
+        if !metadata.is_file() {
+            let cause = "its file is not a regular file".to_owned();
+            return Err(StoreError::Corrupt { chunk_id, cause });
+        }
+        let record_bytes = Trailer::compute_record_bytes(chunk_id, self.chunk_size(), length);
+        if metadata.len() == u64::from(length) + record_bytes as u64 {
             return rustix::fs::access(&path, Access::READ_OK).with_context("read", &path);
         }
-        let cause = format!("its file has {} bytes, expected more than {length}", metadata.len());
-        Err(StoreError::Corrupt { chunk_id, cause })
+        ChunkFile::open(path, chunk_id, length).map(drop)
     }
 
     /// Checks that the data directory is still the one that was locked, and that the kernel permits

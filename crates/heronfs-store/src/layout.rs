@@ -3,6 +3,7 @@
 //! A chunk's file name includes its length, so one directory scan gives the inventory and the used
 //! space without reading any inode.
 
+use std::collections::BTreeSet;
 use std::fs;
 use std::path::{Path, PathBuf};
 
@@ -17,9 +18,16 @@ pub(crate) const FORMAT_FILE: &str = "format";
 pub(crate) const CHUNK_DIRECTORY: &str = "chunks";
 pub(crate) const METADATA_LOG_FILE: &str = "segments.log";
 pub(crate) const PARTIAL_SUFFIX: &str = ".partial";
+/// An empty file with this suffix marks the chunk file of the same name as withdrawn. The chunk file
+/// keeps its name, so that an earlier release still finds what may be the last copy.
+const MARKER_SUFFIX: &str = ".withdrawn";
 
 pub(crate) fn format_chunk_name(chunk_id: ChunkId, length: u32) -> String {
     format!("{}.{}.{length}", chunk_id.blob_id, chunk_id.index)
+}
+
+pub(crate) fn format_marker_name(chunk_id: ChunkId, length: u32) -> String {
+    format_chunk_name(chunk_id, length) + MARKER_SUFFIX
 }
 
 fn parse_chunk_name(name: &str) -> Option<(ChunkId, u32)> {
@@ -37,10 +45,12 @@ fn parse_chunk_name(name: &str) -> Option<(ChunkId, u32)> {
 pub(crate) struct Listing {
     /// Each chunk and its length, sorted.
     pub chunks: Vec<(ChunkId, u32)>,
+    /// Each chunk and length that has a marker, whether or not it has a file.
+    pub marked_chunks: BTreeSet<(ChunkId, u32)>,
     pub partial_paths: Vec<PathBuf>,
 }
 
-/// Lists the partial files, and the chunks for which `is_selected` holds.
+/// Lists the partial files, the markers, and the chunks for which `is_selected` holds.
 pub(crate) fn scan_chunk_directory(
     path: &Path,
     is_selected: impl Fn(ChunkId) -> bool,
@@ -51,6 +61,8 @@ pub(crate) fn scan_chunk_directory(
         let Ok(name) = entry.file_name().into_string() else { continue };
         if name.ends_with(PARTIAL_SUFFIX) {
             listing.partial_paths.push(entry.path());
+        } else if let Some(name) = name.strip_suffix(MARKER_SUFFIX) {
+            listing.marked_chunks.extend(parse_chunk_name(name));
         } else {
             listing.chunks.extend(parse_chunk_name(&name).filter(|&(id, _)| is_selected(id)));
         }

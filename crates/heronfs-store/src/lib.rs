@@ -6,6 +6,7 @@
 //! |---|---|
 //! | `format` | The disk format version. |
 //! | `chunks/<blob id>.<chunk index>.<length>` | The data of a chunk, then a checksummed trailer. |
+//! | `chunks/<chunk file>.withdrawn` | An empty marker that keeps that file out of the inventory. |
 //! | `chunks/<number>.partial` | A chunk being written. [`Store::open`] removes it. |
 //! | `segments.log` | Opaque metadata of each segment. |
 

@@ -2,6 +2,7 @@
 
 use std::collections::BTreeMap;
 use std::fs::{File, TryLockError};
+use std::io::ErrorKind;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
@@ -14,13 +15,14 @@ use rustix::fs::StatVfs;
 use crate::chunk_file::Trailer;
 use crate::error::IoContext;
 use crate::files::{
-    create_private_directory, remove_optional_file, sync_directory, write_file_atomically,
+    create_private_directory, open_private_file, remove_optional_file, sync_directory,
+    write_file_atomically,
 };
 use crate::inspect::{StoredChunk, check_chunk_formats};
 use crate::inventory::Inventory;
 use crate::layout::{
     CHUNK_DIRECTORY, FORMAT_FILE, METADATA_LOG_FILE, PARTIAL_SUFFIX, check_format,
-    format_chunk_name, scan_chunk_directory,
+    format_chunk_name, format_marker_name, scan_chunk_directory,
 };
 use crate::metadata_log::MetadataLog;
 use crate::{ChunkFile, StoreError};
@@ -106,8 +108,8 @@ fn lock_directory(path: &Path) -> Result<File, StoreError> {
 }
 
 impl Store {
-    /// Creates or opens `data_directory`, locks it, removes partial chunks and reads the inventory.
-    /// Call it before anything else writes to the directory.
+    /// Creates or opens `data_directory`, locks it, removes partial chunks and reads the inventory,
+    /// which omits withdrawn files. Call it before anything else writes to the directory.
     pub fn open(data_directory: &Path, options: StoreOptions) -> Result<Self, StoreError> {
         create_private_directory(data_directory)?;
         let locked_directory = lock_directory(data_directory)?;
@@ -117,8 +119,12 @@ impl Store {
         }
         let chunk_directory = data_directory.join(CHUNK_DIRECTORY);
         create_private_directory(&chunk_directory)?;
-        let listing = scan_chunk_directory(&chunk_directory, |_| true)?;
+        let mut listing = scan_chunk_directory(&chunk_directory, |_| true)?;
         listing.partial_paths.iter().try_for_each(|path| remove_optional_file(path))?;
+        listing.chunks.retain(|chunk| !listing.marked_chunks.remove(chunk));
+        for (chunk_id, length) in listing.marked_chunks {
+            remove_optional_file(&chunk_directory.join(format_marker_name(chunk_id, length)))?;
+        }
         let metadata_log = MetadataLog::open(data_directory.join(METADATA_LOG_FILE))?;
         // A killed process may have created entries that it did not fsync.
         sync_directory(&chunk_directory)?;
@@ -227,17 +233,49 @@ impl Store {
         let _guard = self.0.mutation_lock.lock();
         if self.get_chunk_length(chunk.chunk_id) != Some(chunk.length) {
             remove_optional_file(&chunk.path)?;
+            self.remove_marker(chunk.chunk_id, chunk.length);
         }
         Ok(())
     }
 
     /// Removes a chunk from the inventory, and returns whether it was there. Its file stays for
-    /// [`Self::restore_chunk`].
+    /// [`Self::restore_chunk`], and a marker keeps it out of the inventory of the next start.
+    /// [`Self::persist_withdrawals`] must follow.
     pub fn forget_chunk(&self, chunk_id: ChunkId) -> bool {
         let _guard = self.0.mutation_lock.lock();
-        let length = self.0.inventory.lock().remove_chunk(chunk_id);
-        self.release_space(length.map_or(0, get_footprint));
-        length.is_some()
+        let Some(length) = self.0.inventory.lock().remove_chunk(chunk_id) else { return false };
+        self.release_space(get_footprint(length));
+        // `persist_withdrawals` tries again, and reports the error.
+        let _ = self.create_marker(chunk_id, length);
+        true
+    }
+
+    /// Marks those of `chunks` that are not in the inventory as withdrawn, and makes all markers and
+    /// deletions durable. It is separate so that one fsync covers many withdrawals.
+    pub fn persist_withdrawals(&self, chunks: &[StoredChunk]) -> Result<(), StoreError> {
+        let result = chunks.iter().try_for_each(|&StoredChunk { chunk_id, length, .. }| {
+            let _guard = self.0.mutation_lock.lock();
+            let is_counted = self.get_chunk_length(chunk_id) == Some(length);
+            if is_counted { Ok(()) } else { self.create_marker(chunk_id, length) }
+        });
+        sync_directory(&self.0.chunk_directory).and(result)
+    }
+
+    /// Does nothing if the chunk has no file.
+    fn create_marker(&self, chunk_id: ChunkId, length: u32) -> Result<(), StoreError> {
+        match self.get_chunk_path(chunk_id, length).symlink_metadata() {
+            Err(error) if error.kind() == ErrorKind::NotFound => Ok(()),
+            _ => open_private_file(&self.get_marker_path(chunk_id, length), false).map(drop),
+        }
+    }
+
+    /// A marker that remains only costs a re-hash after the next start.
+    fn remove_marker(&self, chunk_id: ChunkId, length: u32) {
+        let _ = remove_optional_file(&self.get_marker_path(chunk_id, length));
+    }
+
+    fn get_marker_path(&self, chunk_id: ChunkId, length: u32) -> PathBuf {
+        self.0.chunk_directory.join(format_marker_name(chunk_id, length))
     }
 
     /// Reads the metadata of every segment. After a crash or corruption it can be an earlier state.
@@ -303,6 +341,7 @@ impl Store {
         if !self.get_chunk_path(chunk_id, length).exists() {
             return Err(StoreError::NotFound(chunk_id));
         }
+        self.remove_marker(chunk_id, length);
         self.0.used_bytes.fetch_add(get_footprint(length), Ordering::Relaxed);
         let Some(old_length) = self.0.inventory.lock().insert_chunk(chunk_id, length) else {
             return Ok(());

@@ -13,14 +13,15 @@ use super::data_plane::DataPlane;
 use super::disk::Priority;
 use crate::{PeerCore, PeerInput, RequestToken};
 
-/// The pause between scans doubles from the first value, after a request, to the second.
+/// The pause between scans doubles from the first value, after the start or a request, to the second.
 const MIN_SCAN_INTERVAL: Duration = Duration::from_secs(1);
 const MAX_SCAN_INTERVAL: Duration = Duration::from_secs(300);
 
 /// Makes each chunk file outside the inventory count again once it passes a re-hash, and removes it
-/// if it fails one. A file that cannot be read stays.
+/// if it fails one. A file that cannot be read stays, and is marked as withdrawn.
 pub(super) async fn restore_chunks(plane: Arc<DataPlane>) {
-    let mut interval = MAX_SCAN_INTERVAL;
+    // The files that were withdrawn before the start may be readable now.
+    let mut interval = MIN_SCAN_INTERVAL;
     loop {
         let is_requested = timeout(interval, plane.scan_request.notified()).await.is_ok();
         interval = (interval * 2).min(MAX_SCAN_INTERVAL);
@@ -32,19 +33,32 @@ pub(super) async fn restore_chunks(plane: Arc<DataPlane>) {
             |store: &Store| store.list_chunk_files(|id| store.get_chunk_length(id).is_none());
         // The disk monitor reports a failed directory, and requests a scan when it works again.
         let chunks = plane.disk.run_blocking(Priority::Background, list).await.unwrap_or_default();
-        let (mut unreadable_count, mut first_error) = (0, None);
+        if is_requested {
+            // The re-hashes take long on a failing disk.
+            persist_withdrawals(&plane, Vec::new()).await;
+        }
+        let (mut unreadable_chunks, mut first_error) = (Vec::new(), None);
         for chunk in chunks {
-            match restore_chunk(&plane, chunk).await {
+            match restore_chunk(&plane, chunk.clone()).await {
                 Ok(()) | Err(StoreError::NotFound(_)) => {}
                 Err(error) => {
-                    unreadable_count += 1;
+                    unreadable_chunks.push(chunk);
                     first_error.get_or_insert(error);
                 }
             }
         }
         if let Some(error) = first_error {
+            let unreadable_count = unreadable_chunks.len();
             tracing::warn!(unreadable_count, %error, "keeping chunk files that do not count");
+            persist_withdrawals(&plane, unreadable_chunks).await;
         }
+    }
+}
+
+async fn persist_withdrawals(plane: &DataPlane, chunks: Vec<StoredChunk>) {
+    let persist = move |store: &Store| store.persist_withdrawals(&chunks);
+    if let Err(error) = plane.disk.run_blocking(Priority::Foreground, persist).await {
+        tracing::warn!(%error, "cannot record which chunk files are withdrawn");
     }
 }
 

@@ -109,3 +109,18 @@ fn open_fsyncs_the_entries_of_its_directories_and_of_existing_chunks() {
         assert!(calls.iter().any(lists_path), "the entry of {} is not durable", path.display());
     }
 }
+
+#[test]
+fn file_that_was_never_in_the_inventory_is_durably_withdrawn() {
+    let directory = tempdir().unwrap();
+    let store = open_store(directory.path());
+    write_chunk(&store, 0, 1).unwrap();
+    let chunks = inspect(directory.path()).unwrap();
+    store.delete_chunk(build_chunk_id(0)).unwrap();
+    fs::write(&chunks[0].path, b"returned").unwrap();
+    let (result, calls) = record_syncs(None, || store.persist_withdrawals(&chunks));
+    result.unwrap();
+    assert!(matches!(&calls[..], [Synced::Directory { entries }] if entries.len() == 2));
+    drop(store);
+    assert!(open_store(directory.path()).get_inventory().is_empty());
+}
