@@ -28,8 +28,8 @@ def start_browser(driver_path: str) -> webdriver.Chrome:
 
 
 @contextmanager
-def start_dashboard(cluster, *options):
-    with cluster.start("dashboard", "--json", "--listen", "127.0.0.1:0", *options) as process:
+def start_dashboard(cluster, *options, address="127.0.0.1:0"):
+    with cluster.start("dashboard", "--json", "--listen", address, *options) as process:
         yield read_ready_record(process)["url"]
 
 

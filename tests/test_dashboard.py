@@ -7,6 +7,7 @@ import shutil
 import signal
 import time
 from concurrent.futures import ThreadPoolExecutor
+from contextlib import ExitStack
 from http.client import HTTPConnection
 from urllib.parse import urlsplit
 
@@ -59,6 +60,7 @@ def test_page_shows_a_shutdown_and_its_repair_and_renders_markup_as_text(browser
         wait_for_text(browser, "#copy-legend", "2: 3")
         wait_for_text(browser, "#files", f"/data/{MARKUP_NAME}")
         assert "fewer than 3 copies" in get_text(browser, "#health")
+        wait_for_text(browser, "#health", "refuses writes")
         assert count_elements(browser, "#ring .offline") == 1
         assert "onerror" not in fetch_state(url, {})[1]
 
@@ -70,6 +72,8 @@ def test_page_shows_a_shutdown_and_its_repair_and_renders_markup_as_text(browser
             wait_for_text(browser, "#zones", MARKUP_ZONE)
             wait_for_text(browser, "#health", "Every chunk has at least 3 copies")
             assert get_text(browser, "#risk-count") == "0"
+            # Two voters cannot add a third.
+            assert "refuses writes" in get_text(browser, "#health.warning")
             assert count_elements(browser, "#peers tbody tr") == 4
             browser.find_element("id", "peer-search").send_keys("LAB online")
             assert count_elements(browser, "#peers tbody tr") == 1
@@ -127,6 +131,100 @@ def test_figures_become_unknown_when_the_cluster_stops_and_the_chart_has_a_gap(b
             assert "online" not in get_text(browser, "#peers")
         wait_for_text(browser, "#health", "Every chunk has at least 3 copies")
         assert count_elements(browser, "#repair-chart polygon") > area_count
+
+
+def test_open_page_drops_its_figures_when_a_restarted_dashboard_has_none(browser, tmp_path):
+    # The page sends no request while `gate` is pending, so none of its polls fails.
+    hold_polls = """
+        const fetchNow = window.fetch;
+        const gate = new Promise((resolve) => { window.openGate = resolve; });
+        window.fetch = (url) => { window.isHeld = true; return gate.then(() => fetchNow(url)); };
+    """
+    with start_cluster(tmp_path, peer_count=3) as cluster:
+        cluster.run("put", "-", "/data/file", input=b"content")
+        with start_dashboard(cluster) as url:
+            browser.get(url)
+            wait_for_text(browser, "#health", "Every chunk has at least 3 copies")
+            browser.execute_script(hold_polls)
+            wait_until(lambda: browser.execute_script("return window.isHeld"), "the next poll")
+        with (
+            pause_processes(cluster.list_peer_process_ids()),
+            start_dashboard(cluster, address=urlsplit(url).netloc),
+        ):
+            browser.execute_script("window.openGate()")
+            wait_until(lambda: count_elements(browser, "#health.good") == 0, "a new headline")
+            assert count_elements(browser, ".totals .unknown") == 5
+            assert count_elements(browser, "#ring .online, #peers td") == 0
+            assert "0 unreadable" not in get_text(browser, "main")
+
+
+def test_file_is_checked_again_if_its_holders_answered_only_between_two_crawls(browser, tmp_path):
+    with (
+        start_cluster(tmp_path, peer_count=9, HERONFS_CAPACITY="1KB") as cluster,
+        start_dashboard(cluster) as url,
+        ExitStack() as stack,
+    ):
+        arguments = ["peer", "--credential", tmp_path / "credentials/peer.pem", "--reserve", "0"]
+        arguments += ["--listen", "127.0.0.1:0", "--leave-timeout", "0s", "--data-dir"]
+        holder_ids = [
+            stack.enter_context(cluster.start(*arguments, tmp_path / f"holder-{index}")).pid
+            for index in range(3)
+        ]
+        cluster.run("put", "-", "/data/file", input=b"content")
+        browser.get(url)
+        wait_for_text(browser, "#file-note", "Checked 1 file")
+        wait_for_text(browser, "#peer-count", "12")
+
+        def get_state():
+            return json.loads(fetch_state(url, {})[1])
+
+        def wait_for_next_crawl():
+            previous_time = get_state()["ring"]["updated_at"]
+            wait_until(lambda: get_state()["ring"]["updated_at"] != previous_time, "a crawl")
+
+        for _ in range(5):
+            with pause_processes(holder_ids):
+                wait_for_next_crawl()
+            # The pause between two crawls is at least twice as long.
+            time.sleep(0.1)
+        with pause_processes(holder_ids):
+            wait_for_text(browser, "#health", "1 file unreadable")
+
+
+def list_voter_addresses(cluster, volume):
+    lines = cluster.run("volume", "voters", "--json", volume).stdout.splitlines()
+    return {json.loads(line)["address"].partition(":")[0] for line in lines}
+
+
+def test_unavailable_indexes_do_not_hide_an_unreadable_file_of_another(browser, tmp_path):
+    with start_cluster(tmp_path, peer_count=24) as cluster:
+        volumes = [f"volume-{index}" for index in range(8)]
+        for volume in volumes:
+            cluster.run("volume", "create", volume)
+        voters = {volume: list_voter_addresses(cluster, volume) for volume in volumes}
+        root_voters = list_voter_addresses(cluster, "/")
+        volume = min(volumes, key=lambda volume: len(voters[volume] & root_voters))
+        process_ids = {
+            f"127.74.0.{int(path.parent.name) + 1}": int(path.read_text())
+            for path in tmp_path.glob("peers/*/pid")
+        }
+        names = ["first", "second"]
+        for name in names:
+            cluster.run("put", "-", f"/{volume}/{name}", input=b"content")
+        blob_ids = {name: cluster.get_entry(f"/{volume}/{name}")["blobs"][0] for name in names}
+        # A check that waited for an unavailable index would not end within this test.
+        with start_dashboard(cluster, "--timeout", "10m") as url:
+            browser.get(url)
+            wait_for_text(browser, "#file-note", "Checked 2 files")
+            # First the other volumes lose voters, and then the root index.
+            remaining = [voters[volume] | set(sorted(root_voters)[:5]), voters[volume]]
+            for name, addresses in zip(names, remaining, strict=True):
+                for address in set(process_ids) - addresses:
+                    os.kill(process_ids.pop(address), signal.SIGKILL)
+                with pause_processes(list(process_ids.values())):
+                    for path in tmp_path.glob(f"peers/*/data/chunks/{blob_ids[name]}.*"):
+                        path.unlink()
+                wait_for_text(browser, "#files", f"/{volume}/{name}")
 
 
 def test_upload_causes_no_warning(browser, tmp_path):

@@ -37,12 +37,18 @@ export function assessHealth(state) {
   if (ring.updated_at === null) return ["unknown", "Crawling the ring…"];
   if (unreadable_file_count) return ["bad", `${formatQuantity(unreadable_file_count, "file")} unreadable${qualifier}`];
   if (hasIndexError(state)) return ["bad", "An index cannot be read"];
-  if (at_risk_file_count) return ["warning", `Some chunks have fewer than 3 copies${qualifier}`];
+  const writeProblem = ring.report.read_only_index_count ? "an index has too few voters and refuses writes" : null;
+  if (at_risk_file_count) {
+    return ["warning", `Some chunks have fewer than 3 copies${qualifier}${writeProblem ? `, and ${writeProblem}` : ""}`];
+  }
   if (!isRingCurrent) return ["unknown", "Unknown: waiting for peers to answer"];
   if (!areFilesCurrent) return ["unknown", "Unknown: checking the files…"];
   if (now - (ring.report.shortage_start ?? now) > MAX_SHORTAGE_SECONDS) {
     return ["warning", "Some chunks outside the checked files have fewer than 3 copies"];
   }
+  const scope = is_administrator ? "" : ` in the ${formatQuantity(volume_count, "volume")} that you can read`;
+  const copyState = `Every chunk has at least 3 copies${scope}`;
+  if (writeProblem) return ["warning", `${copyState}, but ${writeProblem}`];
   const unreachableCount = countPeers((peer) => peer.state === "unreachable");
   if (unreachableCount) return ["warning", `${formatQuantity(unreachableCount, "peer")} cannot be reached`];
   const warningCount = countPeers((peer) => peer.is_online && peer.warnings.length);
@@ -50,6 +56,5 @@ export function assessHealth(state) {
   if (!file_count) {
     return ["unknown", is_administrator ? "No file is stored" : "Unknown: this credential can check no file"];
   }
-  const scope = is_administrator ? "" : ` in the ${formatQuantity(volume_count, "volume")} that you can read`;
-  return ["good", `Every chunk has at least 3 copies${scope}`];
+  return ["good", copyState];
 }

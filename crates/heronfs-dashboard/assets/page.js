@@ -83,7 +83,7 @@ function renderVolumes({ report, updated_at }, isCurrent) {
 
 function renderFiles({ files: { report, updated_at }, files_at_risk, is_administrator }, isCurrent) {
   const isUnchecked = !report.file_count && (!is_administrator || report.volume_errors.length > 0);
-  const outdatedTime = isCurrent || isUnchecked ? null : report.checked_at ?? updated_at;
+  const outdatedTime = isCurrent || isUnchecked ? null : updated_at;
   if (isUnchecked) {
     setTotal("risk-count", "unknown", "no file could be checked");
   } else {
@@ -94,18 +94,31 @@ function renderFiles({ files: { report, updated_at }, files_at_risk, is_administ
   const rows = (files_at_risk ?? []).map(({ path, size, min_copy_count }) =>
     [path, formatBytes(size), min_copy_count || "0 (unreadable)"]);
   setRows("files", report.at_risk_file_count ? rows : [[isCurrent && !isUnchecked ? "None" : "Unknown"]]);
-  let note = `Checked ${formatQuantity(report.file_count, "file")} at ${formatTime(report.checked_at ?? updated_at)}.`;
+  let note = `Checked ${formatQuantity(report.file_count, "file")} since ${formatTime(report.checked_at ?? updated_at)}.`;
   if (!files_at_risk) note += " To see names, open the whole URL that heronfs dashboard printed.";
   else if (rows.length < report.at_risk_file_count) note += " heronfs fsck lists all files at risk.";
   setText("file-note", note);
 }
 
-function renderWarnings({ ring, volumes, files }) {
+/** Removes the figures of a `survey` that has no result, as after a restart of the dashboard. */
+function clearSurvey(survey, totalIds) {
+  for (const id of totalIds) {
+    setTotal(id, "unknown", "");
+    getElement(id).classList.add("unknown");
+  }
+  markSections(survey, null);
+  for (const element of document.querySelectorAll(`[data-survey=${survey}] :is(tbody, svg, ul, p)`)) {
+    element.replaceChildren();
+  }
+}
+
+function renderWarnings({ ring, volumes, files, credential_warning }) {
   const peerWarnings = ring.report.peers.flatMap((peer) => {
     if (peer.state === "unreachable") return [`${peer.address}: does not answer, and the totals omit it`];
     return isOnline(peer) ? peer.warnings.map((text) => `${peer.address}: ${text}`) : [];
   });
-  const warnings = new Set([ring.error, volumes.error, files.error, ...files.report.volume_errors, ...peerWarnings]);
+  const warnings = new Set(
+    [credential_warning, ring.error, volumes.error, ...files.report.volume_errors, ...peerWarnings]);
   getElement("warnings").replaceChildren(
     ...[...warnings].filter(Boolean).slice(0, MAX_WARNING_COUNT).map((text) => createElement("li", text)));
 }
@@ -116,7 +129,13 @@ function renderState(state) {
   renderWarnings(state);
   renderVolumes(state.volumes, areVolumesCurrent);
   if (state.files.updated_at) renderFiles(state, areFilesCurrent);
-  if (state.ring.updated_at) renderRing(state, isRingCurrent);
+  else clearSurvey("files", ["risk-count"]);
+  if (state.ring.updated_at) {
+    renderRing(state, isRingCurrent);
+  } else {
+    clearSurvey("ring", ["peer-count", "chunk-count", "repair-rate", "used-bytes"]);
+    setText("updated", "");
+  }
 }
 
 /** The last response, with `pollError` if a later request failed. */

@@ -2,16 +2,23 @@
 //! gossips about one, and only it can tell a saved file from an upload in progress.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
 use std::time::Duration;
 
 use futures::TryStreamExt;
-use heronfs_client::{Client, ErrorKind, FsckSummary, Name, RemotePath, Result};
+use heronfs_client::{Client, FsckSummary, Name, RemotePath, Result};
+use heronfs_proto::PeerId;
 use serde::Serialize;
+use tokio::sync::Semaphore;
+use tokio::task::{AbortHandle, JoinSet};
 use tokio::time::{Instant, sleep};
 
+use crate::ring::RingReport;
 use crate::survey::{MAX_PAUSE, read_clock};
 use crate::{ClusterState, SharedState};
 
+/// The bound on the volumes whose files are checked at once.
+const MAX_CONCURRENT_CHECKS: usize = 8;
 /// The page lists this many files, those with the fewest copies.
 const MAX_LISTED_FILE_COUNT: usize = 100;
 /// While nothing changes and nothing is at risk, the check repeats this often.
@@ -26,7 +33,21 @@ struct VolumeCheck {
     files_at_risk: BTreeSet<FileRow>,
     /// The start of the check; `None` if none has completed.
     checked_at: Option<f64>,
+    /// The ring's `loss_count` at that start.
+    loss_count: u64,
+    /// The peers whose copies were counted.
+    holder_ids: BTreeSet<PeerId>,
     error: Option<String>,
+}
+
+impl VolumeCheck {
+    /// Returns whether copies may have been lost since the check started. A peer that comes and
+    /// goes between two crawls can be counted without ever raising the `loss_count` of `ring`.
+    fn is_outdated(&self, ring: &RingReport) -> bool {
+        self.checked_at.is_none()
+            || self.loss_count != ring.loss_count
+            || !self.holder_ids.iter().all(|&peer_id| ring.is_online(peer_id))
+    }
 }
 
 #[derive(PartialEq, Eq, PartialOrd, Ord, Serialize)]
@@ -39,8 +60,6 @@ pub(crate) struct FileRow {
 #[derive(Default)]
 pub(crate) struct FileReport {
     volumes: BTreeMap<Name, VolumeCheck>,
-    /// The ring's `loss_count` when the check started.
-    loss_count: u64,
 }
 
 #[derive(Default, Serialize)]
@@ -53,17 +72,17 @@ pub(crate) struct FileTotals {
     unreadable_file_count: u64,
     /// One message for each volume that could not be checked. Its earlier counts are included.
     volume_errors: Vec<String>,
-    /// Copies may have been lost since the check started.
+    /// A volume has no check yet, or copies may have been lost since its check started.
     is_outdated: bool,
 }
 
 impl FileReport {
-    /// `loss_count` is the ring's current one. Unless `has_names`, no volume is named.
-    pub fn compute_totals(&self, loss_count: u64, has_names: bool) -> FileTotals {
+    /// Unless `has_names`, no volume is named.
+    pub fn compute_totals(&self, ring: &RingReport, has_names: bool) -> FileTotals {
         let mut totals = FileTotals {
             checked_at: self.volumes.values().filter_map(|check| check.checked_at).reduce(f64::min),
             volume_count: self.volumes.len(),
-            is_outdated: loss_count != self.loss_count,
+            is_outdated: self.volumes.values().any(|check| check.is_outdated(ring)),
             ..FileTotals::default()
         };
         for (name, VolumeCheck { summary, error, .. }) in &self.volumes {
@@ -82,83 +101,101 @@ impl FileReport {
         let rows = self.volumes.values().flat_map(|check| &check.files_at_risk);
         BTreeSet::from_iter(rows).into_iter().take(MAX_LISTED_FILE_COUNT).collect()
     }
-
-    fn add_checks(&mut self, results: Vec<(Name, Result<VolumeCheck>)>, loss_count: u64) {
-        let checks = results.into_iter().map(|(name, result)| {
-            let check = result.unwrap_or_else(|error| VolumeCheck {
-                error: Some(error.to_string()),
-                ..self.volumes.remove(&name).unwrap_or_default()
-            });
-            (name, check)
-        });
-        *self = Self { volumes: checks.collect(), loss_count };
-    }
 }
 
-fn is_check_urgent(ClusterState { ring, files, .. }: &ClusterState) -> bool {
-    let mut checks = files.report.volumes.values();
-    ring.report.loss_count != files.report.loss_count
-        || files.error.is_some()
-        || checks.any(|check| check.error.is_some() || check.summary.at_risk_file_count > 0)
-}
-
-/// Checks every file, and again whenever the result may have changed. Never returns.
-pub(crate) async fn watch_files(client: &Client, state: &SharedState) {
-    let get_inputs = |state: &ClusterState| {
-        (
-            state.ring.report.join_count,
-            Vec::from_iter(state.volumes.report.iter().map(|row| row.usage)),
-        )
-    };
-    // A loss is the difference between two crawls, so one before the first would go unnoticed.
-    while state.lock().ring.updated_at.is_none() {
-        sleep(MAX_PAUSE / 10).await;
-    }
+/// Watches each volume of the last list that the root index gave. Each has a task of its own, so
+/// that an unavailable index delays no other. Never returns.
+pub(crate) async fn watch_files(client: &Client, shared_state: &SharedState) {
+    let permits = Arc::new(Semaphore::new(MAX_CONCURRENT_CHECKS));
+    let (mut tasks, mut handles) = (JoinSet::new(), BTreeMap::<Name, AbortHandle>::new());
     loop {
-        let start = Instant::now();
-        let loss_count = state.lock().ring.report.loss_count;
-        let inputs = get_inputs(&state.lock());
-        let result = check_volumes(client).await;
-        state
-            .lock()
-            .files
-            .record_result(result, |report, checks, _| report.add_checks(checks, loss_count));
-        let duration = start.elapsed();
-        // Checks take at most half of the time, but the timeouts of an outage add no pause.
-        if state.lock().files.error.is_none() {
-            sleep(duration).await;
+        sleep(MAX_PAUSE / 10).await;
+        while tasks.try_join_next().is_some() {}
+        let ClusterState { ring, volumes, files, .. } = &mut *shared_state.lock();
+        files.error.clone_from(&volumes.error);
+        // A loss is the difference between two crawls, so one before the first would go unnoticed.
+        if ring.updated_at.is_none() || volumes.updated_at.is_none() {
+            continue;
         }
+        let names = BTreeSet::from_iter(volumes.report.iter().map(|row| &row.volume));
+        for (name, handle) in handles.extract_if(.., |name, _| !names.contains(name)) {
+            handle.abort();
+            files.report.volumes.remove(&name);
+        }
+        if names.is_empty() {
+            files.updated_at = volumes.updated_at;
+        }
+        for name in names {
+            handles.entry(name.clone()).or_insert_with(|| {
+                files.report.volumes.insert(name.clone(), VolumeCheck::default());
+                let (client, state) = (client.clone(), shared_state.clone());
+                tasks.spawn(watch_volume(client, state, name.clone(), permits.clone()))
+            });
+        }
+    }
+}
+
+/// Checks every file of `volume`, and again whenever the result may have changed.
+async fn watch_volume(client: Client, state: SharedState, volume: Name, permits: Arc<Semaphore>) {
+    let root = RemotePath::from_volume(volume.clone());
+    let get_inputs = |state: &ClusterState| {
+        let row = state.volumes.report.iter().find(|row| row.volume == volume);
+        (state.ring.report.join_count, row.and_then(|row| row.usage))
+    };
+    loop {
+        // A volume waits for its index without a permit.
+        let answer = client.stat(&root).await;
+        let permit = permits.acquire().await;
+        let (start, inputs) = (Instant::now(), get_inputs(&state.lock()));
+        let loss_count = state.lock().ring.report.loss_count;
+        let result = match answer {
+            Ok(_) => check_volume(&client, &root, loss_count).await,
+            Err(error) => Err(error),
+        };
+        drop(permit);
+        // Checks take at most half of the time, but the timeouts of an outage add no pause.
+        let duration = if result.is_ok() { start.elapsed() } else { Duration::ZERO };
+        record_check(&mut state.lock(), &volume, result);
+        sleep(duration).await;
         while start.elapsed() < IDLE_CHECK_INTERVAL {
             sleep(MAX_PAUSE).await;
             let state = state.lock();
+            let is_urgent = state.files.report.volumes.get(&volume).is_some_and(|check| {
+                check.is_outdated(&state.ring.report)
+                    || check.error.is_some()
+                    || check.summary.at_risk_file_count > 0
+            });
             let has_changed =
                 get_inputs(&state) != inputs || state.ring.report.has_chunks_at_risk();
-            if is_check_urgent(&state)
-                || has_changed && start.elapsed() >= duration * ROUTINE_INTERVAL_FACTOR
-            {
+            if is_urgent || has_changed && start.elapsed() >= duration * ROUTINE_INTERVAL_FACTOR {
                 break;
             }
         }
     }
 }
 
-/// Checks each volume that the client may read.
-async fn check_volumes(client: &Client) -> Result<Vec<(Name, Result<VolumeCheck>)>> {
-    let mut results = Vec::new();
-    for record in client.list_volumes().try_collect::<Vec<_>>().await? {
-        match check_volume(client, record.name.clone()).await {
-            Err(error) if error.kind() == ErrorKind::PermissionDenied => {}
-            result => results.push((record.name, result)),
+fn record_check(state: &mut ClusterState, volume: &Name, result: Result<VolumeCheck>) {
+    let files = &mut state.files;
+    let Some(check) = files.report.volumes.get_mut(volume) else { return };
+    match result {
+        Ok(new_check) => {
+            files.updated_at = new_check.checked_at;
+            *check = new_check;
+        }
+        Err(error) => {
+            files.updated_at.get_or_insert_with(read_clock);
+            check.error = Some(error.to_string());
         }
     }
-    Ok(results)
 }
 
-async fn check_volume(client: &Client, volume: Name) -> Result<VolumeCheck> {
-    let mut check = VolumeCheck { checked_at: Some(read_clock()), ..VolumeCheck::default() };
-    let mut files = client.check_files(&RemotePath::from_volume(volume));
+async fn check_volume(client: &Client, root: &RemotePath, loss_count: u64) -> Result<VolumeCheck> {
+    let mut check =
+        VolumeCheck { checked_at: Some(read_clock()), loss_count, ..VolumeCheck::default() };
+    let mut files = client.check_files(root);
     while let Some(file) = files.try_next().await? {
         check.summary.add_file(&file);
+        check.holder_ids.extend(&file.holder_ids);
         if file.is_at_risk() {
             check.files_at_risk.insert(FileRow {
                 min_copy_count: file.get_min_copy_count(),

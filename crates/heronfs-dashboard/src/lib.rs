@@ -12,6 +12,7 @@ mod volumes;
 use std::io;
 use std::net::SocketAddr;
 use std::sync::Arc;
+use std::time::SystemTime;
 
 use heronfs_client::Client;
 use heronfs_proto::Role;
@@ -26,6 +27,8 @@ struct ClusterState {
     target_copies: u8,
     /// Whether the credential can check every volume.
     is_administrator: bool,
+    /// Set if the dashboard's own credential expires soon.
+    credential_warning: Option<String>,
     ring: Survey<ring::RingReport>,
     volumes: Survey<Vec<volumes::VolumeRow>>,
     files: Survey<files::FileReport>,
@@ -71,6 +74,8 @@ impl Dashboard {
             ring.record_result(result, ring::RingReport::add_crawl);
         });
         let survey_volumes = repeat_survey(async || {
+            let credential = client.network().credential();
+            state.lock().credential_warning = credential.get_expiry_warning(SystemTime::now());
             let result = volumes::list_volume_rows(&survey_client).await;
             state.lock().volumes.record_result(result, |report, rows, _| *report = rows);
         });

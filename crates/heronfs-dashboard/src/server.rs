@@ -35,6 +35,7 @@ struct StateResponse<'a> {
     now: f64,
     target_copies: u8,
     is_administrator: bool,
+    credential_warning: Option<&'a str>,
     ring: &'a Survey<RingReport>,
     volumes: Survey<Vec<VolumeRow>>,
     files: Survey<FileTotals>,
@@ -53,10 +54,10 @@ impl<'a> StateResponse<'a> {
             now: read_clock(),
             target_copies: state.target_copies,
             is_administrator: state.is_administrator,
+            credential_warning: state.credential_warning.as_deref(),
             ring,
             volumes: volumes.with_report(volume_rows),
-            files: files
-                .with_report(files.report.compute_totals(ring.report.loss_count, has_token)),
+            files: files.with_report(files.report.compute_totals(&ring.report, has_token)),
             files_at_risk: has_token.then(|| files.report.list_files_at_risk()),
         }
     }

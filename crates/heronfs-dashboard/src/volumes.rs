@@ -1,7 +1,7 @@
 //! The usage of each volume.
 
 use futures::{StreamExt, TryStreamExt};
-use heronfs_client::{Client, ErrorKind, Result};
+use heronfs_client::{Client, ErrorKind, Name, Result};
 use heronfs_proto::index::Usage;
 use serde::Serialize;
 
@@ -9,6 +9,9 @@ const MAX_CONCURRENT_QUERIES: usize = 16;
 
 #[derive(Clone, Serialize)]
 pub(crate) struct VolumeRow {
+    #[serde(skip)]
+    pub volume: Name,
+    /// The name that the page shows.
     name: String,
     pub usage: Option<Usage>,
     quota_bytes: Option<u64>,
@@ -29,6 +32,7 @@ pub(crate) async fn list_volume_rows(client: &Client) -> Result<Vec<VolumeRow>> 
     let records: Vec<_> = client.list_volumes().try_collect().await?;
     let rows = futures::stream::iter(records).map(async |record| {
         let row = VolumeRow {
+            volume: record.name.clone(),
             name: record.name.to_string(),
             usage: None,
             quota_bytes: None,
@@ -38,7 +42,12 @@ pub(crate) async fn list_volume_rows(client: &Client) -> Result<Vec<VolumeRow>> 
             Ok(info) => {
                 Some(VolumeRow { usage: Some(info.usage), quota_bytes: info.quota_bytes, ..row })
             }
-            Err(error) if error.kind() == ErrorKind::PermissionDenied => None,
+            // A volume whose deletion has begun is not found, and is empty.
+            Err(error)
+                if matches!(error.kind(), ErrorKind::PermissionDenied | ErrorKind::NotFound) =>
+            {
+                None
+            }
             Err(error) => Some(VolumeRow { error: Some(error.to_string()), ..row }),
         }
     });

@@ -11,7 +11,7 @@ use heronfs_proto::admin::COPY_HISTOGRAM_BUCKETS;
 use heronfs_proto::control::{Answer, Request, Response, Subject};
 use heronfs_proto::index::{Entry, ListedEntry};
 use heronfs_proto::path::RemotePath;
-use heronfs_proto::{BootTime, ChunkBitmap, Contact, MIN_COPIES, SegmentId};
+use heronfs_proto::{BootTime, ChunkBitmap, Contact, MIN_COPIES, PeerId, SegmentId};
 use parking_lot::Mutex;
 
 use super::PEER_TIMEOUT;
@@ -40,6 +40,8 @@ pub struct FileHealth {
     pub entry: Entry,
     /// Element `i` counts the chunks with `i` live copies, and the last also those with more.
     pub copy_histogram: CopyHistogram,
+    /// The peers whose copies were counted.
+    pub holder_ids: BTreeSet<PeerId>,
 }
 
 impl FileHealth {
@@ -144,12 +146,19 @@ impl FileChecker {
     /// Returns `None` if the version was discarded during the check.
     async fn check_file(self, path: RemotePath, entry: Entry) -> Result<Option<FileHealth>> {
         let segments = list_file_chunks(self.client.parameters().chunk_size, &entry);
-        let copy_histogram = stream::iter(segments)
+        let mut file = FileHealth {
+            path,
+            entry,
+            copy_histogram: Default::default(),
+            holder_ids: BTreeSet::new(),
+        };
+        let mut checks = stream::iter(segments)
             .map(|(segment_id, copies)| self.check_segment(segment_id, copies.chunks))
-            .buffer_unordered(MAX_CONCURRENT_SEGMENTS_PER_FILE)
-            .try_fold(CopyHistogram::default(), |sum, part| ready(Ok(add_histograms(sum, part))))
-            .await?;
-        let file = FileHealth { path, entry, copy_histogram };
+            .buffer_unordered(MAX_CONCURRENT_SEGMENTS_PER_FILE);
+        while let Some((histogram, holder_ids)) = checks.try_next().await? {
+            file.copy_histogram = add_histograms(file.copy_histogram, histogram);
+            file.holder_ids.extend(holder_ids);
+        }
         // Copies are also missing if they were reclaimed, or if this client has lost the network.
         if file.is_at_risk() {
             // At the root, the version is found even if the file was renamed.
@@ -166,7 +175,7 @@ impl FileChecker {
         &self,
         segment_id: SegmentId,
         chunks: ChunkBitmap,
-    ) -> Result<CopyHistogram> {
+    ) -> Result<(CopyHistogram, Vec<PeerId>)> {
         let answer = self.client.look_up_merged(Subject::Holders(segment_id), ANSWER_COUNT).await?;
         let mut holders = expect_reply!(answer, Answer::Holders(holders) => holders)?;
         holders.retain(|holder| !self.excluded_zones.contains(&holder.zone));
@@ -177,7 +186,8 @@ impl FileChecker {
             let copy_count = bitmaps.iter().filter(|&held| held & chunk_id.bit() != 0).count();
             histogram[copy_count.min(COPY_HISTOGRAM_BUCKETS - 1)] += 1;
         }
-        Ok(histogram)
+        let counted = holders.iter().zip(bitmaps).filter(|(_, held)| held & chunks != 0);
+        Ok((histogram, counted.map(|(holder, _)| holder.contact.peer_id).collect()))
     }
 
     async fn ask_holder(&self, holder: Contact, segment_id: SegmentId) -> ChunkBitmap {
