@@ -51,15 +51,26 @@ def test_full_file_system_refuses_a_write_and_still_lists_reads_and_deletes(smal
         assert cluster.run("cat", "/data/new").stdout == content
 
 
+def limit_inodes(directory: Path, free_count: int) -> None:
+    status = os.statvfs(directory)
+    options = f"remount,nr_inodes={status.f_files - status.f_ffree + free_count}"
+    subprocess.run(["mount", "-o", options, directory], check=True)
+
+
+def test_retire_fails_for_a_peer_that_cannot_write_its_state(small_directory):
+    with start_cluster(small_directory, peer_count=4) as cluster:
+        address = cluster.environment["HERONFS_SEEDS"].split(",")[0]
+        limit_inodes(small_directory, 0)
+        result = cluster.run("retire", "--timeout", "3s", address, check=False)
+        assert result.returncode == 4 and b"cannot finish" in result.stderr, result.stderr
+
+
 def test_revocation_on_a_full_file_system_is_reported_and_stored_later(small_directory):
     with start_cluster(small_directory, peer_count=3) as cluster:
-        # Without a free inode, no new file can be created.
-        status = os.statvfs(small_directory)
-        options = f"remount,nr_inodes={status.f_files - status.f_ffree}"
-        subprocess.run(["mount", "-o", options, small_directory], check=True)
+        limit_inodes(small_directory, 0)
         result = cluster.run("credential", "revoke", "analyst", check=False)
         assert result.returncode == 5, result.stderr
-        subprocess.run(["mount", "-o", "remount,nr_inodes=10000", small_directory], check=True)
+        limit_inodes(small_directory, 1000)
         wait_until(
             lambda: len(list(small_directory.glob("peers/*/data/revocations"))) == 3,
             "every peer stores the revocation",

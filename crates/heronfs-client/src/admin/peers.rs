@@ -41,7 +41,7 @@ impl Client {
         mut report_progress: impl FnMut(ScrubProgress),
     ) -> Result<ScrubProgress> {
         let peer = self.identify_peer(address).await?;
-        let mut response = self.retry_call(peer, Request::StartScrub, self.timeout()).await?;
+        let mut response = self.retry_call(peer, Request::StartScrub, STARTUP_TIMEOUT).await?;
         loop {
             let progress = expect_reply!(response, Response::Scrub(progress) => progress)?;
             report_progress(progress);
@@ -64,7 +64,7 @@ impl Client {
     ) -> Result<()> {
         let peer = self.identify_peer(address).await?;
         let mut response =
-            self.retry_call(peer, Request::SetRetiring(true), self.timeout()).await?;
+            self.retry_call(peer, Request::SetRetiring(true), STARTUP_TIMEOUT).await?;
         loop {
             let progress = expect_reply!(response, Response::Retire(progress) => progress)?;
             report_progress(progress);

@@ -112,6 +112,13 @@ impl PeerCore {
                     RetireProgress { chunk_count: 0, group_count: 0 } => {
                         return self.outputs.push_back(PeerOutput::CountChunkFiles(token));
                     }
+                    // The client repeats its call for a while, so a slow write is no failure.
+                    RetireProgress { chunk_count: 0, .. }
+                        if !self.is_retirement_durable
+                            && self.index.status.group_count.unwrap_or(0) == 0 =>
+                    {
+                        self.build_retire_response(Err("it cannot write its state file".to_owned()))
+                    }
                     _ => self.build_retire_response(Ok(0)),
                 }
             }
@@ -170,7 +177,7 @@ impl PeerCore {
     /// Copies that do not count are never moved, so a retirement cannot end with such a fault, or
     /// with an error in `file_count`.
     pub(super) fn build_retire_response(&self, file_count: Result<u64, String>) -> Response {
-        let faults = [PeerFault::Unreachable, PeerFault::DiskFailed];
+        let faults = [PeerFault::Unreachable, PeerFault::DiskFailed, PeerFault::IndexFailed];
         let warning = faults.iter().find_map(|fault| self.faults.warnings.get(fault));
         match warning.cloned().map_or(file_count, Err) {
             Ok(file_count) => {

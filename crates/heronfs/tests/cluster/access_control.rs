@@ -204,6 +204,10 @@ fn revocation_reaches_distant_and_returning_peers() {
 fn revoke_fails_while_most_voters_of_a_volume_are_unreachable() {
     let (cluster, runtime) = (TestCluster::start(24), Runtime::new().unwrap());
     let client = create_admin_client(&cluster, &runtime);
+    wait_until(|| {
+        let peer_count = runtime.block_on(client.crawl_ring()).unwrap().peers.len();
+        (peer_count == 24).then_some(()).ok_or(format!("{peer_count} peers"))
+    });
     // On opposite sides of the ring, the two indexes share few voters.
     let get_distance =
         |name: &String| RingKey::from_volume_name(name).distance_to(RingKey::root_group());
