@@ -199,7 +199,7 @@ def list_voter_addresses(cluster, volume):
 def test_unavailable_indexes_do_not_hide_an_unreadable_file_of_another(browser, tmp_path):
     with start_cluster(tmp_path, peer_count=24) as cluster:
         # In a complete ring, the voters of a new volume stay where they are.
-        wait_until(lambda: len(cluster.run("peers", "--json").stdout.splitlines()) >= 24, "a ring")
+        wait_until(lambda: cluster.run("peers", "--json").stdout.count(b'"online"') == 24, "a ring")
         volumes = [f"volume-{index}" for index in range(8)]
         for volume in volumes:
             cluster.run("volume", "create", volume)

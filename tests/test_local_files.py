@@ -133,3 +133,9 @@ def test_put_notices_a_change_that_keeps_the_timestamps(cluster, prefix, tmp_pat
             assert process.wait(TIMEOUT_S) == 1
     finally:
         subprocess.run(["umount", "--lazy", disk], check=True)
+
+
+@pytest.mark.xfail(strict=True, reason="a pipe does not tell its reader why it has ended")
+def test_put_refuses_the_output_of_a_killed_producer(cluster, prefix):
+    script = f'sh -c "echo part; kill -9 \\$\\$" | "$0" put - /data/{prefix}'
+    assert subprocess.run(["sh", "-c", script, BINARY], env=cluster.environment).returncode != 0
