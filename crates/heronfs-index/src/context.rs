@@ -17,6 +17,9 @@ use crate::database::{Database, SyncNumber};
 use crate::disk_job::DiskScheduler;
 use crate::{IndexConfig, IndexOutput, IndexStorage, PeerHistory, ReplyToken};
 
+/// The interval between unanswered requests for the confirmation that a volume exists.
+const CONFIRMATION_INTERVAL: Duration = Duration::from_millis(500);
+
 /// The state that all groups of a peer share.
 pub(crate) struct Host {
     pub(crate) config: IndexConfig,
@@ -133,6 +136,14 @@ impl<'a> Context<'a> {
 
     pub(crate) fn find_address(&mut self, peer_id: PeerId) {
         self.host.outputs.push_back(IndexOutput::FindAddress(peer_id));
+    }
+
+    /// Asks the root group whether the volume still exists, if `deadline` has passed, and moves that.
+    pub(crate) fn request_volume_confirmation(&mut self, deadline: &mut BootTime) {
+        if self.poll_interval(deadline, CONFIRMATION_INTERVAL) {
+            let (volume_id, request_time) = (self.group_id, self.now);
+            self.host.outputs.push_back(IndexOutput::ConfirmVolume { volume_id, request_time });
+        }
     }
 
     pub(crate) fn wake_at(&mut self, deadline: BootTime) {

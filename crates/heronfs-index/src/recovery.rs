@@ -20,9 +20,9 @@ use self::attempt::{Attempt, AttemptStatus, get_attempt_timeout};
 use self::quorum::{
     QUORUM_RULE, QuorumReply, TOLERATED_DISK_COUNT, has_recovery_quorum, is_counted,
 };
+use crate::ReplyToken;
 use crate::context::{Context, Host, Sender};
 use crate::store::Store;
-use crate::{IndexOutput, ReplyToken};
 
 /// The interval between polls grows through this range with the time that they have taken.
 const POLL_INTERVAL: Range<Duration> = Duration::from_millis(200)..Duration::from_secs(2);
@@ -46,8 +46,6 @@ const DEFERRAL: Duration = Duration::from_secs(3);
 const BACKOFF: Range<Duration> = Duration::from_millis(200)..Duration::from_secs(1);
 /// How long a forced recovery polls before it gives up on the other voters.
 const FORCED_POLL_DURATION: Duration = Duration::from_millis(1500);
-/// The interval between requests for the root group's confirmation that the volume exists.
-const CONFIRMATION_INTERVAL: Duration = Duration::from_millis(500);
 /// The largest number of peers that are polled or remembered.
 const MAX_PEER_COUNT: usize = 64;
 /// The low bits of a generation are random, so that concurrent proposers rarely tie.
@@ -356,13 +354,8 @@ impl Recovery {
                 is_root || state.lacks_root_state || Some(*first_time) <= self.confirmation_time;
         }
         let is_possible = has_quorum(&replies);
-        if is_possible_if_confirmed
-            && !is_possible
-            && context.poll_interval(&mut self.next_confirmation, CONFIRMATION_INTERVAL)
-        {
-            let request =
-                IndexOutput::ConfirmVolume { volume_id: context.group_id, request_time: now };
-            context.host.outputs.push_back(request);
+        if is_possible_if_confirmed && !is_possible {
+            context.request_volume_confirmation(&mut self.next_confirmation);
         }
         replies.retain(|peer_id, reply| {
             *peer_id == local_id || is_counted(configuration, reply.contact)

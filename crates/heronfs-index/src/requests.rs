@@ -4,6 +4,8 @@
 //! other request is forwarded. Both are sent again when the leader changes. The cost of a pass
 //! does not depend on the number of waiting queries.
 
+mod closed_replies;
+
 use std::collections::{BTreeMap, VecDeque};
 use std::net::SocketAddr;
 use std::time::Duration;
@@ -15,6 +17,7 @@ use heronfs_proto::index::{
 };
 use heronfs_proto::{BootTime, Contact, Identity};
 
+use self::closed_replies::ClosedReplies;
 use crate::ReplyToken;
 use crate::context::{Context, Host};
 use crate::database::StorageResult;
@@ -104,6 +107,7 @@ pub(crate) struct Requests {
     next_read_retry: BootTime,
     /// By token.
     forwarded: BTreeMap<u64, ForwardedRequest>,
+    pub(crate) closed_replies: ClosedReplies,
     last_token: u64,
 }
 
@@ -130,7 +134,8 @@ impl Requests {
         self.last_token += 1;
         let (token, deadline) = (self.last_token, host.now + REQUEST_TIMEOUT);
         let pending = PendingRequest { caller, identity, request, token, deadline, open_count: 0 };
-        if self.tentative_reads.len() + self.reads.len() + self.forwarded.len() >= MAX_PENDING_COUNT
+        let read_count = self.tentative_reads.len() + self.reads.len();
+        if read_count + self.forwarded.len() + self.closed_replies.count_held() >= MAX_PENDING_COUNT
         {
             return pending
                 .fail(host, &format!("the voter has {MAX_PENDING_COUNT} pending requests"));
@@ -157,6 +162,7 @@ impl Requests {
     }
 
     pub(crate) fn fail_all(&mut self, host: &mut Host, reason: &str) {
+        self.closed_replies.return_all(host);
         let forwarded = std::mem::take(&mut self.forwarded).into_values();
         let reads = self.tentative_reads.drain(..).chain(self.reads.drain(..));
         for pending in reads.chain(forwarded.map(|forwarded| forwarded.pending)) {
@@ -172,7 +178,7 @@ impl Requests {
 
     pub(crate) fn handle_forward_reply(
         &mut self,
-        host: &mut Host,
+        context: &mut Context,
         token: u64,
         response: IndexResponse,
     ) {
@@ -181,14 +187,17 @@ impl Requests {
         match &response.result {
             Err(IndexError::NotVoter) => {
                 *open_count = open_count.saturating_sub(1);
-                forwarded.next_attempt = host.now + REJECTED_RETRY_INTERVAL;
+                forwarded.next_attempt = context.now + REJECTED_RETRY_INTERVAL;
                 self.forwarded.insert(token, forwarded);
             }
             Err(IndexError::Refused(reason)) => {
                 *open_count = open_count.saturating_sub(1);
-                forwarded.pending.fail(host, reason);
+                forwarded.pending.fail(context.host, reason);
             }
-            _ => forwarded.pending.caller.reply(host, response),
+            _ => {
+                *open_count = open_count.saturating_sub(1);
+                self.closed_replies.send_or_hold(context, forwarded.pending, response);
+            }
         }
     }
 
@@ -208,6 +217,7 @@ impl Requests {
             }
         }
         self.expire_requests(context, missing_voters);
+        self.closed_replies.process_held(context);
         let first_token = self.reads.front().map_or(u64::MAX, |pending| pending.token);
         self.read_indexes.retain(|&token, _| token >= first_token);
         Ok(())
@@ -279,7 +289,7 @@ impl Requests {
                 // The next pass starts to measure the leader's silence.
                 context.wake_at(context.now);
             } else {
-                pending.caller.reply(context.host, response);
+                self.closed_replies.send_or_hold(context, pending, response);
             }
         }
         Ok(())

@@ -26,6 +26,9 @@ const RETAINED_INACTIVE_GROUP_COUNT: usize = 512;
 /// A group is not evicted for this long after a message. Its member ID would change, while a leader
 /// or a recovery is adding the previous one.
 const MIN_EVICTION_AGE: Duration = Duration::from_secs(60);
+/// A reservation of the root group excludes other IDs for this long. Nothing else orders two
+/// concurrent foundings, and each would get some of the founders.
+const ROOT_RESERVATION_LEASE: Duration = Duration::from_secs(15);
 /// The delay before the database is opened again doubles through this range with each error.
 const REOPEN_DELAY: Range<Duration> = Duration::from_millis(500)..Duration::from_secs(16);
 /// The delay is reset after this long without an error.
@@ -44,6 +47,8 @@ pub struct IndexService {
     deadlines: BTreeSet<(BootTime, RingKey)>,
     /// The groups that were freed last. A late message must not create them again.
     deleted_ids: VecDeque<VolumeId>,
+    /// The latest reservation of the root group, and when its lease ends.
+    root_reservation: Option<(VolumeId, BootTime)>,
     /// Present until the groups are loaded: at the start, and after a storage error.
     load_deadline: Option<BootTime>,
     /// The time of the latest storage error, and the delay that followed it.
@@ -68,6 +73,7 @@ impl IndexService {
             unsynced_keys: BTreeSet::new(),
             deadlines: BTreeSet::new(),
             deleted_ids: VecDeque::new(),
+            root_reservation: None,
             load_deadline: Some(BootTime::ZERO),
             last_error: None,
             read_error_count: 0,
@@ -128,8 +134,8 @@ impl IndexService {
             IndexInput::DiskJobFinished(duration) => self.finish_disk_job(duration),
             IndexInput::VolumeDeleted(volume_id) => self.delete_group(volume_id),
             IndexInput::VolumeConfirmed { volume_id, request_time } => {
-                self.update_group(volume_id.ring_key(), |group, _| {
-                    group.handle_volume_confirmation(volume_id, request_time);
+                self.update_group(volume_id.ring_key(), |group, context| {
+                    group.handle_volume_confirmation(context.host, volume_id, request_time);
                     Ok(())
                 });
             }
@@ -396,8 +402,14 @@ impl IndexService {
             let reason = format!("credential {:?} is not an administrator", identity.name);
             return Some(GroupResponse::Denied(reason));
         }
+        if let GroupRequest::Reserve(volume_id) = request
+            && !self.lease_reservation(volume_id)
+        {
+            return Some(GroupResponse::AlreadyReserved);
+        }
         if let GroupRequest::Reserve(volume_id)
-        | GroupRequest::Found(GenesisRecord { volume_id, .. }) = request
+        | GroupRequest::Found(GenesisRecord { volume_id, .. })
+        | GroupRequest::FoundAfter(GenesisRecord { volume_id, .. }, _) = request
         {
             self.create_group(volume_id);
         }
@@ -408,6 +420,20 @@ impl IndexService {
             Some(_) => GroupResponse::Unavailable("the index storage has failed".to_owned()),
             None => GroupResponse::NotMember,
         }))
+    }
+
+    /// Returns `false` if `volume_id` is a root group, and another one has the lease.
+    fn lease_reservation(&mut self, volume_id: VolumeId) -> bool {
+        let (now, key) = (self.host.now, volume_id.ring_key());
+        let is_stored = self.groups.get(&key).is_some_and(|group| group.store().is_stored());
+        if key != RingKey::root_group() || is_stored {
+            return true;
+        }
+        let is_free = self.root_reservation.is_none_or(|(id, end)| id == volume_id || end <= now);
+        if is_free {
+            self.root_reservation = Some((volume_id, now + ROOT_RESERVATION_LEASE));
+        }
+        is_free
     }
 
     /// Ends every incarnation on this peer. They start again, with new IDs, from what is on disk.

@@ -12,7 +12,7 @@ use heronfs_proto::codec::decode;
 use heronfs_proto::consensus::{
     Configuration, Generation, LogEntry, LogPosition, SnapshotMetadata,
 };
-use heronfs_proto::index::IndexResponse;
+use heronfs_proto::index::{DeletedVolume, IndexResponse};
 use heronfs_proto::{RingKey, VolumeId};
 use redb::WriteTransaction;
 use serde::{Deserialize, Serialize};
@@ -274,11 +274,15 @@ impl Store {
         &mut self,
         database: &Database,
         genesis: &Genesis,
+        predecessor: Option<DeletedVolume>,
         configuration: Configuration,
     ) -> StorageResult {
         database.write(|transaction| {
             if tables::take_reservation(transaction, self.record.group_id)? {
                 self.get_spare_namespace().initialize(transaction, genesis)?;
+                if let Some(predecessor) = predecessor {
+                    self.get_spare_namespace().continue_after(transaction, predecessor)?;
+                }
                 self.reset(database, transaction, configuration.position, Some(configuration))?;
             }
             Ok(())

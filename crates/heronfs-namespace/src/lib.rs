@@ -37,7 +37,7 @@ mod volume_deletion;
 use std::time::Duration;
 
 use heronfs_proto::codec::{DecodeError, decode};
-use heronfs_proto::index::{IndexRequest, IndexResponse, Query, UnixTime};
+use heronfs_proto::index::{DeletedVolume, IndexRequest, IndexResponse, Query, UnixTime};
 use heronfs_proto::path::Name;
 use heronfs_proto::{ChunkSize, Identity, RingKey, VolumeId};
 use redb::{ReadOnlyTable, ReadTransaction, TableDefinition, WriteTransaction};
@@ -168,6 +168,16 @@ impl Namespace {
     ) -> Result<(), StorageError> {
         self.delete(transaction)?;
         State::create(transaction.open_table(self.get_definition())?, genesis)
+    }
+
+    /// Makes a new volume continue the numbers of `predecessor`, unless too few would be left.
+    pub fn continue_after(
+        &self,
+        transaction: &WriteTransaction,
+        predecessor: DeletedVolume,
+    ) -> Result<(), StorageError> {
+        let mut state = State::load(transaction.open_table(self.get_definition())?)?;
+        error::split_failure(state.continue_after(predecessor)).and_then(|_| state.save_header())
     }
 
     /// Applies a committed `command`. A refused request is a response, not an error.

@@ -4,6 +4,7 @@ use std::hash::{BuildHasher, BuildHasherDefault, DefaultHasher};
 use std::io;
 use std::path::Path;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
 
 use futures::StreamExt;
@@ -15,10 +16,12 @@ use heronfs_proto::consensus::{
     can_become_voter,
 };
 use heronfs_proto::control::{Answer, Request, Response, Subject};
-use heronfs_proto::index::{IndexError, Mutation, Outcome, Query, Reply, VolumeRecord};
+use heronfs_proto::index::{
+    DeletedVolume, IndexError, Mutation, Outcome, Query, Reply, VolumeRecord,
+};
 use heronfs_proto::path::Name;
 use heronfs_proto::ring::PeerInfo;
-use heronfs_proto::{BootTime, Contact, Incarnation, RingKey, Role, VolumeId};
+use heronfs_proto::{BootTime, Contact, FeatureLevel, Incarnation, RingKey, Role, VolumeId};
 use heronfs_routing::Group;
 use tokio::time::{sleep, timeout};
 
@@ -31,6 +34,8 @@ const GENESIS_SIGNATURE_CONTEXT: &str = "genesis";
 const RESERVATION_COUNT: usize = TARGET_VOTER_COUNT + 3;
 /// After the first founder has succeeded, the others have this long. The leader adds the rest.
 const FOUNDER_GRACE_PERIOD: Duration = Duration::from_millis(500);
+/// The version numbers that are skipped after a group whose last one is unknown.
+const ABANDONED_ID_COUNT: u64 = 1_000_000_000;
 
 impl Client {
     /// Founds the root group once `min_peer_count` peers are in the ring, and returns false if it
@@ -46,27 +51,31 @@ impl Client {
     async fn found_root_group(&self, genesis_path: &Path, min_peer_count: usize) -> Result<bool> {
         self.require_admin_role()?;
         if let Some(record) = self.load_genesis_record(genesis_path)? {
-            return self.found_group(record).await.map(|()| false);
+            return self.found_group(record, None).await.map(|_| false);
         }
         self.wait_for_peers(min_peer_count.max(MIN_VOTER_COUNT)).await?;
         let volume_id = VolumeId::new("", rand::random());
-        let Some(voters) = self.reserve_founders(volume_id, false).await? else {
+        // Only a root group can have raised the level, so one exists even if it is unreachable.
+        let swarm = self.look_up_swarm(RingKey::root_group()).await?;
+        let levels = self.request_levels(swarm, Request::GetFeatureLevels).await;
+        let is_founded = levels.iter().flatten().any(|levels| levels.finalized > FeatureLevel::MIN);
+        let founders =
+            if is_founded { None } else { self.reserve_founders(volume_id, false).await? };
+        let Some(voters) = founders else {
             return self.query(Group::Root, Query::GetSequence).await.map(|_| false);
         };
         let record = GenesisRecord { volume_id, name: None, voters };
         write_private_file(genesis_path, &self.network().sign(GENESIS_SIGNATURE_CONTEXT, &record))
             .map_err(|cause| Error::from_io(format!("cannot write {genesis_path:?}"), cause))?;
-        self.found_group(record).await.map(|()| true)
+        self.found_group(record, None).await
     }
 
     /// Creates the volume `name`, or completes a creation that was interrupted.
     pub async fn create_volume(&self, name: &Name) -> Result<VolumeId> {
         self.require_admin_role()?;
-        let reply = self.query(Group::Root, Query::GetLastDeletedVolume(name.clone())).await?;
-        let predecessor = expect_reply!(reply, Reply::DeletedVolume(volume) => volume)?;
         let record = match self.query(Group::Root, Query::GetVolume(name.clone())).await {
             Err(Error::Index(IndexError::NoSuchVolume(_))) => {
-                self.register_volume(name, predecessor.is_some()).await?
+                self.register_volume(name, self.get_predecessor(name).await?.is_some()).await?
             }
             reply => Some(expect_reply!(reply?, Reply::Volume(record) => record)?),
         };
@@ -74,9 +83,12 @@ impl Client {
             return Err(IndexError::AlreadyExists(format!("/{name}")).into());
         };
         let founding = async {
-            self.found_group(GenesisRecord { volume_id, name: Some(name.clone()), voters }).await?;
+            let predecessor = self.get_predecessor(name).await?;
+            let record = GenesisRecord { volume_id, name: Some(name.clone()), voters };
+            self.found_group(record, predecessor).await?;
             if let Some(volume) = predecessor {
-                // The check replaces any sequence number that is cached from the predecessor.
+                // Founders of release 0.1.0 start without these numbers. The check replaces
+                // any sequence number that is cached from the predecessor.
                 self.with_quorum_check().mutate(name, Mutation::ContinueAfter(volume)).await?;
             }
             self.mutate(Group::Root, Mutation::MarkVolumeFounded { name: name.clone() }).await
@@ -84,9 +96,33 @@ impl Client {
         match founding.await {
             Ok(_) => Ok(volume_id),
             Err(error) => Err(Error::OutcomeUnknown(format!(
-                "volume {name:?} is registered but may be incomplete; repeat the command ({error})"
+                "volume {name:?} is registered but may be incomplete; repeat the command or, if its \
+                 founders are gone for good, run `heronfs volume recover --force` ({error})"
             ))),
         }
+    }
+
+    /// Creates the volume `name` again if its creation is incomplete and no reachable peer stores
+    /// it, because its founders are gone. Returns those, or `None` if it changed nothing.
+    ///
+    /// A group that did start, and is only unreachable, is deleted with all its files.
+    pub(super) async fn restart_creation(&self, name: &Name) -> Result<Option<Vec<Contact>>> {
+        let reply = self.query(Group::Root, Query::GetVolume(name.clone())).await?;
+        let VolumeRecord { volume_id, voters, is_founded, .. } =
+            expect_reply!(reply, Reply::Volume(record) => record)?;
+        if is_founded || !self.list_stored_members(volume_id.ring_key()).await?.is_empty() {
+            return Ok(None);
+        }
+        let last_id = self.get_predecessor(name).await?.map_or(0, |volume| volume.last_id);
+        let volume = DeletedVolume { volume_id, last_id: last_id + ABANDONED_ID_COUNT };
+        self.mutate(Group::Root, Mutation::DeleteVolume { name: name.clone(), volume }).await?;
+        self.create_volume(name).await.map(|_| Some(voters))
+    }
+
+    /// Returns the last deleted volume that had `name`.
+    async fn get_predecessor(&self, name: &Name) -> Result<Option<DeletedVolume>> {
+        let reply = self.query(Group::Root, Query::GetLastDeletedVolume(name.clone())).await?;
+        expect_reply!(reply, Reply::DeletedVolume(volume) => volume)
     }
 
     /// Returns the swarm of `key`, nearest first, as several of its members see it.
@@ -164,6 +200,14 @@ impl Client {
                 return Ok(None);
             }
             let candidates = client.select_founders(key, self.look_up_swarm(key).await?).await;
+            let is_root = key == RingKey::root_group();
+            if is_root && !client.lease_root_group(volume_id, candidates.clone()).await {
+                if deadline <= BootTime::now() {
+                    return Err(Error::Unavailable("another bootstrap is in progress".to_owned()));
+                }
+                sleep(POLL_INTERVAL).await;
+                continue;
+            }
             let reserve = |&peer| client.call_group_member(peer, GroupRequest::Reserve(volume_id));
             let responses = join_all(candidates.iter().map(reserve)).await;
             let mut voters = Vec::new();
@@ -188,6 +232,20 @@ impl Client {
             }
             sleep(POLL_INTERVAL).await;
         }
+    }
+
+    /// Reserves the root group on one of `candidates` after another, and returns `false` at the
+    /// first that another bootstrap holds. All use one order, so one of them gets every peer.
+    async fn lease_root_group(&self, volume_id: VolumeId, mut candidates: Vec<Contact>) -> bool {
+        candidates.sort_unstable();
+        for peer in candidates {
+            match self.call_group_member(peer, GroupRequest::Reserve(volume_id)).await {
+                Ok(GroupResponse::AlreadyReserved) => return false,
+                Ok(GroupResponse::AlreadyExists(_)) => break,
+                _ => {}
+            }
+        }
+        true
     }
 
     /// Returns up to [`RESERVATION_COUNT`] reachable peers among `contacts`, the best voters first.
@@ -218,11 +276,17 @@ impl Client {
         founders
     }
 
-    /// Sends `record` to all its voters until the group answers reads.
-    async fn found_group(&self, record: GenesisRecord) -> Result<()> {
-        let key = record.volume_id.ring_key();
-        let mut founders: FuturesUnordered<_> =
-            record.voters.iter().map(|&voter| self.send_genesis_record(voter, &record)).collect();
+    /// Sends `record` to all its voters until a group with its key answers reads. Returns `false` if
+    /// a founder has another group.
+    async fn found_group(
+        &self,
+        record: GenesisRecord,
+        predecessor: Option<DeletedVolume>,
+    ) -> Result<bool> {
+        let (key, has_conflict) = (record.volume_id.ring_key(), AtomicBool::new(false));
+        let send_request =
+            |&voter| self.send_genesis_record(voter, &record, predecessor, &has_conflict);
+        let mut founders: FuturesUnordered<_> = record.voters.iter().map(send_request).collect();
         tokio::select! {
             Some(result) = founders.next() => result?,
             // Long after the founding, none of the founders may be left.
@@ -232,14 +296,24 @@ impl Client {
             } => drop(result?),
         }
         let _ = timeout(FOUNDER_GRACE_PERIOD, founders.count()).await;
-        Ok(())
+        Ok(!has_conflict.load(Ordering::Relaxed))
     }
 
     /// Retries until `voter` reports success or a final refusal.
-    async fn send_genesis_record(&self, mut voter: Contact, record: &GenesisRecord) -> Result<()> {
+    async fn send_genesis_record(
+        &self,
+        mut voter: Contact,
+        record: &GenesisRecord,
+        mut predecessor: Option<DeletedVolume>,
+        has_conflict: &AtomicBool,
+    ) -> Result<()> {
         let client = self.with_timeout(2 * PEER_TIMEOUT);
         loop {
-            match client.call_group_member(voter, GroupRequest::Found(record.clone())).await {
+            let request = match predecessor {
+                Some(volume) => GroupRequest::FoundAfter(record.clone(), volume),
+                None => GroupRequest::Found(record.clone()),
+            };
+            match client.call_group_member(voter, request).await {
                 Ok(GroupResponse::Founded) => {
                     let key = record.volume_id.ring_key();
                     self.router().set_voters(BootTime::now(), key, record.voters.clone());
@@ -247,11 +321,20 @@ impl Client {
                 }
                 Err(error @ Error::Denied(_)) => return Err(error),
                 Err(_) => {
+                    if predecessor.is_some()
+                        && let [Ok(levels)] =
+                            self.request_levels(vec![voter], Request::GetFeatureLevels).await[..]
+                        && levels.supported < FeatureLevel::LEVEL_2
+                    {
+                        predecessor = None;
+                        continue;
+                    }
                     // The peer may have a new address.
                     let swarm = client.look_up_swarm(voter.peer_id.ring_key()).await;
                     let mut peers = swarm.into_iter().flatten();
                     voter = peers.find(|peer| peer.peer_id == voter.peer_id).unwrap_or(voter);
                 }
+                Ok(GroupResponse::AlreadyExists(_)) => has_conflict.store(true, Ordering::Relaxed),
                 Ok(_) => {}
             }
             sleep(POLL_INTERVAL).await;

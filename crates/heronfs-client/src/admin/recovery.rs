@@ -7,12 +7,15 @@ use heronfs_proto::consensus::{
     Generation, GroupReport, GroupRequest, GroupResponse, MIN_VOTER_COUNT,
 };
 use heronfs_proto::control::{Answer, Subject};
+use heronfs_proto::path::Name;
 use heronfs_proto::{BootTime, Contact, RingKey};
 use tokio::time::sleep;
 
 use super::{PEER_TIMEOUT, POLL_INTERVAL};
 use crate::error::expect_reply;
 use crate::{Client, Error, Result};
+
+const NOT_STORED: &str = "no reachable peer stores the index";
 
 /// A member of an index group, and what it reports.
 #[derive(Clone, Debug)]
@@ -102,7 +105,7 @@ impl Client {
                     format!("peer {} has a better log", redirect.insert(contact).address)
                 }
                 GroupResponse::Unavailable(cause) => cause,
-                GroupResponse::NotMember => "no reachable peer stores the index".to_owned(),
+                GroupResponse::NotMember => NOT_STORED.to_owned(),
                 other => return Err(Error::from_unexpected_reply(other)),
             };
             if deadline <= BootTime::now() {
@@ -112,16 +115,36 @@ impl Client {
         }
     }
 
+    /// Like [`Self::force_recovery`], but a volume whose creation never completed, and which no peer
+    /// is found to store within the timeout, starts empty. It then has no survivors.
+    pub async fn force_volume_recovery(&self, name: &Name) -> Result<RecoveryOutcome> {
+        let result = self.force_recovery(RingKey::from_volume_name(name.as_str())).await;
+        if matches!(&result, Err(Error::Unavailable(cause)) if cause == NOT_STORED)
+            && let Some(missing) = self.restart_creation(name).await?
+        {
+            return Ok(RecoveryOutcome::Recovered { survivors: Vec::new(), missing });
+        }
+        result
+    }
+
+    /// Returns the members of the group `key` that answer with their state.
+    pub(super) async fn list_stored_members(
+        &self,
+        key: RingKey,
+    ) -> Result<Vec<(Contact, GroupReport)>> {
+        let members = self.list_group_members(key).await?.into_iter();
+        Ok(members.filter_map(|member| Some((member.contact, member.report?))).collect())
+    }
+
     /// Returns the member that decides about a forced recovery: in the latest generation, a leader,
     /// or else a member that has one, or else the best log. A member that is cut off from a working
     /// quorum would find none.
     async fn select_proposer(&self, key: RingKey) -> Result<Option<Contact>> {
-        let members = self.list_group_members(key).await?.into_iter();
-        let ranks = members.filter_map(|MemberStatus { contact, report }| {
-            let GroupReport { leader, last_position, .. } = report?;
+        let members = self.list_stored_members(key).await?.into_iter();
+        let ranks = members.map(|(contact, GroupReport { leader, last_position, .. })| {
             let generation = Generation::from_term(last_position.term);
             let is_leader = leader.map(|leader_id| leader_id == contact.peer_id);
-            Some((generation, is_leader, last_position, contact))
+            (generation, is_leader, last_position, contact)
         });
         Ok(ranks.max().map(|(.., contact)| contact))
     }

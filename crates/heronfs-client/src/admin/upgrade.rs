@@ -132,7 +132,7 @@ impl Client {
     }
 
     /// Sends `request` to each of `peers`, and returns the replies in the same order.
-    async fn request_levels(
+    pub(super) async fn request_levels(
         &self,
         peers: Vec<Contact>,
         request: Request,

@@ -16,6 +16,15 @@ pub struct EmbeddedCluster {
 
 impl EmbeddedCluster {
     pub async fn start() -> Self {
+        let cluster = Self::start_peers().await;
+        let client = cluster.create_client();
+        assert!(client.bootstrap(&cluster.directory.path().join("genesis"), 3).await.unwrap());
+        client.create_volume(&"data".parse().unwrap()).await.unwrap();
+        cluster
+    }
+
+    /// Starts a cluster that is not founded.
+    pub async fn start_peers() -> Self {
         let directory = tempfile::tempdir().unwrap();
         let [credential_path, fleet_path] =
             ["admin.pem", "peer.pem"].map(|name| directory.path().join(name));
@@ -39,11 +48,7 @@ impl EmbeddedCluster {
             });
             seeds.push(receiver.await.unwrap().address);
         }
-        let cluster = Self { credential_path, seeds, directory };
-        let client = cluster.create_client();
-        assert!(client.bootstrap(&cluster.directory.path().join("genesis"), 3).await.unwrap());
-        client.create_volume(&"data".parse().unwrap()).await.unwrap();
-        cluster
+        Self { credential_path, seeds, directory }
     }
 
     pub fn create_client(&self) -> Client {

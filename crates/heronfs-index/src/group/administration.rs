@@ -8,7 +8,7 @@ use heronfs_proto::consensus::{
     Availability, Configuration, GenesisRecord, GroupReport, GroupRequest, GroupResponse,
     LogPosition, MIN_VOTER_COUNT, MemberId, TARGET_VOTER_COUNT,
 };
-use heronfs_proto::index::{IndexRequest, Query};
+use heronfs_proto::index::{DeletedVolume, IndexRequest, Query};
 use heronfs_proto::{BootTime, Identity, RingKey};
 
 use super::Group;
@@ -23,6 +23,9 @@ use crate::store::tables::update_reservations;
 
 /// The position of a group's first state. It is in generation 0, in which no instance runs.
 const GENESIS_POSITION: LogPosition = LogPosition { term: 1, index: 1 };
+/// The same with the numbers of a predecessor. It prevails over the first state of a founder to
+/// which a client of an earlier release has sent the record.
+const CONTINUED_GENESIS_POSITION: LogPosition = LogPosition { term: 1, index: 2 };
 /// The largest number of unused reservations on one peer. The oldest is discarded.
 const MAX_RESERVATION_COUNT: usize = 256;
 /// A reservation fails if it is not durable after this long.
@@ -75,7 +78,7 @@ impl Group {
             GroupRequest::CheckDeletion(volume_id) => {
                 self.handle_deletion_hint(context.host, volume_id)
             }
-            GroupRequest::Reserve(_) | GroupRequest::Found(_)
+            GroupRequest::Reserve(_) | GroupRequest::Found(_) | GroupRequest::FoundAfter(..)
                 if self.is_inactive() && context.host.availability == Availability::Retiring =>
             {
                 GroupResponse::Unavailable("the peer is retiring".to_owned())
@@ -95,7 +98,10 @@ impl Group {
                 return Ok(None);
             }
             GroupRequest::Found(record) => {
-                return self.found_group(context, token, identity, record);
+                return self.found_group(context, token, identity, record, None);
+            }
+            GroupRequest::FoundAfter(record, predecessor) => {
+                return self.found_group(context, token, identity, record, Some(predecessor));
             }
             GroupRequest::GetStatus(_) => match self.get_configuration() {
                 Some(configuration) => GroupResponse::Status(GroupReport {
@@ -142,6 +148,7 @@ impl Group {
         token: ReplyToken,
         identity: Identity,
         record: GenesisRecord,
+        predecessor: Option<DeletedVolume>,
     ) -> StorageResult<Option<GroupResponse>> {
         let GenesisRecord { volume_id, name, voters } = record;
         let key = name
@@ -168,9 +175,14 @@ impl Group {
             let genesis =
                 name.map_or(Genesis::Root, |name| Genesis::Volume { name, volume_id, chunk_size });
             let voters = (1..).map(MemberId).zip(voters).collect();
-            let configuration =
-                Configuration { position: GENESIS_POSITION, voters, ..Configuration::default() };
-            self.idle_store.write_genesis(&context.host.database, &genesis, configuration)?;
+            let position = predecessor.map_or(GENESIS_POSITION, |_| CONTINUED_GENESIS_POSITION);
+            let configuration = Configuration { position, voters, ..Configuration::default() };
+            self.idle_store.write_genesis(
+                &context.host.database,
+                &genesis,
+                predecessor,
+                configuration,
+            )?;
         }
         if self.is_inactive() {
             return Ok(Some(GroupResponse::NotMember));

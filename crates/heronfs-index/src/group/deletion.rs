@@ -56,10 +56,15 @@ impl Group {
     /// Records that `volume_id` was not deleted at `request_time`.
     pub(crate) fn handle_volume_confirmation(
         &mut self,
+        host: &mut Host,
         volume_id: VolumeId,
         request_time: BootTime,
     ) {
-        if let Some(recovery) = self.recovery.as_mut().filter(|_| volume_id == self.id) {
+        if volume_id != self.id {
+            return;
+        }
+        self.requests.closed_replies.send_confirmed(host, request_time);
+        if let Some(recovery) = &mut self.recovery {
             recovery.confirm_volume(request_time);
         }
     }

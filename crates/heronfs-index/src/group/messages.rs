@@ -76,7 +76,7 @@ impl Group {
                 self.requests.handle_read_index(token, index);
             }
             MessageBody::ForwardReply { member_id, token, response } if member_id == own_id => {
-                self.requests.handle_forward_reply(context.host, token, response);
+                self.requests.handle_forward_reply(context, token, response);
             }
             MessageBody::Poll(state) => {
                 self.send_state(context, sender);

@@ -2,9 +2,11 @@
 
 use heronfs_index::MemoryStorage;
 use heronfs_proto::consensus::{Generation, GroupRequest, GroupResponse};
+use heronfs_proto::index::{Consistency, DeletedVolume, IndexError, IndexRequest, Mutation, Query};
 use heronfs_proto::{Role, VolumeId};
 
 use crate::cluster::{Cluster, VOLUME_NAME, seconds};
+use crate::operations::build_stat;
 
 #[test]
 fn groups_of_each_size_accept_writes_and_reads_on_every_voter() {
@@ -70,4 +72,69 @@ fn only_administrators_found_groups() {
         let token = cluster.send_group_request(0, role, GroupRequest::Reserve(cluster.volume_id));
         assert!(matches!(cluster.wait_for_group_response(token), GroupResponse::Denied(_)));
     }
+}
+
+#[test]
+fn first_state_continues_the_numbers_of_a_deleted_volume() {
+    // A client of an earlier release may reach some founders first.
+    for plain_count in [0, 2] {
+        let mut cluster = Cluster::new(7, 3);
+        let record = cluster.reserve_group();
+        let predecessor = DeletedVolume { volume_id: VolumeId::new(VOLUME_NAME, 99), last_id: 500 };
+        for peer in 0..3 {
+            let request = if peer < plain_count {
+                GroupRequest::Found(record.clone())
+            } else {
+                GroupRequest::FoundAfter(record.clone(), predecessor)
+            };
+            cluster.send_group_request(peer, Role::Admin, request);
+        }
+        cluster.wait_until_settled(3);
+        cluster.write(0, "a").unwrap();
+        for peer in 0..3 {
+            assert!(
+                cluster.call(peer, IndexRequest::from_query(Query::GetSequence)).sequence > 500
+            );
+            assert!(cluster.call(peer, build_stat("a", Consistency::Tentative)).sequence > 500);
+        }
+    }
+}
+
+#[test]
+fn closed_group_reports_a_missing_volume_only_while_that_is_not_deleted() {
+    let mut cluster = Cluster::with_group(8, 3);
+    cluster.mutate(0, vec![Mutation::CloseVolume(cluster.volume_id)]).unwrap();
+    let missing = IndexError::NoSuchVolume(VOLUME_NAME.parse().unwrap());
+    assert_eq!(cluster.read(0, "a"), Err(missing.clone()));
+    assert_eq!(cluster.write(1, "a"), Err(missing));
+    cluster.is_volume_deleted = None;
+    assert!(matches!(cluster.read(0, "a"), Err(IndexError::Unavailable(_))));
+    assert!(matches!(cluster.write(1, "a"), Err(IndexError::Refused(_))));
+    cluster.is_volume_deleted = Some(true);
+    assert_eq!(cluster.read(0, "a"), Err(IndexError::NotVoter));
+}
+
+#[test]
+fn reservation_that_another_one_displaces_gets_a_reply() {
+    let mut cluster = Cluster::new(9, 1);
+    cluster.peers[0].disk_latency = (seconds(1), seconds(1));
+    let first =
+        cluster.send_group_request(0, Role::Admin, GroupRequest::Reserve(cluster.volume_id));
+    cluster.run_for(seconds(1) / 2);
+    let second = GroupRequest::Reserve(VolumeId::new(VOLUME_NAME, 99));
+    assert_eq!(cluster.call_group(0, second), GroupResponse::Reserved);
+    assert!(matches!(cluster.wait_for_group_response(first), GroupResponse::Unavailable(_)));
+    // The cluster fails if a stale deadline makes the service spin.
+    cluster.run_for(seconds(10));
+}
+
+#[test]
+fn reservation_of_the_root_group_excludes_another_for_a_while() {
+    let mut cluster = Cluster::new(10, 1);
+    let [first, second] = [1, 2].map(|nonce| GroupRequest::Reserve(VolumeId::new("", nonce)));
+    assert_eq!(cluster.call_group(0, first.clone()), GroupResponse::Reserved);
+    assert_eq!(cluster.call_group(0, second.clone()), GroupResponse::AlreadyReserved);
+    assert_eq!(cluster.call_group(0, first), GroupResponse::Reserved);
+    cluster.run_for(seconds(15));
+    assert_eq!(cluster.call_group(0, second), GroupResponse::Reserved);
 }

@@ -12,6 +12,7 @@
 use serde::{Deserialize, Serialize};
 
 use super::{Configuration, LogPosition, MemberId};
+use crate::index::DeletedVolume;
 use crate::path::Name;
 use crate::{Contact, PeerId, RingKey, VolumeId};
 
@@ -34,7 +35,8 @@ pub struct GenesisRecord {
 /// A call about a group itself. All are idempotent; all but `GetStatus` are for administrators.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum GroupRequest {
-    /// Makes the peer a possible founder. The reply is `Reserved` or `AlreadyExists`.
+    /// Makes the peer a possible founder. The reply is `Reserved`, `AlreadyExists` or
+    /// `AlreadyReserved`.
     Reserve(VolumeId),
     /// Founds the group. The reply is `Founded` once the group answers reads.
     Found(GenesisRecord),
@@ -46,6 +48,9 @@ pub enum GroupRequest {
     /// Makes the peer ask the root group whether this volume is deleted, and then free its group.
     /// The reply is `AlreadyExists` until it has done so, and then `NotMember`.
     CheckDeletion(VolumeId),
+    /// Like `Found`, but the first state continues the numbers of the deleted volume that had the
+    /// name. A peer that does not support feature level 2 lacks this request.
+    FoundAfter(GenesisRecord, DeletedVolume),
 }
 
 impl GroupRequest {
@@ -54,7 +59,8 @@ impl GroupRequest {
         match self {
             Self::Reserve(volume_id)
             | Self::CheckDeletion(volume_id)
-            | Self::Found(GenesisRecord { volume_id, .. }) => volume_id.ring_key(),
+            | Self::Found(GenesisRecord { volume_id, .. })
+            | Self::FoundAfter(GenesisRecord { volume_id, .. }, _) => volume_id.ring_key(),
             Self::GetStatus(key) | Self::ForceRecovery(key) => *key,
         }
     }
@@ -88,6 +94,8 @@ pub enum GroupResponse {
     Unavailable(String),
     /// The caller's role or the request is invalid. The text names the cause.
     Denied(String),
+    /// Another caller has just reserved the root group. Repeat the request later.
+    AlreadyReserved,
 }
 
 /// One member's view of its group.

@@ -50,3 +50,14 @@ fn restored_voter_does_not_revive_a_deleted_volume() {
     cluster.restart_peers(&[0, 1, 2]).unwrap();
     cluster.run(&["ls", "/data"]).expect_failure(3, "not found");
 }
+
+#[test]
+fn bootstrap_without_its_genesis_record_founds_no_second_index() {
+    let cluster = TestCluster::start(3);
+    cluster.kill_peers(&[0, 1, 2]);
+    fs::remove_file(cluster.admin_credential_path().with_added_extension("genesis")).unwrap();
+    // These peers know the cluster, and reach none of its voters.
+    (0..3).for_each(|peer| fs::remove_file(get_index_path(&cluster, peer)).unwrap());
+    cluster.restart_peers(&[0, 1, 2]).unwrap();
+    cluster.run(&["bootstrap", "--timeout", "3s"]).expect_failure(4, "unavailable");
+}

@@ -1,0 +1,65 @@
+//! Foundings of index groups that overlap or are interrupted.
+
+mod support;
+
+use std::time::Duration;
+
+use futures::future::join_all;
+use heronfs_client::RecoveryOutcome;
+use heronfs_proto::index::{Mutation, Query, Reply};
+use heronfs_proto::path::Name;
+use heronfs_proto::{Contact, PeerId, VolumeId};
+use heronfs_routing::Group;
+use support::EmbeddedCluster;
+
+#[tokio::test(flavor = "multi_thread")]
+async fn one_of_several_concurrent_bootstraps_founds_the_cluster() {
+    let cluster = EmbeddedCluster::start_peers().await;
+    let run_bootstrap = async |index: usize| {
+        let genesis_path = cluster.directory.path().join(format!("genesis{index}"));
+        cluster.create_client().bootstrap(&genesis_path, 3).await.unwrap()
+    };
+    let results = join_all((0..4).map(run_bootstrap)).await;
+    assert_eq!(results.iter().filter(|is_new| **is_new).count(), 1, "{results:?}");
+    cluster.create_client().create_volume(&"data".parse().unwrap()).await.unwrap();
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn volume_that_is_created_again_never_has_the_numbers_of_its_predecessor() {
+    let cluster = EmbeddedCluster::start().await;
+    let (client, name) = (cluster.create_client(), "data".parse::<Name>().unwrap());
+    for _ in 0..10 {
+        client.mutate(&name, Mutation::SetRetention(Duration::ZERO)).await.unwrap();
+    }
+    client.delete_volume(&name).await.unwrap();
+    let reply = client.query(Group::Root, Query::GetLastDeletedVolume(name.clone())).await;
+    let Ok(Reply::DeletedVolume(Some(predecessor))) = reply else { panic!("{reply:?}") };
+
+    // The creation is not polled while the volume is read, so it ends at the first answer.
+    let mut creation = Box::pin(client.create_volume(&name));
+    let reader = cluster.create_client().with_timeout(Duration::from_millis(200));
+    let mut is_complete = false;
+    let info = loop {
+        is_complete = is_complete || futures::poll!(&mut creation).is_ready();
+        if let Ok(info) = reader.get_volume_info(&name).await {
+            break info;
+        }
+    };
+    assert!(info.sequence >= predecessor.last_id, "{info:?} follows {predecessor:?}");
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn forced_recovery_restarts_a_creation_whose_founders_are_gone() {
+    let cluster = EmbeddedCluster::start().await;
+    let (client, name) = (cluster.create_client(), "lost".parse::<Name>().unwrap());
+    let build_founder = |number| Contact { peer_id: PeerId(number), address: cluster.seeds[0] };
+    let voters = Vec::from_iter((1..=3).map(build_founder));
+    let volume_id = VolumeId::new(name.as_str(), 1);
+    let creation = Mutation::CreateVolume { name: name.clone(), volume_id, voters: voters.clone() };
+    client.mutate(Group::Root, creation).await.unwrap();
+
+    let outcome = client.with_timeout(Duration::from_secs(8)).force_volume_recovery(&name).await;
+    let expected = RecoveryOutcome::Recovered { survivors: Vec::new(), missing: voters };
+    assert_eq!(outcome.unwrap(), expected);
+    client.delete_volume(&name).await.unwrap();
+}
