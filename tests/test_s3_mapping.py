@@ -3,6 +3,7 @@
 import base64
 import hashlib
 import os
+import zlib
 from xml.etree import ElementTree
 
 import pytest
@@ -119,6 +120,22 @@ def test_repeated_conditional_completion_succeeds(s3, prefix):
     with expect_error("PreconditionFailed"):
         s3.complete_multipart_upload(**rival, IfMatch=etag)
     assert read_object(s3, prefix) == b"new"
+
+
+def test_completion_compares_the_checksum_of_each_part(s3, prefix):
+    completion = upload_parts(s3, prefix, [b"content"])
+    [part] = completion["MultipartUpload"]["Parts"]
+    upload = {name: completion[name] for name in ["Bucket", "Key", "UploadId"]}
+    assert s3.list_parts(**upload)["Parts"][0]["ETag"] == part["ETag"]
+
+    def complete_upload(**checksum):
+        s3.complete_multipart_upload(**upload, MultipartUpload={"Parts": [part | checksum]})
+
+    for checksum in [{"ChecksumCRC32": "AAAAAA=="}, {"ChecksumSHA256": "A" * 43 + "="}]:
+        with expect_error("InvalidPart"):
+            complete_upload(**checksum)
+    complete_upload(ChecksumCRC32=base64.b64encode(zlib.crc32(b"content").to_bytes(4)).decode())
+    assert read_object(s3, prefix) == b"content"
 
 
 def test_part_number_never_selects_another_part(s3, prefix):

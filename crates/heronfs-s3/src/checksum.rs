@@ -1,6 +1,8 @@
 //! The MD5 that becomes the ETag, and the checksums that a client declares.
 
 use bytes::Bytes;
+use heronfs_proto::hash_tree::hash_content;
+use heronfs_proto::index::MAX_ETAG_BYTES;
 use hex_simd::AsciiCase;
 use hyper::HeaderMap;
 use s3s::checksum::ChecksumHasher;
@@ -43,6 +45,16 @@ fn list_checksums(checksum: &Checksum) -> impl Iterator<Item = (String, &str)> {
     values.into_iter().filter_map(|(algorithm, value)| {
         Some((format!("{HEADER_PREFIX}{algorithm}"), value.as_deref()?))
     })
+}
+
+/// Returns a short digest of the algorithm and the value in `checksum`, which may have none. It is
+/// `None` for several, since a later request may name only some of them.
+pub(crate) fn compute_fingerprint(checksum: &Checksum) -> Option<String> {
+    /// With the MD5 and a separator, it fills the ETag of a stored part.
+    const DIGIT_COUNT: usize = MAX_ETAG_BYTES - 33;
+    let values = Vec::from_iter(list_checksums(checksum).map(|(name, value)| name + value));
+    let digest = hash_content(values.concat().as_bytes()).to_string();
+    (values.len() <= 1).then(|| digest[..DIGIT_COUNT].to_owned())
 }
 
 /// Returns the algorithms whose checksums the request carries in headers or announces as trailers.
@@ -93,15 +105,17 @@ pub(crate) fn verify_checksums(
 }
 
 /// Returns S3's ETag of a multipart upload: the MD5 of the MD5s of the parts, and their number.
-pub(crate) fn compute_multipart_etag(parts: &[(u32, String)]) -> S3Result<String> {
-    let mut md5 = Md5::new();
+pub(crate) fn compute_multipart_etag<'a>(
+    parts: impl ExactSizeIterator<Item = (u32, &'a str)>,
+) -> S3Result<String> {
+    let (mut md5, part_count) = (Md5::new(), parts.len());
     for (number, etag) in parts {
         md5.update(
             &hex_simd::decode_to_vec(etag)
                 .map_err(|_| s3_error!(InvalidPart, "the ETag of part {number} is not an MD5"))?,
         );
     }
-    Ok(format!("{}-{}", hex_simd::encode_to_string(md5.finalize(), AsciiCase::Lower), parts.len()))
+    Ok(format!("{}-{}", hex_simd::encode_to_string(md5.finalize(), AsciiCase::Lower), part_count))
 }
 
 /// Hashes the batches on the blocking pool, and keeps its thread while more are queued.

@@ -1,14 +1,21 @@
 //! Multipart uploads. Their state is in the index, so any endpoint can continue one.
 
-use heronfs_client::{Client, Error, StoredContent};
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use futures::TryFutureExt;
+use heronfs_client::{Client, Error, Group, StoredContent};
+use heronfs_proto::FeatureLevel;
 use heronfs_proto::index::{
     BlobExtent, Destination, Entry, IndexError, MAX_BLOBS_PER_VERSION, MAX_PAGE_LENGTH,
-    MultipartId, Mutation, Outcome, Query, Reply,
+    MultipartId, Mutation, Outcome, Page, Query, Reply,
 };
 use s3s::dto::*;
 use s3s::{S3Request, S3Response, S3Result, s3_error};
 
-use crate::checksum::{build_checksum_headers, compute_multipart_etag, list_declared_algorithms};
+use crate::checksum::{
+    build_checksum_headers, compute_fingerprint, compute_multipart_etag, list_declared_algorithms,
+};
 use crate::conditional_write::{ConditionalWrite, Precondition};
 use crate::copy::{check_source_conditions, copy_content, parse_copy_source};
 use crate::error::{convert_error, convert_unexpected_reply};
@@ -16,6 +23,9 @@ use crate::listing::{KeyEncoder, clamp_limit};
 use crate::object::{ObjectKey, build_attributes, convert_time, parse_bucket};
 use crate::read::open_object;
 use crate::request_body::store_body;
+
+/// While the root index is unavailable, a part is committed after this long, without a fingerprint.
+const FEATURE_LEVEL_TIMEOUT: Duration = Duration::from_secs(1);
 
 /// The fixed width makes the order of the text that of the numbers.
 fn format_upload_id(upload_id: MultipartId) -> String {
@@ -53,13 +63,48 @@ impl PartAddress {
         })
     }
 
-    async fn commit(&self, client: &Client, content: StoredContent) -> S3Result<Option<ETag>> {
+    /// Commits the result of `upload`. The index has only an ETag for a part, so from feature level
+    /// 2, which earlier endpoints do not serve, that ends with a fingerprint of its checksum.
+    async fn commit(
+        &self,
+        client: &Client,
+        upload: impl Future<Output = S3Result<(StoredContent, Checksum)>>,
+    ) -> S3Result<(Option<ETag>, Checksum)> {
+        let is_level_2 = async {
+            let client = client.with_timeout(client.timeout().min(FEATURE_LEVEL_TIMEOUT));
+            let reply = client.query(Group::Root, Query::GetFeatureLevel).await;
+            Ok(matches!(reply, Ok(Reply::FeatureLevel(level)) if level >= FeatureLevel::LEVEL_2))
+        };
+        let ((mut content, checksum), is_level_2) = tokio::try_join!(upload, is_level_2)?;
         let etag = content.etag.clone().map(ETag::Strong);
+        if let Some(fingerprint) = compute_fingerprint(&checksum).filter(|_| is_level_2) {
+            content.etag = content.etag.map(|md5| format!("{md5}-{fingerprint}"));
+        }
         client
             .commit_part(&self.key.path, self.upload_id, self.number, content)
             .await
             .map_err(convert_error)?;
-        Ok(etag)
+        Ok((etag, checksum))
+    }
+}
+
+/// Returns the MD5 and the fingerprint in the ETag of a stored part.
+fn split_stored_etag(etag: &str) -> (&str, Option<&str>) {
+    etag.split_once('-').map_or((etag, None), |(md5, fingerprint)| (md5, Some(fingerprint)))
+}
+
+async fn fetch_parts(
+    client: &Client,
+    key: &ObjectKey,
+    upload_id: MultipartId,
+    start_after: u32,
+    limit: usize,
+) -> S3Result<Page<heronfs_proto::index::Part, u32>> {
+    let (path, limit) = (key.path.path.clone(), limit as u32);
+    let query = Query::ListParts { path, upload_id, start_after, limit };
+    match client.query(&key.path.volume, query).await.map_err(convert_error)? {
+        Reply::Parts(page) => Ok(page),
+        other => Err(convert_unexpected_reply(other)),
     }
 }
 
@@ -93,9 +138,9 @@ pub(crate) async fn upload_part(
     let body = request.input.body.take();
     let input = &request.input;
     let part = PartAddress::parse(&input.bucket, &input.key, &input.upload_id, input.part_number)?;
-    let (content, checksum) = store_body(client, &part.key.path.volume, &request, body).await?;
-    let output =
-        UploadPartOutput { e_tag: part.commit(client, content).await?, ..Default::default() };
+    let upload = store_body(client, &part.key.path.volume, &request, body);
+    let (e_tag, checksum) = part.commit(client, upload).await?;
+    let output = UploadPartOutput { e_tag, ..Default::default() };
     Ok(S3Response::with_headers(output, build_checksum_headers(&checksum)))
 }
 
@@ -125,10 +170,12 @@ pub(crate) async fn copy_part(
             ));
         }
     };
-    let content =
-        copy_content(client, &file, range, &part.key.path.volume, &request.extensions).await?;
+    let upload = copy_content(client, &file, range, &part.key.path.volume, &request.extensions);
     let result = CopyPartResult {
-        e_tag: part.commit(client, content).await?,
+        e_tag: part
+            .commit(client, upload.map_ok(|content| (content, Checksum::default())))
+            .await?
+            .0,
         last_modified: Some(std::time::SystemTime::now().into()),
         ..Default::default()
     };
@@ -138,17 +185,63 @@ pub(crate) async fn copy_part(
     }))
 }
 
-fn parse_completed_parts(upload: Option<CompletedMultipartUpload>) -> S3Result<Vec<(u32, String)>> {
-    let parse_part = |part: CompletedPart| match (part.part_number, part.e_tag) {
-        (Some(number), Some(etag)) => Ok((parse_part_number(number)?, etag.into_value())),
-        _ => Err(s3_error!(MalformedXML, "a part has no number or no ETag")),
+/// A part as a completion describes it.
+struct NamedPart {
+    number: u32,
+    md5: String,
+    checksum: Checksum,
+}
+
+fn parse_completed_parts(upload: Option<CompletedMultipartUpload>) -> S3Result<Vec<NamedPart>> {
+    let parse_part = |part: CompletedPart| {
+        let (Some(number), Some(etag)) = (part.part_number, part.e_tag) else {
+            return Err(s3_error!(MalformedXML, "a part has no number or no ETag"));
+        };
+        let checksum = Checksum {
+            checksum_crc32: part.checksum_crc32,
+            checksum_crc32c: part.checksum_crc32c,
+            checksum_crc64nvme: part.checksum_crc64nvme,
+            checksum_sha1: part.checksum_sha1,
+            checksum_sha256: part.checksum_sha256,
+            ..Checksum::default()
+        };
+        Ok(NamedPart { number: parse_part_number(number)?, md5: etag.into_value(), checksum })
     };
     let parts = upload.and_then(|upload| upload.parts).unwrap_or_default();
     let parts: Vec<_> = parts.into_iter().map(parse_part).collect::<S3Result<_>>()?;
-    if !parts.is_sorted_by(|first, second| first.0 < second.0) {
+    if !parts.is_sorted_by(|first, second| first.number < second.number) {
         return Err(s3_error!(InvalidPartOrder, "the part numbers are not in increasing order"));
     }
     Ok(parts)
+}
+
+/// Returns the number and the stored ETag of each of `parts`, if it has that MD5 and checksum.
+async fn match_stored_parts(
+    client: &Client,
+    key: &ObjectKey,
+    upload_id: MultipartId,
+    parts: &[NamedPart],
+) -> S3Result<Vec<(u32, String)>> {
+    let (mut etags, mut cursor) = (BTreeMap::new(), Some(0));
+    while let Some(start_after) = cursor {
+        let page = fetch_parts(client, key, upload_id, start_after, MAX_PAGE_LENGTH).await?;
+        etags.extend(page.items.into_iter().map(|part| (part.number, part.etag)));
+        cursor = page.next;
+    }
+    let match_part = |NamedPart { number, md5, checksum }: &NamedPart| {
+        let is_match = |etag: &String| {
+            let (stored_md5, fingerprint) = split_stored_etag(etag);
+            stored_md5 == md5
+                && (*checksum == Checksum::default()
+                    || fingerprint.is_none()
+                    || fingerprint == compute_fingerprint(checksum).as_deref())
+        };
+        let etag = etags.remove(number).filter(is_match).ok_or_else(|| {
+            s3_error!(InvalidPart, "part {number} was not uploaded with this ETag and checksum")
+        });
+        Ok((*number, etag?))
+    };
+    parts.iter().map(match_part).collect()
 }
 
 async fn list_part_blobs(
@@ -167,11 +260,12 @@ async fn list_part_blobs(
 async fn commit_parts(
     write: &mut ConditionalWrite<'_>,
     upload_id: MultipartId,
-    parts: &[(u32, String)],
+    parts: &[NamedPart],
     etag: &str,
     expected_size: Option<i64>,
 ) -> S3Result<()> {
     let (client, key) = (write.client, write.key);
+    let parts = match_stored_parts(client, key, upload_id, parts).await?;
     let mut blobs = list_part_blobs(client, key, upload_id).await.map_err(convert_error)?;
     blobs.retain(|(number, _)| parts.binary_search_by_key(number, |part| part.0).is_ok());
     let blobs = Vec::from_iter(blobs.into_iter().map(|(_, blob)| blob));
@@ -185,7 +279,7 @@ async fn commit_parts(
     loop {
         let condition = write.resolve_condition().await?;
         let destination = Destination { condition, ..key.path.path.clone().into() };
-        let (parts, etag) = (parts.to_vec(), etag.to_owned());
+        let (parts, etag) = (parts.clone(), etag.to_owned());
         let mutation = Mutation::CompleteMultipart { destination, upload_id, parts, etag };
         // The parts can be hours old, so their copies are confirmed again.
         match client.mutate_with_blobs(&key.path.volume, mutation, &blobs).await {
@@ -209,7 +303,7 @@ pub(crate) async fn complete_upload(
     let (key, upload_id) =
         (ObjectKey::parse_file(&input.bucket, &input.key)?, parse_upload_id(&input.upload_id)?);
     let parts = parse_completed_parts(input.multipart_upload)?;
-    let etag = compute_multipart_etag(&parts)?;
+    let etag = compute_multipart_etag(parts.iter().map(|part| (part.number, part.md5.as_str())))?;
     let mut write =
         ConditionalWrite::new(client, &key, Precondition::from_headers(&request.headers)?);
     if let Err(error) =
@@ -256,22 +350,15 @@ pub(crate) async fn list_parts(
     request: S3Request<ListPartsInput>,
 ) -> S3Result<S3Response<ListPartsOutput>> {
     let input = request.input;
-    let path = ObjectKey::parse_file(&input.bucket, &input.key)?.path;
-    let limit = clamp_limit(input.max_parts)?;
-    let query = Query::ListParts {
-        path: path.path,
-        upload_id: parse_upload_id(&input.upload_id)?,
-        start_after: input.part_number_marker.unwrap_or(0).max(0) as u32,
-        limit: limit as u32,
-    };
-    let page = match client.query(&path.volume, query).await.map_err(convert_error)? {
-        Reply::Parts(page) => page,
-        other => return Err(convert_unexpected_reply(other)),
-    };
+    let (key, upload_id) =
+        (ObjectKey::parse_file(&input.bucket, &input.key)?, parse_upload_id(&input.upload_id)?);
+    let (start_after, limit) =
+        (input.part_number_marker.unwrap_or(0).max(0) as u32, clamp_limit(input.max_parts)?);
+    let page = fetch_parts(client, &key, upload_id, start_after, limit).await?;
     let parts = page.items.into_iter().map(|part| Part {
         part_number: Some(part.number as i32),
         size: Some(part.size as i64),
-        e_tag: Some(ETag::Strong(part.etag)),
+        e_tag: Some(ETag::Strong(split_stored_etag(&part.etag).0.to_owned())),
         last_modified: Some(convert_time(part.created)),
         ..Default::default()
     });
