@@ -230,9 +230,8 @@ impl Client {
             }
         }
         let removed_count = self.remove_entries(path, mode, condition).await?;
-        match (mode, removed_count) {
-            (RemoveMode::File, _) | (RemoveMode::Object { is_directory: false }, 1) => {}
-            _ => wait_for_directory_leases().await,
+        if mode.may_remove_directory(removed_count) {
+            wait_for_directory_leases().await;
         }
         Ok(removed_count)
     }

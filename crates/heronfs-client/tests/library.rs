@@ -399,3 +399,24 @@ async fn copy_needs_no_chunk_that_an_edit_has_cut_off() {
     }
     client.copy(&path, None, &parse_path("/data/copy"), WriteOptions::default()).await.unwrap();
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn write_that_reuses_the_name_of_a_directory_outlasts_the_leases_on_it() {
+    let cluster = EmbeddedCluster::start().await;
+    let (client, path) = (cluster.create_client(), parse_path("/data/queue"));
+    client.create_directory(&path, WriteOptions::default()).await.unwrap();
+    for index in 0..20 {
+        let moved_path = parse_path(&format!("/data/moved-{index}"));
+        let (source, condition) = (path.path.clone(), Condition::Always);
+        let destination = WriteOptions::default().build_destination(&moved_path);
+        let mutation = match index % 2 {
+            0 => Mutation::Rename { source, destination },
+            _ => Mutation::Remove { path: source, condition, mode: RemoveMode::EmptyDirectory },
+        };
+        // Unlike `rename` and `remove`, this does not wait for the leases.
+        let started_at = Instant::now();
+        client.mutate(&path.volume, mutation).await.unwrap();
+        client.create_directory(&path, WriteOptions::default()).await.unwrap();
+        assert!(started_at.elapsed() >= DIRECTORY_LEASE_DURATION, "round {index}");
+    }
+}

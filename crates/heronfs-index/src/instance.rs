@@ -229,7 +229,7 @@ impl Instance {
         for applied in self.node.store_mut().apply(&context.host.database, last_index)? {
             match (applied, &mut self.leader) {
                 (Applied::Command { index, response }, Some(leader)) => {
-                    leader.proposals.record_response(index, response);
+                    leader.proposals.record_response(context.now, index, response);
                 }
                 (Applied::Command { .. }, None) => {}
                 (Applied::Configuration(next), leader) => {

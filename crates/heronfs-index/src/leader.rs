@@ -3,6 +3,7 @@
 mod candidates;
 mod clock;
 mod commit_quorum;
+mod directory_leases;
 mod disk_space;
 mod followers;
 mod membership;

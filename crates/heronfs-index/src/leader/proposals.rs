@@ -9,6 +9,7 @@ use heronfs_proto::index::{IndexError, IndexRequest, IndexResponse};
 use heronfs_proto::{BootTime, Identity};
 
 use super::clock::Clock;
+use super::directory_leases::{DirectoryLeases, NameChange, list_name_changes};
 use super::disk_space::{describe_shortage, get_accepted_writes};
 use super::followers::{Followers, has_enough_peers, is_write_quorum};
 use super::three_voters::find_blocking_voter;
@@ -73,6 +74,9 @@ struct PendingReply {
     deadline: BootTime,
     /// Present once the entry is applied.
     response: Option<IndexResponse>,
+    name_changes: Vec<NameChange>,
+    /// It is not sent before this time.
+    send_time: BootTime,
 }
 
 /// The requests that a leader has received and not answered.
@@ -85,6 +89,7 @@ pub(crate) struct Proposals {
     /// The commit index of the latest broadcast.
     announced_index: u64,
     announcement_deadline: Option<BootTime>,
+    directory_leases: DirectoryLeases,
 }
 
 impl Proposals {
@@ -115,8 +120,10 @@ impl Proposals {
     }
 
     /// Records the result of applying the entry at `index`.
-    pub(crate) fn record_response(&mut self, index: u64, response: IndexResponse) {
+    pub(crate) fn record_response(&mut self, now: BootTime, index: u64, response: IndexResponse) {
         if let Some(reply) = self.replies.get_mut(&index).and_then(|replies| replies.first_mut()) {
+            reply.send_time =
+                self.directory_leases.record_response(now, &reply.name_changes, &response);
             reply.response = Some(response);
         }
     }
@@ -240,6 +247,7 @@ impl Proposals {
                 continue;
             };
             let QueuedRequest { origin, identity, request, .. } = queued;
+            let name_changes = list_name_changes(&request);
             if response.is_none() {
                 let command = clock.build_command(context, Some((identity, request)));
                 if clock.awaits_renewals()
@@ -252,7 +260,13 @@ impl Proposals {
                 }
                 clock.propose_command(node, &command);
             }
-            let reply = PendingReply { origin, deadline: now + DURABILITY_TIMEOUT, response };
+            let reply = PendingReply {
+                origin,
+                deadline: now + DURABILITY_TIMEOUT,
+                response,
+                name_changes,
+                send_time: BootTime::ZERO,
+            };
             self.replies.entry(index).or_default().push(reply);
         }
         if node.raft.raft_log.last_index() > last_index {
@@ -266,6 +280,9 @@ impl Proposals {
         while let Some(entry) = self.replies.first_entry()
             && *entry.key() <= node.get_applied_index()
         {
+            if !context.is_due(entry.get()[0].send_time) {
+                return;
+            }
             let index = *entry.key();
             let is_durable = has_enough_peers(node, |id| node.get_matched_index(id) >= index);
             if !is_durable && !context.is_due(entry.get()[0].deadline) {

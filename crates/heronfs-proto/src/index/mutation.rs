@@ -93,6 +93,13 @@ pub enum RemoveMode {
     },
 }
 
+impl RemoveMode {
+    /// Returns whether `entry_count` entries that were removed in this mode may include a directory.
+    pub fn may_remove_directory(self, entry_count: u64) -> bool {
+        !matches!((self, entry_count), (Self::File, _) | (Self::Object { is_directory: false }, 1))
+    }
+}
+
 /// Identifies a multipart upload within a volume.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub struct MultipartId(pub u64);
