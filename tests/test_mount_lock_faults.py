@@ -31,6 +31,7 @@ UNDISTURBED_FILES = ("writing", "idle", "journaled")
 SHARED_FILES = ("unchanged", "relocked", "replaced", "appended")
 # Those whose holder writes through a second descriptor, as the command of `flock FILE` does.
 REOPENED_FILES = ("opened-before", "opened-after")
+OTHER_VOLUME = "lock-expiry"
 LOCK_LEASE_DURATION_S = 20
 
 
@@ -81,6 +82,9 @@ def expiry(cluster, mount, tmp_path_factory):
         for name in "closed-before-release", "closed-after-release":
             descriptors[name] = holder.open_file(volume / "lock-expiry" / name)
             assert holder.run_call("write", descriptors[name], name.encode()) == len(name)
+        cluster.run("volume", "create", OTHER_VOLUME)
+        descriptors["other-volume"] = holder.open_file(volume.parent / OTHER_VOLUME / "file")
+        assert holder.run_call("write", descriptors["other-volume"], b"x") == 1
         waiter_directory = root / "waiting/data/lock-expiry"
         descriptor = waiter.open_file(waiter_directory / "killed")
         waiter.start_call("wait_for_lock", descriptor, "flock", "EX")
@@ -219,6 +223,7 @@ def test_lost_exclusive_lock_refuses_new_writers_until_its_release(expiry, holde
 def test_lost_lock_refuses_every_change_in_its_volume_until_its_release(expiry, holder):
     directory, descriptors = expiry.root / "lock-file/data/lock-expiry", expiry.descriptors
     counter, new_path = str(directory / "counter"), str(directory / "new-name")
+    other_volume = expiry.root / "lock-file" / OTHER_VOLUME
     changes = [
         ("open", counter, os.O_WRONLY | os.O_TRUNC),
         ("open", new_path, os.O_WRONLY | os.O_CREAT),
@@ -229,9 +234,12 @@ def test_lost_lock_refuses_every_change_in_its_volume_until_its_release(expiry, 
         ("mkdir", new_path),
         ("write", descriptors["closed-after-release"], b"x"),
         ("close", descriptors["closed-before-release"]),
+        ("close", descriptors["other-volume"]),
+        ("mkdir", str(other_volume / "holder")),
     ]
     assert [holder.run_call(*change) for change in changes] == ["EIO"] * len(changes)
     assert (directory / "counter").read_bytes() == b"0"
+    (other_volume / "unrelated").mkdir()
     assert holder.run_call("set_lock", descriptors["lock-file"], "flock", "UN") == "EIO"
     assert holder.run_call("close", descriptors["closed-after-release"]) == "EIO"
     recovered = [path.read_bytes() for path in list_recovery_files(expiry.root)]

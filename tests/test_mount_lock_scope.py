@@ -152,6 +152,27 @@ def test_sqlite_survives_a_writer_whose_exit_is_slow(
         assert connection.execute(query).fetchall() == [(50, 100)]
 
 
+def test_locked_file_is_saved_before_its_journal_is_invalidated(directory, second_directory):
+    def get_version(name: str) -> int:
+        return directory.cluster.get_entry(f"{directory.remote_path}/{name}")["version"]
+
+    names = ["db", "db-journal"]
+    with LockProcess() as holder:
+        for name in names:
+            directory.write_remote(name, b"a")
+        descriptors = {name: holder.open_file(directory / name) for name in names}
+        for order in names, names[::-1]:
+            assert holder.run_call("set_lock", descriptors["db"], "posix", "EX") is None
+            for name in order:
+                assert holder.run_call("pwrite", descriptors[name], b"b", 0) == 1
+            assert holder.run_call("set_lock", descriptors["db"], "posix", "UN") is None
+            assert sorted(names, key=get_version) == order
+        assert holder.run_call("set_lock", descriptors["db"], "posix", "EX") is None
+        assert holder.run_call("pwrite", descriptors["db"], b"c", 0) == 1
+        assert holder.run_call("unlink", str(directory / "db-journal")) is None
+        assert (second_directory / "db").read_bytes() == b"c"
+
+
 def test_close_does_not_release_a_lock_that_is_taken_during_its_commit(cluster, directory):
     directory.write_remote("file", b"a")
     with (

@@ -1,10 +1,20 @@
-"""Renames on two mounts that overlap between the kernel's lookups and the daemon's request."""
+"""Changes on two mounts that overlap between the kernel's lookups and the daemon's request."""
 
 import os
 import random
+import subprocess
+import threading
 import time
+from collections.abc import Callable, Iterator
 from concurrent.futures import ThreadPoolExecutor
+from contextlib import contextmanager, suppress
+from functools import partial
 from pathlib import Path
+
+import pytest
+
+from local_cluster import BINARY, wait_until
+from lock_helpers import LockProcess
 
 RACE_COUNT = 100
 MAX_START_DELAY_S = 0.003
@@ -63,3 +73,88 @@ def test_open_sees_the_file_of_a_directory_that_another_client_recreated(directo
         directory.write_remote("output/result", content)
         assert (directory / "output/result").read_bytes() == content
         directory.run("rm", "output", "-r")
+
+
+@contextmanager
+def repeat_call(function: Callable[[], object]) -> Iterator[None]:
+    stop = threading.Event()
+
+    def run_calls() -> None:
+        while not stop.is_set():
+            function()
+
+    with ThreadPoolExecutor(1) as executor:
+        calls = executor.submit(run_calls)
+        try:
+            yield
+        finally:
+            stop.set()
+        calls.result()
+
+
+@pytest.mark.skipif(os.geteuid() != 0, reason="a PID namespace needs root")
+@pytest.mark.parametrize("create", [Path.touch, Path.mkdir])
+def test_mount_in_its_own_pid_namespace_does_not_repeat_a_rename(
+    cluster, second_directory, prefix, tmp_path, create
+):
+    argv = ["unshare", "--pid", "--fork", "--kill-child", BINARY, "mount", tmp_path]
+    with subprocess.Popen(argv, env=cluster.environment):
+        try:
+            wait_until(tmp_path.is_mount, "the mount")
+            paths = tmp_path / "data" / prefix, second_directory
+            with repeat_call((tmp_path / "data").stat):
+                for index in range(RACE_COUNT):
+                    create(second_directory / "queued")
+                    renames = ((path / "queued", path / f"claimed-{index}") for path in paths)
+                    assert sorted(race_renames(*renames)) == [False, True]
+        finally:
+            subprocess.run(["umount", "--lazy", tmp_path], check=True)
+
+
+def test_rename_onto_itself_during_a_replacement_keeps_the_file(directory, second_directory):
+    path, descriptors = directory / "file", []
+    path.write_bytes(b"old")
+
+    def open_file() -> None:
+        with suppress(OSError):
+            descriptors.append(os.open(path, os.O_WRONLY))
+
+    with repeat_call(partial(os.rename, path, path)), repeat_call(open_file):
+        for _ in range(RACE_COUNT):
+            (second_directory / "file").write_bytes(b"remote")
+            while len(descriptors) > 20:
+                with os.fdopen(descriptors.pop(0), "wb") as file:
+                    assert os.fstat(file.fileno()).st_nlink == 1
+    for descriptor in descriptors:
+        os.close(descriptor)
+
+
+def test_change_of_attributes_succeeds_while_another_mount_replaces_the_file(
+    directory, second_directory
+):
+    def replace_file() -> None:
+        (second_directory / f"new-{threading.get_ident()}").write_bytes(b"new")
+        (second_directory / f"new-{threading.get_ident()}").rename(second_directory / "file")
+
+    replace_file()
+    with repeat_call(replace_file), repeat_call(replace_file), repeat_call(replace_file):
+        for _ in range(RACE_COUNT):
+            (directory / "file").chmod(0o600)
+
+
+LISTING_XFAIL = pytest.mark.xfail(strict=True, reason="a lookup does not name its system call")
+
+
+@pytest.mark.parametrize("is_lister", [False, pytest.param(True, marks=LISTING_XFAIL)])
+def test_open_listing_does_not_refuse_a_removed_name(directory, second_directory, is_lister):
+    # An entry is used for 1 s, which a slow round exceeds.
+    with LockProcess() as other:
+        for name in "abcde":
+            (second_directory / name).touch()
+            with os.scandir(directory.path) as listing:
+                next(listing)
+                (second_directory / name).unlink()
+                if is_lister:
+                    (directory / name).mkdir()
+                else:
+                    assert other.run_call("mkdir", str(directory / name)) is None

@@ -209,13 +209,13 @@ impl Filesystem for Dispatcher {
         lock_owner: Option<LockOwner>,
         reply: ReplyData,
     ) {
-        // Only direct I/O names a lock owner. For a page fault, `EINTR` would become `SIGBUS`.
+        // Only direct I/O names a lock owner.
         let (range, is_page_read) = (offset..offset + u64::from(length), lock_owner.is_none());
         let read = async move |fs: Arc<FileSystem>| {
             fs.read_file(convert_handle(inode, handle), range, lock_owner).await
         };
         match is_page_read {
-            true => self.dispatch_unordered(request, reply, read),
+            true => self.dispatch_page_read(request, reply, handle.0, read),
             false => self.dispatch_query(request, reply, read),
         }
     }
@@ -295,7 +295,7 @@ impl Filesystem for Dispatcher {
     ) {
         let file = convert_handle(inode, handle);
         let caller = Caller { thread_id: request.pid(), lock_owner };
-        self.dispatch_unordered(request, reply, async move |fs| fs.flush_file(file, caller).await);
+        self.dispatch_release(request, reply, async move |fs| fs.flush_file(file, caller).await);
     }
 
     fn fsync(

@@ -10,6 +10,7 @@ use parking_lot::Mutex;
 use rustix::process::Signal;
 use tokio::runtime::Handle;
 use tokio::sync::Notify;
+use tokio_util::sync::DropGuard;
 
 use crate::busy_poll::BusyPoller;
 use crate::errno::Result;
@@ -21,7 +22,7 @@ use crate::replies::Reply;
 /// The kernel makes `SIGKILL` pending for any signal that ends the process without a core dump. A
 /// process that survives `EINTR` would repeat a change that is still in progress.
 const CHANGE_SIGNALS: &[Signal] = &[Signal::KILL];
-/// Programs do not expect `EINTR` from a file after other signals, such as `SIGCHLD` or `SIGALRM`.
+/// Without a handler, these end the process. Programs that continue do not expect `EINTR` from a file.
 const QUERY_SIGNALS: &[Signal] = &[Signal::KILL, Signal::INT, Signal::TERM, Signal::QUIT];
 /// The kernel reports only the first signal to a waiting thread, so the later ones are polled.
 const SIGNAL_POLL_INTERVAL: Duration = Duration::from_millis(200);
@@ -36,11 +37,18 @@ struct InterruptPolicy {
     interruption: Option<Interruption>,
     /// After `EINTR`, the operation must still end before its caller's locks pass to another holder.
     precedes_releases: bool,
+    /// Dropped after the reply.
+    registration: Option<DropGuard>,
 }
 
 impl From<&'static [Signal]> for InterruptPolicy {
     fn from(signals: &'static [Signal]) -> Self {
-        Self { signals: Some(signals), interruption: None, precedes_releases: false }
+        Self {
+            signals: Some(signals),
+            interruption: None,
+            precedes_releases: false,
+            registration: None,
+        }
     }
 }
 
@@ -106,8 +114,8 @@ impl Dispatcher {
     }
 
     /// Like [`Self::dispatch_change`], but no release of a lock waits for `operation`, because that
-    /// is a release itself or changes nothing.
-    pub(crate) fn dispatch_unordered<
+    /// is a release itself.
+    pub(crate) fn dispatch_release<
         T: Send + 'static,
         F: Future<Output = Result<T>> + Send + 'static,
     >(
@@ -117,6 +125,22 @@ impl Dispatcher {
         operation: impl FnOnce(Arc<FileSystem>) -> F,
     ) {
         self.dispatch(request, reply, CHANGE_SIGNALS.into(), operation);
+    }
+
+    /// Runs `operation`, which loads pages through `handle_id`. `EINTR` would become `SIGBUS`.
+    pub(crate) fn dispatch_page_read<
+        T: Send + 'static,
+        F: Future<Output = Result<T>> + Send + 'static,
+    >(
+        &self,
+        request: &Request,
+        reply: impl Reply<T>,
+        handle_id: u64,
+        operation: impl FnOnce(Arc<FileSystem>) -> F,
+    ) {
+        let registration = Some(self.file_system.page_reads.register_operation(handle_id));
+        let policy = InterruptPolicy { registration, ..CHANGE_SIGNALS.into() };
+        self.dispatch(request, reply, policy, operation);
     }
 
     /// Runs `operation`, which takes a lock. If `is_blocking`, every signal interrupts it.
@@ -132,7 +156,7 @@ impl Dispatcher {
         let policy = InterruptPolicy {
             signals,
             interruption: Some(interruption.clone()),
-            precedes_releases: false,
+            ..CHANGE_SIGNALS.into()
         };
         self.dispatch(request, reply, policy, |file_system| operation(file_system, interruption));
     }
@@ -145,7 +169,7 @@ impl Dispatcher {
         &self,
         request: &Request,
         reply: R,
-        policy: InterruptPolicy,
+        mut policy: InterruptPolicy,
         operation: impl FnOnce(Arc<FileSystem>) -> F,
     ) {
         let _runtime_guard = self.runtime.enter();
@@ -159,20 +183,22 @@ impl Dispatcher {
         let (request_id, thread_id) = (request.request_id().0, request.pid());
         let (interrupts, file_system) = (self.interrupts.clone(), self.file_system.clone());
         let interrupt = interrupts.lock().entry(request_id).or_default().clone();
-        let precedes_releases = policy.precedes_releases;
+        let (precedes_releases, registration) =
+            (policy.precedes_releases, policy.registration.take());
         self.runtime.spawn(async move {
             tokio::select! {
                 biased;
                 result = &mut operation => reply.send_result(result),
                 () = policy.wait_for_signal(thread_id, &interrupt) => {
                     let _change_guard = precedes_releases
-                        .then(|| file_system.interrupted_changes.register_change());
+                        .then(|| file_system.interrupted_changes.register_operation(()));
                     reply.send_result(Err(Errno::EINTR));
                     if let Ok(output) = operation.await {
                         R::discard_output(file_system, output);
                     }
                 }
             }
+            drop(registration);
             interrupts.lock().remove(&request_id);
         });
     }

@@ -37,7 +37,8 @@ pub(crate) struct Draft {
     pub modified: UnixTime,
     /// A program has set `modified` since the last change of content.
     pub is_time_set: bool,
-    /// The time of its last change of content, which unlike `modified` no program can set.
+    /// The times of its first and last change of content, which unlike `modified` no program can set.
+    pub started_at: BootTime,
     pub changed_at: BootTime,
     /// It was changed during an exclusive lock that is released, so it must replace no later version.
     pub has_outlasted_lock: bool,

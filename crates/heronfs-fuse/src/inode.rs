@@ -280,7 +280,9 @@ impl InodeState {
     /// Records a change of `kind` that leaves `length` bytes, and starts a draft if necessary.
     pub(crate) fn record_change(&mut self, kind: DraftKind, length: u64) -> &mut Draft {
         self.advance_change_time();
-        let draft = self.draft.get_or_insert_default();
+        let draft = self
+            .draft
+            .get_or_insert_with(|| Draft { started_at: BootTime::now(), ..Draft::default() });
         (draft.kind, draft.length, draft.modified) =
             (draft.kind.max(kind), length, UnixTime::now());
         (draft.changed_at, draft.is_time_set) = (BootTime::now(), false);
@@ -339,6 +341,16 @@ impl InodeState {
     pub(crate) fn has_outdated_page_reader(&self) -> bool {
         let mut outdated = self.handles.values().filter(|handle| handle.is_outdated);
         outdated.any(|handle| handle.uses_pages && handle.lock_use == LockUse::None)
+    }
+
+    /// Returns the threads that may have changed the draft or a mapped page. 0 is an unknown one.
+    pub(crate) fn list_possible_writers(&self) -> Vec<u32> {
+        let mut thread_ids = Vec::from_iter(self.writers.iter_process_ids());
+        if self.draft.as_ref().is_none_or(|draft| !draft.has_writes || draft.has_anonymous_writes) {
+            let handles = self.handles.values().filter(|handle| handle.is_writer);
+            thread_ids.extend(handles.map(|handle| handle.opener_id));
+        }
+        thread_ids
     }
 
     /// Returns whether the draft only removes the bytes of the known version.

@@ -5,6 +5,7 @@
 
 use std::collections::{BTreeMap, BTreeSet, HashMap};
 use std::sync::Arc;
+use std::time::Duration;
 
 use fuser::Errno;
 use heronfs_client::{Entry, Name, NodeId, VersionId};
@@ -21,6 +22,8 @@ const INODE_MARKER: u64 = 1 << 62;
 pub(crate) const ALIAS_MARKER: u64 = 1 << 61;
 /// Beyond this many nodes, a forgotten inode gets its derived number at the next lookup.
 const MAX_REMEMBERED_NODES: usize = 1 << 20;
+/// A directory keeps its inode under a new name if no lookup has found the old one for this long.
+const DIRECTORY_RENAME_WINDOW: Duration = Duration::from_secs(10);
 /// Outdated locations can form a cycle, so a walk towards the root has at most this many steps.
 const MAX_ANCESTOR_COUNT: usize = 1024;
 
@@ -38,6 +41,9 @@ pub(crate) struct InodeRecord {
     /// Until this time, a lookup of `location` needs no query.
     lease_expiry: BootTime,
     lookup_count: u64,
+    looked_up_at: BootTime,
+    /// Before a lookup last found it under a new name, it had the old one at this time.
+    renamed_after: Option<BootTime>,
 }
 
 /// The inode that a lookup of a node returns.
@@ -264,15 +270,36 @@ impl InodeTable {
         location: &Location,
     ) -> &mut InodeRecord {
         let number = inode.number;
+        if let Some(record) = self.records.get_mut(&number).filter(|it| it.location != *location) {
+            record.renamed_after = Some(record.looked_up_at);
+        }
         self.move_inode(number, location);
         let record = self.records.entry(number).or_insert_with(|| InodeRecord {
             inode,
             location: location.clone(),
             lease_expiry: BootTime::ZERO,
             lookup_count: 0,
+            looked_up_at: BootTime::ZERO,
+            renamed_after: None,
         });
+        record.looked_up_at = BootTime::now();
         record.lookup_count += 1;
         record
+    }
+
+    /// Returns whether a system call that looks up `location` at `now` may have found `inode` under
+    /// another name. The kernel completes a rename between two names of one inode by itself.
+    pub(crate) fn may_have_other_name(
+        &self,
+        now: BootTime,
+        inode: &Inode,
+        location: &Location,
+    ) -> bool {
+        let Some(record) = self.records.get(&inode.number) else { return false };
+        let is_moved = record.location != *location;
+        let other_lookup = if is_moved { Some(record.looked_up_at) } else { record.renamed_after };
+        other_lookup
+            .is_some_and(|time| !inode.is_directory() || now - time < DIRECTORY_RENAME_WINDOW)
     }
 
     /// Records that the kernel sees the inode `number` at `location`.

@@ -1,7 +1,7 @@
 //! The files of listings in progress, which answer the `stat` that follows each `readdir`.
 //!
-//! An entry is used while its directory is open, for at most a second, and until its file is opened
-//! or changed. Listings themselves never come from here, and an open or a change checks the name
+//! An entry is used only for the process that has its directory open, for at most a second, and until
+//! its file is opened or changed. Listings themselves never come from here, and an open or a change checks the name
 //! with the index. Only regular files are kept: a directory or a link would direct other requests.
 
 use std::collections::HashMap;
@@ -12,6 +12,7 @@ use heronfs_proto::BootTime;
 use heronfs_proto::index::ListedEntry;
 
 use crate::inode_table::Location;
+use crate::processes::read_process_id;
 
 const ENTRY_LIFETIME: Duration = Duration::from_secs(1);
 /// About as many as a program can `stat` within the lifetime. Further pages are not kept.
@@ -23,6 +24,8 @@ const MAX_DIRECTORY_COUNT: usize = 64;
 pub(crate) struct ListedEntries {
     /// By the inode number of the directory.
     directories: HashMap<u64, HashMap<String, (BootTime, Entry)>>,
+    /// By the same number, the process that has opened the directory last.
+    process_ids: HashMap<u64, u32>,
     /// Pages that were requested before this time are not kept.
     changed_at: BootTime,
 }
@@ -54,9 +57,20 @@ impl ListedEntries {
         &self,
         now: BootTime,
         location: &Location,
+        thread_id: u32,
     ) -> Option<(BootTime, Entry)> {
-        let listed = self.directories.get(&location.parent)?.get(&location.name);
-        listed.filter(|(listed_at, _)| now - *listed_at < ENTRY_LIFETIME).cloned()
+        let listed = self.directories.get(&location.parent)?.get(&location.name)?;
+        let is_lister = *self.process_ids.get(&location.parent)? == read_process_id(thread_id)?;
+        (is_lister && now - listed.0 < ENTRY_LIFETIME).then(|| listed.clone())
+    }
+
+    /// Follows an `opendir` by `process_id`, or with `None` a release.
+    pub(crate) fn set_lister(&mut self, directory: u64, process_id: Option<u32>) {
+        self.remove_directory(directory);
+        match process_id {
+            Some(process_id) => self.process_ids.insert(directory, process_id),
+            None => self.process_ids.remove(&directory),
+        };
     }
 
     pub(crate) fn remove_directory(&mut self, directory: u64) {

@@ -49,7 +49,7 @@ impl Dispatcher {
     ) {
         let (inode_number, lock) = (arguments.file.inode_number, arguments.build_lock());
         if arguments.lock_type == LockType::Unlock {
-            return self.dispatch_unordered(request, reply, async move |fs| {
+            return self.dispatch_release(request, reply, async move |fs| {
                 fs.unlock_range(inode_number, lock.holder, lock.range).await
             });
         }

@@ -16,11 +16,12 @@ const MAX_SEARCH_STEPS: usize = 1024;
 /// `/proc` can block on a process that is in `execve` and waits for the very flush that searches.
 const SEARCH_TIMEOUT: Duration = Duration::from_millis(500);
 
-/// Returns whether one of `signals` is pending for `thread_id` and is not blocked.
+/// Returns whether one of `signals` is pending for `thread_id`, and is neither blocked nor handled.
 pub(crate) fn has_pending_signal(thread_id: u32, signals: &[Signal]) -> bool {
     let status = read_status(thread_id);
     let parse_mask = |name| parse_field(&status, name, 16).unwrap_or(0);
-    let pending = (parse_mask("SigPnd:") | parse_mask("ShdPnd:")) & !parse_mask("SigBlk:");
+    let survived = parse_mask("SigBlk:") | parse_mask("SigCgt:");
+    let pending = (parse_mask("SigPnd:") | parse_mask("ShdPnd:")) & !survived;
     signals.iter().any(|signal| pending >> (signal.as_raw() - 1) & 1 == 1)
 }
 

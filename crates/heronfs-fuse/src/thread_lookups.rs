@@ -13,10 +13,11 @@ use heronfs_proto::BootTime;
 use crate::errno::Result;
 use crate::inode_table::Location;
 
-/// A request that follows a lookup later than this belongs to another system call.
+/// A request that follows a lookup later than this belongs to another system call, unless the daemon
+/// or the caller was paused. Only the checks that it adds then remain.
 const LIFETIME: Duration = Duration::from_millis(500);
-/// Expired lookups are removed when there are this many.
-const MIN_PRUNED_COUNT: usize = 256;
+/// The older half of the lookups is removed when there are this many.
+const MAX_LOOKUP_COUNT: usize = 4096;
 
 /// The watchdog's lookup of a directory that has a new parent.
 pub(crate) struct Relocation {
@@ -37,6 +38,8 @@ pub(crate) struct ThreadLookup {
     pub follows_timeout: bool,
     /// A listing answered it, so it can be older than the system call.
     pub is_listed: bool,
+    /// [`LIFETIME`] has passed since.
+    is_expired: bool,
     /// A small file, which the same read of the index has opened.
     pub file: Option<File>,
     /// Present if it has found a directory that the kernel has in another parent.
@@ -64,9 +67,16 @@ impl ThreadLookup {
             revalidation_error: None,
             follows_timeout,
             is_listed: false,
+            is_expired: false,
             file: None,
             relocation: None,
         })
+    }
+
+    /// Returns whether the index has answered it within the present system call of `thread_id`.
+    /// Threads outside the daemon's PID namespace share the ID 0, and so their lookups.
+    pub(crate) fn is_current(&self, thread_id: u32) -> bool {
+        thread_id != 0 && !self.is_listed && !self.is_expired
     }
 }
 
@@ -76,14 +86,25 @@ pub(crate) struct ThreadLookups(HashMap<u32, (BootTime, ThreadLookup)>);
 impl ThreadLookups {
     pub(crate) fn insert_lookup(&mut self, thread_id: u32, lookup: ThreadLookup) {
         let now = BootTime::now();
-        if self.0.len() >= MIN_PRUNED_COUNT {
-            self.0.retain(|_, (answered_at, _)| now - *answered_at < LIFETIME);
+        if self.0.len() >= MAX_LOOKUP_COUNT {
+            let mut times = Vec::from_iter(self.0.values().map(|(answered_at, _)| *answered_at));
+            let median_time = *times.select_nth_unstable(MAX_LOOKUP_COUNT / 2).1;
+            self.0.retain(|_, (answered_at, _)| *answered_at > median_time);
         }
         self.0.insert(thread_id, (now, lookup));
     }
 
     pub(crate) fn take_lookup(&mut self, thread_id: u32) -> Option<ThreadLookup> {
         let (answered_at, lookup) = self.0.remove(&thread_id)?;
-        (BootTime::now() - answered_at < LIFETIME).then_some(lookup)
+        Some(match BootTime::now() - answered_at < LIFETIME {
+            true => lookup,
+            false => ThreadLookup {
+                revalidation_error: None,
+                is_expired: true,
+                file: None,
+                relocation: None,
+                ..lookup
+            },
+        })
     }
 }

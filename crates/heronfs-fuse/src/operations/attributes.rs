@@ -126,14 +126,16 @@ impl FileSystem {
             return Err(Errno::EPERM);
         }
         let inode = self.get_inode(inode_number)?;
-        let lookup = self.finish_lookups(thread_id);
+        let lookup =
+            self.finish_lookups(thread_id).filter(|it| it.inode_number == Some(inode_number));
+        let is_validated = lookup.as_ref().is_some_and(|lookup| lookup.is_current(thread_id));
         // After `ESTALE` the kernel repeats the lookup, which must then reach the index.
         let location = self.lock_inodes().get_location(inode.number)?;
         self.listed_entries.lock().remove_entry(&location);
         if inode_number & ALIAS_MARKER != 0 {
             return Err(Errno::ESTALE);
         }
-        if lookup.is_some_and(|it| it.is_listed && it.inode_number == Some(inode_number)) {
+        if lookup.is_some_and(|it| it.is_listed) {
             let entry = self.client.stat(&self.build_path(&location)?).await;
             if entry.map_err(translate_node_error)?.node_id() != inode.lock_state().entry.node_id()
             {
@@ -150,7 +152,11 @@ impl FileSystem {
         });
         let mode = changes.mode.map(|mode| u32::from(mode.bits()) & 0o7777);
         if mode.is_some() || modified.is_some() {
-            self.store_attributes(&inode, mode, modified).await?;
+            match self.store_attributes(&inode, mode, modified).await {
+                // The node had the name during this call, so the change has preceded its removal.
+                Err(Errno::ESTALE) if is_validated => {}
+                result => result?,
+            }
         }
         if changes.size.is_none() {
             self.synchronize_kernel(&inode).await;

@@ -100,6 +100,8 @@ impl FileSystem {
         locked: &mut LockedInode<'_>,
         draft: &Draft,
     ) -> Result<Publication, Error> {
+        let thread_ids = locked.lock_state().list_possible_writers();
+        self.validate_foreign_locks(&locked.inode.volume, &thread_ids).await?;
         let Some(node_lock) = self.find_required_lock(locked.inode, &locked.lock_state()) else {
             return self.publish_draft(&self.client, locked, draft).await;
         };

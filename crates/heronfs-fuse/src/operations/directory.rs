@@ -17,6 +17,7 @@ use super::{Descriptor, FileSystem};
 use crate::errno::{Result, translate_error};
 use crate::inode::Inode;
 use crate::inode_table::{ROOT_INODE, derive_inode_number};
+use crate::processes::read_process_id;
 use crate::replies::{DirectoryItem, OpenedDirectory, OpenedFile};
 
 /// About as many short names as fit in the kernel's buffer.
@@ -66,6 +67,8 @@ impl OpenDirectory {
 impl FileSystem {
     pub(crate) fn open_directory(&self, inode_number: u64, thread_id: u32) -> OpenedDirectory {
         self.finish_lookups(thread_id);
+        let process_id = read_process_id(thread_id);
+        self.listed_entries.lock().set_lister(inode_number, process_id);
         let handle_id = self.allocate_handle_id();
         self.directories.lock().insert(handle_id, Arc::default());
         self.directory_users.lock().handles.insert(handle_id, inode_number);
@@ -74,7 +77,7 @@ impl FileSystem {
     }
 
     pub(crate) fn release_directory(&self, Descriptor { inode_number, handle_id }: Descriptor) {
-        self.listed_entries.lock().remove_directory(inode_number);
+        self.listed_entries.lock().set_lister(inode_number, None);
         self.directories.lock().remove(&handle_id);
         self.directory_users.lock().handles.remove(&handle_id);
     }

@@ -38,7 +38,7 @@ impl FileSystem {
             Box::pin(self.finish_relocation(relocation, previous.location == location)).await;
         }
         let mut lookup = ThreadLookup::new(location, previous)?;
-        let mut result = self.find_inode(&path, &mut lookup).await;
+        let mut result = self.find_inode(&path, &mut lookup, requested.thread_id).await;
         match &mut result {
             Ok(reply) => {
                 if let Ok(inode) = self.get_inode(reply.attributes.ino.0) {
@@ -88,19 +88,21 @@ impl FileSystem {
         self: &Arc<Self>,
         path: &RemotePath,
         lookup: &mut ThreadLookup,
+        thread_id: u32,
     ) -> Result<InodeAttributes> {
         let now = BootTime::now();
         {
             let mut inodes = self.lock_inodes();
             if let Some(inode) = inodes.find_leased_directory(now, &lookup.location)
                 && lookup.preceding_number != Some(inode.number)
+                && !(thread_id == 0 && inodes.may_have_other_name(now, &inode, &lookup.location))
             {
                 return Ok(self.publish_inode(&mut inodes, inode, &lookup.location));
             }
         }
         // Its first commit can overtake the query.
         let new_file = self.lock_inodes().find_new_file(&lookup.location);
-        let listed = self.listed_entries.lock().get_entry(now, &lookup.location);
+        let listed = self.listed_entries.lock().get_entry(now, &lookup.location, thread_id);
         // Requests for a descriptor look like those for a path, but cannot be restarted.
         let listed = listed.filter(|(_, entry)| {
             let inode = self.lock_inodes().find_by_node(&path.volume, entry);
@@ -137,7 +139,7 @@ impl FileSystem {
                     .filter(|it| it.parent != location.parent);
             }
         }
-        let reply = self.publish_entry(location, path, entry, requested_at).await;
+        let reply = self.publish_entry(location, path, entry, requested_at, thread_id).await;
         if reply.is_directory() && location.parent != ROOT_INODE {
             let expiry = requested_at + DIRECTORY_LEASE_DURATION;
             self.lock_inodes().set_lease_expiry(reply.attributes.ino.0, location, expiry);
@@ -185,6 +187,7 @@ impl FileSystem {
         RemotePath { volume, .. }: &RemotePath,
         entry: Entry,
         requested_at: BootTime,
+        thread_id: u32,
     ) -> InodeAttributes {
         let mut replaced_number = None;
         loop {
@@ -210,7 +213,11 @@ impl FileSystem {
             if is_known
                 || self.follow_version(&mut inode.lock_content().await, &entry, requested_at).await
             {
-                return self.publish_inode(&mut self.lock_inodes(), inode, location);
+                // Without a thread ID, any lookup may be for the destination of a rename.
+                let mut inodes = self.lock_inodes();
+                if thread_id != 0 || !inodes.may_have_other_name(requested_at, &inode, location) {
+                    return self.publish_inode(&mut inodes, inode, location);
+                }
             }
             replaced_number = Some(inode.number);
         }

@@ -35,8 +35,8 @@ use tokio_util::task::TaskTracker;
 use crate::errno::{Result, translate_error};
 use crate::inode::Inode;
 use crate::inode_table::{InodeTable, Location, ROOT_INODE};
-use crate::interrupted_changes::InterruptedChanges;
 use crate::listed_entries::ListedEntries;
+use crate::running_operations::RunningOperations;
 use crate::session_threads::SessionThreads;
 use crate::spool::SpoolDirectory;
 use crate::sync_errors::SyncErrors;
@@ -53,7 +53,10 @@ pub(crate) struct FileSystem {
     spool_directory: Arc<SpoolDirectory>,
     pub watchdog: Watchdog,
     pub session_threads: SessionThreads,
-    pub interrupted_changes: InterruptedChanges,
+    /// The changes that continue after their killed callers have received `EINTR`.
+    pub interrupted_changes: RunningOperations<()>,
+    /// By handle ID, until their replies.
+    pub page_reads: RunningOperations<u64>,
     locks: Mutex<locks::MountLocks>,
     sync_errors: Mutex<SyncErrors>,
     inodes: Mutex<InodeTable>,
@@ -100,7 +103,8 @@ impl FileSystem {
             spool_directory,
             watchdog,
             session_threads: SessionThreads::default(),
-            interrupted_changes: InterruptedChanges::default(),
+            interrupted_changes: RunningOperations::default(),
+            page_reads: RunningOperations::default(),
             locks: Mutex::default(),
             sync_errors: Mutex::default(),
             inodes: Mutex::default(),
@@ -155,12 +159,16 @@ impl FileSystem {
     }
 
     /// Like [`Self::resolve_name`], for a change. Volumes are not changed through a mount.
-    fn resolve_mutable_name(&self, requested: &RequestedName) -> Result<(Location, RemotePath)> {
+    async fn resolve_mutable_name(
+        &self,
+        requested: &RequestedName,
+    ) -> Result<(Location, RemotePath)> {
         self.finish_lookups(requested.thread_id);
         if requested.parent == ROOT_INODE {
-            Err(Errno::EPERM)
-        } else {
-            self.resolve_name(requested)
+            return Err(Errno::EPERM);
         }
+        let (location, path) = self.resolve_name(requested)?;
+        let validation = self.validate_foreign_locks(&path.volume, &[requested.thread_id]).await;
+        validation.map(|()| (location, path)).map_err(translate_error)
     }
 }

@@ -58,17 +58,27 @@ impl FileSystem {
         mode: u32,
         create: impl FnOnce(RemotePath, WriteOptions) -> Creation,
     ) -> Result<InodeAttributes> {
-        let ((location, path), requested_at) = (self.resolve_mutable_name(&name)?, BootTime::now());
+        let ((location, path), requested_at) =
+            (self.resolve_mutable_name(&name).await?, BootTime::now());
         let result = create(path.clone(), build_options(Condition::Absent, Some(mode))).await;
         Ok(self
-            .publish_entry(&location, &path, result.map_err(translate_error)?, requested_at)
+            .publish_entry(
+                &location,
+                &path,
+                result.map_err(translate_error)?,
+                requested_at,
+                name.thread_id,
+            )
             .await)
     }
 
     pub(crate) async fn remove_entry(&self, name: RequestedName, mode: RemoveMode) -> Result<()> {
-        let (location, path) = &self.resolve_mutable_name(&name)?;
+        let (location, path) = &self.resolve_mutable_name(&name).await?;
         // Another client may have stored the name of a new file too, so the index is always asked.
         let has_new_file = self.lock_inodes().find_new_file(location).is_some();
+        if !has_new_file {
+            self.commit_database(location).await?;
+        }
         let remove = |condition| async move {
             match self.client.remove(path, mode, condition).await {
                 Err(Error::Index(IndexError::NotFound(_)))
@@ -88,13 +98,17 @@ impl FileSystem {
         destination_name: RequestedName,
         flags: RenameFlags,
     ) -> Result<()> {
-        let (source, source_path) = &self.resolve_mutable_name(&source_name)?;
-        let (destination, destination_path) = &self.resolve_mutable_name(&destination_name)?;
+        let (source, source_path) = &self.resolve_mutable_name(&source_name).await?;
+        let (destination, destination_path) = &self.resolve_mutable_name(&destination_name).await?;
         if source_path.volume != destination_path.volume {
             return Err(Errno::EXDEV);
         }
         if !(flags - RenameFlags::RENAME_NOREPLACE).is_empty() {
             return Err(Errno::EINVAL);
+        }
+        // The kernel sends this if the file was replaced between its two lookups.
+        if source == destination {
+            return Ok(());
         }
         // The new name must have the content that the program has written.
         for inode in &[self.list_inodes_at(source), self.list_changing_descendants(source)].concat()
@@ -221,7 +235,7 @@ impl FileSystem {
     }
 
     /// Returns the inodes of the file that the last lookup of `location` has found.
-    fn list_inodes_at(&self, location: &Location) -> Vec<Arc<Inode>> {
+    pub(super) fn list_inodes_at(&self, location: &Location) -> Vec<Arc<Inode>> {
         let inodes = self.lock_inodes();
         inodes.find_by_name(location).map_or(Vec::new(), |inode| inodes.list_inodes_of_node(&inode))
     }

@@ -49,7 +49,7 @@ impl FileSystem {
         flags: OFlags,
     ) -> Result<(InodeAttributes, OpenedFile)> {
         let thread_id = requested.thread_id;
-        let (location, path) = self.resolve_mutable_name(&requested)?;
+        let (location, path) = self.resolve_mutable_name(&requested).await?;
         let parent = self.get_inode(location.parent)?;
         if parent.lock_state().is_unlinked {
             return Err(Errno::ENOENT);
@@ -103,9 +103,7 @@ impl FileSystem {
         if is_writing(flags) {
             self.require_write_access(&inode.volume).await?;
         }
-        // Threads outside the daemon's PID namespace share the ID 0, and so their lookups.
-        let is_validated =
-            thread_id != 0 && lookup.as_ref().is_some_and(|lookup| !lookup.is_listed);
+        let is_validated = lookup.as_ref().is_some_and(|lookup| lookup.is_current(thread_id));
         let path = match lookup {
             Some(ThreadLookup { location, is_listed: true, .. }) => {
                 self.listed_entries.lock().remove_entry(&location);
@@ -128,6 +126,9 @@ impl FileSystem {
         }
         if is_writing(flags) {
             self.validate_lock_for_new_writer(&inode).await?;
+            self.validate_foreign_locks(&inode.volume, &[thread_id])
+                .await
+                .map_err(translate_error)?;
         }
         // After `O_TRUNC` the kernel drops all pages itself, and must not find its length raised later.
         if flags.contains(OFlags::TRUNC) {

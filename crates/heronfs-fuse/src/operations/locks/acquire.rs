@@ -9,6 +9,7 @@ use heronfs_client::{Error, ErrorKind, LockMode, NodeLock};
 use heronfs_proto::BootTime;
 use heronfs_proto::index::IndexError;
 
+use super::fairness::MARKER_DELAY;
 use super::outage::is_outage;
 use super::{FileReference, FileSystem, get_lock_target};
 use crate::errno::{Result, translate_node_error};
@@ -42,6 +43,9 @@ struct LockRequest {
     waiter_id: u64,
     /// The index lock may now be stronger than the table requires.
     has_changed_locks: bool,
+    started_at: Instant,
+    /// The file's wait marker, once the request has needed it.
+    marker: Option<FileReference>,
 }
 
 impl LockRequest {
@@ -92,10 +96,14 @@ impl FileSystem {
         let find_conflict = || self.locks.lock().table.find_conflict(&reference.target, lock);
         find_conflict()?;
         self.session_threads.wait_for_earlier_requests().await;
+        // The kernel sends the release of a closed handle only after its read-ahead.
+        if self.page_reads.wait_for_operations(&find_conflict()?.handle_id).await {
+            self.session_threads.wait_for_earlier_requests().await;
+        }
         find_conflict()
     }
 
-    async fn find_remote_conflict(
+    pub(super) async fn find_remote_conflict(
         &self,
         reference: &FileReference,
         mode: LockMode,
@@ -128,9 +136,14 @@ impl FileSystem {
             interruption,
             waiter_id: self.allocate_handle_id(),
             has_changed_locks: false,
+            started_at: Instant::now(),
+            marker: None,
         };
         let result = self.wait_for_grant(&mut request).await;
         self.locks.lock().table.waiters.remove(&request.waiter_id);
+        if let Some(marker) = request.marker.take() {
+            tokio::spawn(async move { marker.file_system.finish_release(&marker).await });
+        }
         if !request.has_changed_locks {
             return result;
         }
@@ -140,7 +153,11 @@ impl FileSystem {
     async fn wait_for_grant(self: &Arc<Self>, request: &mut LockRequest) -> Result<()> {
         let (file, interruption) = (request.reference.file.clone(), request.interruption.clone());
         let (mut deadline, mut poll_interval) = (None, MIN_POLL_INTERVAL);
+        let mut is_polling = false;
         loop {
+            if request.is_blocking && !is_polling {
+                self.yield_to_remote_waiters(request).await?;
+            }
             let released = file.released.notified();
             let is_local = match self.try_grant(request).await {
                 Ok(()) => return Ok(()),
@@ -153,6 +170,7 @@ impl FileSystem {
                 Err(Refusal::Index(error)) => return Err(translate_lock_error(error)),
                 Err(Refusal::File(errno)) => return Err(errno),
             };
+            is_polling = !is_local;
             self.prepare_wait(request, is_local).await?;
             match (is_local, request.is_blocking) {
                 (true, false) => return Err(Errno::EAGAIN),
@@ -171,10 +189,33 @@ impl FileSystem {
         }
     }
 
+    /// Precedes an attempt that may follow this mount's release at once.
+    async fn yield_to_remote_waiters(self: &Arc<Self>, request: &LockRequest) -> Result<()> {
+        let target = &request.reference.target;
+        let is_locked = self.locks.lock().table.get_required_mode(target).is_some();
+        let delay = async {
+            if !is_locked && self.has_remote_waiter(target).await {
+                tokio::time::sleep(MAX_POLL_INTERVAL).await;
+            }
+        };
+        request.interruption.run_until_interrupt(delay).await
+    }
+
     /// Returns when another attempt may succeed. Unlike an attempt, a query does not enter the log.
-    async fn poll_index(&self, request: &LockRequest, interval: &mut Duration) -> Result<()> {
+    async fn poll_index(
+        self: &Arc<Self>,
+        request: &mut LockRequest,
+        interval: &mut Duration,
+    ) -> Result<()> {
+        let interruption = request.interruption.clone();
         let polling = async {
             loop {
+                if request.is_blocking && request.started_at.elapsed() > MARKER_DELAY {
+                    request.marker = self.register_marker(&request.reference.target);
+                }
+                if let Some(marker) = &request.marker {
+                    self.lock_marker(marker).await;
+                }
                 tokio::time::sleep(interval.mul_f64(rand::random())).await;
                 *interval = MAX_POLL_INTERVAL.min(*interval * 2);
                 let result = self.find_remote_conflict(&request.reference, request.lock.mode).await;
@@ -183,7 +224,7 @@ impl FileSystem {
                 }
             }
         };
-        request.interruption.run_until_interrupt(polling).await
+        interruption.run_until_interrupt(polling).await
     }
 
     async fn try_grant(&self, request: &mut LockRequest) -> Result<(), Refusal> {
@@ -241,7 +282,7 @@ impl FileSystem {
         if node_lock.mode() != Some(LockMode::Exclusive) {
             return Ok(());
         }
-        self.interrupted_changes.wait_for_changes().await;
+        self.interrupted_changes.wait_for_operations(&()).await;
         self.client.settle_requests(node_lock.volume()).await.map_err(Refusal::Index)
     }
 

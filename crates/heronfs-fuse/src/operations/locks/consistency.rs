@@ -207,7 +207,7 @@ impl FileSystem {
     }
 
     /// Fails the drafts that the release of `node_lock` would commit.
-    pub(super) async fn fail_locked_writes(&self, node_lock: &NodeLock) {
+    pub(super) async fn fail_locked_writes(&self, node_lock: &NodeLock, error: Error) {
         for inode in self.list_locked_inodes(node_lock) {
             let mut locked = inode.lock_content().await;
             let is_due = {
@@ -215,8 +215,7 @@ impl FileSystem {
                 !state.is_unlinked && has_locked_changes(&state, node_lock.mode())
             };
             if is_due {
-                let cause = "another file that was written under its lock is not saved";
-                self.fail_draft(&mut locked, Error::Unavailable(cause.to_owned())).await;
+                self.fail_draft(&mut locked, error.clone()).await;
             }
         }
     }

@@ -6,7 +6,7 @@ use std::sync::Arc;
 
 use fuser::Errno;
 use futures::future::join_all;
-use heronfs_client::{Error, Name, NodeLock, VolumeFence};
+use heronfs_client::{Error, LockMode, Name, NodeLock, VolumeFence};
 use heronfs_proto::BootTime;
 use heronfs_proto::index::IndexError;
 
@@ -14,35 +14,38 @@ use super::outage::is_outage;
 use super::{FileSystem, MountLocks, get_lock_target};
 use crate::errno::{Result, translate_error};
 use crate::inode::{Inode, InodeState};
+use crate::inode_table::Location;
 use crate::lock_table::{Lock, LockTarget};
 use crate::processes::{is_unrelated_process, read_process_id};
 
 /// Exists from an exclusive grant until the file has no exclusive lock, not even a lost one.
 pub(super) struct Fence {
-    node_lock: Arc<NodeLock>,
+    holders: Holders,
     volume_fence: VolumeFence,
-    granted_at: BootTime,
-    /// The processes that took a lock or opened its descriptor, which their descendants can inherit.
-    holder_ids: BTreeSet<u32>,
     /// The inode of the first grant, for messages.
     inode_number: u64,
     is_loss_reported: bool,
 }
 
-/// Returns the threads that may have changed the draft or a mapped page. 0 is an unknown one.
-fn list_possible_writers(state: &InodeState) -> Vec<u32> {
-    let mut thread_ids = Vec::from_iter(state.writers.iter_process_ids());
-    if state.draft.as_ref().is_none_or(|draft| !draft.has_writes || draft.has_anonymous_writes) {
-        let handles = state.handles.values().filter(|handle| handle.is_writer);
-        thread_ids.extend(handles.map(|handle| handle.opener_id));
-    }
-    thread_ids
+#[derive(Clone)]
+struct Holders {
+    node_lock: Arc<NodeLock>,
+    granted_at: BootTime,
+    /// The processes that took a lock or opened its descriptor, which their descendants can inherit.
+    process_ids: BTreeSet<u32>,
 }
 
-/// Returns whether the changes of `inode` are those of processes outside `holder_ids`.
-fn has_only_unrelated_writers(inode: &Inode, holder_ids: &BTreeSet<u32>) -> bool {
-    let thread_ids = list_possible_writers(&inode.lock_state());
-    !thread_ids.is_empty() && thread_ids.iter().all(|&id| is_unrelated_process(id, holder_ids))
+impl Holders {
+    /// Returns whether `thread_ids` is known to have neither a holder nor a descendant of one.
+    fn are_unrelated_to(&self, thread_ids: &[u32]) -> bool {
+        !thread_ids.is_empty()
+            && thread_ids.iter().all(|&id| is_unrelated_process(id, &self.process_ids))
+    }
+}
+
+/// Returns whether a draft is lost for a reason other than a conflict, which concerns only its file.
+fn has_general_failure(results: &[Result<()>]) -> bool {
+    results.iter().any(|result| matches!(*result, Err(Errno::EIO | Errno::EDQUOT)))
 }
 
 /// A truncation that waits for a lock of its own belongs to that lock.
@@ -69,31 +72,53 @@ impl FileSystem {
         let opener_id = opener_id.and_then(read_process_id);
         let fences = &mut self.locks.lock().fences;
         let fence = fences.entry(target).or_insert_with(|| Fence {
-            node_lock: node_lock.clone(),
+            holders: Holders {
+                node_lock: node_lock.clone(),
+                granted_at: BootTime::now(),
+                process_ids: BTreeSet::new(),
+            },
             volume_fence: VolumeFence::new(node_lock.clone()),
-            granted_at: BootTime::now(),
-            holder_ids: BTreeSet::new(),
             inode_number: inode.number,
             is_loss_reported: false,
         });
-        fence.holder_ids.extend(opener_id.into_iter().chain([lock.process_id]));
+        fence.holders.process_ids.extend(opener_id.into_iter().chain([lock.process_id]));
     }
 
     pub(super) fn has_lost_fence(&self, target: &LockTarget) -> bool {
-        self.locks.lock().fences.get(target).is_some_and(|fence| fence.node_lock.is_lost())
+        self.locks.lock().fences.get(target).is_some_and(|fence| fence.holders.node_lock.is_lost())
+    }
+
+    fn list_expired_holders(&self) -> Vec<Holders> {
+        let locks = self.locks.lock();
+        let holders = locks.fences.values().map(|fence| &fence.holders);
+        holders.filter(|holders| !holders.node_lock.is_live()).cloned().collect()
     }
 
     /// Precedes a change of a draft in `volume`. Fails while a process keeps a lost exclusive lock
     /// there. An outage is no error, because the commit checks the locks.
     pub(in crate::operations) async fn validate_fences(&self, volume: &Name) -> Result<()> {
-        let expired_locks = Vec::from_iter(
-            (self.locks.lock().fences.values())
-                .map(|fence| &fence.node_lock)
-                .filter(|node_lock| node_lock.volume() == volume && !node_lock.is_live())
-                .cloned(),
-        );
-        for node_lock in expired_locks {
-            Box::pin(self.validate_fence(&node_lock)).await?;
+        for Holders { node_lock, .. } in self.list_expired_holders() {
+            if node_lock.volume() == volume {
+                Box::pin(self.validate_fence(&node_lock)).await?;
+            }
+        }
+        Ok(())
+    }
+
+    /// Precedes a mutation of `volume` for `thread_ids`. Its index cannot check their locks in other
+    /// volumes, so this checks the leases.
+    pub(in crate::operations) async fn validate_foreign_locks(
+        &self,
+        volume: &Name,
+        thread_ids: &[u32],
+    ) -> Result<(), Error> {
+        for holders in self.list_expired_holders() {
+            if holders.node_lock.volume() != volume && !holders.are_unrelated_to(thread_ids) {
+                match Box::pin(holders.node_lock.validate()).await {
+                    Err(Error::Index(IndexError::LockLost)) if !holders.node_lock.is_lost() => {}
+                    result => _ = result?,
+                }
+            }
         }
         Ok(())
     }
@@ -120,7 +145,7 @@ impl FileSystem {
         let (inode_number, process_ids) = match self.locks.lock().fences.get_mut(target) {
             Some(fence) if !fence.is_loss_reported => {
                 fence.is_loss_reported = true;
-                (fence.inode_number, fence.holder_ids.clone())
+                (fence.inode_number, fence.holders.process_ids.clone())
             }
             _ => return,
         };
@@ -135,62 +160,107 @@ impl FileSystem {
     /// Follows the release of the last exclusive lock on `target`, and precedes the commit of that
     /// file and every later grant. The caller must have locked [`super::LockedFile::index_lock`].
     pub(super) async fn finish_fence(&self, target: &LockTarget) -> Result<()> {
-        let (node_lock, granted_at, holder_ids) = {
+        let holders = {
             let locks = self.locks.lock();
             match locks.fences.get(target).filter(|_| locks.has_unused_fence(target)) {
-                Some(it) => (it.node_lock.clone(), it.granted_at, it.holder_ids.clone()),
+                Some(fence) => fence.holders.clone(),
                 None => return Ok(()),
             }
         };
-        self.interrupted_changes.wait_for_changes().await;
-        let result = Box::pin(self.commit_other_files(&node_lock, granted_at, &holder_ids)).await;
+        self.interrupted_changes.wait_for_operations(&()).await;
+        let result = Box::pin(self.commit_other_files(&holders)).await;
         let fence = self.locks.lock().fences.remove(target).expect("the caller excludes removals");
         fence.volume_fence.remove().await;
         result
     }
 
-    /// Commits what the holders of `node_lock` have written to other files since `granted_at`. If
-    /// the lock is lost, every draft in its volume that has changed since then fails.
-    async fn commit_other_files(
-        &self,
-        node_lock: &Arc<NodeLock>,
-        granted_at: BootTime,
-        holder_ids: &BTreeSet<u32>,
-    ) -> Result<()> {
-        let target = LockTarget::from(&**node_lock);
+    /// Commits what `holders` have written to other files.
+    ///
+    /// The locked file follows those whose drafts began earlier, and precedes the others. A database
+    /// is so never saved without its journal, nor a journal emptied before its rollback is saved.
+    async fn commit_other_files(&self, holders: &Holders) -> Result<()> {
+        let Holders { node_lock, granted_at, .. } = holders;
         let validation = self.validate_fence(node_lock).await;
+        let target = LockTarget::from(&**node_lock);
         let mut inodes = self.lock_inodes().list_changing_inodes();
         inodes.retain(|inode| get_lock_target(inode, &inode.lock_state()) != target);
-        let commits = inodes.iter().map(async |inode| {
-            let is_lost = || node_lock.is_lost() && inode.volume == *node_lock.volume();
-            if is_lost() || !has_only_unrelated_writers(inode, holder_ids) {
-                self.write_back_pages(inode).await;
-            }
-            if !is_changed_since(&inode.lock_state(), granted_at) {
-                return Ok(());
-            }
-            let mut locked = inode.lock_content().await;
-            if !is_changed_since(&locked.lock_state(), granted_at) {
-                return Ok(());
-            }
-            let is_unrelated = has_only_unrelated_writers(inode, holder_ids);
-            if is_lost() || (node_lock.is_lost() && !is_unrelated) {
-                return Err(self.fail_draft(&mut locked, IndexError::LockLost.into()).await);
-            }
-            if !is_unrelated {
-                return self.commit_draft(&mut locked).await;
-            }
-            // A commit would publish a partial file, and its writer may yet serve the holder.
-            if let Some(draft) = &mut locked.lock_state().draft {
-                draft.has_outlasted_lock |= inode.volume == *node_lock.volume();
-            }
-            Ok(())
+        let get_start = |inode: &Arc<Inode>| Some(inode.lock_state().draft.as_ref()?.started_at);
+        let own_start = self.list_locked_inodes(node_lock).iter().filter_map(get_start).min();
+        let (later, earlier): (Vec<_>, Vec<_>) = inodes.iter().partition(|inode| {
+            let is_changed = is_changed_since(&inode.lock_state(), *granted_at);
+            is_changed && own_start.is_some() && get_start(inode) > own_start
         });
-        let results = join_all(commits).await;
-        // A database must not be committed without its journal. A conflict concerns only its file.
-        if results.iter().any(|result| matches!(*result, Err(Errno::EIO | Errno::EDQUOT))) {
-            self.fail_locked_writes(node_lock).await;
+        let commits = earlier.iter().map(|inode| self.commit_other_file(inode, holders, false));
+        let mut results = join_all(commits).await;
+        if has_general_failure(&results) {
+            self.fail_locked_writes(node_lock, build_order_error()).await;
+        } else if !later.is_empty() {
+            for inode in self.list_locked_inodes(node_lock) {
+                results.push(self.commit_locked_writes(&inode, node_lock).await);
+            }
         }
+        let must_fail = has_general_failure(&results);
+        let commits = later.iter().map(|inode| self.commit_other_file(inode, holders, must_fail));
+        results.extend(join_all(commits).await);
         results.into_iter().fold(validation, Result::and)
     }
+
+    /// Commits the changes of `holders` to `inode`, unless they `must_fail`. A lost lock also fails
+    /// those of unrelated processes in its volume.
+    async fn commit_other_file(
+        &self,
+        inode: &Arc<Inode>,
+        holders: &Holders,
+        must_fail: bool,
+    ) -> Result<()> {
+        let Holders { node_lock, granted_at, .. } = holders;
+        let is_same_volume = inode.volume == *node_lock.volume();
+        let is_affected = || {
+            let thread_ids = inode.lock_state().list_possible_writers();
+            (is_same_volume && node_lock.is_lost()) || !holders.are_unrelated_to(&thread_ids)
+        };
+        if is_affected() {
+            self.write_back_pages(inode).await;
+        }
+        if !is_changed_since(&inode.lock_state(), *granted_at) {
+            return Ok(());
+        }
+        let mut locked = inode.lock_content().await;
+        if !is_changed_since(&locked.lock_state(), *granted_at) {
+            return Ok(());
+        }
+        if !is_affected() {
+            // A commit would publish a partial file, but its writer may yet serve the holder.
+            if let Some(draft) = &mut locked.lock_state().draft {
+                draft.has_outlasted_lock |= is_same_volume;
+            }
+            return Ok(());
+        }
+        let error = match (node_lock.is_lost(), must_fail) {
+            (true, _) => IndexError::LockLost.into(),
+            (false, true) => build_order_error(),
+            (false, false) => return self.commit_draft(&mut locked).await,
+        };
+        Err(self.fail_draft(&mut locked, error).await)
+    }
+
+    /// Precedes the removal of the saved file at `location`. If that is a SQLite journal, it must
+    /// outlast the half-written database, whose rollback with `synchronous=OFF` is still a draft.
+    pub(in crate::operations) async fn commit_database(&self, location: &Location) -> Result<()> {
+        let Some(name) = location.name.strip_suffix("-journal") else { return Ok(()) };
+        let database = Location { name: name.to_owned(), ..*location };
+        for inode in self.list_inodes_at(&database) {
+            let node_lock = self.find_required_lock(&inode, &inode.lock_state());
+            if let Some(node_lock) = node_lock.filter(|it| it.mode() == Some(LockMode::Exclusive)) {
+                self.commit_locked_writes(&inode, &node_lock).await?;
+            }
+        }
+        Ok(())
+    }
+}
+
+fn build_order_error() -> Error {
+    Error::Unavailable(
+        "a file that was written earlier under the same lock is not saved".to_owned(),
+    )
 }

@@ -6,6 +6,7 @@
 mod acquire;
 mod consistency;
 mod expiry;
+mod fairness;
 mod fence;
 mod outage;
 mod release;

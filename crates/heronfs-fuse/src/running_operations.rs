@@ -1,0 +1,28 @@
+//! Operations in progress that a lock must wait for.
+
+use parking_lot::Mutex;
+use tokio_util::sync::{CancellationToken, DropGuard};
+
+#[derive(Default)]
+pub(crate) struct RunningOperations<Key>(Mutex<Vec<(Key, CancellationToken)>>);
+
+impl<Key: PartialEq> RunningOperations<Key> {
+    /// Registers an operation until the result is dropped.
+    pub(crate) fn register_operation(&self, key: Key) -> DropGuard {
+        let (mut operations, completion) = (self.0.lock(), CancellationToken::new());
+        operations.retain(|(_, other)| !other.is_cancelled());
+        operations.push((key, completion.clone()));
+        completion.drop_guard()
+    }
+
+    /// Waits for the operations that are registered with `key` now. Returns whether there were any.
+    pub(crate) async fn wait_for_operations(&self, key: &Key) -> bool {
+        let completions = Vec::from_iter(
+            self.0.lock().iter().filter(|(other, _)| other == key).map(|(_, it)| it.clone()),
+        );
+        for completion in &completions {
+            completion.cancelled().await;
+        }
+        !completions.is_empty()
+    }
+}

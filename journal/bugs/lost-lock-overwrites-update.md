@@ -1,0 +1,9 @@
+# The holder of a lost lock overwrote later updates
+
+- **Found by** a model that checked the locks, and recorded as a limit.
+- **Symptom:** after a pause of 30 s, the manual's own counter ended at 1 after 6 increments that all exited 0.
+- **Cause:** only the commits of the locked file required the lock.
+- **Fix:** while a mount has exclusive locks in a volume, each of its mutations there restores them if necessary and starts with `RequireLock`. They share a session, so one covers all. The client adds it when it sends the request: a lock that was chosen before a long upload would often be released by its end. The release of a lost lock fails every draft that changed under it.
+- **Other volumes:** no log orders their changes with the lock. The mount checks the lease before the changes of the holder's processes, so only a pause between that check and the commit passes.
+- **Cost:** every program on that mount gets `EIO` for changes in the volume until the holder releases the lock. Attribution by process cannot be relied on for that.
+- **Test:** `test_lost_lock_refuses_every_change_in_its_volume_until_its_release`.
