@@ -22,15 +22,50 @@ const START_DELAY: Duration = Duration::from_secs(10);
 const ROUND_INTERVAL: Duration = Duration::from_secs(3);
 /// A round chooses among this many segments.
 const SAMPLED_SEGMENT_COUNT: usize = 1024;
+/// A round drops at most this many chunks. If all are tiny, that frees 4 MiB.
+const MAX_EVICTED_CHUNK_COUNT: u32 = 1024;
+/// The result of a round is forgotten after this long. It exceeds [`START_DELAY`], which follows
+/// each time that the freed space is used up.
+const ROUND_LIFETIME: Duration = Duration::from_secs(60);
 
 #[derive(Debug, Default)]
 pub(crate) struct Eviction {
     /// For each segment, the number of chunks that the local peer could repair if it had space.
     blocked_counts: BTreeMap<SegmentIndex, u32>,
+    last_round: Option<Round>,
     pub deadline: Deadline,
 }
 
+/// The state at the start of a round.
+#[derive(Clone, Copy, Debug)]
+struct Round {
+    time: BootTime,
+    used_bytes: u64,
+    blocked_count: u32,
+    /// The number of chunks to drop for each blocked one.
+    ratio: u32,
+}
+
 impl Eviction {
+    /// Returns the number of chunks to drop now. Replica control knows neither their lengths nor
+    /// by how much other data exceeds the disk's reserve, so the number doubles after each round
+    /// that freed bytes without unblocking a repair.
+    fn start_round(&mut self, now: BootTime, used_bytes: u64, has_space: bool) -> u32 {
+        let blocked_count = self.blocked_counts.values().sum::<u32>();
+        let needed_count = blocked_count.clamp(1, MAX_MARKED_CHUNK_COUNT);
+        let ratio = match self.last_round.filter(|last| now - last.time < ROUND_LIFETIME) {
+            None => 1,
+            Some(last) if has_space => last.ratio.div_ceil(2),
+            Some(last) if used_bytes < last.used_bytes && blocked_count >= last.blocked_count => {
+                2 * last.ratio
+            }
+            Some(last) => last.ratio,
+        };
+        let ratio = ratio.min(MAX_EVICTED_CHUNK_COUNT / needed_count);
+        self.last_round = Some(Round { time: now, used_bytes, blocked_count, ratio });
+        if has_space { 0 } else { needed_count * ratio }
+    }
+
     pub fn set_blocked_count(&mut self, now: BootTime, index: SegmentIndex, chunk_count: u32) {
         if chunk_count > 0 {
             self.blocked_counts.insert(index, chunk_count);
@@ -46,11 +81,11 @@ impl ReplicaControl {
     pub(crate) fn evict_copies(&mut self, now: BootTime, view: &View) {
         let delay = ROUND_INTERVAL.mul_f64(self.rng.random_range(0.5..1.5));
         self.eviction.deadline.schedule(now + delay);
-        if self.config.has_space_for_chunk(view.local()) {
+        let has_space = self.config.has_space_for_chunk(view.local());
+        let mut needed_count = self.eviction.start_round(now, view.local().used_bytes, has_space);
+        if needed_count == 0 {
             return;
         }
-        let counts = self.eviction.blocked_counts.values().take(MAX_MARKED_CHUNK_COUNT as usize);
-        let mut needed_count = counts.sum::<u32>().min(MAX_MARKED_CHUNK_COUNT);
         let mut plans = Vec::new();
         for index in self.table.list_indexes_from(self.rng.random()).take(SAMPLED_SEGMENT_COUNT) {
             let segment = &self.table[index];
@@ -71,7 +106,8 @@ impl ReplicaControl {
         {
             plan.chunks = take_chunks(plan.chunks, needed_count);
             needed_count -= plan.chunks.count_ones();
-            self.start_drop(now, view, index, plan);
+            self.drops.set_plan(now, index, Some(plan));
         }
+        self.start_drops(now, view);
     }
 }

@@ -3,6 +3,7 @@
 mod batches;
 mod cluster;
 mod drops;
+mod eviction;
 mod fill;
 mod gossip;
 mod moves;
