@@ -177,7 +177,12 @@ pub(super) fn classify_check(
         Ok(()) => VerifyOutcome::Intact,
         Err(_) if store.get_chunk_length(chunk_id).is_none() => VerifyOutcome::Unknown,
         Err(error) if error.is_resource_shortage() => VerifyOutcome::Unknown,
-        Err(StoreError::Corrupt { .. }) => VerifyOutcome::Lost,
+        Err(StoreError::Corrupt { .. }) => {
+            // The peer may exit before the deletion that follows the withdrawal, and would then
+            // count the file again. The chunk scan reports and marks a file that remains.
+            let _ = store.delete_chunk(chunk_id);
+            VerifyOutcome::Lost
+        }
         // The disk monitor stops every copy from counting while that lasts.
         Err(_) if store.check_directory().is_err() => VerifyOutcome::Unknown,
         // The error may be transient, and the file the last copy. Outside the inventory, the
@@ -274,5 +279,8 @@ mod tests {
             store.restore_chunk(&store.list_chunk_files(|_| true).unwrap()[0]).unwrap();
             store.verify_chunk(chunk_id).unwrap();
         }
+        let error = StoreError::Corrupt { chunk_id, cause: String::new() };
+        assert_eq!(classify_check(&store, chunk_id, &Err(error)), VerifyOutcome::Lost);
+        assert_eq!(store.list_chunk_files(|_| true).unwrap(), []);
     }
 }
