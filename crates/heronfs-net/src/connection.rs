@@ -38,11 +38,14 @@ pub enum ConnectionKind {
     Share,
     /// Like `Control`, for the calls of clients and the queries that a peer relays for them.
     Client,
+    /// The test of [`crate::Network::check_path`], which the [`crate::Listener`] itself answers.
+    Echo,
 }
 
 impl ConnectionKind {
-    pub(crate) const ALL: [Self; 5] =
-        [Self::Control, Self::Read, Self::Transfer, Self::Share, Self::Client];
+    /// Of the kinds that a dialer offers, a listener selects the first in this order.
+    pub(crate) const ALL: [Self; 6] =
+        [Self::Echo, Self::Control, Self::Read, Self::Transfer, Self::Share, Self::Client];
 
     pub(crate) fn to_alpn(self) -> Vec<u8> {
         let name = match self {
@@ -51,6 +54,7 @@ impl ConnectionKind {
             Self::Transfer => "transfer",
             Self::Client => "client",
             Self::Share => "share",
+            Self::Echo => "echo",
         };
         format!("heronfs/{PROTOCOL_VERSION}/{name}").into_bytes()
     }

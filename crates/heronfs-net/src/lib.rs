@@ -12,6 +12,7 @@ mod connection;
 mod credential;
 mod credential_check;
 mod descriptors;
+mod echo;
 mod host_socket;
 mod key_exchange;
 mod listener;

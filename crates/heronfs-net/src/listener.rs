@@ -17,6 +17,7 @@ use tokio::time::{Instant, sleep, timeout};
 use tokio_util::task::AbortOnDropHandle;
 
 use crate::connection::{Connection, ConnectionKind};
+use crate::echo::exchange_padding;
 use crate::network::{HANDSHAKE_TIMEOUT, Network, create_socket};
 use crate::tls::QUEUED_NOTICE;
 
@@ -200,6 +201,9 @@ impl Acceptor {
         let address = SocketAddr::new(address.ip().to_canonical(), address.port());
         // Boxed, so that a socket which waits for its turn does not hold the TLS state.
         let mut connection = Box::pin(self.network.accept_socket(socket, address)).await?;
+        if connection.kind() == ConnectionKind::Echo {
+            return Box::pin(exchange_padding(connection, false)).await;
+        }
         let (permits, limit, subject) = match (connection.remote_identity().role, connection.kind())
         {
             (Role::User, ConnectionKind::Control | ConnectionKind::Client) => {

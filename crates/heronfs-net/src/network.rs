@@ -16,6 +16,7 @@ use tokio::time::timeout;
 
 use crate::connection::{Connection, ConnectionKind};
 use crate::credential::{Credential, CredentialError};
+use crate::echo::exchange_padding;
 use crate::listener::{Listener, RELAY_MARKER};
 use crate::tls::{
     accept_tls, build_configs, connect_tls, describe_rejection, is_protocol_mismatch,
@@ -199,6 +200,17 @@ impl Network {
         }
     }
 
+    /// Checks that `target` accepts a connection, and that full-size packets pass in both directions
+    /// within [`HANDSHAKE_TIMEOUT`]. For a peer of release 0.1.0 it checks only the former.
+    pub async fn check_path(&self, target: Target) -> Result<(), ConnectError> {
+        let connection = self.connect(target, ConnectionKind::Echo).await?;
+        if connection.kind() != ConnectionKind::Echo {
+            return Ok(());
+        }
+        let result = exchange_padding(connection, true).await;
+        result.map_err(|source| ConnectError::Io { address: target.address, source })
+    }
+
     /// Opens a `Share` connection to a sharing reader, which may have any role.
     pub async fn connect_to_reader(&self, address: SocketAddr) -> Result<Connection, ConnectError> {
         self.connect_to_any_role(address, ConnectionKind::Share, || (), || ()).await
@@ -221,6 +233,8 @@ impl Network {
             let mut protocols = vec![kind.to_alpn()];
             if kind == ConnectionKind::Client && self.identity().role == Role::Peer {
                 protocols.push(RELAY_MARKER.to_vec());
+            } else if kind == ConnectionKind::Echo {
+                protocols.push(ConnectionKind::Read.to_alpn());
             }
             let handshake = connect_tls(config, socket, address.ip(), protocols, on_queued);
             let handshake = timeout(HANDSHAKE_TIMEOUT, handshake).await??;
@@ -268,6 +282,17 @@ pub(crate) fn create_socket(address: SocketAddr) -> io::Result<TcpSocket> {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[tokio::test]
+    async fn peer_without_the_echo_protocol_passes_the_path_check() {
+        let fleet = crate::create_cluster(ClusterParameters::default()).unwrap().peer;
+        let mut old_peer = Network::new(&fleet).unwrap();
+        let config = Arc::make_mut(&mut Arc::get_mut(&mut old_peer.0).unwrap().server_config);
+        config.alpn_protocols.retain(|name| *name != ConnectionKind::Echo.to_alpn());
+        let mut listener = old_peer.listen(SocketAddr::from(([127, 0, 0, 1], 0))).unwrap();
+        Network::new(&fleet).unwrap().check_path(listener.local_address().into()).await.unwrap();
+        assert_eq!(listener.accept().await.kind(), ConnectionKind::Read);
+    }
 
     #[tokio::test]
     async fn accepted_connection_has_the_options_of_its_listener() {

@@ -127,7 +127,7 @@ pub enum RingBody {
 /// The result of a new connection to a peer's advertised address.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum DialOutcome {
-    /// The peer completed the TLS handshake.
+    /// The peer completed the TLS handshake, and exchanged a full-size packet.
     Connected,
     /// No TCP connection was established, or another process answered.
     Unreachable,

@@ -3,6 +3,7 @@
 mod capabilities;
 mod connections;
 mod credentials;
+mod echo;
 mod host_peer;
 mod pool;
 mod releases;

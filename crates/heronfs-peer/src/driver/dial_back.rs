@@ -1,21 +1,21 @@
-//! Tests, for a neighbor, whether its advertised address accepts new connections.
+//! Tests, for a neighbor, whether its advertised address accepts new connections that can carry data.
 
 use std::io::ErrorKind;
 use std::sync::Arc;
 use std::time::Instant;
 
-use heronfs_net::{ConnectError, ConnectionKind, HANDSHAKE_TIMEOUT};
+use heronfs_net::{ConnectError, HANDSHAKE_TIMEOUT};
 use heronfs_proto::Contact;
 use heronfs_proto::ring::DialOutcome;
 
 use super::data_plane::DataPlane;
 use crate::PeerInput;
 
-/// Performs a [`crate::PeerOutput::DialBack`], with the kind of connection that a reader opens.
+/// Performs a [`crate::PeerOutput::DialBack`].
 pub(super) async fn dial_back(plane: Arc<DataPlane>, contact: Contact) {
     let started_at = Instant::now();
-    let outcome = match plane.network.connect(contact.into(), ConnectionKind::Read).await {
-        Ok(_) => DialOutcome::Connected,
+    let outcome = match plane.network.check_path(contact.into()).await {
+        Ok(()) => DialOutcome::Connected,
         Err(ConnectError::NotPeer { .. } | ConnectError::WrongPeer { .. }) => {
             DialOutcome::Unreachable
         }

@@ -54,7 +54,7 @@ pub(super) struct Faults {
 pub(super) fn describe_unreachable_peer(contact: Contact) -> String {
     format!(
         "peer {} is unreachable: its neighbors cannot connect to {}, so its copies are not \
-         counted; open the port in its firewall, or correct its `advertise` setting",
+         counted; open the port in its firewall, or correct its `advertise` setting or its MTU",
         contact.peer_id, contact.address
     )
 }
