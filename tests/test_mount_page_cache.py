@@ -128,6 +128,35 @@ def test_mapping_does_not_undo_writes_to_other_bytes_of_its_page(directory):
     assert directory.read_remote("file")[1:] == b"." * 999 + b"w" * 2000
 
 
+def test_writeback_of_the_last_page_shows_no_zeros_for_an_append(directory):
+    directory.write_remote("file", b"a")
+    (directory / "file").read_bytes()
+    with (
+        open(directory / "file", "rb", buffering=0) as reader,
+        open(directory / "file", "r+b", buffering=0) as editor,
+        open(directory / "file", "ab", buffering=0) as appender,
+        mmap.mmap(editor.fileno(), 0) as mapping,
+        open(os.memfd_create("copy"), "r+b", buffering=0) as copy,
+    ):
+
+        def write_back_page() -> None:
+            # Unlike a store, this lets other threads run during the page fault.
+            os.preadv(copy.fileno(), [mapping], 0)
+            offset, sync_file_range_write = ctypes.c_long(0), 2
+            assert LIBC.sync_file_range(editor.fileno(), offset, offset, sync_file_range_write) == 0
+
+        def read_page() -> None:
+            copy.seek(1)
+            length = os.sendfile(copy.fileno(), reader.fileno(), 0, mmap.PAGESIZE)
+            assert os.pread(copy.fileno(), length, 1) == b"a" * length
+
+        copy.write(b"a")
+        with repeat_in_thread(write_back_page), repeat_in_thread(read_page):
+            for _ in range(300):
+                appender.write(b"a")
+    assert directory.read_remote("file") == b"a" * 301
+
+
 @contextmanager
 def lock_after_change(directory, second_directory, flags: int, length: int) -> Iterator[int]:
     """Open a file of 10 bytes, let the second mount give it `length` bytes, and lock it."""

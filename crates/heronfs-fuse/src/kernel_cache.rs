@@ -6,6 +6,7 @@
 use std::ops::Range;
 
 use rangemap::RangeSet;
+use tokio_util::sync::CancellationToken;
 
 use crate::inode::InodeState;
 use crate::ranges::intersect_ranges;
@@ -23,14 +24,24 @@ pub(crate) struct KernelCache {
     /// send a writeback of a page that it has dropped.
     stale_ranges: RangeSet<u64>,
     /// The bytes that the running update adds to the kernel's length. Until then the writeback of a
-    /// page zeroes them, so they stay stale even if that page is read again.
+    /// page zeroes them, so a read of that page waits, and they stay stale.
     unraised_range: Range<u64>,
+    raise_signals: Option<RaiseSignals>,
     pending: Option<PendingUpdate>,
     /// The kernel's length can be this, although the content is shorter. No notification lowers it,
     /// and the kernel can discard any reply to a lookup or a `getattr`.
     max_length: u64,
     /// The last truncation during which another handle used pages.
     pub truncation: Option<Truncation>,
+}
+
+/// The signals between an update and the reads of the page in which the kernel's length ends.
+#[derive(Clone, Default)]
+pub(crate) struct RaiseSignals {
+    /// A read has arrived. So the old page is gone, and the new one is locked until the reply.
+    pub page_read: CancellationToken,
+    /// The kernel has the new length, so the read can be answered.
+    pub length_raised: CancellationToken,
 }
 
 /// What the kernel must be told.
@@ -55,8 +66,10 @@ impl PendingUpdate {
 }
 
 impl KernelCache {
-    /// Precedes the read of the pages in `range`.
-    pub(crate) fn record_page_read(&mut self, range: &Range<u64>) {
+    /// Precedes the read of the pages in `range`. Returns the signals that it must exchange first.
+    pub(crate) fn record_page_read(&mut self, range: &Range<u64>) -> Option<RaiseSignals> {
+        let signals =
+            self.raise_signals.clone().filter(|_| range.contains(&self.unraised_range.start));
         let range = range.start..range.end.next_multiple_of(PAGE_BYTES);
         if !range.is_empty() {
             self.stale_ranges.remove(range.clone());
@@ -65,10 +78,12 @@ impl KernelCache {
         if !self.unraised_range.is_empty() {
             self.stale_ranges.insert(self.unraised_range.clone());
         }
+        signals
     }
 
     /// Follows the raise of the kernel's length. Returns the range whose pages must be dropped again.
     pub(crate) fn finish_raise(&mut self) -> Option<Range<u64>> {
+        self.raise_signals = None;
         Some(std::mem::take(&mut self.unraised_range)).filter(|it| self.has_stale_bytes(it))
     }
 
@@ -107,13 +122,14 @@ impl KernelCache {
 
 impl InodeState {
     /// Returns the pending update, which the caller now sends.
-    pub(crate) fn start_kernel_update(&mut self) -> Option<PendingUpdate> {
+    pub(crate) fn start_kernel_update(&mut self, signals: &RaiseSignals) -> Option<PendingUpdate> {
         let (length, can_modify_pages) = (self.get_length(), self.can_modify_pages());
         let cache = &mut self.kernel_cache;
         let pending = cache.pending.as_mut()?;
-        cache.unraised_range = 0..0;
+        (cache.unraised_range, cache.raise_signals) = (0..0, None);
         if can_modify_pages && pending.safe_length < length {
             cache.unraised_range = pending.safe_length..length;
+            cache.raise_signals = Some(signals.clone());
             pending.add_range(&cache.unraised_range);
         }
         Some(pending.clone())

@@ -1,16 +1,17 @@
 //! The pages that the kernel has of an open file: their lease, their updates and their writeback.
 
 use std::ops::Range;
+use std::pin::pin;
 use std::sync::Arc;
 use std::time::Duration;
 
-use futures::future::join_all;
+use futures::future::{join_all, maybe_done};
 use heronfs_client::{File, LEASE_DURATION};
 use heronfs_proto::BootTime;
 
 use super::FileSystem;
 use crate::inode::{Inode, InodeState};
-use crate::kernel_cache::ALL_PAGES;
+use crate::kernel_cache::{ALL_PAGES, RaiseSignals};
 use crate::watchdog::{Message, Task};
 
 /// How often the lease is checked. A deadline is not extended by less than this.
@@ -44,12 +45,15 @@ impl FileSystem {
 
     pub(super) async fn send_kernel_update(&self, inode: &Inode) {
         let _update_guard = inode.kernel_update.lock().await;
+        let signals = RaiseSignals::default();
+        let raise_guard = signals.length_raised.clone().drop_guard();
         let (update, length) = {
             let mut state = inode.lock_state();
-            (state.start_kernel_update(), state.get_length())
+            (state.start_kernel_update(&signals), state.get_length())
         };
         let Some(update) = update else { return };
-        let has_inode = self.drop_pages(inode, update.range.clone()).await;
+        let mut invalidation = pin!(maybe_done(self.drop_pages(inode, update.range.clone())));
+        signals.page_read.run_until_cancelled(&mut invalidation).await;
         // The reply to an `open` or a lock has no length. After any other reply with a new one, the
         // kernel zeroes the rest of the last page, which can contain a later append by then.
         let raised_length = (length > update.safe_length).then_some(length);
@@ -57,6 +61,9 @@ impl FileSystem {
             self.watchdog.run_task(Task::RaiseLength { inode_number: inode.number, length }).await;
         }
         let zeroed_range = inode.lock_state().kernel_cache.finish_raise();
+        drop(raise_guard);
+        invalidation.as_mut().await;
+        let has_inode = invalidation.take_output() == Some(true);
         if let Some(range) = zeroed_range {
             self.drop_pages(inode, range).await;
         }

@@ -22,14 +22,16 @@ impl FileSystem {
         lock_owner: Option<LockOwner>,
     ) -> Result<Vec<Bytes>> {
         let (inode, is_page_read) = (self.get_inode(inode_number)?, lock_owner.is_none());
-        {
+        let raise_signals = {
             let mut state = inode.lock_state();
             let handle = state.get_reading_handle(handle_id)?;
             handle.record_access(lock_owner);
             handle.uses_pages |= is_page_read;
-            if is_page_read {
-                state.kernel_cache.record_page_read(&range);
-            }
+            is_page_read.then(|| state.kernel_cache.record_page_read(&range)).flatten()
+        };
+        if let Some(signals) = raise_signals {
+            signals.page_read.cancel();
+            signals.length_raised.cancelled().await;
         }
         // An attempt has no result if the inode's version or draft changes under it.
         let (pieces, expiry) = loop {

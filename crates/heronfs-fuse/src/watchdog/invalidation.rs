@@ -72,12 +72,26 @@ impl Invalidator {
         self.write_message(FUSE_NOTIFY_INVAL_ENTRY, 0, &body)
     }
 
-    /// Raises the kernel's length of `inode_number` to `length`, and changes no page.
-    ///
-    /// Only a store of the last byte does that. The kernel sets the length before it copies the
+    /// Raises the kernel's length of `inode_number` to `length`, and changes no page. The kernel does
+    /// that before it locks the last page, so a thread that stays blocked is not awaited.
+    pub(super) fn raise_length(&self, inode_number: u64, length: u64) {
+        let (sender, reports) = mpsc::channel();
+        self.spawn_thread(move |invalidator| {
+            let _ = sender.send(Some(rustix::thread::gettid()));
+            invalidator.store_last_byte(inode_number, length);
+            let _ = sender.send(None);
+        });
+        let Ok(Some(thread_id)) = reports.recv() else { return };
+        let mut blocked_count = 0;
+        while blocked_count < 2 && reports.recv_timeout(RETRY_DELAY).is_err() {
+            blocked_count = if is_blocked(thread_id) { blocked_count + 1 } else { 0 };
+        }
+    }
+
+    /// Only a store raises the length. The kernel sets it before it copies the
     /// byte, so that is given an unreadable address, and the call fails with `EFAULT`. A real byte
     /// could overwrite a later change, and would have to be fetched first.
-    pub(super) fn raise_length(&self, inode_number: u64, length: u64) {
+    fn store_last_byte(&self, inode_number: u64, length: u64) {
         let mut body = [inode_number, length - 1].map(u64::to_ne_bytes).concat();
         body.extend([1_u32, 0].map(u32::to_ne_bytes).concat());
         let mut message = encode_message(FUSE_NOTIFY_STORE, 0, &[&body[..], &[0]].concat());

@@ -28,7 +28,7 @@ pub(crate) enum Task {
     /// Drops the attributes and the pages in `range`. Modified pages are written back first. Fails
     /// if the kernel does not have the inode.
     DropPages { inode_number: u64, range: Range<u64> },
-    /// Makes the kernel's length at least `length`, which is not 0, and waits for I/O on that page.
+    /// Makes the kernel's length at least `length`, which is not 0. It waits for no page.
     RaiseLength { inode_number: u64, length: u64 },
     /// Makes the kernel fetch the attributes of an inode that `process_id` has open.
     RefreshAttributes { inode_number: u64, process_id: u32 },
