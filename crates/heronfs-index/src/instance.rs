@@ -232,6 +232,9 @@ impl Instance {
                     leader.proposals.record_response(context.now, index, response);
                 }
                 (Applied::Command { .. }, None) => {}
+                (Applied::GrantRemoval(removal), _) => {
+                    context.host.outputs.push_back(crate::IndexOutput::GrantRemoved(removal));
+                }
                 (Applied::Configuration(next), leader) => {
                     if let Some(previous) = self.node.apply_configuration(next)?
                         && let Some(leader) = leader

@@ -8,7 +8,9 @@ use heronfs_proto::consensus::{Availability, ConsensusMessage, GroupRequest};
 use heronfs_proto::control::Response;
 use heronfs_proto::index::IndexRequest;
 use heronfs_proto::ring::PeerInfo;
-use heronfs_proto::{BootTime, ChunkSize, Contact, Identity, PeerId, RingKey, VolumeId};
+use heronfs_proto::{
+    BootTime, ChunkSize, Contact, GrantRemoval, Identity, PeerId, RingKey, VolumeId,
+};
 
 /// The settings of an [`crate::IndexService`].
 #[derive(Clone, Copy, Debug)]
@@ -94,6 +96,9 @@ pub enum IndexOutput {
     Hosting { group: RingKey, status: Option<HostedGroup> },
     /// After [`Availability::Leaving`]: every role that another peer can take is handed over.
     HandoverComplete,
+    /// A committed command has reduced a grant. Each voter publishes that, so that holders learn it
+    /// even if the administrator's command ends after its commit.
+    GrantRemoved(GrantRemoval),
     /// The result of [`IndexInput::StartScrub`].
     ScrubFinished(IndexCondition),
     /// The status has changed, or [`IndexInput::SetAvailability`] was applied.

@@ -13,7 +13,7 @@ use heronfs_proto::consensus::{
     Configuration, Generation, LogEntry, LogPosition, SnapshotMetadata,
 };
 use heronfs_proto::index::{DeletedVolume, IndexResponse};
-use heronfs_proto::{RingKey, VolumeId};
+use heronfs_proto::{GrantRemoval, RingKey, VolumeId};
 use redb::WriteTransaction;
 use serde::{Deserialize, Serialize};
 
@@ -41,6 +41,7 @@ pub(crate) struct GroupRecord {
 pub(crate) enum Applied {
     Command { index: u64, response: IndexResponse },
     Configuration(Configuration),
+    GrantRemoval(GrantRemoval),
 }
 
 /// The durable state of one group.
@@ -238,8 +239,11 @@ impl Store {
                     self.record.configuration = Some(configuration.clone());
                     results.push(Applied::Configuration(configuration));
                 } else if !entry.data.is_empty() {
-                    let response = namespace.apply(transaction, &Command::decode(&entry.data)?)?;
+                    let command = Command::decode(&entry.data)?;
+                    let (response, removals) =
+                        namespace.apply_and_list_grant_removals(transaction, &command)?;
                     results.push(Applied::Command { index, response });
+                    results.extend(removals.into_iter().map(Applied::GrantRemoval));
                 }
                 self.record.applied = LogPosition { term: entry.term, index };
             }

@@ -1,9 +1,9 @@
 //! Roles and the access list of a volume.
 
 use heronfs_proto::index::{
-    IndexError, IndexResponse, MAX_GRANTS, Mutation, Query, Reply, VolumeInfo,
+    IndexError, IndexRequest, IndexResponse, MAX_GRANTS, Mutation, Query, Reply, VolumeInfo,
 };
-use heronfs_proto::{Access, Identity, Role};
+use heronfs_proto::{Access, GrantRemoval, Identity, Role};
 
 use crate::Genesis;
 use crate::error::{Result, StorageError, check_argument, check_limit, split_failure};
@@ -24,11 +24,42 @@ impl<T: Table> State<T> {
         Ok(match identity.role {
             Role::Admin => Access::Write,
             Role::Peer => Access::None,
-            Role::User => {
-                let grant = self.get(&keys::grants().with_text(&identity.name))?;
-                grant.map_or(Access::None, |(_, access)| access)
-            }
+            Role::User => self.get_grant(&identity.name)?,
         })
+    }
+
+    fn get_grant(&self, user: &str) -> Result<Access, StorageError> {
+        Ok(self.get(&keys::grants().with_text(user))?.map_or(Access::None, |(_, access)| access))
+    }
+
+    /// Returns the present access of each user whose grant `request` sets.
+    pub fn list_named_grants<'a>(
+        &self,
+        request: Option<&'a IndexRequest>,
+    ) -> Result<Vec<(&'a str, Access)>, StorageError> {
+        let Some(IndexRequest::Mutate { mutations, .. }) = request else { return Ok(Vec::new()) };
+        let users = mutations.iter().filter_map(|mutation| match mutation {
+            Mutation::Grant { user, .. } => Some(user.as_str()),
+            _ => None,
+        });
+        users.map(|user| Ok((user, self.get_grant(user)?))).collect()
+    }
+
+    /// Returns a removal for each user who now has less access than in `previous_grants`.
+    pub fn list_grant_removals(
+        &self,
+        previous_grants: Vec<(&str, Access)>,
+    ) -> Result<Vec<GrantRemoval>, StorageError> {
+        let Genesis::Volume { volume_id, .. } = self.header.genesis else { return Ok(Vec::new()) };
+        let (sequence, time) = (self.header.sequence, self.header.wall_time);
+        let mut removals = Vec::new();
+        for (user, previous_access) in previous_grants {
+            let (remaining_access, user) = (self.get_grant(user)?, user.to_owned());
+            if remaining_access < previous_access {
+                removals.push(GrantRemoval { user, volume_id, remaining_access, sequence, time });
+            }
+        }
+        Ok(removals)
     }
 
     pub fn check_access(&self, identity: &Identity, required: Access) -> Result<()> {

@@ -39,7 +39,7 @@ use std::time::Duration;
 use heronfs_proto::codec::{DecodeError, decode};
 use heronfs_proto::index::{DeletedVolume, IndexRequest, IndexResponse, Query, UnixTime};
 use heronfs_proto::path::Name;
-use heronfs_proto::{ChunkSize, Identity, RingKey, VolumeId};
+use heronfs_proto::{ChunkSize, GrantRemoval, Identity, RingKey, VolumeId};
 use redb::{ReadOnlyTable, ReadTransaction, TableDefinition, WriteTransaction};
 use serde::{Deserialize, Serialize};
 
@@ -186,13 +186,24 @@ impl Namespace {
         transaction: &WriteTransaction,
         command: &Command,
     ) -> Result<IndexResponse, StorageError> {
+        Ok(self.apply_and_list_grant_removals(transaction, command)?.0)
+    }
+
+    /// Like [`Self::apply`], and also returns the access that `command` has taken away.
+    pub fn apply_and_list_grant_removals(
+        &self,
+        transaction: &WriteTransaction,
+        command: &Command,
+    ) -> Result<(IndexResponse, Vec<GrantRemoval>), StorageError> {
         let mut state = State::load(transaction.open_table(self.get_definition())?)?;
+        let grants = state.list_named_grants(command.get_request().map(|(_, request)| request))?;
         let result = state.apply_command(command)?;
         state.save_header()?;
-        match command.get_request() {
-            Some((identity, _)) => state.build_response(identity, result),
-            None => Ok(IndexResponse { sequence: state.header.sequence, result }),
-        }
+        let response = match command.get_request() {
+            Some((identity, _)) => state.build_response(identity, result)?,
+            None => IndexResponse { sequence: state.header.sequence, result },
+        };
+        Ok((response, state.list_grant_removals(grants)?))
     }
 
     /// Answers `query` for `identity`.

@@ -296,7 +296,7 @@ impl ControlLoop {
                     storage,
                     self.plane.core.clone(),
                     self.index_settings.client_queue.clone(),
-                    self.plane.network.watch_feature_level(),
+                    self.plane.network.clone(),
                 );
                 self.index_thread.insert(thread.map_err(PeerError::Runtime)?)
             }

@@ -7,9 +7,9 @@ use std::sync::{Arc, mpsc};
 use std::thread::JoinHandle;
 use std::time::{Duration, Instant, SystemTime};
 
-use heronfs_index::{DiskJob, FileStorage, IndexConfig, IndexInput, IndexService};
-use heronfs_proto::{BootTime, FeatureLevel};
-use tokio::sync::watch;
+use heronfs_index::{DiskJob, FileStorage, IndexConfig, IndexInput, IndexOutput, IndexService};
+use heronfs_net::Network;
+use heronfs_proto::{BootTime, Revocations};
 
 use super::data_plane::{CoreCommand, CoreHandle};
 use super::index_queue::ClientQueue;
@@ -43,7 +43,7 @@ impl IndexThread {
         storage: FileStorage,
         core: CoreHandle,
         client_queue: Arc<ClientQueue>,
-        levels: watch::Receiver<FeatureLevel>,
+        network: Network,
     ) -> io::Result<Self> {
         let (inputs, receiver) = mpsc::channel();
         let queue_length = Arc::new(AtomicUsize::new(0));
@@ -66,7 +66,7 @@ impl IndexThread {
                 &disk_jobs,
                 &core,
                 &client_queue,
-                &levels,
+                &network,
             );
         })?;
         Ok(Self { inputs, queue_length, thread })
@@ -120,8 +120,9 @@ fn run_service(
     disk_jobs: &mpsc::Sender<DiskJob>,
     core: &CoreHandle,
     client_queue: &ClientQueue,
-    levels: &watch::Receiver<FeatureLevel>,
+    network: &Network,
 ) {
+    let levels = network.watch_feature_level();
     loop {
         let delay = service.poll_timeout().map_or(Duration::MAX, |at| at - BootTime::now());
         let first_input = match inputs.recv_timeout(delay) {
@@ -139,7 +140,12 @@ fn run_service(
             service.handle_timeout(now, SystemTime::now().into());
         }
         while let Some(output) = service.poll_output() {
-            if let Some(output) = client_queue.route_output(output)
+            if let IndexOutput::GrantRemoved(removal) = output {
+                network.add_revocations(Revocations {
+                    names: Vec::new(),
+                    grant_removals: vec![removal],
+                });
+            } else if let Some(output) = client_queue.route_output(output)
                 && core.0.blocking_send(CoreCommand::Input(PeerInput::Index(output))).is_err()
             {
                 return;

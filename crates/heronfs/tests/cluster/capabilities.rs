@@ -8,17 +8,19 @@ use std::time::{Duration, Instant};
 use heronfs_client::sequence::Allocation;
 use heronfs_client::{Client, ClientConfig};
 use heronfs_net::{ConnectError, Connection, ConnectionKind, Credential, FrameError, Network};
+use heronfs_proto::control::Subject;
 use heronfs_proto::hash_tree::hash_block;
-use heronfs_proto::index::{IndexRequest, Opened, Query, Reply, UploadRequest};
+use heronfs_proto::index::{IndexRequest, Mutation, Opened, Query, Reply, UploadRequest};
 use heronfs_proto::path::{Name, RemotePath};
 use heronfs_proto::read::{LoadRequest, ReaderMessage, SourceMessage};
-use heronfs_proto::{BLOCK_BYTES, BlobId, BootTime, Capability, ChunkId, RingKey};
+use heronfs_proto::{Access, BLOCK_BYTES, BlobId, BootTime, Capability, ChunkId, RingKey};
 use heronfs_transfer::{Chain, OutgoingChunk, UploadError, Uploader};
 
 use crate::access_control::{
     DENIED, FILE, REVOCATION_BOUND, create_credential, create_foreign_admin, create_user,
     grant_access, run_as,
 };
+use crate::administration::create_admin_client;
 use crate::fixture::{CHUNK_BYTES, KillOnDrop, TestCluster, generate_content, wait_until};
 
 /// Enough for a reader to share the file, and little enough for it to keep the first block while no
@@ -241,6 +243,26 @@ fn holders_and_sharing_readers_refuse_the_capabilities_of_a_removed_grant() {
     }
 }
 
+#[test]
+fn holders_refuse_a_removed_grant_whose_command_ended_after_its_commit() {
+    let cluster = TestCluster::start(3);
+    let blob_id = cluster.put(FILE, b"content")["blobs"][0].as_str().unwrap().parse().unwrap();
+    create_user(&cluster, "analyst", "read");
+    let client = BlockClient { runtime: tokio::runtime::Runtime::new().unwrap(), blob_id };
+    let capability = client.fetch_capability(&cluster, "analyst", FILE);
+    let (admin, volume) = (create_admin_client(&cluster, &client.runtime), "data".parse::<Name>());
+    let mutation = Mutation::Grant { user: "analyst".to_owned(), access: Access::None };
+    client.runtime.block_on(admin.mutate(&volume.unwrap(), mutation)).unwrap();
+    for peer in cluster.peers() {
+        let credential = load_credential(&cluster, "analyst");
+        let mut connection = client.connect(&credential, peer.address()).unwrap();
+        let cause = wait_until(|| {
+            client.read_block(&mut connection, &capability).err().ok_or("still served".into())
+        });
+        assert!(cause.contains("was removed"), "{cause}");
+    }
+}
+
 /// Stores [`FILE`], overwrites a part of its first block as "analyst", and returns its content.
 fn create_edited_file(cluster: &TestCluster, length: usize) -> (BlockClient, Vec<u8>) {
     let mut content = generate_content("edited", length);
@@ -344,4 +366,53 @@ fn holder_refuses_an_upload_with_a_read_capability_or_beyond_its_reservation() {
         assert!(matches!(result, Err(UploadError::Denied(_))), "{result:?}");
     }
     assert_eq!(cluster.count_copies().unwrap().len(), 1);
+}
+
+#[test]
+#[should_panic(expected = "a capability from before the discard still reads")]
+fn earlier_capability_ends_with_the_discard_of_its_version() {
+    let cluster = TestCluster::start(3);
+    let (client, _) = create_edited_file(&cluster, 16 * BLOCK_BYTES);
+    let read_first_block = |capability: &Capability| {
+        let connection =
+            client.connect(&load_credential(&cluster, "analyst"), cluster.peers()[0].address());
+        client.read_block(&mut connection?, capability)
+    };
+    let capability = client.fetch_capability(&cluster, "analyst", FILE);
+    cluster.run(&["volume", "retention", "data", "0s"]).expect_success();
+    wait_until(|| {
+        let result = read_first_block(&client.fetch_capability(&cluster, "analyst", FILE));
+        result.err().ok_or("the version is retained".into())
+    });
+    assert!(
+        read_first_block(&capability).is_err(),
+        "a capability from before the discard still reads"
+    );
+}
+
+#[test]
+#[should_panic(expected = "the first block of an upload is not charged")]
+fn holder_refuses_every_upload_to_a_volume_at_its_quota() {
+    let cluster = TestCluster::start(3);
+    let blob_id = cluster.put(FILE, b"full")["blobs"][0].as_str().unwrap().parse().unwrap();
+    create_user(&cluster, "analyst", "write");
+    cluster.run(&["volume", "quota", "data", "5B"]).expect_success();
+    let client = BlockClient { runtime: tokio::runtime::Runtime::new().unwrap(), blob_id };
+    let Allocation { blob_id, capability, .. } = client.begin_upload(&cluster);
+    let result = client.upload_chunk(&cluster, blob_id, 0, &capability);
+    assert!(result.is_err(), "the first block of an upload is not charged");
+}
+
+#[test]
+#[should_panic(expected = "a lookup confirms the name")]
+fn lookup_does_not_tell_a_user_without_a_grant_that_a_volume_exists() {
+    let cluster = TestCluster::start(3);
+    create_credential(&cluster, "user", "analyst");
+    tokio::runtime::Runtime::new().unwrap().block_on(async {
+        let client = create_client(&cluster, "analyst");
+        let look_up = |name| client.look_up(Subject::Voters(RingKey::from_volume_name(name)));
+        let (existing, missing) =
+            (look_up("data").await.unwrap(), look_up("absent").await.unwrap());
+        assert!(existing == missing, "a lookup confirms the name");
+    });
 }
