@@ -235,6 +235,20 @@ fn revoke_fails_while_most_voters_of_a_volume_are_unreachable() {
 }
 
 #[test]
+#[should_panic(expected = "a peer that is cut off accepts the credential")]
+fn peer_without_contact_to_an_informed_one_refuses_a_revoked_credential() {
+    let cluster = TestCluster::start(5);
+    create_user(&cluster, "analyst", "read");
+    cluster.kill_peers(&[4]);
+    cluster.run(&["credential", "revoke", "--force", "analyst"]).expect_success();
+    cluster.kill_peers(&[0, 1, 2, 3]);
+    cluster.restart_peers(&[4]).unwrap();
+    let arguments = ["status", "--peer", &cluster.peers()[4].address().to_string()];
+    let exit_code = run_as(&cluster, "analyst", &arguments).exit_code();
+    assert_eq!(exit_code, Some(DENIED), "a peer that is cut off accepts the credential");
+}
+
+#[test]
 fn write_over_quota_is_refused_and_leaves_nothing() {
     let cluster = TestCluster::start(3);
     create_user(&cluster, "analyst", "write");
