@@ -368,3 +368,22 @@ fn peer_that_loses_its_index_forgets_that_the_cluster_was_large() {
         assert_eq!(is_reset, has_stored_log);
     }
 }
+
+#[test]
+fn cancellation_of_a_retirement_is_acknowledged_only_when_it_is_durable() {
+    let mut cluster = Cluster::start(3);
+    let cancel_retirement = |cluster: &mut Cluster| {
+        matches!(
+            cluster.call_peer(0, Role::Admin, Request::SetRetiring(false)),
+            Response::Retire(_)
+        )
+    };
+    assert!(cancel_retirement(&mut cluster));
+    cluster.store_chunk(0);
+    cluster.call_peer(0, Role::Admin, Request::SetRetiring(true));
+    assert!(!cancel_retirement(&mut cluster));
+    for is_retiring in [true, false] {
+        cluster.send_input(0, PeerInput::RetiringPersisted(is_retiring));
+        assert_eq!(cancel_retirement(&mut cluster), !is_retiring);
+    }
+}

@@ -53,6 +53,7 @@ pub struct PeerCore {
     /// The accepted uploads and restores that have not finished.
     active_upload_count: u64,
     /// The peer would still retire after a restart.
+    /// The state file has the current value of `retiring`.
     is_retirement_durable: bool,
     reported_availability: Availability,
     faults: Faults,
@@ -101,7 +102,7 @@ impl PeerCore {
             inventory,
             active_pulls: BTreeSet::new(),
             active_upload_count: 0,
-            is_retirement_durable: local.retiring,
+            is_retirement_durable: true,
             reported_availability: Availability::Available,
             faults: Faults::default(),
             counters: PeerCounters::default(),
@@ -235,7 +236,9 @@ impl PeerCore {
             PeerInput::DialBackFinished(contact, outcome) => {
                 self.ring.finish_dial_back(contact, outcome);
             }
-            PeerInput::RetiringPersisted(is_retiring) => self.is_retirement_durable = is_retiring,
+            PeerInput::RetiringPersisted(is_retiring) => {
+                self.is_retirement_durable = is_retiring == self.view().local().retiring;
+            }
             PeerInput::ScrubProgress(progress) => self.scrub = progress,
             PeerInput::HostState(host) => self.update_host_state(now, host),
             PeerInput::SeedFailed(error) => self.faults.seed_error = Some(error),

@@ -107,6 +107,11 @@ impl PeerCore {
             Request::SetRetiring(is_retiring) => {
                 self.set_retiring(now, is_retiring);
                 match self.get_retire_progress() {
+                    // A restart would resume the retirement. The client repeats its call.
+                    _ if !is_retiring && !self.is_retirement_durable => Response::Failed(
+                        "the cancellation is not durable: the peer has not written its state file"
+                            .to_owned(),
+                    ),
                     progress if !is_retiring => Response::Retire(progress),
                     // Only the disk knows of the files that were withdrawn.
                     RetireProgress { chunk_count: 0, group_count: 0 } => {
