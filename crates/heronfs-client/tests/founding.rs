@@ -5,7 +5,7 @@ mod support;
 use std::time::Duration;
 
 use futures::future::join_all;
-use heronfs_client::RecoveryOutcome;
+use heronfs_client::{ErrorKind, RecoveryOutcome};
 use heronfs_proto::index::{Mutation, Query, Reply};
 use heronfs_proto::path::Name;
 use heronfs_proto::{Contact, PeerId, VolumeId};
@@ -52,14 +52,39 @@ async fn volume_that_is_created_again_never_has_the_numbers_of_its_predecessor()
 async fn forced_recovery_restarts_a_creation_whose_founders_are_gone() {
     let cluster = EmbeddedCluster::start().await;
     let (client, name) = (cluster.create_client(), "lost".parse::<Name>().unwrap());
-    let build_founder = |number| Contact { peer_id: PeerId(number), address: cluster.seeds[0] };
-    let voters = Vec::from_iter((1..=3).map(build_founder));
-    let volume_id = VolumeId::new(name.as_str(), 1);
-    let creation = Mutation::CreateVolume { name: name.clone(), volume_id, voters: voters.clone() };
-    client.mutate(Group::Root, creation).await.unwrap();
+    let (_, voters) = register_volume_without_voters(&cluster, &name).await;
 
     let outcome = client.with_timeout(Duration::from_secs(8)).force_volume_recovery(&name).await;
     let expected = RecoveryOutcome::Recovered { survivors: Vec::new(), missing: voters };
     assert_eq!(outcome.unwrap(), expected);
     client.delete_volume(&name).await.unwrap();
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn volume_whose_index_is_lost_can_be_deleted_and_created_again() {
+    let cluster = EmbeddedCluster::start().await;
+    let (client, name) = (cluster.create_client(), "lost".parse::<Name>().unwrap());
+    let volume_id = register_volume_without_voters(&cluster, &name).await.0;
+    client.mutate(Group::Root, Mutation::MarkVolumeFounded { name: name.clone() }).await.unwrap();
+    assert_eq!(client.create_volume(&name).await.unwrap_err().kind(), ErrorKind::Conflict);
+
+    let deletion = client.with_timeout(Duration::from_secs(8)).delete_lost_volume(&name).await;
+    assert_eq!(deletion.unwrap(), volume_id);
+    let new_id = client.create_volume(&name).await.unwrap();
+    let refusal = client.delete_lost_volume(&name).await.unwrap_err();
+    assert!(refusal.to_string().contains("is not lost"), "{refusal}");
+    assert_eq!(client.get_volume_info(&name).await.unwrap().volume_id, new_id);
+}
+
+/// Returns the ID and the founders, which do not exist.
+async fn register_volume_without_voters(
+    cluster: &EmbeddedCluster,
+    name: &Name,
+) -> (VolumeId, Vec<Contact>) {
+    let build_founder = |number| Contact { peer_id: PeerId(number), address: cluster.seeds[0] };
+    let voters = Vec::from_iter((1..=3).map(build_founder));
+    let volume_id = VolumeId::new(name.as_str(), 1);
+    let creation = Mutation::CreateVolume { name: name.clone(), volume_id, voters: voters.clone() };
+    cluster.create_client().mutate(Group::Root, creation).await.unwrap();
+    (volume_id, voters)
 }

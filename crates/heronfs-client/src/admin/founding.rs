@@ -34,8 +34,9 @@ const GENESIS_SIGNATURE_CONTEXT: &str = "genesis";
 const RESERVATION_COUNT: usize = TARGET_VOTER_COUNT + 3;
 /// After the first founder has succeeded, the others have this long. The leader adds the rest.
 const FOUNDER_GRACE_PERIOD: Duration = Duration::from_millis(500);
-/// The version numbers that are skipped after a group whose last one is unknown.
-const ABANDONED_ID_COUNT: u64 = 1_000_000_000;
+/// The version numbers that are skipped after a group whose last one is unknown. A forced recovery
+/// skips at least twice as many, so the numbers of its epochs stay apart too.
+const ABANDONED_ID_COUNT: u64 = 1 << 35;
 
 impl Client {
     /// Founds the root group once `min_peer_count` peers are in the ring, and returns false if it
@@ -113,10 +114,16 @@ impl Client {
         if is_founded || !self.list_stored_members(volume_id.ring_key()).await?.is_empty() {
             return Ok(None);
         }
+        self.abandon_volume(name, volume_id).await?;
+        self.create_volume(name).await.map(|_| Some(voters))
+    }
+
+    /// Records the deletion of the volume `name` without its group, and so with all its files.
+    pub(super) async fn abandon_volume(&self, name: &Name, volume_id: VolumeId) -> Result<()> {
         let last_id = self.get_predecessor(name).await?.map_or(0, |volume| volume.last_id);
         let volume = DeletedVolume { volume_id, last_id: last_id + ABANDONED_ID_COUNT };
-        self.mutate(Group::Root, Mutation::DeleteVolume { name: name.clone(), volume }).await?;
-        self.create_volume(name).await.map(|_| Some(voters))
+        let deletion = Mutation::DeleteVolume { name: name.clone(), volume };
+        self.mutate(Group::Root, deletion).await.map(drop)
     }
 
     /// Returns the last deleted volume that had `name`.
