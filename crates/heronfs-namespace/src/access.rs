@@ -182,6 +182,7 @@ impl<T: Table> State<T> {
             grants: grants.into_iter().collect(),
             sequence: self.header.sequence,
             changed: self.header.wall_time,
+            discarded_until: self.get(&keys::discarded_until())?,
         })
     }
 }

@@ -4,7 +4,7 @@ use std::marker::PhantomData;
 
 use heronfs_proto::index::{
     DeletedVolume, Entry, HoldId, IndexError, LockId, LockMode, LockSessionId, MultipartId, NodeId,
-    Reply, VersionId, VolumeRecord,
+    Reply, UnixTime, VersionId, VolumeRecord,
 };
 use heronfs_proto::path::{Name, VolumePath};
 use heronfs_proto::{Access, BlobId, FeatureLevel, Hash, PeerId, VolumeId};
@@ -263,6 +263,11 @@ pub(crate) fn part_blob(blob_id: BlobId) -> Key<u64> {
 /// The sum of those lengths.
 pub(crate) fn part_total() -> Key<u64> {
     from_tag(51)
+}
+
+/// The retirement time of the version whose retention ended last. From feature level 2.
+pub(crate) fn discarded_until() -> Key<UnixTime> {
+    from_tag(55)
 }
 
 pub(crate) fn feature_level() -> Key<FeatureLevel> {

@@ -60,6 +60,7 @@ impl WritableState<'_> {
             }
             Operation::Format2Maintain | Operation::Maintain | Operation::Level2Maintain { .. } => {
                 self.is_format_2_request = command.operation == Operation::Format2Maintain;
+                self.is_level_2_request = command.get_elapsed_time().is_some();
                 self.run_atomically(|state| state.expire_records().map(|()| Reply::Done))
             }
             Operation::StartEpoch(epoch) => {

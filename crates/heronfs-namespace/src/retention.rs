@@ -97,6 +97,9 @@ impl WritableState<'_> {
         self.delete(key)?;
         self.delete(keys::history_item(&retirement.path, &entry))?;
         self.destroy_version(&entry)?;
+        if self.is_level_2_request {
+            self.put(keys::discarded_until(), &retirement.time)?;
+        }
         self.spend_work(1);
         Ok(true)
     }

@@ -36,7 +36,7 @@ pub(crate) struct State<T> {
     pub work_budget: usize,
     /// Whether the command is a [`crate::Operation::Format2Request`].
     pub is_format_2_request: bool,
-    /// Whether the command is a [`crate::Operation::Level2Request`].
+    /// Whether the command is a [`crate::Operation::Level2Request`] or a `Level2Maintain`.
     pub is_level_2_request: bool,
     pub discard_scan: DiscardScan,
     /// The previous value of each key that the command has written, oldest first.

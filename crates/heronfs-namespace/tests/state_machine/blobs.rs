@@ -241,3 +241,30 @@ fn inactive_multipart_upload_expires_with_its_parts() {
     assert_eq!(group.get_blob_status(blob_id), BlobStatus::Dead);
     assert_eq!(group.get_usage(), Usage::default());
 }
+
+/// The recovered index cannot tell them from the blobs of its predecessor, which may still run
+/// behind a partition and win in the end.
+#[test]
+#[should_panic(expected = "the blob is never reclaimed")]
+fn blob_of_a_lost_write_is_reclaimed_after_the_recovery_is_confirmed() {
+    let (mut lost, mut group) = (Group::create_volume(), Group::create_volume());
+    let blob_id = lost.put_file("file", 1).unwrap().blobs[0].blob_id;
+    group.apply_operation(Operation::StartEpoch(99)).unwrap();
+    group.apply_mutation(Mutation::ConfirmRecovery).unwrap();
+    assert_eq!(group.get_blob_status(blob_id), BlobStatus::Dead, "the blob is never reclaimed");
+}
+
+#[test]
+fn quota_and_expiry_record_until_when_versions_are_discarded() {
+    let mut group = Group::create_volume();
+    group.apply_mutation(Mutation::SetQuota(Some(30))).unwrap();
+    let times = [10; 3].map(|length| {
+        group.advance_time(MIN_FORCED_RETENTION);
+        group.put_file("file", length).unwrap().created
+    });
+    assert_eq!(group.get_volume_info().discarded_until, None);
+    group.put_file("other", 5).unwrap();
+    assert_eq!(group.get_volume_info().discarded_until, Some(times[1]));
+    group.advance_time(group.get_volume_info().retention);
+    assert_eq!(group.get_volume_info().discarded_until, Some(times[2]));
+}

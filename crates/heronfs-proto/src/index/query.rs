@@ -264,6 +264,10 @@ pub struct VolumeInfo {
     pub sequence: u64,
     /// The time of the last log command.
     pub changed: UnixTime,
+    /// The time at which the last discarded version was replaced or removed. Versions are discarded
+    /// in that order. From feature level 2.
+    #[serde(default)]
+    pub discarded_until: Option<UnixTime>,
 }
 
 /// What the root group knows of a volume.

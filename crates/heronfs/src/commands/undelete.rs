@@ -6,11 +6,13 @@ mod selection;
 use std::collections::BTreeMap;
 use std::time::SystemTime;
 
+use anyhow::Context as _;
 use clap::Args;
 use futures::{StreamExt, TryStreamExt, stream};
 use heronfs_client::{Client, Error, ErrorKind, WriteOptions};
 use heronfs_proto::index::{
     Attributes, Condition, Entry, IndexError, IndexRequest, RetiredEntry, UnixTime, UploadRequest,
+    VersionId,
 };
 use heronfs_proto::path::RemotePath;
 use serde_json::json;
@@ -18,7 +20,7 @@ use time::OffsetDateTime;
 use time::format_description::well_known::Rfc3339;
 
 use self::journals::take_stale_journals;
-use self::selection::{existed_at, find_sequence_start, is_removal};
+use self::selection::{existed_at, find_sequence_start, is_removal, is_within_pause};
 use super::restore::build_nothing_retained_error;
 use crate::context::Context;
 use crate::output::{describe_entry, escape_text, print_message};
@@ -26,6 +28,8 @@ use crate::transfer::{ItemOutcome, TransferSummary, isolate_unavailable_file};
 use crate::units::TimeSpan;
 
 const MAX_CONCURRENT_REQUESTS: usize = 64;
+/// The mode of a directory that the index creates as a missing parent.
+const DEFAULT_DIRECTORY_MODE: u32 = 0o755;
 
 #[derive(Args)]
 pub struct Arguments {
@@ -191,6 +195,10 @@ pub async fn run(arguments: Arguments, context: &Context) -> anyhow::Result<()> 
         return context
             .print_entry(remote, &restore_entry(&client, remote, &entries[remote]).await?);
     }
+    let completeness = match arguments.recursive {
+        true => check_completeness(&client, &selector, time).await?,
+        false => Ok(()),
+    };
     let time = format_exact_time(time);
     if !context.is_json {
         let verb = if arguments.dry_run { "Would restore" } else { "Restoring" };
@@ -204,11 +212,36 @@ pub async fn run(arguments: Arguments, context: &Context) -> anyhow::Result<()> 
             record["time"] = time.as_str().into();
             output.write_record(&record, escape_text(&path.to_string()))?;
         }
-        return Ok(output.finish()?);
+        output.finish()?;
+        return completeness;
     }
     let mut summary = restore_tree(&client, &entries).await?;
     summary.add_all(stream::repeat(ItemOutcome::Skipped).take(skipped_count).map(Ok)).await?;
-    summary.report_with_fields(context, json!({"time": time}))
+    summary.report_with_fields(context, json!({"time": time}))?;
+    completeness
+}
+
+/// Fails if the volume has discarded versions that the state at `time` may have had. The index
+/// does not record their paths.
+async fn check_completeness(
+    client: &Client,
+    selector: &Selector<'_>,
+    time: UnixTime,
+) -> Result<anyhow::Result<()>, Error> {
+    let discarded_until = client.get_volume_info(&selector.remote.volume).await?.discarded_until;
+    let lost_until = discarded_until.filter(|&discarded_until| match selector.at {
+        Some(_) => discarded_until > time,
+        // `--within` asks for whatever is retained.
+        None => selector.since.is_none() && is_within_pause(discarded_until, time),
+    });
+    Ok(lost_until.map_or(Ok(()), |lost_until| {
+        let error = Error::from(IndexError::NotFound(selector.remote.to_string()));
+        Err(anyhow::Error::from(error).context(format!(
+            "the tree may be incomplete: the retention or the quota has discarded what was removed \
+             or replaced until {}",
+            format_exact_time(lost_until)
+        )))
+    }))
 }
 
 /// Removes the entries whose path exists, and returns how many of them are files or links.
@@ -230,6 +263,34 @@ async fn remove_existing_entries(
     Ok(file_count)
 }
 
+/// Creates the directories of `levels` that a child would create with other permissions or metadata,
+/// outermost first. No file is then exposed, also if the command is interrupted.
+async fn create_directories<'a>(
+    client: &Client,
+    levels: &BTreeMap<usize, Vec<(&'a RemotePath, &Entry)>>,
+) -> anyhow::Result<BTreeMap<&'a RemotePath, VersionId>> {
+    let mut versions = BTreeMap::new();
+    for level in levels.values() {
+        let directories = level.iter().filter(|(_, entry)| {
+            entry.is_directory() && !(entry.is_implicit() && entry.mode == DEFAULT_DIRECTORY_MODE)
+        });
+        let mut results = stream::iter(directories)
+            .map(async |&(path, entry)| {
+                (path, create_directory(client, path, entry, Condition::Absent).await)
+            })
+            .buffer_unordered(MAX_CONCURRENT_REQUESTS);
+        while let Some((path, result)) = results.next().await {
+            match result {
+                Ok(directory) => drop(versions.insert(path, directory.version)),
+                // `restore_entry` decides about a path that is taken.
+                Err(error) if error.kind() == ErrorKind::Conflict => {}
+                Err(error) => return Err(error).with_context(|| format!("cannot restore {path}")),
+            }
+        }
+    }
+    Ok(versions)
+}
+
 /// Restores the deepest entries first, because a new child changes its directory's modification time.
 async fn restore_tree(
     client: &Client,
@@ -239,10 +300,19 @@ async fn restore_tree(
     for (path, entry) in entries {
         levels.entry(path.path.names().count()).or_default().push((path, entry));
     }
+    let created_versions = create_directories(client, &levels).await?;
     let mut summary = TransferSummary::default();
     for level in levels.into_values().rev() {
         let results = stream::iter(level).map(async |(path, entry)| {
-            match restore_entry(client, path, entry).await {
+            let result = match created_versions.get(path) {
+                Some(&version) => {
+                    let attributes =
+                        Attributes { modified: Some(entry.modified), ..Attributes::default() };
+                    client.set_attributes(path, Condition::Version(version), attributes).await
+                }
+                None => restore_entry(client, path, entry).await,
+            };
+            match result {
                 Err(Error::Index(IndexError::AlreadyExists(_))) => Ok(ItemOutcome::Skipped),
                 Ok(entry) => Ok(ItemOutcome::from_entry(&entry)),
                 Err(error) => {
@@ -257,26 +327,39 @@ async fn restore_tree(
     Ok(summary)
 }
 
+fn get_attributes(entry: &Entry) -> Attributes {
+    Attributes {
+        mode: Some(entry.mode),
+        modified: Some(entry.modified),
+        metadata: Some(entry.metadata.clone()),
+    }
+}
+
+async fn create_directory(
+    client: &Client,
+    path: &RemotePath,
+    entry: &Entry,
+    condition: Condition,
+) -> Result<Entry, Error> {
+    let attributes = get_attributes(entry);
+    let options = WriteOptions { condition, attributes, ..WriteOptions::default() };
+    client.create_directory(path, options).await
+}
+
 async fn restore_entry(client: &Client, path: &RemotePath, entry: &Entry) -> Result<Entry, Error> {
     if entry.is_directory() {
-        let attributes = Attributes {
-            mode: Some(entry.mode),
-            modified: Some(entry.modified),
-            metadata: Some(entry.metadata.clone()),
-        };
         // The restoration of a child has created it implicitly. Any other directory is a newer one.
         let condition = match client.stat(path).await {
             Ok(current) if current.is_implicit() && entry.is_implicit() => {
                 let condition = Condition::Version(current.version);
-                return client.set_attributes(path, condition, attributes).await;
+                return client.set_attributes(path, condition, get_attributes(entry)).await;
             }
             Ok(current) if current.is_implicit() => Condition::Version(current.version),
             Ok(current) if current.is_directory() => return Ok(current),
             Ok(_) | Err(Error::Index(IndexError::NotFound(_))) => Condition::Absent,
             Err(error) => return Err(error),
         };
-        let options = WriteOptions { condition, attributes, ..WriteOptions::default() };
-        client.create_directory(path, options).await
+        create_directory(client, path, entry, condition).await
     } else {
         let options = WriteOptions { condition: Condition::Absent, ..WriteOptions::default() };
         client.copy(path, Some(entry.version), path, options).await

@@ -140,7 +140,8 @@ pub async fn download_tree(
     local: &Path,
 ) -> anyhow::Result<TransferSummary> {
     // An existing target, which may be a home or a shared directory, keeps its attributes.
-    let new_root = (!local.exists()).then(|| (String::new(), root_entry.clone()));
+    let is_new_root = !local.exists();
+    let new_root = is_new_root.then(|| (String::new(), root_entry.clone()));
     let root = create_directories(local).and_then(|()| LocalDirectory::open(local));
     let download = TreeDownload {
         client,
@@ -152,8 +153,17 @@ pub async fn download_tree(
         progress: TransferProgress::start(client, Some(0)),
         directories: RefCell::new(Vec::from_iter(new_root)),
     };
-    let results =
-        client.list(remote, true).err_into().map_ok(|listed| download.download_entry(listed));
+    if is_new_root {
+        download.restrict_directory("", root_entry).await;
+    }
+    // A directory is listed before its entries.
+    let listing = client.list(remote, true).err_into().and_then(async |listed| {
+        if let Some(relative_path) = listed.path.strip_prefix(&remote.path) {
+            download.restrict_directory(relative_path, &listed.entry).await;
+        }
+        Ok(listed)
+    });
+    let results = listing.map_ok(|listed| download.download_entry(listed));
     let mut summary =
         TransferSummary::collect(results.try_buffer_unordered(compute_concurrency())).await?;
     // Writing into a directory changes its time, so directories are finished last, innermost first.
@@ -223,6 +233,14 @@ impl TreeDownload<'_> {
         match follow_replacements(client, &remote, entry, false, download).await {
             Ok((entry, ())) => Ok(ItemOutcome::from_entry(&entry)),
             Err(error) => Err(isolate_unavailable_file(error, client.stat(self.remote)).await),
+        }
+    }
+
+    /// If `entry` is a directory that excludes other users, creates it with those permissions
+    /// before any file is in it. [`Self::finish_directory`] reports a failure.
+    async fn restrict_directory(&self, relative_path: &str, entry: &Entry) {
+        if entry.is_directory() && entry.mode & 0o055 != 0o055 {
+            let _ = self.finish_directory(relative_path.to_owned(), entry.clone()).await;
         }
     }
 

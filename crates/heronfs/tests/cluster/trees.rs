@@ -10,7 +10,7 @@ use std::time::{Duration, SystemTime};
 
 use walkdir::WalkDir;
 
-use crate::fixture::{CHUNK_BYTES, TestCluster, generate_content};
+use crate::fixture::{CHUNK_BYTES, KillOnDrop, TestCluster, generate_content, wait_until};
 
 /// More than one page of a listing, and several batches of commits.
 const SMALL_FILE_COUNT: usize = 1100;
@@ -186,4 +186,40 @@ fn permissions_follow_a_skipped_file_and_not_a_refused_directory() {
     fs::remove_file(&source).and_then(|()| fs::create_dir(&source)).unwrap();
     cluster.run(&["put", "-r", "source", "/data/tree"]).expect_failure(7, "exists");
     assert_eq!(get_entry(), expected);
+}
+
+/// The lost file keeps each command from finishing.
+#[test]
+fn get_and_undelete_restrict_a_private_directory_before_they_fill_it() {
+    let cluster = TestCluster::start(3);
+    write_file(&cluster.get_local_path("tree/private/lost"), b"lost");
+    for path in ["tree", "tree/private"] {
+        fs::set_permissions(cluster.get_local_path(path), Permissions::from_mode(0o700)).unwrap();
+    }
+    transfer_tree(&cluster, ["put", "tree", "/data/tree"]);
+    remove_all_chunks(&cluster);
+    cluster.put("/data/tree/private/secret", b"secret");
+    let start_command = |arguments: &[&str]| {
+        KillOnDrop(cluster.build_command(arguments).arg("--timeout=1h").spawn().unwrap())
+    };
+
+    let download = start_command(&["get", "-r", "/data/tree", "copy"]);
+    let secret_path = cluster.get_local_path("copy/private/secret");
+    wait_until(|| fs::metadata(&secret_path).map_err(|error| error.to_string()));
+    drop(download);
+    for path in secret_path.ancestors().skip(1).take(2) {
+        assert_eq!(fs::metadata(path).unwrap().mode() & 0o777, 0o700, "{path:?}");
+    }
+
+    let get_mode = |path| cluster.run(&["stat", "--json", path]).expect_json()["mode"].clone();
+    let paths = ["/data/tree", "/data/tree/private"];
+    let expected_modes = paths.map(get_mode);
+    cluster.run(&["rm", "-r", "/data/tree"]).expect_success();
+    let restoration = start_command(&["undelete", "-r", "/data/tree"]);
+    wait_until(|| {
+        let finished = cluster.run(&["stat", "/data/tree/private/secret"]);
+        (finished.exit_code() == Some(0)).then_some(()).ok_or(finished.get_stderr())
+    });
+    drop(restoration);
+    assert_eq!(paths.map(get_mode), expected_modes);
 }

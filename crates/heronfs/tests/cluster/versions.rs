@@ -208,3 +208,22 @@ fn undelete_omits_only_the_journals_that_their_database_outlived() {
         assert_eq!(cluster.list_paths(&directory), build_paths(expected), "{written}; {removed}");
     }
 }
+
+#[test]
+fn undelete_reports_a_tree_whose_first_removals_are_discarded() {
+    let cluster = TestCluster::start(3);
+    cluster.put("/data/run/discarded", b"discarded");
+    cluster.put("/data/run/retained", b"retained");
+    let remove_file = |path| cluster.run(&["rm", path]).expect_success();
+    remove_file("/data/run/discarded");
+    let arguments = ["undelete", "-r", "/data/run", "--dry-run", "--json"];
+    let time = cluster.run(&arguments).expect_json()["time"].as_str().unwrap().to_owned();
+    cluster.run(&["volume", "retention", "data", "0s"]).expect_success();
+    wait_until(|| {
+        (cluster.run(&arguments).exit_code() == Some(3)).then_some(()).ok_or(time.clone())
+    });
+    cluster.run(&["volume", "retention", "data", "1h"]).expect_success();
+    remove_file("/data/run/retained");
+    cluster.run(&["undelete", "-r", "/data/run", "--at", &time]).expect_failure(3, "incomplete");
+    cluster.assert_content("/data/run/retained", b"retained");
+}

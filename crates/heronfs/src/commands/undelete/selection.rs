@@ -26,6 +26,11 @@ fn measure_interval(start: UnixTime, end: UnixTime) -> Duration {
     Duration::from_nanos(end.0.abs_diff(start.0))
 }
 
+/// Returns whether a removal at `time` can belong to a sequence whose other removals are after `start`.
+pub fn is_within_pause(time: UnixTime, start: UnixTime) -> bool {
+    time >= start || measure_interval(time, start) < MAX_PAUSE
+}
+
 /// Returns the index at which the last sequence of `removals` starts. They are sorted by time.
 pub fn find_sequence_start(removals: &[RetiredEntry]) -> usize {
     // The last commit of an entry in the sequence. An earlier state of the tree would lack it.
