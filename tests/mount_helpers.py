@@ -8,7 +8,7 @@ import signal
 import subprocess
 import sys
 from collections.abc import Iterator
-from contextlib import contextmanager
+from contextlib import contextmanager, suppress
 from dataclasses import dataclass
 from pathlib import Path
 
@@ -85,6 +85,16 @@ def wait_for_request(process: subprocess.Popen) -> None:
     wait_until(
         lambda: re.search("request_wait_answer|fuse", wait_channel.read_text()), "a FUSE request"
     )
+
+
+def list_spool_paths(daemon: subprocess.Popen, cache_directory: Path) -> list[Path]:
+    """Return the links in `/proc` to the unnamed files of `daemon` in `cache_directory`."""
+    spool_paths = []
+    for link in Path(f"/proc/{daemon.pid}/fd").iterdir():
+        with suppress(FileNotFoundError):
+            if os.readlink(link).startswith(f"{cache_directory}/#"):
+                spool_paths.append(link)
+    return spool_paths
 
 
 def list_recovery_files(cache_directory: Path) -> list[Path]:

@@ -22,6 +22,7 @@ from mount_helpers import (
     expect_errno,
     find_watchdog,
     list_recovery_files,
+    list_spool_paths,
 )
 
 needs_root = pytest.mark.skipif(os.geteuid() != 0, reason="`mount` and `umount -f` need root")
@@ -139,8 +140,7 @@ def test_bytes_that_the_spool_has_lost_are_not_committed(daemon, directory, tmp_
     directory.write_remote("log", b"saved")
     descriptor = os.open(directory / "log", os.O_WRONLY | os.O_APPEND)
     os.write(descriptor, b"a" * MIB)
-    links = Path(f"/proc/{daemon.pid}/fd").iterdir()
-    [spool_path] = [link for link in links if os.path.realpath(link).startswith(f"{tmp_path}/#")]
+    [spool_path] = list_spool_paths(daemon, tmp_path)
     # This is what a read returns after a failed writeback.
     with open(spool_path, "r+b") as spool:
         os.pwrite(spool.fileno(), bytes(4096), MIB // 2)

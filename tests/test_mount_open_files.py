@@ -2,6 +2,7 @@
 
 import errno
 import os
+import subprocess
 import time
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import ExitStack, suppress
@@ -9,7 +10,7 @@ from contextlib import ExitStack, suppress
 import pytest
 
 from local_cluster import pause_processes, start_cluster, wait_until
-from mount_helpers import LEASE_BOUND_S, expect_errno
+from mount_helpers import LEASE_BOUND_S, expect_errno, list_spool_paths
 
 RWF_NOAPPEND = 0x20
 
@@ -114,6 +115,25 @@ def test_lookup_after_an_outage_does_not_repeat_its_error(tmp_path):
         )
         os.stat("file", dir_fd=volume)
         os.close(volume)
+
+
+def test_appends_continue_after_a_writer_was_killed_in_its_call(tmp_path):
+    with (
+        start_cluster(tmp_path / "cluster", peer_count=3) as cluster,
+        cluster.start_mount(tmp_path / "mount", "--cache-dir", tmp_path) as daemon,
+    ):
+        cluster.run("put", "-", "/data/log")
+        descriptor = os.open(tmp_path / "mount/data/log", os.O_WRONLY | os.O_APPEND | os.O_DSYNC)
+        with pause_processes(cluster.list_peer_process_ids()):
+            writer = subprocess.Popen(["echo", "killed"], stdout=descriptor)
+            # `stat` would give the kernel the new length, so the spool file shows the arrival.
+            wait_until(lambda: list_spool_paths(daemon, tmp_path), "the write")
+            writer.kill()
+            wait_until(lambda: not os.path.exists(f"/proc/{writer.pid}/exe"), "the end of its call")
+        writer.wait()
+        os.write(descriptor, b"later\n")
+        os.close(descriptor)
+        assert cluster.run("cat", "/data/log").stdout == b"killed\nlater\n"
 
 
 def test_write_that_must_not_append_is_refused(directory):

@@ -239,10 +239,7 @@ impl Filesystem for Dispatcher {
         };
         let data = data.to_vec();
         self.dispatch_change(request, reply, async move |fs| {
-            if !data.is_empty() {
-                fs.write_file(convert_handle(inode, handle), offset, &data, origin).await?;
-            }
-            Ok(data.len() as u32)
+            fs.write_file(convert_handle(inode, handle), offset, &data, origin).await
         });
     }
 

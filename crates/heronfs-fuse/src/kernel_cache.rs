@@ -51,8 +51,9 @@ pub(crate) struct PendingUpdate {
     pub range: Range<u64>,
     /// Beyond this length, a cached page can have zeros instead of the content.
     pub safe_length: u64,
-    /// An earlier attempt found no inode. A reply in flight may have created it with an older length.
-    pub has_missed_inode: bool,
+    /// The kernel's length can be below `safe_length`: it has missed the reply to a write, or an
+    /// earlier attempt found no inode, which a reply in flight then creates.
+    pub has_missed_length: bool,
     change_count: u64,
 }
 
@@ -114,7 +115,7 @@ impl KernelCache {
     ) {
         self.pending.take_if(|pending| has_inode && pending.change_count == update.change_count);
         if let Some(pending) = &mut self.pending {
-            pending.has_missed_inode |= !has_inode;
+            pending.has_missed_length |= !has_inode;
             pending.safe_length = raised_length.unwrap_or(pending.safe_length);
         }
     }
@@ -152,7 +153,7 @@ impl InodeState {
 
     /// Precedes the reply to a truncation by `thread_id` through `handle_id`.
     pub(crate) fn delay_padded_pages(&mut self, handle_id: Option<u64>, thread_id: u32) {
-        if self.handles.iter().any(|(&id, handle)| handle.uses_pages && Some(id) != handle_id) {
+        if self.has_page_readers(handle_id) {
             self.kernel_cache.truncation = Some(Truncation::new(thread_id));
         }
     }
@@ -213,6 +214,34 @@ impl InodeState {
         if let Some(pending) = &mut self.kernel_cache.pending {
             pending.safe_length = length;
         }
+    }
+
+    /// Follows the arrival of an append for which the kernel's length was `offset`.
+    pub(crate) fn record_append_offset(&mut self, offset: u64) {
+        if !self.record_write_end(offset)
+            && let Some(truncation) = &mut self.kernel_cache.truncation
+        {
+            truncation.record_current_append();
+        }
+    }
+
+    /// Returns whether a truncation has overtaken the present write, which reaches `end`.
+    pub(crate) fn record_write_end(&mut self, end: u64) -> bool {
+        let is_beyond_content = end > self.get_length();
+        let Some(truncation) = &mut self.kernel_cache.truncation else { return false };
+        truncation.has_pending_write |= is_beyond_content && truncation.is_recent();
+        truncation.has_pending_write
+    }
+
+    /// Makes the next update raise the kernel's length.
+    pub(crate) fn record_missed_length(&mut self) {
+        self.record_external_change(0..0);
+        self.kernel_cache.pending.iter_mut().for_each(|pending| pending.has_missed_length = true);
+    }
+
+    /// Returns whether a handle other than `handle_id` uses the page cache.
+    pub(crate) fn has_page_readers(&self, handle_id: Option<u64>) -> bool {
+        self.handles.iter().any(|(&id, handle)| handle.uses_pages && Some(id) != handle_id)
     }
 
     fn forget_kernel_length(&mut self) {

@@ -14,6 +14,7 @@ use heronfs_client::LockMode;
 use heronfs_proto::path::MAX_NAME_BYTES;
 
 use crate::errno::Result;
+use crate::inode::Inode;
 use crate::lock_table::Lock;
 use crate::operations::{Descriptor, FileSystem};
 
@@ -48,6 +49,14 @@ pub(crate) struct OpenedFile {
 }
 
 pub(crate) struct OpenedDirectory(pub OpenedFile);
+
+pub(crate) struct Written {
+    pub inode: Arc<Inode>,
+    pub handle_id: u64,
+    pub byte_count: u32,
+    /// The reply makes the kernel's length at least this.
+    pub kernel_length: u64,
+}
 
 #[derive(Clone)]
 pub(crate) struct DirectoryItem {
@@ -155,10 +164,18 @@ impl Reply<Vec<DirectoryItem>> for ReplyDirectory {
     }
 }
 
-impl Reply<u32> for ReplyWrite {
-    fn send_result(self, result: Result<u32>) {
-        let byte_count = unwrap_or_reply!(self, result);
+impl Reply<Written> for ReplyWrite {
+    fn send_result(self, result: Result<Written>) {
+        let Written { inode, handle_id, byte_count, kernel_length } =
+            unwrap_or_reply!(self, result);
+        if let Ok(handle) = inode.lock_state().get_handle(handle_id) {
+            handle.min_kernel_length = handle.min_kernel_length.map(|it| it.max(kernel_length));
+        }
         self.written(byte_count);
+    }
+
+    fn discard_output(file_system: Arc<FileSystem>, written: Written) {
+        tokio::spawn(async move { file_system.report_interrupted_write(&written.inode).await });
     }
 }
 

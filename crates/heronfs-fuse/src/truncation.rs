@@ -2,6 +2,10 @@
 //!
 //! The calling thread lowers the kernel's length when it wakes up, and sends no request afterwards.
 //! Until then, another reader would see the zeros that pad a new page.
+//!
+//! `O_TRUNC` zeroes the length twice: at once, and again under the inode's lock, which a write holds.
+//! A write that it has overtaken raises the length to its old end in between. A padded page cannot
+//! wait for the second time, because both calls can be waiting for that page, so its read fails.
 
 use std::fs;
 use std::time::Duration;
@@ -11,7 +15,7 @@ use tokio::time::{Instant, sleep, sleep_until};
 use crate::processes::{is_own_namespace, read_thread_state};
 
 /// The reply is sent within this time. It is the whole wait if `/proc` does not show the thread.
-const MIN_DELAY: Duration = Duration::from_millis(100);
+pub(crate) const MIN_DELAY: Duration = Duration::from_millis(100);
 const MAX_DELAY: Duration = Duration::from_secs(30);
 const POLL_INTERVAL: Duration = Duration::from_millis(10);
 /// A thread that has run this long since its request has applied the reply.
@@ -22,6 +26,10 @@ pub(crate) struct Truncation {
     answered_at: Instant,
     thread_id: u32,
     run_time: Option<Duration>,
+    /// A write that this truncation has overtaken awaits its reply.
+    pub has_pending_write: bool,
+    /// `answered_at` is the time of the reply to such a write.
+    has_answered_write: bool,
 }
 
 /// Returns the processor time that `thread_id` has used.
@@ -34,7 +42,38 @@ impl Truncation {
     /// Precedes the reply to `thread_id`.
     pub(crate) fn new(thread_id: u32) -> Self {
         let run_time = read_run_time(thread_id).filter(|_| is_own_namespace());
-        Self { answered_at: Instant::now(), thread_id, run_time }
+        let (has_pending_write, has_answered_write) = (false, false);
+        Self {
+            answered_at: Instant::now(),
+            thread_id,
+            run_time,
+            has_pending_write,
+            has_answered_write,
+        }
+    }
+
+    /// Returns whether a write beyond the end of the content can stem from before this truncation.
+    pub(crate) fn is_recent(&self) -> bool {
+        self.has_pending_write || self.answered_at.elapsed() < MAX_DELAY
+    }
+
+    /// Precedes the reply to a write that this truncation has overtaken.
+    pub(crate) fn record_overtaken_write(&mut self) {
+        *self = Self { has_answered_write: true, ..Self::new(self.thread_id) };
+    }
+
+    /// Returns whether the kernel's length can still be the old end of an overtaken write.
+    pub(crate) fn may_be_undone(&self) -> bool {
+        let is_unapplied = || {
+            self.answered_at.elapsed() < MIN_DELAY
+                || (self.is_recent() && self.is_waiting_for_processor())
+        };
+        self.has_pending_write || (self.has_answered_write && is_unapplied())
+    }
+
+    /// Follows an append at the end of the content, which shows that the kernel has that length.
+    pub(crate) fn record_current_append(&mut self) {
+        self.has_answered_write = false;
     }
 
     pub(crate) async fn wait_for_kernel(self) {

@@ -12,11 +12,12 @@ use rustix::fs::OFlags;
 use super::{Descriptor, FileSystem, RequestedName};
 use crate::draft::DraftKind;
 use crate::errno::{Result, translate_error};
-use crate::inode::{Creation, Handle, Inode};
+use crate::inode::{Creation, Handle, Inode, InodeState, LockedInode};
 use crate::inode_table::ALIAS_MARKER;
 use crate::processes::Opener;
 use crate::replies::{InodeAttributes, OpenedFile};
 use crate::thread_lookups::ThreadLookup;
+use crate::truncation;
 
 /// Returns the entry of a new file that has no version yet.
 pub(crate) fn build_placeholder(mode: u32) -> Entry {
@@ -140,6 +141,17 @@ impl FileSystem {
         Ok(opened)
     }
 
+    /// Precedes the truncation by an `open`, which the kernel does not order with writes. One that was
+    /// just answered gets time to raise the kernel's length first, if a reader could see that.
+    async fn lock_for_truncation<'a>(&self, inode: &'a Arc<Inode>) -> Result<LockedInode<'a>> {
+        let locked = self.lock_reported_content(inode).await?;
+        let may_race = |state: &InodeState| state.has_writers() && state.has_page_readers(None);
+        if may_race(&locked.lock_state()) {
+            tokio::time::sleep(truncation::MIN_DELAY).await;
+        }
+        Ok(locked)
+    }
+
     /// `flags` has `O_CREAT` only if the open has created the file.
     async fn add_handle(
         self: &Arc<Self>,
@@ -148,7 +160,10 @@ impl FileSystem {
         thread_id: u32,
     ) -> Result<OpenedFile> {
         let handle_id = self.allocate_handle_id();
-        let mut locked = inode.lock_content().await;
+        let mut locked = match flags.contains(OFlags::TRUNC) {
+            true => Box::pin(self.lock_for_truncation(inode)).await?,
+            false => inode.lock_content().await,
+        };
         // The name was taken since the lookup, when the file had no reader for which to hold its version.
         if locked.lock_state().is_unlinked && !flags.contains(OFlags::WRONLY) {
             Self::mark_unlinked(&locked, Box::pin(self.hold_version(inode)).await?);
@@ -162,9 +177,7 @@ impl FileSystem {
             self.prepare_content(&mut locked, &state).truncate(0)?;
             let is_truncating = flags.contains(OFlags::TRUNC);
             let kind = if is_truncating { DraftKind::Replacement } else { DraftKind::Append };
-            if state.get_length() > 0 {
-                state.delay_padded_pages(None, thread_id);
-            }
+            state.delay_padded_pages(None, thread_id);
             state.record_resize(0);
             let draft = state.record_change(kind, 0);
             draft.spooled_bytes = 0;

@@ -57,7 +57,7 @@ impl FileSystem {
         // The reply to an `open` or a lock has no length. After any other reply with a new one, the
         // kernel zeroes the rest of the last page, which can contain a later append by then.
         let raised_length = (length > update.safe_length).then_some(length);
-        if raised_length.is_some() || (update.has_missed_inode && length > 0) {
+        if raised_length.is_some() || (update.has_missed_length && length > 0) {
             self.watchdog.run_task(Task::RaiseLength { inode_number: inode.number, length }).await;
         }
         let zeroed_range = inode.lock_state().kernel_cache.finish_raise();
@@ -68,6 +68,17 @@ impl FileSystem {
             self.drop_pages(inode, range).await;
         }
         inode.lock_state().kernel_cache.finish_update(&update, raised_length, has_inode);
+    }
+
+    /// Precedes the reply to a write that makes the kernel's length at least `end`. If `O_TRUNC` has
+    /// overtaken it, that length exceeds the content, so no padded page may be cached.
+    pub(super) async fn drop_overtaken_pages(&self, inode: &Inode, end: u64) {
+        if inode.lock_state().record_write_end(end) {
+            self.drop_pages(inode, ALL_PAGES).await;
+            if let Some(truncation) = &mut inode.lock_state().kernel_cache.truncation {
+                truncation.record_overtaken_write();
+            }
+        }
     }
 
     /// Returns whether the kernel has `inode`.

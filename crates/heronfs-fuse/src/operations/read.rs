@@ -77,10 +77,12 @@ async fn check_padding(inode: &Inode, end: u64) -> Result<()> {
     if excess_range.is_some_and(|excess_range| end < excess_range.end) {
         return Err(Errno::ESTALE);
     }
-    if let Some(truncation) = truncation {
+    let Some(truncation) = truncation else { return Ok(()) };
+    if !truncation.may_be_undone() {
         truncation.wait_for_kernel().await;
     }
-    Ok(())
+    let truncation = inode.lock_state().kernel_cache.truncation;
+    if truncation.is_some_and(|it| it.may_be_undone()) { Err(Errno::ESTALE) } else { Ok(()) }
 }
 
 async fn read_version(

@@ -15,6 +15,7 @@ use crate::draft_content::DraftContent;
 use crate::errno::{Result, is_out_of_space, translate_error};
 use crate::inode::{Inode, InodeState, LockedInode};
 use crate::ranges::locate_range;
+use crate::replies::Written;
 
 /// A truncation suspends writeback, so it waits only this long for the kernel to drop a page.
 const RESIZE_UPDATE_TIMEOUT: Duration = Duration::from_secs(2);
@@ -39,24 +40,34 @@ impl FileSystem {
         })
     }
 
-    /// Writes `data`, which is not empty.
     pub(crate) async fn write_file(
         &self,
         Descriptor { inode_number, handle_id }: Descriptor,
         offset: u64,
         data: &[u8],
         origin: WriteOrigin,
-    ) -> Result<()> {
+    ) -> Result<Written> {
         let inode = self.get_inode(inode_number)?;
-        let result = self.write_draft(&inode, handle_id, offset, data, origin).await;
-        if let WriteOrigin::Call { .. } = origin {
-            self.synchronize_kernel(&inode).await;
-            if let (Ok(()), Ok(handle)) = (result, inode.lock_state().get_handle(handle_id)) {
-                let end = offset + data.len() as u64;
-                handle.min_kernel_length = handle.min_kernel_length.map(|it| it.max(end));
+        let (mut result, mut kernel_length) = (Ok(()), 0);
+        if !data.is_empty() {
+            if matches!(origin, WriteOrigin::Call { flags, .. } if flags.contains(OFlags::APPEND)) {
+                inode.lock_state().record_append_offset(offset);
+            }
+            result = self.write_draft(&inode, handle_id, offset, data, origin).await;
+            if let WriteOrigin::Call { .. } = origin {
+                kernel_length = offset.saturating_add(data.len() as u64);
+                self.synchronize_kernel(&inode).await;
+                self.drop_overtaken_pages(&inode, if result.is_ok() { kernel_length } else { 0 })
+                    .await;
             }
         }
-        result
+        result.map(|()| Written { inode, handle_id, byte_count: data.len() as u32, kernel_length })
+    }
+
+    /// Follows a write whose caller was killed. The kernel has not raised its length for it.
+    pub(crate) async fn report_interrupted_write(&self, inode: &Inode) {
+        inode.lock_state().record_missed_length();
+        self.send_kernel_update(inode).await;
     }
 
     async fn write_draft(
@@ -228,7 +239,10 @@ impl FileSystem {
     }
 
     /// Locks the content of `inode` at a time when the kernel knows its length.
-    async fn lock_reported_content<'a>(&self, inode: &'a Arc<Inode>) -> Result<LockedInode<'a>> {
+    pub(super) async fn lock_reported_content<'a>(
+        &self,
+        inode: &'a Arc<Inode>,
+    ) -> Result<LockedInode<'a>> {
         let mut deadline = None;
         loop {
             let locked = inode.lock_content().await;
