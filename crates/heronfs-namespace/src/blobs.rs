@@ -249,6 +249,7 @@ impl WritableState<'_> {
 
     pub fn add_blob_reference(&mut self, blob_id: BlobId) -> Result<()> {
         let (length, count) = self.get_live_blob(blob_id)?;
+        self.record_reference_change(blob_id, length, count, count + 1)?;
         Ok(self
             .put(keys::blob(blob_id), &BlobRecord::Live { length, reference_count: count + 1 })?)
     }
@@ -258,6 +259,7 @@ impl WritableState<'_> {
         if count > 1 {
             // Earlier capabilities may permit blocks that no version uses now, so they must expire.
             self.header.sequence += u64::from(!self.is_format_2_request);
+            self.record_reference_change(blob_id, length, count, count - 1)?;
             let record = BlobRecord::Live { length, reference_count: count - 1 };
             return Ok(self.put(keys::blob(blob_id), &record)?);
         }

@@ -1,4 +1,6 @@
 //! Finds how many bytes discarding retained versions would free, without discarding them.
+//!
+//! It adds to the [running total](crate::discardable), which feature level 1 lacks.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
@@ -19,11 +21,10 @@ const MAX_REFERENCE_COUNT: usize = 65_536;
 pub(crate) struct DiscardScan {
     /// The key of the last visited item of the retention queue.
     last_key: Vec<u8>,
-    visited_version_count: usize,
     visited_reference_count: usize,
     /// The references to each visited blob that discarding the visited versions would leave.
     remaining_references: BTreeMap<BlobId, u64>,
-    /// The number of visited versions that are still retained.
+    /// The number of visited versions.
     pub version_count: usize,
     /// What discarding those versions would free.
     pub byte_count: u64,
@@ -52,9 +53,13 @@ impl<T: Table> State<T> {
         required_bytes: u64,
         delay: Duration,
     ) -> Result<()> {
+        if scan.last_key.is_empty() {
+            (scan.last_key, scan.byte_count) =
+                (self.get_discard_cursor()?, self.get_discardable_bytes()?);
+        }
         let mut items = self.scan(keys::retention_queue(), &scan.last_key)?;
         while scan.byte_count < required_bytes
-            && scan.visited_version_count < MAX_FORCED_EXPIRIES
+            && scan.version_count < MAX_FORCED_EXPIRIES
             && !scan.is_truncated()
             && let Some((key, (retired, version))) = items.next().transpose()?
             && retired.add_duration(self.get_forced_retention())
@@ -62,14 +67,13 @@ impl<T: Table> State<T> {
         {
             for blob in self.get_retired_entry(version)?.entry.blobs {
                 let (length, reference_count) = self.get_live_blob(blob.blob_id)?;
-                let count =
-                    scan.remaining_references.entry(blob.blob_id).or_insert(reference_count);
+                let count = reference_count - self.get_discardable_references(blob.blob_id)?;
+                let count = scan.remaining_references.entry(blob.blob_id).or_insert(count);
                 scan.byte_count += if *count == 1 { length } else { 0 };
                 *count = count.saturating_sub(1);
                 scan.visited_reference_count += 1;
             }
             scan.last_key = key.bytes;
-            scan.visited_version_count += 1;
             scan.version_count += 1;
         }
         Ok(())
@@ -77,31 +81,11 @@ impl<T: Table> State<T> {
 }
 
 impl WritableState<'_> {
-    /// Returns whether discarding can free `required_bytes`. A version that an earlier mutation of
-    /// the command has copied after its visit still counts.
+    /// Returns whether discarding can free `required_bytes`.
     pub fn can_discard(&mut self, required_bytes: u64) -> Result<bool> {
         let mut scan = std::mem::take(&mut self.discard_scan);
         self.extend_discard_scan(&mut scan, required_bytes, Duration::ZERO)?;
         self.discard_scan = scan;
         Ok(self.discard_scan.byte_count >= required_bytes)
-    }
-
-    /// Discards visited versions until the volume stores at most `target_bytes`, and returns
-    /// whether it does. If not, the caller rolls back, and the command discards nothing more.
-    pub fn discard_visited_versions(&mut self, target_bytes: u64) -> Result<bool> {
-        let previous_bytes = self.header.usage.stored_bytes;
-        while self.header.usage.stored_bytes > target_bytes {
-            if self.discard_scan.version_count == 0
-                || !self.expire_oldest_version(self.get_forced_retention())?
-            {
-                let visited_version_count = MAX_FORCED_EXPIRIES;
-                self.discard_scan = DiscardScan { visited_version_count, ..DiscardScan::default() };
-                return Ok(false);
-            }
-            self.discard_scan.version_count -= 1;
-        }
-        let freed_bytes = previous_bytes - self.header.usage.stored_bytes;
-        self.discard_scan.byte_count = self.discard_scan.byte_count.saturating_sub(freed_bytes);
-        Ok(true)
     }
 }

@@ -270,6 +270,24 @@ pub(crate) fn discarded_until() -> Key<UnixTime> {
     from_tag(55)
 }
 
+/// The records of [`crate::discardable`].
+pub(crate) fn discard_cursor() -> Key<Vec<u8>> {
+    from_tag(60)
+}
+
+pub(crate) fn discardable_references(blob_id: BlobId) -> Key<u64> {
+    from_tag(61).with_blob(blob_id)
+}
+
+pub(crate) fn discardable_total() -> Key<u64> {
+    from_tag(62)
+}
+
+/// Present while a commit has discarded less than it needs.
+pub(crate) fn discard_marker() -> Key<()> {
+    from_tag(63)
+}
+
 pub(crate) fn feature_level() -> Key<FeatureLevel> {
     from_tag(40)
 }

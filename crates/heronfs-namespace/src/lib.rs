@@ -8,6 +8,7 @@ mod blobs;
 mod block_references;
 mod children;
 mod discard_scan;
+mod discardable;
 mod error;
 mod files;
 mod holds;

@@ -148,7 +148,7 @@ impl<T: Table> State<T> {
         {
             page.push(
                 VersionCursor(Vec::new()),
-                ListedVersion { path: path.clone(), entry, retired: None },
+                ListedVersion { path: path.clone(), entry, retired: None, retired_sequence: 0 },
             );
         }
         let below = is_recursive.then(|| keys::history_below(path, false));
@@ -157,10 +157,11 @@ impl<T: Table> State<T> {
                 &mut page,
                 prefix,
                 start_after,
-                |RetiredEntry { entry, retirement }| ListedVersion {
+                |RetiredEntry { entry, retirement, sequence }| ListedVersion {
                     path: retirement.path,
                     entry,
                     retired: Some(retirement.time),
+                    retired_sequence: sequence,
                 },
             )?;
         }

@@ -43,7 +43,7 @@ impl WritableState<'_> {
     fn forget_inexact_scan(&mut self, mutation: &Mutation) {
         let keeps_references = !self.header.retention.is_zero()
             && matches!(mutation, Mutation::Commit { .. } | Mutation::CreateDirectory { .. });
-        if !keeps_references && !self.is_level_2_request {
+        if !keeps_references {
             self.discard_scan = DiscardScan::default();
         }
     }

@@ -17,7 +17,7 @@ impl<T: Table> State<T> {
         Ok(self.get(&keys::reservation(blob_id))?.unwrap_or(0))
     }
 
-    fn get_part_bytes(&self) -> Result<u64> {
+    pub fn get_part_bytes(&self) -> Result<u64> {
         Ok(self.get(&keys::part_total())?.unwrap_or(0))
     }
 
@@ -61,7 +61,7 @@ impl WritableState<'_> {
         let excess_bytes = self.header.usage.stored_bytes.saturating_sub(target_bytes);
         let is_admitted = excess_bytes == 0
             || if self.is_level_2_request {
-                self.can_discard(excess_bytes)?
+                excess_bytes <= self.get_discardable_bytes()?
             } else {
                 self.discard_at_level_1(excess_bytes)?
             };
@@ -89,7 +89,9 @@ impl WritableState<'_> {
         &mut self,
         mutate: impl FnOnce(&mut Self) -> Result<Outcome>,
     ) -> Result<Outcome> {
-        let Some(quota_bytes) = self.header.quota_bytes else { return mutate(self) };
+        if self.header.quota_bytes.is_none() {
+            return mutate(self);
+        }
         let previous_bytes = self.header.usage.stored_bytes;
         let previous_committed_bytes = previous_bytes - self.get_part_bytes()?;
         let outcome = mutate(self)?;
@@ -101,11 +103,7 @@ impl WritableState<'_> {
             self.enforce_quota(added_bytes, 0)?;
         }
         if is_commit {
-            // The uploads and parts of others may never be committed, so they get no space yet.
-            let refusal = self.build_quota_error(quota_bytes, added_bytes, 0)?;
-            if !self.discard_visited_versions(quota_bytes.saturating_add(part_bytes))? {
-                return Err(refusal.into());
-            }
+            self.discard_for_commit()?;
         }
         Ok(outcome)
     }
@@ -113,14 +111,14 @@ impl WritableState<'_> {
     /// Records that the live blob `blob` is a part, for which no version is discarded yet.
     pub fn add_part_bytes(&mut self, blob: BlobExtent) -> Result<()> {
         self.put(keys::part_blob(blob.blob_id), &blob.length)?;
-        self.put_byte_count(keys::part_total(), self.get_part_bytes()? + blob.length)
+        self.put_count(keys::part_total(), self.get_part_bytes()? + blob.length)
     }
 
     /// Reverts [`Self::add_part_bytes`], if that was called for `blob_id`.
     pub fn remove_part_bytes(&mut self, blob_id: BlobId) -> Result<()> {
         let Some(length) = self.get(&keys::part_blob(blob_id))? else { return Ok(()) };
         self.delete(keys::part_blob(blob_id))?;
-        self.put_byte_count(keys::part_total(), self.get_part_bytes()? - length)
+        self.put_count(keys::part_total(), self.get_part_bytes()? - length)
     }
 
     /// Raises the reservation of a pending blob to `length`, if the volume has a quota.
@@ -128,9 +126,9 @@ impl WritableState<'_> {
         let added_bytes = length.saturating_sub(self.get_reservation(blob_id)?);
         if added_bytes > 0 && self.header.quota_bytes.is_some() {
             self.enforce_quota(0, added_bytes)?;
-            self.put_byte_count(keys::reservation(blob_id), length)?;
+            self.put_count(keys::reservation(blob_id), length)?;
             let total_bytes = self.get_reserved_bytes()? + added_bytes;
-            self.put_byte_count(keys::reservation_total(), total_bytes)?;
+            self.put_count(keys::reservation_total(), total_bytes)?;
         }
         Ok(())
     }
@@ -141,14 +139,14 @@ impl WritableState<'_> {
         let reserved_bytes = self.get_reservation(blob_id)?;
         let released_bytes = reserved_bytes.min(byte_count);
         if released_bytes > 0 {
-            self.put_byte_count(keys::reservation(blob_id), reserved_bytes - released_bytes)?;
+            self.put_count(keys::reservation(blob_id), reserved_bytes - released_bytes)?;
             let total_bytes = self.get_reserved_bytes()? - released_bytes;
-            self.put_byte_count(keys::reservation_total(), total_bytes)?;
+            self.put_count(keys::reservation_total(), total_bytes)?;
         }
         Ok(())
     }
 
-    fn put_byte_count(&mut self, key: Key<u64>, byte_count: u64) -> Result<()> {
-        Ok(if byte_count == 0 { self.delete(key) } else { self.put(key, &byte_count) }?)
+    pub fn put_count(&mut self, key: Key<u64>, count: u64) -> Result<()> {
+        Ok(if count == 0 { self.delete(key) } else { self.put(key, &count) }?)
     }
 }

@@ -97,7 +97,9 @@ impl Node {
             NodeStatus::Format2Retired { path, time } => {
                 Some(Retirement { path, time, cause: RetirementCause::Removal })
             }
-            NodeStatus::Retired(retirement) => Some(retirement),
+            NodeStatus::Retired(retirement) | NodeStatus::Level2Retired { retirement, .. } => {
+                Some(retirement)
+            }
         }
     }
 }
@@ -126,6 +128,10 @@ pub(crate) enum NodeStatus {
         time: UnixTime,
     },
     Retired(Retirement),
+    Level2Retired {
+        retirement: Retirement,
+        sequence: u64,
+    },
 }
 
 /// A version that stays readable for one client. It has one reference to each blob of `entry`.

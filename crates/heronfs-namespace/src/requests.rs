@@ -6,7 +6,7 @@ use heronfs_proto::codec::encode;
 use heronfs_proto::index::{IndexError, IndexRequest, Reply, RequestId, UploadRequest};
 use heronfs_proto::{Access, Identity, PeerId};
 
-use crate::error::{Result, StorageError};
+use crate::error::{Result, StorageError, split_failure};
 use crate::keys;
 use crate::records::OutcomeAge;
 use crate::state::{State, Table, WritableState};
@@ -48,6 +48,9 @@ impl WritableState<'_> {
         self.header.clock = self.header.project_clock(command);
         self.header.wall_time = command.time;
         self.add_derived_records()?;
+        if command.get_elapsed_time().is_some() {
+            split_failure(self.count_discardable_versions())?.expect("counting refuses nothing");
+        }
         match &command.operation {
             Operation::Format2Request { identity, request } => {
                 self.is_format_2_request = true;

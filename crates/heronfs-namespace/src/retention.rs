@@ -25,7 +25,11 @@ impl<T: Table> State<T> {
         let node = self.get_required(&keys::node(version))?;
         let retirement = (node.get_retirement())
             .ok_or(StorageError::Inconsistent("a current version is listed as retained"))?;
-        Ok(RetiredEntry { entry: node.entry, retirement })
+        let sequence = match node.status {
+            NodeStatus::Level2Retired { sequence, .. } => sequence,
+            _ => 0,
+        };
+        Ok(RetiredEntry { entry: node.entry, retirement, sequence })
     }
 
     /// Returns for how long a version is retained even if its space is needed.
@@ -50,6 +54,7 @@ impl<T: Table> State<T> {
         Ok(command.time < self.header.wall_time
             || !self.has_derived_records()?
             || self.is_lock_maintenance_due(clock)?
+            || command.get_elapsed_time().is_some() && self.is_quota_maintenance_due(clock)?
             || deadlines.into_iter().flatten().any(|deadline| is_tick_due || deadline <= clock))
     }
 }
@@ -69,6 +74,9 @@ impl WritableState<'_> {
         let (version, clock, time) = (node.entry.version, self.header.clock, self.header.wall_time);
         node.status = if self.is_format_2_request {
             NodeStatus::Format2Retired { path: path.clone(), time }
+        } else if self.is_level_2_request {
+            let retirement = Retirement { path: path.clone(), time, cause };
+            NodeStatus::Level2Retired { retirement, sequence: self.header.sequence }
         } else {
             NodeStatus::Retired(Retirement { path: path.clone(), time, cause })
         };
@@ -92,8 +100,9 @@ impl WritableState<'_> {
         if retired.add_duration(min_age) > self.header.clock {
             return Ok(false);
         }
-        let RetiredEntry { entry, retirement } = self.get_retired_entry(version)?;
+        let RetiredEntry { entry, retirement, .. } = self.get_retired_entry(version)?;
         self.header.usage.retained_version_count -= u64::from(!entry.is_directory());
+        self.uncount_version(&key, &entry)?;
         self.delete(key)?;
         self.delete(keys::history_item(&retirement.path, &entry))?;
         self.destroy_version(&entry)?;
@@ -147,6 +156,9 @@ impl WritableState<'_> {
             self.delete_name_reservation(renewed, directory, &name)?;
         }
         while self.work_budget > 0 && self.expire_oldest_version(self.header.retention)? {}
+        if self.get(&keys::discard_marker())?.is_some() {
+            self.discard_for_commit()?;
+        }
         Ok(())
     }
 }

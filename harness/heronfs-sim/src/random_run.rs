@@ -114,7 +114,9 @@ pub fn run_seed(seed: u64) -> RunReport {
     assert!(index_recovery_time < INDEX_RECOVERY_TIMEOUT, "it took {index_recovery_time:?}");
     let results: Vec<_> =
         workloads.into_iter().flat_map(|handle| simulation.wait_for_operation(handle)).collect();
-    simulation.wait_for_operation(timeout_check);
+    let is_monotonic = simulation.wait_for_operation(timeout_check);
+    let error_count = simulation.hosts.iter().filter(|host| host.wall_clock_error != 0).count();
+    assert!(is_monotonic || error_count > 1, "one wrong clock has moved the time of commands");
     let failed_operation_count = results.iter().filter(|&&is_answered| !is_answered).count();
     assert!(
         !is_mild || failed_operation_count == 0,

@@ -21,11 +21,12 @@ fn build_reservation(condition: Condition, id: u64) -> Mutation {
     Mutation::ReserveName { path, condition, reservation_id: ReservationId(id) }
 }
 
-/// Runs until `is_stopped`.
+/// Runs until `is_stopped`, and returns whether the time of commands has always increased.
 ///
 /// # Panics
-/// If the session or the name ends early, or the time that orders versions does not increase.
-pub(crate) async fn check_timeouts(io: ClientIo, volume: &Name, is_stopped: &Cell<bool>) {
+/// If the session or the name ends early.
+pub(crate) async fn check_timeouts(io: ClientIo, volume: &Name, is_stopped: &Cell<bool>) -> bool {
+    let mut is_monotonic = true;
     let (mut session, mut reserved_at, mut previous_time) = (None, None, UnixTime(0));
     let renewal = build_reservation(Condition::Reserved(ReservationId(1)), 1);
     while !is_stopped.get() {
@@ -43,7 +44,7 @@ pub(crate) async fn check_timeouts(io: ClientIo, volume: &Name, is_stopped: &Cel
             Err(_) => continue,
         }
         if let Ok(Reply::VolumeInfo(info)) = io.query(volume, Query::GetVolumeInfo).await {
-            assert!(info.changed > previous_time, "the time of commands has not increased");
+            is_monotonic &= info.changed > previous_time;
             previous_time = info.changed;
         }
         let started_at = io.now();
@@ -64,4 +65,5 @@ pub(crate) async fn check_timeouts(io: ClientIo, volume: &Name, is_stopped: &Cel
             Err(_) => {}
         }
     }
+    is_monotonic
 }

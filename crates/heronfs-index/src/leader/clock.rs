@@ -1,7 +1,7 @@
 //! The time of log commands.
 //!
-//! It orders versions, so it increases with each command. It follows the median of the voters' wall
-//! clocks, so no single clock affects it. Timeouts count only the time in which owners can renew.
+//! It follows the median of the voters' wall clocks, so no single clock affects it, and it increases
+//! with each command unless that steps back. Timeouts count only the time in which owners can renew.
 
 use std::time::Duration;
 
@@ -16,8 +16,10 @@ use crate::node::Node;
 
 /// While the time is ahead of the median, it loses one part in this many.
 const SLEW_DIVISOR: u32 = 10;
-/// A time that is further ahead of the median steps back, because slewing would take weeks.
-const MAX_LEAD: Duration = Duration::from_hours(24);
+/// A time that is further ahead of the median steps back.
+const MAX_LEAD: Duration = Duration::from_secs(10);
+/// At feature level 1 only the time orders versions, so it steps back only if slewing would take weeks.
+const MAX_LEAD_AT_LEVEL_1: Duration = Duration::from_hours(24);
 /// A leader whose clock is further ahead of the median uses the median.
 const MAX_READING_DELAY: Duration = Duration::from_secs(2);
 /// A longer interval between two updates means that the leader was paused.
@@ -81,8 +83,10 @@ impl Clock {
         let median = is_write_quorum(node, is_heard)
             .then(|| select_median(followers.list_wall_times(context, node), earliest))
             .map(|median| correct_delay(median, context.host.wall_time));
+        let is_level_2 = context.host.feature_level >= FeatureLevel::LEVEL_2;
+        let max_lead = if is_level_2 { MAX_LEAD } else { MAX_LEAD_AT_LEVEL_1 };
         let time = match median {
-            Some(median) if earliest.measure_since(median) > MAX_LEAD => median,
+            Some(median) if earliest.measure_since(median) > max_lead => median,
             median => median.map_or(earliest, |median| median.max(earliest)),
         };
         let is_running =

@@ -118,8 +118,8 @@ fn one_wrong_clock_changes_neither_the_order_nor_the_time_of_commands() {
 }
 
 #[test]
-fn time_returns_to_clocks_that_were_all_ahead() {
-    let mut cluster = Cluster::with_level(2, 3, FeatureLevel::MAX);
+fn time_returns_to_clocks_that_were_all_ahead_at_feature_level_1() {
+    let mut cluster = Cluster::with_level(2, 3, FeatureLevel::MIN);
     for (lead, is_ordered) in [(seconds(30), true), (Duration::from_hours(48), false)] {
         cluster.wall_clock_offset += lead;
         let early_time = cluster.create_file("file").created;
@@ -128,6 +128,34 @@ fn time_returns_to_clocks_that_were_all_ahead() {
         cluster.run_for(seconds(310));
         assert!(cluster.create_file("file").created <= cluster.get_wall_time());
     }
+}
+
+fn step_all_clocks_back(feature_level: FeatureLevel) {
+    let mut cluster = Cluster::with_level(2, 3, feature_level);
+    for step in [Duration::from_hours(8), Duration::from_hours(48), Duration::ZERO] {
+        let time = cluster.create_file("file").created;
+        assert!(time <= cluster.get_wall_time(), "a new version is dated ahead");
+        cluster.wall_clock_offset -= step;
+    }
+    let query = Query::ListRetiredEntries { path: parse_path("file"), start_after: None, limit: 9 };
+    let Ok(Reply::RetiredEntries(mut page)) =
+        cluster.apply_request(IndexRequest::from_query(query))
+    else {
+        panic!("expected retired entries");
+    };
+    page.items.sort_by_key(RetiredEntry::get_order);
+    assert!(page.items.len() == 2 && page.items.is_sorted_by_key(|item| item.entry.version));
+}
+
+#[test]
+fn step_of_all_clocks_changes_the_time_at_once_and_keeps_the_order_of_versions() {
+    step_all_clocks_back(FeatureLevel::LEVEL_2);
+}
+
+#[test]
+#[should_panic(expected = "a new version is dated ahead")]
+fn step_of_all_clocks_changes_the_time_at_once_before_finalization() {
+    step_all_clocks_back(FeatureLevel::MIN);
 }
 
 #[test]

@@ -2,9 +2,11 @@
 
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
+use std::time::Duration;
 
 use heronfs_proto::FeatureLevel;
 use heronfs_proto::index::*;
+use proptest::prelude::*;
 use redb::backends::InMemoryBackend;
 use redb::{BackendError, Database, StorageBackend};
 
@@ -63,12 +65,67 @@ fn upload_discards_versions_only_at_its_commit_before_finalization() {
 
 #[test]
 fn discardable_bytes_are_counted_up_to_the_limit_without_young_versions() {
-    let mut group = create_volume_near_quota(FeatureLevel::LEVEL_2);
+    let mut group = create_volume_near_quota(FeatureLevel::MIN);
     group.put_file("young", MIB).unwrap();
     group.apply_mutation(build_remove("young", RemoveMode::File)).unwrap();
     for (limit_bytes, expected_bytes) in [(3 * MIB, 4 * MIB), (u64::MAX, 8 * MIB)] {
         let reply = group.run_query(Query::CountDiscardableBytes { limit_bytes });
         assert_eq!(reply, Ok(Reply::ByteCount(expected_bytes)));
+    }
+}
+
+/// Applies one of the operations that change references, to one of four paths.
+fn apply_random_action(group: &mut Group, (kind, index, other_index): (u8, u64, u64)) {
+    let (path, other_path) = (format!("file{index}"), format!("file{other_index}"));
+    let source = parse_path(&path);
+    let query = Query::ListVersions {
+        path: source.clone(),
+        is_recursive: false,
+        start_after: None,
+        limit: 9,
+    };
+    let source_version = match group.run_query(query) {
+        Ok(Reply::Versions(page)) => page.items.last().map(|item| item.entry.version),
+        _ => None,
+    };
+    let (destination, attributes) = (parse_path(&other_path).into(), Attributes::default());
+    match kind {
+        0 => drop(group.put_file(&path, 1 + other_index)),
+        1 => drop(group.apply_mutation(build_remove(&path, RemoveMode::File))),
+        2 => drop(group.apply_mutation(Mutation::Copy {
+            source,
+            source_version,
+            destination,
+            attributes,
+        })),
+        3 => {
+            let hold_id = HoldId { version: source_version.unwrap_or(VersionId(0)), nonce: 0 };
+            drop(group.apply_request(IndexRequest::Upload(UploadRequest::Hold(hold_id))));
+        }
+        4 => drop(group.apply_mutation(Mutation::ReleaseSpace { bytes: other_index })),
+        _ => group.advance_time(Duration::from_mins(5 + 20 * other_index)),
+    }
+}
+
+proptest! {
+    #![proptest_config(ProptestConfig::with_cases(32))]
+
+    /// A volume without a quota keeps no running total, so its answer is that of a whole scan.
+    #[test]
+    fn running_total_equals_a_scan(actions in prop::collection::vec((0..6u8, 0..4u64, 0..4u64), 60)) {
+        let mut groups = [Some(u64::MAX), None].map(|quota_bytes| {
+            let mut group = Group::create_volume();
+            group.apply_mutation(Mutation::SetRetention(Duration::from_hours(3))).unwrap();
+            group.apply_mutation(Mutation::SetQuota(quota_bytes)).unwrap();
+            group
+        });
+        for action in actions {
+            let [counted, scanned] = groups.each_mut().map(|group| {
+                apply_random_action(group, action);
+                group.run_query(Query::CountDiscardableBytes { limit_bytes: u64::MAX })
+            });
+            prop_assert_eq!(counted, scanned);
+        }
     }
 }
 
@@ -108,7 +165,6 @@ fn version_that_shares_its_blob_with_a_current_file_frees_nothing() {
         destination: parse_path("restored").into(),
         attributes: Attributes::default(),
     };
-    // The first commit visits that version before its restoration.
     let build_write =
         |path, length| build_commit(path, build_content(group.begin_upload(), length));
     let batch = vec![build_write("a", 11 * MIB), restoration, build_write("b", 9 * MIB)];
@@ -148,6 +204,36 @@ impl StorageBackend for CountingBackend {
 }
 
 #[test]
+fn pending_upload_costs_other_writes_no_scan_and_its_commit_discards_in_bounded_steps() {
+    const VERSION_COUNT: u64 = 72 * MAX_BATCH_LENGTH as u64;
+    let mut group = Group::create_volume();
+    group.apply_mutation(Mutation::SetQuota(Some(VERSION_COUNT))).unwrap();
+    for _ in 0..VERSION_COUNT / MAX_BATCH_LENGTH as u64 {
+        let blob_count = MAX_BATCH_LENGTH as u32;
+        let begin = UploadRequest::Begin { blob_count, expected_bytes: 0, nonce: None };
+        let Ok(Reply::LimitedUploads { blob_ids, .. }) =
+            group.apply_request(IndexRequest::Upload(begin))
+        else {
+            panic!("expected uploads");
+        };
+        let build_write = |blob_id| build_commit("small", build_content(blob_id, 1));
+        group.apply_batch(blob_ids.into_iter().map(build_write).collect());
+    }
+    group.advance_time(MIN_FORCED_RETENTION);
+    let (blob_id, length) = (group.begin_upload(), VERSION_COUNT - 10);
+    group.apply_request(IndexRequest::Upload(UploadRequest::Reserve { blob_id, length })).unwrap();
+    group.put_file("other", 1).unwrap();
+    assert_eq!(count_retained_versions(&group), VERSION_COUNT - 2);
+    group.apply_mutation(build_commit("large", build_content(blob_id, length))).unwrap();
+    assert!(count_retained_versions(&group) > VERSION_COUNT - 2000);
+    group.run_maintenance();
+    assert_eq!(
+        (count_retained_versions(&group), group.get_usage().stored_bytes),
+        (8, VERSION_COUNT)
+    );
+}
+
+#[test]
 fn refused_writes_of_a_batch_share_one_scan_of_the_retained_versions() {
     for feature_level in [FeatureLevel::MIN, FeatureLevel::LEVEL_2] {
         let read_count = Arc::new(AtomicU64::new(0));
@@ -167,6 +253,8 @@ fn refused_writes_of_a_batch_share_one_scan_of_the_retained_versions() {
             group.apply_batch(batch).into_iter().for_each(assert_over_quota);
             read_count.load(Ordering::Relaxed)
         });
-        assert!(batch_count < 3 * single_count, "{batch_count} reads, and {single_count} for one");
+        // A scan of the versions takes thousands of reads. Level 2 needs none.
+        let limit_count = if feature_level == FeatureLevel::MIN { 3 * single_count } else { 4000 };
+        assert!(batch_count < limit_count, "{batch_count} reads, and {single_count} for one");
     }
 }

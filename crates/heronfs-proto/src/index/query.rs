@@ -157,6 +157,9 @@ pub struct ListedVersion {
     pub entry: Entry,
     /// When it was replaced or removed; `None` if it is current.
     pub retired: Option<UnixTime>,
+    /// See [`RetiredEntry::sequence`].
+    #[serde(default)]
+    pub retired_sequence: u64,
 }
 
 /// A retained version, or a removed directory.
@@ -166,6 +169,16 @@ pub struct RetiredEntry {
     pub entry: Entry,
     /// Where, when and why it lost its name.
     pub retirement: Retirement,
+    /// The group's sequence number at that time, or 0 before feature level 2.
+    #[serde(default)]
+    pub sequence: u64,
+}
+
+impl RetiredEntry {
+    /// Returns a key that sorts entries by their retirement, also if the clocks have stepped back.
+    pub fn get_order(&self) -> (u64, UnixTime) {
+        (self.sequence, self.retirement.time)
+    }
 }
 
 /// The replacement or the removal of an entry.

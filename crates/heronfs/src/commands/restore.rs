@@ -28,7 +28,7 @@ pub async fn run(
             // The last one need not have the largest number, which a rename keeps.
             let versions: Vec<_> = client.list_versions(&remote, false).try_collect().await?;
             let retained = versions.into_iter().rev().filter(|version| version.retired.is_some());
-            let last = retained.max_by_key(|version| version.retired);
+            let last = retained.max_by_key(|version| (version.retired_sequence, version.retired));
             last.ok_or_else(|| build_nothing_retained_error(&remote))?.entry.version
         }
     };

@@ -109,7 +109,7 @@ fn take_last_sequence(removals: &mut Vec<RetiredEntry>) -> Option<(UnixTime, Vec
     Some((UnixTime(sequence.first()?.retirement.time.0 - 1), sequence))
 }
 
-/// Lists the retired entries that `selector` can select, sorted by time.
+/// Lists the retired entries that `selector` can select, the earliest first.
 async fn list_history(
     client: &Client,
     selector: &Selector<'_>,
@@ -120,7 +120,7 @@ async fn list_history(
         (*recursive || retired.retirement.path == remote.path && !retired.entry.is_directory())
             && at.map_or(is_removal(retired), |time| existed_at(retired, time))
     });
-    history.sort_by_key(|retired| retired.retirement.time);
+    history.sort_by_key(RetiredEntry::get_order);
     Ok(history)
 }
 
@@ -164,7 +164,7 @@ fn select_entries(
         }
     };
     let mut entries = BTreeMap::new();
-    for RetiredEntry { entry, retirement } in candidates {
+    for RetiredEntry { entry, retirement, .. } in candidates {
         entries.entry(remote.with_path(retirement.path)).or_insert(entry);
     }
     (!entries.is_empty()).then_some((time, entries))

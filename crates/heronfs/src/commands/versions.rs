@@ -25,7 +25,7 @@ pub async fn run(
     let mut output = context.open_output();
     let mut versions = client.list_versions(&remote, recursive);
     let mut is_empty = true;
-    while let Some(ListedVersion { path, entry, retired }) = versions.try_next().await? {
+    while let Some(ListedVersion { path, entry, retired, .. }) = versions.try_next().await? {
         is_empty = false;
         let (path, retired) = (remote.with_path(path), retired.map(format_time));
         let mut record = describe_entry(&path, &entry);

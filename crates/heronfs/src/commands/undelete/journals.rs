@@ -30,7 +30,7 @@ fn get_database_path(retired: &RetiredEntry) -> Option<VolumePath> {
 fn is_finished(journal: &RetiredEntry, database: &RetiredEntry) -> bool {
     let is_wal = journal.retirement.path.as_str().ends_with(WAL_SUFFIX);
     journal.retirement.cause == RetirementCause::Removal
-        && journal.retirement.time < database.retirement.time
+        && journal.get_order() < database.get_order()
         && (!is_wal || journal.entry.created < database.entry.created)
 }
 

@@ -31,7 +31,7 @@ pub fn is_within_pause(time: UnixTime, start: UnixTime) -> bool {
     time >= start || measure_interval(time, start) < MAX_PAUSE
 }
 
-/// Returns the index at which the last sequence of `removals` starts. They are sorted by time.
+/// Returns the index at which the last sequence of `removals` starts. They are sorted by their order.
 pub fn find_sequence_start(removals: &[RetiredEntry]) -> usize {
     // The last commit of an entry in the sequence. An earlier state of the tree would lack it.
     let mut last_write = UnixTime(i64::MIN);
@@ -39,7 +39,7 @@ pub fn find_sequence_start(removals: &[RetiredEntry]) -> usize {
     for index in (1..removals.len()).rev() {
         let (previous, current) = (&removals[index - 1].retirement, &removals[index].retirement);
         paths.insert(&current.path);
-        // A later time is from a leader of an earlier release with a wrong clock.
+        // A later time is from clocks that were wrong.
         if removals[index].entry.created <= current.time {
             last_write = last_write.max(removals[index].entry.created);
         }
@@ -95,6 +95,7 @@ mod tests {
                     time: UnixTime(removed_ms * 1_000_000),
                     cause: RetirementCause::Removal,
                 },
+                sequence: 0,
             };
         times.iter().zip(0..).map(build_removal).collect()
     }
