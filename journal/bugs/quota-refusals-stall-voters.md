@@ -7,6 +7,5 @@
 - **Fix:** The mutations of a command share one read-only scan. At level 1 the attempt is skipped only if the scan proves that it
   would fail and use up the work budget, so voters of both releases agree. The stall was 0.1 s in one run.
 - **Attempts:** Refusing the rest of the batch was rejected: it changes outcomes.
-- **Cost:** At level 2 a command considers about 65,536 blob references, so a write can be refused although versions beyond them
-  would free enough.
+- **Cost:** See [the running total](pending-uploads-repeat-quota-scan.md), which replaced the scan at level 2.
 - **Test:** `refused_writes_of_a_batch_share_one_scan_of_the_retained_versions` counts page reads, and failed before.

@@ -5,7 +5,7 @@
   had been destroyed.
 - **Cause:** Each `Begin`, `Reserve` and `CommitPart` discarded in a log entry of its own. Only the last, refused entry was rolled
   back.
-- **Fix:** From feature level 2 those only check, by a scan that counts references, that discarding would suffice. A commit
+- **Fix:** From feature level 2 those only check, against a running total, that discarding would suffice. A commit
   discards until the committed bytes fit. Parts have a total of their own, so that another commit makes no space for them. `put`
   also checks its condition first, which helps at level 1.
 - **Attempts:** Moving the existing target to the commit was rejected on paper: it subtracts every reservation, so one writer
