@@ -50,10 +50,11 @@ fn read_umask() -> u32 {
     umask.bits()
 }
 
-/// Gives the existing `file` the permissions and the time that a download of `entry` would have.
+/// Gives the existing `file` the permissions and the time of `entry`. A bit of `umask` is not added,
+/// but stays if both have it, because a default ACL overrides the umask.
 fn update_attributes(file: &File, entry: &Entry, umask: u32) -> io::Result<()> {
-    let (actual, mode) =
-        (read_attributes(&file.metadata()?), entry.mode & PERMISSION_BITS & !umask);
+    let actual = read_attributes(&file.metadata()?);
+    let mode = entry.mode & PERMISSION_BITS & (!umask | actual.mode.unwrap_or(0));
     if actual.mode != Some(mode) {
         file.set_permissions(Permissions::from_mode(mode))?;
     }
