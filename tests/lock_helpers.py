@@ -83,11 +83,14 @@ class LockProcess(subprocess.Popen):
         return descriptor
 
 
+def run_local_call(name: str, *arguments: object) -> object:
+    """Like `LockProcess.run_call`, in this process."""
+    try:
+        return (globals().get(name) or getattr(os, name))(*arguments)
+    except OSError as error:
+        return "EDEADLK" if error.errno == errno.EDEADLK else errno.errorcode[error.errno]
+
+
 if __name__ == "__main__":
     for line in sys.stdin:
-        name, *arguments = ast.literal_eval(line)
-        try:
-            result = (globals().get(name) or getattr(os, name))(*arguments)
-        except OSError as error:
-            result = "EDEADLK" if error.errno == errno.EDEADLK else errno.errorcode[error.errno]
-        print(repr(result), flush=True)
+        print(repr(run_local_call(*ast.literal_eval(line))), flush=True)

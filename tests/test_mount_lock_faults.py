@@ -82,6 +82,10 @@ def expiry(cluster, mount, tmp_path_factory):
         for name in "closed-before-release", "closed-after-release":
             descriptors[name] = holder.open_file(volume / "lock-expiry" / name)
             assert holder.run_call("write", descriptors[name], name.encode()) == len(name)
+        unlinked_path = root / "undisturbed/data/lock-expiry/unlinked"
+        descriptors["unlinked"] = holder.open_file(unlinked_path)
+        assert holder.run_call("wait_for_lock", descriptors["unlinked"], "flock", "EX") is None
+        assert holder.run_call("unlink", str(unlinked_path)) is None
         cluster.run("volume", "create", OTHER_VOLUME)
         descriptors["other-volume"] = holder.open_file(volume.parent / OTHER_VOLUME / "file")
         assert holder.run_call("write", descriptors["other-volume"], b"x") == 1
@@ -273,6 +277,12 @@ def test_writer_with_an_expired_lock_continues_if_no_other_client_used_the_file(
     assert holder.run_call("pwrite", descriptor, b"c", 1) == 1
     assert holder.run_call("set_lock", descriptor, "flock", "UN") is None
     assert expiry.directory.read_remote("writing") == b"bc"
+
+
+def test_expired_lock_on_a_file_that_its_holder_has_unlinked_is_restored(expiry, holder):
+    path = expiry.root / "undisturbed/data/lock-expiry/after-unlink"
+    assert holder.run_call("mkdir", str(path)) is None
+    assert holder.run_call("set_lock", expiry.descriptors["unlinked"], "flock", "UN") is None
 
 
 @pytest.mark.parametrize("name", ["idle", "unchanged"])

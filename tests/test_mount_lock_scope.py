@@ -6,13 +6,14 @@ import os
 import sqlite3
 import subprocess
 import sys
+import time
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import closing, suppress
 
 import pytest
 
 from local_cluster import TIMEOUT_S, pause_processes, wait_until
-from lock_helpers import LOCK_KINDS, LockProcess, set_lock, wait_for_lock
+from lock_helpers import LOCK_KINDS, LockProcess, run_local_call, set_lock, wait_for_lock
 from mount_helpers import ByteReader, wait_for_request
 
 SQLITE_RESERVED_BYTE = 0x40000001
@@ -41,30 +42,45 @@ def test_release_commits_the_holders_mapping_of_another_file(directory, second_d
             assert (second_directory / "data").read_bytes() == b"b"
 
 
-def test_release_does_not_publish_the_file_of_an_unrelated_process(directory):
+@pytest.mark.parametrize("is_parent", [False, True])
+def test_release_leaves_the_file_of_another_process_open(directory, second_directory, is_parent):
     directory.write_remote("data", b"old")
-    with LockProcess() as holder, LockProcess() as writer:
+    with LockProcess() as holder, LockProcess() as sibling:
+        call = run_local_call if is_parent else sibling.run_call
         lock = holder.open_file(directory / "lock")
         assert holder.run_call("wait_for_lock", lock, "flock", "EX") is None
-        data = writer.open_file(directory / "data", os.O_WRONLY | os.O_TRUNC)
-        assert writer.run_call("write", data, b"n") == 1
+        data = call("open", str(directory / "data"), os.O_WRONLY | os.O_TRUNC)
+        assert call("write", data, b"early") == 5
         assert holder.run_call("set_lock", lock, "flock", "UN") is None
-        assert writer.run_call("write", data, b"ewer") == 4
-        assert writer.run_call("close", data) is None
-    assert directory.list_version_sizes("data") == [5, 3]
+        assert (second_directory / "data").read_bytes() == b"old"
+        (second_directory / "data").write_bytes(b"later")
+        # A parent may have relied on the lock, so it must not replace the next holder's update.
+        assert call("close", data) == ("ESTALE" if is_parent else None)
+    assert directory.read_remote("data") == (b"later" if is_parent else b"early")
 
 
-def test_file_that_outlasts_a_lock_does_not_replace_a_later_update(directory):
-    directory.write_remote("data", b"old")
-    with LockProcess() as holder, LockProcess() as writer:
+def test_release_commits_a_mapping_of_the_holders_parent(directory, second_directory):
+    directory.write_remote("data", b"a")
+    with LockProcess() as holder, open(directory / "data", "r+b") as data:
         lock = holder.open_file(directory / "lock")
-        assert holder.run_call("wait_for_lock", lock, "flock", "EX") is None
-        data = writer.open_file(directory / "data", os.O_WRONLY | os.O_TRUNC)
-        assert writer.run_call("write", data, b"early") == 5
-        assert holder.run_call("set_lock", lock, "flock", "UN") is None
-        directory.write_remote("data", b"later")
-        assert writer.run_call("close", data) == "ESTALE"
-    assert directory.read_remote("data") == b"later"
+        with mmap.mmap(data.fileno(), 0) as mapping:
+            assert holder.run_call("wait_for_lock", lock, "flock", "EX") is None
+            # The mount cannot tell this from a store by a child that has inherited the mapping.
+            mapping[:] = b"b"
+            assert holder.run_call("set_lock", lock, "flock", "UN") is None
+            assert (second_directory / "data").read_bytes() == b"b"
+
+
+def test_conflict_of_another_file_does_not_fail_the_release(directory):
+    directory.write_remote("log", b"old")
+    with LockProcess() as holder:
+        locked, log = (holder.open_file(directory / name) for name in ("db", "log"))
+        assert holder.run_call("set_lock", locked, "posix", "EX") is None
+        assert [holder.run_call("write", it, b"a") for it in (log, locked)] == [1, 1]
+        directory.write_remote("log", b"remote")
+        assert holder.run_call("set_lock", locked, "posix", "UN") is None
+        assert holder.run_call("close", log) == "ESTALE"
+    assert directory.read_remote("db") == b"a"
 
 
 def test_reader_without_a_lock_does_not_detach_a_writer_from_it(directory):
@@ -218,6 +234,7 @@ def test_next_holder_waits_for_the_change_of_a_killed_one(cluster, directory):
         assert (directory / "data").stat().st_mode & 0o777 == 0o600
 
 
+CONTENTION_DURATION_S = 5
 CONTENDER_SOURCE = """
 import contextlib, fcntl, mmap, os, random, select, sys
 role, descriptor = sys.argv[1], os.open("file", os.O_RDWR)
@@ -246,7 +263,8 @@ def test_truncation_by_path_does_not_deadlock_with_a_grant(directory, second_dir
     ]
     try:
         assert all(contender.stdout.readline() for contender in contenders)
-        for _ in range(300):
+        deadline = time.monotonic() + CONTENTION_DURATION_S
+        while time.monotonic() < deadline:
             with suppress(OSError):
                 os.utime(second_directory / "file")
         for contender in contenders:

@@ -28,6 +28,23 @@ def test_sync_reports_a_conflict_once(directory, is_new_node):
     sync_path(directory / "file")
 
 
+@pytest.mark.parametrize("is_closed", [False, True])
+def test_sync_of_saved_writes_does_not_report_an_earlier_conflict(directory, is_closed):
+    directory.write_remote("file", b"old")
+    with LockProcess() as writer:
+        descriptor = writer.open_file(directory / "file")
+        assert writer.run_call("pwrite", descriptor, b"n", 0) == 1
+        directory.write_remote("file", b"remote")
+        if is_closed:
+            assert writer.run_call("close", descriptor) == "ESTALE"
+        with open(directory / "file", "r+b", buffering=0) as file:
+            file.write(b"R")
+            os.fsync(file)
+    assert directory.read_remote("file") == b"Remote"
+    with expect_errno(errno.ESTALE):
+        sync_path(directory / "file")
+
+
 @pytest.mark.skipif(os.geteuid() != 0, reason="a remount needs root")
 def test_sync_reports_a_failure_after_the_eviction_of_its_inode(cluster, mount, prefix):
     cluster.run("volume", "create", prefix)

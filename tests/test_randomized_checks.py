@@ -38,6 +38,12 @@ def test_two_mounts_lose_no_acknowledged_byte_under_faults(tmp_path):
 
 
 @requires_root
+def test_release_waits_for_the_close_of_a_killed_holder(tmp_path):
+    options = ("--peers", 3, "--filter", "delayed_close_of_a_killed_holder")
+    run_module("audit", "scenarios", tmp_path, "--program", BINARY, *options)
+
+
+@requires_root
 def test_killed_lock_holders_lose_no_update(tmp_path):
     run_module("audit", "locks", tmp_path, "--program", BINARY, "--peers", 5, "--duration-s", 12)
 

@@ -27,7 +27,10 @@ from audit.clients import (
     upload_parts,
 )
 from audit.cluster import Cluster, start_cluster, wait_until
-from audit.delayed_requests import check_order_of_a_delayed_request
+from audit.delayed_requests import (
+    check_delayed_close_of_a_killed_holder,
+    check_order_of_a_delayed_request,
+)
 from audit.hosts import start_hosts
 from audit.record import wait_for_reclaim
 from audit.ring_faults import check_departures_during_repair, check_split_ring
@@ -315,6 +318,7 @@ SCENARIOS: list[Callable[..., None]] = [
     check_departures_during_repair,
     check_split_ring,
     check_order_of_a_delayed_request,
+    check_delayed_close_of_a_killed_holder,
 ]
 
 

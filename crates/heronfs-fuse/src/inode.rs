@@ -343,14 +343,27 @@ impl InodeState {
         outdated.any(|handle| handle.uses_pages && handle.lock_use == LockUse::None)
     }
 
+    /// Returns whether the draft or a mapped page may have a change for which the kernel names no process.
+    pub(crate) fn may_have_anonymous_writes(&self) -> bool {
+        self.draft.as_ref().is_some_and(|draft| draft.has_anonymous_writes)
+            || (self.kernel_cache.has_served_pages() && self.can_modify_pages())
+    }
+
     /// Returns the threads that may have changed the draft or a mapped page. 0 is an unknown one.
     pub(crate) fn list_possible_writers(&self) -> Vec<u32> {
         let mut thread_ids = Vec::from_iter(self.writers.iter_process_ids());
-        if self.draft.as_ref().is_none_or(|draft| !draft.has_writes || draft.has_anonymous_writes) {
+        if self.draft.as_ref().is_none_or(|it| !it.has_writes) || self.may_have_anonymous_writes() {
             let handles = self.handles.values().filter(|handle| handle.is_writer);
             thread_ids.extend(handles.map(|handle| handle.opener_id));
         }
         thread_ids
+    }
+
+    /// Returns whether `handle_id` can write, and the inode was written while it had a writer.
+    pub(crate) fn has_writes_through(&self, handle_id: u64) -> bool {
+        self.handles.get(&handle_id).is_some_and(|handle| handle.is_writer)
+            && (self.draft.as_ref().is_some_and(|draft| draft.has_writes)
+                || self.writers.iter_process_ids().next().is_some())
     }
 
     /// Returns whether the draft only removes the bytes of the known version.

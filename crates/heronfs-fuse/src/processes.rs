@@ -2,7 +2,6 @@
 //!
 //! Every `close` by a process that wrote also commits where `/proc` is unavailable.
 
-use std::collections::BTreeSet;
 use std::fs;
 use std::io::ErrorKind;
 use std::path::Path;
@@ -46,23 +45,20 @@ pub(crate) fn read_process_id(thread_id: u32) -> Option<u32> {
     is_own_namespace().then_some(process_id as u32)
 }
 
-/// Returns whether `thread_id` is known to belong to a live process that is neither among
-/// `process_ids` nor a descendant of one. A process that is ending may have lost its parent already.
-pub(crate) fn is_unrelated_process(thread_id: u32, process_ids: &BTreeSet<u32>) -> bool {
+/// Returns the process of `thread_id` and then its ancestors, or `None` if `/proc` cannot tell. A
+/// process that is ending may have lost its parent already, so that gives `None` too.
+pub(crate) fn read_ancestry(thread_id: u32) -> Option<Vec<u32>> {
     let mut status = read_status(thread_id);
     let is_live = status.contains("\nVmSize:") && !has_pending_signal(thread_id, &[Signal::KILL]);
-    if !is_live || process_ids.contains(&0) || !is_own_namespace() {
-        return false;
-    }
-    for _ in 0..MAX_SEARCH_STEPS {
-        let parse_id = |name| parse_field(&status, name, 10).map(|id| id as u32);
-        match parse_id("Tgid:").filter(|id| !process_ids.contains(id)).and(parse_id("PPid:")) {
-            None => return false,
-            Some(0) => return true,
-            Some(parent_id) => status = read_status(parent_id),
+    let mut process_ids = Vec::new();
+    while is_live && process_ids.len() < MAX_SEARCH_STEPS {
+        process_ids.push(parse_field(&status, "Tgid:", 10)? as u32);
+        match parse_field(&status, "PPid:", 10)? {
+            0 => return is_own_namespace().then_some(process_ids),
+            parent_id => status = read_status(parent_id as u32),
         }
     }
-    false
+    None
 }
 
 /// Returns whether `/proc` shows the daemon's PID namespace, whose IDs the requests contain.

@@ -2,6 +2,7 @@
 
 use std::sync::Arc;
 
+use fuser::Errno;
 use heronfs_client::Error;
 
 use super::{Descriptor, FileSystem};
@@ -81,17 +82,48 @@ impl FileSystem {
         let inode = self.get_inode(descriptor.inode_number)?;
         let get_handle_error = || inode.lock_state().get_handle(descriptor.handle_id).map(drop);
         let mut result = get_handle_error();
+        let has_own_writes = inode.lock_state().has_writes_through(descriptor.handle_id);
         let inodes = self.lock_inodes().list_inodes_of_node(&inode);
-        for other in inodes {
-            // The kernel has written back only the pages of `inode`.
-            if !Arc::ptr_eq(&other, &inode) {
-                self.write_back_pages(&other).await;
-            }
-            if result.is_ok() {
+        for other in inodes.iter().filter(|_| get_handle_error().is_ok()) {
+            if Arc::ptr_eq(other, &inode) {
                 result = self.commit_draft(&mut other.lock_content().await).await;
+            } else {
+                // The kernel has written back only the pages of `inode`. A failure is recorded.
+                self.write_back_pages(other).await;
+                let _ = self.commit_draft(&mut other.lock_content().await).await;
             }
         }
-        result.and(get_handle_error()).and(self.take_sync_error(&inode).map_or(Ok(()), Err))
+        self.wait_for_earlier_file(&inode).await;
+        let (result, earlier_error) =
+            (result.and(get_handle_error()), self.take_sync_error(&inode));
+        // Only `EIO` permits that the caller's own writes are saved.
+        match earlier_error.filter(|_| result.is_ok()) {
+            None => result,
+            Some(errno) if !has_own_writes => Err(errno),
+            // That conflict was with a version which these writes follow.
+            Some(errno @ (Errno::ESTALE | Errno::EEXIST)) => {
+                self.record_sync_error(&inode, errno);
+                Ok(())
+            }
+            Some(_) => Err(Errno::EIO),
+        }
+    }
+
+    /// Waits for the running commit of a file that had the name of `inode`, because `fsync` reports
+    /// its failure too.
+    async fn wait_for_earlier_file(&self, inode: &Inode) {
+        let others = {
+            let mut inodes = self.lock_inodes();
+            let (mut others, location) =
+                (inodes.list_changing_inodes(), inodes.get_location(inode.number));
+            others.retain(|it| {
+                it.number != inode.number && inodes.get_location(it.number) == location
+            });
+            others
+        };
+        for other in others {
+            drop(other.lock_content().await);
+        }
     }
 
     /// Follows the last `close` and the last `munmap` of a handle, which do not wait for it.

@@ -206,6 +206,9 @@ impl FileSystem {
                     let output = result.map_err(translate_error)?;
                     self.record_unlink(&locked);
                     Self::mark_unlinked(&locked, held_file);
+                    // An expired lock is restored only on the version that is known under it.
+                    let node_lock = self.find_required_lock(&inode, &locked.lock_state());
+                    node_lock.inspect(|node_lock| node_lock.set_version(None));
                     drop(locked);
                     self.unlink_other_drafts(&inode).await;
                     return Ok(output);

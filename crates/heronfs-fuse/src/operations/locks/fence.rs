@@ -16,7 +16,7 @@ use crate::errno::{Result, translate_error};
 use crate::inode::{Inode, InodeState};
 use crate::inode_table::Location;
 use crate::lock_table::{Lock, LockTarget};
-use crate::processes::{is_unrelated_process, read_process_id};
+use crate::processes::{read_ancestry, read_process_id};
 
 /// Exists from an exclusive grant until the file has no exclusive lock, not even a lost one.
 pub(super) struct Fence {
@@ -33,13 +33,32 @@ struct Holders {
     granted_at: BootTime,
     /// The processes that took a lock or opened its descriptor, which their descendants can inherit.
     process_ids: BTreeSet<u32>,
+    ancestor_ids: BTreeSet<u32>,
+}
+
+/// How close the writers of a file are to the holders of a lock.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+enum Relation {
+    Unrelated,
+    /// It may have passed its descriptors and mappings to a holder, or rely on a holder's lock.
+    Ancestor,
+    /// A holder, a descendant of one, or a process that `/proc` does not show.
+    Holder,
 }
 
 impl Holders {
-    /// Returns whether `thread_ids` is known to have neither a holder nor a descendant of one.
-    fn are_unrelated_to(&self, thread_ids: &[u32]) -> bool {
-        !thread_ids.is_empty()
-            && thread_ids.iter().all(|&id| is_unrelated_process(id, &self.process_ids))
+    /// Returns the closest relation among `thread_ids`. Without any, the writer is not known.
+    fn find_relation(&self, thread_ids: &[u32]) -> Relation {
+        let is_holder = |id| self.process_ids.contains(id) || self.process_ids.contains(&0);
+        let ancestries = Vec::from_iter(thread_ids.iter().map(|&id| read_ancestry(id)));
+        let relations = ancestries.iter().map(|ancestry| match ancestry {
+            Some(ids) if !ids.iter().any(is_holder) => match self.ancestor_ids.contains(&ids[0]) {
+                true => Relation::Ancestor,
+                false => Relation::Unrelated,
+            },
+            _ => Relation::Holder,
+        });
+        relations.max().unwrap_or(Relation::Holder)
     }
 }
 
@@ -70,18 +89,23 @@ impl FileSystem {
             (get_lock_target(inode, &state), opener_id.filter(|&id| id != lock.process_id))
         };
         let opener_id = opener_id.and_then(read_process_id);
+        let is_known = (self.locks.lock().fences.get(&target))
+            .is_some_and(|fence| fence.holders.process_ids.contains(&lock.process_id));
+        let ancestor_ids = if is_known { None } else { read_ancestry(lock.process_id) };
         let fences = &mut self.locks.lock().fences;
         let fence = fences.entry(target).or_insert_with(|| Fence {
             holders: Holders {
                 node_lock: node_lock.clone(),
                 granted_at: BootTime::now(),
                 process_ids: BTreeSet::new(),
+                ancestor_ids: BTreeSet::new(),
             },
             volume_fence: VolumeFence::new(node_lock.clone()),
             inode_number: inode.number,
             is_loss_reported: false,
         });
         fence.holders.process_ids.extend(opener_id.into_iter().chain([lock.process_id]));
+        fence.holders.ancestor_ids.extend(ancestor_ids.into_iter().flatten());
     }
 
     pub(super) fn has_lost_fence(&self, target: &LockTarget) -> bool {
@@ -113,7 +137,9 @@ impl FileSystem {
         thread_ids: &[u32],
     ) -> Result<(), Error> {
         for holders in self.list_expired_holders() {
-            if holders.node_lock.volume() != volume && !holders.are_unrelated_to(thread_ids) {
+            if holders.node_lock.volume() != volume
+                && holders.find_relation(thread_ids) == Relation::Holder
+            {
                 match Box::pin(holders.node_lock.validate()).await {
                     Err(Error::Index(IndexError::LockLost)) if !holders.node_lock.is_lost() => {}
                     result => _ = result?,
@@ -192,17 +218,23 @@ impl FileSystem {
         });
         let commits = earlier.iter().map(|inode| self.commit_other_file(inode, holders, false));
         let mut results = join_all(commits).await;
+        let mut own_result = validation;
         if has_general_failure(&results) {
             self.fail_locked_writes(node_lock, build_order_error()).await;
         } else if !later.is_empty() {
             for inode in self.list_locked_inodes(node_lock) {
-                results.push(self.commit_locked_writes(&inode, node_lock).await);
+                own_result = own_result.and(self.commit_locked_writes(&inode, node_lock).await);
             }
+            results.push(own_result);
         }
         let must_fail = has_general_failure(&results);
         let commits = later.iter().map(|inode| self.commit_other_file(inode, holders, must_fail));
         results.extend(join_all(commits).await);
-        results.into_iter().fold(validation, Result::and)
+        // SQLite would take the conflict of another file for the failure of a committed transaction.
+        results
+            .into_iter()
+            .filter(|result| has_general_failure(&[*result]))
+            .fold(own_result, Result::and)
     }
 
     /// Commits the changes of `holders` to `inode`, unless they `must_fail`. A lost lock also fails
@@ -215,24 +247,35 @@ impl FileSystem {
     ) -> Result<()> {
         let Holders { node_lock, granted_at, .. } = holders;
         let is_same_volume = inode.volume == *node_lock.volume();
-        let is_affected = || {
-            let thread_ids = inode.lock_state().list_possible_writers();
-            (is_same_volume && node_lock.is_lost()) || !holders.are_unrelated_to(&thread_ids)
+        let find_relation = || {
+            let (thread_ids, is_anonymous) = {
+                let state = inode.lock_state();
+                (state.list_possible_writers(), state.may_have_anonymous_writes())
+            };
+            match holders.find_relation(&thread_ids) {
+                _ if is_same_volume && node_lock.is_lost() => Relation::Holder,
+                Relation::Ancestor if is_anonymous => Relation::Holder,
+                relation => relation,
+            }
         };
-        if is_affected() {
+        let is_holders_file = find_relation() == Relation::Holder;
+        if is_holders_file {
             self.write_back_pages(inode).await;
         }
-        if !is_changed_since(&inode.lock_state(), *granted_at) {
+        // A holder may have been killed in the `close` of what it wrote before the grant.
+        let may_be_committing = is_holders_file && inode.lock_state().draft.is_some();
+        if !may_be_committing && !is_changed_since(&inode.lock_state(), *granted_at) {
             return Ok(());
         }
         let mut locked = inode.lock_content().await;
         if !is_changed_since(&locked.lock_state(), *granted_at) {
             return Ok(());
         }
-        if !is_affected() {
-            // A commit would publish a partial file, but its writer may yet serve the holder.
+        // A commit would publish the partial file of another job.
+        let relation = if is_holders_file { Relation::Holder } else { find_relation() };
+        if relation < Relation::Holder {
             if let Some(draft) = &mut locked.lock_state().draft {
-                draft.has_outlasted_lock |= is_same_volume;
+                draft.has_outlasted_lock |= is_same_volume && relation == Relation::Ancestor;
             }
             return Ok(());
         }
