@@ -1,9 +1,10 @@
-# A volume whose index was gone for good could be neither deleted nor created again
+# A volume whose index is gone can be neither deleted nor created again (open)
 
-- **Found by** a model that read the operator's tools.
-- **Symptom:** `volume delete` and `volume recover --force` were unavailable, and `volume create` found that the volume exists. A backup could not
-  be restored under its name, and its chunks were never reclaimed.
-- **Cause:** only the volume's own group could permit its deletion.
-- **Fix:** `volume delete --lost-index` records the deletion in the root group, if no peer is registered as a voter during the timeout.
-- **Rejected:** doing so without an option, or in `volume recover --force`. No peer can tell lost voters from voters that are all off.
-- **Test:** `volume_whose_index_is_lost_can_be_deleted_and_created_again`.
+- **Found by:** a model that read the operator's tools.
+- **Symptom:** `volume delete` and `volume recover --force` are unavailable, and `volume create` finds that the volume exists. Its
+  chunks are never reclaimed.
+- **Cause:** Only the volume's own group can permit its deletion.
+- **Fix:** None. No peer can tell lost voters from voters that are all off.
+- **Attempts:** Commit 72ec925 added `volume delete --lost-index`, which worked on 34 peers. It was removed: it is a new feature,
+  and it destroys a volume whose voters are merely off for the night.
+- **Test:** `volume_whose_index_is_lost_can_be_deleted` is the expected failure.

@@ -7,11 +7,11 @@ use futures::future::join_all;
 use heronfs_proto::consensus::{GroupRequest, GroupResponse};
 use heronfs_proto::index::{Mutation, Outcome, Query, Reply, VolumeRecord};
 use heronfs_proto::path::Name;
-use heronfs_proto::{BootTime, Contact, VolumeId};
+use heronfs_proto::{Contact, VolumeId};
 use heronfs_routing::Group;
 use tokio::time::{sleep, timeout};
 
-use super::{PEER_TIMEOUT, POLL_INTERVAL};
+use super::PEER_TIMEOUT;
 use crate::error::expect_reply;
 use crate::{Client, Error, Result};
 
@@ -41,28 +41,6 @@ impl Client {
         // A voter that this misses asks the root group by itself, later.
         let _ = timeout(PEER_TIMEOUT, self.free_group(volume_id)).await;
         Ok(volume_id)
-    }
-
-    /// Deletes the volume `name` with all its files, if no peer is found to store its index during
-    /// the timeout. That also destroys a volume whose voters are all just off.
-    pub async fn delete_lost_volume(&self, name: &Name) -> Result<VolumeId> {
-        self.require_admin_role()?;
-        let reply = self.query(Group::Root, Query::GetVolume(name.clone())).await?;
-        let volume_id = expect_reply!(reply, Reply::Volume(record) => record.volume_id)?;
-        let deadline = BootTime::now() + self.timeout();
-        loop {
-            // A member that does not answer is still registered, or named by another.
-            if let Some(member) = self.list_group_members(volume_id.ring_key()).await?.first() {
-                return Err(Error::InvalidArgument(format!(
-                    "the index of volume {name:?} is not lost: peer {} stores it; see \
-                     `heronfs volume recover`",
-                    member.contact.address
-                )));
-            } else if deadline <= BootTime::now() {
-                return self.abandon_volume(name, volume_id).await.map(|()| volume_id);
-            }
-            sleep(POLL_INTERVAL).await;
-        }
     }
 
     pub(super) async fn is_volume_deleted(&self, volume_id: VolumeId) -> Result<bool> {

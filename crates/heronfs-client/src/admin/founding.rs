@@ -119,7 +119,7 @@ impl Client {
     }
 
     /// Records the deletion of the volume `name` without its group, and so with all its files.
-    pub(super) async fn abandon_volume(&self, name: &Name, volume_id: VolumeId) -> Result<()> {
+    async fn abandon_volume(&self, name: &Name, volume_id: VolumeId) -> Result<()> {
         let last_id = self.get_predecessor(name).await?.map_or(0, |volume| volume.last_id);
         let volume = DeletedVolume { volume_id, last_id: last_id + ABANDONED_ID_COUNT };
         let deletion = Mutation::DeleteVolume { name: name.clone(), volume };

@@ -23,9 +23,6 @@ pub enum Command {
         /// The volume
         #[arg(value_parser = parse_volume_name)]
         name: Name,
-        /// Delete a volume whose index no live peer stores, WITH ALL ITS FILES
-        #[arg(long)]
-        lost_index: bool,
     },
     /// List the volumes that you can read, with their usage
     List,
@@ -57,7 +54,7 @@ pub async fn run(command: Command, context: &Context) -> anyhow::Result<()> {
         Command::Voters(arguments) => volume_index::list_voters(arguments, context).await,
         Command::Recover(arguments) => volume_index::recover(arguments, context).await,
         Command::Create { name } => create_volume(name, context).await,
-        Command::Delete { name, lost_index } => delete_volume(name, lost_index, context).await,
+        Command::Delete { name } => delete_volume(name, context).await,
         Command::List => volume_access::list_volumes(context).await,
         Command::Grant(arguments) => volume_access::grant_access(arguments, context).await,
         Command::Quota(arguments) => volume_access::set_quota(arguments, context).await,
@@ -71,12 +68,8 @@ async fn create_volume(name: Name, context: &Context) -> anyhow::Result<()> {
     Ok(context.print_record(&record, format_args!("Created the volume /{name}."))?)
 }
 
-async fn delete_volume(name: Name, is_index_lost: bool, context: &Context) -> anyhow::Result<()> {
-    let client = context.connect().await?;
-    let volume_id = match is_index_lost {
-        true => client.delete_lost_volume(&name).await?,
-        false => client.delete_volume(&name).await?,
-    };
+async fn delete_volume(name: Name, context: &Context) -> anyhow::Result<()> {
+    let volume_id = context.connect().await?.delete_volume(&name).await?;
     let record = json!({"volume": name, "volume_id": volume_id.to_string()});
     Ok(context.print_record(&record, format_args!("Deleted the volume /{name}."))?)
 }
