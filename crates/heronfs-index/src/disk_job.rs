@@ -21,7 +21,7 @@ const LATENCY_SAMPLE_COUNT: usize = 5;
 /// A job that has run for this long raises the reported latency before it ends.
 const SLOW_JOB_DURATION: Duration = Duration::from_secs(1);
 /// A disk accepts no writes while a job has run for this long.
-const STALLED_JOB_DURATION: Duration = Duration::from_secs(10);
+pub(crate) const STALLED_JOB_DURATION: Duration = Duration::from_secs(10);
 
 /// A flush of all groups' writes, or one step of the scrub. One exists at a time.
 #[derive(Clone, Debug)]
@@ -61,8 +61,8 @@ pub(crate) struct DiskScheduler {
     pub(crate) new_job: Option<DiskJob>,
     /// The unfinished job and its start.
     running: Option<(DiskJob, BootTime)>,
-    /// The latest flush failed for lack of space.
-    is_full: bool,
+    /// Since when every flush has failed for lack of space.
+    full_since: Option<BootTime>,
     accepted_writes: AcceptedWrites,
     next_space_check: Option<BootTime>,
     latencies: VecDeque<Duration>,
@@ -87,7 +87,7 @@ impl DiskScheduler {
         database: &mut Database,
         scrub_offset: Option<u64>,
     ) -> StorageResult {
-        let needs_commit = !self.is_full && database.needs_sync();
+        let needs_commit = self.full_since.is_none() && database.needs_sync();
         let is_check_due = self.next_space_check.is_some_and(|time| time <= now);
         if (scrub_offset.is_some() || needs_commit || is_check_due)
             && let Some(backend) = database.get_backend().cloned()
@@ -114,14 +114,16 @@ impl DiskScheduler {
             return Ok(None);
         };
         self.running = None;
-        (self.is_full, self.accepted_writes) = match result {
+        (self.full_since, self.accepted_writes) = match result {
             JobResult::Scrub(result) => return Ok(Some(result)),
             JobResult::Flush(Ok((sync_count, accepted_writes))) => {
                 database.finish_sync();
                 duration.checked_div(sync_count).into_iter().for_each(|it| self.record_latency(it));
-                (false, accepted_writes)
+                (None, accepted_writes)
             }
-            JobResult::Flush(Err(error)) if is_out_of_space(&error) => (true, AcceptedWrites::None),
+            JobResult::Flush(Err(error)) if is_out_of_space(&error) => {
+                (self.full_since.or(Some(now)), AcceptedWrites::None)
+            }
             JobResult::Flush(Err(error)) => return Err(convert_error(error)),
         };
         self.next_space_check =
@@ -157,6 +159,12 @@ impl DiskScheduler {
             sync_latency_ms: latency_ms.try_into().unwrap_or(u32::MAX),
             accepted_writes: if is_stalled { AcceptedWrites::None } else { self.accepted_writes },
         }
+    }
+
+    /// Returns whether the disk has stored nothing for [`STALLED_JOB_DURATION`], although it had to.
+    pub(crate) fn has_failed(&self, now: BootTime) -> bool {
+        let full_duration = self.full_since.map_or(Duration::ZERO, |time| now - time);
+        full_duration.max(self.measure_slow_job(now)) >= STALLED_JOB_DURATION
     }
 
     /// Returns a warning if the disk does not accept all writes.

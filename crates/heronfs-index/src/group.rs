@@ -127,6 +127,7 @@ impl Group {
             is_at_first_address: history.first_address == Some(context.local.address),
             has_seen_large_cluster: history.has_seen_large_cluster,
             lacks_root_state: !context.host.has_root_state,
+            has_failed_disk: context.host.disk.has_failed(context.now),
             successors: successors.map(|(_, contact)| contact).collect(),
         }
     }

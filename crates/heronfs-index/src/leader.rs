@@ -110,6 +110,10 @@ impl Leader {
         state: &MemberState,
     ) {
         let configuration = &node.configuration;
+        // Neither a membership change nor a new generation could make it count.
+        if state.has_failed_disk {
+            return;
+        }
         if state.promised > node.get_generation() {
             let peer_id = sender.contact.peer_id;
             if !configuration.has_voter_on(peer_id) && !self.membership.is_invited(peer_id) {

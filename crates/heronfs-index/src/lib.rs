@@ -9,6 +9,7 @@ mod context;
 mod database;
 mod disk_job;
 mod election;
+mod failed_storage;
 mod group;
 mod instance;
 mod interface;

@@ -330,7 +330,11 @@ impl Recovery {
         position: LogPosition,
     ) -> Option<Attempt> {
         let (now, local_id) = (context.now, context.local.peer_id);
-        let reports: Vec<_> = self.reports.values().filter(|report| report.is_fresh(now)).collect();
+        let mut reports: Vec<_> = self.reports.values().filter(|it| it.is_fresh(now)).collect();
+        if self.forced.is_some() {
+            // A voter with a failed disk must not be among the survivors, who may be too few without it.
+            reports.retain(|it| !it.state.has_failed_disk || it.sender.contact.peer_id == local_id);
+        }
         let has_other_leader = self.has_other_leader(context, position);
         let mut replies: BTreeMap<_, _> = reports
             .iter()
@@ -350,8 +354,10 @@ impl Recovery {
         let is_root = context.group_id.ring_key() == RingKey::root_group();
         for (peer_id, reply) in &mut replies {
             let Report { state, first_time, .. } = &self.reports[peer_id];
-            reply.can_count_as_empty &=
-                is_root || state.lacks_root_state || Some(*first_time) <= self.confirmation_time;
+            reply.can_count_as_empty &= is_root
+                || state.lacks_root_state
+                || state.has_failed_disk
+                || Some(*first_time) <= self.confirmation_time;
         }
         let is_possible = has_quorum(&replies);
         if is_possible_if_confirmed && !is_possible {

@@ -15,6 +15,7 @@ use heronfs_proto::{BootTime, Contact, FeatureLevel, Identity, PeerId, RingKey, 
 
 use crate::context::{Context, Host, Sender};
 use crate::database::{StorageResult, is_corruption, is_unreadable};
+use crate::failed_storage::FailedStorage;
 use crate::group::Group;
 use crate::scrub::Scrub;
 use crate::store::Store;
@@ -53,6 +54,8 @@ pub struct IndexService {
     load_deadline: Option<BootTime>,
     /// The time of the latest storage error, and the delay that followed it.
     last_error: Option<(BootTime, Duration)>,
+    /// Present after the first storage error. It answers only while the database is closed.
+    failed_storage: Option<FailedStorage>,
     /// The number of consecutive recent errors that were failed reads.
     read_error_count: u32,
     /// Why the database is closed, until it is loaded again.
@@ -76,6 +79,7 @@ impl IndexService {
             root_reservation: None,
             load_deadline: Some(BootTime::ZERO),
             last_error: None,
+            failed_storage: None,
             read_error_count: 0,
             failure: None,
             status: None,
@@ -381,6 +385,9 @@ impl IndexService {
         }
         let contact = Contact { peer_id, address: sender_address };
         let sender = Sender { member_id: sender_id, contact, disk, availability, wall_time };
+        if let Some(storage) = self.failed_storage.as_mut().filter(|_| self.failure.is_some()) {
+            return storage.handle_message(&mut self.host, group_id, sender, *body);
+        }
         self.update_group(group_id.ring_key(), |group, context| {
             if group.id == group_id {
                 group.last_message = context.now;
@@ -458,6 +465,9 @@ impl IndexService {
             }
             _ => REOPEN_DELAY.start,
         };
+        let earlier = self.failed_storage.take().filter(|_| delay > REOPEN_DELAY.start);
+        let first_error_time = earlier.map_or(now, |earlier| earlier.get_first_error_time());
+        self.failed_storage = Some(FailedStorage::new(&mut self.host, first_error_time));
         (self.last_error, self.load_deadline) = (Some((now, delay)), Some(now + delay));
         delay
     }

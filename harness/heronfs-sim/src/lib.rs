@@ -14,6 +14,7 @@ pub mod data_plane;
 mod disk;
 mod event;
 mod faults;
+mod forced_recovery;
 mod full_cluster;
 mod history;
 mod host;

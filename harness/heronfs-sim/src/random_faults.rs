@@ -39,8 +39,8 @@ enum Fault {
     /// Every peer is at or near its capacity.
     FullCluster,
     ReadOnlyDisk,
-    /// A firewall that outlasts the run.
-    PermanentFirewall,
+    /// A firewall or a read-only disk that outlasts the run.
+    Permanent,
     LostChunkFiles,
     EmptyDisk,
     OldDisk,
@@ -73,7 +73,7 @@ const PEER_FAULTS: [Fault; 18] = {
         RetireAndWipe,
         Firewall,
         ReadOnlyDisk,
-        PermanentFirewall,
+        Permanent,
         LostChunkFiles,
     ]
 };
@@ -123,8 +123,8 @@ pub(crate) struct FaultInjector {
     groups: Vec<RingKey>,
     /// The peers whose disks may be damaged, each with an old copy of its disk.
     damaged_peers: Vec<(HostId, Backup)>,
-    /// The damaged peers with a [`Fault::PermanentFirewall`].
-    firewalled_peers: Vec<HostId>,
+    /// The damaged peers with a [`Fault::Permanent`], and whether it is a firewall.
+    permanent_faults: Vec<(HostId, bool)>,
     new_peer_count: usize,
     has_clone: bool,
     recoveries: Vec<(Duration, Recovery)>,
@@ -163,7 +163,7 @@ impl FaultInjector {
             clients,
             groups,
             damaged_peers: Vec::new(),
-            firewalled_peers: Vec::new(),
+            permanent_faults: Vec::new(),
             new_peer_count: 0,
             has_clone: false,
             recoveries: Vec::new(),
@@ -192,8 +192,8 @@ impl FaultInjector {
         for (_, recovery) in self.recoveries.drain(..) {
             apply_recovery(simulation, recovery);
         }
-        for &host_id in &self.firewalled_peers {
-            simulation.set_firewall(host_id, true);
+        for &(host_id, is_firewall) in &self.permanent_faults {
+            apply_permanent_fault(simulation, host_id, is_firewall);
         }
         // A peer that was told to leave may not have exited yet.
         simulation.advance_time(Duration::from_millis(100));
@@ -201,7 +201,7 @@ impl FaultInjector {
             apply_recovery(simulation, Recovery::Start(host_id));
             apply_recovery(simulation, Recovery::CancelRetirement(host_id));
         }
-        if !self.firewalled_peers.is_empty() {
+        if !self.permanent_faults.is_empty() {
             // A client needs a seed that answers, also after two further failures.
             let peers = simulation.list_peers_in_service().into_iter().take(simulation.seeds.len());
             simulation.seeds =
@@ -349,7 +349,7 @@ impl FaultInjector {
             | Fault::CorruptChunk
             | Fault::CorruptIndex
             | Fault::LostChunkFiles
-            | Fault::PermanentFirewall
+            | Fault::Permanent
             | Fault::Clone => self.damage_disk(simulation, fault),
             Fault::ClockStep => {
                 let error = simulation.draw_duration(Duration::ZERO..Duration::from_secs(7200));
@@ -433,10 +433,11 @@ impl FaultInjector {
                 let chunk_count = if simulation.random.random() { 5 } else { 1000 };
                 damage_chunks(simulation, host_id, chunk_count, Simulation::remove_chunk_file);
             }
-            Fault::PermanentFirewall => {
+            Fault::Permanent => {
                 if simulation.peer_hosts.len() >= MIN_PEER_COUNT_FOR_PERMANENT_FAULTS {
-                    self.firewalled_peers.push(host_id);
-                    simulation.set_firewall(host_id, true);
+                    let is_firewall = simulation.random.random();
+                    self.permanent_faults.push((host_id, is_firewall));
+                    apply_permanent_fault(simulation, host_id, is_firewall);
                 }
             }
             Fault::CorruptIndex => simulation.corrupt_index(host_id),
@@ -461,6 +462,13 @@ fn damage_chunks(
     let chunk_ids = segments.flat_map(|(segment_id, segment)| segment_id.list_chunks(segment.held));
     for chunk_id in chunk_ids.sample(&mut simulation.random, max_chunk_count) {
         damage_chunk(simulation, host_id, chunk_id);
+    }
+}
+
+fn apply_permanent_fault(simulation: &mut Simulation, host_id: HostId, is_firewall: bool) {
+    match is_firewall {
+        true => simulation.set_firewall(host_id, true),
+        false => simulation.set_disk_read_only(host_id, true),
     }
 }
 

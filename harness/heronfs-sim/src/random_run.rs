@@ -105,12 +105,14 @@ pub fn run_seed(seed: u64) -> RunReport {
 
     let (verifier, faults_ended_at) = (simulation.add_client(), simulation.now());
     let last_path = build_path(paths.len());
-    let last_write = simulation.run_operation(verifier, async move |mut io| {
+    let last_write = simulation.start_operation(verifier, async move |mut io| {
         io.timeout = INDEX_RECOVERY_TIMEOUT;
-        io.put(&last_path, 1).await
+        let start = io.now();
+        io.put(&last_path, 1).await.map(|_| io.now() - start)
     });
-    last_write.expect("a write succeeds after the faults");
-    let index_recovery_time = simulation.now() - faults_ended_at;
+    simulation.force_undecidable_recoveries(&root.volume);
+    let index_recovery_time =
+        simulation.wait_for_operation(last_write).expect("a write succeeds after the faults");
     assert!(index_recovery_time < INDEX_RECOVERY_TIMEOUT, "it took {index_recovery_time:?}");
     let results: Vec<_> =
         workloads.into_iter().flat_map(|handle| simulation.wait_for_operation(handle)).collect();

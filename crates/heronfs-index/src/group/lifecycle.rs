@@ -167,9 +167,10 @@ impl Group {
         Ok(())
     }
 
-    /// Answers an accepted `Seal` once the state is durable, if that is still the latest promise.
+    /// Answers an accepted `Seal` once the state is durable, if that is still the latest promise. A
+    /// failed disk does not delay the answer, which then counts as one of the tolerated bad disks.
     pub(super) fn send_promise(&mut self, context: &mut Context) {
-        if self.store().durability.is_complete()
+        if (self.store().durability.is_complete() || context.host.disk.has_failed(context.now))
             && let Some((proposer, is_confirmation)) = self.unanswered_seal.take()
             && self.sealed_by == Some(proposer.member_id)
         {

@@ -33,7 +33,7 @@ pub struct QuorumReply {
     pub contact: Contact,
     /// The end of its log or the configuration that removed it, or `None` if it has no state.
     pub position: Option<LogPosition>,
-    /// Whether it stores a log.
+    /// Whether it stores a log, and can store a promise.
     pub has_log: bool,
     /// Whether only a lost disk explains that it stores no log. A peer in good health also lacks
     /// the log of a group that does not need it, and of a deleted volume.
@@ -49,8 +49,8 @@ impl QuorumReply {
             member_id: sender.member_id,
             contact: sender.contact,
             position,
-            has_log: state.applied.index > 0,
-            can_count_as_empty: !state.has_seen_large_cluster,
+            has_log: state.applied.index > 0 && !state.has_failed_disk,
+            can_count_as_empty: !state.has_seen_large_cluster || state.has_failed_disk,
             is_at_first_address,
         }
     }

@@ -90,3 +90,16 @@ fn retirement_that_a_remaining_voter_missed_ends_with_its_restart_or_by_force() 
         cluster.write(voters[0], "b").unwrap();
     }
 }
+
+#[test]
+fn small_group_recovers_from_a_power_cut_with_a_disk_that_stores_nothing() {
+    for peer_count in [4, 5] {
+        let mut cluster = Cluster::with_group(6, peer_count);
+        cluster.write(0, "a").unwrap();
+        cluster.restart_all(&cluster.list_running());
+        cluster.peers[1].storage.set_full(true);
+        assert!(cluster.run_until(seconds(60), |cluster| cluster.find_leader().is_some()));
+        cluster.write(0, "b").unwrap();
+        assert_eq!(Vec::from_iter(cluster.list_names(0)), ["a", "b"]);
+    }
+}

@@ -12,6 +12,7 @@ mod old_disks;
 mod operations;
 mod overload;
 mod random_faults;
+mod random_lifecycles;
 mod recovery;
 mod scrub;
 mod slow_disks;

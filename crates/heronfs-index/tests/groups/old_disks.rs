@@ -59,10 +59,8 @@ fn old_disk_and_former_voters_without_removal_records_do_not_replace_nine_voters
     let backup = cluster.peers[voters[1]].storage.copy_synced();
     voters[2..6].iter().for_each(|peer| cluster.power_off(*peer));
     cluster.wait_until_settled(9);
-    for peer in &voters[6..8] {
-        retire_voter(&mut cluster, *peer);
-        cluster.replace_disk(*peer, MemoryStorage::default());
-    }
+    voters[6..8].iter().for_each(|peer| retire_voter(&mut cluster, *peer));
+    voters[6..8].iter().for_each(|peer| cluster.replace_disk(*peer, MemoryStorage::default()));
     check_restore_loses_nothing(&mut cluster, &voters[1..8], backup);
 }
 

@@ -203,8 +203,8 @@ pub fn get_seed_range() -> std::ops::Range<u64> {
     start.parse().unwrap()..end.parse().unwrap()
 }
 
-#[test]
-fn random_faults_lose_no_write_and_give_no_stale_read() {
+/// Runs the selected seeds, and returns their average number of acknowledged writes.
+pub fn run_seeds(run_seed: fn(u64) -> usize) -> f64 {
     let seeds = get_seed_range();
     let (mut failed_seeds, mut acknowledged_count) = (Vec::new(), 0);
     for seed in seeds.clone() {
@@ -215,5 +215,10 @@ fn random_faults_lose_no_write_and_give_no_stale_read() {
     }
     println!("seeds {seeds:?}: {acknowledged_count} acknowledged writes");
     assert!(failed_seeds.is_empty(), "failed seeds: {failed_seeds:?}");
-    assert!(acknowledged_count > 20 * seeds.count(), "too few writes were acknowledged");
+    acknowledged_count as f64 / seeds.count() as f64
+}
+
+#[test]
+fn random_faults_lose_no_write_and_give_no_stale_read() {
+    assert!(run_seeds(run_seed) > 20.0, "too few writes were acknowledged");
 }

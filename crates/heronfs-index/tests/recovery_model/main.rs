@@ -33,6 +33,10 @@ enum Defect {
     ChangeByMajority,
     /// In a joint configuration, any three voters suffice to acknowledge a write.
     CopiesInEitherSet,
+    /// The leader leaves a joint configuration that only two of three incoming peers have.
+    ChangeByOutgoingSet,
+    /// A peer that has discarded its state while it was healthy counts as an empty disk.
+    CountsHealthyPeers,
 }
 
 #[derive(Clone, Copy, Debug, Default)]
@@ -51,6 +55,13 @@ struct RecoveryModel {
     max_write_count: u8,
     max_election_count: u8,
     max_learner_count: u8,
+    /// A change may also add or remove a voter. A removal counts against `max_learner_count`.
+    can_resize: bool,
+    /// A peer that is no member may lose its state, without becoming a bad disk: it is reinstalled,
+    /// or loses or evicts its removal record.
+    can_reinstall: bool,
+    /// The write closes the volume, after which any peer may free its state.
+    is_deleted_by_write: bool,
     defect: Option<Defect>,
 }
 
@@ -112,6 +123,7 @@ impl Model for RecoveryModel {
         for index in (0..state.peers.len()).filter(is_distinct) {
             self.add_raft_steps(state, index, &mut successors);
             self.add_recovery_steps(state, index, &mut successors);
+            self.add_discarding_step(state, index, &mut successors);
         }
     }
 
@@ -121,7 +133,13 @@ impl Model for RecoveryModel {
 
     fn properties(&self) -> Vec<Property<Self>> {
         vec![
-            Property::always(SAFETY, |_, state: &State| !state.has_lost_entry),
+            Property::always(SAFETY, |model: &Self, state: &State| {
+                let has_entry = |peer: &Peer| {
+                    !peer.disk.is_removed && state.contains(peer.disk.log, state.committed)
+                };
+                !state.has_lost_entry
+                    && (model.is_deleted_by_write || state.peers.iter().any(has_entry))
+            }),
             Property::sometimes("every generation commits", |model: &Self, state: &State| {
                 let log = state.list_entries(Some(state.committed));
                 log.filter(|id| state.get_entry(*id).is_founding).count()
@@ -215,6 +233,33 @@ fn recovery_is_safe_with_replaced_peers_on_old_disks() {
         .assert_safe();
 }
 
+#[test]
+fn recovery_is_safe_after_growth_and_shrinkage() {
+    let growth =
+        RecoveryModel { can_resize: true, ..build_model_with_replacement(3, TOLERATED_DISK_COUNT) };
+    growth.assert_safe();
+    let shrinkage = RecoveryModel { voter_count: 4, spare_count: 0, ..growth };
+    shrinkage.assert_safe();
+    shrinkage.assert_unsafe_with(Defect::ChangeByOutgoingSet);
+}
+
+#[test]
+fn recovery_is_safe_beside_healthy_peers_without_state() {
+    let models = [
+        RecoveryModel {
+            can_reinstall: true,
+            max_write_count: 0,
+            ..build_model_with_replacement(3, TOLERATED_DISK_COUNT)
+        },
+        RecoveryModel { is_deleted_by_write: true, ..build_model(3, TOLERATED_DISK_COUNT) },
+        RecoveryModel { is_deleted_by_write: true, ..build_model(5, TOLERATED_DISK_COUNT) },
+    ];
+    for model in models {
+        model.assert_safe();
+        model.assert_unsafe_with(Defect::CountsHealthyPeers);
+    }
+}
+
 fn build_model_with_substitutes(voter_count: usize, substitute_count: usize) -> RecoveryModel {
     RecoveryModel { substitute_count, ..build_model(voter_count, TOLERATED_DISK_COUNT) }
 }
@@ -306,6 +351,13 @@ fn recovery_of_three_voters_is_safe_within_larger_bounds() {
             max_election_count: 1,
             max_learner_count: 1,
             ..build_model_with_two_recoveries(3, TOLERATED_DISK_COUNT)
+        },
+        RecoveryModel {
+            can_resize: true,
+            can_reinstall: true,
+            max_learner_count: 2,
+            max_write_count: 0,
+            ..build_model_with_replacement(3, TOLERATED_DISK_COUNT)
         },
     ];
     models.into_iter().for_each(RecoveryModel::assert_safe);

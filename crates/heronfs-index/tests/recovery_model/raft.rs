@@ -68,19 +68,24 @@ impl RecoveryModel {
         self.add_membership_changes(state, index, successors);
     }
 
-    /// Returns whether the last configuration of `leader` is joint, and too few of three outgoing
-    /// peers have stored it. A peer with a bad disk counts, because it may have had it.
+    /// Returns whether the last configuration of `leader` is joint, and too few peers in a set of
+    /// three have stored it. A peer with a bad disk counts, because it may have had it.
     fn is_change_incomplete(&self, state: &State, leader: usize) -> bool {
         let entry_id = state.list_configurations(state.peers[leader].disk.log).next().unwrap();
         let sets = state.get_entry(entry_id).sets;
-        let outgoing_set = list_sets(sets).next().unwrap();
-        let outgoing = state.peers.iter().filter(|peer| peer.member_of & outgoing_set != 0);
         let has_stored =
             |peer: &&Peer| peer.has_had_bad_disk || state.contains(peer.disk.log, entry_id);
-        self.defect != Some(Defect::ChangeByMajority)
-            && sets != outgoing_set
-            && outgoing.clone().count() == MIN_VOTER_COUNT
-            && outgoing.filter(has_stored).count() <= self.bad_disk_count
+        let is_incomplete = |set| {
+            let members = state.peers.iter().filter(|peer| peer.member_of & set != 0);
+            members.clone().count() == MIN_VOTER_COUNT
+                && members.filter(has_stored).count() <= self.bad_disk_count
+        };
+        let checked_count = match self.defect {
+            Some(Defect::ChangeByMajority) => 0,
+            Some(Defect::ChangeByOutgoingSet) => 1,
+            _ => 2,
+        };
+        list_sets(sets).count() == 2 && list_sets(sets).take(checked_count).any(is_incomplete)
     }
 
     fn add_commit(
@@ -223,11 +228,24 @@ impl RecoveryModel {
                     0 => other != leader && state.peers[other].member_of & sets != 0,
                     _ => other == index,
                 };
-                for replaced in (0..state.peers.len()).filter(|other| is_replaceable(*other)) {
+                let replaced = (0..state.peers.len()).filter(|other| is_replaceable(*other));
+                let growth = (self.can_resize && peer.member_of & sets == 0).then_some(None);
+                for replaced in replaced.map(Some).chain(growth) {
                     successors.add("enter joint", state, |next| {
-                        enter_joint(next, leader, sets, replaced, index)
+                        enter_joint(next, leader, sets, replaced, Some(index))
                     });
                 }
+            }
+            let voter_count = state.peers.iter().filter(|peer| peer.member_of & sets != 0).count();
+            if self.can_resize
+                && state.learner_count < self.max_learner_count
+                && peer.member_of & sets != 0
+                && voter_count > MIN_VOTER_COUNT
+            {
+                successors.add("shrink", state, |next| {
+                    next.learner_count += 1;
+                    enter_joint(next, leader, sets, Some(index), None);
+                });
             }
             let configuration_id = state.list_configurations(log).next();
             let is_stale = state.get_position(state.list_configurations(peer.disk.log).next())
@@ -254,15 +272,15 @@ fn enter_joint(
     state: &mut State,
     leader: usize,
     old_set: SetMask,
-    replaced: usize,
-    learner: usize,
+    replaced: Option<usize>,
+    learner: Option<usize>,
 ) {
     let new_set = state.allocate_set();
     for (index, peer) in state.peers.iter_mut().enumerate() {
-        if index == learner {
+        if Some(index) == learner {
             (peer.member_of, peer.named, peer.learner_in) =
                 (peer.member_of | new_set, peer.named | new_set, None);
-        } else if index != replaced {
+        } else if Some(index) != replaced {
             peer.member_of |= new_set * u8::from(peer.member_of & old_set != 0);
             peer.named |= new_set * u8::from(peer.named & old_set != 0);
         }

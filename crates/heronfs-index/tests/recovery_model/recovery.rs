@@ -60,11 +60,25 @@ impl RecoveryModel {
             for log in
                 logs.filter(|log| state.get_position(*log) <= state.get_position(peer.disk.log))
             {
-                let disk = Disk { log, is_removed: false, promised: forget_seal(log) };
+                let disk = Disk { log, promised: forget_seal(log), ..Disk::default() };
                 if disk != peer.disk {
                     visit_restart(disk, true);
                 }
             }
+        }
+    }
+
+    /// The peer loses its state without becoming one of the bad disks.
+    pub fn add_discarding_step(&self, state: &State, index: usize, successors: &mut Successors) {
+        let is_write = |entry_id| state.get_entry(entry_id).sets == 0;
+        let is_closed = state.list_entries(Some(state.committed)).any(is_write);
+        let disk = state.peers[index].disk;
+        if (self.can_reinstall && disk.is_removed)
+            || (self.is_deleted_by_write && is_closed && disk.log.is_some())
+        {
+            successors.add("discard", state, |next| {
+                next.peers[index].restart(Disk { is_discarded: true, ..Disk::default() });
+            });
         }
     }
 
@@ -123,7 +137,8 @@ impl RecoveryModel {
         let sets = self.get_counted_sets(state, proposer);
         let peer = &mut state.peers[index];
         let promise = Promise {
-            has_state: peer.disk.log.is_some(),
+            has_log: peer.disk.log.is_some() && !peer.disk.is_removed,
+            is_discarded: peer.disk.is_discarded && self.defect != Some(Defect::CountsHealthyPeers),
             named: peer.named & sets,
             is_current: true,
         };
@@ -174,15 +189,15 @@ fn describe_promises(
             && is_valid(peer, promise)
         {
             let member_id = if promise.named & set != 0 { voter_id } else { MemberId(u64::MAX) };
-            let position = promise.has_state.then(LogPosition::default);
+            let position = promise.has_log.then(LogPosition::default);
             replies.insert(
                 contact.peer_id,
                 QuorumReply {
                     member_id,
                     contact,
                     position,
-                    has_log: promise.has_state,
-                    can_count_as_empty: true,
+                    has_log: promise.has_log,
+                    can_count_as_empty: !promise.is_discarded,
                     is_at_first_address: true,
                 },
             );

@@ -27,6 +27,8 @@ pub struct Disk {
     /// `log` is only the position of the configuration that removed the peer.
     pub is_removed: bool,
     pub promised: u8,
+    /// The peer has discarded its state while it was healthy, and knows that.
+    pub is_discarded: bool,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, PartialOrd, Ord)]
@@ -42,7 +44,8 @@ pub struct Leadership {
 /// A promise that a proposer has received.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, PartialOrd, Ord)]
 pub struct Promise {
-    pub has_state: bool,
+    pub has_log: bool,
+    pub is_discarded: bool,
     /// The sets that name the incarnation that promised.
     pub named: SetMask,
     /// Whether that incarnation still runs.

@@ -124,7 +124,7 @@ pub enum MessageBody {
 }
 
 /// What a peer stores and knows of a group.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct MemberState {
     /// The end of its log or, after its removal, the configuration that removed it. `None` if it
     /// has no state.
@@ -149,6 +149,9 @@ pub struct MemberState {
     /// up since it lost its disk.
     #[serde(default)]
     pub lacks_root_state: bool,
+    /// Whether its disk has stored nothing for 10 s. Its promise is then only in memory.
+    #[serde(default)]
+    pub has_failed_disk: bool,
 }
 
 /// The kinds of Raft messages that cross the network.

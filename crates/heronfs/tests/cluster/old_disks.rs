@@ -12,11 +12,12 @@ fn restored_founder_and_two_reinstalled_ones_do_not_replace_a_grown_index() {
     let backup = back_up_index(&cluster, 0);
     cluster.add_peers(9).unwrap();
     wait_for_voters(&cluster, 9);
-    for founder in [1, 2] {
-        let peer = &cluster.peers()[founder];
+    let founders = &cluster.peers()[1..3];
+    for peer in founders {
         cluster.run(&["retire", &peer.address().to_string()]).expect_success();
-        peer.kill();
-        fs::remove_dir_all(peer.data_directory()).unwrap();
+    }
+    for peer in founders {
+        peer.wipe().unwrap();
         peer.start().unwrap();
         wait_until(|| match fs::read_to_string(peer.data_directory().join("first_address")) {
             Ok(address) if address.is_empty() => Ok(()),
@@ -48,6 +49,11 @@ fn restored_voter_does_not_revive_a_deleted_volume() {
     cluster.kill_peers(&[0, 1, 2]);
     fs::write(get_index_path(&cluster, 0), backup).unwrap();
     cluster.restart_peers(&[0, 1, 2]).unwrap();
+    cluster.run(&["ls", "/other"]).expect_success();
+    wait_until(|| match cluster.run(&["volume", "voters", "data"]).exit_code() {
+        Some(4) => Ok(()),
+        exit_code => Err(format!("`volume voters` of the deleted volume exits {exit_code:?}")),
+    });
     cluster.run(&["ls", "/data"]).expect_failure(3, "not found");
 }
 
