@@ -84,12 +84,15 @@ def test_delete_keeps_the_directory_of_a_new_file_on_a_mount(
     assert read_object(s3, f"{prefix}/output/result") == b"result"
 
 
-@pytest.mark.xfail(strict=True, raises=OSError, reason="the index does not know the new file")
 def test_delete_of_a_marker_keeps_a_new_file_on_a_mount(s3, directory, prefix):
     s3.put_object(Bucket=BUCKET, Key=f"{prefix}/output/")
     with open(directory / "output" / "result", "wb") as file:
         file.write(b"result")
+        assert list_keys(s3, prefix) == [f"{prefix}/output/"]
+        s3.put_object(Bucket=BUCKET, Key=f"{prefix}/output/")
         s3.delete_object(Bucket=BUCKET, Key=f"{prefix}/output/")
+        assert list_keys(s3, prefix) == []
+    assert read_object(s3, f"{prefix}/output/result") == b"result"
 
 
 def test_exclusive_write_replaces_a_link(s3, directory, prefix):

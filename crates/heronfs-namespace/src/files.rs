@@ -5,7 +5,8 @@ use std::collections::BTreeMap;
 use heronfs_proto::PeerId;
 use heronfs_proto::index::{
     Attributes, BlobExtent, Condition, Content, Destination, Entry, EntryKind, IndexError,
-    MOVE_TIME_KEY, NodeHistory, RetirementCause, UnixTime, VersionId,
+    KEPT_DIRECTORY_KEY, MOVE_TIME_KEY, NodeHistory, RetirementCause, UnixTime, VersionId,
+    is_index_key,
 };
 use heronfs_proto::path::{MAX_PATH_BYTES, VolumePath};
 
@@ -146,6 +147,10 @@ impl WritableState<'_> {
     ) -> Result<Entry> {
         match self.prepare_destination(destination)? {
             (location, Some(mut node)) if node.entry.is_directory() => {
+                let is_marker = !node.entry.is_implicit() && node.entry.has_user_metadata();
+                if self.is_level_2_request && is_marker && attributes.metadata.is_none() {
+                    node.entry.metadata.insert(KEPT_DIRECTORY_KEY.to_owned(), String::new());
+                }
                 self.set_implicit(&mut node.entry, false);
                 self.update_node(&location, node, attributes)
             }
@@ -176,11 +181,10 @@ impl WritableState<'_> {
         node: Node,
         attributes: &Attributes,
     ) -> Result<Entry> {
-        let move_time = node.entry.metadata.get(MOVE_TIME_KEY).cloned();
+        let mut index_metadata = node.entry.metadata.clone();
+        index_metadata.retain(|key, _| self.is_level_2_request && is_index_key(key));
         let mut node = Node { entry: apply_attributes(node.entry, attributes)?, ..node };
-        if let Some(time) = move_time.filter(|_| self.is_level_2_request) {
-            node.entry.metadata.insert(MOVE_TIME_KEY.to_owned(), time);
-        }
+        node.entry.metadata.append(&mut index_metadata);
         self.record_change(&mut node.entry);
         self.replace_node(location, &node)?;
         Ok(node.entry)

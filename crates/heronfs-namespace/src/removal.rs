@@ -1,6 +1,8 @@
 //! Removal of entries and of subtrees.
 
-use heronfs_proto::index::{Condition, Entry, IndexError, Outcome, RemoveMode, RetirementCause};
+use heronfs_proto::index::{
+    Condition, Entry, IndexError, Outcome, RemoveMode, RetirementCause, is_index_key,
+};
 use heronfs_proto::path::VolumePath;
 
 use crate::children::split_child_key;
@@ -41,6 +43,13 @@ impl WritableState<'_> {
         self.check_condition(path, Some(&node), condition)?;
         let entry = &node.entry;
         match mode {
+            RemoveMode::Object { is_directory: true }
+                if self.is_level_2_request && entry.is_directory() && entry.is_kept() =>
+            {
+                node.entry.metadata.retain(|key, _| is_index_key(key));
+                self.replace_node(&location, &node)?;
+                return Ok(Outcome::Removed { entry_count: 0, is_complete: true });
+            }
             RemoveMode::Object { is_directory: true }
                 if entry.is_directory() && !self.is_empty_directory(entry)? =>
             {

@@ -70,20 +70,24 @@ impl FileSystem {
         Ok((self.publish_inode(&mut self.lock_inodes(), inode, &location), opened))
     }
 
-    /// The delete of an S3 object removes an implicit `directory` that the index sees as empty, as
-    /// it does until the first commit of a new file.
+    /// An S3 delete removes an implicit `directory`, or that of a marker, if the index sees it as
+    /// empty, as it does until the first commit of a new file.
     async fn make_explicit(&self, directory: &Inode) -> Result<()> {
         let mut options = WriteOptions { create_parents: false, ..WriteOptions::default() };
         {
             let entry = &directory.lock_state().entry;
-            if !entry.is_implicit() {
-                return Ok(());
+            match (entry.is_implicit(), entry.has_user_metadata()) {
+                // That of a deleted marker would make the directory an object again.
+                (true, true) => options.attributes.metadata = Some(Default::default()),
+                (true, false) => {}
+                (false, true) if !entry.is_kept() => {}
+                (false, _) => return Ok(()),
             }
-            // Those of a deleted S3 marker would make the directory an object again.
-            options.attributes.metadata = (!entry.metadata.is_empty()).then(Default::default);
         }
         let result = self.client.create_directory(&directory.get_path(), options).await;
-        directory.lock_state().entry.history = result.map_err(translate_error)?.history;
+        let Entry { history, metadata, .. } = result.map_err(translate_error)?;
+        let entry = &mut directory.lock_state().entry;
+        (entry.history, entry.metadata) = (history, metadata);
         Ok(())
     }
 

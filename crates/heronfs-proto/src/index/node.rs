@@ -9,6 +9,14 @@ use super::{Entry, UnixTime, VersionId};
 /// The metadata key of [`Entry::moved`]. From feature level 2, the index sets it at the rename of a
 /// directory, and keeps it when the metadata is replaced.
 pub const MOVE_TIME_KEY: &str = "heronfs-moved";
+/// From feature level 2, the index sets this metadata key, and keeps it likewise, when the directory
+/// of an S3 marker is created again without metadata. The delete of its S3 marker then keeps the directory.
+pub const KEPT_DIRECTORY_KEY: &str = "heronfs-kept";
+
+/// Returns whether the index itself sets the metadata `key`.
+pub fn is_index_key(key: &str) -> bool {
+    [MOVE_TIME_KEY, KEPT_DIRECTORY_KEY].contains(&key)
+}
 
 /// Identifies a file, a symbolic link or a directory within a volume, like an inode number.
 ///
@@ -88,6 +96,16 @@ impl Entry {
     /// content. Unlike [`Self::changed`], it does not advance with the directory's entries.
     pub fn moved(&self) -> Option<UnixTime> {
         self.metadata.get(MOVE_TIME_KEY)?.parse().ok().map(UnixTime)
+    }
+
+    /// Returns whether a client has set metadata, as an S3 marker has.
+    pub fn has_user_metadata(&self) -> bool {
+        !self.metadata.keys().all(|key| is_index_key(key))
+    }
+
+    /// Returns whether the delete of this directory's S3 marker leaves the directory.
+    pub fn is_kept(&self) -> bool {
+        self.metadata.contains_key(KEPT_DIRECTORY_KEY)
     }
 
     /// Returns whether this directory exists only as the parent of other entries.
