@@ -12,6 +12,7 @@ use fuser::{
     ReplyOpen, ReplyStatfs, ReplyWrite, Request, RequestId, SecurityContext, SetAttr, WriteFlags,
 };
 use heronfs_client::RemoveMode;
+use heronfs_proto::BootTime;
 use rustix::fs::OFlags;
 
 use crate::dispatcher::Dispatcher;
@@ -52,7 +53,12 @@ impl Filesystem for Dispatcher {
 
     fn lookup(&self, request: &Request, parent: INodeNo, name: &OsStr, reply: ReplyEntry) {
         let name = convert_name(request, parent, name);
-        self.dispatch_query(request, reply, async move |fs| fs.look_up(name).await);
+        self.dispatch_query(request, reply, async move |fs| {
+            match fs.look_up_writeback(&name).await {
+                Some(attributes) => Ok(attributes),
+                None => fs.look_up(name).await,
+            }
+        });
     }
 
     fn forget(&self, _: &Request, inode: INodeNo, lookup_count: u64) {
@@ -194,7 +200,10 @@ impl Filesystem for Dispatcher {
     fn open(&self, request: &Request, inode: INodeNo, flags: OpenFlags, _: bool, reply: ReplyOpen) {
         let (flags, thread_id) = (convert_flags(flags) - OFlags::CREATE, request.pid());
         self.dispatch_change(request, reply, async move |fs| {
-            fs.open_file(inode.0, flags, thread_id).await
+            match fs.open_writeback(inode.0, thread_id) {
+                Some(opened) => Ok(opened),
+                None => fs.open_file(inode.0, flags, thread_id).await,
+            }
         });
     }
 
@@ -211,8 +220,13 @@ impl Filesystem for Dispatcher {
     ) {
         // Only direct I/O names a lock owner.
         let (range, is_page_read) = (offset..offset + u64::from(length), lock_owner.is_none());
+        let (thread_id, started_at) = (request.pid(), BootTime::now());
         let read = async move |fs: Arc<FileSystem>| {
-            fs.read_file(convert_handle(inode, handle), range, lock_owner).await
+            let pieces = fs.read_file(convert_handle(inode, handle), range, lock_owner).await?;
+            if !is_page_read {
+                fs.check_destination(thread_id, started_at)?;
+            }
+            Ok(pieces)
         };
         match is_page_read {
             true => self.dispatch_page_read(request, reply, handle.0, read),
@@ -318,7 +332,9 @@ impl Filesystem for Dispatcher {
         reply: ReplyEmpty,
     ) {
         let file = convert_handle(inode, handle);
-        self.dispatch_change(request, reply, async move |fs| fs.release_file(file).await);
+        self.dispatch_change(request, reply, async move |fs| {
+            if fs.release_writeback(file.handle_id) { Ok(()) } else { fs.release_file(file).await }
+        });
     }
 
     fn getlk(

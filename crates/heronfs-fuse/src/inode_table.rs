@@ -302,6 +302,11 @@ impl InodeTable {
             .is_some_and(|time| !inode.is_directory() || now - time < DIRECTORY_RENAME_WINDOW)
     }
 
+    /// Counts a reference to the inode `number` under a name that is not its location, if it exists.
+    pub(crate) fn add_lookup(&mut self, number: u64) -> Option<()> {
+        self.records.get_mut(&number).map(|record| record.lookup_count += 1)
+    }
+
     /// Records that the kernel sees the inode `number` at `location`.
     pub(crate) fn move_inode(&mut self, number: u64, location: &Location) {
         if self.names.get(location) != Some(&number) {

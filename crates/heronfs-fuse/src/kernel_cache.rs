@@ -5,6 +5,7 @@
 
 use std::ops::Range;
 
+use heronfs_proto::BootTime;
 use rangemap::RangeSet;
 use tokio_util::sync::CancellationToken;
 
@@ -33,6 +34,10 @@ pub(crate) struct KernelCache {
     max_length: u64,
     /// The last truncation during which another handle used pages.
     pub truncation: Option<Truncation>,
+    /// The number of writebacks that have arrived and are not answered.
+    pub writeback_count: usize,
+    /// The end of the last lease on the pages that was not renewed in time.
+    pub expired_at: BootTime,
 }
 
 /// The signals between an update and the reads of the page in which the kernel's length ends.
@@ -134,6 +139,10 @@ impl InodeState {
             pending.add_range(&cache.unraised_range);
         }
         Some(pending.clone())
+    }
+
+    pub(crate) fn may_have_dirty_pages(&self) -> bool {
+        self.kernel_cache.has_served_pages() && self.can_modify_pages()
     }
 
     /// Returns whether a handle permits a writable shared mapping.

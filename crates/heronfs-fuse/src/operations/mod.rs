@@ -15,6 +15,7 @@ mod read;
 mod versions;
 mod volume;
 mod write;
+mod writeback;
 
 use std::collections::{HashMap, HashSet};
 use std::ffi::OsStr;
@@ -62,6 +63,7 @@ pub(crate) struct FileSystem {
     inodes: Mutex<InodeTable>,
     directories: Mutex<HashMap<u64, Arc<tokio::sync::Mutex<directory::OpenDirectory>>>>,
     directory_users: Mutex<moved_directories::DirectoryUsers>,
+    writebacks: Mutex<writeback::Writebacks>,
     next_handle_id: AtomicU64,
     listed_entries: Mutex<ListedEntries>,
     thread_lookups: Mutex<ThreadLookups>,
@@ -110,6 +112,7 @@ impl FileSystem {
             inodes: Mutex::default(),
             directories: Mutex::default(),
             directory_users: Mutex::default(),
+            writebacks: Mutex::default(),
             next_handle_id: AtomicU64::new(1),
             listed_entries: Mutex::default(),
             thread_lookups: Mutex::default(),

@@ -1,27 +1,26 @@
-//! The pages that the kernel has of an open file: their lease, their updates and their writeback.
+//! The pages that the kernel has of an open file: their lease and their updates.
 
 use std::ops::Range;
 use std::pin::pin;
 use std::sync::Arc;
 use std::time::Duration;
 
-use futures::future::{join_all, maybe_done};
+use fuser::Errno;
+use futures::future::maybe_done;
 use heronfs_client::{File, LEASE_DURATION};
 use heronfs_proto::BootTime;
 
 use super::FileSystem;
+use crate::errno::Result;
 use crate::inode::{Inode, InodeState};
 use crate::kernel_cache::{ALL_PAGES, RaiseSignals};
+use crate::open_inodes::may_have_writable_mapping;
 use crate::watchdog::{Message, Task};
 
 /// How often the lease is checked. A deadline is not extended by less than this.
 const RENEWAL_INTERVAL: Duration = Duration::from_secs(1);
-/// Fewer pages than this are dropped when their lease ends, so idle descriptors cost no queries.
+/// Fewer pages than this are dropped when their lease ends, unless a mapping can modify them.
 const MIN_RENEWED_BYTES: u64 = 1 << 20;
-
-fn may_have_dirty_pages(state: &InodeState) -> bool {
-    state.kernel_cache.has_served_pages() && state.can_modify_pages()
-}
 
 /// Returns the end of the lease on `file`, the result of [`FileSystem::validate_version`].
 pub(super) fn get_lease_expiry(file: Option<&File>) -> BootTime {
@@ -82,7 +81,7 @@ impl FileSystem {
     }
 
     /// Returns whether the kernel has `inode`.
-    async fn drop_pages(&self, inode: &Inode, range: Range<u64>) -> bool {
+    pub(super) async fn drop_pages(&self, inode: &Inode, range: Range<u64>) -> bool {
         self.watchdog.run_task(Task::DropPages { inode_number: inode.number, range }).await
     }
 
@@ -97,20 +96,29 @@ impl FileSystem {
         }
     }
 
-    /// Makes the kernel send the modified pages of shared mappings, as it does before it drops them.
-    pub(super) async fn write_back_pages(&self, inode: &Inode) {
-        if may_have_dirty_pages(&inode.lock_state()) {
-            self.drop_pages(inode, ALL_PAGES).await;
+    /// Precedes the reply to a direct read by `thread_id` that began at `started_at`. Its destination can
+    /// be a mapping whose pages the watchdog has dropped meanwhile, so that the bytes would reach no file.
+    pub(crate) fn check_destination(&self, thread_id: u32, started_at: BootTime) -> Result<()> {
+        let now = BootTime::now();
+        // A lease that is being renewed ends only in an outage.
+        if now - started_at < RENEWAL_INTERVAL {
+            return Ok(());
         }
-    }
-
-    /// Precedes the end of the mount, so that the drafts contain what was stored through mappings.
-    pub(crate) async fn write_back_all_pages(&self) {
-        let inodes = self.lock_inodes().list_inodes(may_have_dirty_pages);
-        let writebacks = join_all(inodes.iter().map(|inode| self.write_back_pages(inode)));
-        if tokio::time::timeout(self.client.timeout(), writebacks).await.is_err() {
-            tracing::error!("the kernel has not written back all modified pages of mappings");
+        let inodes = self.lock_inodes().list_changing_inodes();
+        let has_lost_pages = |inode: &Arc<Inode>| {
+            let state = inode.lock_state();
+            let ends = [state.pages.deadline, state.kernel_cache.expired_at];
+            state.may_have_dirty_pages() && ends.iter().any(|end| (started_at..=now).contains(end))
+        };
+        let mut inodes = inodes.into_iter().filter(has_lost_pages);
+        if inodes.any(|inode| may_have_writable_mapping(thread_id, inode.number)) {
+            tracing::warn!(
+                thread_id,
+                "returning EIO: a read has outlasted the lease on a writable mapping"
+            );
+            return Err(Errno::EIO);
         }
+        Ok(())
     }
 
     /// Precedes each reply that lets a process reach pages of `inode`, which are valid until `expiry`.
@@ -120,13 +128,17 @@ impl FileSystem {
         state: &mut InodeState,
         expiry: BootTime,
     ) {
+        let can_modify_pages = state.can_modify_pages();
         let pages = &mut state.pages;
+        if pages.deadline <= BootTime::now() {
+            state.kernel_cache.expired_at = pages.deadline;
+        }
         if expiry > pages.deadline + RENEWAL_INTERVAL || pages.deadline <= BootTime::now() {
             pages.deadline = pages.deadline.max(expiry);
             let (inode_number, deadline) = (inode.number, pages.deadline - BootTime::ZERO);
             self.watchdog.send_message(&Message::SetDeadline { inode_number, deadline });
         }
-        if !pages.is_renewing && pages.served_bytes >= MIN_RENEWED_BYTES {
+        if !pages.is_renewing && (pages.served_bytes >= MIN_RENEWED_BYTES || can_modify_pages) {
             pages.is_renewing = true;
             tokio::spawn(self.clone().renew_page_lease(inode.clone()));
         }

@@ -53,7 +53,10 @@ impl FileSystem {
             if matches!(origin, WriteOrigin::Call { flags, .. } if flags.contains(OFlags::APPEND)) {
                 inode.lock_state().record_append_offset(offset);
             }
+            let writeback_count = usize::from(origin == WriteOrigin::Writeback);
+            inode.lock_state().kernel_cache.writeback_count += writeback_count;
             result = self.write_draft(&inode, handle_id, offset, data, origin).await;
+            inode.lock_state().kernel_cache.writeback_count -= writeback_count;
             if let WriteOrigin::Call { .. } = origin {
                 kernel_length = offset.saturating_add(data.len() as u64);
                 self.synchronize_kernel(&inode).await;

@@ -34,6 +34,8 @@ pub(crate) enum Task {
     RefreshAttributes { inode_number: u64, process_id: u32 },
     /// Makes the kernel look up each name of `path`, a directory of the mount.
     LookUpDirectory { path: OsString },
+    /// Makes the kernel send the modified pages of the file `path`, and keep them.
+    WriteBackPages { path: OsString },
     /// Makes the kernel forget `name` in the directory `parent`, and waits for that directory's lock.
     DropName { parent: u64, name: String },
 }

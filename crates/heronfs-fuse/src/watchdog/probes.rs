@@ -2,6 +2,8 @@
 //!
 //! The daemon cannot make them itself: if it were killed, its thread would wait for its own reply.
 
+use std::fs::File;
+use std::os::fd::AsRawFd;
 use std::path::Path;
 use std::time::Duration;
 
@@ -28,6 +30,24 @@ pub(super) fn refresh_attributes(inode_number: u64, process_id: u32) -> bool {
         }
     }
     false
+}
+
+/// Returns whether `path` could be opened. The writers of the file report a failed writeback.
+pub(super) fn write_back_pages(path: &Path) -> bool {
+    let Ok(file) = File::open(path) else { return false };
+    // SAFETY: the call accesses no memory of this process.
+    #[expect(unsafe_code, reason = "rustix lacks `sync_file_range`")]
+    unsafe {
+        libc::sync_file_range(
+            file.as_raw_fd(),
+            0,
+            0,
+            libc::SYNC_FILE_RANGE_WAIT_BEFORE
+                | libc::SYNC_FILE_RANGE_WRITE
+                | libc::SYNC_FILE_RANGE_WAIT_AFTER,
+        )
+    };
+    true
 }
 
 /// Returns whether the kernel has found the directory `path`, and so has moved it there.

@@ -15,7 +15,7 @@ use rustix::time::{
 };
 
 use super::invalidation::Invalidator;
-use super::probes::{look_up_directory, refresh_attributes};
+use super::probes::{look_up_directory, refresh_attributes, write_back_pages};
 use super::{Message, Task};
 
 /// The time at which the pages of each inode are dropped.
@@ -100,6 +100,7 @@ fn run_task(invalidator: &Invalidator, task: Task) -> bool {
             refresh_attributes(inode_number, process_id)
         }
         Task::LookUpDirectory { path } => look_up_directory(path.as_ref()),
+        Task::WriteBackPages { path } => write_back_pages(path.as_ref()),
         Task::DropName { parent, name } => invalidator.drop_name(parent, &name),
     }
 }

@@ -1,0 +1,112 @@
+//! Makes the kernel send the modified pages of shared mappings.
+//!
+//! An invalidation would do that, but it also detaches the pages that a direct read has pinned as its
+//! destination, whose bytes are then lost. The watchdog therefore calls `sync_file_range`. It opens the
+//! inode by a random name in the mount point, which needs neither the index nor a lock of the file.
+
+use std::collections::HashMap;
+use std::sync::Arc;
+use std::time::Duration;
+
+use fuser::FopenFlags;
+use futures::future::join_all;
+use tokio::sync::oneshot;
+
+use super::{Descriptor, FileSystem, RequestedName};
+use crate::inode::Inode;
+use crate::inode_table::ROOT_INODE;
+use crate::kernel_cache::ALL_PAGES;
+use crate::replies::{InodeAttributes, OpenedFile};
+use crate::watchdog::{Message, Task};
+
+/// No volume's name starts with this.
+const NAME_PREFIX: &str = ".writeback-";
+const POLL_INTERVAL: Duration = Duration::from_millis(1);
+
+struct Writeback {
+    inode: Arc<Inode>,
+    /// The watchdog's thread, once it has looked up the name.
+    thread_id: Option<u32>,
+    /// Dropped at the release, which the kernel queues behind the pages.
+    _release: oneshot::Sender<()>,
+}
+
+/// The writebacks in progress, by the ID that is their name and their handle.
+#[derive(Default)]
+pub(super) struct Writebacks(HashMap<u64, Writeback>);
+
+impl FileSystem {
+    /// Returns once the draft of `inode` has everything that was stored through mappings.
+    pub(super) async fn write_back_pages(&self, inode: &Arc<Inode>) {
+        if inode.lock_state().may_have_dirty_pages() && !Box::pin(self.sync_pages(inode)).await {
+            self.drop_pages(inode, ALL_PAGES).await;
+        }
+    }
+
+    /// Precedes the end of the mount, so that the drafts contain what was stored through mappings.
+    pub(crate) async fn write_back_all_pages(&self) {
+        let inodes = self.lock_inodes().list_changing_inodes();
+        let writebacks = join_all(inodes.iter().map(|inode| self.write_back_pages(inode)));
+        if tokio::time::timeout(self.client.timeout(), writebacks).await.is_err() {
+            tracing::error!("the kernel has not written back all modified pages of mappings");
+        }
+    }
+
+    /// Returns `false` if the mount point no longer leads to this mount.
+    async fn sync_pages(&self, inode: &Arc<Inode>) -> bool {
+        // Ordinary handle IDs count from 1.
+        let (id, (_release, release)) = (rand::random::<u64>() | 1 << 63, oneshot::channel());
+        let writeback = Writeback { inode: inode.clone(), thread_id: None, _release };
+        self.writebacks.lock().0.insert(id, writeback);
+        let name = format!("{NAME_PREFIX}{id}");
+        let path = self.mount_point.join(&name).into_os_string();
+        let is_success = self.watchdog.run_task(Task::WriteBackPages { path }).await;
+        if is_success {
+            // Before Linux 6.16, `sync_file_range` returns once the requests are queued.
+            let _ = tokio::time::timeout(self.client.timeout(), release).await;
+            self.session_threads.wait_for_earlier_requests().await;
+            while inode.lock_state().kernel_cache.writeback_count > 0 {
+                tokio::time::sleep(POLL_INTERVAL).await;
+            }
+        }
+        self.writebacks.lock().0.remove(&id);
+        // The name would keep the inode, and the spool of an unlinked file.
+        let task = Task::DropName { parent: ROOT_INODE, name };
+        self.watchdog.send_message(&Message::RunTask { task, token: id });
+        is_success
+    }
+
+    /// Answers the lookup of `requested` if it is the name of a writeback.
+    pub(crate) async fn look_up_writeback(
+        &self,
+        requested: &RequestedName,
+    ) -> Option<InodeAttributes> {
+        let name = requested.name.to_str().filter(|_| requested.parent == ROOT_INODE)?;
+        let id = name.strip_prefix(NAME_PREFIX)?.parse().ok()?;
+        let inode = {
+            let mut writebacks = self.writebacks.lock();
+            let writeback = writebacks.0.get_mut(&id)?;
+            writeback.thread_id = Some(requested.thread_id);
+            writeback.inode.clone()
+        };
+        self.lock_inodes().add_lookup(inode.number)?;
+        // The kernel then discards these attributes. For a new time, it would drop every page.
+        self.drop_pages(&inode, 0..0).await;
+        Some(InodeAttributes { timeout: Duration::ZERO, ..self.build_attributes(&inode) })
+    }
+
+    /// Answers the `open` of `inode_number` by `thread_id` if it belongs to a writeback.
+    pub(crate) fn open_writeback(&self, inode_number: u64, thread_id: u32) -> Option<OpenedFile> {
+        let writebacks = self.writebacks.lock();
+        let (&handle_id, _) = (writebacks.0.iter())
+            .find(|(_, it)| it.inode.number == inode_number && it.thread_id == Some(thread_id))?;
+        let flags =
+            FopenFlags::FOPEN_KEEP_CACHE | FopenFlags::FOPEN_DIRECT_IO | FopenFlags::FOPEN_NOFLUSH;
+        Some(OpenedFile { descriptor: Descriptor { inode_number, handle_id }, flags })
+    }
+
+    /// Returns whether `handle_id` was that of a writeback.
+    pub(crate) fn release_writeback(&self, handle_id: u64) -> bool {
+        self.writebacks.lock().0.remove(&handle_id).is_some()
+    }
+}
