@@ -49,7 +49,6 @@ def test_writeback_for_a_rename_keeps_the_destination_of_a_read(directory, read_
     assert directory.read_remote("moved/file").startswith(CONTENT)
 
 
-@pytest.mark.xfail(strict=True, reason="the kernel drops pinned pages when a file's time changes")
 def test_stat_after_a_change_keeps_the_destination_of_a_read(directory, read_into_mapping):
     def change_time() -> None:
         os.rename(directory / "output", directory / "moved")
@@ -57,6 +56,16 @@ def test_stat_after_a_change_keeps_the_destination_of_a_read(directory, read_int
 
     read_into_mapping(change_time)
     assert directory.read_remote("moved/file").startswith(CONTENT)
+
+
+@pytest.mark.xfail(strict=True, reason="the kernel drops pinned pages at each `mmap` by a writer")
+def test_second_mapping_keeps_the_destination_of_a_read(directory, read_into_mapping):
+    def map_file() -> None:
+        with open(directory / "output/file", "r+b") as file:
+            mmap.mmap(file.fileno(), 0).close()
+
+    read_into_mapping(map_file)
+    assert directory.read_remote("output/file").startswith(CONTENT)
 
 
 def test_read_that_outlasts_the_lease_on_its_destination_fails(tmp_path):

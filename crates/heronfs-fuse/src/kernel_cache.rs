@@ -38,6 +38,8 @@ pub(crate) struct KernelCache {
     pub writeback_count: usize,
     /// The end of the last lease on the pages that was not renewed in time.
     pub expired_at: BootTime,
+    /// The length in the last reply that the kernel was left to apply.
+    pub replied_length: u64,
 }
 
 /// The signals between an update and the reads of the page in which the kernel's length ends.

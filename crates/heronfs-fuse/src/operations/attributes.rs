@@ -53,7 +53,7 @@ impl FileSystem {
             (handle_id.filter(is_readable), !state.is_recently_validated() && state.has_readers())
         };
         let validation = if needs_lease { self.validate_version(&inode).await } else { Ok(None) };
-        self.synchronize_kernel(&inode).await;
+        self.prepare_attribute_reply(&inode).await;
         let mut reply = self.build_attributes(&inode);
         if validation.is_err() {
             reply.timeout = Duration::ZERO;
@@ -144,6 +144,7 @@ impl FileSystem {
         }
         if let Some(length) = changes.size {
             self.resize_file(&inode, handle_id, thread_id, |_| length).await?;
+            inode.lock_state().kernel_cache.replied_length = length;
         }
         let modified = changes.mtime.and_then(|time| match time {
             TimeOrNow::SpecificTime(time) => Some(time.into()),

@@ -42,7 +42,7 @@ impl FileSystem {
         match &mut result {
             Ok(reply) => {
                 if let Ok(inode) = self.get_inode(reply.attributes.ino.0) {
-                    self.synchronize_kernel(&inode).await;
+                    self.prepare_attribute_reply(&inode).await;
                     let name_timeout = reply.name_timeout;
                     *reply = InodeAttributes { name_timeout, ..self.build_attributes(&inode) };
                 }

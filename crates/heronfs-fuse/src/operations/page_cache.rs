@@ -42,6 +42,24 @@ impl FileSystem {
         }
     }
 
+    /// Precedes the reply to a lookup or a `getattr`. For a new modification time the kernel would drop
+    /// every page, also one that a direct read has pinned. It discards the reply after an invalidation of
+    /// the attributes, and still returns them to the caller. A reply with a new length must be applied.
+    pub(super) async fn prepare_attribute_reply(&self, inode: &Inode) {
+        self.synchronize_kernel(inode).await;
+        let must_keep_pages = {
+            let mut state = inode.lock_state();
+            let length = state.get_reported_length();
+            std::mem::replace(&mut state.kernel_cache.replied_length, length) == length
+                && state.may_have_dirty_pages()
+                && state.get_excess_range().is_none()
+                && !state.kernel_cache.truncation.is_some_and(|it| it.is_recent())
+        };
+        if must_keep_pages {
+            self.drop_pages(inode, 0..0).await;
+        }
+    }
+
     pub(super) async fn send_kernel_update(&self, inode: &Inode) {
         let _update_guard = inode.kernel_update.lock().await;
         let signals = RaiseSignals::default();
