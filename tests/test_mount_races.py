@@ -15,6 +15,7 @@ import pytest
 
 from local_cluster import BINARY, wait_until
 from lock_helpers import LockProcess
+from mount_helpers import MIB
 
 RACE_COUNT = 100
 MAX_START_DELAY_S = 0.003
@@ -116,10 +117,15 @@ def test_rename_onto_itself_during_a_replacement_keeps_the_file(directory, secon
     path.write_bytes(b"old")
 
     def open_file() -> None:
+        time.sleep(random.uniform(0, MAX_START_DELAY_S))
         with suppress(OSError):
             descriptors.append(os.open(path, os.O_WRONLY))
 
-    with repeat_call(partial(os.rename, path, path)), repeat_call(open_file):
+    with (
+        repeat_call(partial(os.rename, path, path)),
+        repeat_call(open_file),
+        repeat_call(open_file),
+    ):
         for _ in range(RACE_COUNT):
             (second_directory / "file").write_bytes(b"remote")
             while len(descriptors) > 20:
@@ -129,17 +135,23 @@ def test_rename_onto_itself_during_a_replacement_keeps_the_file(directory, secon
         os.close(descriptor)
 
 
-def test_change_of_attributes_succeeds_while_another_mount_replaces_the_file(
-    directory, second_directory
-):
+def test_open_and_chmod_succeed_while_another_mount_replaces_the_file(directory, second_directory):
+    # A lookup opens a file of one chunk by itself.
+    length = 5 * MIB
+    directory.write_remote("source", b"a" * length)
+
     def replace_file() -> None:
-        (second_directory / f"new-{threading.get_ident()}").write_bytes(b"new")
-        (second_directory / f"new-{threading.get_ident()}").rename(second_directory / "file")
+        path = second_directory / f"new-{threading.get_ident()}"
+        with open(second_directory / "source", "rb") as source, open(path, "wb") as file:
+            assert os.copy_file_range(source.fileno(), file.fileno(), length) == length
+        path.rename(second_directory / "file")
 
     replace_file()
     with repeat_call(replace_file), repeat_call(replace_file), repeat_call(replace_file):
         for _ in range(RACE_COUNT):
             (directory / "file").chmod(0o600)
+            with open(directory / "file", "rb", buffering=0) as file:
+                assert file.read(1) == b"a"
 
 
 LISTING_XFAIL = pytest.mark.xfail(strict=True, reason="a lookup does not name its system call")

@@ -4,5 +4,6 @@
 - **Symptom:** `sync FILE` exited 0 after a commit had failed with a conflict, or after the kernel had evicted the inode. After another host's append, `fsync` and `rename` skipped an open file. An fsynced `O_TRUNC` had no effect after another host's edit.
 - **Cause:** the error and the draft were looked for in the inode that the kernel passed. A version that causes a conflict gets a new one.
 - **Fix:** errors are kept by node and by name, for up to 65,536 files; an older one goes to the next `fsync` in its volume. `fsync`, `rename` and `unlink` cover every open inode of the node. A truncation that another version has overtaken is reported as `ESTALE`.
-- **Cost:** that `ESTALE` also follows a replacement, because a small edit is uploaded whole and looks like one. An `fsync` can report the failure of an earlier writer that `close` has reported already.
+- **Failed attempt:** every `fsync` reported the recorded error. One that had just saved its caller's writes then returned an earlier job's `ESTALE`, which promises that nothing was saved. Such an `fsync` now leaves a conflict to the next one without writes, and reports any other error as `EIO`.
+- **Cost:** that `ESTALE` also follows a replacement, because a small edit is uploaded whole and looks like one. `sync FILE` can report the failure of an earlier writer that `close` has reported already.
 - **Tests:** `tests/test_mount_sync.py`.

@@ -29,6 +29,10 @@ const SIGNAL_POLL_INTERVAL: Duration = Duration::from_millis(200);
 /// Programs do not expect `EINTR` from a lock without a conflict, which usually takes less than this.
 const MIN_INTERRUPTED_WAIT: Duration = Duration::from_millis(100);
 
+pub(crate) trait Operation<T>: Future<Output = Result<T>> + Send + 'static {}
+
+impl<T, F: Future<Output = Result<T>> + Send + 'static> Operation<T> for F {}
+
 /// Which signals release the caller of a request with `EINTR`.
 struct InterruptPolicy {
     /// `None` stands for every signal.
@@ -87,10 +91,7 @@ impl Dispatcher {
     }
 
     /// Runs `operation`, which is safe to repeat, and sends its result.
-    pub(crate) fn dispatch_query<
-        T: Send + 'static,
-        F: Future<Output = Result<T>> + Send + 'static,
-    >(
+    pub(crate) fn dispatch_query<T: Send + 'static, F: Operation<T>>(
         &self,
         request: &Request,
         reply: impl Reply<T>,
@@ -100,10 +101,7 @@ impl Dispatcher {
     }
 
     /// Runs `operation`, whose caller must not see `EINTR`, and sends its result.
-    pub(crate) fn dispatch_change<
-        T: Send + 'static,
-        F: Future<Output = Result<T>> + Send + 'static,
-    >(
+    pub(crate) fn dispatch_change<T: Send + 'static, F: Operation<T>>(
         &self,
         request: &Request,
         reply: impl Reply<T>,
@@ -115,10 +113,7 @@ impl Dispatcher {
 
     /// Like [`Self::dispatch_change`], but no release of a lock waits for `operation`, because that
     /// is a release itself.
-    pub(crate) fn dispatch_release<
-        T: Send + 'static,
-        F: Future<Output = Result<T>> + Send + 'static,
-    >(
+    pub(crate) fn dispatch_release<T: Send + 'static, F: Operation<T>>(
         &self,
         request: &Request,
         reply: impl Reply<T>,
@@ -128,10 +123,7 @@ impl Dispatcher {
     }
 
     /// Runs `operation`, which loads pages through `handle_id`. `EINTR` would become `SIGBUS`.
-    pub(crate) fn dispatch_page_read<
-        T: Send + 'static,
-        F: Future<Output = Result<T>> + Send + 'static,
-    >(
+    pub(crate) fn dispatch_page_read<T: Send + 'static, F: Operation<T>>(
         &self,
         request: &Request,
         reply: impl Reply<T>,
@@ -144,7 +136,7 @@ impl Dispatcher {
     }
 
     /// Runs `operation`, which takes a lock. If `is_blocking`, every signal interrupts it.
-    pub(crate) fn dispatch_lock<F: Future<Output = Result<()>> + Send + 'static>(
+    pub(crate) fn dispatch_lock<F: Operation<()>>(
         &self,
         request: &Request,
         reply: impl Reply<()>,
@@ -165,7 +157,7 @@ impl Dispatcher {
     /// that needs no network call is so answered without a thread switch.
     ///
     /// A signal of `policy` releases the caller with `EINTR`. The operation always runs to its end.
-    fn dispatch<T: Send + 'static, R: Reply<T>, F: Future<Output = Result<T>> + Send + 'static>(
+    fn dispatch<T: Send + 'static, R: Reply<T>, F: Operation<T>>(
         &self,
         request: &Request,
         reply: R,

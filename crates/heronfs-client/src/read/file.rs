@@ -117,6 +117,13 @@ impl File {
         self.version.state.lock().lease.expiry()
     }
 
+    /// Replaces the lease by one from `time`, at which a linearizable read found this version current.
+    pub fn backdate_lease(&self, time: BootTime) {
+        let mut state = self.version.state.lock();
+        state.lease = Lease::new(time, VersionStatus::Current);
+        state.current_until = state.lease.expiry();
+    }
+
     /// Returns a clone that has a read-ahead of its own.
     pub fn duplicate(&self) -> Self {
         Self { read_ahead: Arc::default(), ..self.clone() }

@@ -127,7 +127,12 @@ impl FileSystem {
             state.creation.is_none() && (!is_validated || (needs_file && state.file.is_none()))
         };
         if needs_refresh {
-            Box::pin(self.refresh_version(&inode, &path)).await?;
+            match Box::pin(self.refresh_version(&inode, &path)).await {
+                Err(Errno::ESTALE) if is_validated => {
+                    Box::pin(self.open_known_version(&inode)).await?
+                }
+                result => result?,
+            }
         }
         if is_writing(flags) {
             self.validate_lock_for_new_writer(&inode).await?;

@@ -87,6 +87,23 @@ impl FileSystem {
         Ok(())
     }
 
+    /// Opens the known version, which has been replaced since the lookup of the present `open`. The
+    /// kernel repeats that call only once, which does not suffice for a file that changes often.
+    pub(super) async fn open_known_version(&self, inode: &Inode) -> Result<()> {
+        let (version, validated_at) = {
+            let state = inode.lock_state();
+            if state.draft.is_some() || !state.can_be_looked_up() {
+                return Err(Errno::ESTALE);
+            }
+            (state.entry.version, state.validated_at)
+        };
+        let file = open_version(&self.client, &inode.volume, version).await;
+        let file = file.map_err(translate_node_error)?;
+        file.backdate_lease(validated_at);
+        inode.lock_state().offer_file(file);
+        Ok(())
+    }
+
     /// Precedes a write that ends at `end`. If it starts a draft within the known bytes, this
     /// follows other clients' appends first, so that only later ones conflict with the commit.
     pub(super) async fn refresh_base(&self, inode: &Arc<Inode>, end: u64) {
