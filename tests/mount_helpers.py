@@ -7,7 +7,9 @@ import re
 import signal
 import subprocess
 import sys
-from collections.abc import Iterator
+import threading
+from collections.abc import Callable, Iterator
+from concurrent.futures import ThreadPoolExecutor
 from contextlib import contextmanager, suppress
 from dataclasses import dataclass
 from pathlib import Path
@@ -61,6 +63,23 @@ def expect_errno(expected: int) -> Iterator[None]:
     with pytest.raises(OSError) as raised:
         yield
     assert errno.errorcode[raised.value.errno] == errno.errorcode[expected]
+
+
+@contextmanager
+def repeat_in_thread(function: Callable[[], object]) -> Iterator[None]:
+    is_stopped = threading.Event()
+
+    def repeat_function() -> None:
+        while not is_stopped.is_set():
+            function()
+
+    with ThreadPoolExecutor(1) as pool:
+        repetition = pool.submit(repeat_function)
+        try:
+            yield
+        finally:
+            is_stopped.set()
+        repetition.result()
 
 
 def is_stale(descriptor: int) -> bool:

@@ -9,8 +9,7 @@ import platform
 import struct
 import subprocess
 import sys
-import threading
-from collections.abc import Callable, Iterator
+from collections.abc import Iterator
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import contextmanager, suppress
 from pathlib import Path
@@ -19,7 +18,7 @@ import pytest
 
 from concurrent_mounts import run_workload
 from local_cluster import wait_until
-from mount_helpers import LEASE_BOUND_S, MIB, expect_errno
+from mount_helpers import LEASE_BOUND_S, MIB, expect_errno, repeat_in_thread
 
 LIBC = ctypes.CDLL(None)
 LIBC.mmap.restype = ctypes.c_void_p
@@ -28,23 +27,6 @@ LIBC.mmap.restype = ctypes.c_void_p
 def append_bytes(path: Path, content: bytes) -> None:
     with open(path, "ab") as file:
         file.write(content)
-
-
-@contextmanager
-def repeat_in_thread(function: Callable[[], object]) -> Iterator[None]:
-    is_stopped = threading.Event()
-
-    def repeat_function() -> None:
-        while not is_stopped.is_set():
-            function()
-
-    with ThreadPoolExecutor(1) as pool:
-        repetition = pool.submit(repeat_function)
-        try:
-            yield
-        finally:
-            is_stopped.set()
-        repetition.result()
 
 
 def test_cached_last_page_never_shows_zeros_for_an_append(directory, second_directory):

@@ -5,9 +5,7 @@ import random
 import subprocess
 import threading
 import time
-from collections.abc import Callable, Iterator
 from concurrent.futures import ThreadPoolExecutor
-from contextlib import contextmanager, suppress
 from functools import partial
 from pathlib import Path
 
@@ -15,7 +13,7 @@ import pytest
 
 from local_cluster import BINARY, wait_until
 from lock_helpers import LockProcess
-from mount_helpers import MIB
+from mount_helpers import MIB, repeat_in_thread
 
 RACE_COUNT = 100
 MAX_START_DELAY_S = 0.003
@@ -76,23 +74,6 @@ def test_open_sees_the_file_of_a_directory_that_another_client_recreated(directo
         directory.run("rm", "output", "-r")
 
 
-@contextmanager
-def repeat_call(function: Callable[[], object]) -> Iterator[None]:
-    stop = threading.Event()
-
-    def run_calls() -> None:
-        while not stop.is_set():
-            function()
-
-    with ThreadPoolExecutor(1) as executor:
-        calls = executor.submit(run_calls)
-        try:
-            yield
-        finally:
-            stop.set()
-        calls.result()
-
-
 @pytest.mark.skipif(os.geteuid() != 0, reason="a PID namespace needs root")
 @pytest.mark.parametrize("create", [Path.touch, Path.mkdir])
 def test_mount_in_its_own_pid_namespace_does_not_repeat_a_rename(
@@ -103,7 +84,7 @@ def test_mount_in_its_own_pid_namespace_does_not_repeat_a_rename(
         try:
             wait_until(tmp_path.is_mount, "the mount")
             paths = tmp_path / "data" / prefix, second_directory
-            with repeat_call((tmp_path / "data").stat):
+            with repeat_in_thread((tmp_path / "data").stat):
                 for index in range(RACE_COUNT):
                     create(second_directory / "queued")
                     renames = ((path / "queued", path / f"claimed-{index}") for path in paths)
@@ -113,26 +94,23 @@ def test_mount_in_its_own_pid_namespace_does_not_repeat_a_rename(
 
 
 def test_rename_onto_itself_during_a_replacement_keeps_the_file(directory, second_directory):
-    path, descriptors = directory / "file", []
+    path = directory / "file"
     path.write_bytes(b"old")
 
+    # The reader must open the file between the rename's second lookup and its reply.
     def open_file() -> None:
-        time.sleep(random.uniform(0, MAX_START_DELAY_S))
-        with suppress(OSError):
-            descriptors.append(os.open(path, os.O_WRONLY))
+        time.sleep(random.uniform(0, 5 * MAX_START_DELAY_S))
+        descriptors.append(os.open(path, os.O_RDONLY))
 
-    with (
-        repeat_call(partial(os.rename, path, path)),
-        repeat_call(open_file),
-        repeat_call(open_file),
-    ):
-        for _ in range(RACE_COUNT):
-            (second_directory / "file").write_bytes(b"remote")
-            while len(descriptors) > 20:
-                with os.fdopen(descriptors.pop(0), "wb") as file:
-                    assert os.fstat(file.fileno()).st_nlink == 1
-    for descriptor in descriptors:
-        os.close(descriptor)
+    for index in range(RACE_COUNT):
+        descriptors = [os.open(path, os.O_RDONLY)]
+        with repeat_in_thread(partial(os.rename, path, path)), repeat_in_thread(open_file):
+            (second_directory / "file").write_bytes(b"%d" % index)
+            time.sleep(3 * MAX_START_DELAY_S)
+        link_count = path.stat().st_nlink
+        for descriptor in descriptors:
+            os.close(descriptor)
+        assert link_count == 1
 
 
 def test_open_and_chmod_succeed_while_another_mount_replaces_the_file(directory, second_directory):
@@ -147,7 +125,11 @@ def test_open_and_chmod_succeed_while_another_mount_replaces_the_file(directory,
         path.rename(second_directory / "file")
 
     replace_file()
-    with repeat_call(replace_file), repeat_call(replace_file), repeat_call(replace_file):
+    with (
+        repeat_in_thread(replace_file),
+        repeat_in_thread(replace_file),
+        repeat_in_thread(replace_file),
+    ):
         for _ in range(RACE_COUNT):
             (directory / "file").chmod(0o600)
             with open(directory / "file", "rb", buffering=0) as file:

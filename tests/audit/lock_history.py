@@ -14,7 +14,7 @@ from dataclasses import dataclass
 from operator import itemgetter
 from pathlib import Path
 
-from audit.cluster import COMMAND_TIMEOUT_S, Cluster, Record, get_peer_ip
+from audit.cluster import Cluster, Record, get_peer_ip
 from audit.hosts import run_tool
 from audit.lock_jobs import (
     COUNTERS,
@@ -25,6 +25,7 @@ from audit.lock_jobs import (
     read_counter,
     run_jobs,
 )
+from audit.mount_history import run_processes
 from local_cluster import pause_processes
 
 MOUNT_COUNT = 3
@@ -134,18 +135,8 @@ def record_lock_history(cluster: Cluster, seed: int, duration_s: float) -> None:
             processes.append(context.Process(target=run_jobs, args=arguments))
         for name in (*SELF_LOCKED_COUNTERS, "rewrite"):
             processes.append(context.Process(target=follow_counter, args=(volume / name, stop)))
-    for process in processes:
-        process.daemon = True
-        process.start()
-    run_faults(cluster, hosts, seed, duration_s)
-    stop.set()
-    for process in processes:
-        process.join(COMMAND_TIMEOUT_S)
-        assert process.exitcode == 0, f"a job has the exit code {process.exitcode}"
-    # What was acknowledged must not depend on the mounts.
-    for daemon in cluster.daemons.values():
-        daemon.kill()
-    cluster.run_checked("get", "-r", "/data", cluster.directory / "final")
+    with run_processes(cluster, processes, stop):
+        run_faults(cluster, hosts, seed, duration_s)
 
 
 def check_counter(records: list[Record], final_value: int) -> Iterator[tuple[str, Record]]:

@@ -7,6 +7,8 @@ import subprocess
 import time
 from collections.abc import Iterator
 from contextlib import contextmanager
+from multiprocessing.context import ForkProcess
+from multiprocessing.synchronize import Event
 from pathlib import Path
 
 from audit.cluster import COMMAND_TIMEOUT_S, FIRST_GROUP_ID, Cluster
@@ -73,6 +75,23 @@ def run_faults(cluster: Cluster, generator: random.Random, duration_s: float) ->
                 time.sleep(generator.uniform(0.5, 2))
 
 
+@contextmanager
+def run_processes(cluster: Cluster, processes: list[ForkProcess], stop: Event) -> Iterator[None]:
+    """Run `processes` until the block ends, and then download the `final` tree."""
+    for process in processes:
+        process.daemon = True
+        process.start()
+    yield
+    stop.set()
+    for process in processes:
+        process.join(COMMAND_TIMEOUT_S)
+        assert process.exitcode == 0, f"a job has the exit code {process.exitcode}"
+    # What was acknowledged must not depend on the mounts.
+    for daemon in cluster.daemons.values():
+        daemon.kill()
+    cluster.run_checked("get", "-r", "/data", cluster.directory / "final")
+
+
 def record_mount_history(cluster: Cluster, seed: int, duration_s: float) -> None:
     """Write the logs of jobs and faults, and the `final` tree, to the cluster's directory."""
     volumes = [start_mount(cluster, name) / "data" for name in MOUNT_GROUP_IDS]
@@ -83,16 +102,6 @@ def record_mount_history(cluster: Cluster, seed: int, duration_s: float) -> None
         generator = random.Random(f"{seed} {name}")
         job = Job(name, volumes[index % 2], cluster.directory / f"{name}.jsonl", generator)
         processes.append(context.Process(target=job.run_operations, args=(stop,)))
-    for process in processes:
-        process.daemon = True
-        process.start()
-    time.sleep(duration_s * FAULT_FREE_SHARE)
-    run_faults(cluster, random.Random(seed), duration_s * (1 - FAULT_FREE_SHARE))
-    stop.set()
-    for process in processes:
-        process.join(COMMAND_TIMEOUT_S)
-        assert process.exitcode == 0, f"a job has the exit code {process.exitcode}"
-    # What was acknowledged must not depend on the mounts.
-    for daemon in cluster.daemons.values():
-        daemon.kill()
-    cluster.run_checked("get", "-r", "/data", cluster.directory / "final")
+    with run_processes(cluster, processes, stop):
+        time.sleep(duration_s * FAULT_FREE_SHARE)
+        run_faults(cluster, random.Random(seed), duration_s * (1 - FAULT_FREE_SHARE))
