@@ -1,12 +1,15 @@
 """Objects whose file, directory or name differs from what S3 clients create."""
 
 import base64
+import gzip
 import hashlib
 import os
 import zlib
+from contextlib import suppress
 from xml.etree import ElementTree
 
 import pytest
+from botocore.exceptions import ClientError
 
 from s3_helpers import BUCKET, expect_error, list_keys, read_object, send_request, sign_headers
 
@@ -34,6 +37,21 @@ def test_headers_of_the_content_end_with_an_edit_on_a_mount(s3, cluster, directo
         s3.copy_object(Bucket=prefix, **source)
         assert get_content_headers(s3, key, prefix) == edited
         s3.copy_object(Bucket=BUCKET, **source, MetadataDirective="REPLACE", **CONTENT_HEADERS)
+
+
+def test_content_encoding_stays_while_the_content_has_it(s3, directory, prefix):
+    key = f"{prefix}/file"
+    s3.put_object(Bucket=BUCKET, Key=key, Body=gzip.compress(b"before"), **CONTENT_HEADERS)
+    (directory / "file").write_bytes(gzip.compress(b"after"))
+    assert get_content_headers(s3, key) == {"ContentEncoding": "gzip", "Metadata": {"run": "17"}}
+
+
+@pytest.mark.xfail(strict=True, raises=OSError, reason="the index does not know the new file")
+def test_object_does_not_replace_the_directory_of_a_new_file_on_a_mount(s3, directory, prefix):
+    (directory / "output").mkdir()
+    with open(directory / "output" / "result", "wb") as file, suppress(ClientError):
+        file.write(b"result")
+        s3.put_object(Bucket=BUCKET, Key=f"{prefix}/output", Body=b"content")
 
 
 @pytest.mark.parametrize("condition", [{}, {"IfNoneMatch": "*"}])
@@ -143,10 +161,16 @@ def test_completion_compares_the_checksum_of_each_part(s3, prefix):
 
 def test_part_number_never_selects_another_part(s3, prefix):
     s3.complete_multipart_upload(**upload_parts(s3, prefix, [b"first", b"", b"third"]))
-    response = s3.get_object(Bucket=BUCKET, Key=prefix, PartNumber=1)
+    for number, expected in enumerate([b"first", b"", b"third"], 1):
+        response = s3.get_object(Bucket=BUCKET, Key=prefix, PartNumber=number)
+        assert (response["PartsCount"], response["Body"].read()) == (3, expected)
+
+    # A copy has no list of the empty parts, like an object of an earlier release.
+    s3.copy_object(Bucket=BUCKET, Key=f"{prefix}-copy", CopySource=f"{BUCKET}/{prefix}")
+    response = s3.get_object(Bucket=BUCKET, Key=f"{prefix}-copy", PartNumber=1)
     assert (response["PartsCount"], response["Body"].read()) == (1, b"firstthird")
     with expect_error("InvalidRange"):
-        read_object(s3, prefix, PartNumber=2)
+        read_object(s3, f"{prefix}-copy", PartNumber=2)
 
 
 def test_keys_pass_through_xml_unchanged(s3, s3_endpoint, prefix):

@@ -2,8 +2,9 @@
 
 use heronfs_proto::PeerId;
 use heronfs_proto::index::{
-    Attributes, BlobExtent, Content, Destination, Entry, IndexError, MAX_BLOBS_PER_VERSION,
-    MAX_MULTIPART_UPLOADS, MULTIPART_TIMEOUT, MultipartId, MultipartUpload, Page, Part,
+    Attributes, BlobExtent, Content, Destination, EMPTY_PARTS_KEY, Entry, IndexError,
+    MAX_BLOBS_PER_VERSION, MAX_MULTIPART_UPLOADS, MULTIPART_TIMEOUT, MultipartId, MultipartUpload,
+    Page, Part,
 };
 use heronfs_proto::path::VolumePath;
 
@@ -13,6 +14,8 @@ use crate::listing::collect_page;
 use crate::records::{MultipartRecord, PartRecord};
 use crate::state::{State, Table, WritableState};
 use crate::validation::{validate_attributes, validate_etag};
+
+const MAX_LISTED_EMPTY_PARTS: usize = 64;
 
 impl<T: Table> State<T> {
     pub fn get_multipart(
@@ -127,20 +130,31 @@ impl WritableState<'_> {
         let record = self.get_multipart(&destination.path, upload_id)?;
         check_argument(!parts.is_empty(), "a multipart upload needs at least one part")?;
         let mut blobs = Vec::new();
-        let mut previous_number = 0;
-        for (number, part_etag) in parts {
+        let (mut previous_number, mut empty_positions) = (0, Vec::new());
+        for ((number, part_etag), position) in parts.iter().zip(1_u32..) {
             let stored = self.get(&keys::part(upload_id, *number))?;
             let stored =
                 stored.filter(|stored| *number > previous_number && stored.part.etag == *part_etag);
             if let Some(blob) = stored.ok_or(IndexError::InvalidPart(*number))?.blob {
                 self.add_blob_reference(blob.blob_id)?;
                 blobs.push(blob);
+            } else if empty_positions.len() < MAX_LISTED_EMPTY_PARTS {
+                empty_positions.push(position.to_string());
             }
             previous_number = *number;
         }
         self.delete_multipart(&record)?;
         let entry = self.allocate_file(blobs, Some(etag.to_owned()));
-        self.install_version(destination, entry, &record.attributes)
+        let mut attributes = record.attributes;
+        if self.is_level_2_request && !empty_positions.is_empty() {
+            let mut extended = attributes.clone();
+            let metadata = extended.metadata.get_or_insert_default();
+            metadata.insert(EMPTY_PARTS_KEY.to_owned(), empty_positions.join(","));
+            if validate_attributes(&extended).is_ok() {
+                attributes = extended;
+            }
+        }
+        self.install_version(destination, entry, &attributes)
     }
 
     fn release_part_blob(&mut self, blob: BlobExtent) -> Result<()> {

@@ -18,8 +18,8 @@ use crate::conditions::{ReadDecision, evaluate_read_conditions};
 use crate::directories::{put_marker, store_marker};
 use crate::error::convert_error;
 use crate::object::{
-    ObjectKey, bind_content_headers, build_attributes, build_headers, check_version_id,
-    convert_time, get_etag,
+    ObjectKey, bind_content_headers, build_attributes, check_version_id, convert_time,
+    fetch_headers, get_etag,
 };
 use crate::read::open_object;
 
@@ -112,8 +112,12 @@ async fn prepare_copy(
             "a copy onto its source needs x-amz-metadata-directive: REPLACE"
         ));
     }
-    let mut attributes =
-        if is_replaced { build_attributes(headers) } else { inherit_attributes(entry) };
+    let mut attributes = if is_replaced {
+        build_attributes(headers)
+    } else {
+        let headers = fetch_headers(client, source, entry).await?;
+        Attributes { mode: Some(entry.mode), ..build_attributes(&headers) }
+    };
     attributes.modified.get_or_insert_with(UnixTime::now);
     Ok(attributes)
 }
@@ -184,8 +188,4 @@ pub(crate) async fn copy_object(
         ..Default::default()
     };
     Ok(S3Response::new(CopyObjectOutput { copy_object_result: Some(result), ..Default::default() }))
-}
-
-fn inherit_attributes(entry: &Entry) -> Attributes {
-    Attributes { mode: Some(entry.mode), ..build_attributes(&build_headers(entry)) }
 }

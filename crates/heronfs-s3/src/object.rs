@@ -5,13 +5,13 @@ pub(crate) mod last_modified;
 use std::collections::BTreeMap;
 use std::time::SystemTime;
 
-use heronfs_client::Client;
+use heronfs_client::{Client, OpenOptions};
 use heronfs_proto::codec::encode;
 use heronfs_proto::hash_tree::hash_content;
 use heronfs_proto::index::{Attributes, Entry, UnixTime};
 use heronfs_proto::path::{Name, PathError, RemotePath, VolumePath};
 use hyper::HeaderMap;
-use hyper::header::{CONTENT_TYPE, HeaderName, HeaderValue};
+use hyper::header::{CONTENT_ENCODING, CONTENT_TYPE, HeaderName, HeaderValue};
 use s3s::dto::{ETag, Owner, Timestamp};
 use s3s::{S3Result, s3_error};
 
@@ -201,8 +201,32 @@ fn has_valid_content_headers(entry: &Entry) -> bool {
         || entry.metadata.get(CONTENT_ID_KEY).is_some_and(|id| *id == compute_content_id(entry))
 }
 
-/// Returns the stored headers of `entry` that still hold.
-pub(crate) fn build_headers(entry: &Entry) -> HeaderMap {
+/// Returns the stored headers of `entry`, the object of `key`, that still hold. If its history does
+/// not show that for `Content-Encoding`, the first bytes of its content can.
+pub(crate) async fn fetch_headers(
+    client: &Client,
+    key: &ObjectKey,
+    entry: &Entry,
+) -> S3Result<HeaderMap> {
+    let mut headers = build_headers(entry);
+    let encoding = entry.metadata.get(CONTENT_ENCODING.as_str());
+    let Some(encoding) = encoding.filter(|_| !has_valid_content_headers(entry)) else {
+        return Ok(headers);
+    };
+    let signature: &[u8] = match encoding.to_ascii_lowercase().as_str() {
+        "gzip" | "x-gzip" => b"\x1f\x8b",
+        "zstd" => b"\x28\xb5\x2f\xfd",
+        _ => return Ok(headers),
+    };
+    let options = OpenOptions { version: Some(entry.version), range: 0..signature.len() as u64 };
+    let read_start = async { client.read(&key.path, options).await?.next().await };
+    if read_start.await.map_err(convert_error)?.is_some_and(|start| start == signature) {
+        headers.extend(encoding.parse().map(|value| (CONTENT_ENCODING, value)));
+    }
+    Ok(headers)
+}
+
+fn build_headers(entry: &Entry) -> HeaderMap {
     let mut headers = HeaderMap::new();
     headers.insert(CONTENT_TYPE, HeaderValue::from_static("application/octet-stream"));
     // `LastModified` is not the modification time, so rclone needs this for a file of `put` or a mount.

@@ -4,7 +4,7 @@ use std::ops::Range;
 
 use futures::{StreamExt, stream};
 use heronfs_client::{Client, File, OpenOptions};
-use heronfs_proto::index::{Entry, Layout};
+use heronfs_proto::index::{EMPTY_PARTS_KEY, Entry, EntryKind};
 use hyper::header::{ACCEPT_RANGES, HeaderValue};
 use hyper::{HeaderMap, Uri};
 use s3s::dto::{
@@ -17,7 +17,7 @@ use crate::conditions::check_read_conditions;
 use crate::error::{convert_error, is_missing_object};
 use crate::guard::get_header;
 use crate::object::last_modified::fetch_modified_second;
-use crate::object::{ObjectKey, STORED_HEADERS, build_headers, check_version_id, get_etag};
+use crate::object::{ObjectKey, STORED_HEADERS, check_version_id, fetch_headers, get_etag};
 
 /// A `Range` that is invalid or has several ranges selects the whole object (RFC 9110, 14.2).
 fn parse_range(headers: &HeaderMap) -> Option<dto::Range> {
@@ -41,18 +41,17 @@ impl Selection {
             (Some(_), Some(_)) => {
                 return Err(s3_error!(InvalidRequest, "Range and partNumber cannot be combined"));
             }
-            (Some(range), None) => Some(range.check(entry.size)?),
-            (None, Some(1)) if entry.size == 0 => None,
+            (Some(range), None) => Some(range.check(entry.size)?).filter(|range| !range.is_empty()),
             (None, Some(part_number)) => Some(find_part_range(entry, part_number)?),
             (None, None) => None,
-        }
-        .filter(|range| !range.is_empty());
+        };
         Ok(Self {
             content_range: range
                 .as_ref()
+                .filter(|range| !range.is_empty())
                 .map(|range| format!("bytes {}-{}/{}", range.start, range.end - 1, entry.size)),
             range: range.unwrap_or(0..entry.size),
-            part_count: part_number.map(|_| list_parts(entry).len().max(1) as i32),
+            part_count: part_number.map(|_| list_parts(entry).len() as i32),
         })
     }
 
@@ -61,15 +60,20 @@ impl Selection {
     }
 }
 
-/// The blobs of a file are its parts only if its ETag counts as many. They are not after an edit or
-/// an append, or if an empty part, which has no blob, was uploaded. The file then has one part.
+/// The blobs and the listed empty parts of a file are its parts only if its ETag counts as many.
+/// Otherwise, as after an edit or an append, the file has one part.
 fn list_parts(entry: &Entry) -> Vec<Range<u64>> {
-    let part_count = entry.etag.as_ref().and_then(|etag| etag.split_once('-')?.1.parse().ok());
-    if part_count != Some(entry.blobs.len()) {
-        return Vec::from_iter(std::iter::once(0..entry.size));
+    let mut lengths = Vec::from_iter(entry.blobs.iter().map(|blob| blob.length));
+    let positions = entry.metadata.get(EMPTY_PARTS_KEY).into_iter().flat_map(|it| it.split(','));
+    for position in positions.flat_map(str::parse::<usize>) {
+        lengths.insert(position.saturating_sub(1).min(lengths.len()), 0);
     }
-    let layout = Layout::from_entry(entry);
-    layout.iter_slices(0..entry.size).map(|(offset, slice)| offset..offset + slice.length).collect()
+    let part_count = entry.etag.as_ref().and_then(|etag| etag.split_once('-')?.1.parse().ok());
+    if part_count != Some(lengths.len()) || matches!(entry.kind, EntryKind::SplicedFile { .. }) {
+        lengths = vec![entry.size];
+    }
+    let add_range = |end: &mut u64, length| Some(std::mem::replace(end, *end + length)..*end);
+    lengths.into_iter().scan(0, add_range).collect()
 }
 
 fn find_part_range(entry: &Entry, part_number: i32) -> S3Result<Range<u64>> {
@@ -78,10 +82,14 @@ fn find_part_range(entry: &Entry, part_number: i32) -> S3Result<Range<u64>> {
         .ok_or_else(|| s3_error!(InvalidRange, "the object has no part {part_number}"))
 }
 
-fn build_response_headers(entry: &Entry) -> HeaderMap {
-    let mut headers = build_headers(entry);
+async fn build_response_headers(
+    client: &Client,
+    key: &ObjectKey,
+    entry: &Entry,
+) -> S3Result<HeaderMap> {
+    let mut headers = fetch_headers(client, key, entry).await?;
     headers.insert(ACCEPT_RANGES, HeaderValue::from_static("bytes"));
-    headers
+    Ok(headers)
 }
 
 /// Returns the headers that the `response-*` parameters of `uri` set.
@@ -157,7 +165,7 @@ pub(crate) async fn get_object(
         tokio::try_join!(start_body, fetch_modified_second(client, &key.path, entry))?;
 
     // For GetObject, `s3s` adds the overrides itself.
-    let mut headers = build_response_headers(entry);
+    let mut headers = build_response_headers(client, &key, entry).await?;
     for name in parse_header_overrides(&request.uri)?.keys() {
         headers.remove(name);
     }
@@ -191,7 +199,7 @@ pub(crate) async fn head_object(
         last_modified: Some(fetch_modified_second(client, &key.path, &entry).await?),
         ..Default::default()
     };
-    let mut headers = build_response_headers(&entry);
+    let mut headers = build_response_headers(client, &key, &entry).await?;
     headers.extend(parse_header_overrides(&request.uri)?);
     Ok(S3Response::with_headers(output, headers))
 }
