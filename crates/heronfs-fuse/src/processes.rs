@@ -29,10 +29,15 @@ pub(crate) fn is_runnable(thread_id: u32) -> bool {
     matches!(read_thread_state(thread_id), Some('R' | 'D'))
 }
 
-/// Returns the state of `thread_id`, as `ps` shows it.
+/// Returns the state of `thread_id`, as `ps` shows it. Its `stat` file would wait for an `execve`, whose
+/// flush can wait for this daemon.
 pub(crate) fn read_thread_state(thread_id: u32) -> Option<char> {
-    let stat = fs::read_to_string(format!("/proc/{thread_id}/task/{thread_id}/stat")).ok()?;
-    stat.rsplit_once(") ")?.1.chars().next()
+    read_status(thread_id)
+        .lines()
+        .find_map(|line| line.strip_prefix("State:"))?
+        .trim()
+        .chars()
+        .next()
 }
 
 /// Returns the ID of the process of `thread_id`, or `None` if `/proc` cannot tell.

@@ -9,6 +9,7 @@ use fuser::Errno;
 use futures::future::maybe_done;
 use heronfs_client::{File, LEASE_DURATION};
 use heronfs_proto::BootTime;
+use tokio::task::block_in_place;
 
 use super::FileSystem;
 use crate::errno::Result;
@@ -129,7 +130,9 @@ impl FileSystem {
             state.may_have_dirty_pages() && ends.iter().any(|end| (started_at..=now).contains(end))
         };
         let mut inodes = inodes.into_iter().filter(has_lost_pages);
-        if inodes.any(|inode| may_have_writable_mapping(thread_id, inode.number)) {
+        // The list of mappings waits for an `munmap`, whose writeback other tasks must serve.
+        if inodes.any(|inode| block_in_place(|| may_have_writable_mapping(thread_id, inode.number)))
+        {
             tracing::warn!(
                 thread_id,
                 "returning EIO: a read has outlasted the lease on a writable mapping"
