@@ -91,6 +91,11 @@ def is_stale(descriptor: int) -> bool:
     return False
 
 
+def append_bytes(path: Path, content: bytes) -> None:
+    with open(path, "ab") as file:
+        file.write(content)
+
+
 def run_shell(script: str, directory: Path) -> subprocess.CompletedProcess:
     return subprocess.run(["sh", "-c", script], cwd=directory, capture_output=True, check=False)
 

@@ -13,17 +13,13 @@ import pytest
 from local_cluster import wait_until
 from mount_helpers import (
     MIB,
+    append_bytes,
     create_directory,
     expect_errno,
     is_stale,
     list_recovery_files,
     run_shell,
 )
-
-
-def append_bytes(path, content: bytes) -> None:
-    with open(path, "ab") as file:
-        file.write(content)
 
 
 @pytest.mark.parametrize("initial_size", [None, MIB])

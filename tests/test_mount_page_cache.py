@@ -12,21 +12,15 @@ import sys
 from collections.abc import Iterator
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import contextmanager, suppress
-from pathlib import Path
 
 import pytest
 
 from concurrent_mounts import run_workload
 from local_cluster import wait_until
-from mount_helpers import LEASE_BOUND_S, MIB, expect_errno, repeat_in_thread
+from mount_helpers import LEASE_BOUND_S, MIB, append_bytes, expect_errno, repeat_in_thread
 
 LIBC = ctypes.CDLL(None)
 LIBC.mmap.restype = ctypes.c_void_p
-
-
-def append_bytes(path: Path, content: bytes) -> None:
-    with open(path, "ab") as file:
-        file.write(content)
 
 
 def test_cached_last_page_never_shows_zeros_for_an_append(directory, second_directory):
