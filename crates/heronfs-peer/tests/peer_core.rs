@@ -342,14 +342,16 @@ fn new_address_reaches_the_index_and_the_voter_records_of_neighbors() {
     assert_eq!(cluster.locate_voters(1, group), Some(expected));
 }
 
+/// Returns the latest history that the first core has stored.
+fn get_history(cluster: &Cluster) -> Option<PeerHistory> {
+    cluster.actions[0].iter().rev().find_map(|action| match action {
+        PeerOutput::PersistHistory(stored) => Some(stored.history),
+        _ => None,
+    })
+}
+
 #[test]
 fn history_has_the_address_at_the_first_neighbor_and_ends_in_a_large_cluster() {
-    let get_history = |cluster: &Cluster| {
-        cluster.actions[0].iter().rev().find_map(|action| match action {
-            PeerOutput::PersistHistory(stored) => Some(stored.history),
-            _ => None,
-        })
-    };
     let expected =
         PeerHistory { first_address: Some(build_address(0)), has_seen_large_cluster: false };
     assert_eq!(get_history(&Cluster::start(9)), Some(expected));
@@ -386,4 +388,23 @@ fn cancellation_of_a_retirement_is_acknowledged_only_when_it_is_durable() {
         cluster.send_input(0, PeerInput::RetiringPersisted(is_retiring));
         assert_eq!(cancel_retirement(&mut cluster), !is_retiring);
     }
+}
+
+#[test]
+fn first_address_is_not_the_loopback_address_of_a_host_without_one() {
+    let mut cluster = Cluster::start(2);
+    let addresses = [2, 3].map(|number| SocketAddr::from(([10, 0, 0, number], 0)));
+    for address in addresses {
+        let host = HostState {
+            address,
+            used_bytes: 0,
+            capacity_bytes: u64::MAX,
+            stability: 0,
+            is_link_busy: false,
+            is_downlink_busy: false,
+        };
+        cluster.send_input(0, PeerInput::HostState(host));
+        cluster.advance_time(Duration::from_secs(2));
+    }
+    assert_eq!(get_history(&cluster).unwrap().first_address, Some(addresses[0]));
 }

@@ -88,7 +88,7 @@ impl Client {
         loop {
             let target = match redirect.take() {
                 Some(contact) => Some(contact),
-                None => self.select_proposer(key).await?,
+                None => select_proposer(self.list_stored_members(key).await?),
             };
             let response = match target {
                 Some(peer) => {
@@ -135,17 +135,42 @@ impl Client {
         let members = self.list_group_members(key).await?.into_iter();
         Ok(members.filter_map(|member| Some((member.contact, member.report?))).collect())
     }
+}
 
-    /// Returns the member that decides about a forced recovery: in the latest generation, a leader,
-    /// or else a member that has one, or else the best log. A member that is cut off from a working
-    /// quorum would find none.
-    async fn select_proposer(&self, key: RingKey) -> Result<Option<Contact>> {
-        let members = self.list_stored_members(key).await?.into_iter();
-        let ranks = members.map(|(contact, GroupReport { leader, last_position, .. })| {
-            let generation = Generation::from_term(last_position.term);
-            let is_leader = leader.map(|leader_id| leader_id == contact.peer_id);
-            (generation, is_leader, last_position, contact)
-        });
-        Ok(ranks.max().map(|(.., contact)| contact))
+/// Returns the member that decides about a forced recovery: in the latest generation, a leader, or
+/// else a member that has one, or else the best log. A member that is cut off from a working quorum
+/// would find none.
+fn select_proposer(members: Vec<(Contact, GroupReport)>) -> Option<Contact> {
+    let ranks = members.into_iter().map(|(contact, GroupReport { leader, last_position, .. })| {
+        let is_leader = leader.map(|leader_id| leader_id == contact.peer_id);
+        (Generation::from_term(last_position.term), is_leader, last_position, contact)
+    });
+    ranks.max().map(|(.., contact)| contact)
+}
+
+#[cfg(test)]
+mod tests {
+    use heronfs_proto::PeerId;
+    use heronfs_proto::consensus::{LogPosition, MemberId};
+
+    use super::*;
+
+    fn build_member(number: u128, leader: Option<u128>) -> (Contact, GroupReport) {
+        let report = GroupReport {
+            member_id: MemberId(1),
+            configuration: Default::default(),
+            leader: leader.map(PeerId),
+            last_position: LogPosition { term: 1, index: 5 },
+            applied_index: 5,
+        };
+        (Contact { peer_id: PeerId(number), address: ([127, 0, 0, 1], 1).into() }, report)
+    }
+
+    #[test]
+    fn forced_recovery_goes_to_a_leader_before_a_member_that_is_cut_off() {
+        let members = [build_member(1, Some(1)), build_member(2, Some(1)), build_member(3, None)];
+        for first in 0..3 {
+            assert_eq!(select_proposer(members[first..].to_vec()), Some(members[first].0));
+        }
     }
 }

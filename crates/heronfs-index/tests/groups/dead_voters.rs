@@ -103,3 +103,12 @@ fn small_group_recovers_from_a_power_cut_with_a_disk_that_stores_nothing() {
         assert_eq!(Vec::from_iter(cluster.list_names(0)), ["a", "b"]);
     }
 }
+
+#[test]
+#[should_panic(expected = "the recovery waits")]
+fn small_group_recovers_from_a_power_cut_without_a_voter() {
+    let mut cluster = Cluster::with_group(7, 5);
+    cluster.power_off(4);
+    cluster.restart_all(&[0, 1, 2, 3]);
+    assert!(cluster.run_until(seconds(60), |it| it.find_leader().is_some()), "the recovery waits");
+}

@@ -141,3 +141,15 @@ fn forced_recovery_is_abandoned_when_a_voter_with_a_leader_refuses_its_seal() {
     cluster.heal();
     assert_every_voter_has_only(&mut cluster, 9, "kept");
 }
+
+#[test]
+#[should_panic(expected = "an acknowledged write is lost")]
+fn write_beyond_the_partition_of_a_forced_recovery_is_kept() {
+    let (mut cluster, _) = split_into_two_generations();
+    cluster.heal();
+    cluster.wait_until_settled(9);
+    assert!(
+        cluster.read(cluster.list_voters()[0], "lost").unwrap(),
+        "an acknowledged write is lost"
+    );
+}

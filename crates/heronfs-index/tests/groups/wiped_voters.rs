@@ -61,16 +61,30 @@ fn recovery_after_a_power_cut_needs_the_documented_number_of_peers() {
     }
 }
 
-#[test]
-fn peer_that_moved_to_the_address_of_a_voter_completes_no_quorum_of_two_old_disks() {
+/// Returns a group of 3 whose third voter is off, and is the only one that stores the write "a".
+fn restore_two_of_three_disks() -> Cluster {
     let mut cluster = Cluster::with_group(3, 3);
     let backups = [0, 1].map(|peer| (peer, cluster.peers[peer].storage.copy_synced()));
     cluster.write(0, "a").unwrap();
     cluster.power_off(2);
     backups.into_iter().for_each(|(peer, backup)| cluster.replace_disk(peer, backup));
+    cluster
+}
+
+#[test]
+fn peer_that_moved_to_the_address_of_a_voter_completes_no_quorum_of_two_old_disks() {
+    let mut cluster = restore_two_of_three_disks();
     let moved_peer = cluster.add_peer();
     cluster.peers[moved_peer].contact.address = cluster.peers[2].contact.address;
     cluster.start(moved_peer);
     cluster.run_for(seconds(60));
     assert_eq!(cluster.find_leader(), None);
+}
+
+#[test]
+#[should_panic(expected = "an acknowledged write is lost")]
+fn new_peer_at_the_address_of_a_voter_completes_no_quorum_of_two_old_disks() {
+    let mut cluster = restore_two_of_three_disks();
+    cluster.wipe_peer(2);
+    assert_ne!(cluster.read(0, "a"), Ok(false), "an acknowledged write is lost");
 }

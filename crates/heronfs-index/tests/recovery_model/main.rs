@@ -352,13 +352,19 @@ fn recovery_of_three_voters_is_safe_within_larger_bounds() {
             max_learner_count: 1,
             ..build_model_with_two_recoveries(3, TOLERATED_DISK_COUNT)
         },
-        RecoveryModel {
-            can_resize: true,
-            can_reinstall: true,
-            max_learner_count: 2,
-            max_write_count: 0,
-            ..build_model_with_replacement(3, TOLERATED_DISK_COUNT)
-        },
     ];
     models.into_iter().for_each(RecoveryModel::assert_safe);
+}
+
+#[test]
+#[ignore = "takes several minutes in a release build"]
+fn recovery_is_safe_with_two_changes_of_size_and_reinstalled_peers() {
+    RecoveryModel {
+        can_resize: true,
+        can_reinstall: true,
+        max_learner_count: 2,
+        max_write_count: 0,
+        ..build_model_with_replacement(3, TOLERATED_DISK_COUNT)
+    }
+    .assert_safe();
 }

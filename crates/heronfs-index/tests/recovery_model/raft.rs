@@ -302,9 +302,11 @@ fn add_replication(state: &State, leader: usize, follower: usize, successors: &m
     }
     for last_id in state.list_entries(log) {
         // A removed peer restarts from a snapshot, which is at least as late as its removal.
+        // That holds also if it has discarded the record of the removal.
         let is_contained = state.contains(peer.disk.log, last_id) && !peer.disk.is_removed;
         if (is_contained && Some(last_id) != log)
             || (peer.disk.is_removed && !state.contains(Some(last_id), peer.disk.log.unwrap()))
+            || (peer.disk.is_discarded && !state.contains(Some(last_id), state.committed))
         {
             break;
         }

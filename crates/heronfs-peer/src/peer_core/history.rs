@@ -27,22 +27,23 @@ impl PeerCore {
         }
         let (address, neighbors) =
             (self.view().local().contact.address, self.view().list_neighbors());
-        // A host without an address advertises the loopback address, until the driver measures it again.
-        let has_joined = neighbors
-            .clone()
-            .any(|peer| !address.ip().is_loopback() || peer.contact.address.ip().is_loopback());
+        let has_joined = neighbors.clone().next().is_some();
         // A wiped peer and its predecessor are both in the view for a moment.
         let candidate_addresses: BTreeSet<_> = neighbors
             .filter(|peer| can_become_voter(peer) && peer.contact.address != address)
             .map(|peer| peer.contact.address)
             .collect();
         if candidate_addresses.len() >= TARGET_VOTER_COUNT {
+            self.index.may_record_address = false;
             let history = PeerHistory { first_address: None, has_seen_large_cluster: true };
             self.set_history(StoredHistory { history, ..self.index.history.unwrap_or_default() });
-        } else if has_joined && self.index.history.is_none() {
-            let history =
-                PeerHistory { first_address: Some(address), has_seen_large_cluster: false };
-            self.set_history(StoredHistory { history, has_stored_log: false });
+        } else if has_joined && self.index.may_record_address {
+            // A host without an address advertises the loopback address until it is measured again.
+            self.index.may_record_address = address.ip().is_loopback();
+            let mut stored = self.index.history.unwrap_or_default();
+            if stored.history.first_address.replace(address) != Some(address) {
+                self.set_history(stored);
+            }
         }
     }
 

@@ -24,6 +24,8 @@ pub(super) struct IndexState {
     pub status: IndexStatus,
     /// `None` until the peer has had a neighbor.
     pub history: Option<StoredHistory>,
+    /// This process is the first with its peer ID to join, and has no final address yet.
+    pub may_record_address: bool,
     /// The `FindPeers` requests for groups whose swarm this peer is not in, one for each group.
     searches: BTreeMap<RingKey, PeerSearch>,
     /// The keys of the peers whose addresses are being looked up.

@@ -110,7 +110,8 @@ impl PeerCore {
             last_clone: None,
             outputs: VecDeque::new(),
         };
-        core.index.history = config.history;
+        (core.index.history, core.index.may_record_address) =
+            (config.history, config.history.is_none());
         core.handle_local_change();
         if config.has_index_database {
             core.start_index();

@@ -95,3 +95,15 @@ fn peer_from_an_image_without_an_identity_counts_in_a_recovery() {
     cluster.restart_peers(&[0, 1, 2]).unwrap();
     cluster.assert_content("/data/file", b"content");
 }
+
+#[test]
+#[should_panic(expected = "the peer has adopted the directory")]
+fn data_directory_of_another_cluster_and_of_an_earlier_release_is_refused() {
+    let (earlier, later) = (TestCluster::start(3), TestCluster::start(3));
+    earlier.kill_peers(&[0]);
+    later.kill_peers(&[0]);
+    let directory = later.peers()[0].data_directory();
+    copy_directory(&earlier.peers()[0].data_directory(), &directory);
+    fs::remove_file(directory.join("cluster")).unwrap();
+    assert!(later.peers()[0].start().is_err(), "the peer has adopted the directory");
+}

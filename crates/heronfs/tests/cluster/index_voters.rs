@@ -11,7 +11,7 @@ pub fn get_index_path(cluster: &TestCluster, peer_index: usize) -> PathBuf {
     cluster.peers()[peer_index].data_directory().join("index.redb")
 }
 
-fn list_members(cluster: &TestCluster) -> Result<Vec<serde_json::Value>, String> {
+pub fn list_members(cluster: &TestCluster) -> Result<Vec<serde_json::Value>, String> {
     let finished = cluster.run(&["volume", "voters", "data", "--json"]);
     if finished.exit_code() != Some(0) {
         return Err(finished.get_stderr());

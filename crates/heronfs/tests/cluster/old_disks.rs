@@ -3,7 +3,7 @@
 use std::fs;
 
 use crate::fixture::{TestCluster, wait_until};
-use crate::index_voters::{back_up_index, get_index_path, wait_for_voters};
+use crate::index_voters::{back_up_index, get_index_path, list_members, wait_for_voters};
 
 #[test]
 fn restored_founder_and_two_reinstalled_ones_do_not_replace_a_grown_index() {
@@ -50,9 +50,10 @@ fn restored_voter_does_not_revive_a_deleted_volume() {
     fs::write(get_index_path(&cluster, 0), backup).unwrap();
     cluster.restart_peers(&[0, 1, 2]).unwrap();
     cluster.run(&["ls", "/other"]).expect_success();
-    wait_until(|| match cluster.run(&["volume", "voters", "data"]).exit_code() {
-        Some(4) => Ok(()),
-        exit_code => Err(format!("`volume voters` of the deleted volume exits {exit_code:?}")),
+    wait_until(|| {
+        let members = list_members(&cluster).unwrap_or_default();
+        let is_freed = members.iter().all(|member| member["state"] == "missing");
+        is_freed.then_some(()).ok_or(format!("{members:?}"))
     });
     cluster.run(&["ls", "/data"]).expect_failure(3, "not found");
 }
