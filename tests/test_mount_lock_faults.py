@@ -14,7 +14,7 @@ import pytest
 
 from local_cluster import pause_processes, start_cluster, wait_until
 from lock_helpers import LockProcess
-from mount_helpers import create_directory, expect_errno, list_recovery_files
+from mount_helpers import create_directory, expect_errno, list_recovery_files, wait_for_request
 
 # For each file of the paused mount, the holder's first call after the pause.
 FIRST_CALLS = {
@@ -47,7 +47,20 @@ def expiry(cluster, mount, tmp_path_factory):
         }
         stack.callback(subprocess.run, ["fusermount3", "-uz", root / "killed"], check=True)
         stack.enter_context(cluster.start_mount(root / "waiting", "--timeout", "15s"))
-        holder, waiter = (stack.enter_context(LockProcess()) for _ in range(2))
+        holder, waiter, closer = (stack.enter_context(LockProcess()) for _ in range(3))
+        cluster.run("volume", "create", OTHER_VOLUME)
+        closing_daemon = stack.enter_context(
+            cluster.start_mount(root / "closing", "--timeout", "10m")
+        )
+        lock = closer.open_file(root / "closing/data/lock-expiry/closing")
+        assert closer.run_call("wait_for_lock", lock, "flock", "EX") is None
+        closed = closer.open_file(root / "closing" / OTHER_VOLUME / "closed")
+        assert closer.run_call("write", closed, b"x") == 1
+        with pause_processes(cluster.list_peer_process_ids()):
+            closer.start_call("close", closed)
+            wait_for_request(closer)
+            assert not closer.has_result(0.2)
+            stack.enter_context(pause_processes([closing_daemon.pid]))
         mount_points = {"live": mount} | dict.fromkeys(FIRST_CALLS, root / "paused")
         mount_points |= dict.fromkeys(UNDISTURBED_FILES, root / "undisturbed")
         descriptors = {}
@@ -86,7 +99,6 @@ def expiry(cluster, mount, tmp_path_factory):
         descriptors["unlinked"] = holder.open_file(unlinked_path)
         assert holder.run_call("wait_for_lock", descriptors["unlinked"], "flock", "EX") is None
         assert holder.run_call("unlink", str(unlinked_path)) is None
-        cluster.run("volume", "create", OTHER_VOLUME)
         descriptors["other-volume"] = holder.open_file(volume.parent / OTHER_VOLUME / "file")
         assert holder.run_call("write", descriptors["other-volume"], b"x") == 1
         waiter_directory = root / "waiting/data/lock-expiry"
@@ -98,7 +110,8 @@ def expiry(cluster, mount, tmp_path_factory):
             yield SimpleNamespace(
                 root=root,
                 directory=directory,
-                paused_daemons=paused_daemons,
+                paused_daemons=[*paused_daemons, closing_daemon],
+                closer=closer,
                 holder=holder,
                 descriptors=descriptors,
                 waiter=waiter,
@@ -169,7 +182,7 @@ def holder(expiry):
     waiter = expiry.waiter
     # This wait has lasted twice the `--timeout` of its mount.
     assert waiter.receive_result() is None
-    for name in *FIRST_CALLS, "lock-file":
+    for name in *FIRST_CALLS, "lock-file", "closing":
         descriptor = waiter.open_file(expiry.waiter_directory / name)
         assert waiter.run_call("wait_for_lock", descriptor, "flock", "EX") is None
         assert waiter.run_call("close", descriptor) is None
@@ -240,6 +253,7 @@ def test_lost_lock_refuses_every_change_in_its_volume_until_its_release(expiry, 
         ("close", descriptors["closed-before-release"]),
         ("close", descriptors["other-volume"]),
         ("mkdir", str(other_volume / "holder")),
+        ("chmod", str(other_volume), 0o700),
     ]
     assert [holder.run_call(*change) for change in changes] == ["EIO"] * len(changes)
     assert (directory / "counter").read_bytes() == b"0"
@@ -251,6 +265,17 @@ def test_lost_lock_refuses_every_change_in_its_volume_until_its_release(expiry, 
         assert not expiry.directory.has_remote(name)
         assert name.encode() in recovered
     assert holder.run_call("rename", counter, new_path) is None
+
+
+def test_commit_in_another_volume_fails_if_the_lock_is_lost_during_its_upload(expiry, holder):
+    assert expiry.closer.receive_result() == "EIO"
+    assert not (expiry.root / "waiting" / OTHER_VOLUME / "closed").exists()
+
+
+@pytest.mark.xfail(strict=True, reason="no index orders a change with a lock in another volume")
+def test_lost_lock_refuses_the_holders_parent_in_another_volume(expiry, holder):
+    with expect_errno(errno.EIO):
+        (expiry.root / "closing" / OTHER_VOLUME / "parent").mkdir()
 
 
 def test_lost_exclusive_lock_fails_every_open_writer(expiry, holder):

@@ -3,7 +3,7 @@
 use std::collections::HashMap;
 use std::sync::Arc;
 
-use heronfs_proto::index::{LockId, Mutation};
+use heronfs_proto::index::{IndexError, LockId, Mutation};
 use heronfs_proto::path::Name;
 use heronfs_routing::Group;
 use parking_lot::Mutex;
@@ -11,7 +11,7 @@ use tokio_util::task::TaskTracker;
 use tokio_util::task::task_tracker::TaskTrackerToken;
 
 use super::NodeLock;
-use crate::{Client, Result};
+use crate::{Client, Error, Result};
 
 /// The lock of a fence, and the mutations in progress that depend on it.
 type FenceRecord = (Arc<NodeLock>, TaskTracker);
@@ -64,6 +64,25 @@ fn is_exempt(mutation: &Mutation) -> bool {
 }
 
 impl Client {
+    /// Returns a clone that checks the leases of `foreign_locks` before it sends a mutation. They are
+    /// in other volumes, so the index cannot check them.
+    pub fn with_foreign_locks(&self, foreign_locks: Vec<Arc<NodeLock>>) -> Self {
+        let mut client = self.clone();
+        client.foreign_locks = foreign_locks;
+        client
+    }
+
+    /// Fails unless each lock of [`Self::with_foreign_locks`] is live, restorable or released.
+    pub async fn validate_foreign_locks(&self) -> Result<()> {
+        for node_lock in &self.foreign_locks {
+            match Box::pin(node_lock.validate()).await {
+                Err(Error::Index(IndexError::LockLost)) if !node_lock.is_lost() => {}
+                result => _ = result?,
+            }
+        }
+        Ok(())
+    }
+
     pub(crate) fn find_fence_locks(
         &self,
         group: &Group,

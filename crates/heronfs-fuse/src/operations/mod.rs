@@ -171,7 +171,7 @@ impl FileSystem {
             return Err(Errno::EPERM);
         }
         let (location, path) = self.resolve_name(requested)?;
-        let validation = self.validate_foreign_locks(&path.volume, &[requested.thread_id]).await;
-        validation.map(|()| (location, path)).map_err(translate_error)
+        self.validate_foreign_locks(&path.volume, requested.thread_id).await?;
+        Ok((location, path))
     }
 }

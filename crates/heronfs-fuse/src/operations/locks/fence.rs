@@ -6,7 +6,7 @@ use std::sync::Arc;
 
 use fuser::Errno;
 use futures::future::join_all;
-use heronfs_client::{Error, LockMode, Name, NodeLock, VolumeFence};
+use heronfs_client::{Client, Error, LockMode, Name, NodeLock, VolumeFence};
 use heronfs_proto::BootTime;
 use heronfs_proto::index::IndexError;
 
@@ -112,41 +112,40 @@ impl FileSystem {
         self.locks.lock().fences.get(target).is_some_and(|fence| fence.holders.node_lock.is_lost())
     }
 
-    fn list_expired_holders(&self) -> Vec<Holders> {
+    fn list_holders(&self, is_selected: impl Fn(&NodeLock) -> bool) -> Vec<Holders> {
         let locks = self.locks.lock();
         let holders = locks.fences.values().map(|fence| &fence.holders);
-        holders.filter(|holders| !holders.node_lock.is_live()).cloned().collect()
+        holders.filter(|holders| is_selected(&holders.node_lock)).cloned().collect()
     }
 
     /// Precedes a change of a draft in `volume`. Fails while a process keeps a lost exclusive lock
     /// there. An outage is no error, because the commit checks the locks.
     pub(in crate::operations) async fn validate_fences(&self, volume: &Name) -> Result<()> {
-        for Holders { node_lock, .. } in self.list_expired_holders() {
-            if node_lock.volume() == volume {
-                Box::pin(self.validate_fence(&node_lock)).await?;
-            }
+        for holders in self.list_holders(|it| it.volume() == volume && !it.is_live()) {
+            Box::pin(self.validate_fence(&holders.node_lock)).await?;
         }
         Ok(())
     }
 
-    /// Precedes a mutation of `volume` for `thread_ids`. Its index cannot check their locks in other
-    /// volumes, so this checks the leases.
-    pub(in crate::operations) async fn validate_foreign_locks(
+    /// Returns a client for mutations of `volume` that checks the locks of `thread_ids` in other volumes.
+    pub(in crate::operations) fn build_holder_client(
         &self,
         volume: &Name,
         thread_ids: &[u32],
-    ) -> Result<(), Error> {
-        for holders in self.list_expired_holders() {
-            if holders.node_lock.volume() != volume
-                && holders.find_relation(thread_ids) == Relation::Holder
-            {
-                match Box::pin(holders.node_lock.validate()).await {
-                    Err(Error::Index(IndexError::LockLost)) if !holders.node_lock.is_lost() => {}
-                    result => _ = result?,
-                }
-            }
-        }
-        Ok(())
+    ) -> Client {
+        let mut holders = self.list_holders(|node_lock| node_lock.volume() != volume);
+        holders.retain(|holders| holders.find_relation(thread_ids) == Relation::Holder);
+        self.client.with_foreign_locks(holders.into_iter().map(|it| it.node_lock).collect())
+    }
+
+    /// Precedes a change of `volume` by `thread_id`. Fails if that has lost a lock in another volume.
+    pub(in crate::operations) async fn validate_foreign_locks(
+        &self,
+        volume: &Name,
+        thread_id: u32,
+    ) -> Result<()> {
+        let client = self.build_holder_client(volume, &[thread_id]);
+        client.validate_foreign_locks().await.map_err(translate_error)
     }
 
     pub(super) async fn validate_fence(&self, node_lock: &Arc<NodeLock>) -> Result<()> {
