@@ -105,3 +105,14 @@ it for 40 s while another was killed. An h5py reader, an h5py writer and a WAL c
 | SQLite, with `integrity_check` | 754 | 754 |
 
 `h5py.File(path, "w")` truncates before it locks, so it empties a file that another process has open and then fails. It does so on a local disk too.
+
+## The audit of locks
+
+`python3 -m audit locks` ran for 20 minutes on 3 and on 9 peers, with debug builds on 4 cores of a guest at a load of about 350. Ten counters, four of them
+SQLite databases, were incremented from three mounts. One mount had an uplink of 10 Mbit/s. Mounts were paused, cut off and killed, and peers
+killed, for up to 40 s. No update was lost. A run of 12 s on 9e1822f lost increments of the counter that is rewritten under a lock file.
+
+| peers | faults | acknowledged increments | killed jobs |
+|---|---|---|---|
+| 3 | 33 | 4,261 | 1,383 |
+| 9 | 40 | 3,454 | 1,231 |

@@ -21,5 +21,5 @@ A model that tested the first version found these defects:
 | The conflict of a log file made the unlock fail, and SQLite reported a committed transaction as failed. | A release reports no conflict of another file. |
 | A lock on a file that its holder had unlinked was lost after a pause, and blocked the volume. | The unlink records that the node has no version, so the lock is restored. |
 
-- **Cost:** a process that writes a file while it holds an exclusive lock publishes that file at the release. As after an `fsync`, its later writes are edits, which conflict with another host's. A release waits for a running commit of any file that changed under it, and drops the cached pages of the holder's writable mappings. A WAL transaction commits its log even with `synchronous=NORMAL`. [locks.md](../locks.md#costs) has measurements.
+- **Cost:** a process that writes a file while it holds an exclusive lock publishes that file at the release. As after an `fsync`, its later writes are edits, which conflict with another host's. A release waits for a running commit of any file that changed under it, and drops the cached pages of the holder's writable mappings. A WAL transaction commits its log even with `synchronous=NORMAL`.
 - **Tests:** `test_release_commits_the_holders_other_open_files`, `test_release_commits_the_holders_mapping_of_another_file`, `test_next_holder_waits_for_the_change_of_a_killed_one`, `test_release_leaves_the_file_of_another_process_open`, `test_release_waits_for_the_close_of_a_killed_holder`, `test_killed_lock_holders_lose_no_update`.
