@@ -113,6 +113,22 @@ def test_delete_of_a_marker_keeps_a_new_file_on_a_mount(s3, directory, prefix):
     assert read_object(s3, f"{prefix}/output/result") == b"result"
 
 
+def test_directory_outlives_a_marker_that_did_not_create_it(s3, directory, prefix):
+    with open(directory / "result", "wb") as file:
+        file.write(b"result")
+        s3.put_object(Bucket=BUCKET, Key=f"{prefix}/")
+        s3.delete_object(Bucket=BUCKET, Key=f"{prefix}/")
+    assert list_keys(s3, prefix) == [f"{prefix}/result"]
+
+
+def test_object_reports_the_modification_time_that_a_mount_sets(s3, directory, prefix):
+    s3.put_object(Bucket=BUCKET, Key=f"{prefix}/file")
+    os.utime(directory / "file", (0, 5))
+    assert s3.head_object(Bucket=BUCKET, Key=f"{prefix}/file")["Metadata"] == {
+        "mtime": "5.000000000"
+    }
+
+
 def test_exclusive_write_replaces_a_link(s3, directory, prefix):
     os.symlink("target", directory / "link")
     s3.put_object(Bucket=BUCKET, Key=f"{prefix}/link", Body=b"content", IfNoneMatch="*")

@@ -9,8 +9,8 @@
   For the second the index sets a metadata key, from feature level 2, with which the delete of the marker keeps the directory. The delete of
   a directory that is no marker does nothing, as in S3.
 - **Considered:** A key that the mount sets would race with S3 writes of the marker, since no condition covers metadata. Creating the parent
-  again at the commit would also undo an `rm -r`. A marker that is both created and deleted while the file is open still removes the
-  directory, as `rmdir` on another host does.
+  again at the commit would also undo an `rm -r`. A marker on an existing explicit directory sets
+  the key too, because a mount may have cached that directory without it.
 - **Cost:** One mutation for the first file that a mount creates in such a directory, which then outlives its objects; before level 2, for
   every file in a marker. S3 clients can no longer remove an empty directory from `mkdir`.
 - **Test:** `test_delete_keeps_the_directory_of_a_new_file_on_a_mount` and `test_delete_of_a_marker_keeps_a_new_file_on_a_mount`.

@@ -147,8 +147,13 @@ impl WritableState<'_> {
     ) -> Result<Entry> {
         match self.prepare_destination(destination)? {
             (location, Some(mut node)) if node.entry.is_directory() => {
-                let is_marker = !node.entry.is_implicit() && node.entry.has_user_metadata();
-                if self.is_level_2_request && is_marker && attributes.metadata.is_none() {
+                // Either a mount uses the directory of a marker, or a marker did not create it.
+                let sets_metadata =
+                    (attributes.metadata.iter().flatten()).any(|(key, _)| !is_index_key(key));
+                if self.is_level_2_request
+                    && !node.entry.is_implicit()
+                    && node.entry.has_user_metadata() != sets_metadata
+                {
                     node.entry.metadata.insert(KEPT_DIRECTORY_KEY.to_owned(), String::new());
                 }
                 self.set_implicit(&mut node.entry, false);

@@ -17,6 +17,17 @@ use crate::validation::{validate_attributes, validate_etag};
 
 const MAX_LISTED_EMPTY_PARTS: usize = 64;
 
+/// From feature level 2, the ETag of a part can end with `-` and a fingerprint of its checksum.
+fn split_etag(etag: &str) -> (&str, Option<&str>) {
+    etag.split_once('-').map_or((etag, None), |(hash, fingerprint)| (hash, Some(fingerprint)))
+}
+
+/// Fingerprints are compared only if both ETags have one.
+fn is_same_part(left: &str, right: &str) -> bool {
+    let (left, right) = (split_etag(left), split_etag(right));
+    left.0 == right.0 && left.1.zip(right.1).is_none_or(|(left, right)| left == right)
+}
+
 impl<T: Table> State<T> {
     pub fn get_multipart(
         &self,
@@ -38,7 +49,9 @@ impl<T: Table> State<T> {
         self.get_multipart(path, upload_id)?;
         let records =
             self.scan(keys::parts(upload_id), &keys::part(upload_id, start_after).bytes)?;
-        collect_page(records, limit, |_, record| Ok((record.part.number, record.part)))
+        collect_page(records, limit, |_, PartRecord { part, .. }| {
+            Ok((part.number, Part { etag: split_etag(&part.etag).0.to_owned(), ..part }))
+        })
     }
 
     pub fn list_part_blobs(
@@ -133,8 +146,11 @@ impl WritableState<'_> {
         let (mut previous_number, mut empty_positions) = (0, Vec::new());
         for ((number, part_etag), position) in parts.iter().zip(1_u32..) {
             let stored = self.get(&keys::part(upload_id, *number))?;
+            let is_match = |etag: &str| {
+                etag == part_etag || self.is_level_2_request && is_same_part(etag, part_etag)
+            };
             let stored =
-                stored.filter(|stored| *number > previous_number && stored.part.etag == *part_etag);
+                stored.filter(|stored| *number > previous_number && is_match(&stored.part.etag));
             if let Some(blob) = stored.ok_or(IndexError::InvalidPart(*number))?.blob {
                 self.add_blob_reference(blob.blob_id)?;
                 blobs.push(blob);

@@ -1,9 +1,8 @@
 //! Multipart uploads. Their state is in the index, so any endpoint can continue one.
 
-use std::collections::BTreeMap;
 use std::time::Duration;
 
-use futures::TryFutureExt;
+use futures::{FutureExt, TryFutureExt};
 use heronfs_client::{Client, Error, Group, StoredContent};
 use heronfs_proto::FeatureLevel;
 use heronfs_proto::index::{
@@ -24,7 +23,7 @@ use crate::object::{ObjectKey, build_attributes, convert_time, parse_bucket};
 use crate::read::open_object;
 use crate::request_body::store_body;
 
-/// While the root index is unavailable, a part is committed after this long, without a fingerprint.
+/// While the root index is unavailable, a request continues after this long without fingerprints.
 const FEATURE_LEVEL_TIMEOUT: Duration = Duration::from_secs(1);
 
 /// The fixed width makes the order of the text that of the numbers.
@@ -63,22 +62,17 @@ impl PartAddress {
         })
     }
 
-    /// Commits the result of `upload`. The index has only an ETag for a part, so from feature level
-    /// 2, which earlier endpoints do not serve, that ends with a fingerprint of its checksum.
+    /// Commits the result of `upload`.
     async fn commit(
         &self,
         client: &Client,
         upload: impl Future<Output = S3Result<(StoredContent, Checksum)>>,
     ) -> S3Result<(Option<ETag>, Checksum)> {
-        let is_level_2 = async {
-            let client = client.with_timeout(client.timeout().min(FEATURE_LEVEL_TIMEOUT));
-            let reply = client.query(Group::Root, Query::GetFeatureLevel).await;
-            Ok(matches!(reply, Ok(Reply::FeatureLevel(level)) if level >= FeatureLevel::LEVEL_2))
-        };
-        let ((mut content, checksum), is_level_2) = tokio::try_join!(upload, is_level_2)?;
+        let ((mut content, checksum), is_level_2) =
+            tokio::try_join!(upload, has_feature_level_2(client).map(Ok))?;
         let etag = content.etag.clone().map(ETag::Strong);
-        if let Some(fingerprint) = compute_fingerprint(&checksum).filter(|_| is_level_2) {
-            content.etag = content.etag.map(|md5| format!("{md5}-{fingerprint}"));
+        if is_level_2 {
+            content.etag = content.etag.map(|md5| add_fingerprint(&md5, &checksum));
         }
         client
             .commit_part(&self.key.path, self.upload_id, self.number, content)
@@ -88,9 +82,16 @@ impl PartAddress {
     }
 }
 
-/// Returns the MD5 and the fingerprint in the ETag of a stored part.
-fn split_stored_etag(etag: &str) -> (&str, Option<&str>) {
-    etag.split_once('-').map_or((etag, None), |(md5, fingerprint)| (md5, Some(fingerprint)))
+async fn has_feature_level_2(client: &Client) -> bool {
+    let client = client.with_timeout(client.timeout().min(FEATURE_LEVEL_TIMEOUT));
+    let reply = client.query(Group::Root, Query::GetFeatureLevel).await;
+    matches!(reply, Ok(Reply::FeatureLevel(level)) if level >= FeatureLevel::LEVEL_2)
+}
+
+/// Returns the ETag in which an index of feature level 2 stores and compares `checksum` of a part.
+fn add_fingerprint(md5: &str, checksum: &Checksum) -> String {
+    compute_fingerprint(checksum)
+        .map_or(md5.to_owned(), |fingerprint| format!("{md5}-{fingerprint}"))
 }
 
 async fn fetch_parts(
@@ -215,33 +216,14 @@ fn parse_completed_parts(upload: Option<CompletedMultipartUpload>) -> S3Result<V
     Ok(parts)
 }
 
-/// Returns the number and the stored ETag of each of `parts`, if it has that MD5 and checksum.
-async fn match_stored_parts(
-    client: &Client,
-    key: &ObjectKey,
-    upload_id: MultipartId,
-    parts: &[NamedPart],
-) -> S3Result<Vec<(u32, String)>> {
-    let (mut etags, mut cursor) = (BTreeMap::new(), Some(0));
-    while let Some(start_after) = cursor {
-        let page = fetch_parts(client, key, upload_id, start_after, MAX_PAGE_LENGTH).await?;
-        etags.extend(page.items.into_iter().map(|part| (part.number, part.etag)));
-        cursor = page.next;
-    }
-    let match_part = |NamedPart { number, md5, checksum }: &NamedPart| {
-        let is_match = |etag: &String| {
-            let (stored_md5, fingerprint) = split_stored_etag(etag);
-            stored_md5 == md5
-                && (*checksum == Checksum::default()
-                    || fingerprint.is_none()
-                    || fingerprint == compute_fingerprint(checksum).as_deref())
-        };
-        let etag = etags.remove(number).filter(is_match).ok_or_else(|| {
-            s3_error!(InvalidPart, "part {number} was not uploaded with this ETag and checksum")
-        });
-        Ok((*number, etag?))
-    };
-    parts.iter().map(match_part).collect()
+/// Returns the number of each of `parts`, and the ETag that the index is to compare.
+async fn list_part_etags(client: &Client, parts: &[NamedPart]) -> Vec<(u32, String)> {
+    let has_checksum = |part: &NamedPart| part.checksum != Checksum::default();
+    let is_compared = parts.iter().any(has_checksum) && has_feature_level_2(client).await;
+    Vec::from_iter(parts.iter().map(|part| match is_compared && has_checksum(part) {
+        true => (part.number, add_fingerprint(&part.md5, &part.checksum)),
+        false => (part.number, part.md5.clone()),
+    }))
 }
 
 async fn list_part_blobs(
@@ -265,7 +247,7 @@ async fn commit_parts(
     expected_size: Option<i64>,
 ) -> S3Result<()> {
     let (client, key) = (write.client, write.key);
-    let parts = match_stored_parts(client, key, upload_id, parts).await?;
+    let parts = list_part_etags(client, parts).await;
     let mut blobs = list_part_blobs(client, key, upload_id).await.map_err(convert_error)?;
     blobs.retain(|(number, _)| parts.binary_search_by_key(number, |part| part.0).is_ok());
     let blobs = Vec::from_iter(blobs.into_iter().map(|(_, blob)| blob));
@@ -358,7 +340,7 @@ pub(crate) async fn list_parts(
     let parts = page.items.into_iter().map(|part| Part {
         part_number: Some(part.number as i32),
         size: Some(part.size as i64),
-        e_tag: Some(ETag::Strong(split_stored_etag(&part.etag).0.to_owned())),
+        e_tag: Some(ETag::Strong(part.etag)),
         last_modified: Some(convert_time(part.created)),
         ..Default::default()
     });

@@ -229,8 +229,9 @@ pub(crate) async fn fetch_headers(
 fn build_headers(entry: &Entry) -> HeaderMap {
     let mut headers = HeaderMap::new();
     headers.insert(CONTENT_TYPE, HeaderValue::from_static("application/octet-stream"));
-    // `LastModified` is not the modification time, so rclone needs this for a file of `put` or a mount.
-    if entry.is_file() && entry.etag.is_none() {
+    // `LastModified` is not the modification time, so rclone needs this if another front end set it.
+    let has_own_time = entry.modified != entry.created && entry.changed() != entry.created;
+    if entry.is_file() && (entry.etag.is_none() || has_own_time) {
         let value = HeaderValue::try_from(format_mtime(entry.modified));
         headers.extend(value.map(|value| (HeaderName::from_static(MTIME_HEADER), value)));
     }

@@ -10,7 +10,8 @@ use super::{Entry, UnixTime, VersionId};
 /// directory, and keeps it when the metadata is replaced.
 pub const MOVE_TIME_KEY: &str = "heronfs-moved";
 /// From feature level 2, the index sets this metadata key, and keeps it likewise, when the directory
-/// of an S3 marker is created again without metadata. The delete of its S3 marker then keeps the directory.
+/// of an S3 marker is created again without metadata, or an explicit directory gets its first.
+/// The delete of its S3 marker then keeps the directory.
 pub const KEPT_DIRECTORY_KEY: &str = "heronfs-kept";
 /// From feature level 2, this metadata key of a multipart object lists the positions of its first 64
 /// empty parts, from 1 and separated by commas. Such a part has no blob.
