@@ -1,5 +1,7 @@
 //! The sending half of a chain, which a writer and a forwarding holder share.
 
+use std::time::Duration;
+
 use bytes::Bytes;
 use heronfs_proto::transfer::{
     Bypass, ChunkHeader, CopyState, HolderEvent, MAX_CHAIN_LENGTH, UploadFailure,
@@ -7,12 +9,16 @@ use heronfs_proto::transfer::{
 use heronfs_proto::{Contact, PeerId};
 use parking_lot::Mutex;
 use tokio::sync::watch;
+use tokio::time::{Instant, sleep_until};
 
 use crate::chain::MAX_REPLACEMENTS;
 use crate::hop::{HopFailed, HopPool};
 
-/// The bound on [`ChunkFeed::bypasses`]: one for each holder and each replacement.
-const MAX_BYPASS_COUNT: usize = MAX_CHAIN_LENGTH + MAX_REPLACEMENTS;
+/// The bound on [`ChunkFeed::bypasses`]: one for each holder, spares included, and each replacement.
+const MAX_BYPASS_COUNT: usize = MAX_CHAIN_LENGTH + 2 * MAX_REPLACEMENTS;
+/// A holder that was sent a whole chunk stores it even if it is cancelled, and a replacement would
+/// make a surplus copy. It is therefore replaced only if it does not receive the chunk in this time.
+const RECEIPT_TIMEOUT: Duration = Duration::from_secs(1);
 
 /// The inputs of a chunk that arrive while it is being sent. Both lists only grow.
 #[derive(Clone)]
@@ -23,11 +29,15 @@ pub(crate) struct ChunkFeed {
     pub bypasses: watch::Receiver<Vec<Bypass>>,
 }
 
-/// Adds `bypass` to [`ChunkFeed::bypasses`]. Returns false if its holder is there or the list is full.
+/// Adds `bypass` to [`ChunkFeed::bypasses`]. Returns false if it is redundant or the list is full.
+/// A replacement may have no effect, so a plain bypass of the same holder can follow it.
 pub(crate) fn add_bypass(bypasses: &watch::Sender<Vec<Bypass>>, bypass: Bypass) -> bool {
     bypasses.send_if_modified(|bypasses| {
-        let is_new =
-            bypasses.len() < MAX_BYPASS_COUNT && find_bypass(bypasses, bypass.peer_id).is_none();
+        let is_covered = |earlier: &Bypass| {
+            earlier.peer_id == bypass.peer_id
+                && (earlier.replacement.is_none() || bypass.replacement.is_some())
+        };
+        let is_new = bypasses.len() < MAX_BYPASS_COUNT && !bypasses.iter().any(is_covered);
         bypasses.extend(is_new.then_some(bypass));
         is_new
     })
@@ -104,22 +114,34 @@ async fn send_to_holder(
     if find_bypass(&bypasses.borrow(), holder.peer_id).is_some() {
         return Err(UploadFailure::Slow);
     }
+    let total_count = header.digest.block_hashes.len();
     let (stream, mut events) = pool.open_stream(holder, header)?;
     let (mut block_count, mut bypass_count) = (0, 0);
+    let (mut is_received, mut replace_at) = (false, None);
     loop {
         tokio::select! {
             biased;
             event = events.receive_event() => match event? {
-                Some(event) => on_event(event),
+                Some(event) => {
+                    is_received |= event.peer_id == holder.peer_id
+                        && !matches!(event.state, CopyState::Contended(_));
+                    on_event(event);
+                }
                 None => break,
             },
             Some(bypass) = wait_for_item(&mut bypasses, bypass_count) => {
-                if bypass.peer_id == holder.peer_id {
+                let is_sent = block_count == total_count && !stream.has_unwritten_blocks();
+                if bypass.peer_id != holder.peer_id {
+                    stream.send_bypass(bypass);
+                } else if bypass.replacement.is_some() && is_sent {
+                    replace_at = Some(Instant::now() + RECEIPT_TIMEOUT);
+                } else {
                     return Err(UploadFailure::Slow);
                 }
-                stream.send_bypass(bypass);
                 bypass_count += 1;
             }
+            () = async { sleep_until(replace_at.expect("it is checked")).await },
+                if replace_at.is_some() && !is_received => return Err(UploadFailure::Slow),
             Some(block) = wait_for_item(&mut blocks, block_count) => {
                 stream.send_block(block_count, block);
                 block_count += 1;

@@ -280,6 +280,11 @@ impl HopStream {
         self.hop.has_frames.notify_one();
     }
 
+    pub(crate) fn has_unwritten_blocks(&self) -> bool {
+        let own_blocks = (self.stream_id, 0)..(self.stream_id, usize::MAX);
+        self.hop.state.lock().blocks.range(own_blocks).next().is_some()
+    }
+
     pub(crate) fn send_bypass(&self, bypass: Bypass) {
         self.hop.state.lock().control_frames.push(UploadFrame::Bypass(self.stream_id, bypass));
         self.hop.has_frames.notify_one();

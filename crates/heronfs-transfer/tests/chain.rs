@@ -39,6 +39,8 @@ enum Behavior {
     Contended,
     /// Reports contention with the first block, and reads no other.
     ContendedAndStalled,
+    /// Reports contention with the first block, and reads each other one this many milliseconds late.
+    ContendedAndDelayed(u64),
 }
 
 struct MemorySink {
@@ -84,14 +86,20 @@ impl ChunkSink for MemorySink {
             Behavior::CrashesInMidChunk if block_index >= 3 => self.crash.notify_one(),
             Behavior::StalledLink => {}
             Behavior::ContendedAndStalled if block_index >= 1 => {}
+            Behavior::ContendedAndDelayed(delay_ms) if block_index >= 1 => {
+                return tokio::time::sleep(std::time::Duration::from_millis(delay_ms)).await;
+            }
             _ => return,
         }
         std::future::pending().await
     }
 
     fn measure_contention(&self, _traffic: BlockTraffic) -> Option<Contention> {
-        matches!(self.behavior, Behavior::Contended | Behavior::ContendedAndStalled)
-            .then_some(Contention::Download)
+        matches!(
+            self.behavior,
+            Behavior::Contended | Behavior::ContendedAndStalled | Behavior::ContendedAndDelayed(_)
+        )
+        .then_some(Contention::Download)
     }
 }
 
@@ -253,6 +261,25 @@ async fn spare_takes_over_the_chunk_in_flight_from_a_contended_holder() {
         assert_eq!(fixture.upload_chunk(0, CHUNK_BYTES).await.unwrap(), expected);
         assert_eq!(fixture.upload_chunk(1, CHUNK_BYTES).await.unwrap(), expected);
     }
+}
+
+#[tokio::test]
+async fn contended_holder_that_was_sent_the_whole_chunk_is_not_replaced_for_it() {
+    let fixture = Fixture::start(7, &[(0, Behavior::ContendedAndDelayed(100))]);
+    let stored = fixture.upload_chunk(0, 2 * BLOCK_BYTES).await.unwrap();
+    assert_eq!(stored, [0, 1, 2, 3, 4, 5]);
+    assert!(fixture.holders[6].sink.chunks.lock().unwrap().is_empty());
+    assert_eq!(fixture.upload_chunk(1, 2 * BLOCK_BYTES).await.unwrap(), [1, 2, 3, 4, 5, 6]);
+}
+
+#[tokio::test]
+#[should_panic(expected = "the chunk has a surplus copy")]
+async fn contended_holder_that_receives_the_chunk_after_its_replacement_does_not_store_it() {
+    let fixture = Fixture::start(7, &[(0, Behavior::ContendedAndDelayed(1500))]);
+    fixture.upload_chunk(0, 2 * BLOCK_BYTES).await.unwrap();
+    tokio::time::sleep(std::time::Duration::from_secs(2)).await;
+    let has_copy = |holder: &&TestHolder| !holder.sink.chunks.lock().unwrap().is_empty();
+    assert_eq!(fixture.holders.iter().filter(has_copy).count(), 6, "the chunk has a surplus copy");
 }
 
 #[tokio::test]
