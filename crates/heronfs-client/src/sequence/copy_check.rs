@@ -79,9 +79,9 @@ pub struct CopyCheck {
     batch_length: usize,
     /// The holder that the pending call to each peer is about, and the segments in request order.
     questions: BTreeMap<Target, (PeerId, Vec<SegmentId>)>,
-    /// When each holder has last answered directly, and when each peer was last asked through a
+    /// When each asked holder has last answered directly, and when each peer was last asked through a
     /// relay or as one.
-    answer_times: BTreeMap<Target, BootTime>,
+    answer_times: BTreeMap<Contact, Option<BootTime>>,
     relay_times: BTreeMap<PeerId, BootTime>,
     /// Each reply, with the time at which its call started.
     confirmations: BTreeMap<SegmentId, BTreeMap<PeerId, (BootTime, ChunkBitmap)>>,
@@ -145,37 +145,29 @@ impl CopyCheck {
         for (holder, segment_ids) in questions {
             self.calls.start_call(now, holder.into(), Request::ConfirmCopies(segment_ids.clone()));
             self.questions.insert(holder.into(), (holder.peer_id, segment_ids));
+            self.answer_times.entry(holder).or_default();
         }
     }
 
     /// Has each idle peer that answers ask one silent holder, at most once a round for each holder.
     fn ask_relays(&mut self, now: BootTime) {
-        let has_answered = |target: &Target| {
-            self.answer_times.get(target).is_some_and(|&time| now - time < CONFIRMATION_LIFETIME)
-        };
-        let mut questions = BTreeMap::<_, Vec<SegmentId>>::new();
-        for (segment_id, copies) in self.segments.iter().take(self.batch_length) {
-            for holder in copies.holders.iter().filter(|&&holder| !has_answered(&holder.into())) {
-                let relayed_at = self.relay_times.get(&holder.peer_id).copied();
-                if relayed_at < Some(self.round_started_at) {
-                    questions.entry((relayed_at, holder.peer_id)).or_default().push(*segment_id);
-                }
-            }
-        }
-        // The rotation gets past a relay that cannot reach the holder either, or is too old to relay.
-        let mut relays: Vec<_> = (self.answer_times.keys().copied())
-            .filter(|relay| has_answered(relay) && !self.questions.contains_key(relay))
-            .collect();
-        relays.sort_by_key(|relay| relay.peer_id.and_then(|id| self.relay_times.get(&id)));
-        for (((_, holder_id), segment_ids), relay) in questions.into_iter().zip(relays) {
-            self.relay_times
-                .extend([Some(holder_id), relay.peer_id].into_iter().flatten().map(|id| (id, now)));
-            self.calls.start_call(
-                now,
-                relay,
-                Request::RelayConfirmation(holder_id, segment_ids.clone()),
-            );
-            self.questions.insert(relay, (holder_id, segment_ids));
+        let get_relay_time = |peer: &Contact| self.relay_times.get(&peer.peer_id).copied();
+        // The order gets past a relay that cannot reach the holder either, or is too old to relay.
+        let mut peers = Vec::from_iter(self.answer_times.keys().copied());
+        peers.sort_by_key(get_relay_time);
+        let (mut relays, mut holders): (Vec<_>, Vec<_>) = peers.into_iter().partition(|peer| {
+            self.answer_times[peer].is_some_and(|time| now - time < CONFIRMATION_LIFETIME)
+        });
+        relays.retain(|&relay| !self.questions.contains_key(&relay.into()));
+        holders.retain(|holder| get_relay_time(holder) < Some(self.round_started_at));
+        for (holder, relay) in holders.into_iter().zip(relays) {
+            self.relay_times.extend([(holder.peer_id, now), (relay.peer_id, now)]);
+            let batch = self.segments.iter().take(self.batch_length);
+            let segment_ids: Vec<_> =
+                batch.filter(|(_, it)| it.holders.contains(&holder)).map(|(&id, _)| id).collect();
+            let request = Request::RelayConfirmation(holder.peer_id, segment_ids.clone());
+            self.calls.start_call(now, relay.into(), request);
+            self.questions.insert(relay.into(), (holder.peer_id, segment_ids));
         }
     }
 
@@ -293,7 +285,9 @@ impl Procedure for CopyCheck {
             Ok(Response::Copies(bitmaps)) if bitmaps.len() == segment_ids.len() => {
                 // The holder is now connected, so the lookups of nearby keys can start at it.
                 self.router.record_reply(now, call.target);
-                self.answer_times.insert(call.target, now);
+                let (peer_id, address) = (call.target.peer_id, call.target.address);
+                self.answer_times
+                    .extend(peer_id.map(|peer_id| (Contact { peer_id, address }, Some(now))));
                 bitmaps
             }
             // The holder may still answer directly.

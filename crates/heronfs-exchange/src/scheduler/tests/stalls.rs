@@ -313,8 +313,8 @@ fn chunks_that_a_cache_evicts_after_their_load_are_assigned_again() {
 #[test]
 fn job_continues_when_a_second_one_moves_the_subscription_of_its_blob() {
     let mut model = Model::new(CHUNK_SIZE, 20, true);
-    model.start_job(0, 3500..BLOB_BLOCKS);
-    model.run_for(2000);
+    model.start_job(0, 2048..BLOB_BLOCKS);
+    model.run_for(15_000);
     model.start_job(0, 0..700);
     model.finish_jobs();
 }
