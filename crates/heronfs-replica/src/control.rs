@@ -17,6 +17,7 @@ use crate::drop::Drops;
 use crate::eviction::Eviction;
 use crate::gossip::{Publisher, Subscriber, get_local_range};
 use crate::guest::Guest;
+use crate::host_lag::HostLag;
 use crate::outbox::Outbox;
 use crate::plan::rank::PeerClass;
 use crate::pull::Pulls;
@@ -41,6 +42,8 @@ const MIN_LEAVE_DURATION: Duration = Duration::from_millis(200);
 /// that the thread also serves probes and Raft.
 const BATCH_SEGMENT_COUNT: usize = 256;
 const BATCH_INTERVAL: Duration = Duration::from_millis(2);
+/// A timer separates the starts of two segments, so a lack of CPU time shows before a burst has begun.
+const MIN_START_INTERVAL: Duration = Duration::from_millis(2);
 
 /// Bitmap gossip and replica control for one peer.
 ///
@@ -60,6 +63,9 @@ pub struct ReplicaControl {
     pub(crate) guest: Guest,
     pub(crate) reclaim: Reclaim,
     pub(crate) totals: Totals,
+    pub(crate) lag: HostLag,
+    /// The end of the pause after the start of a segment's pulls or drop.
+    start_deadline: Deadline,
     /// The keys from the predecessor to the local peer.
     nearest_range: KeyRange,
     /// The keys whose swarms include the local peer, unless it is detached.
@@ -108,6 +114,8 @@ impl ReplicaControl {
             guest: Guest::default(),
             reclaim: Reclaim::new(now),
             totals: Totals::default(),
+            lag: HostLag::default(),
+            start_deadline: Deadline::default(),
             nearest_range: KeyRange::ALL,
             member_range: KeyRange::ALL,
             is_detached: false,
@@ -181,11 +189,18 @@ impl ReplicaControl {
             ReplicaInput::SwarmFound(key, members) => self.handle_swarm(now, view, key, &members),
         }
         self.run_pending_work(now, view);
-        self.update_next_timeout();
+        self.update_next_timeout(now);
     }
 
     /// Runs the timers that are due at `now`. An early call has no effect.
     pub fn handle_timeout(&mut self, now: BootTime, view: &View) {
+        if let Some(deadline) = self.next_timeout.take_if(|deadline| *deadline <= now) {
+            self.lag.record_timer(now, deadline);
+        }
+        let delay = self.lag.get_delay(now);
+        if std::mem::replace(&mut self.publisher.extra_interval, delay) != delay {
+            self.subscriber.set_gossip_delay(delay);
+        }
         if self.view_deadline.take_if_due(now) {
             self.update_ranges(now, view);
         }
@@ -193,6 +208,7 @@ impl ReplicaControl {
             self.table.defer_set(&self.waiting_segments);
         }
         self.exit_deadline.take_if_due(now);
+        self.start_deadline.take_if_due(now);
         if self.pulls.probe_deadline.take_if_due(now) {
             self.probe_sources(now);
         }
@@ -203,7 +219,7 @@ impl ReplicaControl {
         self.start_guest_round(now);
         self.run_pending_work(now, view);
         self.publisher.handle_timeout(now, view.local(), &mut self.outbox);
-        self.update_next_timeout();
+        self.update_next_timeout(now);
     }
 
     /// Returns the next action. Call it until `None` after every input.
@@ -216,11 +232,12 @@ impl ReplicaControl {
         self.next_timeout
     }
 
-    fn update_next_timeout(&mut self) {
+    fn update_next_timeout(&mut self, now: BootTime) {
         let deadlines = [
             self.view_deadline.0,
             self.news_deadline.0,
             self.exit_deadline.0,
+            self.start_deadline.0,
             self.pulls.probe_deadline.0,
             self.get_batch_deadline().filter(|_| self.view_deadline.0.is_none()),
             self.subscriber.poll_timeout().filter(|_| self.view_deadline.0.is_none()),
@@ -229,7 +246,10 @@ impl ReplicaControl {
             self.eviction.deadline.0,
             self.guest.poll_timeout(),
         ];
-        self.next_timeout = deadlines.into_iter().flatten().min();
+        let deadline = deadlines.into_iter().flatten().min();
+        // A deadline that has passed before it is set is no sign of lag.
+        let earliest = self.next_timeout.map_or(now, |previous| previous.min(now));
+        self.next_timeout = deadline.map(|deadline| deadline.max(earliest));
     }
 
     /// Announces an upload. Returns `false` if the upload must be refused, because the blob is dead
@@ -244,7 +264,7 @@ impl ReplicaControl {
             activity.uploads.push(chunk_id.bit());
         }
         self.run_pending_work(now, view);
-        self.update_next_timeout();
+        self.update_next_timeout(now);
         is_accepted
     }
 
@@ -263,7 +283,7 @@ impl ReplicaControl {
         }
         self.subscriber.handle_timeout(now, &mut self.outbox);
         if self.subscriber.take_news() && !self.waiting_segments.is_clear() {
-            self.news_deadline.schedule(now + NEWS_DELAY);
+            self.schedule_news(now);
         }
         if self.get_batch_deadline().is_some_and(|deadline| deadline <= now) {
             self.run_batch(now, view);
@@ -274,6 +294,16 @@ impl ReplicaControl {
         self.start_pulls(now, view);
         self.publisher.flush_if_full(now, &mut self.outbox);
         self.reclaim.start_requests(&mut self.outbox);
+    }
+
+    /// Returns whether the pulls or the drop of a segment may start now, and if so begins the pause before the next.
+    pub(crate) fn take_start_turn(&mut self, now: BootTime) -> bool {
+        let may_start = self.start_deadline.0.is_none();
+        if may_start {
+            self.start_deadline
+                .wait_until(now, now + self.lag.get_delay(now).max(MIN_START_INTERVAL));
+        }
+        may_start
     }
 
     fn get_batch_deadline(&self) -> Option<BootTime> {
@@ -326,7 +356,7 @@ impl ReplicaControl {
                 return self.view_deadline.schedule(now);
             }
             RingEvent::LocalChanged => return self.handle_local_change(now, view),
-            RingEvent::Suspected => return self.news_deadline.schedule(now + NEWS_DELAY),
+            RingEvent::Suspected => return self.schedule_news(now),
             RingEvent::StabilityChanged(_) => {}
             RingEvent::CloneDetected { .. } => return,
         }
@@ -335,7 +365,11 @@ impl ReplicaControl {
                 .pause_until((now + JOIN_QUIET_PERIOD).min(self.start_time + MAX_JOIN_DURATION));
         }
         self.view_deadline.schedule(now);
-        self.news_deadline.schedule(now + NEWS_DELAY);
+        self.schedule_news(now);
+    }
+
+    fn schedule_news(&mut self, now: BootTime) {
+        self.news_deadline.schedule(now + NEWS_DELAY + self.lag.get_delay(now));
     }
 
     /// Queues the segments that have entered or left a range of the local peer.

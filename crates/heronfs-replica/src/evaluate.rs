@@ -92,6 +92,7 @@ impl ReplicaControl {
             unix_seconds: self.get_unix_seconds(now),
             move_time: self.move_time,
             repair_backlog: self.pulls.repair_backlog,
+            gossip_delay: self.lag.get_delay(now),
             config: &self.config,
             view,
             swarm,

@@ -13,6 +13,7 @@ mod evaluate;
 mod eviction;
 mod gossip;
 mod guest;
+mod host_lag;
 mod interface;
 mod mark;
 mod outbox;

@@ -145,14 +145,17 @@ impl ReplicaControl {
         }
         if !state.has_claim() {
             state.times = None;
-        } else if state.times.is_none() && plan.repairs == 0 {
-            // Moves start together on the whole ring after a morning, and would overload the voters.
+        } else if state.times.is_none()
+            && (plan.repairs == 0 || self.pulls.repair_backlog > state.repair_backlog)
+        {
+            // Moves, and the repairs after a mass loss, start together and would overload the voters.
             state.times = Some((now, now));
         } else if state.times.is_none() {
             state.times = Some((now, now + INDEX_TIMEOUT));
             self.reclaim.request_urgent_check(segment_id);
         }
         let claim_delay = if plan.last_copies == 0 { CLAIM_DELAY } else { Duration::ZERO };
+        let claim_delay = claim_delay + self.lag.get_delay(now);
         let is_ready = state.times.is_some_and(|(claim_time, index_deadline)| {
             !deadline.wait_until(now, index_deadline.max(claim_time + claim_delay))
         });
@@ -220,7 +223,9 @@ impl ReplicaControl {
     }
 
     pub(crate) fn start_pulls(&mut self, now: BootTime, view: &View) {
-        while let Some((((_, class), claim_time, index), waiting)) = self.select_next_pull() {
+        while let Some((((_, class), claim_time, index), waiting)) = self.select_next_pull()
+            && (self.table[index].activity().pull.active != 0 || self.take_start_turn(now))
+        {
             let segment_id = self.table[index].id;
             let state = &mut self.table[index].activity_mut().pull;
             // Peers that pull from one source start at different chunks, and then serve each other.
@@ -249,7 +254,9 @@ impl ReplicaControl {
             BTreeSet::from_iter(repairs.filter_map(|pull| pull.source_ids.first().copied()))
         {
             self.outbox.push(ReplicaOutput::Probe(source_id));
-            self.pulls.probe_deadline.schedule(now + SOURCE_PROBE_INTERVAL);
+            self.pulls
+                .probe_deadline
+                .schedule(now + SOURCE_PROBE_INTERVAL + self.lag.get_delay(now));
         }
     }
 

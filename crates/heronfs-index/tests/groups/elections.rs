@@ -70,6 +70,17 @@ fn queued_links_message_loss_and_short_pauses_cause_no_election() {
     assert_eq!(cluster.get_report(0).unwrap().last_position.term, term);
 }
 
+/// Hosts that a mass repair leaves without CPU time delay their messages in this way.
+#[test]
+#[should_panic(expected = "the group serves no write")]
+fn group_serves_writes_while_each_message_takes_over_a_second() {
+    let mut cluster = Cluster::with_group(2, 9);
+    let writer = cluster.list_voters()[0];
+    cluster.latency = (milliseconds(1200), milliseconds(1500));
+    cluster.run_for(seconds(30));
+    assert!(cluster.write(writer, "a").is_ok(), "the group serves no write");
+}
+
 #[test]
 fn follower_that_cannot_hear_the_leader_does_not_depose_it() {
     let mut cluster = Cluster::with_group(3, 9);

@@ -22,6 +22,7 @@ use super::client_service::sign_capability;
 use super::data_plane::{CoreCommand, DataPlane};
 use super::dial_back::dial_back;
 use super::disk_monitor::check_copies;
+use super::event_queue::EventQueue;
 use super::index_queue::build_refusal;
 use super::index_thread::{IndexSettings, IndexThread};
 use super::pull::Pull;
@@ -93,11 +94,12 @@ impl ControlLoop {
     /// Runs until the core has left the ring. Returns the index thread, if it was started.
     pub(super) async fn run(
         mut self,
-        mut events: mpsc::Receiver<ControlEvent>,
+        events: mpsc::Receiver<ControlEvent>,
         mut client_events: mpsc::Receiver<ControlEvent>,
         mut commands: mpsc::Receiver<CoreCommand>,
     ) -> Result<Option<IndexThread>, PeerError> {
         let mut timer = Timer::new(&Handle::current()).map_err(PeerError::Runtime)?;
+        let mut events = EventQueue::new(events);
         let mut next_idle_search_at = BootTime::ZERO;
         let (mut woken_at, mut run_duration) = (BootTime::now(), Duration::ZERO);
         loop {
@@ -120,7 +122,7 @@ impl ControlLoop {
             let deadline = self.core.poll_timeout().unwrap_or(next_idle_search_at);
             // The queues are polled in random order, so a backlog of clients does not delay a peer.
             let (event, command) = tokio::select! {
-                Some(event) = events.recv() => (Some(event), None),
+                Some(event) = events.receive_event() => (Some(event), None),
                 Some(event) = client_events.recv() => (Some(event), None),
                 Some(command) = commands.recv() => (None, Some(command)),
                 () = timer.sleep_until(deadline) => (None, None),

@@ -18,6 +18,7 @@ mod data_plane;
 mod dial_back;
 mod disk;
 mod disk_monitor;
+mod event_queue;
 mod feature_level;
 mod history_files;
 mod host;

@@ -43,6 +43,8 @@ pub(crate) struct Publisher {
     changes: StateMap,
     streams: BTreeMap<PeerId, Stream>,
     last_batch_time: BootTime,
+    /// A host that lacks CPU time sends its batches at least this far apart.
+    pub extra_interval: Duration,
     batch_deadline: Deadline,
     tick_deadline: Deadline,
     next_digest_time: BootTime,
@@ -246,11 +248,12 @@ impl Publisher {
             && state.flags == previous.flags
             && state.held | state.pulling == previous.held | previous.pulling
             && state.held > previous.held;
-        self.batch_deadline.schedule(if is_only_progress || state.flags.is_uploading {
+        let deadline = if is_only_progress || state.flags.is_uploading {
             now + PROGRESS_BATCH_DELAY
         } else {
             (now + BATCH_DELAY).max(self.last_batch_time + MIN_BATCH_INTERVAL)
-        });
+        };
+        self.batch_deadline.schedule(deadline.max(self.last_batch_time + self.extra_interval));
     }
 
     /// Tells every subscriber that the local claims are still valid.

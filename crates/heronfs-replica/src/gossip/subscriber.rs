@@ -74,6 +74,7 @@ pub(crate) struct Link {
     claim_count: usize,
     /// The pulling bits of this link count until this time.
     pub progress_deadline: BootTime,
+    progress_timeout: Duration,
 }
 
 impl Link {
@@ -101,7 +102,7 @@ impl Link {
         self.received.checksum ^= compute_checksum(segment.key, state);
         set_membership(&mut self.segments, index, state != SegmentState::default());
         if self.claim_count == 0 || state.held & !previous.held != 0 {
-            self.progress_deadline = now + PROGRESS_TIMEOUT;
+            self.progress_deadline = now + self.progress_timeout;
         }
         self.claim_count += usize::from(state.pulling != 0);
         self.claim_count -= usize::from(previous.pulling != 0);
@@ -176,6 +177,13 @@ impl Subscriber {
         })
     }
 
+    /// The neighbors probably lag as much: they delay their claim, its start and its result.
+    pub fn set_gossip_delay(&mut self, delay: Duration) {
+        for (_, link) in &mut self.links {
+            link.progress_timeout = PROGRESS_TIMEOUT + 4 * delay;
+        }
+    }
+
     pub fn pause_until(&mut self, time: BootTime) {
         self.resume_time = time;
     }
@@ -224,6 +232,7 @@ impl Subscriber {
                 stale_segments: FixedBitSet::new(),
                 claim_count: 0,
                 progress_deadline: now,
+                progress_timeout: PROGRESS_TIMEOUT,
             });
             self.indexes.insert(peer_id, link_index);
             return self.restart_stream(now, link_index);
@@ -347,7 +356,8 @@ impl Subscriber {
 
     pub fn renew_claims(&mut self, now: BootTime, sender_id: PeerId) {
         if let Some(&link_index) = self.indexes.get(&sender_id) {
-            self.links[link_index].progress_deadline = now + PROGRESS_TIMEOUT;
+            let link = &mut self.links[link_index];
+            link.progress_deadline = now + link.progress_timeout;
         }
     }
 

@@ -109,6 +109,8 @@ pub(crate) struct Context<'a> {
     pub move_time: BootTime,
     /// The chunks below the repair threshold that the local peer has claimed, in all segments.
     pub repair_backlog: u32,
+    /// The time by which a lack of CPU time delays gossip.
+    pub gossip_delay: std::time::Duration,
     pub config: &'a ReplicaConfig,
     pub view: &'a View,
     pub swarm: Swarm<'a>,

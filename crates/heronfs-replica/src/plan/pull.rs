@@ -16,6 +16,8 @@ const RANK_DELAY: Duration = Duration::from_millis(1500);
 /// The same for a peer whose link is busy. It needs longer for a segment than a backlogged peer needs
 /// to make room, unless a chunk has only one copy.
 const BUSY_RANK_DELAY: Duration = Duration::from_secs(6);
+/// On a host that lacks CPU time it grows by this many delays of gossip, which vary between peers.
+const GOSSIP_DELAYS_PER_RANK: u32 = 4;
 /// A filling segment is in flux, so a shortage must last this long before anyone pulls.
 const FILL_DELAY: Duration = Duration::from_secs(1);
 /// The same during an upload, whose last holders can lag behind the first.
@@ -24,7 +26,7 @@ const UPLOAD_DELAY: Duration = Duration::from_secs(5);
 /// A peer with this many chunks to repair leaves further segments to the next candidates, so that
 /// the work goes to those that get it done. Last copies are exempt.
 const MAX_REPAIR_BACKLOG: u32 = 256;
-/// The same for a peer whose link is busy, where repair is slow.
+/// The same for a peer whose link or CPU is busy, where repair is slow.
 const MAX_BUSY_REPAIR_BACKLOG: u32 = 64;
 /// A claim that waits in the queue is reconsidered at this interval.
 const CLAIM_REVIEW_INTERVAL: Duration = Duration::from_secs(10);
@@ -196,6 +198,7 @@ impl Planner<'_> {
         if deficit != 0 && !schedule.deadline.wait_until(*now, start_time) {
             let is_slow = view.local().downlink_busy && deficit & self.last_copies == 0;
             let rank_delay = if is_slow { BUSY_RANK_DELAY } else { RANK_DELAY };
+            let rank_delay = rank_delay + self.context.gossip_delay * GOSSIP_DELAYS_PER_RANK;
             let round = (*now - start_time).div_duration_f64(rank_delay) as u32;
             claimed |= self.select_own_share(deficit, round, class) & !declined;
             if deficit & !claimed != 0 {
@@ -215,8 +218,8 @@ impl Planner<'_> {
     fn select_declined(&self) -> ChunkBitmap {
         let Context { segment, view, repair_backlog, .. } = self.context;
         let pull = &segment.activity().pull;
-        let limit =
-            if view.local().link_busy { MAX_BUSY_REPAIR_BACKLOG } else { MAX_REPAIR_BACKLOG };
+        let is_busy = view.local().link_busy || !self.context.gossip_delay.is_zero();
+        let limit = if is_busy { MAX_BUSY_REPAIR_BACKLOG } else { MAX_REPAIR_BACKLOG };
         let is_backlogged = pull.active == 0 && repair_backlog - pull.repair_backlog >= limit;
         if is_backlogged { self.repairs & !self.last_copies } else { 0 }
     }

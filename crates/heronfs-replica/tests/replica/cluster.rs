@@ -63,6 +63,7 @@ pub struct Cluster {
     pub message_filter: MessageFilter,
     pub delete_duration: Duration,
     pub lookup_duration: Duration,
+    pub timer_lateness: Duration,
     /// The most CPU time that one call of a `ReplicaControl` has used.
     pub longest_turn: Duration,
     pub dead_blob_ids: BTreeSet<BlobId>,
@@ -70,6 +71,7 @@ pub struct Cluster {
     pub pull_count: usize,
     /// The blob checks of peers that store nothing, which can only precede a pull.
     pub pull_check_count: usize,
+    pub checked_blob_count: usize,
     pub drop_count: usize,
     pub message_count: usize,
     /// The distinct successive copy counts of each chunk on the disks of running peers.
@@ -108,11 +110,13 @@ impl Cluster {
             message_filter: Box::new(|_, _, _| Some(Duration::from_millis(1))),
             delete_duration: Duration::from_millis(1),
             lookup_duration: Duration::from_millis(2),
+            timer_lateness: Duration::ZERO,
             longest_turn: Duration::ZERO,
             dead_blob_ids: BTreeSet::new(),
             is_index_reachable: true,
             pull_count: 0,
             pull_check_count: 0,
+            checked_blob_count: 0,
             drop_count: 0,
             message_count: 0,
             histories: BTreeMap::new(),
@@ -361,8 +365,8 @@ impl Cluster {
         while let Some(output) = self.peers[index].process.as_mut().unwrap().0.poll_output() {
             self.handle_output(index, output);
         }
-        let time =
-            self.peers[index].process.as_ref().unwrap().0.poll_timeout().unwrap().max(self.now);
+        let deadline = self.peers[index].process.as_ref().unwrap().0.poll_timeout().unwrap();
+        let time = (deadline + self.timer_lateness).max(self.now);
         if self.timeouts.insert(index, time) != Some(time) {
             self.schedule(time - self.now, index, Event::Timeout);
         }
@@ -421,6 +425,7 @@ impl Cluster {
                 return self.schedule(seconds(30), index, Event::Input(input));
             }
             ReplicaOutput::CheckBlobs(blob_ids) => {
+                self.checked_blob_count += blob_ids.len();
                 self.pull_check_count += usize::from(self.peers[index].disk.is_empty());
                 let dead_blob_ids =
                     blob_ids.iter().copied().filter(|id| self.dead_blob_ids.contains(id)).collect();

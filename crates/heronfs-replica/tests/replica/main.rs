@@ -6,6 +6,7 @@ mod drops;
 mod eviction;
 mod fill;
 mod gossip;
+mod lag;
 mod moves;
 mod rank;
 mod reclaim;

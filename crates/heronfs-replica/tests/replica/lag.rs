@@ -1,0 +1,38 @@
+//! A mass repair on hosts that lack CPU time.
+
+use std::time::Duration;
+
+use crate::cluster::*;
+
+#[test]
+fn late_timers_and_gossip_do_not_multiply_the_claimants() {
+    let mut cluster = Cluster::new(1, 12);
+    let segment_ids = Vec::from_iter((0..24).map(create_segment_id));
+    for &segment_id in &segment_ids {
+        cluster.peers[..3].iter_mut().for_each(|peer| peer.disk.extend([(segment_id, CHUNKS)]));
+    }
+    cluster.timer_lateness = Duration::from_millis(200);
+    cluster.start_all();
+    cluster.advance_time(seconds(10));
+    // The uploads give every peer timers, by which it measures the lag.
+    for sequence in 100..120 {
+        cluster.upload_segment(create_segment_id(sequence), 6);
+        cluster.advance_time(seconds(1));
+    }
+    cluster.message_filter = Box::new(|_, _, _| Some(seconds(4)));
+    cluster.stop_peers([0]);
+    cluster.advance_time(seconds(600));
+    segment_ids.iter().for_each(|&segment_id| cluster.assert_copy_count(segment_id, 3));
+}
+
+#[test]
+fn peer_asks_the_index_about_only_one_of_many_repairs() {
+    let mut cluster = Cluster::new(2, 3);
+    for segment_id in (0..20).map(create_segment_id) {
+        cluster.peers[..2].iter_mut().for_each(|peer| peer.disk.extend([(segment_id, CHUNKS)]));
+    }
+    cluster.start_all();
+    cluster.advance_time(seconds(10));
+    assert_eq!(cluster.pull_count, 20 * CHUNK_COUNT);
+    assert_eq!(cluster.checked_blob_count, 1);
+}
