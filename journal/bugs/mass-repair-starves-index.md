@@ -7,7 +7,7 @@
   - Replica control measures how late its timers fire, and stretches its gossip batches, segment starts, claims and probes accordingly.
   - Other events overtake gossip in the control queue.
   - A peer asks the index before a repair only if that is its sole repair.
-- **Result,** in one run of a debug build on a busy machine: the leader returns, chunks have at most 4 copies, and 6 of 481 reads fail, all in the first 55 s.
+- **Result,** in one run of a debug build on a busy machine: the leader returns, chunks have at most 4 copies, and 6 of 481 reads fail, all in the first 55 s. Runs of intermediate versions had 3 to 15 failed reads.
 - **Remains:** the throttle follows the lag, so the first burst still delays index messages beyond the election timeout.
 - **Rejected, by measurement:** exponential backoff of campaigns. The model's slowest election went from 11.5 s to 25 s.
 - **Cost:** repair on a lagging host is slower: 13 to 25 pulls a second in that run.

@@ -138,6 +138,11 @@ impl Attempt<'_> {
 
     /// Reports that the source is live, and that other transfers delay this one there.
     async fn report_delay(&self) {
+        // A pull stays at a slow source only if no other is faster. The slow link is then probably
+        // this peer's own, whatever else the sources serve.
+        if !self.is_only_source && self.source_use.is_slow() {
+            return;
+        }
         let now = BootTime::now();
         {
             let mut reported_at = self.plane.pulls.delay_reported_at.lock();

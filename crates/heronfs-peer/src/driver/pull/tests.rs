@@ -74,10 +74,9 @@ async fn serve_pull(
     }
 }
 
-#[tokio::test]
-async fn slow_source_gets_one_pull_at_a_time_which_keeps_its_blocks_and_its_claim() {
-    let (_directory, plane, mut commands) = DataPlane::create_for_test(&Handle::current());
-    let (plane, (load_sender, mut loads)) = (Arc::new(plane), mpsc::unbounded_channel());
+/// Starts a source that runs [`serve_pull`]. The receiver gets its loads.
+fn start_source(plane: &DataPlane) -> (Contact, mpsc::UnboundedReceiver<u32>) {
+    let (load_sender, loads) = mpsc::unbounded_channel();
     let mut listener = plane.network.listen(([127, 0, 0, 1], 0).into()).unwrap();
     let source =
         Contact { peer_id: plane.network.identity().key_id, address: listener.local_address() };
@@ -91,6 +90,24 @@ async fn slow_source_gets_one_pull_at_a_time_which_keeps_its_blocks_and_its_clai
             ));
         }
     });
+    (source, loads)
+}
+
+#[tokio::test]
+async fn pull_that_is_slow_at_every_source_renews_no_claim() {
+    let (_directory, plane, mut commands) = DataPlane::create_for_test(&Handle::current());
+    let (source, _loads) = start_source(&plane);
+    let chunk_id = ChunkId { blob_id: BLOB_ID, index: 0 };
+    let pull = Pull::new(Arc::new(plane), chunk_id, TrafficClass::Repair);
+    tokio::spawn(pull.run(vec![source, source], CancellationToken::new()));
+    let first_command = commands.recv().await;
+    assert!(matches!(first_command, Some(CoreCommand::Input(PeerInput::PullFinished(..)))));
+}
+
+#[tokio::test]
+async fn slow_source_gets_one_pull_at_a_time_which_keeps_its_blocks_and_its_claim() {
+    let (_directory, plane, mut commands) = DataPlane::create_for_test(&Handle::current());
+    let ((source, mut loads), plane) = (start_source(&plane), Arc::new(plane));
     let start_pull = |index| {
         let pull =
             Pull::new(plane.clone(), ChunkId { blob_id: BLOB_ID, index }, TrafficClass::LastCopy);
