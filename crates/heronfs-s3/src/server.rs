@@ -35,6 +35,9 @@ use crate::{Account, error, guard, request_body};
 const MAX_CONNECTION_COUNT: usize = 512;
 /// A connection is closed after this long without progress by the client.
 pub(crate) const IDLE_TIMEOUT: Duration = Duration::from_secs(60);
+/// The timeout of an unread response while most connection slots are free. A client's kernel reopens
+/// its window only after a sixteenth of its buffer is read, so a slow reader looks idle for minutes.
+const SLOW_READER_TIMEOUT: Duration = Duration::from_secs(15 * 60);
 /// Input is discarded for this long after the last response of a connection.
 const LINGER_TIMEOUT: Duration = Duration::from_secs(10);
 /// Requests in progress get this long to finish after a shutdown request.
@@ -79,12 +82,17 @@ pub fn load_tls_config(certificate_path: &Path, key_path: &Path) -> Result<Serve
         .with_single_cert(chain, key)?)
 }
 
-fn configure_socket(stream: &TcpStream, idle_timeout: Duration) -> std::io::Result<()> {
+/// Returns how long a new connection beside `connection_count` others may leave its response unread.
+fn get_send_timeout(connection_count: usize) -> Duration {
+    if connection_count < MAX_CONNECTION_COUNT / 4 { SLOW_READER_TIMEOUT } else { IDLE_TIMEOUT }
+}
+
+fn configure_socket(stream: &TcpStream, send_timeout: Duration) -> std::io::Result<()> {
     let socket = SockRef::from(stream);
     socket.set_tcp_nodelay(true)?;
-    socket.set_tcp_keepalive(&TcpKeepalive::new().with_time(idle_timeout))?;
+    socket.set_tcp_keepalive(&TcpKeepalive::new().with_time(IDLE_TIMEOUT))?;
     // This also ends a connection whose client answers probes, but reads nothing of its response.
-    socket.set_tcp_user_timeout(Some(idle_timeout))
+    socket.set_tcp_user_timeout(Some(send_timeout))
 }
 
 /// An S3 endpoint.
@@ -128,8 +136,9 @@ impl Server {
                         let server = self.clone();
                         let is_large = connections.len() < MAX_LARGE_BUFFER_COUNT;
                         let buffer_bytes = if is_large { CONNECTION_BUFFER_BYTES } else { SMALL_BUFFER_BYTES };
+                        let send_timeout = get_send_timeout(connections.len());
                         connections.spawn(async move {
-                            if let Err(error) = server.serve_socket(stream, buffer_bytes).await {
+                            if let Err(error) = server.serve_socket(stream, buffer_bytes, send_timeout).await {
                                 tracing::debug!(%address, %error, "the S3 connection failed");
                             }
                         });
@@ -152,8 +161,9 @@ impl Server {
         &self,
         mut stream: TcpStream,
         buffer_bytes: usize,
+        send_timeout: Duration,
     ) -> Result<(), s3s::StdError> {
-        configure_socket(&stream, IDLE_TIMEOUT)?;
+        configure_socket(&stream, send_timeout)?;
         match &self.tls_acceptor {
             Some(acceptor) => {
                 let stream = timeout(IDLE_TIMEOUT, acceptor.accept(&mut stream)).await??;
@@ -220,6 +230,12 @@ mod tests {
     use tokio::io::AsyncWriteExt;
 
     use super::*;
+
+    #[test]
+    fn slow_readers_get_a_long_timeout_on_a_minority_of_the_connections() {
+        assert_eq!(get_send_timeout(0), SLOW_READER_TIMEOUT);
+        assert_eq!(get_send_timeout(MAX_CONNECTION_COUNT / 2), IDLE_TIMEOUT);
+    }
 
     #[tokio::test]
     async fn response_that_the_client_does_not_read_times_out() {
