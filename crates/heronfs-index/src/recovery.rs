@@ -12,6 +12,7 @@ use std::time::Duration;
 use heronfs_proto::consensus::{
     Configuration, Generation, GroupResponse, LogPosition, MemberState, MessageBody,
 };
+use heronfs_proto::index::UnixTime;
 use heronfs_proto::{BootTime, Contact, PeerId, RingKey};
 use rand::RngExt;
 use rand::seq::IteratorRandom;
@@ -48,10 +49,15 @@ const BACKOFF: Range<Duration> = Duration::from_millis(200)..Duration::from_secs
 const FORCED_POLL_DURATION: Duration = Duration::from_millis(1500);
 /// The largest number of peers that are polled or remembered.
 const MAX_PEER_COUNT: usize = 64;
-/// The low bits of a generation are random, so that concurrent proposers rarely tie.
-const TIE_BREAK_BITS: u32 = 16;
+/// A generation exceeds the last by a random step up to this, so that concurrent proposers rarely tie.
+const MAX_GENERATION_STEP: u64 = 64;
 /// A forced generation skips this many, so that it exceeds those that the missing voters know.
-const FORCED_ROUND_STEP: u64 = 1024;
+const FORCED_GENERATION_STEP: u64 = 1024 * MAX_GENERATION_STEP;
+/// It is also at least the Unix time in this unit. Of two forced recoveries from different voters,
+/// the later one therefore prevails.
+const FORCED_GENERATION_UNIT: Duration = Duration::from_millis(10);
+/// A wrong clock leaves half of the 40 bits of a generation for later ones.
+const MAX_TIME_GENERATION: u64 = 1 << 39;
 
 #[derive(Debug)]
 struct Report {
@@ -402,11 +408,14 @@ impl Recovery {
             return None;
         }
 
-        let last_round =
-            reports.iter().map(|report| report.state.promised.0 >> TIE_BREAK_BITS).max()?;
-        let round = last_round + if is_forced { FORCED_ROUND_STEP } else { 1 };
-        let tie_break = context.host.random.random_range(0..1 << TIE_BREAK_BITS);
-        let generation = Generation(round << TIE_BREAK_BITS | tie_break);
+        let mut base = reports.iter().map(|report| report.state.promised.0).max()?;
+        if is_forced {
+            let time = context.host.wall_time.measure_since(UnixTime(0));
+            let tick_count = (time.as_nanos() / FORCED_GENERATION_UNIT.as_nanos()) as u64;
+            base = (base + FORCED_GENERATION_STEP).max(tick_count.min(MAX_TIME_GENERATION));
+        }
+        let generation =
+            Generation(base + context.host.random.random_range(1..=MAX_GENERATION_STEP));
         Some(Attempt::new(now, generation, is_forced, &replies))
     }
 }

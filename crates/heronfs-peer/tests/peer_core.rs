@@ -408,3 +408,20 @@ fn first_address_is_not_the_loopback_address_of_a_host_without_one() {
     }
     assert_eq!(get_history(&cluster).unwrap().first_address, Some(addresses[0]));
 }
+
+#[test]
+fn voter_of_a_small_working_root_group_forgets_that_the_cluster_was_large() {
+    let history = PeerHistory { first_address: None, has_seen_large_cluster: true };
+    for has_leader in [false, true] {
+        let mut core = build_core(0, 1, Some(StoredHistory { history, has_stored_log: false }));
+        let local = core.view().local().contact;
+        let status =
+            Some(HostedGroup { voters: vec![local], leader: has_leader.then_some(local.peer_id) });
+        let output = IndexOutput::Hosting { group: RingKey::root_group(), status };
+        core.handle_input(BootTime::ZERO, PeerInput::Index(output));
+        let is_reset = std::iter::from_fn(|| core.poll_output()).any(|output| {
+            matches!(output, PeerOutput::PersistHistory(it) if !it.history.has_seen_large_cluster)
+        });
+        assert_eq!(is_reset, has_leader);
+    }
+}

@@ -34,10 +34,11 @@ const MAX_OFFER_COUNT: usize = 64;
 const CATCH_UP_LAG: Duration = Duration::from_millis(250);
 /// The largest number of misplaced voters that are replaced at once.
 const MAX_MOVE_COUNT: usize = 2;
-/// A voter without a replacement is removed after this much silence.
-const REMOVAL_DELAY: Duration = Duration::from_secs(600);
-/// The same while the other voters are too few for a recovery, so that restarts would stop the group.
-const URGENT_REMOVAL_DELAY: Duration = Duration::from_secs(20);
+/// A voter without a replacement is removed after this much silence, if the others are too few for
+/// a recovery. Otherwise it stays, because a larger group can recover without more of its voters.
+const REMOVAL_DELAY: Duration = Duration::from_secs(20);
+/// The same if that leaves three voters, which cannot readmit it once one of them has failed.
+const LAST_REMOVAL_DELAY: Duration = Duration::from_secs(600);
 
 /// The condition of a member, the most urgent to replace first.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -373,10 +374,11 @@ impl Membership {
         let live_voters = || current.voters.iter().filter(|(id, _)| is_live(**id));
         let can_recover = live_voters().count()
             >= count_required_replies(current.voters.len(), TOLERATED_DISK_COUNT);
-        let delay = if can_recover { REMOVAL_DELAY } else { URGENT_REMOVAL_DELAY };
+        let is_last = current.voters.len() == MIN_VOTER_COUNT + 1;
+        let delay = if is_last { LAST_REMOVAL_DELAY } else { REMOVAL_DELAY };
         let is_departing = |id, voter: &Contact| match healths.get_health(id) {
             Health::Failed => {
-                followers.measure_silence(now, id) >= delay
+                (!can_recover && followers.measure_silence(now, id) >= delay)
                     || live_voters().any(|(_, other)| other.address == voter.address)
             }
             health => health == Health::Retiring && id != context.member_id,

@@ -11,7 +11,7 @@ fn group_that_has_lost_voters_for_good_recovers_from_a_power_cut() {
         let mut cluster = Cluster::with_group(1, peer_count);
         cluster.write(0, "a").unwrap();
         (live_count..peer_count).for_each(|peer| cluster.power_off(peer));
-        cluster.run_for(seconds(30));
+        cluster.run_for(seconds(if live_count == 3 { 610 } else { 30 }));
         cluster.restart_all(&cluster.list_running());
         assert_eq!(cluster.read(0, "a"), Ok(true), "{live_count} of {peer_count}");
         cluster.restart_all(&Vec::from_iter(live_count..peer_count));
@@ -20,12 +20,33 @@ fn group_that_has_lost_voters_for_good_recovers_from_a_power_cut() {
 }
 
 #[test]
-fn dead_voter_that_no_recovery_needs_stays_for_ten_minutes() {
-    let mut cluster = Cluster::with_group(2, 9);
-    cluster.power_off(8);
-    cluster.run_for(seconds(590));
-    assert_eq!(cluster.list_voters().len(), 9);
-    cluster.wait_until_settled(8);
+fn dead_voters_stay_while_the_others_suffice_for_a_recovery() {
+    let mut cluster = Cluster::with_group(2, 8);
+    (6..8).for_each(|peer| cluster.power_off(peer));
+    cluster.run_for(seconds(700));
+    assert_eq!(cluster.list_voters().len(), 8);
+}
+
+#[test]
+fn group_of_four_survives_a_failure_after_a_long_pause_of_another_voter() {
+    let mut cluster = Cluster::with_group(8, 4);
+    let voters = cluster.list_voters();
+    cluster.pause(voters[3], seconds(60));
+    cluster.run_for(seconds(59));
+    cluster.power_off(voters[2]);
+    cluster.run_for(seconds(10));
+    cluster.write(voters[0], "a").unwrap();
+}
+
+#[test]
+#[should_panic(expected = "the recovery waits")]
+fn voters_that_were_removed_in_an_outage_count_after_a_power_cut() {
+    let mut cluster = Cluster::with_group(9, 8);
+    (5..8).for_each(|peer| cluster.power_off(peer));
+    cluster.run_for(seconds(30));
+    (0..2).for_each(|peer| cluster.power_off(peer));
+    cluster.restart_all(&[2, 3, 4, 5, 6, 7]);
+    assert!(cluster.run_until(seconds(60), |it| it.find_leader().is_some()), "the recovery waits");
 }
 
 #[test]

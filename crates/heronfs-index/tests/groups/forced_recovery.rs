@@ -153,3 +153,19 @@ fn write_beyond_the_partition_of_a_forced_recovery_is_kept() {
         "an acknowledged write is lost"
     );
 }
+
+#[test]
+fn later_of_two_forced_recoveries_from_different_voters_prevails() {
+    for seed in 0..8 {
+        let mut cluster = Cluster::with_group(seed, 7);
+        cluster.wall_clock_offset = seconds(1_800_000_000);
+        for (peers, name) in [(vec![0, 1, 2], "lost"), (vec![3, 4, 5, 6], "kept")] {
+            (0..7).for_each(|peer| cluster.power_off(peer));
+            cluster.restart_all(&peers);
+            force_recovery(&mut cluster, peers[0]);
+            cluster.write(peers[0], name).unwrap();
+        }
+        cluster.restart_all(&[0, 1, 2]);
+        assert_every_voter_has_only(&mut cluster, 7, "kept");
+    }
+}

@@ -88,3 +88,15 @@ fn new_peer_at_the_address_of_a_voter_completes_no_quorum_of_two_old_disks() {
     cluster.wipe_peer(2);
     assert_ne!(cluster.read(0, "a"), Ok(false), "an acknowledged write is lost");
 }
+
+#[test]
+#[should_panic(expected = "the recovery waits")]
+fn small_group_recovers_with_a_wiped_voter_while_the_cluster_grows() {
+    let mut cluster = Cluster::with_group(4, 5);
+    cluster.restart_all(&[0, 1, 2, 3]);
+    cluster.wipe_peer(4);
+    for _ in 0..5 {
+        cluster.add_peer();
+    }
+    assert!(cluster.run_until(seconds(60), |it| it.find_leader().is_some()), "the recovery waits");
+}

@@ -9,6 +9,7 @@ use std::path::Path;
 
 use heronfs_index::PeerHistory;
 use heronfs_proto::codec::{decode_record, encode_record};
+use heronfs_proto::consensus::TARGET_VOTER_COUNT;
 use heronfs_store::{StoreError, write_file_atomically};
 
 use crate::StoredHistory;
@@ -18,17 +19,24 @@ const CLUSTER_SIZE_FILE: &str = "cluster_size";
 /// Marks a directory whose other files may be those of an earlier peer ID.
 const NEW_IDENTITY: &str = "new";
 
-/// Returns `None` if the peer ID has never had a neighbor. A peer that `has_stored_neighbors`, but
-/// no first address, is older than that file.
-pub(super) fn load_history(directory: &Path, has_stored_neighbors: bool) -> Option<StoredHistory> {
+/// Returns `None` if the peer ID has never had a neighbor. `stored_neighbor_count` tells the history
+/// of a peer that is older than these files.
+pub(super) fn load_history(
+    directory: &Path,
+    stored_neighbor_count: usize,
+) -> Option<StoredHistory> {
     let first_address = match std::fs::read_to_string(directory.join(FIRST_ADDRESS_FILE)) {
         Ok(text) if text == NEW_IDENTITY => return None,
-        Err(_) if !has_stored_neighbors => return None,
+        Err(_) if stored_neighbor_count == 0 => return None,
         text => text.ok().and_then(|text| text.parse().ok()),
     };
-    // A damaged record counts as a large cluster, which is the safe value.
-    let (has_seen_large_cluster, has_stored_log) = std::fs::read(directory.join(CLUSTER_SIZE_FILE))
-        .map_or((false, false), |record| decode_record(&record).unwrap_or((true, false)));
+    let (has_seen_large_cluster, has_stored_log) =
+        match std::fs::read(directory.join(CLUSTER_SIZE_FILE)) {
+            // A damaged record counts as a large cluster, which is the safe value.
+            Ok(record) => decode_record(&record).unwrap_or((true, false)),
+            Err(_) => (stored_neighbor_count >= TARGET_VOTER_COUNT, false),
+        };
+    let first_address = first_address.filter(|_| !has_seen_large_cluster);
     let history = PeerHistory { first_address, has_seen_large_cluster };
     Some(StoredHistory { history, has_stored_log })
 }
@@ -45,4 +53,20 @@ pub(super) fn store_history(directory: &Path, stored: StoredHistory) -> Result<(
 /// Discards the history before a peer ID is created, because a disk image can contain one.
 pub(super) fn reset_history(directory: &Path) -> Result<(), StoreError> {
     write_file_atomically(&directory.join(FIRST_ADDRESS_FILE), NEW_IDENTITY.as_bytes())
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn stored_neighbors_of_an_earlier_release_show_a_large_cluster() {
+        let directory = tempfile::tempdir().unwrap();
+        std::fs::write(directory.path().join(FIRST_ADDRESS_FILE), "10.0.0.1:7400").unwrap();
+        for (neighbor_count, is_large) in [(8, false), (9, true)] {
+            let history = load_history(directory.path(), neighbor_count).unwrap().history;
+            assert_eq!(history.has_seen_large_cluster, is_large);
+            assert_eq!(history.first_address.is_none(), is_large);
+        }
+    }
 }

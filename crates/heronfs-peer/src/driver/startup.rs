@@ -130,7 +130,7 @@ impl Resources {
         replica.absence_timeout = config.absence_timeout;
         let recent_neighbors = state.recent_neighbors;
         let core_config = CoreConfig {
-            history: load_history(&config.data_directory, !recent_neighbors.is_empty()),
+            history: load_history(&config.data_directory, recent_neighbors.len()),
             ring: RingConfig { local, seeds, recent_neighbors, random_seed: rand::random() },
             replica,
             has_index_database: FileStorage::new(self.index_path.clone()).exists(),

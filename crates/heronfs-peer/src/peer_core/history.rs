@@ -6,6 +6,7 @@
 use std::collections::BTreeSet;
 
 use heronfs_index::{IndexInput, PeerHistory};
+use heronfs_proto::RingKey;
 use heronfs_proto::consensus::{TARGET_VOTER_COUNT, can_become_voter};
 
 use super::{PeerCore, PeerOutput};
@@ -20,9 +21,14 @@ pub struct StoredHistory {
 }
 
 impl PeerCore {
-    /// Records the address at the first neighbor, and the first view of a large cluster.
+    /// Records the address at the first neighbor, the first view of a large cluster, and that the
+    /// cluster has shrunk: this peer votes in a working root group that lacks voters.
     pub(super) fn observe_neighbors(&mut self) {
-        if self.index.history.is_some_and(|stored| stored.history.has_seen_large_cluster) {
+        let was_large = self.index.history.filter(|stored| stored.history.has_seen_large_cluster);
+        let root = self.hosted_groups.get_status(RingKey::root_group());
+        let has_small_root = root
+            .is_some_and(|root| root.leader.is_some() && root.voters.len() < TARGET_VOTER_COUNT);
+        if was_large.is_some() && !has_small_root {
             return;
         }
         let (address, neighbors) =
@@ -33,7 +39,12 @@ impl PeerCore {
             .filter(|peer| can_become_voter(peer) && peer.contact.address != address)
             .map(|peer| peer.contact.address)
             .collect();
-        if candidate_addresses.len() >= TARGET_VOTER_COUNT {
+        let is_large = candidate_addresses.len() >= TARGET_VOTER_COUNT;
+        if let Some(stored) = was_large {
+            if !is_large {
+                self.set_history(StoredHistory { history: PeerHistory::default(), ..stored });
+            }
+        } else if is_large {
             self.index.may_record_address = false;
             let history = PeerHistory { first_address: None, has_seen_large_cluster: true };
             self.set_history(StoredHistory { history, ..self.index.history.unwrap_or_default() });

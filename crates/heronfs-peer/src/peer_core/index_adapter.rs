@@ -93,6 +93,7 @@ impl PeerCore {
                     self.record_stored_log();
                 }
                 self.update_hosted_group(now, group, status);
+                self.observe_neighbors();
             }
             // The driver has the revocation list.
             IndexOutput::GrantRemoved(_) => {}
