@@ -104,7 +104,11 @@ fn assert_archive_opens_whole(archive_name: &str) {
     cluster.assert_content("/data/removed/file", b"removed");
 
     for peer in cluster.peers() {
-        peer.list_chunks().unwrap().iter().for_each(|chunk| chunk.verify().unwrap());
+        for chunk in peer.list_chunks().unwrap() {
+            // The chunks of a discarded version can be reclaimed meanwhile.
+            let result = chunk.verify();
+            assert!(result.is_ok() || !chunk.path.exists(), "{result:?}");
+        }
         let log = fs::read_to_string(peer.log_path()).unwrap();
         for message in ["ignoring the state file", "index storage", "cannot load"] {
             assert!(!log.contains(message), "{log}");
