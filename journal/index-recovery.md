@@ -111,7 +111,8 @@ rules. With both, and two bad disks, there is no violation:
 
 The searches of larger groups were repeated with this model, and found no violation either.
 
-The model does not cover growth from 3 voters or the exception for an address; the scenario tests and the simulator do.
+The model does not cover the exception for an address; the scenario tests and the simulator do. Growth was added later, with
+[bugs/old-disk-replaces-index.md](bugs/old-disk-replaces-index.md).
 
 ## Scrubbing the database
 

@@ -9,9 +9,11 @@
   cluster every group adds it, and its log then blocks an old configuration. Only a peer that no longer counts evicts removal records. A
   removal record blocks, but no longer counts as a log.
 - **What failed:** Never counting such a peer among 9 voters stopped a cluster of exactly 9 that recovered before. Excluding retiring peers
-  stopped a simulator scenario. Clearing the mark when the root group shrinks was rejected: a volume whose voters are off would be exposed.
-  The first model with reinstalled peers lost an entry, because it let such a peer receive any prefix of the log; the product sends it a
-  snapshot.
+  stopped a simulator scenario. A model that tested the fix found two gaps. The mark was unset at the first start after an upgrade; it now
+  comes from the stored neighbors. It also blocked a cluster that had shrunk; a voter of a working root group of under 9 now clears it. That
+  exposes a volume whose voters are all off while under 9 peers run, if two of them are its reinstalled founders and a third has an old
+  disk. The first model with reinstalled peers lost an entry, because it let such a peer receive any prefix of the log; the product sends it
+  a snapshot.
 - **Cost:** Reasoned: 9 voters in a larger cluster need 7 with logs. A smaller group waits if a voter loses its disk while the cluster grows
   past 9; two restored disks beside a long reinstalled founder report exactly the same. The simulator meets that in about 1 of 100 seeds,
   where it now forces the recovery and still checks that nothing is lost. `wiped_voter_is_found_at_a_new_address_outside_the_swarm` does the
@@ -19,4 +21,5 @@
 - **Test:** `old_disk_of_a_founder_and_two_reinstalled_founders_do_not_replace_a_grown_group`,
   `old_disk_and_former_voters_without_removal_records_do_not_replace_nine_voters`,
   `restored_founder_and_two_reinstalled_ones_do_not_replace_a_grown_index`, `recovery_is_safe_beside_healthy_peers_without_state`,
-  `random_lifecycles_lose_no_write_and_revive_no_volume`.
+  `random_lifecycles_lose_no_write_and_revive_no_volume`, `stored_neighbors_of_an_earlier_release_show_a_large_cluster`. Expected to fail:
+  `small_group_recovers_with_a_wiped_voter_while_the_cluster_grows`.
