@@ -22,4 +22,5 @@
   `old_disk_and_former_voters_without_removal_records_do_not_replace_nine_voters`,
   `restored_founder_and_two_reinstalled_ones_do_not_replace_a_grown_index`, `recovery_is_safe_beside_healthy_peers_without_state`,
   `random_lifecycles_lose_no_write_and_revive_no_volume`, `stored_neighbors_of_an_earlier_release_show_a_large_cluster`. Expected to fail:
-  `small_group_recovers_with_a_wiped_voter_while_the_cluster_grows`.
+  `small_group_recovers_with_a_wiped_voter_while_the_cluster_grows`,
+  `old_disk_does_not_replace_a_group_that_is_off_while_the_root_group_has_shrunk`.

@@ -30,26 +30,46 @@ fn check_restore_loses_nothing(cluster: &mut Cluster, peers: &[usize], backup: M
     assert_eq!(cluster.read(cluster.list_voters()[0], "a"), Ok(true));
 }
 
+/// Grows a cluster of 3 to 16 and reinstalls two founders. Returns the peers at the founders'
+/// addresses, and the first disk of the other founder.
+fn reinstall_two_founders(has_new_id: bool) -> (Cluster, Vec<usize>, MemoryStorage) {
+    let mut cluster = Cluster::with_group(1, 3);
+    let backup = cluster.peers[0].storage.copy_synced();
+    for _ in 0..13 {
+        cluster.add_peer();
+    }
+    cluster.wait_until_settled(9);
+    let mut peers = vec![0, 1, 2];
+    for peer in &mut peers[1..] {
+        retire_voter(&mut cluster, *peer);
+        if has_new_id {
+            *peer = cluster.wipe_peer(*peer);
+        } else {
+            cluster.replace_disk(*peer, MemoryStorage::default());
+        }
+    }
+    (cluster, peers, backup)
+}
+
 #[test]
 fn old_disk_of_a_founder_and_two_reinstalled_founders_do_not_replace_a_grown_group() {
     for has_new_id in [false, true] {
-        let mut cluster = Cluster::with_group(1, 3);
-        let backup = cluster.peers[0].storage.copy_synced();
-        for _ in 0..13 {
-            cluster.add_peer();
-        }
-        cluster.wait_until_settled(9);
-        let mut peers = vec![0, 1, 2];
-        for peer in &mut peers[1..] {
-            retire_voter(&mut cluster, *peer);
-            if has_new_id {
-                *peer = cluster.wipe_peer(*peer);
-            } else {
-                cluster.replace_disk(*peer, MemoryStorage::default());
-            }
-        }
+        let (mut cluster, peers, backup) = reinstall_two_founders(has_new_id);
         check_restore_loses_nothing(&mut cluster, &peers, backup);
     }
+}
+
+#[test]
+#[should_panic(expected = "the old disk answered")]
+fn old_disk_does_not_replace_a_group_that_is_off_while_the_root_group_has_shrunk() {
+    let (mut cluster, peers, backup) = reinstall_two_founders(false);
+    cluster.wait_until_settled(9);
+    cluster.write(cluster.list_voters()[0], "a").unwrap();
+    cluster.isolate(&peers);
+    // The daemon does this when it votes in a working root group of under 9.
+    peers.iter().for_each(|peer| cluster.peers[*peer].history.has_seen_large_cluster = false);
+    cluster.replace_disk(peers[0], backup);
+    assert_ne!(cluster.read(peers[0], "a"), Ok(false), "the old disk answered");
 }
 
 #[test]
