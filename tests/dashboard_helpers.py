@@ -2,6 +2,8 @@
 
 import os
 from contextlib import contextmanager
+from http.client import HTTPConnection
+from urllib.parse import urlsplit
 
 from selenium import webdriver
 
@@ -31,6 +33,13 @@ def start_browser(driver_path: str) -> webdriver.Chrome:
 def start_dashboard(cluster, *options, address="127.0.0.1:0"):
     with cluster.start("dashboard", "--json", "--listen", address, *options) as process:
         yield read_ready_record(process)["url"]
+
+
+def fetch_state(url, headers):
+    connection = HTTPConnection(urlsplit(url).netloc, timeout=30)
+    connection.request("GET", "/state.json", headers=headers)
+    response = connection.getresponse()
+    return response.status, response.read().decode()
 
 
 def get_text(browser, selector):

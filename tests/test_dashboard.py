@@ -8,13 +8,13 @@ import signal
 import time
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import ExitStack
-from http.client import HTTPConnection
 from urllib.parse import urlsplit
 
 import pytest
 
 from dashboard_helpers import (
     count_elements,
+    fetch_state,
     get_text,
     start_browser,
     start_dashboard,
@@ -35,13 +35,6 @@ def browser():
         pytest.skip("chromedriver is not installed")
     with start_browser(driver_path) as browser:
         yield browser
-
-
-def fetch_state(url, headers):
-    connection = HTTPConnection(urlsplit(url).netloc, timeout=30)
-    connection.request("GET", "/state.json", headers=headers)
-    response = connection.getresponse()
-    return response.status, response.read().decode()
 
 
 def test_page_shows_a_shutdown_and_its_repair_and_renders_markup_as_text(browser, tmp_path):
