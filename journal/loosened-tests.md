@@ -18,3 +18,22 @@ A model that had written none of these changes read each, and asked whether a br
 | 444570c, 41478a7 | The priority test repeats its `put`; the dashboard test waits. | As strict. Each asserts the same state. |
 | 56e17ee | The search omits a read whose interval contains that of an equal read. | Sound: that read can be ordered directly after the other. |
 | fe9a8d3 | The risk estimate counts only lost copies. | An estimate, not a check. |
+
+## Changes since 9e1822f
+
+Another model read the removed and changed lines of these tests. Tests that are not listed were only refactored or extended.
+
+| commit | change | verdict |
+|---|---|---|
+| 3d3d3e6 | The quota refuses the `write` in `test_fsync_reports_a_failed_commit_whose_error_the_shell_discarded`. | Weaker, with unchanged text: its error no longer comes from a commit. `test_fsync_reports_a_failed_commit_unless_a_replacement_follows` restores its three cases. |
+| 3d3d3e6 | Two tests of failed commits set the quota after the write, and one no longer runs `cat && rm`. | As strict. The commit still fails, and `close` must give `EDQUOT`. |
+| 9e6d5c0 | The test of expired locks counts only the recovery files with its own content. | Slightly weaker: an extra recovery file passes. Other mounts of the fixture now write such files. |
+| 9e6d5c0 | That fixture has five paused mounts instead of one, and the test retries a `mkdir` until the lost locks are released. | A lighter workload, which the new rule needs: a lost lock refuses all changes of its mount. It no longer has intact and lost exclusive locks on one paused mount. |
+| 9e6d5c0 | `ESTALE` replaces `EIO` for reads, `ENOLCK` replaces `ENOSYS`, and an overtaken truncation gets `ESTALE`. | As strict for the new behavior. Each expects one error, and the content is still checked. |
+| eb84601 | A read with a paused or killed local peer no longer asserts 0 cache hits. | Slightly weaker, but a stopped peer cannot serve a hit. The bytes are checked, and the commit's other changes are stricter. |
+| 7e4efee | A `Progress` event restarts the simulated read's 30 s. | A looser timeout, the same as the product's. The limit of 600 s for the read remains. |
+| de28356 | The test of a dead blob pauses the leader. | Another schedule with the same assertions. Only a new leader now applies a write that one of three voters lacks. |
+| 65f6ae9 | `LastModified` is compared with the change time. | Weaker for a file from a mount, whose `LastModified` is only compared with the listing's. Its modification time is checked in the metadata. The date conditions are stricter. |
+| 284a496 | The archive test accepts a chunk file that vanishes before its verification. | As strict. A chunk that was reclaimed before the listing always passed. |
+| 8923289, b916aec | The index and namespace simulations run at feature level 2 by default. | The same seeds and limits, but only the clock, quota and archive tests still select level 1. |
+| several | The recovery model has a stronger safety property, and the split ring has more reads. | Stricter. |
