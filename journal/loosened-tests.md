@@ -35,5 +35,5 @@ Another model read the removed and changed lines of these tests. Tests that are 
 | de28356 | The test of a dead blob pauses the leader. | Another schedule with the same assertions. Only a new leader now applies a write that one of three voters lacks. |
 | 65f6ae9 | `LastModified` is compared with the change time. | Weaker for a file from a mount, whose `LastModified` is only compared with the listing's. Its modification time is checked in the metadata. The date conditions are stricter. |
 | 284a496 | The archive test accepts a chunk file that vanishes before its verification. | As strict. A chunk that was reclaimed before the listing always passed. |
-| 8923289, b916aec | The index and namespace simulations run at feature level 2 by default. | The same seeds and limits, but only the clock, quota and archive tests still select level 1. |
+| 8923289, b916aec | The index and namespace simulations run at feature level 2 by default. | Weaker for level 1. The namespace model now runs at both levels, and the random fault test alternates them by seed. |
 | several | The recovery model has a stronger safety property, and the split ring has more reads. | Stricter. |

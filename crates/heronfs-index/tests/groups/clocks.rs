@@ -85,8 +85,10 @@ impl Cluster {
     }
 
     fn set_leader_clock_error(&mut self, error_seconds: i64) {
-        let leader = self.retry_on_leader(|_, leader| Ok(leader)).unwrap();
         self.peers.iter_mut().for_each(|peer| peer.clock_error_seconds = 0);
+        // Until the next heartbeat the leader has the old reading, and would see two wrong clocks.
+        self.run_for(seconds(4));
+        let leader = self.retry_on_leader(|_, leader| Ok(leader)).unwrap();
         self.peers[leader].clock_error_seconds = error_seconds;
     }
 }

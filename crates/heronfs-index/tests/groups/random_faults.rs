@@ -3,6 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use heronfs_index::{IndexInput, MemoryStorage, ReplyToken};
+use heronfs_proto::FeatureLevel;
 use heronfs_proto::consensus::Availability;
 use heronfs_proto::control::Response;
 use heronfs_proto::index::{Consistency, IndexError, IndexRequest, Reply, RequestId};
@@ -148,6 +149,7 @@ impl Faults {
 fn run_seed(seed: u64) -> usize {
     let peer_count = [3, 4, 5, 7, 9, 12, 16][seed as usize % 7];
     let mut cluster = Cluster::with_group(seed, peer_count);
+    cluster.feature_level = [FeatureLevel::MAX, FeatureLevel::MIN][seed as usize % 2];
     let (mut history, mut faults) = (History::default(), Faults::default());
     let mut disk_random = cluster.random.clone();
     for _ in 0..PHASE_COUNT {

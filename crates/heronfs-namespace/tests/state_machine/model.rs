@@ -3,9 +3,9 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
-use heronfs_proto::BlobId;
 use heronfs_proto::index::*;
 use heronfs_proto::path::VolumePath;
+use heronfs_proto::{BlobId, FeatureLevel};
 use proptest::prelude::*;
 
 use crate::fixture::*;
@@ -274,12 +274,14 @@ fn compare_state(group: &Group, model: &Model, blob_ids: &BTreeSet<BlobId>) {
 proptest! {
     #[test]
     fn state_machine_matches_model(actions in prop::collection::vec(generate_action(), 1..60)) {
-        run_actions(actions);
+        run_actions(actions.clone(), FeatureLevel::MIN);
+        run_actions(actions, FeatureLevel::MAX);
     }
 }
 
-fn run_actions(actions: Vec<Action>) {
+fn run_actions(actions: Vec<Action>, feature_level: FeatureLevel) {
     let mut group = Group::create_volume();
+    group.feature_level = feature_level;
     group.apply_mutation(Mutation::SetRetention(Duration::from_mins(RETENTION_MINUTES))).unwrap();
     let (mut model, mut blob_ids) = (Model::default(), BTreeSet::new());
     for action in actions {
