@@ -9,3 +9,5 @@
   deletion check, so the leaders lost their quorums.
 - **Cost:** Reasoned: memory for each group that invites the peer. The case of 2,000 volumes passes in 42 s, their creation included.
 - **Test:** `wiped_peer_joins_while_many_other_groups_invite_it`.
+- **Open:** With four cores for the three peers, the peer rejoined within 30 s in 2 of 2 runs. While other tests used those cores, it reached
+  1,379 of 2,001 groups in 120 s, and 7 of 8 writes failed. That run was not profiled, and no deterministic test shows it.
