@@ -2,6 +2,7 @@
 
 import os
 import subprocess
+import tempfile
 from collections.abc import Iterator
 from pathlib import Path
 
@@ -17,13 +18,13 @@ FILE_COUNT = 40_000
 
 @pytest.fixture(params=["ext4", "btrfs"])
 def disk_directory(request, tmp_path: Path) -> Iterator[Path]:
-    image, directory = tmp_path / "image", tmp_path / "disk"
+    directory = tmp_path / "disk"
     directory.mkdir()
-    with image.open("wb") as file:
-        file.truncate(768 << 20)
-    subprocess.run([f"mkfs.{request.param}", "-q", image], check=True)
-    subprocess.run(["mount", "-o", "loop", image, directory], check=True)
-    image.unlink()
+    # On the host's disk, each fsync would wait for the writes of the other suites.
+    with tempfile.NamedTemporaryFile(dir="/dev/shm") as image:
+        image.truncate(768 << 20)
+        subprocess.run([f"mkfs.{request.param}", "-q", image.name], check=True)
+        subprocess.run(["mount", "-o", "loop", image.name, directory], check=True)
     yield directory
     subprocess.run(["umount", "--lazy", directory], check=True)
 
