@@ -35,5 +35,8 @@ Another model read the removed and changed lines of these tests. Tests that are 
 | de28356 | The test of a dead blob pauses the leader. | Another schedule with the same assertions. Only a new leader now applies a write that one of three voters lacks. |
 | 65f6ae9 | `LastModified` is compared with the change time. | Weaker for a file from a mount, whose `LastModified` is only compared with the listing's. Its modification time is checked in the metadata. The date conditions are stricter. |
 | 284a496 | The archive test accepts a chunk file that vanishes before its verification. | As strict. A chunk that was reclaimed before the listing always passed. |
-| 8923289, b916aec | The index and namespace simulations run at feature level 2 by default. | Weaker for level 1. The namespace model now runs at both levels, and the random fault test alternates them by seed. |
+| 8923289, b916aec | The index and namespace simulations run at feature level 2 by default. | Weaker for level 1. The namespace model now runs at both levels, and each run of the random fault test starts at level 1. |
 | several | The recovery model has a stronger safety property, and the split ring has more reads. | Stricter. |
+
+A third model checked three later changes. The archive test's tolerance of a reclaimed chunk, and the move of the full-disk images to memory, are as strict.
+A wait that 73657db added to the clock tests was weaker; it is removed, and [the product is fixed](bugs/old-clock-reading-moves-time.md).

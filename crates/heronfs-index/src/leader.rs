@@ -205,7 +205,7 @@ impl Leader {
         {
             context.find_address(voter.peer_id);
         }
-        self.clock.update(context, node, &self.followers)?;
+        self.clock.update(context, node, &mut self.followers)?;
         self.proposals.process_pending(context, node, &mut self.followers, &mut self.clock)?;
         self.propose_maintenance(context, node)?;
         self.commit_quorum.update(context, node, &self.followers, &self.proposals);

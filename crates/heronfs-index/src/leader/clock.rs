@@ -6,6 +6,7 @@
 use std::time::Duration;
 
 use heronfs_namespace::{Command, Operation};
+use heronfs_proto::consensus::MemberId;
 use heronfs_proto::index::{IndexRequest, UnixTime};
 use heronfs_proto::{BootTime, FeatureLevel, Identity};
 
@@ -36,6 +37,8 @@ pub(super) struct Clock {
     time: Option<UnixTime>,
     updated_at: BootTime,
     is_running: bool,
+    /// The heartbeat round whose readings must confirm a step of the time.
+    step_round: Option<u64>,
     /// The increase of `time` since the last command, while the clock was running.
     elapsed: Duration,
     /// The increase of `time` in outages and steps, less the running time that has followed.
@@ -46,12 +49,17 @@ impl Clock {
     /// The previous leader may have logged a step just before its term ended.
     pub(super) fn new(now: BootTime) -> Self {
         let (elapsed, skipped) = (Duration::ZERO, MAX_SKIP);
-        Self { time: None, updated_at: now, is_running: false, elapsed, skipped }
+        Self { time: None, updated_at: now, is_running: false, step_round: None, elapsed, skipped }
     }
 
     /// Returns whether the group accepted writes at the last update.
     pub(super) fn is_running(&self) -> bool {
         self.is_running
+    }
+
+    /// Returns whether the time may be about to step, so that no request can be dated.
+    pub(super) fn awaits_readings(&self) -> bool {
+        self.step_round.is_some()
     }
 
     /// Returns whether a live owner may not have renewed its name reservation since a skip.
@@ -62,9 +70,9 @@ impl Clock {
     /// Call it in each pass, before any command is built.
     pub(super) fn update(
         &mut self,
-        context: &Context,
+        context: &mut Context,
         node: &Node,
-        followers: &Followers,
+        followers: &mut Followers,
     ) -> StorageResult {
         // Until then the state may lack the last command.
         if !node.raft.apply_to_current_term() {
@@ -79,16 +87,22 @@ impl Clock {
         };
         let (now, interval) = (context.now, context.now - self.updated_at);
         let earliest = previous.add_duration(interval - interval / SLEW_DIVISOR);
-        let is_heard = |id| followers.is_heard_within(now, id, Duration::MAX);
-        let median = is_write_quorum(node, is_heard)
-            .then(|| select_median(followers.list_wall_times(context, node), earliest))
-            .map(|median| correct_delay(median, context.host.wall_time));
-        let is_level_2 = context.host.feature_level >= FeatureLevel::LEVEL_2;
-        let max_lead = if is_level_2 { MAX_LEAD } else { MAX_LEAD_AT_LEVEL_1 };
-        let time = match median {
-            Some(median) if earliest.measure_since(median) > max_lead => median,
-            median => median.map_or(earliest, |median| median.max(earliest)),
+        let has_reading = |id| match self.step_round {
+            Some(round) => followers.has_answered(id, round),
+            None => followers.is_heard_within(now, id, Duration::MAX),
         };
+        let selected = select_time(context, node, followers, earliest, has_reading);
+        let mut time = selected.unwrap_or(earliest);
+        match self.step_round {
+            Some(_) if selected.is_some() => self.step_round = None,
+            Some(round) => followers.retry_round(context, round),
+            // An earlier reading can be from a clock that has been corrected since.
+            None if time.0.abs_diff(earliest.0) > MAX_LEAD.as_nanos() as u64 => {
+                (time, self.step_round) = (earliest, Some(followers.request_round(now)));
+            }
+            None => {}
+        }
+        let is_heard = |id| followers.is_heard_within(now, id, Duration::MAX);
         let is_running =
             is_write_quorum(node, |id| is_heard(id) && followers.is_responsive(now, id));
         let increase = time.measure_since(previous);
@@ -126,6 +140,24 @@ impl Clock {
         (self.time, self.elapsed) = (Some(get_next_instant(command.time)), Duration::ZERO);
         node.propose_command(command)
     }
+}
+
+/// Returns the time that the voters with `has_reading` give, if they suffice for a write.
+fn select_time(
+    context: &Context,
+    node: &Node,
+    followers: &Followers,
+    earliest: UnixTime,
+    has_reading: impl Fn(MemberId) -> bool,
+) -> Option<UnixTime> {
+    if !is_write_quorum(node, &has_reading) {
+        return None;
+    }
+    let median = select_median(followers.list_wall_times(context, node, has_reading), earliest);
+    let median = correct_delay(median, context.host.wall_time);
+    let is_level_2 = context.host.feature_level >= FeatureLevel::LEVEL_2;
+    let max_lead = if is_level_2 { MAX_LEAD } else { MAX_LEAD_AT_LEVEL_1 };
+    Some(if earliest.measure_since(median) > max_lead { median } else { median.max(earliest) })
 }
 
 fn get_next_instant(time: UnixTime) -> UnixTime {

@@ -182,9 +182,17 @@ impl Followers {
         self.members.get(&member_id).map_or_else(|| context.get_disk_state(), |member| member.disk)
     }
 
-    /// Returns the present readings of the leader's wall clock and of the voters' that are known.
-    pub(super) fn list_wall_times(&self, context: &Context, node: &Node) -> Vec<UnixTime> {
-        let voters = self.members.iter().filter(|(id, _)| node.configuration.is_voter(**id));
+    /// Returns the present readings of the leader's wall clock and of the voters' with `predicate`.
+    pub(super) fn list_wall_times(
+        &self,
+        context: &Context,
+        node: &Node,
+        predicate: impl Fn(MemberId) -> bool,
+    ) -> Vec<UnixTime> {
+        let voters = self
+            .members
+            .iter()
+            .filter(|(id, _)| node.configuration.is_voter(**id) && predicate(**id));
         let times = voters.filter_map(|(_, voter)| {
             let time = voter.wall_time?.add_duration(context.now - voter.last_heard?);
             Some((voter.peer_id, time))

@@ -223,6 +223,7 @@ impl Proposals {
                 continue;
             }
             let has_capacity = shortage.is_none()
+                && !clock.awaits_readings()
                 && node.raft.raft_log.last_index() - applied_index < MAX_UNAPPLIED_COUNT;
             // A refusal or the result of a query is a read, so it needs a round of its own.
             let (index, response) = match &queued.request {

@@ -85,10 +85,8 @@ impl Cluster {
     }
 
     fn set_leader_clock_error(&mut self, error_seconds: i64) {
-        self.peers.iter_mut().for_each(|peer| peer.clock_error_seconds = 0);
-        // Until the next heartbeat the leader has the old reading, and would see two wrong clocks.
-        self.run_for(seconds(4));
         let leader = self.retry_on_leader(|_, leader| Ok(leader)).unwrap();
+        self.peers.iter_mut().for_each(|peer| peer.clock_error_seconds = 0);
         self.peers[leader].clock_error_seconds = error_seconds;
     }
 }
@@ -117,6 +115,16 @@ fn one_wrong_clock_changes_neither_the_order_nor_the_time_of_commands() {
             }
         }
     }
+}
+
+#[test]
+fn reading_of_a_corrected_clock_does_not_join_another_wrong_one() {
+    let mut cluster = Cluster::with_level(7, 3, FeatureLevel::MIN);
+    let follower = cluster.list_voters()[1];
+    cluster.peers[follower].clock_error_seconds = HOUR_SECONDS;
+    cluster.create_file("file");
+    cluster.set_leader_clock_error(HOUR_SECONDS);
+    assert!(cluster.create_file("file").created <= cluster.get_wall_time());
 }
 
 #[test]

@@ -149,10 +149,11 @@ impl Faults {
 fn run_seed(seed: u64) -> usize {
     let peer_count = [3, 4, 5, 7, 9, 12, 16][seed as usize % 7];
     let mut cluster = Cluster::with_group(seed, peer_count);
-    cluster.feature_level = [FeatureLevel::MAX, FeatureLevel::MIN][seed as usize % 2];
     let (mut history, mut faults) = (History::default(), Faults::default());
     let mut disk_random = cluster.random.clone();
-    for _ in 0..PHASE_COUNT {
+    for phase in 0..PHASE_COUNT {
+        // Each run starts before the finalization of an upgrade.
+        cluster.feature_level = if phase == 0 { FeatureLevel::MIN } else { FeatureLevel::MAX };
         cluster.latency.1 = milliseconds(*[1, 40, 150].choose(&mut cluster.random).unwrap());
         cluster.loss_probability = *[0.0, 0.0, 0.02, 0.1].choose(&mut cluster.random).unwrap();
         for peer in &mut cluster.peers {
