@@ -21,7 +21,7 @@ const LATENCY_SAMPLE_COUNT: usize = 5;
 /// A job that has run for this long raises the reported latency before it ends.
 const SLOW_JOB_DURATION: Duration = Duration::from_secs(1);
 /// A disk accepts no writes while a job has run for this long.
-pub(crate) const STALLED_JOB_DURATION: Duration = Duration::from_secs(10);
+const STALLED_JOB_DURATION: Duration = Duration::from_secs(10);
 
 /// A flush of all groups' writes, or one step of the scrub. One exists at a time.
 #[derive(Clone, Debug)]

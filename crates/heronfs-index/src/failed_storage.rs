@@ -5,12 +5,15 @@
 //! forget its promises, and return with its old state.
 
 use std::collections::BTreeMap;
+use std::time::Duration;
 
 use heronfs_proto::consensus::{Generation, MemberId, MemberState, MessageBody};
 use heronfs_proto::{BootTime, VolumeId};
 
 use crate::context::{Context, Host, Sender};
-use crate::disk_job::STALLED_JOB_DURATION;
+
+/// The disk may have the only current log, so it counts as bad only once it has failed for this long.
+const MIN_FAILURE_DURATION: Duration = Duration::from_secs(50);
 
 /// The incarnation that lasts from a storage error until the next attempt to open the database.
 pub(crate) struct FailedStorage {
@@ -37,7 +40,7 @@ impl FailedStorage {
         sender: Sender,
         body: MessageBody,
     ) {
-        if host.now - self.first_error_time < STALLED_JOB_DURATION {
+        if host.now - self.first_error_time < MIN_FAILURE_DURATION {
             return;
         }
         let reply = match body {

@@ -133,3 +133,28 @@ fn small_group_recovers_from_a_power_cut_without_a_voter() {
     cluster.restart_all(&[0, 1, 2, 3]);
     assert!(cluster.run_until(seconds(60), |it| it.find_leader().is_some()), "the recovery waits");
 }
+
+/// The only current log is on a full disk, which its restarted peer cannot open.
+fn restore_two_disks_beside_a_full_one(full_seconds: u64) {
+    let mut cluster = Cluster::with_group(1, 3);
+    let backups = [0, 1].map(|peer| cluster.peers[peer].storage.copy_synced());
+    cluster.write(0, "saved").unwrap();
+    cluster.peers[2].storage.set_full(true);
+    cluster.start(2);
+    backups.into_iter().enumerate().for_each(|(peer, disk)| cluster.replace_disk(peer, disk));
+    cluster.run_for(seconds(full_seconds));
+    cluster.peers[2].storage.set_full(false);
+    cluster.wait_until_settled(3);
+    assert_eq!(cluster.read(0, "saved"), Ok(true), "the write was lost");
+}
+
+#[test]
+fn disk_that_is_briefly_full_does_not_count_as_empty_beside_two_old_ones() {
+    restore_two_disks_beside_a_full_one(40);
+}
+
+#[test]
+#[should_panic(expected = "the write was lost")]
+fn disk_that_stays_full_does_not_count_as_empty_beside_two_old_ones() {
+    restore_two_disks_beside_a_full_one(120);
+}
