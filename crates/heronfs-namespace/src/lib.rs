@@ -240,12 +240,14 @@ impl Namespace {
     }
 
     /// Returns whether `command` would end another client's name reservation that has timed out.
+    /// If the log `has_unapplied_skip` of the clock, any reservation may have.
     pub fn takes_expired_reservation(
         &self,
         transaction: &ReadTransaction,
         command: &Command,
+        has_unapplied_skip: bool,
     ) -> Result<bool, StorageError> {
-        self.load_state(transaction)?.takes_expired_reservation(command)
+        self.load_state(transaction)?.takes_expired_reservation(command, has_unapplied_skip)
     }
 
     fn load_state(

@@ -53,14 +53,20 @@ fn get_exclusive_path(mutation: &Mutation) -> Option<&VolumePath> {
 }
 
 impl<T: Table> State<T> {
-    pub fn takes_expired_reservation(&self, command: &Command) -> Result<bool, StorageError> {
+    pub fn takes_expired_reservation(
+        &self,
+        command: &Command,
+        has_unapplied_skip: bool,
+    ) -> Result<bool, StorageError> {
         let Some((_, IndexRequest::Mutate { mutations, .. })) = command.get_request() else {
             return Ok(false);
         };
         let clock = self.header.project_clock(command);
         for path in mutations.iter().filter_map(get_exclusive_path) {
             let reservation = split_failure(self.find_name_reservation(path))?.unwrap_or_default();
-            if reservation.is_some_and(|reservation| reservation.has_timed_out(clock)) {
+            if reservation
+                .is_some_and(|reservation| has_unapplied_skip || reservation.has_timed_out(clock))
+            {
                 return Ok(true);
             }
         }

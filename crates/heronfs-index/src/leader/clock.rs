@@ -39,6 +39,9 @@ pub(super) struct Clock {
     is_running: bool,
     /// The heartbeat round whose readings must confirm a step of the time.
     step_round: Option<u64>,
+    /// The time of the last command of this term, and the index of the last one that skipped ahead.
+    command_time: UnixTime,
+    skip_index: u64,
     /// The increase of `time` since the last command, while the clock was running.
     elapsed: Duration,
     /// The increase of `time` in outages and steps, less the running time that has followed.
@@ -49,7 +52,16 @@ impl Clock {
     /// The previous leader may have logged a step just before its term ended.
     pub(super) fn new(now: BootTime) -> Self {
         let (elapsed, skipped) = (Duration::ZERO, MAX_SKIP);
-        Self { time: None, updated_at: now, is_running: false, step_round: None, elapsed, skipped }
+        Self {
+            time: None,
+            updated_at: now,
+            is_running: false,
+            step_round: None,
+            command_time: UnixTime(0),
+            skip_index: 0,
+            elapsed,
+            skipped,
+        }
     }
 
     /// Returns whether the group accepted writes at the last update.
@@ -60,6 +72,11 @@ impl Clock {
     /// Returns whether the time may be about to step, so that no request can be dated.
     pub(super) fn awaits_readings(&self) -> bool {
         self.step_round.is_some()
+    }
+
+    /// Returns whether the state lacks a step that the log has.
+    pub(super) fn has_unapplied_skip(&self, node: &Node) -> bool {
+        node.get_applied_index() < self.skip_index
     }
 
     /// Returns whether a live owner may not have renewed its name reservation since a skip.
@@ -138,7 +155,12 @@ impl Clock {
     /// Proposes the last result of [`Self::build_command`], and returns its index.
     pub(super) fn propose_command(&mut self, node: &mut Node, command: &Command) -> u64 {
         (self.time, self.elapsed) = (Some(get_next_instant(command.time)), Duration::ZERO);
-        node.propose_command(command)
+        let index = node.propose_command(command);
+        let previous_time = std::mem::replace(&mut self.command_time, command.time);
+        if command.time.measure_since(previous_time) > TOLERATED_SKIP {
+            self.skip_index = index;
+        }
+        index
     }
 }
 

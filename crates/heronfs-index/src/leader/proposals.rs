@@ -252,7 +252,11 @@ impl Proposals {
             if response.is_none() {
                 let command = clock.build_command(context, Some((identity, request)));
                 if clock.awaits_renewals()
-                    && namespace.takes_expired_reservation(&transaction, &command)?
+                    && namespace.takes_expired_reservation(
+                        &transaction,
+                        &command,
+                        clock.has_unapplied_skip(node),
+                    )?
                 {
                     let reason =
                         "the name is reserved, and its owner has had no time to renew that";

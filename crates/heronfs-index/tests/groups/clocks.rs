@@ -234,6 +234,22 @@ fn owner_renews_its_name_after_an_outage_or_a_step_before_another_client_takes_i
 }
 
 #[test]
+fn name_is_not_taken_behind_a_step_that_is_not_yet_applied() {
+    for level in LEVELS {
+        let mut cluster = Cluster::with_level(8, 3, level);
+        cluster.apply_mutation(build_reservation(Condition::Absent, 1)).unwrap();
+        let leader = cluster.find_leader().unwrap();
+        let requests = [build_mkdir("other"), build_reservation(Condition::Absent, 2)]
+            .map(|mutation| cluster.build_write(leader, vec![mutation]).unwrap());
+        cluster.wall_clock_offset += seconds(100);
+        for token in requests.map(|request| cluster.send_request(leader, request)) {
+            cluster.wait_for_index_response(token);
+        }
+        cluster.apply_mutation(build_renewal()).unwrap();
+    }
+}
+
+#[test]
 fn session_of_a_dead_client_expires_while_the_clocks_are_behind_the_log() {
     for level in LEVELS {
         let mut cluster = Cluster::with_level(6, 3, level);
