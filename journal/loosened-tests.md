@@ -40,3 +40,6 @@ Another model read the removed and changed lines of these tests. Tests that are 
 
 A third model checked three later changes. The archive test's tolerance of a reclaimed chunk, and the move of the full-disk images to memory, are as strict.
 A wait that 73657db added to the clock tests was weaker; it is removed, and [the product is fixed](bugs/old-clock-reading-moves-time.md).
+
+Two changes after that have had no second reader. The full-disk test keeps its source tree in memory too, and the capability tests ask again for a block whose load
+waits for the disk.

@@ -16,15 +16,22 @@ pytestmark = pytest.mark.skipif(os.geteuid() != 0, reason="mounting a loop devic
 FILE_COUNT = 40_000
 
 
+@pytest.fixture
+def tmp_path() -> Iterator[Path]:
+    """On the host's disk, a command on btrfs takes up to 25 times as long, and can time out."""
+    with tempfile.TemporaryDirectory(dir="/dev/shm") as directory:
+        yield Path(directory)
+
+
 @pytest.fixture(params=["ext4", "btrfs"])
 def disk_directory(request, tmp_path: Path) -> Iterator[Path]:
-    directory = tmp_path / "disk"
+    image, directory = tmp_path / "image", tmp_path / "disk"
     directory.mkdir()
-    # On the host's disk, each fsync would wait for the writes of the other suites.
-    with tempfile.NamedTemporaryFile(dir="/dev/shm") as image:
-        image.truncate(768 << 20)
-        subprocess.run([f"mkfs.{request.param}", "-q", image.name], check=True)
-        subprocess.run(["mount", "-o", "loop", image.name, directory], check=True)
+    with image.open("wb") as file:
+        file.truncate(768 << 20)
+    subprocess.run([f"mkfs.{request.param}", "-q", image], check=True)
+    subprocess.run(["mount", "-o", "loop", image, directory], check=True)
+    image.unlink()
     yield directory
     subprocess.run(["umount", "--lazy", directory], check=True)
 

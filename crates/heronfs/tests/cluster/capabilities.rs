@@ -12,7 +12,7 @@ use heronfs_proto::control::Subject;
 use heronfs_proto::hash_tree::hash_block;
 use heronfs_proto::index::{IndexRequest, Mutation, Opened, Query, Reply, UploadRequest};
 use heronfs_proto::path::{Name, RemotePath};
-use heronfs_proto::read::{LoadRequest, ReaderMessage, SourceMessage};
+use heronfs_proto::read::{LoadRequest, MissingCause, ReaderMessage, SourceMessage};
 use heronfs_proto::{Access, BLOCK_BYTES, BlobId, BootTime, Capability, ChunkId, RingKey};
 use heronfs_transfer::{Chain, OutgoingChunk, UploadError, Uploader};
 
@@ -135,11 +135,22 @@ impl BlockClient {
             // After a refusal these writes can fail, and the read names the cause.
             let request = LoadRequest { blob_id, blocks: 0..1, slack_micros: 0, class: None };
             let _ = connection.write_frame(&ReaderMessage::Load(request)).await;
-            let _ = connection.write_frame(&ReaderMessage::Get { blob_id, blocks: 0..1 }).await;
-            let mut reply = connection.read_frame().await?;
-            while matches!(reply, SourceMessage::Status(_) | SourceMessage::Buffer { .. }) {
-                reply = connection.read_frame().await?;
-            }
+            let get = ReaderMessage::Get { blob_id, blocks: 0..1 };
+            let _ = connection.write_frame(&get).await;
+            let deadline = BootTime::now() + Duration::from_secs(10);
+            let reply = loop {
+                match connection.read_frame().await? {
+                    SourceMessage::Status(_) | SourceMessage::Buffer { .. } => {}
+                    // The kernel has evicted the chunk's pages, so the load waits for the disk.
+                    SourceMessage::Missing { cause: MissingCause::NotLoaded, .. }
+                        if BootTime::now() < deadline =>
+                    {
+                        tokio::time::sleep(Duration::from_millis(10)).await;
+                        let _ = connection.write_frame(&get).await;
+                    }
+                    reply => break reply,
+                }
+            };
             if let SourceMessage::Block(header) = &reply {
                 let mut payload = vec![0; header.length as usize];
                 tokio::io::AsyncReadExt::read_exact(connection, &mut payload).await?;
