@@ -12,3 +12,9 @@
 - **Rejected, by measurement:** exponential backoff of campaigns. The model's slowest election went from 11.5 s to 25 s.
 - **Cost:** repair on a lagging host is slower: 13 to 25 pulls a second in that run.
 - **Tests:** `heronfs-replica/tests/replica/lag.rs`, `other_events_overtake_gossip_which_keeps_its_order`. Expected to fail: `group_serves_writes_while_each_message_takes_over_a_second`, which models the delay and not its source.
+
+Later observations, on a saturated machine and in one run each:
+
+- Growth on few cores still failed 87 reads, and 1,498 segments did not have 6 copies when its script ended after 14 minutes.
+- `history_under_random_faults_keeps_every_promise` failed once at a load average of 300: a chunk got a seventh copy after convergence, and dropped it.
+  The delay of gossip that this fix adds is the likely cause, but that is not shown. 16 repeats at a moderate load passed.
