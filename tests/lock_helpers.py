@@ -7,6 +7,7 @@ import functools
 import mmap
 import os
 import select
+import sqlite3
 import struct
 import subprocess
 import sys
@@ -50,6 +51,19 @@ def get_mapping(descriptor: int) -> mmap.mmap:
 
 def read_mapped_byte(descriptor: int) -> bytes:
     return get_mapping(descriptor)[:1]
+
+
+@functools.cache
+def get_connection(path: str) -> sqlite3.Connection:
+    return sqlite3.connect(path, isolation_level=None)
+
+
+def run_sql(path: str, statement: str) -> list[tuple] | str:
+    """Return the rows, or the message of the error."""
+    try:
+        return get_connection(path).execute(statement).fetchall()
+    except sqlite3.Error as error:
+        return str(error)
 
 
 class LockProcess(subprocess.Popen):

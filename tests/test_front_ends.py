@@ -12,7 +12,9 @@ NANOSECONDS = 1_000_000_000
 
 
 @pytest.mark.parametrize("writer", ["cli", "mount", "s3", "s3-multipart"])
-def test_content_and_modification_time_agree(cluster, mount, s3, prefix, tmp_path, writer):
+def test_content_and_modification_time_agree(
+    cluster, mount, second_mount, s3, prefix, tmp_path, writer
+):
     content, key = os.urandom(9_000_000), f"{prefix}/e\u0301 file"
     mounted = mount / BUCKET / key
     if writer == "cli":
@@ -31,13 +33,14 @@ def test_content_and_modification_time_agree(cluster, mount, s3, prefix, tmp_pat
     assert read_object(s3, key) == content
 
     # S3 reports the time of the commit, in whole seconds in a header and milliseconds in a listing.
-    modified_ns, changed_ns = mounted.stat().st_mtime_ns, mounted.stat().st_ctime_ns
+    # The mount that wrote a file keeps its own change time.
+    changed_ns = (second_mount / BUCKET / key).stat().st_ctime_ns
+    modified_ns = mounted.stat().st_mtime_ns
     assert (tmp_path / "copy").stat().st_mtime_ns == modified_ns
     head = s3.head_object(Bucket=BUCKET, Key=key)
     [listed] = s3.list_objects_v2(Bucket=BUCKET, Prefix=key)["Contents"]
     assert head["LastModified"] == listed["LastModified"].replace(microsecond=0)
-    if writer != "mount":
-        assert round(listed["LastModified"].timestamp() * 1000) == changed_ns // 1_000_000
+    assert round(listed["LastModified"].timestamp() * 1000) == changed_ns // 1_000_000
     if writer.startswith("s3"):
         assert changed_ns == modified_ns
     else:

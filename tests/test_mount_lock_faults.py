@@ -25,12 +25,21 @@ FIRST_CALLS = {
     "convert": ("set_lock", "flock", "SH"),
 }
 # A lost exclusive lock refuses all changes by its mount, so these are separate mounts.
-PAUSED_MOUNTS = ("paused", "undisturbed", "opened-before", "opened-after", "lock-file")
+PAUSED_MOUNTS = ("paused", "undisturbed", "opened-before", "opened-after", "lock-file", "sqlite")
 # The files that no other client uses, and those with a shared lock.
 UNDISTURBED_FILES = ("writing", "idle", "journaled")
+# Those that the mount of `FIRST_CALLS` writes before and after it takes the locks that it loses.
+INTACT_FILES = ("intact-earlier", "intact-later")
 SHARED_FILES = ("unchanged", "relocked", "replaced", "appended")
 # Those whose holder writes through a second descriptor, as the command of `flock FILE` does.
 REOPENED_FILES = ("opened-before", "opened-after")
+# The transaction exceeds the cache, so a query reads its uncommitted writes from the file.
+SQL_STATEMENTS = (
+    "create table t (value)",
+    "pragma cache_size = 5",
+    "begin",
+    "insert into t values (zeroblob(200000))",
+)
 OTHER_VOLUME = "lock-expiry"
 LOCK_LEASE_DURATION_S = 20
 
@@ -41,13 +50,14 @@ def expiry(cluster, mount, tmp_path_factory):
     root = tmp_path_factory.mktemp("expiry")
     directory = create_directory(cluster, mount, "lock-expiry")
     with ExitStack() as stack:
-        daemons = {
-            name: stack.enter_context(cluster.start_mount(root / name, "--cache-dir", root))
-            for name in (*PAUSED_MOUNTS, "killed")
-        }
+        daemons = {}
+        for name in *PAUSED_MOUNTS, "killed":
+            (cache_directory := root / f"cache-{name}").mkdir()
+            options = "--cache-dir", cache_directory
+            daemons[name] = stack.enter_context(cluster.start_mount(root / name, *options))
         stack.callback(subprocess.run, ["fusermount3", "-uz", root / "killed"], check=True)
         stack.enter_context(cluster.start_mount(root / "waiting", "--timeout", "15s"))
-        holder, waiter, closer = (stack.enter_context(LockProcess()) for _ in range(3))
+        holder, waiter, closer, changer = (stack.enter_context(LockProcess()) for _ in range(4))
         cluster.run("volume", "create", OTHER_VOLUME)
         closing_daemon = stack.enter_context(
             cluster.start_mount(root / "closing", "--timeout", "10m")
@@ -56,12 +66,10 @@ def expiry(cluster, mount, tmp_path_factory):
         assert closer.run_call("wait_for_lock", lock, "flock", "EX") is None
         closed = closer.open_file(root / "closing" / OTHER_VOLUME / "closed")
         assert closer.run_call("write", closed, b"x") == 1
-        with pause_processes(cluster.list_peer_process_ids()):
-            closer.start_call("close", closed)
-            wait_for_request(closer)
-            assert not closer.has_result(0.2)
-            stack.enter_context(pause_processes([closing_daemon.pid]))
-        mount_points = {"live": mount} | dict.fromkeys(FIRST_CALLS, root / "paused")
+        cluster.run("put", "-", f"/{OTHER_VOLUME}/changed")
+        changed = changer.open_file(root / "closing" / OTHER_VOLUME / "changed", os.O_RDONLY)
+        paused_names = INTACT_FILES[0], *FIRST_CALLS, INTACT_FILES[1]
+        mount_points = {"live": mount} | dict.fromkeys(paused_names, root / "paused")
         mount_points |= dict.fromkeys(UNDISTURBED_FILES, root / "undisturbed")
         descriptors = {}
         for name, mount_point in (mount_points | {"killed": root / "killed"}).items():
@@ -101,6 +109,16 @@ def expiry(cluster, mount, tmp_path_factory):
         assert holder.run_call("unlink", str(unlinked_path)) is None
         descriptors["other-volume"] = holder.open_file(volume.parent / OTHER_VOLUME / "file")
         assert holder.run_call("write", descriptors["other-volume"], b"x") == 1
+        database = str(root / "sqlite/data/lock-expiry/database")
+        for statement in SQL_STATEMENTS:
+            assert holder.run_call("run_sql", database, statement) == []
+        with pause_processes(cluster.list_peer_process_ids()):
+            closer.start_call("close", closed)
+            changer.start_call("fchmod", changed, 0o400)
+            for process in closer, changer:
+                wait_for_request(process)
+                assert not process.has_result(0.2)
+            stack.enter_context(pause_processes([closing_daemon.pid]))
         waiter_directory = root / "waiting/data/lock-expiry"
         descriptor = waiter.open_file(waiter_directory / "killed")
         waiter.start_call("wait_for_lock", descriptor, "flock", "EX")
@@ -112,6 +130,8 @@ def expiry(cluster, mount, tmp_path_factory):
                 directory=directory,
                 paused_daemons=[*paused_daemons, closing_daemon],
                 closer=closer,
+                changer=changer,
+                database=database,
                 holder=holder,
                 descriptors=descriptors,
                 waiter=waiter,
@@ -182,9 +202,12 @@ def holder(expiry):
     waiter = expiry.waiter
     # This wait has lasted twice the `--timeout` of its mount.
     assert waiter.receive_result() is None
-    for name in *FIRST_CALLS, "lock-file", "closing":
+    for name in *FIRST_CALLS, "lock-file", "database", "closing":
         descriptor = waiter.open_file(expiry.waiter_directory / name)
         assert waiter.run_call("wait_for_lock", descriptor, "flock", "EX") is None
+        if name == "closing":
+            path = expiry.root / "waiting" / OTHER_VOLUME / "changed"
+            assert waiter.run_call("chmod", str(path), 0o600) is None
         assert waiter.run_call("close", descriptor) is None
     for name in REOPENED_FILES:
         descriptor = waiter.open_file(expiry.waiter_directory / name)
@@ -214,16 +237,33 @@ def test_killed_and_paused_mounts_lose_their_locks(expiry, holder):
         assert holder.run_call("pread", expiry.descriptors[name], 1, 0) == "ESTALE", name
         assert expiry.directory.read_remote(name) == b"aa", name
         assert holder.run_call("close", expiry.descriptors[name]) == "EIO", name
-    paused_directory = expiry.root / "paused/data/lock-expiry"
-    wait_until(lambda: not holder.run_call("mkdir", str(paused_directory / "new")), "the releases")
+    # Each grant follows the release of the lost lock, which `close` does not wait for.
+    paused_directory, descriptors = expiry.root / "paused/data/lock-expiry", {}
+    for name in FIRST_CALLS:
+        descriptors[name] = holder.open_file(paused_directory / name, os.O_RDONLY)
+        assert holder.run_call("wait_for_lock", descriptors[name], "flock", "EX") is None, name
     for name in FIRST_CALLS:
         descriptor = holder.open_file(paused_directory / name)
-        assert holder.run_call("wait_for_lock", descriptor, "flock", "EX") is None, name
         assert holder.run_call("pwrite", descriptor, b"c", 1) == 1
         assert holder.run_call("close", descriptor) is None
+        assert holder.run_call("close", descriptors[name]) is None
         assert expiry.directory.read_remote(name) == b"ac"
-    recovered = [path.read_bytes() for path in list_recovery_files(expiry.root)]
-    assert recovered.count(b"ba") == len(FIRST_CALLS)
+
+    earlier, later = (expiry.descriptors[name] for name in INTACT_FILES)
+    assert holder.run_call("pwrite", earlier, b"c", 1) == 1
+    descriptor = waiter.open_file(expiry.waiter_directory / INTACT_FILES[0])
+    assert waiter.run_call("set_lock", descriptor, "flock", "EX") == "EAGAIN"
+    assert [holder.run_call("close", descriptor) for descriptor in (earlier, later)] == [
+        None,
+        "EIO",
+    ]
+    assert [expiry.directory.read_remote(name) for name in INTACT_FILES] == [b"bc", b"aa"]
+    recovered = [path.read_bytes() for path in list_recovery_files(expiry.root / "cache-paused")]
+    assert recovered == [b"ba"] * (len(FIRST_CALLS) + 1)
+
+
+def test_sqlite_reports_a_lost_lock_as_an_io_error(expiry, holder):
+    assert holder.run_call("run_sql", expiry.database, "select * from t") == "disk I/O error"
 
 
 def test_lost_exclusive_lock_refuses_new_writers_until_its_release(expiry, holder):
@@ -237,7 +277,7 @@ def test_lost_exclusive_lock_refuses_new_writers_until_its_release(expiry, holde
     assert expiry.directory.read_remote("opened-after") == b"b"
 
 
-def test_lost_lock_refuses_every_change_in_its_volume_until_its_release(expiry, holder):
+def test_lost_lock_refuses_every_change_until_its_release(expiry, holder):
     directory, descriptors = expiry.root / "lock-file/data/lock-expiry", expiry.descriptors
     counter, new_path = str(directory / "counter"), str(directory / "new-name")
     other_volume = expiry.root / "lock-file" / OTHER_VOLUME
@@ -257,13 +297,15 @@ def test_lost_lock_refuses_every_change_in_its_volume_until_its_release(expiry, 
     ]
     assert [holder.run_call(*change) for change in changes] == ["EIO"] * len(changes)
     assert (directory / "counter").read_bytes() == b"0"
-    (other_volume / "unrelated").mkdir()
+    with LockProcess() as unrelated:
+        assert unrelated.run_call("mkdir", str(other_volume / "unrelated")) == "EIO"
     assert holder.run_call("set_lock", descriptors["lock-file"], "flock", "UN") == "EIO"
     assert holder.run_call("close", descriptors["closed-after-release"]) == "EIO"
-    recovered = [path.read_bytes() for path in list_recovery_files(expiry.root)]
+    recovered = [path.read_bytes() for path in list_recovery_files(expiry.root / "cache-lock-file")]
+    assert sorted(recovered) == [b"closed-after-release", b"closed-before-release", b"x"]
     for name in "closed-before-release", "closed-after-release":
         assert not expiry.directory.has_remote(name)
-        assert name.encode() in recovered
+    (other_volume / "unrelated").mkdir()
     assert holder.run_call("rename", counter, new_path) is None
 
 
@@ -272,7 +314,11 @@ def test_commit_in_another_volume_fails_if_the_lock_is_lost_during_its_upload(ex
     assert not (expiry.root / "waiting" / OTHER_VOLUME / "closed").exists()
 
 
-@pytest.mark.xfail(strict=True, reason="no index orders a change with a lock in another volume")
+def test_delayed_change_in_another_volume_does_not_follow_the_next_holders(expiry, holder):
+    assert expiry.changer.receive_result() == "EIO"
+    assert (expiry.root / "waiting" / OTHER_VOLUME / "changed").stat().st_mode & 0o777 == 0o600
+
+
 def test_lost_lock_refuses_the_holders_parent_in_another_volume(expiry, holder):
     with expect_errno(errno.EIO):
         (expiry.root / "closing" / OTHER_VOLUME / "parent").mkdir()

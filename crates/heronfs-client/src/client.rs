@@ -23,7 +23,7 @@ use crate::read::RenewalBatches;
 use crate::sequence::{MutateCall, SegmentCopies};
 use crate::unsettled_requests::UnsettledRequests;
 use crate::write::WriteState;
-use crate::{ClientConfig, Error, NodeLock, ProgressSnapshot, Result, SeedResolver};
+use crate::{ClientConfig, Error, ProgressSnapshot, Result, SeedResolver};
 
 /// How long [`Client::close`] waits for cleanup. The index also cleans up by itself, later.
 const CLOSE_TIMEOUT: Duration = Duration::from_millis(250);
@@ -35,7 +35,6 @@ pub struct Client {
     timeout: Duration,
     always_checks_quorum: bool,
     required_lock: Option<LockId>,
-    pub(crate) foreign_locks: Vec<Arc<NodeLock>>,
 }
 
 struct SharedState {
@@ -111,7 +110,6 @@ impl Client {
             timeout,
             always_checks_quorum: false,
             required_lock: None,
-            foreign_locks: Vec::new(),
         })
     }
 
@@ -219,10 +217,10 @@ impl Client {
         mutations: Vec<Mutation>,
         copies: BTreeMap<SegmentId, SegmentCopies>,
     ) -> Result<Vec<Result<Outcome>>> {
-        self.validate_foreign_locks().await?;
-        let Some(fence_locks) = self.find_fence_locks(&group, &mutations) else {
+        let Some(mut fence_locks) = self.find_fence_locks(&group, &mutations) else {
             return self.send_mutations(&group, None, mutations, copies).await;
         };
+        Box::pin(fence_locks.acquire_proxies(self)).await?;
         loop {
             let lock_id = Box::pin(fence_locks.validate()).await?;
             let results = self

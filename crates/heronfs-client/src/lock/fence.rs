@@ -1,8 +1,10 @@
-//! Makes all of a client's mutations in a volume depend on its exclusive locks there.
+//! Makes all of a client's mutations depend on its exclusive locks.
 
-use std::collections::HashMap;
+use std::collections::HashSet;
 use std::sync::Arc;
 
+use futures::future::try_join_all;
+use heronfs_proto::BootTime;
 use heronfs_proto::index::{IndexError, LockId, Mutation};
 use heronfs_proto::path::Name;
 use heronfs_routing::Group;
@@ -11,76 +13,125 @@ use tokio_util::task::TaskTracker;
 use tokio_util::task::task_tracker::TaskTrackerToken;
 
 use super::NodeLock;
-use crate::{Client, Error, Result};
+use super::proxy::{Proxies, Proxy, RELEASE_INTERVAL};
+use crate::{Client, Error, ErrorKind, Result};
 
-/// The lock of a fence, and the mutations in progress that depend on it.
-type FenceRecord = (Arc<NodeLock>, TaskTracker);
+struct FenceRecord {
+    node_lock: Arc<NodeLock>,
+    /// The mutations in progress in the volume of the lock. It is closed when the fence ends.
+    mutations: TaskTracker,
+    /// The other volumes in which no mutation of an earlier holder can still be applied.
+    settled_volumes: Mutex<HashSet<Name>>,
+}
 
 #[derive(Default)]
-pub(crate) struct VolumeFences(Mutex<HashMap<Name, Vec<FenceRecord>>>);
-
-/// While this exists, the index applies the client's mutations in the volume of a lock only under
-/// that lock. They restore it if it has expired, and fail with `LockLost` if it is lost.
-pub struct VolumeFence {
-    node_lock: Arc<NodeLock>,
-    mutations: TaskTracker,
+pub(crate) struct VolumeFences {
+    records: Mutex<Vec<Arc<FenceRecord>>>,
+    pub(super) proxies: Proxies,
 }
+
+/// While this exists, the client's mutations in any volume are applied only before the next holder of
+/// a lock uses that volume. They restore the lock if it has expired, and fail with `LockLost` if it is lost.
+pub struct VolumeFence(Arc<FenceRecord>);
 
 impl VolumeFence {
     /// `node_lock` must be held until [`Self::remove`] returns, and can have one fence at a time.
     pub fn new(node_lock: Arc<NodeLock>) -> Self {
-        let mutations = TaskTracker::new();
-        let fences = &node_lock.client.volume_fences().0;
-        let fence = (node_lock.clone(), mutations.clone());
-        fences.lock().entry(node_lock.volume.clone()).or_default().push(fence);
-        Self { node_lock, mutations }
+        let (mutations, settled_volumes) = Default::default();
+        let record = Arc::new(FenceRecord { node_lock, mutations, settled_volumes });
+        record.node_lock.client.volume_fences().records.lock().push(record.clone());
+        Self(record)
     }
 
-    /// Frees later mutations from the lock, and waits for those that depend on it.
+    /// Frees later mutations from the lock, and waits for those in its volume that depend on it.
     pub async fn remove(self) {
-        let mutations = self.mutations.clone();
+        let mutations = self.0.mutations.clone();
         drop(self);
-        mutations.close();
         mutations.wait().await;
     }
 }
 
 impl Drop for VolumeFence {
     fn drop(&mut self) {
-        let mut fences = self.node_lock.client.volume_fences().0.lock();
-        if let Some(locks) = fences.get_mut(&self.node_lock.volume) {
-            locks.retain(|(node_lock, _)| !Arc::ptr_eq(node_lock, &self.node_lock));
-        }
-        fences.retain(|_, locks| !locks.is_empty());
+        let records = &self.0.node_lock.client.volume_fences().records;
+        records.lock().retain(|record| !Arc::ptr_eq(record, &self.0));
+        self.0.mutations.close();
     }
 }
 
-/// The locks that one request depends on. None of their fences is removed while this exists.
-pub(crate) struct FenceLocks(Vec<(Arc<NodeLock>, TaskTrackerToken)>);
+impl FenceRecord {
+    /// Precedes a change of another volume. Fails unless the lock is live, restorable or released, or
+    /// its volume was deleted.
+    async fn validate_lock(&self) -> Result<()> {
+        match Box::pin(self.node_lock.validate()).await {
+            Err(error) if self.node_lock.is_lost() => Err(error),
+            Ok(_) | Err(Error::Index(IndexError::LockLost)) => Ok(()),
+            Err(error) if error.kind() == ErrorKind::NotFound || self.mutations.is_closed() => {
+                Ok(())
+            }
+            Err(error) => Err(Error::Unavailable(format!(
+                "cannot confirm an exclusive lock in the volume {}: {error}",
+                self.node_lock.volume
+            ))),
+        }
+    }
+
+    async fn wait_for_earlier_holder(&self, client: &Client, volume: &Name) -> Result<()> {
+        let deadline = BootTime::now() + client.timeout();
+        while !self.mutations.is_closed()
+            && !self.node_lock.is_lost()
+            && !self.settled_volumes.lock().contains(volume)
+        {
+            if !Box::pin(client.is_proxy_taken(volume, &self.node_lock)).await? {
+                self.settled_volumes.lock().insert(volume.clone());
+            } else if BootTime::now() < deadline {
+                tokio::time::sleep(RELEASE_INTERVAL).await;
+            } else {
+                return Err(Error::Unavailable(format!(
+                    "an earlier holder of a lock in the volume {} is still changing {volume}",
+                    self.node_lock.volume
+                )));
+            }
+        }
+        Ok(())
+    }
+}
+
+/// The locks that one request depends on.
+pub(crate) struct FenceLocks {
+    volume: Name,
+    /// Those in `volume`. None of their fences is removed while this exists.
+    local: Vec<(Arc<NodeLock>, TaskTrackerToken)>,
+    foreign: Vec<Arc<FenceRecord>>,
+    proxies: Vec<Arc<Proxy>>,
+}
 
 /// Returns whether `mutation` changes only a reservation, which a lost lock must not block.
 fn is_exempt(mutation: &Mutation) -> bool {
     matches!(mutation, Mutation::ReserveName { .. } | Mutation::ReleaseName { .. })
 }
 
+async fn validate_locks(records: &[Arc<FenceRecord>]) -> Result<()> {
+    try_join_all(records.iter().map(|record| record.validate_lock())).await.map(drop)
+}
+
 impl Client {
-    /// Returns a clone that checks the leases of `foreign_locks` before it sends a mutation. They are
-    /// in other volumes, so the index cannot check them.
-    pub fn with_foreign_locks(&self, foreign_locks: Vec<Arc<NodeLock>>) -> Self {
-        let mut client = self.clone();
-        client.foreign_locks = foreign_locks;
-        client
+    fn list_foreign_fences(&self, volume: &Name) -> Vec<Arc<FenceRecord>> {
+        let records = self.volume_fences().records.lock();
+        records.iter().filter(|record| record.node_lock.volume != *volume).cloned().collect()
     }
 
-    /// Fails unless each lock of [`Self::with_foreign_locks`] is live, restorable or released.
-    pub async fn validate_foreign_locks(&self) -> Result<()> {
-        for node_lock in &self.foreign_locks {
-            match Box::pin(node_lock.validate()).await {
-                Err(Error::Index(IndexError::LockLost)) if !node_lock.is_lost() => {}
-                result => _ = result?,
-            }
-        }
-        Ok(())
+    /// Fails if a mutation of `volume` would be refused because of a fence in another volume.
+    pub async fn validate_foreign_locks(&self, volume: &Name) -> Result<()> {
+        validate_locks(&self.list_foreign_fences(volume)).await
+    }
+
+    /// Precedes a read of `volume`. Returns once the earlier holders of the locks that have a fence in
+    /// other volumes can no longer change it. Each fence costs one query for each volume.
+    pub async fn wait_for_earlier_holders(&self, volume: &Name) -> Result<()> {
+        let records = self.list_foreign_fences(volume);
+        let waits = records.iter().map(|record| record.wait_for_earlier_holder(self, volume));
+        try_join_all(waits).await.map(drop)
     }
 
     pub(crate) fn find_fence_locks(
@@ -89,25 +140,41 @@ impl Client {
         mutations: &[Mutation],
     ) -> Option<FenceLocks> {
         let Group::Volume(volume) = group else { return None };
-        let fences = self.volume_fences().0.lock();
-        let locks = fences.get(volume).filter(|_| !mutations.iter().all(is_exempt))?;
-        Some(FenceLocks(
-            locks.iter().map(|(lock, tracker)| (lock.clone(), tracker.token())).collect(),
-        ))
+        let records = self.volume_fences().records.lock();
+        if records.is_empty() || mutations.iter().all(is_exempt) {
+            return None;
+        }
+        let (local, foreign): (Vec<_>, _) =
+            records.iter().cloned().partition(|record| record.node_lock.volume == *volume);
+        let local = local.iter().map(|it| (it.node_lock.clone(), it.mutations.token())).collect();
+        Some(FenceLocks { volume: volume.clone(), local, foreign, proxies: Vec::new() })
     }
 }
 
 impl FenceLocks {
-    /// Makes all locks live in one session, and returns one of them. Locks expire only with their
-    /// session, so a `RequireLock` for that one covers the others.
+    /// Takes the proxies of the locks in other volumes. It precedes [`Self::validate`].
+    pub async fn acquire_proxies(&mut self, client: &Client) -> Result<()> {
+        // A proxy of a lost lock would delay the next holder.
+        validate_locks(&self.foreign).await?;
+        client.wait_for_earlier_holders(&self.volume).await?;
+        let acquisitions =
+            self.foreign.iter().map(|record| client.acquire_proxy(&self.volume, &record.node_lock));
+        self.proxies = try_join_all(acquisitions).await?;
+        Ok(())
+    }
+
+    /// Makes all locks and proxies in the volume live in one session, and returns one of them. Locks
+    /// expire only with their session, so a `RequireLock` for that one covers the others.
     pub async fn validate(&self) -> Result<LockId> {
         loop {
+            let proxies = self.proxies.iter().map(|proxy| &proxy.node_lock);
+            let node_locks = Vec::from_iter(self.local.iter().map(|(lock, _)| lock).chain(proxies));
             let mut lock_ids = Vec::new();
-            for (node_lock, _) in &self.0 {
+            for node_lock in node_locks {
                 lock_ids.push(node_lock.validate().await?);
             }
             if lock_ids.iter().all(|lock_id| lock_id.session_id == lock_ids[0].session_id) {
-                return Ok(lock_ids[0]);
+                return validate_locks(&self.foreign).await.map(|()| lock_ids[0]);
             }
         }
     }

@@ -1,6 +1,7 @@
 //! Advisory locks between clients.
 
 mod fence;
+mod proxy;
 mod session;
 
 use std::sync::Arc;

@@ -19,6 +19,12 @@ use crate::{Client, Error, Result};
 #[derive(Default)]
 pub(crate) struct LockSessions(Mutex<HashMap<Name, Weak<LockSession>>>);
 
+impl LockSessions {
+    pub(super) fn find_session_id(&self, volume: &Name) -> Option<LockSessionId> {
+        Some(self.0.lock().get(volume)?.upgrade()?.id)
+    }
+}
+
 pub(super) struct LockSession {
     pub id: LockSessionId,
     client: Client,

@@ -142,7 +142,7 @@ impl FileSystem {
                 return Err(Errno::ESTALE);
             }
         }
-        self.validate_foreign_locks(&inode.volume, thread_id).await?;
+        self.validate_foreign_locks(&inode.volume).await?;
         if let Some(length) = changes.size {
             self.resize_file(&inode, handle_id, thread_id, |_| length).await?;
             inode.lock_state().kernel_cache.replied_length = length;

@@ -188,6 +188,7 @@ impl FileSystem {
             let (file_system, directory) = (file_system.clone(), directory.clone());
             async move {
                 let Some(start_after) = cursor else { return Ok::<_, Error>(None) };
+                file_system.client.wait_for_earlier_holders(&directory.volume).await?;
                 let requested_at = BootTime::now();
                 let page = file_system.client.list_page(&directory, false, start_after).await?;
                 file_system.listed_entries.lock().insert_page(

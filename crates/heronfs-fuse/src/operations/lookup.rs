@@ -155,9 +155,17 @@ impl FileSystem {
             && self.expects_read.swap(false, Ordering::Relaxed);
         // Only a short range is fetched without a delay.
         let range = 0..if expects_read { PREFETCH_BYTES } else { u64::MAX };
+        let is_volume = lookup.location.parent == ROOT_INODE;
         let repeating_client = (lookup.follows_timeout)
             .then(|| self.client.with_timeout(REPEAT_TIMEOUT.min(self.client.timeout() / 2)));
-        let query = repeating_client.as_ref().unwrap_or(&self.client).stat_or_open(path);
+        let client = repeating_client.as_ref().unwrap_or(&self.client);
+        let query = async {
+            // The name of a volume depends on no lock.
+            if !is_volume {
+                client.wait_for_earlier_holders(&path.volume).await?;
+            }
+            client.stat_or_open(path).await
+        };
         let result = self.client.prefetch_during(path, OpenOptions { version: None, range }, query);
         let result = result.await;
         if let Err(Error::Index(IndexError::NoSuchNode(_))) = result {
@@ -172,7 +180,7 @@ impl FileSystem {
             }
             error => translate_error(error),
         })?;
-        if lookup.location.parent == ROOT_INODE {
+        if is_volume {
             self.found_volumes.lock().insert(path.volume.clone());
         }
         lookup.file = file;

@@ -171,7 +171,7 @@ impl FileSystem {
             return Err(Errno::EPERM);
         }
         let (location, path) = self.resolve_name(requested)?;
-        self.validate_foreign_locks(&path.volume, requested.thread_id).await?;
+        self.validate_foreign_locks(&path.volume).await?;
         Ok((location, path))
     }
 }

@@ -136,7 +136,7 @@ impl FileSystem {
         }
         if is_writing(flags) {
             self.validate_lock_for_new_writer(&inode).await?;
-            self.validate_foreign_locks(&inode.volume, thread_id).await?;
+            self.validate_foreign_locks(&inode.volume).await?;
         }
         // After `O_TRUNC` the kernel drops all pages itself, and must not find its length raised later.
         if flags.contains(OFlags::TRUNC) {

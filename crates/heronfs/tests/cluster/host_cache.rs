@@ -50,12 +50,23 @@ fn count_source_bytes(
 ) -> usize {
     // On a loaded machine a client can bypass the cache. Only that is a reason to repeat a read.
     let stderr = wait_until(|| {
-        let options = ["cat", "--stats", "--json", "--log=heronfs_cache::client::connector=debug"];
-        let finished = cluster.run(&[&options, arguments].concat());
-        let stderr = finished.get_stderr();
-        assert!(finished.expect_success() == expected, "cat {arguments:?} returned wrong bytes");
+        let stderr = read_with_statistics(cluster, arguments, expected);
         if stderr.contains("whose greeting is late") { Err(stderr) } else { Ok(stderr) }
     });
+    sum_source_bytes(&stderr, kind)
+}
+
+/// Asserts that `cat` with `arguments` gives `expected`, and returns its standard error.
+#[track_caller]
+fn read_with_statistics(cluster: &TestCluster, arguments: &[&str], expected: &[u8]) -> String {
+    let options = ["cat", "--stats", "--json", "--log=heronfs_cache::client::connector=debug"];
+    let finished = cluster.run(&[&options, arguments].concat());
+    let stderr = finished.get_stderr();
+    assert!(finished.expect_success() == expected, "cat {arguments:?} returned wrong bytes");
+    stderr
+}
+
+fn sum_source_bytes(stderr: &str, kind: &str) -> usize {
     let sources = stderr.lines().filter_map(|line| serde_json::from_str::<Value>(line).ok());
     let selected = sources.filter(|record| record["source"] == kind);
     selected.map(|record| record["bytes"].as_u64().unwrap() as usize).sum()
@@ -159,7 +170,8 @@ fn read_continues_when_the_local_peer_is_paused_or_killed() {
         stop_peer(peer);
         pipe.read_to_end(&mut actual).unwrap();
         assert!(reader.0.wait().unwrap().success() && actual == content);
-        cluster.assert_content(PATH, &content);
+        let stderr = read_with_statistics(&cluster, &[PATH], &content);
+        assert_eq!(sum_source_bytes(&stderr, "cache"), 0);
     }
 }
 

@@ -1,4 +1,4 @@
-//! What an exclusive lock means for the other files of its volume: each change that the mount accepts
+//! What an exclusive lock means for the other files of the mount: each change that the mount accepts
 //! under it is committed before the next holder's grant, or never.
 
 use std::collections::BTreeSet;
@@ -6,7 +6,7 @@ use std::sync::Arc;
 
 use fuser::Errno;
 use futures::future::join_all;
-use heronfs_client::{Client, Error, LockMode, Name, NodeLock, VolumeFence};
+use heronfs_client::{Error, LockMode, Name, NodeLock, VolumeFence};
 use heronfs_proto::BootTime;
 use heronfs_proto::index::IndexError;
 
@@ -118,34 +118,20 @@ impl FileSystem {
         holders.filter(|holders| is_selected(&holders.node_lock)).cloned().collect()
     }
 
-    /// Precedes a change of a draft in `volume`. Fails while a process keeps a lost exclusive lock
-    /// there. An outage is no error, because the commit checks the locks.
+    /// Precedes a change of a draft in `volume`. Fails while a process keeps a lost exclusive lock.
+    /// An outage is no error, because the commit checks the locks.
     pub(in crate::operations) async fn validate_fences(&self, volume: &Name) -> Result<()> {
-        for holders in self.list_holders(|it| it.volume() == volume && !it.is_live()) {
+        for holders in
+            self.list_holders(|it| it.is_lost() || (it.volume() == volume && !it.is_live()))
+        {
             Box::pin(self.validate_fence(&holders.node_lock)).await?;
         }
         Ok(())
     }
 
-    /// Returns a client for mutations of `volume` that checks the locks of `thread_ids` in other volumes.
-    pub(in crate::operations) fn build_holder_client(
-        &self,
-        volume: &Name,
-        thread_ids: &[u32],
-    ) -> Client {
-        let mut holders = self.list_holders(|node_lock| node_lock.volume() != volume);
-        holders.retain(|holders| holders.find_relation(thread_ids) == Relation::Holder);
-        self.client.with_foreign_locks(holders.into_iter().map(|it| it.node_lock).collect())
-    }
-
-    /// Precedes a change of `volume` by `thread_id`. Fails if that has lost a lock in another volume.
-    pub(in crate::operations) async fn validate_foreign_locks(
-        &self,
-        volume: &Name,
-        thread_id: u32,
-    ) -> Result<()> {
-        let client = self.build_holder_client(volume, &[thread_id]);
-        client.validate_foreign_locks().await.map_err(translate_error)
+    /// Precedes a change of `volume`. Fails if its commit would, because of a lock in another volume.
+    pub(in crate::operations) async fn validate_foreign_locks(&self, volume: &Name) -> Result<()> {
+        self.client.validate_foreign_locks(volume).await.map_err(translate_error)
     }
 
     pub(super) async fn validate_fence(&self, node_lock: &Arc<NodeLock>) -> Result<()> {
@@ -165,7 +151,7 @@ impl FileSystem {
         }
     }
 
-    /// Tells the operator which processes keep the mount from changing the volume of `target`.
+    /// Tells the operator which processes keep the mount from changing any volume.
     pub(super) fn report_lost_fence(&self, target: &LockTarget) {
         let (inode_number, process_ids) = match self.locks.lock().fences.get_mut(target) {
             Some(fence) if !fence.is_loss_reported => {
@@ -178,7 +164,7 @@ impl FileSystem {
         tracing::error!(
             path,
             ?process_ids,
-            "an exclusive lock is lost; changes in its volume fail until its holder releases it"
+            "an exclusive lock is lost; all changes through this mount fail until its holder releases it"
         );
     }
 
@@ -237,7 +223,7 @@ impl FileSystem {
     }
 
     /// Commits the changes of `holders` to `inode`, unless they `must_fail`. A lost lock also fails
-    /// those of unrelated processes in its volume.
+    /// those of unrelated processes.
     async fn commit_other_file(
         &self,
         inode: &Arc<Inode>,
@@ -245,14 +231,13 @@ impl FileSystem {
         must_fail: bool,
     ) -> Result<()> {
         let Holders { node_lock, granted_at, .. } = holders;
-        let is_same_volume = inode.volume == *node_lock.volume();
         let find_relation = || {
             let (thread_ids, is_anonymous) = {
                 let state = inode.lock_state();
                 (state.list_possible_writers(), state.may_have_anonymous_writes())
             };
             match holders.find_relation(&thread_ids) {
-                _ if is_same_volume && node_lock.is_lost() => Relation::Holder,
+                _ if node_lock.is_lost() => Relation::Holder,
                 Relation::Ancestor if is_anonymous => Relation::Holder,
                 relation => relation,
             }
@@ -274,7 +259,7 @@ impl FileSystem {
         let relation = if is_holders_file { Relation::Holder } else { find_relation() };
         if relation < Relation::Holder {
             if let Some(draft) = &mut locked.lock_state().draft {
-                draft.has_outlasted_lock |= is_same_volume && relation == Relation::Ancestor;
+                draft.has_outlasted_lock |= relation == Relation::Ancestor;
             }
             return Ok(());
         }
