@@ -24,6 +24,8 @@ pub trait IndexStorage: Send {
     fn exists(&self) -> bool;
     /// Opens the database's file, and creates it if it does not exist.
     fn open(&self) -> io::Result<Box<dyn IndexFile>>;
+    /// Opens the existing file for reads, which needs no writable file system.
+    fn open_read_only(&self) -> io::Result<Box<dyn IndexFile>>;
     /// Removes a corrupt database, which is closed.
     fn discard(&self) -> io::Result<()>;
 }

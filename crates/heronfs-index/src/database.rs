@@ -53,6 +53,25 @@ pub(crate) fn is_unreadable(error: &StorageError) -> bool {
     matches!(error, StorageError::Database(redb::Error::Io(error)) if is_read_error(error))
 }
 
+fn create_handle(backend: WriteBehindBackend) -> StorageResult<redb::Database> {
+    let mut builder = Builder::new();
+    builder.set_cache_size(CACHE_BYTES).set_check_integrity_on_open(true);
+    builder.create_with_backend(backend).map_err(convert_error)
+}
+
+/// Calls `read` on the existing database in `storage`, and leaves the file unchanged. redb writes
+/// when it opens a database, and repairs one after a crash; those writes stay in memory.
+pub(crate) fn read_without_writes<T>(
+    storage: &dyn IndexStorage,
+    read: impl FnOnce(&ReadTransaction) -> StorageResult<T>,
+) -> StorageResult<T> {
+    let file = ChecksummedBackend::new(storage.open_read_only().map_err(convert_error)?);
+    let backend = WriteBehindBackend::new(file).map_err(convert_error)?;
+    backend.stop_flushes();
+    let handle = create_handle(backend)?;
+    read(&handle.begin_read().map_err(convert_error)?)
+}
+
 /// A database that is opened, or created, on first use.
 pub(crate) struct Database {
     pub(crate) storage: Box<dyn IndexStorage>,
@@ -83,12 +102,10 @@ impl Database {
         if let Some((handle, _)) = self.handle.get() {
             return Ok(handle);
         }
-        let mut builder = Builder::new();
-        builder.set_cache_size(CACHE_BYTES).set_check_integrity_on_open(true);
         let file = ChecksummedBackend::new(self.storage.open().map_err(convert_error)?);
         file.reload_cache().map_err(convert_error)?;
         let backend = WriteBehindBackend::new(file).map_err(convert_error)?;
-        let handle = builder.create_with_backend(backend.clone()).map_err(convert_error)?;
+        let handle = create_handle(backend.clone())?;
         // A peer that cannot write must not start incarnations.
         backend.flush().map_err(convert_error)?;
         Ok(&self.handle.get_or_init(|| (handle, backend)).0)

@@ -116,19 +116,15 @@ impl Group {
     }
 
     fn describe_state(&self, context: &Context) -> MemberState {
-        let (store, history) = (self.store(), context.host.history);
-        let successors = store.get_removal().into_iter().flat_map(Configuration::list_voters);
+        let history = context.host.history;
         MemberState {
-            position: store.get_position(),
-            applied: store.record().applied,
-            promised: store.record().promised,
             is_running: self.instance.is_some(),
             leader: self.get_leader(context.now),
             is_at_first_address: history.first_address == Some(context.local.address),
             has_seen_large_cluster: history.has_seen_large_cluster,
             lacks_root_state: !context.host.has_root_state,
             has_failed_disk: context.host.disk.has_failed(context.now),
-            successors: successors.map(|(_, contact)| contact).collect(),
+            ..self.store().describe_state()
         }
     }
 

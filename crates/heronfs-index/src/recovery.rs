@@ -362,7 +362,7 @@ impl Recovery {
             let Report { state, first_time, .. } = &self.reports[peer_id];
             reply.can_count_as_empty &= is_root
                 || state.lacks_root_state
-                || state.has_failed_disk
+                || state.applied.index > 0
                 || Some(*first_time) <= self.confirmation_time;
         }
         let is_possible = has_quorum(&replies);
@@ -453,9 +453,11 @@ fn choose_delay(
     let equals = reports
         .iter()
         .filter(|report| report.state.position == Some(position) && report.state.applied.index > 0);
-    let peer_ids = equals.map(|report| report.sender.contact.peer_id);
-    let preferred_id =
-        peer_ids.min_by_key(|peer_id| (!configuration.has_voter_on(*peer_id), *peer_id));
+    let ranks = equals.map(|Report { sender, state, .. }| {
+        let peer_id = sender.contact.peer_id;
+        (state.has_failed_disk, !configuration.has_voter_on(peer_id), peer_id)
+    });
+    let preferred_id = ranks.min().map(|(.., peer_id)| peer_id);
     let has_reported = |peer_id| {
         reports.iter().any(|report| {
             report.sender.contact.peer_id == peer_id && report.state.position.is_some()

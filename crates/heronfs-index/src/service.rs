@@ -15,7 +15,7 @@ use heronfs_proto::{BootTime, Contact, FeatureLevel, Identity, PeerId, RingKey, 
 
 use crate::context::{Context, Host, Sender};
 use crate::database::{StorageResult, is_corruption, is_unreadable};
-use crate::failed_storage::FailedStorage;
+use crate::failed_storage::{FailedStorage, describe_stores};
 use crate::group::Group;
 use crate::scrub::Scrub;
 use crate::store::Store;
@@ -244,13 +244,22 @@ impl IndexService {
             return;
         }
         self.failure = None;
+        if let Err(error) = self.load_groups() {
+            self.handle_storage_error(&error);
+        } else if let Some(storage) = &mut self.failed_storage {
+            // The groups change from now on.
+            storage.take_states();
+        }
+    }
+
+    fn load_groups(&mut self) -> StorageResult {
         if !self.host.database.storage.exists() {
-            return self.host.outputs.push_back(IndexOutput::DatabaseMissing);
+            self.host.outputs.push_back(IndexOutput::DatabaseMissing);
+            return Ok(());
         }
-        match Store::load_all(&self.host.database) {
-            Ok(stores) => stores.into_iter().for_each(|store| self.insert_group(store)),
-            Err(error) => self.handle_storage_error(&error),
-        }
+        let stores = Store::load_all(&self.host.database.begin_read()?)?;
+        stores.into_iter().for_each(|store| self.insert_group(store));
+        Ok(())
     }
 
     fn insert_group(&mut self, store: Store) {
@@ -456,6 +465,11 @@ impl IndexService {
 
     /// Ends every incarnation, and returns the delay after which the database is opened again.
     fn close_storage(&mut self, reason: &str) -> Duration {
+        let last_states = if self.groups.is_empty() {
+            self.failed_storage.as_mut().and_then(FailedStorage::take_states)
+        } else {
+            Some(describe_stores(self.groups.values().map(Group::store)))
+        };
         self.end_incarnations(reason);
         self.failure = Some(reason.to_owned());
         let now = self.host.now;
@@ -467,7 +481,8 @@ impl IndexService {
         };
         let earlier = self.failed_storage.take().filter(|_| delay > REOPEN_DELAY.start);
         let first_error_time = earlier.map_or(now, |earlier| earlier.get_first_error_time());
-        self.failed_storage = Some(FailedStorage::new(&mut self.host, first_error_time));
+        self.failed_storage =
+            Some(FailedStorage::new(&mut self.host, first_error_time, last_states));
         (self.last_error, self.load_deadline) = (Some((now, delay)), Some(now + delay));
         delay
     }

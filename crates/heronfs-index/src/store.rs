@@ -10,16 +10,17 @@ pub(crate) mod tables;
 use heronfs_namespace::{Command, Genesis, Namespace, StorageError};
 use heronfs_proto::codec::decode;
 use heronfs_proto::consensus::{
-    Configuration, Generation, LogEntry, LogPosition, SnapshotMetadata,
+    Configuration, Generation, LogEntry, LogPosition, MemberState, SnapshotMetadata,
 };
 use heronfs_proto::index::{DeletedVolume, IndexResponse};
 use heronfs_proto::{GrantRemoval, RingKey, VolumeId};
-use redb::WriteTransaction;
+use redb::{ReadTransaction, WriteTransaction};
 use serde::{Deserialize, Serialize};
 
 use self::durability::Durability;
 use self::log::{IDLE_RETAINED_BYTES, Log, RETAINED_BYTES};
-use crate::database::{Database, StorageResult, SyncNumber};
+use crate::IndexStorage;
+use crate::database::{Database, StorageResult, SyncNumber, read_without_writes};
 
 /// Everything durable about a group except its log entries and its state machine.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -76,12 +77,16 @@ impl Store {
         }
     }
 
-    /// Loads every group in `database`.
-    pub(crate) fn load_all(database: &Database) -> StorageResult<Vec<Self>> {
-        let transaction = database.begin_read()?;
+    /// Loads every group in `storage`, if that exists, without writing to it.
+    pub(crate) fn load_all_read_only(storage: &dyn IndexStorage) -> StorageResult<Vec<Self>> {
+        if storage.exists() { read_without_writes(storage, Self::load_all) } else { Ok(Vec::new()) }
+    }
+
+    /// Loads every group in the database of `transaction`.
+    pub(crate) fn load_all(transaction: &ReadTransaction) -> StorageResult<Vec<Self>> {
         let load = |record: GroupRecord| {
             let first_index = record.compacted.index + 1;
-            let entries = tables::read_log(&transaction, record.group_id.ring_key(), first_index)?;
+            let entries = tables::read_log(transaction, record.group_id.ring_key(), first_index)?;
             let mut log = Log::new(record.compacted);
             log.append(first_index, entries);
             if log.get_term(record.applied.index) != Some(record.applied.term) {
@@ -93,7 +98,7 @@ impl Store {
             store.update_last_configuration()?;
             Ok(store)
         };
-        tables::read_records(&transaction)?.into_iter().map(load).collect()
+        tables::read_records(transaction)?.into_iter().map(load).collect()
     }
 
     pub(crate) fn record(&self) -> &GroupRecord {
@@ -126,6 +131,18 @@ impl Store {
     pub(crate) fn get_position(&self) -> Option<LogPosition> {
         let removal_position = self.get_removal().map(|configuration| configuration.position);
         removal_position.or(self.has_log().then(|| self.log.get_last_position()))
+    }
+
+    /// Returns the stored part of the state that this peer reports.
+    pub(crate) fn describe_state(&self) -> MemberState {
+        let successors = self.get_removal().into_iter().flat_map(Configuration::list_voters);
+        MemberState {
+            position: self.get_position(),
+            applied: self.record.applied,
+            promised: self.record.promised,
+            successors: successors.map(|(_, contact)| contact).collect(),
+            ..MemberState::default()
+        }
     }
 
     pub(crate) fn get_namespace(&self) -> Namespace {

@@ -29,6 +29,11 @@ impl FileStorage {
     pub fn new(path: impl Into<PathBuf>) -> Self {
         Self { path: path.into() }
     }
+
+    fn wrap_file(&self, file: File) -> Box<dyn IndexFile> {
+        let reserve = Reserve::new(self.path.with_extension("reserve"));
+        Box::new(DatabaseFile { file, path: self.path.clone(), reserve })
+    }
 }
 
 impl IndexStorage for FileStorage {
@@ -42,8 +47,11 @@ impl IndexStorage for FileStorage {
         if let Some(directory) = self.path.parent().filter(|path| !path.as_os_str().is_empty()) {
             File::open(directory)?.sync_all()?;
         }
-        let reserve = Reserve::new(self.path.with_extension("reserve"));
-        Ok(Box::new(DatabaseFile { file, path: self.path.clone(), reserve }))
+        Ok(self.wrap_file(file))
+    }
+
+    fn open_read_only(&self) -> io::Result<Box<dyn IndexFile>> {
+        Ok(self.wrap_file(File::open(&self.path)?))
     }
 
     /// Keeps the latest corrupt file beside the database, for diagnosis.

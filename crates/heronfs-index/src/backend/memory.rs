@@ -42,6 +42,7 @@ struct Disk {
     /// The number of further reads that fail.
     failing_read_count: u64,
     is_full: bool,
+    is_shut_down: bool,
     /// Handles that were opened before the latest power loss fail.
     power_loss_count: u64,
     sync_count: u64,
@@ -82,6 +83,11 @@ impl MemoryStorage {
     /// Makes every write fail with `StorageFull` while `is_full`.
     pub fn set_full(&self, is_full: bool) {
         self.lock().is_full = is_full;
+    }
+
+    /// Makes every operation fail with `EIO` while `is_shut_down`, as on an aborted file system.
+    pub fn set_shut_down(&self, is_shut_down: bool) {
+        self.lock().is_shut_down = is_shut_down;
     }
 
     /// Sets the writes for which the disk reports free space.
@@ -133,6 +139,10 @@ impl IndexStorage for MemoryStorage {
         Ok(Box::new(Handle { storage: self.clone(), power_loss_count }))
     }
 
+    fn open_read_only(&self) -> io::Result<Box<dyn IndexFile>> {
+        self.open()
+    }
+
     fn discard(&self) -> io::Result<()> {
         let mut disk = self.lock();
         (disk.current, disk.synced, disk.failing_read_count) = Default::default();
@@ -151,6 +161,9 @@ impl Handle {
         let disk = self.storage.lock();
         if disk.power_loss_count != self.power_loss_count {
             return Err(io::Error::other("the disk lost power"));
+        }
+        if disk.is_shut_down {
+            return Err(Errno::IO.into());
         }
         Ok(disk)
     }

@@ -35,7 +35,7 @@ pub struct QuorumReply {
     pub position: Option<LogPosition>,
     /// Whether it stores a log, and can store a promise.
     pub has_log: bool,
-    /// Whether only a lost disk explains that it stores no log. A peer in good health also lacks
+    /// Whether only a bad disk explains that `has_log` is false. A peer in good health also lacks
     /// the log of a group that does not need it, and of a deleted volume.
     pub can_count_as_empty: bool,
     /// Whether it may be a substitute. A peer that has moved to an address says nothing of its voter.
@@ -50,7 +50,7 @@ impl QuorumReply {
             contact: sender.contact,
             position,
             has_log: state.applied.index > 0 && !state.has_failed_disk,
-            can_count_as_empty: !state.has_seen_large_cluster || state.has_failed_disk,
+            can_count_as_empty: !state.has_seen_large_cluster || state.applied.index > 0,
             is_at_first_address,
         }
     }

@@ -134,27 +134,55 @@ fn small_group_recovers_from_a_power_cut_without_a_voter() {
     assert!(cluster.run_until(seconds(60), |it| it.find_leader().is_some()), "the recovery waits");
 }
 
-/// The only current log is on a full disk, which its restarted peer cannot open.
-fn restore_two_disks_beside_a_full_one(full_seconds: u64) {
+#[test]
+fn small_group_recovers_beside_a_running_voter_whose_file_system_is_aborted() {
+    let mut cluster = Cluster::with_group(6, 4);
+    cluster.peers[3].storage.set_shut_down(true);
+    let _ = cluster.write(0, "during");
+    cluster.run_for(seconds(5));
+    cluster.write(0, "a").unwrap();
+    cluster.restart_all(&[0, 1, 2]);
+    assert!(cluster.run_until(seconds(30), |cluster| cluster.find_leader().is_some()));
+    assert_eq!(cluster.read(0, "a"), Ok(true));
+}
+
+/// The only current log is on the third disk, which `set_fault` breaks and later repairs.
+fn restore_two_disks_beside_a_failed_one(
+    fault_seconds: u64,
+    is_restarted: bool,
+    set_fault: fn(&MemoryStorage, bool),
+) {
     let mut cluster = Cluster::with_group(1, 3);
     let backups = [0, 1].map(|peer| cluster.peers[peer].storage.copy_synced());
     cluster.write(0, "saved").unwrap();
-    cluster.peers[2].storage.set_full(true);
-    cluster.start(2);
+    set_fault(&cluster.peers[2].storage, true);
+    if is_restarted {
+        cluster.start(2);
+    } else {
+        cluster.inject(2, IndexInput::StartScrub);
+    }
     backups.into_iter().enumerate().for_each(|(peer, disk)| cluster.replace_disk(peer, disk));
-    cluster.run_for(seconds(full_seconds));
-    cluster.peers[2].storage.set_full(false);
+    cluster.run_for(seconds(fault_seconds));
+    set_fault(&cluster.peers[2].storage, false);
     cluster.wait_until_settled(3);
     assert_eq!(cluster.read(0, "saved"), Ok(true), "the write was lost");
 }
 
 #[test]
 fn disk_that_is_briefly_full_does_not_count_as_empty_beside_two_old_ones() {
-    restore_two_disks_beside_a_full_one(40);
+    restore_two_disks_beside_a_failed_one(40, true, MemoryStorage::set_full);
 }
 
 #[test]
-#[should_panic(expected = "the write was lost")]
 fn disk_that_stays_full_does_not_count_as_empty_beside_two_old_ones() {
-    restore_two_disks_beside_a_full_one(120);
+    for is_restarted in [true, false] {
+        restore_two_disks_beside_a_failed_one(120, is_restarted, MemoryStorage::set_full);
+    }
+}
+
+#[test]
+fn disk_that_cannot_be_read_does_not_count_as_empty_beside_two_old_ones() {
+    for is_restarted in [true, false] {
+        restore_two_disks_beside_a_failed_one(120, is_restarted, MemoryStorage::set_shut_down);
+    }
 }

@@ -37,6 +37,8 @@ enum Defect {
     ChangeByOutgoingSet,
     /// A peer that has discarded its state while it was healthy counts as an empty disk.
     CountsHealthyPeers,
+    /// A peer that cannot write reports no log.
+    FailedDiskHidesLog,
 }
 
 #[derive(Clone, Copy, Debug, Default)]
@@ -60,6 +62,8 @@ struct RecoveryModel {
     /// A peer that is no member may lose its state, without becoming a bad disk: it is reinstalled,
     /// or loses or evicts its removal record.
     can_reinstall: bool,
+    /// Any peer may be unable to store a promise, without becoming a bad disk.
+    can_fail_writes: bool,
     /// The write closes the volume, after which any peer may free its state.
     is_deleted_by_write: bool,
     defect: Option<Defect>,
@@ -257,6 +261,33 @@ fn recovery_is_safe_beside_healthy_peers_without_state() {
     for model in models {
         model.assert_safe();
         model.assert_unsafe_with(Defect::CountsHealthyPeers);
+    }
+}
+
+#[test]
+fn recovery_is_safe_beside_disks_that_cannot_be_written() {
+    for voter_count in 3..=5 {
+        let model = RecoveryModel {
+            can_fail_writes: true,
+            ..build_model(voter_count, TOLERATED_DISK_COUNT)
+        };
+        model.assert_safe();
+        model.assert_unsafe_with(Defect::FailedDiskHidesLog);
+    }
+}
+
+#[test]
+#[ignore = "takes several minutes in a release build"]
+fn recovery_beside_disks_that_cannot_be_written_is_safe_within_larger_bounds() {
+    let models = [
+        build_model(7, TOLERATED_DISK_COUNT),
+        build_model_with_replacement(3, TOLERATED_DISK_COUNT),
+        build_model_with_two_recoveries(3, TOLERATED_DISK_COUNT),
+        build_model_with_two_recoveries(4, TOLERATED_DISK_COUNT),
+        build_model_with_two_recoveries(5, TOLERATED_DISK_COUNT),
+    ];
+    for model in models {
+        RecoveryModel { can_fail_writes: true, ..model }.assert_safe();
     }
 }
 

@@ -37,7 +37,7 @@ impl State {
 
 /// Returns whether `peer` runs, or may start, an instance that accepts messages of `term`.
 fn accepts_term(peer: &Peer, term: u8) -> bool {
-    peer.disk.promised <= get_generation(term) && peer.term <= Some(term)
+    peer.get_promised() <= get_generation(term) && peer.term <= Some(term)
 }
 
 fn follow_term(peer: &mut Peer, term: u8) {

@@ -13,6 +13,13 @@ use crate::state::{
 use crate::{Defect, RecoveryModel, Successors};
 
 impl Peer {
+    /// Returns the seal of the current incarnation, which may be only in its memory.
+    pub fn get_promised(&self) -> u8 {
+        let is_held =
+            |promise: &Option<Promise>| promise.is_some_and(|it| it.is_current && it.is_volatile);
+        self.disk.promised.max(self.promises.iter().rposition(is_held).unwrap_or(0) as u8)
+    }
+
     /// Starts a new incarnation on `disk`.
     pub fn restart(&mut self, disk: Disk) {
         let Self {
@@ -87,8 +94,8 @@ impl RecoveryModel {
             .filter(|generation| state.used_generations >> generation & 1 == 0);
         for generation in unused {
             self.visit_incarnations(state, index, |state| {
-                let disk = state.peers[index].disk;
-                if disk.log.is_some() && !disk.is_removed && disk.promised < generation {
+                let (disk, promised) = (state.peers[index].disk, state.peers[index].get_promised());
+                if disk.log.is_some() && !disk.is_removed && promised < generation {
                     successors.add("propose", state, |next| {
                         next.used_generations |= 1 << generation;
                         seal_log(&mut next.peers[index], generation);
@@ -105,9 +112,10 @@ impl RecoveryModel {
                 continue;
             }
             self.visit_incarnations(state, other, |state| {
+                self.add_volatile_promise(state, index, other, successors);
                 // A proposer that learns of a better log gives up, which adds no behavior.
                 let disk = state.peers[other].disk;
-                if disk.promised < generation
+                if state.peers[other].get_promised() < generation
                     && state.get_position(disk.log) <= state.get_position(log)
                 {
                     successors.add("promise", state, |next| {
@@ -121,6 +129,30 @@ impl RecoveryModel {
         }
         if self.has_quorum(state, generation, sets) {
             successors.add("found", state, |next| found_generation(next, index, generation, sets));
+        }
+    }
+
+    /// A storage error ends the incarnation at `index`, and the next one promises in memory.
+    fn add_volatile_promise(
+        &self,
+        state: &State,
+        proposer: usize,
+        index: usize,
+        successors: &mut Successors,
+    ) {
+        let (disk, generation) = (state.peers[index].disk, state.peers[proposer].proposal.unwrap());
+        let is_ahead =
+            state.get_position(disk.log) > state.get_position(state.peers[proposer].disk.log);
+        if self.can_fail_writes
+            && disk.promised < generation
+            && (!is_ahead || self.defect == Some(Defect::FailedDiskHidesLog))
+        {
+            successors.add("promise in memory", state, |next| {
+                next.peers[index].restart(disk);
+                self.record_promise(next, proposer, index);
+                let promise = next.peers[index].promises[usize::from(generation)].as_mut().unwrap();
+                (promise.has_log, promise.is_volatile) = (false, true);
+            });
         }
     }
 
@@ -139,6 +171,7 @@ impl RecoveryModel {
         let promise = Promise {
             has_log: peer.disk.log.is_some() && !peer.disk.is_removed,
             is_discarded: peer.disk.is_discarded && self.defect != Some(Defect::CountsHealthyPeers),
+            is_volatile: false,
             named: peer.named & sets,
             is_current: true,
         };
@@ -161,7 +194,7 @@ impl RecoveryModel {
         list_sets(sets).all(|set| {
             let (configuration, replies) =
                 describe_promises(state, generation, set, |peer, promise| {
-                    skips_confirmation || (promise.is_current && peer.disk.promised == generation)
+                    skips_confirmation || (promise.is_current && peer.get_promised() == generation)
                 });
             has_recovery_quorum(&configuration, LogPosition::default(), &replies, rule)
         })

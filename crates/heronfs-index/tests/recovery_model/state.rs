@@ -46,6 +46,8 @@ pub struct Leadership {
 pub struct Promise {
     pub has_log: bool,
     pub is_discarded: bool,
+    /// It is not on the disk, so it ends with the incarnation.
+    pub is_volatile: bool,
     /// The sets that name the incarnation that promised.
     pub named: SetMask,
     /// Whether that incarnation still runs.
