@@ -15,7 +15,8 @@ use rand_chacha::ChaCha8Rng;
 
 use crate::database::{Database, SyncNumber};
 use crate::disk_job::DiskScheduler;
-use crate::{IndexConfig, IndexOutput, IndexStorage, PeerHistory, ReplyToken};
+use crate::history::History;
+use crate::{IndexConfig, IndexOutput, IndexStorage, ReplyToken};
 
 /// The interval between unanswered requests for the confirmation that a volume exists.
 const CONFIRMATION_INTERVAL: Duration = Duration::from_millis(500);
@@ -28,7 +29,7 @@ pub(crate) struct Host {
     /// It selects what a leader proposes. Applying an entry must not depend on it.
     pub(crate) feature_level: FeatureLevel,
     pub(crate) availability: Availability,
-    pub(crate) history: PeerHistory,
+    pub(crate) history: History,
     /// Whether the peer stores a log or a removal of the root group.
     pub(crate) has_root_state: bool,
     pub(crate) database: Database,
@@ -47,7 +48,7 @@ impl Host {
             wall_time: UnixTime(0),
             feature_level: FeatureLevel::MIN,
             availability: Availability::Available,
-            history: PeerHistory::default(),
+            history: History::default(),
             has_root_state: false,
             database: Database::new(storage),
             disk: DiskScheduler::default(),

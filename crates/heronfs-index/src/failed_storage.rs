@@ -78,7 +78,7 @@ impl FailedStorage {
             .any(|(id, state)| id.ring_key() == RingKey::root_group() && state.position.is_some());
         let stored_state = states.entry(group_id).or_default();
         let describe_state = |stored_state: &MemberState| MemberState {
-            has_seen_large_cluster: host.history.has_seen_large_cluster,
+            has_seen_large_cluster: host.history.current.has_seen_large_cluster,
             lacks_root_state: !has_root_state,
             has_failed_disk: true,
             ..stored_state.clone()

@@ -19,6 +19,7 @@ use heronfs_proto::{BootTime, Contact, Identity, PeerId, VolumeId};
 use self::administration::PendingReservation;
 use crate::context::{Context, Host, Sender};
 use crate::database::StorageResult;
+use crate::history::EarlyPoll;
 use crate::instance::Instance;
 use crate::recovery::Recovery;
 use crate::recovery::quorum::is_counted;
@@ -53,6 +54,8 @@ pub(crate) struct Group {
     sealed_by: Option<MemberId>,
     /// The `Seal` whose answer waits for a sync: its sender, and whether it is a confirmation.
     unanswered_seal: Option<(Sender, bool)>,
+    /// Present while a recovery polls this peer that has done so since before the peer caught up.
+    early_poll: Option<EarlyPoll>,
     reservations: Vec<PendingReservation>,
     has_no_replacement: bool,
     last_deletion_check: BootTime,
@@ -75,6 +78,7 @@ impl Group {
             requests: Requests::default(),
             sealed_by: None,
             unanswered_seal: None,
+            early_poll: None,
             reservations: Vec::new(),
             has_no_replacement: false,
             last_deletion_check: host.now,
@@ -116,7 +120,7 @@ impl Group {
     }
 
     fn describe_state(&self, context: &Context) -> MemberState {
-        let history = context.host.history;
+        let history = context.host.history.get_for_group(context.now, self.id, self.early_poll);
         MemberState {
             is_running: self.instance.is_some(),
             leader: self.get_leader(context.now),

@@ -32,7 +32,7 @@ pub struct PeerHistory {
     /// The address at which the peer first joined the ring, if it may stand for a voter there.
     pub first_address: Option<std::net::SocketAddr>,
     /// Whether, since the peer last lost its database, it has had so many neighbors that a group
-    /// can be complete without it.
+    /// can be complete without it, and has then found the root group working.
     pub has_seen_large_cluster: bool,
 }
 

@@ -11,6 +11,7 @@ mod disk_job;
 mod election;
 mod failed_storage;
 mod group;
+mod history;
 mod instance;
 mod interface;
 mod leader;

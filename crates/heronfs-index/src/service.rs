@@ -17,6 +17,7 @@ use crate::context::{Context, Host, Sender};
 use crate::database::{StorageResult, is_corruption, is_unreadable};
 use crate::failed_storage::{FailedStorage, describe_stores};
 use crate::group::Group;
+use crate::history::is_small_group;
 use crate::scrub::Scrub;
 use crate::store::Store;
 use crate::{DiskJob, IndexConfig, IndexInput, IndexOutput, IndexStatus, IndexStorage, ReplyToken};
@@ -143,7 +144,7 @@ impl IndexService {
                     Ok(())
                 });
             }
-            IndexInput::SetHistory(history) => self.host.history = history,
+            IndexInput::SetHistory(history) => self.host.history.current = history,
             IndexInput::StartScrub => self.scrub.request_pass(now),
             IndexInput::SetAvailability(availability) => {
                 (self.host.availability, self.status) = (availability, None);
@@ -253,11 +254,16 @@ impl IndexService {
     }
 
     fn load_groups(&mut self) -> StorageResult {
+        self.host.history.loaded_volume_ids = None;
         if !self.host.database.storage.exists() {
             self.host.outputs.push_back(IndexOutput::DatabaseMissing);
             return Ok(());
         }
-        let stores = Store::load_all(&self.host.database.begin_read()?)?;
+        let transaction = self.host.database.begin_read()?;
+        let stores = Store::load_all(&transaction)?;
+        let root = stores.iter().find(|store| store.is_root() && is_small_group(store));
+        self.host.history.loaded_volume_ids =
+            root.map(|root| root.list_volume_ids(&transaction)).transpose()?.flatten();
         stores.into_iter().for_each(|store| self.insert_group(store));
         Ok(())
     }
@@ -306,7 +312,7 @@ impl IndexService {
 
     /// A stored record stays as long as a recovery would count its absence as an empty disk.
     fn evict_inactive_groups(&mut self) -> StorageResult {
-        let Host { now, history, .. } = self.host;
+        let (now, history) = (self.host.now, self.host.history.current);
         let inactive = self.groups.iter().filter(|(_, group)| group.is_inactive());
         let excess_count =
             (inactive.clone().count() + 1).saturating_sub(RETAINED_INACTIVE_GROUP_COUNT);
@@ -321,6 +327,7 @@ impl IndexService {
         for (is_stored, _, key) in candidates.into_iter().take(excess_count) {
             let group = self.remove_group(key, "the peer has too many inactive groups");
             if let Some(group) = group.filter(|_| is_stored) {
+                self.host.history.loaded_volume_ids = None;
                 group.store().delete_record(&self.host.database)?;
             }
         }
@@ -351,8 +358,9 @@ impl IndexService {
     }
 
     fn update_root_state(&mut self) {
-        let root = self.groups.get(&RingKey::root_group());
-        self.host.has_root_state = root.is_some_and(|group| group.store().get_position().is_some());
+        let root = self.groups.get(&RingKey::root_group()).map(Group::store);
+        self.host.has_root_state = root.is_some_and(|store| store.get_position().is_some());
+        self.host.history.observe_root(root);
     }
 
     fn advance_group(&mut self, key: RingKey) {

@@ -7,13 +7,15 @@ mod durability;
 mod log;
 pub(crate) mod tables;
 
+use std::collections::BTreeSet;
+
 use heronfs_namespace::{Command, Genesis, Namespace, StorageError};
 use heronfs_proto::codec::decode;
 use heronfs_proto::consensus::{
     Configuration, Generation, LogEntry, LogPosition, MemberState, SnapshotMetadata,
 };
-use heronfs_proto::index::{DeletedVolume, IndexResponse};
-use heronfs_proto::{GrantRemoval, RingKey, VolumeId};
+use heronfs_proto::index::{DeletedVolume, IndexResponse, MAX_PAGE_LENGTH, Query, Reply};
+use heronfs_proto::{GrantRemoval, Identity, PeerId, RingKey, Role, VolumeId};
 use redb::{ReadTransaction, WriteTransaction};
 use serde::{Deserialize, Serialize};
 
@@ -142,6 +144,29 @@ impl Store {
             promised: self.record.promised,
             successors: successors.map(|(_, contact)| contact).collect(),
             ..MemberState::default()
+        }
+    }
+
+    pub(crate) fn is_root(&self) -> bool {
+        self.get_key() == RingKey::root_group()
+    }
+
+    /// Returns the volumes in the applied state, or `None` if that is not the root group's.
+    pub(crate) fn list_volume_ids(
+        &self,
+        transaction: &ReadTransaction,
+    ) -> StorageResult<Option<BTreeSet<VolumeId>>> {
+        let identity = Identity { key_id: PeerId(0), role: Role::Peer, name: String::new() };
+        let (mut volume_ids, mut start_after) = (BTreeSet::new(), None);
+        loop {
+            let query = Query::ListVolumes { start_after, limit: MAX_PAGE_LENGTH as u32 };
+            let response = self.get_namespace().query(transaction, &identity, &query)?;
+            let Ok(Reply::Volumes(page)) = response.result else { return Ok(None) };
+            volume_ids.extend(page.items.iter().map(|record| record.volume_id));
+            start_after = page.next;
+            if start_after.is_none() {
+                return Ok(Some(volume_ids));
+            }
         }
     }
 

@@ -10,6 +10,7 @@ use heronfs_peer::{
 };
 use heronfs_proto::consensus::GroupRequest;
 use heronfs_proto::control::{Answer, MAX_CONFIRMED_SEGMENTS, Request, Response, Subject};
+use heronfs_proto::index::{IndexResponse, Reply};
 use heronfs_proto::ring::{DialOutcome, PeerInfo};
 use heronfs_proto::transfer::UploadFailure;
 use heronfs_proto::{
@@ -104,7 +105,19 @@ impl Cluster {
                 self.send_input(target.address.port().into(), input);
             }
             PeerOutput::Call(call_id, target, request) => {
-                let response = self.call_peer(target.address.port().into(), Role::Peer, request);
+                // The reply to a relayed lookup would come later.
+                let request = match request {
+                    Request::Resolve(subject) | Request::Forward(subject) => {
+                        Request::Locate(subject)
+                    }
+                    request => request,
+                };
+                let response = match request {
+                    Request::Index { .. } => {
+                        Response::Index(IndexResponse { sequence: 1, result: Ok(Reply::Done) })
+                    }
+                    _ => self.call_peer(target.address.port().into(), Role::Peer, request),
+                };
                 self.send_input(index, PeerInput::Response(call_id, Ok(response)));
             }
             PeerOutput::DialBack(contact) => {
@@ -129,6 +142,13 @@ impl Cluster {
 
     fn get_contact(&self, index: usize) -> Contact {
         self.cores[index].view().local().contact
+    }
+
+    fn host_root_group(&mut self, index: usize) {
+        let contact = self.get_contact(index);
+        let status = Some(HostedGroup { voters: vec![contact], leader: Some(contact.peer_id) });
+        let output = IndexOutput::Hosting { group: RingKey::root_group(), status };
+        self.send_input(index, PeerInput::Index(output));
     }
 
     fn store_chunk(&mut self, index: usize) {
@@ -355,8 +375,12 @@ fn history_has_the_address_at_the_first_neighbor_and_ends_in_a_large_cluster() {
     let expected =
         PeerHistory { first_address: Some(build_address(0)), has_seen_large_cluster: false };
     assert_eq!(get_history(&Cluster::start(9)), Some(expected));
+    let mut cluster = Cluster::start(10);
+    assert_eq!(get_history(&cluster), Some(expected), "no root group has answered");
+    cluster.host_root_group(1);
+    cluster.advance_time(Duration::from_secs(40));
     let expected = PeerHistory { first_address: None, has_seen_large_cluster: true };
-    assert_eq!(get_history(&Cluster::start(10)), Some(expected));
+    assert_eq!(get_history(&cluster), Some(expected));
 }
 
 #[test]
@@ -407,21 +431,4 @@ fn first_address_is_not_the_loopback_address_of_a_host_without_one() {
         cluster.advance_time(Duration::from_secs(2));
     }
     assert_eq!(get_history(&cluster).unwrap().first_address, Some(addresses[0]));
-}
-
-#[test]
-fn voter_of_a_small_working_root_group_forgets_that_the_cluster_was_large() {
-    let history = PeerHistory { first_address: None, has_seen_large_cluster: true };
-    for has_leader in [false, true] {
-        let mut core = build_core(0, 1, Some(StoredHistory { history, has_stored_log: false }));
-        let local = core.view().local().contact;
-        let status =
-            Some(HostedGroup { voters: vec![local], leader: has_leader.then_some(local.peer_id) });
-        let output = IndexOutput::Hosting { group: RingKey::root_group(), status };
-        core.handle_input(BootTime::ZERO, PeerInput::Index(output));
-        let is_reset = std::iter::from_fn(|| core.poll_output()).any(|output| {
-            matches!(output, PeerOutput::PersistHistory(it) if !it.history.has_seen_large_cluster)
-        });
-        assert_eq!(is_reset, has_leader);
-    }
 }

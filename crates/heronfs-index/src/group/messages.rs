@@ -25,6 +25,11 @@ impl Group {
         body: MessageBody,
     ) -> StorageResult {
         let (now, own_id) = (context.now, self.member_id);
+        if self.store().has_log() {
+            self.early_poll = None;
+        } else if matches!(body, MessageBody::Poll(_) | MessageBody::Seal { .. }) {
+            self.early_poll = context.host.history.record_poll(now, self.early_poll);
+        }
         match body {
             MessageBody::Raft(message) => {
                 let generation = Generation::from_term(message.term);

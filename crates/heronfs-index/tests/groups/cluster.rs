@@ -206,12 +206,14 @@ impl Cluster {
 
     /// Updates the history of each running peer with the peers that it reaches.
     fn observe_neighbors(&mut self) {
+        let is_root_available = self.is_volume_deleted.is_some();
         let running = self.list_running();
         for &peer in &running {
             let neighbors =
                 running.iter().filter(|other| !self.cut_links.contains(&(**other, peer)));
             if !self.peers[peer].history.has_seen_large_cluster
                 && neighbors.count() > TARGET_VOTER_COUNT
+                && is_root_available
             {
                 self.peers[peer].history =
                     PeerHistory { first_address: None, has_seen_large_cluster: true };

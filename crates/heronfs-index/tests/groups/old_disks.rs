@@ -60,19 +60,6 @@ fn old_disk_of_a_founder_and_two_reinstalled_founders_do_not_replace_a_grown_gro
 }
 
 #[test]
-#[should_panic(expected = "the old disk answered")]
-fn old_disk_does_not_replace_a_group_that_is_off_while_the_root_group_has_shrunk() {
-    let (mut cluster, peers, backup) = reinstall_two_founders(false);
-    cluster.wait_until_settled(9);
-    cluster.write(cluster.list_voters()[0], "a").unwrap();
-    cluster.isolate(&peers);
-    // The daemon does this when it votes in a working root group of under 9.
-    peers.iter().for_each(|peer| cluster.peers[*peer].history.has_seen_large_cluster = false);
-    cluster.replace_disk(peers[0], backup);
-    assert_ne!(cluster.read(peers[0], "a"), Ok(false), "the old disk answered");
-}
-
-#[test]
 fn old_disk_and_former_voters_without_removal_records_do_not_replace_nine_voters() {
     let mut cluster = Cluster::with_group(2, 20);
     let voters = cluster.list_voters();

@@ -89,14 +89,32 @@ fn new_peer_at_the_address_of_a_voter_completes_no_quorum_of_two_old_disks() {
     assert_ne!(cluster.read(0, "a"), Ok(false), "an acknowledged write is lost");
 }
 
-#[test]
-#[should_panic(expected = "the recovery waits")]
-fn small_group_recovers_with_a_wiped_voter_while_the_cluster_grows() {
+/// Cuts the power of 5 voters. One returns wiped, beside 5 new peers, and the root group is down.
+fn grow_during_a_power_cut() -> Cluster {
     let mut cluster = Cluster::with_group(4, 5);
+    cluster.is_volume_deleted = None;
     cluster.restart_all(&[0, 1, 2, 3]);
     cluster.wipe_peer(4);
     for _ in 0..5 {
         cluster.add_peer();
     }
+    cluster.run_for(seconds(30));
+    cluster
+}
+
+#[test]
+fn small_group_recovers_with_a_wiped_voter_while_the_cluster_grows() {
+    let mut cluster = grow_during_a_power_cut();
+    cluster.is_volume_deleted = Some(false);
     assert!(cluster.run_until(seconds(60), |it| it.find_leader().is_some()), "the recovery waits");
+}
+
+#[test]
+fn wiped_peer_that_has_caught_up_counts_for_no_later_recovery() {
+    let mut cluster = grow_during_a_power_cut();
+    (0..4).for_each(|peer| cluster.power_off(peer));
+    cluster.is_volume_deleted = Some(false);
+    cluster.run_for(seconds(15));
+    cluster.restart_all(&[0, 1, 2, 3]);
+    assert!(!cluster.run_until(seconds(30), |it| it.find_leader().is_some()));
 }

@@ -10,6 +10,7 @@ use heronfs_proto::control::PeerMessage;
 use heronfs_proto::ring::PeerInfo;
 use heronfs_proto::{BootTime, Contact, Incarnation, PeerId, RingKey};
 
+use super::history::RootCheck;
 use super::procedures::LookupUser;
 use super::{PeerCore, PeerOutput, RequestToken, StoredHistory};
 
@@ -26,6 +27,7 @@ pub(super) struct IndexState {
     pub history: Option<StoredHistory>,
     /// This process is the first with its peer ID to join, and has no final address yet.
     pub may_record_address: bool,
+    pub root_check: Option<RootCheck>,
     /// The `FindPeers` requests for groups whose swarm this peer is not in, one for each group.
     searches: BTreeMap<RingKey, PeerSearch>,
     /// The keys of the peers whose addresses are being looked up.
@@ -93,7 +95,6 @@ impl PeerCore {
                     self.record_stored_log();
                 }
                 self.update_hosted_group(now, group, status);
-                self.observe_neighbors();
             }
             // The driver has the revocation list.
             IndexOutput::GrantRemoved(_) => {}

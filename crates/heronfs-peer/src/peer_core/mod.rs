@@ -265,6 +265,7 @@ impl PeerCore {
         }
         self.procedures.handle_timeout(now);
         self.refresh_registrations(now);
+        self.start_due_root_check(now);
         self.drain_components(now);
         self.check_leave(now);
     }
@@ -286,6 +287,7 @@ impl PeerCore {
             self.replica.poll_timeout(),
             self.procedures.poll_timeout(),
             self.hosted_groups.poll_timeout(),
+            self.index.root_check.and_then(|check| check.deadline),
             leave_check,
         ];
         deadlines.into_iter().flatten().min()
@@ -425,6 +427,7 @@ impl PeerCore {
                 input.into_iter().for_each(|input| self.notify_index(input));
                 self.procedures.start_queued_check(now, self.ring.view());
             }
+            Completion::Root { is_available } => self.finish_root_check(now, is_available),
             Completion::Blobs { blob_ids, dead_blob_ids } => {
                 let dead_blob_ids = dead_blob_ids.unwrap_or_else(|| {
                     let volume_id = blob_ids[0].volume_id;

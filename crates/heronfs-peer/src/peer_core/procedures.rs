@@ -30,6 +30,8 @@ pub(super) enum Completion {
     Blobs { blob_ids: Vec<BlobId>, dead_blob_ids: Option<Vec<BlobId>> },
     /// What the index must learn from the root group's answer about the deletion of a volume.
     Volume(Option<IndexInput>),
+    /// Whether the root group has answered a linearizable read.
+    Root { is_available: bool },
 }
 
 /// The purpose of a lookup.
@@ -52,6 +54,7 @@ enum Task {
     Lookup(LookupUser, RingKey, Box<Lookup>),
     Blobs(Vec<BlobId>, Box<IndexCall>),
     Deletion(VolumeId, Option<BootTime>, Box<IndexCall>),
+    Root(Box<IndexCall>),
     Relay((Subject, RelayMode), Box<Relay>),
 }
 
@@ -151,6 +154,14 @@ impl Procedures {
         self.insert_task(Task::Deletion(volume_id, request_time, call.into()));
     }
 
+    /// Asks whether the root group works.
+    pub(super) fn check_root(&mut self, now: BootTime, view: &View) {
+        self.add_contacts(now, view, RingKey::root_group());
+        let request = IndexRequest::from_query(Query::GetSequence);
+        let call = IndexCall::new(now, &self.router, Group::Root, request, PROCEDURE_TIMEOUT);
+        self.insert_task(Task::Root(call.into()));
+    }
+
     pub(super) fn has_capacity_for_relay(&self) -> bool {
         self.relay_callers.len() < MAX_RELAY_COUNT
     }
@@ -193,7 +204,7 @@ impl Procedures {
         let Some(task_id) = self.task_ids.remove(&call_id) else { return };
         match self.tasks.get_mut(&task_id) {
             Some(Task::Lookup(.., lookup)) => lookup.handle_response(now, call_id, result),
-            Some(Task::Blobs(_, call) | Task::Deletion(.., call)) => {
+            Some(Task::Blobs(_, call) | Task::Deletion(.., call) | Task::Root(call)) => {
                 call.handle_response(now, call_id, result)
             }
             Some(Task::Relay(_, relay)) => relay.handle_response(now, call_id, result),
@@ -207,7 +218,9 @@ impl Procedures {
             if task.poll_timeout().is_some_and(|deadline| deadline <= now) {
                 match task {
                     Task::Lookup(.., lookup) => lookup.handle_timeout(now),
-                    Task::Blobs(_, call) | Task::Deletion(.., call) => call.handle_timeout(now),
+                    Task::Blobs(_, call) | Task::Deletion(.., call) | Task::Root(call) => {
+                        call.handle_timeout(now)
+                    }
                     Task::Relay(_, relay) => relay.handle_timeout(now),
                 }
                 self.ready_ids.push(*task_id);
@@ -262,6 +275,10 @@ impl Procedures {
                         })
                     })
                 }
+                Some(Task::Root(call)) => drain_outputs(&mut **call, task_id, task_ids, outputs)
+                    .map(|result| Completion::Root {
+                        is_available: result.is_ok_and(|it| it.result.is_ok()),
+                    }),
                 Some(Task::Relay(key, relay)) => {
                     if let Some(location) = drain_outputs(&mut **relay, task_id, task_ids, outputs)
                     {
@@ -287,7 +304,9 @@ impl Task {
     fn poll_timeout(&self) -> Option<BootTime> {
         match self {
             Self::Lookup(.., lookup) => lookup.poll_timeout(),
-            Self::Blobs(_, call) | Self::Deletion(.., call) => call.poll_timeout(),
+            Self::Blobs(_, call) | Self::Deletion(.., call) | Self::Root(call) => {
+                call.poll_timeout()
+            }
             Self::Relay(_, relay) => relay.poll_timeout(),
         }
     }

@@ -40,10 +40,6 @@ impl HostedGroups {
         }
     }
 
-    pub(super) fn get_status(&self, group: RingKey) -> Option<&HostedGroup> {
-        self.groups.get(&group).map(|(hosted, _)| hosted)
-    }
-
     pub(super) fn contains(&self, group: RingKey) -> bool {
         self.groups.contains_key(&group)
     }

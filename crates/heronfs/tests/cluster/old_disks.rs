@@ -2,11 +2,14 @@
 
 use std::fs;
 
+use heronfs_proto::codec::encode_record;
+
 use crate::fixture::{TestCluster, wait_until};
 use crate::index_voters::{back_up_index, get_index_path, list_members, wait_for_voters};
 
-#[test]
-fn restored_founder_and_two_reinstalled_ones_do_not_replace_a_grown_index() {
+/// Grows a cluster of 3 to 12 and reinstalls two founders. Then only the founders run, the third
+/// with its first index. Returns after `while_alone` and the restart of the other peers.
+fn check_restore_of_a_founder(while_alone: impl FnOnce(&TestCluster)) {
     let mut cluster = TestCluster::start(3);
     cluster.put("/data/file", b"old");
     let backup = back_up_index(&cluster, 0);
@@ -30,9 +33,53 @@ fn restored_founder_and_two_reinstalled_ones_do_not_replace_a_grown_index() {
     cluster.kill_peers(&all_peers);
     fs::write(get_index_path(&cluster, 0), backup).unwrap();
     cluster.restart_peers(&all_peers[..3]).unwrap();
+    while_alone(&cluster);
     cluster.run(&["cat", "/data/file", "--timeout", "4s"]).expect_failure(4, "unavailable");
     cluster.restart_peers(&all_peers[3..]).unwrap();
     cluster.assert_content("/data/file", b"new");
+}
+
+#[test]
+fn restored_founder_and_two_reinstalled_ones_do_not_replace_a_grown_index() {
+    check_restore_of_a_founder(|_| {});
+}
+
+#[test]
+fn old_disk_does_not_replace_a_group_that_is_off_while_the_root_group_has_shrunk() {
+    check_restore_of_a_founder(|cluster| {
+        cluster.run(&["volume", "recover", "/", "--force"]).expect_success();
+        // A write needs all three peers as voters.
+        cluster.run(&["volume", "create", "other"]).expect_success();
+    });
+}
+
+#[test]
+fn cluster_that_was_once_large_recovers_with_a_disk_that_is_older_than_a_volume() {
+    let cluster = TestCluster::start(3);
+    let backup = back_up_index(&cluster, 0);
+    wait_for_voters(&cluster, 3);
+    cluster.run(&["volume", "create", "later"]).expect_success();
+    cluster.put("/later/file", b"content");
+    cluster.kill_peers(&[0, 1, 2]);
+    fs::write(get_index_path(&cluster, 0), backup).unwrap();
+    for peer in cluster.peers() {
+        fs::write(peer.data_directory().join("cluster_size"), encode_record(&(true, true)))
+            .unwrap();
+    }
+    cluster.restart_peers(&[0, 1, 2]).unwrap();
+    cluster.assert_content("/later/file", b"content");
+}
+
+#[test]
+fn small_index_recovers_with_a_wiped_voter_while_the_cluster_grows() {
+    let mut cluster = TestCluster::start(3);
+    cluster.put("/data/file", b"content");
+    cluster.kill_peers(&[0, 1, 2]);
+    cluster.peers()[0].wipe().unwrap();
+    cluster.restart_peers(&[0]).unwrap();
+    cluster.add_peers(9).unwrap();
+    cluster.restart_peers(&[1, 2]).unwrap();
+    cluster.assert_content("/data/file", b"content");
 }
 
 #[test]
