@@ -42,7 +42,7 @@ pub(super) struct Clock {
     /// The time of the last command of this term, and the index of the last one that skipped ahead.
     command_time: UnixTime,
     skip_index: u64,
-    /// The increase of `time` since the last command, while the clock was running.
+    /// The monotonic time since the last command, while the clock was running.
     elapsed: Duration,
     /// The increase of `time` in outages and steps, less the running time that has followed.
     skipped: Duration,
@@ -104,28 +104,36 @@ impl Clock {
         };
         let (now, interval) = (context.now, context.now - self.updated_at);
         let earliest = previous.add_duration(interval - interval / SLEW_DIVISOR);
-        let has_reading = |id| match self.step_round {
-            Some(round) => followers.has_answered(id, round),
-            None => followers.is_heard_within(now, id, Duration::MAX),
-        };
-        let selected = select_time(context, node, followers, earliest, has_reading);
-        let mut time = selected.unwrap_or(earliest);
-        match self.step_round {
-            Some(_) if selected.is_some() => self.step_round = None,
-            Some(round) => followers.retry_round(context, round),
-            // An earlier reading can be from a clock that has been corrected since.
-            None if time.0.abs_diff(earliest.0) > MAX_LEAD.as_nanos() as u64 => {
-                (time, self.step_round) = (earliest, Some(followers.request_round(now)));
-            }
-            None => {}
-        }
         let is_heard = |id| followers.is_heard_within(now, id, Duration::MAX);
+        let has_reading = |id| is_heard(id) && !followers.is_failed(now, id);
         let is_running =
             is_write_quorum(node, |id| is_heard(id) && followers.is_responsive(now, id));
+        // The median of fewer clocks could differ, and would start the next round.
+        let is_complete = |round| {
+            let mut voter_ids = node.configuration.list_voters().map(|(id, _)| id);
+            voter_ids.all(|id| !has_reading(id) || followers.has_answered(id, round))
+        };
+        let selected = select_time(context, node, followers, earliest, has_reading);
+        let time = match (self.step_round, selected) {
+            (Some(round), Some(time)) if is_complete(round) => {
+                self.step_round = None;
+                time
+            }
+            (Some(round), _) => {
+                followers.retry_round(context, round);
+                earliest
+            }
+            // An earlier reading can be from a clock that has been corrected since.
+            (None, Some(time)) if time.0.abs_diff(earliest.0) > MAX_LEAD.as_nanos() as u64 => {
+                self.step_round = Some(followers.request_round(now));
+                earliest
+            }
+            (None, time) => time.unwrap_or(earliest),
+        };
         let increase = time.measure_since(previous);
         self.skipped += increase;
         if self.is_running && is_running && interval <= MAX_UPDATE_INTERVAL {
-            self.elapsed += increase;
+            self.elapsed += interval;
             // The regular part of the increase is no skip, and the interval is time for renewals.
             self.skipped = self.skipped.saturating_sub(increase.min(interval) + interval);
         }

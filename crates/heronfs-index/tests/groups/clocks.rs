@@ -194,18 +194,63 @@ fn nothing_expires_while_renewals_are_refused() {
 }
 
 #[test]
-fn outage_takes_nothing_from_a_short_retention() {
-    let mut cluster = Cluster::with_level(4, 3, FeatureLevel::LEVEL_2);
-    cluster.apply_mutation(Mutation::SetRetention(seconds(30))).unwrap();
-    let version = Some(cluster.create_file("file").version);
-    cluster.create_file("file");
-    let stat = IndexRequest::from_query(Query::Stat { path: parse_path("file"), version });
-    cluster.stop_follower_for(seconds(100));
-    cluster.create_file("other");
-    cluster.run_for(seconds(10));
-    cluster.apply_request(stat.clone()).unwrap();
-    cluster.run_for(seconds(30));
-    cluster.apply_request(stat).unwrap_err();
+fn outages_and_steps_take_nothing_from_a_short_retention() {
+    let faults: [fn(&mut Cluster); 3] = [
+        |cluster| cluster.stop_follower_for(seconds(100)),
+        |cluster| {
+            (0..3).for_each(|peer| cluster.power_off(peer));
+            cluster.run_for(seconds(100));
+            cluster.restart_all(&[0, 1, 2]);
+        },
+        |cluster| cluster.wall_clock_offset += seconds(100),
+    ];
+    for apply_fault in faults {
+        let mut cluster = Cluster::with_level(4, 3, FeatureLevel::LEVEL_2);
+        cluster.apply_mutation(Mutation::SetRetention(seconds(30))).unwrap();
+        let version = Some(cluster.create_file("file").version);
+        cluster.create_file("file");
+        let stat = IndexRequest::from_query(Query::Stat { path: parse_path("file"), version });
+        apply_fault(&mut cluster);
+        cluster.create_file("other");
+        cluster.run_for(seconds(10));
+        cluster.apply_request(stat.clone()).unwrap();
+        cluster.run_for(seconds(30));
+        cluster.apply_request(stat).unwrap_err();
+    }
+}
+
+#[test]
+fn time_follows_the_median_of_unsynchronized_clocks_whichever_voters_answer() {
+    for level in LEVELS {
+        let mut cluster = Cluster::with_level(9, 5, level);
+        let voters = cluster.list_voters();
+        // Level 1 steps back only by over a day.
+        for (&peer, error_days) in voters.iter().zip([0, 2, 4, 6, 8]) {
+            cluster.peers[peer].clock_error_seconds = error_days * 24 * HOUR_SECONDS;
+        }
+        let assert_steady_time = |cluster: &mut Cluster, error_days: u64| {
+            let time = cluster.create_file("file").created;
+            let median =
+                cluster.get_wall_time().add_duration(Duration::from_hours(error_days * 24));
+            assert!(Duration::from_nanos(time.0.abs_diff(median.0)) < seconds(1), "{time:?}");
+        };
+        cluster.run_for(seconds(4));
+        assert_steady_time(&mut cluster, 4);
+        cluster.run_for(seconds(1));
+        // The first three answers to the round for this step lack the median.
+        cluster.wall_clock_offset += Duration::from_hours(96);
+        cluster.pause(voters[2], milliseconds(400));
+        cluster.pause(voters[4], milliseconds(400));
+        assert_steady_time(&mut cluster, 4);
+
+        cluster.power_off(voters[2]);
+        cluster.power_off(voters[4]);
+        cluster.run_for(seconds(7));
+        let message_count = cluster.message_count;
+        cluster.run_for(seconds(3));
+        assert!(cluster.message_count - message_count < 100, "the leader keeps reading the clocks");
+        assert_steady_time(&mut cluster, 2);
+    }
 }
 
 #[test]
