@@ -16,5 +16,4 @@
 Later observations, on a saturated machine and in one run each:
 
 - Growth on few cores still failed 87 reads, and 1,498 segments did not have 6 copies when its script ended after 14 minutes.
-- `history_under_random_faults_keeps_every_promise` failed once at a load average of 300: a chunk got a seventh copy after convergence, and dropped it.
-  The delay of gossip that this fix adds is the likely cause, but that is not shown. 16 repeats at a moderate load passed.
+- The delay of gossip that this fix added caused [seventh copies](seventh-copy-after-convergence.md).

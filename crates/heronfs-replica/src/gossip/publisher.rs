@@ -43,7 +43,7 @@ pub(crate) struct Publisher {
     changes: StateMap,
     streams: BTreeMap<PeerId, Stream>,
     last_batch_time: BootTime,
-    /// A host that lacks CPU time sends its batches at least this far apart.
+    /// On a host that lacks CPU time, a change that alters no count waits this long after a batch.
     pub extra_interval: Duration,
     batch_deadline: Deadline,
     tick_deadline: Deadline,
@@ -244,16 +244,19 @@ impl Publisher {
             return;
         }
         self.changes.insert(entry, state);
+        let keeps_counts = state.held | state.pulling == previous.held | previous.pulling;
         let is_only_progress = state.pulling != 0
             && state.flags == previous.flags
-            && state.held | state.pulling == previous.held | previous.pulling
+            && keeps_counts
             && state.held > previous.held;
         let deadline = if is_only_progress || state.flags.is_uploading {
             now + PROGRESS_BATCH_DELAY
         } else {
             (now + BATCH_DELAY).max(self.last_batch_time + MIN_BATCH_INTERVAL)
         };
-        self.batch_deadline.schedule(deadline.max(self.last_batch_time + self.extra_interval));
+        // A subscriber that hears late of a copy or a claim makes a surplus copy meanwhile.
+        let extra_interval = if keeps_counts { self.extra_interval } else { Duration::ZERO };
+        self.batch_deadline.schedule(deadline.max(self.last_batch_time + extra_interval));
     }
 
     /// Tells every subscriber that the local claims are still valid.

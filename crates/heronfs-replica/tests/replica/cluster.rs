@@ -37,6 +37,7 @@ pub struct Peer {
     pub corrupt: BTreeSet<SegmentId>,
     /// Its pulls never finish.
     pub is_disk_stalled: bool,
+    pub timer_lateness: Duration,
     pub process: Option<(ReplicaControl, View)>,
     pub pulls: BTreeSet<ChunkId>,
     /// The sources of the latest pull of each chunk.
@@ -63,7 +64,6 @@ pub struct Cluster {
     pub message_filter: MessageFilter,
     pub delete_duration: Duration,
     pub lookup_duration: Duration,
-    pub timer_lateness: Duration,
     /// The most CPU time that one call of a `ReplicaControl` has used.
     pub longest_turn: Duration,
     pub dead_blob_ids: BTreeSet<BlobId>,
@@ -96,6 +96,7 @@ impl Cluster {
                 metadata: BTreeMap::new(),
                 corrupt: BTreeSet::new(),
                 is_disk_stalled: false,
+                timer_lateness: Duration::ZERO,
                 process: None,
                 pulls: BTreeSet::new(),
                 pull_sources: BTreeMap::new(),
@@ -110,7 +111,6 @@ impl Cluster {
             message_filter: Box::new(|_, _, _| Some(Duration::from_millis(1))),
             delete_duration: Duration::from_millis(1),
             lookup_duration: Duration::from_millis(2),
-            timer_lateness: Duration::ZERO,
             longest_turn: Duration::ZERO,
             dead_blob_ids: BTreeSet::new(),
             is_index_reachable: true,
@@ -366,7 +366,7 @@ impl Cluster {
             self.handle_output(index, output);
         }
         let deadline = self.peers[index].process.as_ref().unwrap().0.poll_timeout().unwrap();
-        let time = (deadline + self.timer_lateness).max(self.now);
+        let time = (deadline + self.peers[index].timer_lateness).max(self.now);
         if self.timeouts.insert(index, time) != Some(time) {
             self.schedule(time - self.now, index, Event::Timeout);
         }

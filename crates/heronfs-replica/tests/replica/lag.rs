@@ -2,6 +2,8 @@
 
 use std::time::Duration;
 
+use rand::RngExt;
+
 use crate::cluster::*;
 
 #[test]
@@ -11,7 +13,7 @@ fn late_timers_and_gossip_do_not_multiply_the_claimants() {
     for &segment_id in &segment_ids {
         cluster.peers[..3].iter_mut().for_each(|peer| peer.disk.extend([(segment_id, CHUNKS)]));
     }
-    cluster.timer_lateness = Duration::from_millis(200);
+    cluster.peers.iter_mut().for_each(|peer| peer.timer_lateness = Duration::from_millis(200));
     cluster.start_all();
     cluster.advance_time(seconds(10));
     // The uploads give every peer timers, by which it measures the lag.
@@ -23,6 +25,24 @@ fn late_timers_and_gossip_do_not_multiply_the_claimants() {
     cluster.stop_peers([0]);
     cluster.advance_time(seconds(600));
     segment_ids.iter().for_each(|&segment_id| cluster.assert_copy_count(segment_id, 3));
+}
+
+#[test]
+fn uploads_to_hosts_with_unequal_lag_are_filled_without_a_seventh_copy() {
+    for seed in 0..8 {
+        let mut cluster = Cluster::new(seed, 9);
+        for peer in &mut cluster.peers {
+            peer.timer_lateness = Duration::from_millis(cluster.rng.random_range(0..100));
+        }
+        cluster.start_all();
+        for sequence in 0..60 {
+            cluster.upload_segment(create_segment_id(sequence), 4 + sequence as usize % 3);
+            cluster.advance_time(Duration::from_millis(700));
+        }
+        cluster.advance_time(seconds(600));
+        assert_eq!(cluster.get_count_bounds(), (5, 6), "seed {seed}");
+        (0..60).for_each(|sequence| cluster.assert_copy_count(create_segment_id(sequence), 6));
+    }
 }
 
 #[test]
