@@ -25,9 +25,9 @@ use crate::server::Backend;
 use crate::sharing::{SharingBackend, start_sharing};
 use crate::source_connection::{SourceReply, run_source_connection};
 
-/// Looks up the holders of a segment; more thoroughly if the second argument is true. A failure
-/// gives no holders, and the lookup is repeated.
-pub type Locator = Arc<dyn Fn(SegmentId, bool) -> BoxFuture<'static, Vec<Holder>> + Send + Sync>;
+/// Looks up the holders of a segment; more thoroughly as the second argument, a retry count, grows.
+/// A failure gives no holders, and the lookup is repeated.
+pub type Locator = Arc<dyn Fn(SegmentId, u32) -> BoxFuture<'static, Vec<Holder>> + Send + Sync>;
 
 /// Returns a runtime with worker threads, or `None` if it cannot be started.
 pub type WorkerFactory = fn() -> Option<Handle>;
@@ -297,8 +297,8 @@ impl SharedExchange {
                 }
             }
             Output::Disconnect(source_id) => drop(state.connections.remove(&source_id)),
-            Output::Locate { stream_id, segment_id, is_retry } => {
-                let lookup = state.streams[&stream_id].1(segment_id, is_retry);
+            Output::Locate { stream_id, segment_id, retry_count } => {
+                let lookup = state.streams[&stream_id].1(segment_id, retry_count);
                 let exchange = Arc::downgrade(self);
                 self.runtime.spawn(async move {
                     let holders = lookup.await;

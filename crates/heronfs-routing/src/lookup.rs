@@ -10,7 +10,7 @@ use std::net::SocketAddr;
 use std::time::Duration;
 
 use heronfs_proto::control::{Answer, CallError, Location, Request, Response, Subject, Target};
-use heronfs_proto::{BootTime, Contact, MIN_COPIES, PeerId, RingKey};
+use heronfs_proto::{BootTime, Contact, MIN_COPIES, PeerId, RingKey, SegmentId};
 
 use crate::hedging::{DelayCause, HedgeTimer, MAX_HEDGE_DELAY, RELAY_DELAY_FACTOR};
 use crate::router::{CallClass, Health};
@@ -29,6 +29,10 @@ const MAX_REPLIES_PER_ROUND: usize = 20;
 const MAX_CANDIDATE_COUNT: usize = 128;
 /// An empty answer is the outcome once this many peers have given one.
 const EMPTY_ANSWER_QUORUM: usize = 6;
+/// A repeated lookup of holders merges the answers of this many peers.
+const RETRY_ANSWER_COUNT: usize = 3;
+/// From this retry on it also asks every seed. Earlier ones are common, and would load the seeds.
+const EVERY_SEED_RETRY_COUNT: u32 = 4;
 /// How long silent peers may delay an outcome that is empty, incomplete or a rejection.
 const STRAGGLER_TIMEOUT: Duration = Duration::from_millis(250);
 /// A silent call is cancelled after this long, so that the next round dials again.
@@ -106,6 +110,20 @@ impl Lookup {
     ) -> Self {
         // The answers of several relays could all come from one peer, so a merge is never relayed.
         Self::start(now, router, subject, timeout, answer_count, answer_count == 1)
+    }
+
+    /// Starts a reader's lookup of the holders of `segment_id`, after `retry_count` that have not
+    /// helped. The awaited chunk may be only in another part of a split ring.
+    pub fn for_holders(
+        now: BootTime,
+        router: &Router,
+        segment_id: SegmentId,
+        timeout: Duration,
+        retry_count: u32,
+    ) -> Self {
+        let answer_count = if retry_count == 0 { 1 } else { RETRY_ANSWER_COUNT };
+        Self::with_answer_count(now, router, Subject::Holders(segment_id), timeout, answer_count)
+            .with_every_seed(retry_count >= EVERY_SEED_RETRY_COUNT)
     }
 
     /// Makes the lookup merge the answers from every seed, because the usual ones have not helped.

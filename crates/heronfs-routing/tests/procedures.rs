@@ -4,10 +4,12 @@ use std::cell::Cell;
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
-use heronfs_proto::control::{Answer, CallError, Location, Request, Response, Subject, Target};
+use heronfs_proto::control::{
+    Answer, CallError, Holder, Location, Request, Response, Subject, Target,
+};
 use heronfs_proto::index::{IndexError, IndexRequest, IndexResponse, Query, Reply, UploadRequest};
 use heronfs_proto::path::Name;
-use heronfs_proto::{BootTime, Contact, RingKey};
+use heronfs_proto::{BlobId, BootTime, Contact, RingKey, SegmentId, VolumeId};
 use heronfs_routing::testing::{DelayedResult, ROUND_TRIP, ScriptedDriver, build_contact};
 use heronfs_routing::{
     ConnectionState, Group, IndexCall, Lookup, Procedure, Relay, RelayMode, Router, RoutingError,
@@ -142,6 +144,10 @@ impl RingModel {
         let swarm = self.list_swarm(key);
         let answer = swarm.contains(&responder).then(|| match subject {
             Subject::Voters(_) => Answer::Peers(self.list_voters(key)),
+            Subject::Holders(_) => {
+                let (contact, zone) = (swarm[0], String::new());
+                Answer::Holders(vec![Holder { contact, zone, held: 1 }])
+            }
             _ => Answer::Peers(swarm),
         });
         Location { responder, nearest, answer }
@@ -527,6 +533,26 @@ fn lookup_in_a_split_ring_asks_the_seeds_of_the_other_part() {
             ring.answer_with_relay(&mut BTreeMap::new(), target, request)
         });
         assert_eq!(outcome, Ok(Answer::Peers(second.list_voters(key))));
+    }
+}
+
+#[test]
+fn repeated_lookup_merges_the_holders_of_both_parts_of_a_split_ring() {
+    let ([first, second], mut driver) = (split_ring(), ScriptedDriver::default());
+    let blob_id = BlobId { volume_id: VolumeId(1), epoch: 0, sequence: 0 };
+    let segment_id = SegmentId { blob_id, index: 0 };
+    let expected = [&first, &second].map(|ring| ring.list_swarm(segment_id.ring_key())[0]);
+    for (retry_count, holder_count) in [(1, 1), (4, 2)] {
+        let router = first.create_router();
+        router.record_reply(driver.now, build_contact(0).into());
+        let lookup = Lookup::for_holders(driver.now, &router, segment_id, TIMEOUT, retry_count);
+        let (outcome, _) = run_with_delays(&mut driver, lookup, |target, request| {
+            let is_first = first.peers.contains(&build_contact(target.address.port()));
+            let ring = if is_first { &first } else { &second };
+            ring.answer_with_relay(&mut BTreeMap::new(), target, request)
+        });
+        let Ok(Answer::Holders(holders)) = outcome else { panic!("{outcome:?} has no holders") };
+        assert_eq!(Vec::from_iter(holders.iter().map(|it| it.contact)), expected[..holder_count]);
     }
 }
 

@@ -7,9 +7,10 @@ use std::sync::Arc;
 use futures::FutureExt;
 use heronfs_cache::CachedStream;
 use heronfs_exchange::{Extent, Locator};
-use heronfs_proto::control::{Answer, Subject};
+use heronfs_proto::control::Answer;
 use heronfs_proto::index::BlobExtent;
-use heronfs_proto::{BLOCK_BYTES, CHUNKS_PER_SEGMENT, SegmentId};
+use heronfs_proto::{BLOCK_BYTES, BootTime, CHUNKS_PER_SEGMENT, SegmentId};
+use heronfs_routing::Lookup;
 
 use super::file::PinnedVersion;
 use crate::{Client, Result};
@@ -20,8 +21,6 @@ const BLOCK_LENGTH: u64 = BLOCK_BYTES as u64;
 const MAX_PUSHED_EXTENTS: usize = 16;
 /// The limit for a spliced file of few blobs, whose extents are short and share their holders.
 const MAX_PUSHED_SLICES: usize = 64;
-/// A repeated lookup merges the answers of this many peers.
-const RETRY_ANSWER_COUNT: usize = 3;
 
 /// An extent that the exchange has and the consumer has not finished.
 struct PushedExtent {
@@ -152,12 +151,13 @@ impl ExtentProducer {
 }
 
 pub(super) fn create_locator(client: Client) -> Locator {
-    Arc::new(move |segment_id, is_retry| {
+    Arc::new(move |segment_id, retry_count| {
         let client = client.clone();
         async move {
-            let answer_count = if is_retry { RETRY_ANSWER_COUNT } else { 1 };
-            let answer = client.look_up_merged(Subject::Holders(segment_id), answer_count).await;
-            tracing::debug!(?segment_id, is_retry, is_found = answer.is_ok(), "located");
+            let (now, router, timeout) = (BootTime::now(), client.router(), client.timeout());
+            let lookup = Lookup::for_holders(now, router, segment_id, timeout, retry_count);
+            let answer = client.create_call_driver().run_procedure(lookup).await;
+            tracing::debug!(?segment_id, retry_count, is_found = answer.is_ok(), "located");
             match answer {
                 Ok(Answer::Holders(holders)) => holders,
                 _ => Vec::new(),

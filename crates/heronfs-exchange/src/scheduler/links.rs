@@ -235,17 +235,17 @@ impl Scheduler {
         let retry_delay = retry_delay.max(min_delay)
             + BUSY_HOLDER_DELAY * (u32::from(has_live_holder) << doublings);
         if !is_retry || stall_time > retry_delay {
-            self.start_lookup(stream_id, id, is_retry);
+            self.start_lookup(stream_id, id, segment.lookup_count.max(is_retry.into()));
         }
     }
 
     /// Starts a lookup of the segment `id`, unless one is running.
-    pub(super) fn start_lookup(&mut self, stream_id: StreamId, id: SegmentId, is_retry: bool) {
+    pub(super) fn start_lookup(&mut self, stream_id: StreamId, id: SegmentId, retry_count: u32) {
         let blob = self.blobs.get_mut(&id.blob_id).expect("a fetch keeps its blob");
         let segment = blob.segments.get_mut(&id.index).expect("a fetch keeps its segment");
         if !std::mem::replace(&mut segment.is_locating, true) {
             segment.lookup_count += 1;
-            self.outputs.push_back(Output::Locate { stream_id, segment_id: id, is_retry });
+            self.outputs.push_back(Output::Locate { stream_id, segment_id: id, retry_count });
         }
     }
 

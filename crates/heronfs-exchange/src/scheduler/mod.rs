@@ -59,12 +59,12 @@ pub enum Output {
     Connect(SourceId, Target),
     Send(SourceId, ReaderMessage),
     Disconnect(SourceId),
-    /// Look up the holders, and report them with `handle_holders`. `is_retry` asks for a more
-    /// thorough lookup.
+    /// Look up the holders, and report them with `handle_holders`. A higher `retry_count` asks for
+    /// a more thorough lookup.
     Locate {
         stream_id: StreamId,
         segment_id: SegmentId,
-        is_retry: bool,
+        retry_count: u32,
     },
     /// The next verified blocks of a stream.
     Deliver(StreamId, Vec<DeliveredBlock>),

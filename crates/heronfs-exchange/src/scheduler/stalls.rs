@@ -103,7 +103,7 @@ impl Scheduler {
                 self.outputs.push_back(Output::Progress(stream_id));
             }
             if now - awaited.since >= STALL_TIMEOUT {
-                self.provide_source(now, stream_id, awaited.id);
+                self.provide_source(now, stream_id, awaited);
                 self.stalled_ids.push_back((stream_id, awaited.id));
             }
         }
@@ -134,8 +134,8 @@ impl Scheduler {
     }
 
     /// Starts a load of a stalled block that has neither a request nor a load, or else a lookup.
-    fn provide_source(&mut self, now: BootTime, stream_id: StreamId, block_id: BlockId) {
-        let BlockId { blob_id, index } = block_id;
+    fn provide_source(&mut self, now: BootTime, stream_id: StreamId, awaited: AwaitedBlock) {
+        let block_id @ BlockId { blob_id, index } = awaited.id;
         let blob = &self.blobs[&blob_id];
         let mut loads = blob.loads.iter().filter(|load| load.blocks.contains(&index));
         if blob.requested.contains(index)
@@ -157,7 +157,9 @@ impl Scheduler {
             .is_none_or(|time| now - time >= LOOKUP_INTERVAL)
             && !blob.links.iter().any(is_refused)
         {
-            self.start_lookup(stream_id, segment_id, true);
+            // The segment's own count starts again with each of its other blocks.
+            let retry_count = (now - awaited.since).div_duration_f64(STALL_TIMEOUT) as u32;
+            self.start_lookup(stream_id, segment_id, retry_count);
         }
     }
 

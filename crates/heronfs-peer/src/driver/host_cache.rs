@@ -9,7 +9,7 @@ use futures::future::BoxFuture;
 use heronfs_cache::{CacheConfig, DiskAccess, Host, HostCache, Requester};
 use heronfs_exchange::{DiskClass, DiskJob, DiskStatus, Exchange, ExchangeConfig, Locator};
 use heronfs_net::{CallDriver, ControlPool};
-use heronfs_proto::control::{Answer, Subject};
+use heronfs_proto::control::Answer;
 use heronfs_proto::index::{BlobStatus, Consistency, IndexRequest, Query, Reply};
 use heronfs_proto::{BlobId, BootTime};
 use heronfs_routing::{Group, IndexCall, Lookup, Procedure, Router};
@@ -23,8 +23,6 @@ const CACHE_DIRECTORY: &str = "cache";
 /// load of the disk, that would be frequent.
 const MAX_BUSY_FRACTION: f64 = 0.4;
 const CALL_TIMEOUT: Duration = Duration::from_secs(3);
-/// A repeated lookup merges the answers of this many peers.
-const RETRY_ANSWER_COUNT: usize = 3;
 /// The interval grows with the cluster, so that the request rate at an index group does not.
 const SWEEP_INTERVAL_PER_PEER: Duration = Duration::from_millis(250);
 
@@ -82,13 +80,12 @@ impl PeerHost {
 impl Host for PeerHost {
     fn create_locator(&self) -> Locator {
         let host = self.clone();
-        Arc::new(move |segment_id, is_retry| {
-            let (host, subject) = (host.clone(), Subject::Holders(segment_id));
-            let count = if is_retry { RETRY_ANSWER_COUNT } else { 1 };
+        Arc::new(move |segment_id, retry_count| {
+            let host = host.clone();
             async move {
                 let now = BootTime::now();
                 let lookup =
-                    Lookup::with_answer_count(now, &host.router, subject, CALL_TIMEOUT, count);
+                    Lookup::for_holders(now, &host.router, segment_id, CALL_TIMEOUT, retry_count);
                 match host.run_procedure(lookup).await {
                     Ok(Answer::Holders(holders)) => holders,
                     _ => Vec::new(),

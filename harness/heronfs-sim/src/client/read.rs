@@ -7,7 +7,7 @@ use std::ops::Range;
 
 use heronfs_client::{Error, Result};
 use heronfs_exchange::{MAX_READ_AHEAD_BLOCKS, Output, Reply, Scheduler, SourceId};
-use heronfs_proto::control::{Answer, Subject, Target};
+use heronfs_proto::control::{Answer, Target};
 use heronfs_proto::read::ReaderMessage;
 use heronfs_proto::{BlobId, BootTime, ChunkId, SegmentId};
 use heronfs_routing::{Lookup, Procedure};
@@ -17,9 +17,6 @@ use super::ClientIo;
 use crate::calls::{CallReply, CallRequest, CallToken};
 use crate::content::{CHUNK_BLOCKS, build_extent, check_delivered_block, hash_received_block};
 use crate::peer::ReadRequest;
-
-/// A repeated lookup merges the answers of this many peers.
-const RETRY_ANSWER_COUNT: usize = 3;
 
 struct Connection {
     target: Target,
@@ -80,11 +77,9 @@ impl Reader<'_> {
             }
             Output::Disconnect(source_id) => self.close_connection(source_id),
             Output::Send(source_id, message) => self.send_messages(source_id, Some(message)),
-            Output::Locate { segment_id, is_retry, .. } => {
-                let (subject, count) =
-                    (Subject::Holders(segment_id), if is_retry { RETRY_ANSWER_COUNT } else { 1 });
+            Output::Locate { segment_id, retry_count, .. } => {
                 let lookup =
-                    Lookup::with_answer_count(io.now(), &io.router, subject, io.timeout, count);
+                    Lookup::for_holders(io.now(), &io.router, segment_id, io.timeout, retry_count);
                 self.lookups.push((segment_id, lookup));
             }
             Output::Progress(_) => self.progress_at = io.now(),

@@ -50,6 +50,8 @@ struct Model {
     /// Blocks of the first blob that the holders do not list, and that they list but have corrupt.
     lost_blocks: Range<u32>,
     corrupt_blocks: Range<u32>,
+    /// A lookup with this retry count finds `lost_blocks`.
+    revealing_retry_count: Option<u32>,
     ports: BTreeMap<SourceId, u16>,
     requests: VecDeque<(SourceId, BlockId, BootTime)>,
     jobs: BTreeMap<StreamId, Job>,
@@ -75,6 +77,7 @@ impl Model {
             cache: has_cache.then(Cache::default),
             lost_blocks: 0..0,
             corrupt_blocks: 0..0,
+            revealing_retry_count: None,
             ports: BTreeMap::new(),
             requests: VecDeque::new(),
             jobs: BTreeMap::new(),
@@ -183,7 +186,10 @@ impl Model {
     fn apply_output(&mut self, output: Output) {
         let now = self.now;
         match output {
-            Output::Locate { segment_id, .. } => {
+            Output::Locate { segment_id, retry_count, .. } => {
+                if self.revealing_retry_count.is_some_and(|count| retry_count >= count) {
+                    self.lost_blocks = 0..0;
+                }
                 self.scheduler.handle_holders(now, segment_id, self.list_holders(segment_id));
             }
             Output::Connect(source_id, target) => {
@@ -335,6 +341,15 @@ fn read_of_a_lost_or_corrupt_chunk_fails_in_time_beside_healthy_jobs() {
         model.run_for(JOB_TIMEOUT.as_millis() as u64 + 1000);
         assert_eq!((model.failure_times.len(), model.jobs.len()), (1, 1));
     }
+}
+
+#[test]
+fn lookups_become_more_thorough_while_the_listed_holders_lack_the_awaited_chunk() {
+    let model = Model::new(CHUNK_SIZE, 20, false);
+    let mut model = Model { lost_blocks: 0..64, revealing_retry_count: Some(4), ..model };
+    model.start_job(0, 0..1024);
+    model.start_job(0, 1024..BLOB_BLOCKS);
+    model.finish_jobs();
 }
 
 #[test]
