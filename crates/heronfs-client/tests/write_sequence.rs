@@ -107,6 +107,35 @@ fn commit_is_sent_only_when_3_live_peers_confirm_every_chunk() {
     assert_eq!(run_with_bitmaps(&[(10, 0b11), (20, 0b11), (21, 0b11)]), (0, true), "after repair");
 }
 
+/// Returns the exit code of a commit whose first `lost_count` requests get no reply. The holders
+/// from `first_failed_port` on fail when it is first sent.
+fn run_commit_with_failing_holders(lost_count: u32, first_failed_port: u16) -> u8 {
+    let sent_count = std::cell::Cell::new(0);
+    let (exit_code, _) = run_commit(|port, request| match request {
+        Request::Index { request: IndexRequest::Mutate { .. }, .. } => {
+            (sent_count.replace(sent_count.get() + 1) < lost_count).then_some(None)
+        }
+        Request::ConfirmCopies(_) if port < first_failed_port => None,
+        Request::ConfirmCopies(_) | Request::RelayConfirmation(..) => {
+            (sent_count.get() > 0).then_some(None)
+        }
+        _ => None,
+    });
+    exit_code
+}
+
+#[test]
+fn stalled_commit_is_acknowledged_only_if_3_peers_confirm_again() {
+    assert_eq!([13, 12].map(|port| run_commit_with_failing_holders(u32::MAX, port)), [0, 5]);
+}
+
+#[test]
+#[should_panic(expected = "the write is acknowledged with 2 live copies")]
+fn prompt_commit_is_not_acknowledged_if_its_holders_fail_meanwhile() {
+    let exit_code = run_commit_with_failing_holders(0, 12);
+    assert_ne!(exit_code, 0, "the write is acknowledged with 2 live copies");
+}
+
 #[test]
 fn holders_that_the_client_cannot_reach_are_confirmed_through_another() {
     // Only peer 10 answers the client. It reaches the peers from 14 on, which have `held`.

@@ -21,6 +21,11 @@ const MAX_PROBE_AGE: Duration = Duration::from_secs(1);
 /// The last part of the timeout, one in this many, is spent on the abort.
 const ABORT_TIMEOUT_DIVISOR: u32 = 4;
 
+/// After a commit that took longer than this, the copies are confirmed again before it is reported.
+const MAX_UNCHECKED_COMMIT_DURATION: Duration = Duration::from_secs(1);
+/// That check gets at least this long, even if the commit has used the whole timeout.
+const MIN_RECHECK_TIMEOUT: Duration = Duration::from_secs(3);
+
 /// One result for each mutation of a batch.
 pub type MutationResults = Vec<Result<Outcome, IndexError>>;
 
@@ -30,6 +35,7 @@ enum Phase {
     Confirm(CopyCheck),
     Mutate(IndexCall, RequestId),
     Abort(IndexCall),
+    Reconfirm(CopyCheck, MutationResults),
     Finished,
 }
 
@@ -47,6 +53,8 @@ pub struct MutateCall {
     timeout: Duration,
     /// Bounds the probe and the confirmation together.
     preparation_deadline: BootTime,
+    /// When the confirmation ended and the mutations were first sent.
+    sent_at: BootTime,
     calls: CallSet<Result<MutationResults>>,
     phase: Phase,
     unsettled_request_id: Option<RequestId>,
@@ -72,6 +80,7 @@ impl MutateCall {
             nonce,
             timeout,
             preparation_deadline: now + timeout,
+            sent_at: now,
             calls: CallSet::new(router),
             phase: Phase::Finished,
             unsettled_request_id: None,
@@ -125,7 +134,7 @@ impl MutateCall {
             return self.start_probe(now);
         };
         let request_id = RequestId { sequence, nonce: self.nonce };
-        self.unsettled_request_id = Some(request_id);
+        (self.unsettled_request_id, self.sent_at) = (Some(request_id), now);
         let mutations = std::mem::take(&mut self.mutations);
         let timeout = self.timeout - self.timeout / ABORT_TIMEOUT_DIVISOR;
         let request = IndexRequest::Mutate { request_id, mutations };
@@ -172,11 +181,31 @@ impl MutateCall {
                 Ok(Err(error)) => Err(Error::OutcomeUnknown(error.to_string())),
                 Err(error) => Err(Error::OutcomeUnknown(error.to_string())),
             },
+            Phase::Reconfirm(check, results) => {
+                let outcome = self.calls.drain_child(check)?.map_err(|error| {
+                    Error::OutcomeUnknown(format!("the commit was applied late, and then {error}"))
+                });
+                self.calls.finish(outcome.map(|()| std::mem::take(results)));
+                return Some(Phase::Finished);
+            }
             Phase::Finished => return None,
         };
         self.unsettled_request_id.take_if(|_| !matches!(outcome, Err(Error::OutcomeUnknown(_))));
-        self.calls.finish(outcome);
-        Some(Phase::Finished)
+        match outcome {
+            // The chunks of a failed mutation may be reclaimed already.
+            Ok(results)
+                if now - self.sent_at > MAX_UNCHECKED_COMMIT_DURATION
+                    && results.iter().all(Result::is_ok) =>
+            {
+                let deadline = (self.sent_at + self.timeout).max(now + MIN_RECHECK_TIMEOUT);
+                let copies = std::mem::take(&mut self.copies);
+                Some(Phase::Reconfirm(CopyCheck::new(now, &self.router, copies, deadline), results))
+            }
+            outcome => {
+                self.calls.finish(outcome);
+                Some(Phase::Finished)
+            }
+        }
     }
 }
 
@@ -197,7 +226,9 @@ impl Procedure for MutateCall {
             Phase::Probe(call) | Phase::Mutate(call, _) | Phase::Abort(call) => {
                 call.handle_response(now, call_id, result);
             }
-            Phase::Confirm(check) => check.handle_response(now, call_id, result),
+            Phase::Confirm(check) | Phase::Reconfirm(check, _) => {
+                check.handle_response(now, call_id, result)
+            }
             Phase::Finished => {}
         }
         self.run_due_work(now);
@@ -208,7 +239,7 @@ impl Procedure for MutateCall {
             Phase::Probe(call) | Phase::Mutate(call, _) | Phase::Abort(call) => {
                 call.handle_timeout(now);
             }
-            Phase::Confirm(check) => check.handle_timeout(now),
+            Phase::Confirm(check) | Phase::Reconfirm(check, _) => check.handle_timeout(now),
             Phase::Finished => {}
         }
         self.run_due_work(now);
@@ -217,7 +248,7 @@ impl Procedure for MutateCall {
     fn poll_timeout(&self) -> Option<BootTime> {
         match &self.phase {
             Phase::Probe(call) | Phase::Mutate(call, _) | Phase::Abort(call) => call.poll_timeout(),
-            Phase::Confirm(check) => check.poll_timeout(),
+            Phase::Confirm(check) | Phase::Reconfirm(check, _) => check.poll_timeout(),
             Phase::Finished => None,
         }
     }
