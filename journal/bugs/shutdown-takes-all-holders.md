@@ -3,5 +3,6 @@
 - **Found by:** a model that reviewed the known limits.
 - **Symptom:** In simulations, 0.2 to 0.7 files a night are unavailable until a holder returns.
 - **Cause:** Repair starts only below 3 copies, and the last three holders can power off within seconds.
-- **Fix:** None, and none was attempted.
-- **Test:** None; an expected-failure test is still missing.
+- **Fix:** None. Any count within the promised 3 to 6 is lost if that many holders power off before a copy can be made. Repairing earlier
+  only lowers the rate, and multiplies the nightly traffic: [replica-policies.md](../replica-policies.md) measures repair below 4 copies.
+- **Test:** `segment_stays_available_when_its_last_three_holders_power_off_together`, expected to fail.

@@ -144,6 +144,19 @@ fn replies_to_a_mark_whose_chunks_were_lost_do_not_decide_a_later_mark() {
 }
 
 #[test]
+#[should_panic(expected = "the surplus stays")]
+fn surplus_is_dropped_although_no_holder_reaches_six_others() {
+    let (mut cluster, segment_id, holders) = start_with_segment(1, 9, 7);
+    let cuts = [[0, 1], [2, 3], [4, 5], [6, 0]].map(|cut| cut.map(|index| holders[index]));
+    cluster.message_filter = Box::new(move |from, to, _| {
+        let is_cut = cuts.iter().any(|cut| cut.contains(&from) && cut.contains(&to));
+        (!is_cut).then_some(Duration::from_millis(1))
+    });
+    cluster.advance_time(seconds(900));
+    assert_eq!(cluster.list_holders(segment_id).len(), 6, "the surplus stays");
+}
+
+#[test]
 fn surplus_is_dropped_although_one_holder_reaches_no_sixth_witness() {
     for cut_index in 0..7 {
         let (mut cluster, segment_id, holders) = start_with_segment(1, 9, 7);

@@ -31,6 +31,31 @@ fn counts_from_three_to_six_cause_no_pull_and_no_drop() {
     assert_eq!((cluster.pull_count, cluster.drop_count), (0, 0));
 }
 
+/// The dead band lets a segment wait at 3 copies, and a failure is detected only after seconds.
+#[test]
+#[should_panic(expected = "the segment is unavailable")]
+fn segment_stays_available_when_its_last_three_holders_power_off_together() {
+    let (mut cluster, segment_id, holders) = start_with_segment(1, 30, 6);
+    cluster.advance_time(seconds(5));
+    cluster.stop_peers(holders[..3].to_vec());
+    cluster.advance_time(seconds(300));
+    cluster.stop_peers(holders[3..].to_vec());
+    assert!(!cluster.list_holders(segment_id).is_empty(), "the segment is unavailable");
+}
+
+#[test]
+#[should_panic(expected = "the segment has no intact copy")]
+fn eroded_segment_with_a_corrupt_copy_survives_two_failures() {
+    let (mut cluster, segment_id, holders) = start_with_segment(1, 30, 6);
+    cluster.advance_time(seconds(5));
+    cluster.stop_peers(holders[..3].to_vec());
+    cluster.peers[holders[3]].corrupt.insert(segment_id);
+    cluster.advance_time(seconds(24 * 3600));
+    cluster.stop_peers(holders[4..].to_vec());
+    let mut survivors = cluster.list_holders(segment_id).into_iter();
+    assert!(survivors.any(|index| index != holders[3]), "the segment has no intact copy");
+}
+
 #[test]
 fn next_candidates_take_over_from_peers_whose_pulls_stall() {
     let (mut cluster, segment_id, holders) = start_with_segment(2, 12, 3);

@@ -58,6 +58,23 @@ fn repair_over_a_slow_link_has_two_claimants_and_sends_the_data_less_than_twice(
     }
 }
 
+/// Each claimant sees the other's requests at the source, and takes the source's link for the slow one.
+#[test]
+#[should_panic(expected = "no fast peer has taken over")]
+fn fast_peer_takes_over_a_last_copy_from_two_slow_claimants() {
+    let (mut cluster, segment_id, _) = start_with_segment(1, 9, 1);
+    cluster.peers.iter_mut().for_each(|peer| peer.is_disk_stalled = true);
+    cluster.advance_time(seconds(2));
+    let claimants = Vec::from_iter((0..9).filter(|&index| !cluster.peers[index].pulls.is_empty()));
+    assert_eq!(claimants.len(), 2);
+    (0..9).for_each(|index| cluster.peers[index].is_disk_stalled = claimants.contains(&index));
+    for _ in 0..900 {
+        claimants.iter().for_each(|&index| cluster.deliver(index, ReplicaInput::PullsDelayed));
+        cluster.advance_time(seconds(1));
+    }
+    assert!(cluster.list_holders(segment_id).len() >= 3, "no fast peer has taken over");
+}
+
 #[test]
 fn pull_starts_again_when_its_only_source_is_replaced() {
     let (mut cluster, segment_id, holders) = start_with_segment(1, 4, 1);
