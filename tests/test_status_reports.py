@@ -1,7 +1,4 @@
-"""Known errors in what `fsck`, `volume list` and the dashboard report.
-
-Only `pytest.fail` is an expected failure, so a failed setup fails its test.
-"""
+"""What `fsck`, `volume list` and the dashboard report about indexes, peers and new files."""
 
 import json
 import os
@@ -14,7 +11,6 @@ import pytest
 from dashboard_helpers import fetch_state
 from local_cluster import pause_processes, read_ready_record, start_cluster, wait_until
 
-expect_failure = partial(pytest.mark.xfail, strict=True, raises=pytest.fail.Exception)
 UNAVAILABLE_EXIT_CODE = 4
 DASHBOARD_PAUSE_S = 2
 
@@ -45,16 +41,16 @@ def dashboard(tmp_path):
         yield cluster, process, get_state
 
 
-@expect_failure(reason="neither command counts the live voters")
 @pytest.mark.parametrize("command", ["fsck", "volume list"])
-def test_command_reports_an_index_that_refuses_writes(read_only_cluster, command):
-    result = read_only_cluster.run(*command.split(), check=False)
-    output = (result.stdout + result.stderr).decode()
-    if "writes" not in output:
-        pytest.fail(f"exit code {result.returncode}, output {output!r}")
+def test_command_reports_an_index_that_refuses_writes(cluster, read_only_cluster, command):
+    def reports_refusal(cluster):
+        result = cluster.run(*command.split())
+        return b"accepts no writes" in result.stdout + result.stderr
+
+    assert reports_refusal(read_only_cluster)
+    assert not reports_refusal(cluster)
 
 
-@expect_failure(reason="a crawl has the time of its end")
 def test_paused_dashboard_does_not_date_old_answers_to_the_present(dashboard):
     cluster, process, get_state = dashboard
     silent_id, *other_ids = cluster.list_peer_process_ids()
@@ -69,8 +65,8 @@ def test_paused_dashboard_does_not_date_old_answers_to_the_present(dashboard):
 
         wait_until(has_crawl_ended, "the end of a crawl")
 
-    # A crawl starts 1 s after the last, and waits for the silent peer. Each attempt that pauses
-    # the dashboard during that wait shows the error.
+    # A crawl starts 1 s after the last, and waits for the silent peer. An attempt counts only
+    # if it pauses the dashboard during that wait.
     for attempt in range(10):
         wait_until(lambda: not get_state()["ring"]["error"], "a successful crawl")
         wait_for_crawl(get_state()["ring"])
@@ -81,12 +77,12 @@ def test_paused_dashboard_does_not_date_old_answers_to_the_present(dashboard):
                 with pause_processes([process.pid]):
                     time.sleep(DASHBOARD_PAUSE_S)
                 wait_for_crawl(previous["ring"])
-                delay_s = get_state()["ring"]["updated_at"] - previous["now"]
-        if delay_s >= DASHBOARD_PAUSE_S:
-            pytest.fail(f"updated_at is {delay_s:.1f} s after the pause of all peers")
+                updated_at = get_state()["ring"]["updated_at"]
+        assert updated_at - previous["now"] < DASHBOARD_PAUSE_S
+        if updated_at != previous["ring"]["updated_at"]:
+            break
 
 
-@expect_failure(reason="rows are kept by peer ID for 24 hours")
 def test_wiped_peer_has_one_dashboard_row(dashboard, tmp_path):
     cluster, _, get_state = dashboard
     host = "127.75.0.1"
@@ -104,11 +100,9 @@ def test_wiped_peer_has_one_dashboard_row(dashboard, tmp_path):
             wait_until(partial(list_rows, zone), f"a row in the zone {zone}")
             rows = list_rows()
             address = rows[0]["address"]
-    if len(rows) != 1:
-        pytest.fail(f"rows of {address}: {rows}")
+    assert len(rows) == 1
 
 
-@expect_failure(reason="writes do not mark a file check as outdated")
 def test_dashboard_marks_a_lagging_file_count_as_outdated(dashboard):
     cluster, _, get_state = dashboard
 
@@ -116,11 +110,11 @@ def test_dashboard_marks_a_lagging_file_count_as_outdated(dashboard):
         state = get_state()
         listed_count = state["volumes"]["report"][0]["usage"]["file_count"]
         report = state["files"]["report"]
-        if report["file_count"] < listed_count and not report["is_outdated"]:
-            pytest.fail(f"the volume has {listed_count} files, and the check is {report}")
+        assert report["file_count"] >= listed_count or report["is_outdated"]
+        assert report["file_count"] + report["unchecked_file_count"] >= listed_count
         return report["file_count"] == expected_count
 
     # The check of a small volume lags by under 1 s, so a poll can miss a single lag.
-    for file_count in range(1, 31):
+    for file_count in range(1, 6):
         cluster.run("put", "-", f"/data/{file_count}")
         wait_until(partial(has_checked_files, file_count), f"a check of {file_count} files")

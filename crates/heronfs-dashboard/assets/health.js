@@ -11,7 +11,7 @@ const MAX_SHORTAGE_SECONDS = 30;
 export function assessFreshness({ now, ring, volumes, files, pollError }) {
   const isRecent = ({ error, updated_at }) =>
     !pollError && !error && updated_at !== null && now - updated_at <= MAX_AGE_SECONDS;
-  const isCheckValid = files.updated_at !== null && !files.report.is_outdated && !hasIndexError({ volumes, files });
+  const isCheckValid = files.updated_at !== null && !files.report.may_miss_loss && !hasIndexError({ volumes, files });
   return {
     isRingCurrent: isRecent(ring),
     areVolumesCurrent: isRecent(volumes),
@@ -56,5 +56,6 @@ export function assessHealth(state) {
   if (!file_count) {
     return ["unknown", is_administrator ? "No file is stored" : "Unknown: this credential can check no file"];
   }
-  return ["good", copyState];
+  const { unchecked_file_count } = files.report;
+  return ["good", copyState + (unchecked_file_count ? `; ${formatQuantity(unchecked_file_count, "new file")} not checked yet` : "")];
 }

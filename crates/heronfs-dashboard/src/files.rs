@@ -15,6 +15,7 @@ use tokio::time::{Instant, sleep};
 
 use crate::ring::RingReport;
 use crate::survey::{MAX_PAUSE, read_clock};
+use crate::volumes::VolumeRow;
 use crate::{ClusterState, SharedState};
 
 /// The bound on the volumes whose files are checked at once.
@@ -35,6 +36,8 @@ struct VolumeCheck {
     checked_at: Option<f64>,
     /// The ring's `loss_count` at that start.
     loss_count: u64,
+    /// The files and links that the volume was known to have at that start.
+    listed_file_count: u64,
     /// The peers whose copies were counted.
     holder_ids: BTreeSet<PeerId>,
     error: Option<String>,
@@ -43,7 +46,7 @@ struct VolumeCheck {
 impl VolumeCheck {
     /// Returns whether copies may have been lost since the check started. A peer that comes and
     /// goes between two crawls can be counted without ever raising the `loss_count` of `ring`.
-    fn is_outdated(&self, ring: &RingReport) -> bool {
+    fn may_miss_loss(&self, ring: &RingReport) -> bool {
         self.checked_at.is_none()
             || self.loss_count != ring.loss_count
             || !self.holder_ids.iter().all(|&peer_id| ring.is_online(peer_id))
@@ -73,16 +76,25 @@ pub(crate) struct FileTotals {
     /// One message for each volume that could not be checked. Its earlier counts are included.
     volume_errors: Vec<String>,
     /// A volume has no check yet, or copies may have been lost since its check started.
+    may_miss_loss: bool,
+    /// The volumes have gained this many files since their checks. Each had 3 copies at its commit.
+    unchecked_file_count: u64,
+    /// Either of the two applies.
     is_outdated: bool,
 }
 
 impl FileReport {
     /// Unless `has_names`, no volume is named.
-    pub fn compute_totals(&self, ring: &RingReport, has_names: bool) -> FileTotals {
+    pub fn compute_totals(
+        &self,
+        ring: &RingReport,
+        volumes: &[VolumeRow],
+        has_names: bool,
+    ) -> FileTotals {
         let mut totals = FileTotals {
             checked_at: self.volumes.values().filter_map(|check| check.checked_at).reduce(f64::min),
             volume_count: self.volumes.len(),
-            is_outdated: self.volumes.values().any(|check| check.is_outdated(ring)),
+            may_miss_loss: self.volumes.values().any(|check| check.may_miss_loss(ring)),
             ..FileTotals::default()
         };
         for (name, VolumeCheck { summary, error, .. }) in &self.volumes {
@@ -94,6 +106,13 @@ impl FileReport {
                 false => "A volume was not checked".to_owned(),
             }));
         }
+        for row in volumes {
+            let check = self.volumes.get(&row.volume);
+            let known_count = check.map_or(0, |it| it.listed_file_count.max(it.summary.file_count));
+            let file_count = row.usage.unwrap_or_default().file_count;
+            totals.unchecked_file_count += file_count.saturating_sub(known_count);
+        }
+        totals.is_outdated = totals.may_miss_loss || totals.unchecked_file_count > 0;
         totals
     }
 
@@ -148,8 +167,10 @@ async fn watch_volume(client: Client, state: SharedState, volume: Name, permits:
         let permit = permits.acquire().await;
         let (start, inputs) = (Instant::now(), get_inputs(&state.lock()));
         let loss_count = state.lock().ring.report.loss_count;
+        let listed_file_count = inputs.1.unwrap_or_default().file_count;
+        let check = VolumeCheck { loss_count, listed_file_count, ..VolumeCheck::default() };
         let result = match answer {
-            Ok(_) => check_volume(&client, &root, loss_count).await,
+            Ok(_) => check_volume(&client, &root, check).await,
             Err(error) => Err(error),
         };
         drop(permit);
@@ -161,7 +182,7 @@ async fn watch_volume(client: Client, state: SharedState, volume: Name, permits:
             sleep(MAX_PAUSE).await;
             let state = state.lock();
             let is_urgent = state.files.report.volumes.get(&volume).is_some_and(|check| {
-                check.is_outdated(&state.ring.report)
+                check.may_miss_loss(&state.ring.report)
                     || check.error.is_some()
                     || check.summary.at_risk_file_count > 0
             });
@@ -189,9 +210,12 @@ fn record_check(state: &mut ClusterState, volume: &Name, result: Result<VolumeCh
     }
 }
 
-async fn check_volume(client: &Client, root: &RemotePath, loss_count: u64) -> Result<VolumeCheck> {
-    let mut check =
-        VolumeCheck { checked_at: Some(read_clock()), loss_count, ..VolumeCheck::default() };
+async fn check_volume(
+    client: &Client,
+    root: &RemotePath,
+    mut check: VolumeCheck,
+) -> Result<VolumeCheck> {
+    check.checked_at = Some(read_clock());
     let mut files = client.check_files(root);
     while let Some(file) = files.try_next().await? {
         check.summary.add_file(&file);

@@ -19,7 +19,7 @@ use heronfs_proto::Role;
 use parking_lot::Mutex;
 use tokio::net::TcpListener;
 
-use crate::survey::{SURVEY_TIMEOUT, Survey, repeat_survey};
+use crate::survey::{SURVEY_TIMEOUT, Survey, repeat_survey, run_dated_survey};
 
 /// Everything that the page shows.
 #[derive(Default)]
@@ -68,16 +68,16 @@ impl Dashboard {
         let router = server::build_router(state.clone(), &self.token);
         let survey_ring = repeat_survey(async || {
             let silent_peers = state.lock().ring.report.silent_peers.clone();
-            let result = survey_client.repeat_crawl(&silent_peers).await;
+            let (result, time) = run_dated_survey(survey_client.repeat_crawl(&silent_peers)).await;
             let ring = &mut state.lock().ring;
             ring.report.loss_count += u64::from(result.is_err());
-            ring.record_result(result, ring::RingReport::add_crawl);
+            ring.record_result(result, time, ring::RingReport::add_crawl);
         });
         let survey_volumes = repeat_survey(async || {
             let credential = client.network().credential();
             state.lock().credential_warning = credential.get_expiry_warning(SystemTime::now());
-            let result = volumes::list_volume_rows(&survey_client).await;
-            state.lock().volumes.record_result(result, |report, rows, _| *report = rows);
+            let (result, time) = run_dated_survey(volumes::list_volume_rows(&survey_client)).await;
+            state.lock().volumes.record_result(result, time, |report, rows, _| *report = rows);
         });
         tokio::select! {
             never = heronfs_http::serve_router(self.listener, router) => match never {},

@@ -81,7 +81,7 @@ struct Sample {
 }
 
 impl RingReport {
-    /// Adds a crawl that ended at `now`, in seconds since 1970.
+    /// Adds a crawl that describes the time `now`, in seconds since 1970.
     pub fn add_crawl(&mut self, crawl: RingCrawl, now: f64) {
         let mut sample = Sample { time: now, peer_count: crawl.peers.len(), ..Sample::default() };
         let mut previous_rows = std::mem::take(&mut self.peers);
@@ -121,6 +121,10 @@ impl RingReport {
                     .insert(peer_id, PeerRow { state: OFFLINE_STATE, is_online: false, ..row });
             }
         }
+        // A wiped peer has a new ID, and its earlier one never returns.
+        let addresses =
+            BTreeSet::from_iter(crawl.peers.iter().map(|it| it.summary.contact.address));
+        self.peers.retain(|_, row| row.is_online || !addresses.contains(&row.address));
 
         self.read_only_index_count = count_read_only_indexes(&crawl.peers);
         if self.history.len() == MAX_SAMPLE_COUNT {

@@ -57,7 +57,11 @@ impl<'a> StateResponse<'a> {
             credential_warning: state.credential_warning.as_deref(),
             ring,
             volumes: volumes.with_report(volume_rows),
-            files: files.with_report(files.report.compute_totals(&ring.report, has_token)),
+            files: files.with_report(files.report.compute_totals(
+                &ring.report,
+                &volumes.report,
+                has_token,
+            )),
             files_at_risk: has_token.then(|| files.report.list_files_at_risk()),
         }
     }

@@ -1,8 +1,11 @@
 //! The list of volumes, and their settings.
 
+use std::time::Duration;
+
 use futures::{Stream, StreamExt, TryFutureExt, TryStreamExt, stream};
 use heronfs_proto::index::{
-    IndexError, MAX_PAGE_LENGTH, Mutation, Query, Reply, VolumeInfo, VolumeRecord,
+    IndexError, IndexRequest, MAX_PAGE_LENGTH, Mutation, Query, Reply, UploadRequest, VolumeInfo,
+    VolumeRecord,
 };
 use heronfs_proto::path::Name;
 use heronfs_proto::{Role, VolumeId};
@@ -13,8 +16,22 @@ use crate::namespace::flatten_pages;
 use crate::{Client, Error, Result};
 
 const MAX_CONCURRENT_QUERIES: usize = 16;
+/// A leader refuses a write after 1.5 s without enough voters.
+const WRITE_PROBE_TIMEOUT: Duration = Duration::from_secs(3);
 
 impl Client {
+    /// Returns why `group` accepts no new file at present, or `None` if it does. It changes nothing,
+    /// and needs no grant.
+    pub async fn find_write_refusal(&self, group: impl Into<Group>) -> Option<String> {
+        // A leader rejects an oversized request only once it could acknowledge a valid one.
+        let request = UploadRequest::Begin { blob_count: u32::MAX, expected_bytes: 0, nonce: None };
+        let client = self.with_timeout(self.timeout().min(WRITE_PROBE_TIMEOUT));
+        match client.call_index(group, IndexRequest::Upload(request)).await {
+            Err(Error::Unavailable(cause) | Error::OutcomeUnknown(cause)) => Some(cause),
+            _ => None,
+        }
+    }
+
     /// Lists the volumes by name. A user sees only those that grant it access.
     pub fn list_volumes(&self) -> impl Stream<Item = Result<VolumeRecord>> + Send + Unpin + use<> {
         let client = self.clone();

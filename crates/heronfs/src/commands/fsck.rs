@@ -3,16 +3,18 @@
 use std::collections::BTreeMap;
 
 use clap::Args;
-use futures::TryStreamExt;
-use heronfs_client::{Client, Error, ErrorKind, FileHealth, FsckSummary};
+use futures::{StreamExt, TryStreamExt, stream};
+use heronfs_client::{Client, Error, ErrorKind, FileHealth, FsckSummary, Group};
 use heronfs_proto::MIN_COPIES;
-use heronfs_proto::path::RemotePath;
+use heronfs_proto::path::{Name, RemotePath};
 use serde_json::json;
 
 use super::fsck_zones::ZoneOutage;
 use crate::context::Context;
 use crate::output::{Output, escape_text, print_message};
 use crate::units::Size;
+
+const MAX_CONCURRENT_PROBES: usize = 128;
 
 #[derive(Args)]
 pub struct Arguments {
@@ -39,10 +41,11 @@ pub async fn run(arguments: Arguments, context: &Context) -> anyhow::Result<()> 
         lists_all: all,
         excluded_zones,
         outage,
+        checked_volumes: Vec::new(),
     };
     let mut unavailable_volume_count = 0;
-    if let Some(remote) = remote {
-        check.check_tree(&client, &remote).await?;
+    if let Some(remote) = &remote {
+        check.check_tree(&client, remote).await?;
     } else {
         check.check_index(&client, "").await?;
         for volume in client.list_volumes().try_collect::<Vec<_>>().await? {
@@ -57,10 +60,14 @@ pub async fn run(arguments: Arguments, context: &Context) -> anyhow::Result<()> 
             print_message(format_args!("{root} is not checked: {error}"));
         }
     }
+    let refusing_index_count = check.report_write_refusals(&client, remote.is_none()).await;
     let affected_index_count = (check.outage.as_ref())
         .map_or(0, |outage| outage.unavailable_index_count + outage.read_only_index_count);
     let problems = [
-        (check.finish()?.unreadable_file_count, format!("files {verb} unreadable")),
+        (
+            check.finish(refusing_index_count)?.unreadable_file_count,
+            format!("files {verb} unreadable"),
+        ),
         (unavailable_volume_count, "volumes do not answer".to_owned()),
         (affected_index_count, "indexes would be unavailable or read-only".to_owned()),
     ];
@@ -76,6 +83,7 @@ struct Check {
     excluded_zones: Vec<String>,
     /// `None` if `excluded_zones` is empty.
     outage: Option<ZoneOutage>,
+    checked_volumes: Vec<Name>,
 }
 
 impl Check {
@@ -87,7 +95,25 @@ impl Check {
                 self.write_file(&file)?;
             }
         }
+        self.checked_volumes.push(root.volume.clone());
         self.check_index(client, root.volume.as_str()).await
+    }
+
+    /// Prints a warning for each checked index that accepts no writes, and returns their number.
+    async fn report_write_refusals(&self, client: &Client, includes_root: bool) -> usize {
+        let volumes = self.checked_volumes.iter().map(|name| (name.as_str(), Group::from(name)));
+        let groups = includes_root.then_some(("", Group::Root)).into_iter().chain(volumes);
+        let mut results = stream::iter(groups)
+            .map(async |(name, group)| (name, client.find_write_refusal(group).await))
+            .buffered(MAX_CONCURRENT_PROBES);
+        let mut refusal_count = 0;
+        while let Some((name, refusal)) = results.next().await {
+            if let Some(cause) = refusal {
+                print_message(format_args!("the index of /{name} accepts no writes: {cause}"));
+                refusal_count += 1;
+            }
+        }
+        refusal_count
     }
 
     async fn check_index(&mut self, client: &Client, volume: &str) -> anyhow::Result<()> {
@@ -112,7 +138,7 @@ impl Check {
         Ok(self.output.write_record(&record, format_args!("{state:10}  {path}: {histogram}"))?)
     }
 
-    fn finish(mut self) -> anyhow::Result<FsckSummary> {
+    fn finish(mut self, refusing_index_count: usize) -> anyhow::Result<FsckSummary> {
         let FsckSummary {
             file_count,
             file_bytes,
@@ -126,6 +152,7 @@ impl Check {
             "chunks_by_copy_count": list_buckets(&copy_histogram),
             "at_risk_file_count": at_risk_file_count,
             "unreadable_file_count": unreadable_file_count,
+            "refusing_index_count": refusing_index_count,
         });
         let mut text = format!(
             "{file_count} files ({}): {}\n\

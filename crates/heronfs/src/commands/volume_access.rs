@@ -14,7 +14,7 @@ use crate::context::Context;
 use crate::output::escape_text;
 use crate::units::Size;
 
-const MAX_CONCURRENT_QUERIES: usize = 16;
+const MAX_CONCURRENT_QUERIES: usize = 128;
 
 #[derive(Args)]
 pub struct GrantArguments {
@@ -94,17 +94,25 @@ pub async fn list_volumes(context: &Context) -> anyhow::Result<()> {
     let client = context.connect().await?;
     let records: Vec<_> = client.list_volumes().try_collect().await?;
     let mut results = futures::stream::iter(&records)
-        .map(async |record| (&record.name, client.get_volume_info(&record.name).await))
+        .map(async |record| {
+            let name = &record.name;
+            (name, tokio::join!(client.get_volume_info(name), client.find_write_refusal(name)))
+        })
         .buffered(MAX_CONCURRENT_QUERIES);
     let mut output = context.open_output();
     let mut last_error = None::<Error>;
-    while let Some((name, result)) = results.next().await {
+    while let Some((name, (result, write_refusal))) = results.next().await {
         let label = escape_text(name.as_str());
         match result {
-            Ok(info) => output.write_record(
-                &describe_volume(name, &info),
-                format_args!("{label:<20} {}", summarize_volume(&info)),
-            )?,
+            Ok(info) => {
+                let mut record = describe_volume(name, &info);
+                let mut text = format!("{label:<20} {}", summarize_volume(&info));
+                if let Some(cause) = &write_refusal {
+                    text += &format!("  accepts no writes: {}", escape_text(cause));
+                }
+                record["write_refusal"] = write_refusal.into();
+                output.write_record(&record, text)?
+            }
             Err(error) if error.kind() == ErrorKind::PermissionDenied => {}
             Err(error) => {
                 let record = json!({"volume": name, "error": error.to_string()});
