@@ -5,11 +5,11 @@ import gzip
 import hashlib
 import os
 import zlib
-from contextlib import suppress
 from xml.etree import ElementTree
 
+import boto3
 import pytest
-from botocore.exceptions import ClientError
+from botocore.config import Config
 
 from s3_helpers import BUCKET, expect_error, list_keys, read_object, send_request, sign_headers
 
@@ -39,6 +39,15 @@ def test_headers_of_the_content_end_with_an_edit_on_a_mount(s3, cluster, directo
         s3.copy_object(Bucket=BUCKET, **source, MetadataDirective="REPLACE", **CONTENT_HEADERS)
 
 
+def test_stored_hash_is_shown_only_while_the_content_has_it(s3, directory, prefix):
+    key, digest = f"{prefix}/file", hashlib.md5(b"before").digest()
+    metadata = {"md5chksum": base64.b64encode(digest).decode()}
+    s3.put_object(Bucket=BUCKET, Key=key, Body=b"before", Metadata=metadata)
+    for content, expected in [(b"edited", {}), (b"before", metadata)]:
+        (directory / "file").write_bytes(content)
+        assert get_content_headers(s3, key)["Metadata"] == expected
+
+
 def test_content_encoding_stays_while_the_content_has_it(s3, directory, prefix):
     key = f"{prefix}/file"
     s3.put_object(Bucket=BUCKET, Key=key, Body=gzip.compress(b"before"), **CONTENT_HEADERS)
@@ -46,12 +55,25 @@ def test_content_encoding_stays_while_the_content_has_it(s3, directory, prefix):
     assert get_content_headers(s3, key) == {"ContentEncoding": "gzip", "Metadata": {"run": "17"}}
 
 
-@pytest.mark.xfail(strict=True, raises=OSError, reason="the index does not know the new file")
-def test_object_does_not_replace_the_directory_of_a_new_file_on_a_mount(s3, directory, prefix):
-    (directory / "output").mkdir()
-    with open(directory / "output" / "result", "wb") as file, suppress(ClientError):
+@pytest.mark.parametrize(("path", "mode"), [("run/result", "xb")])
+def test_object_does_not_replace_the_directory_of_a_new_file_on_a_mount(
+    s3, cluster, directory, prefix, path, mode
+):
+    output = directory / "output"
+    for name in ["logs", "run"]:
+        (output / name).mkdir(parents=True)
+    with cluster.start_s3("--timeout", "1s") as url, open(output / path, mode) as file:
         file.write(b"result")
-        s3.put_object(Bucket=BUCKET, Key=f"{prefix}/output", Body=b"content")
+        config = Config(retries={"total_max_attempts": 1})
+        client = boto3.client("s3", endpoint_url=url, config=config)
+        with expect_error("ServiceUnavailable"):
+            client.put_object(Bucket=BUCKET, Key=f"{prefix}/output", Body=b"content")
+    assert read_object(s3, f"{prefix}/output/{path}") == b"result"
+    assert (output / "logs").is_dir()
+
+    s3.delete_object(Bucket=BUCKET, Key=f"{prefix}/output/{path}")
+    s3.put_object(Bucket=BUCKET, Key=f"{prefix}/output", Body=b"content")
+    assert output.read_bytes() == b"content"
 
 
 @pytest.mark.parametrize("condition", [{}, {"IfNoneMatch": "*"}])

@@ -143,15 +143,7 @@ def test_date_shared_by_two_contents_never_gives_not_modified(s3, cluster, prefi
         s3.get_object(**request, IfUnmodifiedSince=date)
 
 
-@pytest.mark.parametrize(
-    "is_moved",
-    [
-        False,
-        pytest.param(
-            True, marks=pytest.mark.xfail(strict=True, reason="no record of the key remains")
-        ),
-    ],
-)
+@pytest.mark.parametrize("is_moved", [False, True])
 def test_date_of_two_contents_in_one_second_matches_neither(s3, cluster, prefix, is_moved):
     for index in itertools.count():
         key = f"{prefix}/{index}"

@@ -10,7 +10,6 @@ from contextlib import contextmanager
 from pathlib import Path
 
 import boto3
-import pytest
 
 from local_cluster import ACCESS_KEY, REPOSITORY, SECRET_KEY, start_cluster
 
@@ -38,7 +37,6 @@ def write_archive(directory):
     subprocess.run(["tar", "-czf", ARCHIVE_PATH, "-C", directory, *members], check=True)
 
 
-@pytest.mark.xfail(strict=True, raises=KeyError, reason="it looks like a file edited on a mount")
 def test_copy_without_an_etag_keeps_its_hash_after_the_upgrade(tmp_path):
     subprocess.run(["tar", "-xzf", ARCHIVE_PATH, "-C", tmp_path], check=True)
     with start_cluster_with_s3(tmp_path) as (_, s3):

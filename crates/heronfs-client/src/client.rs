@@ -158,6 +158,7 @@ impl Client {
     /// Waits briefly until the index knows of discarded uploads. Call it before the process exits.
     pub async fn close(&self) {
         self.spawn_spare_release();
+        self.write_state().directory_reservations.closing.cancel();
         self.shared.cleanup_tasks.close();
         let _ = tokio::time::timeout(CLOSE_TIMEOUT, self.shared.cleanup_tasks.wait()).await;
     }

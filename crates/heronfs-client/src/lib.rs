@@ -88,6 +88,6 @@ pub use read::{File, LEASE_DURATION, Lease, OpenOptions, PrivateCache, ReadStrea
 pub use seeds::SeedResolver;
 pub use sequence::Splice;
 pub use write::{
-    NameReservation, PERMISSION_BITS, PutItem, PutSource, StoredContent, TreePath, Upload,
-    hash_file, read_attributes,
+    DirectoryReservation, NameReservation, PERMISSION_BITS, PutItem, PutSource, StoredContent,
+    TreePath, Upload, hash_file, read_attributes,
 };

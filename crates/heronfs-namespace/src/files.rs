@@ -214,6 +214,7 @@ impl WritableState<'_> {
             self.check_removable(&location.path, &existing.entry, is_directory)?;
             self.delete_entry(&location, existing, RetirementCause::Replacement)?;
         }
+        self.unlink_node(&source_location, &node)?;
         self.record_change(&mut node.entry);
         if self.is_level_2_request {
             if is_directory {
@@ -223,7 +224,6 @@ impl WritableState<'_> {
             let byte_count = location.path.as_str().len();
             self.tighten_subtree_bound(&mut node, byte_count, location.ancestors.len())?;
         }
-        self.unlink_node(&source_location, &node)?;
         self.link_node(&location, &node)?;
         self.touch_parent(&source_location)?;
         self.touch_parent(&location)?;

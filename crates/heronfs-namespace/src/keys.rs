@@ -13,6 +13,7 @@ use crate::block_references::BlockReferences;
 use crate::children::Child;
 use crate::locks::{LockCounters, LockRecord, SessionRecord};
 use crate::name_reservations::NameReservation;
+use crate::previous_contents::PreviousContent;
 use crate::records::{
     BlobRecord, Header, HoldRecord, IndexTime, MultipartRecord, Node, OutcomeAge, PartRecord,
 };
@@ -239,8 +240,12 @@ pub(crate) fn last_deleted_volume(name: &Name) -> Key<DeletedVolume> {
     from_tag(28).with_text(name.as_str())
 }
 
+pub(crate) fn name_reservations(directory: VersionId) -> Key<NameReservation> {
+    from_tag(35).with_number(directory.0)
+}
+
 pub(crate) fn name_reservation(directory: VersionId, name: &str) -> Key<NameReservation> {
-    from_tag(35).with_number(directory.0).with_text(name)
+    name_reservations(directory).with_text(name)
 }
 
 pub(crate) fn name_reservation_queue() -> QueueKey<(VersionId, String)> {
@@ -286,6 +291,26 @@ pub(crate) fn discardable_total() -> Key<u64> {
 /// Present while a commit has discarded less than it needs.
 pub(crate) fn discard_marker() -> Key<()> {
     from_tag(63)
+}
+
+/// The records of [`crate::previous_contents`].
+pub(crate) fn last_change_second() -> Key<UnixTime> {
+    from_tag(80)
+}
+
+pub(crate) fn previous_content(directory: VersionId, name: &str) -> Key<PreviousContent> {
+    from_tag(81).with_number(directory.0).with_text(name)
+}
+
+pub(crate) fn previous_content_queue() -> Key<(UnixTime, VersionId, String)> {
+    from_tag(82)
+}
+
+pub(crate) fn previous_content_items(
+    second: UnixTime,
+    directory: VersionId,
+) -> Key<(UnixTime, VersionId, String)> {
+    previous_content_queue().with_number(second.0.cast_unsigned()).with_number(directory.0)
 }
 
 pub(crate) fn feature_level() -> Key<FeatureLevel> {

@@ -19,6 +19,7 @@ mod multipart;
 mod mutations;
 mod name_reservations;
 mod nodes;
+mod previous_contents;
 mod queries;
 mod quota;
 mod records;

@@ -142,13 +142,21 @@ impl<T: Table> State<T> {
     ) -> Result<Page<ListedVersion, VersionCursor>> {
         let mut page = PageBuilder::new(limit);
         let path = &*self.resolve_anchor(path)?;
-        let current = self.find_entry(path)?.map(|(_, node)| node.entry);
+        let current = self.find_entry(path)?;
         let is_missing = current.is_none();
-        if let Some(entry) = current.filter(|entry| start_after.is_none() && !entry.is_directory())
+        if let Some((location, Node { entry, .. })) =
+            current.filter(|(_, node)| start_after.is_none() && !node.entry.is_directory())
         {
+            let shared_second = self.find_shared_second(&location, &entry)?;
             page.push(
                 VersionCursor(Vec::new()),
-                ListedVersion { path: path.clone(), entry, retired: None, retired_sequence: 0 },
+                ListedVersion {
+                    path: path.clone(),
+                    entry,
+                    retired: None,
+                    retired_sequence: 0,
+                    shared_second,
+                },
             );
         }
         let below = is_recursive.then(|| keys::history_below(path, false));
@@ -162,6 +170,7 @@ impl<T: Table> State<T> {
                     entry,
                     retired: Some(retirement.time),
                     retired_sequence: sequence,
+                    shared_second: None,
                 },
             )?;
         }

@@ -73,6 +73,16 @@ impl<T: Table> State<T> {
         Ok(false)
     }
 
+    /// Returns whether `directory` has a reservation that has not timed out.
+    pub fn has_reserved_name(&self, directory: VersionId) -> Result<bool> {
+        for item in self.scan(keys::name_reservations(directory), &[])? {
+            if !item?.1.has_timed_out(self.header.clock) {
+                return Ok(true);
+            }
+        }
+        Ok(false)
+    }
+
     /// Returns the reservation of `path`, unless that has an entry or lacks a parent.
     fn find_name_reservation(&self, path: &VolumePath) -> Result<Option<NameReservation>> {
         let path = self.resolve_anchor(path)?;

@@ -63,14 +63,14 @@ impl WritableState<'_> {
             RemoveMode::File => self.check_removable(path, entry, false)?,
             RemoveMode::EmptyDirectory => self.check_removable(path, entry, true)?,
             RemoveMode::Single => self.check_removable(path, entry, entry.is_directory())?,
-            RemoveMode::Recursive => {}
+            RemoveMode::Recursive | RemoveMode::EmptyTree => {}
         }
         let mut entry_count = 0;
         let cause = match mode {
             RemoveMode::Recursive => RetirementCause::RecursiveRemoval(entry.node_id()),
             _ => RetirementCause::Removal,
         };
-        let is_complete = self.remove_subtree(&location, node, cause, &mut entry_count)?;
+        let is_complete = self.remove_subtree(&location, node, mode, cause, &mut entry_count)?;
         if is_complete {
             self.touch_parent(&location)?;
         }
@@ -86,10 +86,16 @@ impl WritableState<'_> {
         &mut self,
         location: &Location,
         node: Node,
+        mode: RemoveMode,
         cause: RetirementCause,
         entry_count: &mut u64,
     ) -> Result<bool> {
         let version = node.entry.version;
+        if mode == RemoveMode::EmptyTree
+            && (!node.entry.is_plain_directory() || self.has_reserved_name(version)?)
+        {
+            return Err(self.refuse(IndexError::NotEmpty, &location.path));
+        }
         while node.entry.is_directory()
             && let Some((key, child)) = self.get_first(keys::children(version))?
         {
@@ -99,7 +105,7 @@ impl WritableState<'_> {
             let child_location =
                 location.join(version, split_child_key(&key)?.1.trim_end_matches('/'))?;
             let child = self.load_child(child)?;
-            if !self.remove_subtree(&child_location, child, cause, entry_count)? {
+            if !self.remove_subtree(&child_location, child, mode, cause, entry_count)? {
                 return Ok(false);
             }
         }

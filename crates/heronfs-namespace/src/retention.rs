@@ -159,6 +159,9 @@ impl WritableState<'_> {
         if self.get(&keys::discard_marker())?.is_some() {
             self.discard_for_commit()?;
         }
+        while self.work_budget > 0 && self.expire_previous_content()? {
+            self.spend_work(1);
+        }
         Ok(())
     }
 }

@@ -208,6 +208,7 @@ impl WritableState<'_> {
             location.path.as_str().len() + bound.byte_count,
             location.ancestors.len() + bound.depth,
         )?;
+        self.record_change_second()?;
         self.put_child(parent, name, node)?;
         for (&version, name) in location.ancestors.iter().rev().zip(location.path.names().rev()) {
             let mut ancestor = self.get_required(&keys::node(version))?;
@@ -227,11 +228,13 @@ impl WritableState<'_> {
     /// Removes the name of `node` from its parent.
     pub fn unlink_node(&mut self, location: &Location, node: &Node) -> Result<()> {
         let (parent, name) = location.split_name()?;
+        self.record_previous_content(location, &node.entry)?;
         self.delete_child(parent, name, &node.entry)
     }
 
     /// Replaces the record of the entry at `location` with `node`, which has the same version.
     pub fn replace_node(&mut self, location: &Location, node: &Node) -> Result<()> {
+        self.record_change_second()?;
         if node.entry.is_directory() {
             return Ok(self.put(keys::node(node.entry.version), node)?);
         }

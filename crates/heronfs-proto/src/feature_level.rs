@@ -4,7 +4,7 @@ use std::fmt;
 
 use serde::{Deserialize, Serialize};
 
-use crate::index::IndexRequest;
+use crate::index::{IndexRequest, Mutation, RemoveMode};
 
 /// A set of log commands, of their effects, and of stored formats. A release that adds any raises
 /// [`Self::MAX`], and uses them only after an administrator has finalized that level.
@@ -14,7 +14,13 @@ pub struct FeatureLevel(pub u32);
 type RequestPredicate = fn(&IndexRequest) -> bool;
 
 /// Each level above [`FeatureLevel::MIN`], with a predicate for the requests that it introduces.
-const INTRODUCED_REQUESTS: &[(FeatureLevel, RequestPredicate)] = &[];
+const INTRODUCED_REQUESTS: &[(FeatureLevel, RequestPredicate)] =
+    &[(FeatureLevel::LEVEL_2, removes_empty_tree)];
+
+fn removes_empty_tree(request: &IndexRequest) -> bool {
+    let IndexRequest::Mutate { mutations, .. } = request else { return false };
+    mutations.iter().any(|it| matches!(it, Mutation::Remove { mode: RemoveMode::EmptyTree, .. }))
+}
 
 impl FeatureLevel {
     /// The level of a cluster that was never finalized.

@@ -31,6 +31,20 @@ impl Digests {
     pub fn format_etag(&self) -> String {
         hex_simd::encode_to_string(self.md5, AsciiCase::Lower)
     }
+
+    /// Returns each hash in Base64, and in hexadecimal of both cases.
+    pub fn list_encodings(&self) -> Vec<String> {
+        let checksums = list_checksums(&self.checksum)
+            .flat_map(|(_, value)| base64_simd::STANDARD.decode_to_vec(value));
+        let list_encodings = |hash: Vec<u8>| {
+            [
+                base64_simd::STANDARD.encode_to_string(&hash),
+                hex_simd::encode_to_string(&hash, AsciiCase::Lower),
+                hex_simd::encode_to_string(&hash, AsciiCase::Upper),
+            ]
+        };
+        checksums.chain([self.md5.to_vec()]).flat_map(list_encodings).collect()
+    }
 }
 
 /// Returns the header name and the value of each checksum that was computed.
@@ -149,9 +163,14 @@ pub(crate) struct ContentHasher {
 impl ContentHasher {
     /// Computes MD5 and the checksums that `headers` declare.
     pub fn from_headers(headers: &HeaderMap) -> S3Result<Self> {
+        Self::from_algorithms(&list_declared_algorithms(headers))
+    }
+
+    /// Computes MD5 and the checksums of `algorithms`.
+    pub fn from_algorithms(algorithms: &[impl AsRef<str>]) -> S3Result<Self> {
         let mut hasher = ChecksumHasher::default();
-        for algorithm in list_declared_algorithms(headers) {
-            match algorithm.as_str() {
+        for algorithm in algorithms.iter().map(AsRef::as_ref) {
+            match algorithm {
                 "crc32" => hasher.crc32 = Some(Default::default()),
                 "crc32c" => hasher.crc32c = Some(Default::default()),
                 "crc64nvme" => hasher.crc64nvme = Some(Default::default()),

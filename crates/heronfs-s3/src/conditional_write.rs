@@ -109,7 +109,10 @@ impl<'a> ConditionalWrite<'a> {
             return Ok(());
         }
         let path = self.key.path.to_string();
-        Err(s3_error!(ServiceUnavailable, "{path:?} changed during each attempt for {timeout:?}"))
+        Err(s3_error!(
+            ServiceUnavailable,
+            "other clients were changing {path:?} or writing below it for {timeout:?}"
+        ))
     }
 
     /// Commits `content` as the file at the key.

@@ -3,7 +3,7 @@
 use futures::TryStreamExt;
 use futures::future::ready;
 use heronfs_client::Client;
-use heronfs_proto::index::{Entry, UnixTime};
+use heronfs_proto::index::{Entry, ListedVersion, UnixTime};
 use heronfs_proto::path::RemotePath;
 use hyper::HeaderMap;
 use hyper::header::ETAG;
@@ -12,8 +12,8 @@ use s3s::{S3Result, s3_error};
 
 use crate::error::{convert_error, is_missing_object};
 use crate::guard::get_header;
+use crate::object::get_etag;
 use crate::object::last_modified::{compute_last_modified, stat_parents};
-use crate::object::{get_etag, truncate_to_second};
 
 /// The value of `If-Match` or `If-None-Match`.
 pub(crate) struct ETagList(pub Vec<ETagCondition>);
@@ -47,9 +47,9 @@ async fn is_modified_since(
     let is_renamed = |(child, parent): (&Entry, &Entry)| {
         child.changed() == parent.modified
             && child.changed() != child.modified
-            && truncate_to_second(child.changed()) > date
+            && child.changed().truncate_to_second() > date
     };
-    let second = truncate_to_second(compute_last_modified(entry, &directories));
+    let second = compute_last_modified(entry, &directories).truncate_to_second();
     if second > date || directories.iter().zip(directories.iter().skip(1)).any(is_renamed) {
         return Ok(true);
     }
@@ -57,11 +57,15 @@ async fn is_modified_since(
         return Ok(false);
     }
     // A date has no fraction, so an earlier content can have had this one too.
-    let has_date = |other: &Entry| {
-        truncate_to_second(other.changed()) == date && get_etag(other) != get_etag(entry)
+    // Before feature level 2, only a retained version shows that.
+    let has_date = |ListedVersion { entry: other, retired, shared_second, .. }: ListedVersion| {
+        let is_other_content = get_etag(&other) != get_etag(entry);
+        shared_second == Some(date)
+            || is_other_content
+                && (retired.is_none() || other.changed().truncate_to_second() == date)
     };
     let versions = client.list_versions(path, false);
-    let has_other_content = versions.try_any(|it| ready(has_date(&it.entry))).await;
+    let has_other_content = versions.try_any(|it| ready(has_date(it))).await;
     has_other_content.or_else(|error| if is_missing_object(&error) { Ok(true) } else { Err(error) })
 }
 

@@ -5,6 +5,7 @@ use std::time::Duration;
 
 use futures::TryStreamExt;
 use heronfs_client::{Client, Error, Result};
+use heronfs_proto::FeatureLevel;
 use heronfs_proto::index::{
     Attributes, Condition, Entry, IndexError, ListedEntry, MAX_REQUEST_BYTES, Mutation, RemoveMode,
 };
@@ -16,7 +17,6 @@ use crate::conditional_write::{
     ConditionalWrite, Precondition, build_existence_error, build_options,
 };
 use crate::error::{convert_error, is_missing_object};
-use crate::object::is_object;
 
 /// This many removals fit in one request even with the longest paths.
 const REMOVAL_BATCH_LENGTH: usize = MAX_REQUEST_BYTES / (2 * MAX_PATH_BYTES);
@@ -24,6 +24,7 @@ const REMOVAL_BATCH_LENGTH: usize = MAX_REQUEST_BYTES / (2 * MAX_PATH_BYTES);
 /// orders two such changes. Conditional requests reserve this name in it instead, in turn.
 const MARKER_RESERVATION_NAME: &str = ".heronfs-marker-reservation";
 const RESERVATION_POLL_INTERVAL: Duration = Duration::from_millis(20);
+const REMOVAL_RETRY_DELAY: Duration = Duration::from_millis(200);
 
 /// Creates or replaces the marker at `path` under `condition`.
 pub(crate) async fn store_marker(
@@ -142,23 +143,25 @@ pub(crate) async fn remove_directory_without_objects(
     path: &RemotePath,
 ) -> Result<bool> {
     match remove_empty_tree(client, path).await {
-        // Another client has changed the tree, so the caller tries again.
-        Err(Error::Index(IndexError::NotEmpty(_) | IndexError::VersionMismatch { .. })) => Ok(true),
+        // Another client has changed the tree or is about to, so the caller tries again.
+        Err(Error::Index(IndexError::NotEmpty(_) | IndexError::VersionMismatch { .. })) => {
+            tokio::time::sleep(REMOVAL_RETRY_DELAY).await;
+            Ok(true)
+        }
         Err(error) if is_missing_object(&error) => Ok(true),
         result => result,
     }
 }
 
 async fn remove_empty_tree(client: &Client, path: &RemotePath) -> Result<bool> {
-    let is_removable = |entry: &Entry| entry.is_directory() && !is_object(entry);
     let root = client.stat(path).await?;
-    if !is_removable(&root) {
+    if !root.is_plain_directory() {
         return Ok(!root.is_directory());
     }
     let (mut listing, mut removals) = (client.list(path, true), Vec::new());
     let mode = RemoveMode::EmptyDirectory;
     while let Some(ListedEntry { path, entry }) = listing.try_next().await? {
-        if !is_removable(&entry) {
+        if !entry.is_plain_directory() {
             return Ok(false);
         }
         removals.push(Mutation::Remove {
@@ -166,6 +169,11 @@ async fn remove_empty_tree(client: &Client, path: &RemotePath) -> Result<bool> {
             condition: Condition::Version(entry.version),
             mode,
         });
+    }
+    // Only this mode spares a directory in which a mount has an uncommitted file.
+    if client.has_feature_level(FeatureLevel::LEVEL_2).await? {
+        client.remove(path, RemoveMode::EmptyTree, Condition::Version(root.version)).await?;
+        return Ok(true);
     }
     removals.reverse();
     for batch in removals.chunks(REMOVAL_BATCH_LENGTH) {

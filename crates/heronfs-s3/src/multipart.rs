@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use futures::{FutureExt, TryFutureExt};
-use heronfs_client::{Client, Error, Group, StoredContent};
+use heronfs_client::{Client, Error, StoredContent};
 use heronfs_proto::FeatureLevel;
 use heronfs_proto::index::{
     BlobExtent, Destination, Entry, IndexError, MAX_BLOBS_PER_VERSION, MAX_PAGE_LENGTH,
@@ -84,8 +84,7 @@ impl PartAddress {
 
 async fn has_feature_level_2(client: &Client) -> bool {
     let client = client.with_timeout(client.timeout().min(FEATURE_LEVEL_TIMEOUT));
-    let reply = client.query(Group::Root, Query::GetFeatureLevel).await;
-    matches!(reply, Ok(Reply::FeatureLevel(level)) if level >= FeatureLevel::LEVEL_2)
+    client.has_feature_level(FeatureLevel::LEVEL_2).await.unwrap_or(false)
 }
 
 /// Returns the ETag in which an index of feature level 2 stores and compares `checksum` of a part.

@@ -1,6 +1,7 @@
 //! The mapping between objects and entries: keys, ETags and headers.
 
 pub(crate) mod last_modified;
+mod stored_hashes;
 
 use std::collections::BTreeMap;
 use std::time::SystemTime;
@@ -16,6 +17,7 @@ use s3s::dto::{ETag, Owner, Timestamp};
 use s3s::{S3Result, s3_error};
 
 use crate::error::{convert_error, is_missing_object};
+use crate::object::stored_hashes::{HASH_HEADERS, matches_stored_hash};
 
 const USER_METADATA_PREFIX: &str = "x-amz-meta-";
 /// rclone's modification time: seconds since 1970, with a fraction.
@@ -28,17 +30,7 @@ pub(crate) const STORED_HEADERS: [&str; 6] = [
     "content-type",
     "expires",
 ];
-/// The headers that hold for one content only: its encoding, and the hashes that tools store.
-const CONTENT_HEADERS: [&str; 7] = [
-    "content-encoding",
-    "x-amz-meta-checksum",
-    "x-amz-meta-md5",
-    "x-amz-meta-md5chksum",
-    "x-amz-meta-s3cmd-attrs",
-    "x-amz-meta-sha1",
-    "x-amz-meta-sha256",
-];
-/// The metadata key that names the content for which a copy has stored [`CONTENT_HEADERS`].
+/// The metadata key that names the content for which a copy has stored its content headers.
 const CONTENT_ID_KEY: &str = "s3-content-id";
 const NANOSECONDS_PER_SECOND: i64 = 1_000_000_000;
 
@@ -137,11 +129,6 @@ pub(crate) fn convert_time(time: UnixTime) -> Timestamp {
     SystemTime::from(time).into()
 }
 
-/// HTTP dates have no fraction.
-pub(crate) fn truncate_to_second(time: UnixTime) -> UnixTime {
-    UnixTime(time.0.saturating_sub(time.0.rem_euclid(NANOSECONDS_PER_SECOND)))
-}
-
 /// Access is granted by volume, so every bucket and object reports the same owner.
 pub(crate) fn build_owner() -> Owner {
     Owner { id: Some("heronfs".to_owned()), display_name: Some("heronfs".to_owned()) }
@@ -160,6 +147,11 @@ fn format_mtime(time: UnixTime) -> String {
 
 fn is_stored_header(name: &str) -> bool {
     name.starts_with(USER_METADATA_PREFIX) || STORED_HEADERS.contains(&name)
+}
+
+/// Returns whether the header `name` holds for one content only.
+fn is_content_header(name: &str) -> bool {
+    name == CONTENT_ENCODING || HASH_HEADERS.contains(&name)
 }
 
 /// Returns the attributes that the `headers` of a write give. The metadata keys are header names.
@@ -189,16 +181,20 @@ fn compute_content_id(entry: &Entry) -> String {
 /// Makes the content headers in `attributes` valid for a copy of the file `source`.
 pub(crate) fn bind_content_headers(attributes: &mut Attributes, source: &Entry) {
     let metadata = attributes.metadata.get_or_insert_default();
-    if source.etag.is_none() && CONTENT_HEADERS.iter().any(|name| metadata.contains_key(*name)) {
+    if source.etag.is_none() && metadata.keys().any(|name| is_content_header(name)) {
         metadata.insert(CONTENT_ID_KEY.to_owned(), compute_content_id(source));
     }
 }
 
 /// A write through the mount or an append keeps the metadata of a file, and removes its ETag.
-fn has_valid_content_headers(entry: &Entry) -> bool {
-    !entry.is_file()
-        || entry.etag.is_some()
-        || entry.metadata.get(CONTENT_ID_KEY).is_some_and(|id| *id == compute_content_id(entry))
+async fn has_valid_content_headers(client: &Client, key: &ObjectKey, entry: &Entry) -> bool {
+    if !entry.is_file() || entry.etag.is_some() {
+        return true;
+    }
+    match entry.metadata.get(CONTENT_ID_KEY) {
+        Some(content_id) => *content_id == compute_content_id(entry),
+        None => matches_stored_hash(client, &key.path, entry).await,
+    }
 }
 
 /// Returns the stored headers of `entry`, the object of `key`, that still hold. If its history does
@@ -208,9 +204,10 @@ pub(crate) async fn fetch_headers(
     key: &ObjectKey,
     entry: &Entry,
 ) -> S3Result<HeaderMap> {
-    let mut headers = build_headers(entry);
+    let has_content_headers = has_valid_content_headers(client, key, entry).await;
+    let mut headers = build_headers(entry, has_content_headers);
     let encoding = entry.metadata.get(CONTENT_ENCODING.as_str());
-    let Some(encoding) = encoding.filter(|_| !has_valid_content_headers(entry)) else {
+    let Some(encoding) = encoding.filter(|_| !has_content_headers) else {
         return Ok(headers);
     };
     let signature: &[u8] = match encoding.to_ascii_lowercase().as_str() {
@@ -226,7 +223,7 @@ pub(crate) async fn fetch_headers(
     Ok(headers)
 }
 
-fn build_headers(entry: &Entry) -> HeaderMap {
+fn build_headers(entry: &Entry, has_content_headers: bool) -> HeaderMap {
     let mut headers = HeaderMap::new();
     headers.insert(CONTENT_TYPE, HeaderValue::from_static("application/octet-stream"));
     // `LastModified` is not the modification time, so rclone needs this if another front end set it.
@@ -236,7 +233,7 @@ fn build_headers(entry: &Entry) -> HeaderMap {
         headers.extend(value.map(|value| (HeaderName::from_static(MTIME_HEADER), value)));
     }
     for (name, value) in entry.metadata.iter().filter(|(name, _)| is_stored_header(name)) {
-        if CONTENT_HEADERS.contains(&name.as_str()) && !has_valid_content_headers(entry) {
+        if is_content_header(name) && !has_content_headers {
             continue;
         }
         // Another front end may have changed the modification time since the upload.

@@ -45,6 +45,16 @@ pub struct PeerRelease {
 }
 
 impl Client {
+    /// Returns whether `level` is finalized. Only the root group is asked, until it says so once.
+    pub async fn has_feature_level(&self, level: FeatureLevel) -> Result<bool> {
+        if self.network().get_feature_level() < level {
+            let reply = self.query(Group::Root, Query::GetFeatureLevel).await?;
+            let finalized = expect_reply!(reply, Reply::FeatureLevel(level) => level)?;
+            self.network().raise_feature_level(finalized.min(level));
+        }
+        Ok(self.network().get_feature_level() >= level)
+    }
+
     /// Returns the finalized feature level, and the release of each live peer.
     pub async fn get_upgrade_status(&self) -> Result<UpgradeStatus> {
         let reply = self.query(Group::Root, Query::GetFeatureLevel).await?;

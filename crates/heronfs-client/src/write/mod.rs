@@ -6,6 +6,7 @@ mod batch;
 mod chunk;
 mod chunk_buffer;
 mod commit;
+mod directory_reservation;
 mod local_file;
 mod name_reservation;
 mod next_placement;
@@ -17,6 +18,7 @@ use std::sync::Arc;
 
 pub use batch::{PutItem, PutSource};
 pub use commit::StoredContent;
+pub use directory_reservation::DirectoryReservation;
 use heronfs_net::Network;
 use heronfs_transfer::{BufferPool, UPLOAD_WINDOW_BYTES, Uploader};
 pub use local_file::{PERMISSION_BITS, TreePath, hash_file, read_attributes};
@@ -33,6 +35,7 @@ pub(crate) struct WriteState {
     chunk_buffers: BufferPool,
     spare_blobs: allocation::SpareBlobs,
     next_placement: Mutex<Option<next_placement::NextPlacement>>,
+    pub directory_reservations: directory_reservation::DirectoryReservations,
 }
 
 impl WriteState {
@@ -43,6 +46,7 @@ impl WriteState {
             chunk_buffers: BufferPool::default(),
             spare_blobs: allocation::SpareBlobs::default(),
             next_placement: Mutex::default(),
+            directory_reservations: Default::default(),
         }
     }
 }

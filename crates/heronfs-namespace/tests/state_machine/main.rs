@@ -7,6 +7,7 @@ mod locks;
 mod model;
 mod name_reservations;
 mod nodes;
+mod previous_contents;
 mod quota;
 mod requests;
 mod splice;

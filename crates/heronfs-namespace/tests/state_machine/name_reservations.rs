@@ -86,3 +86,27 @@ fn record_of_a_crashed_client_is_discarded() {
     group.advance_time(Duration::from_hours(7 * 24));
     assert!(!try_mutation(group, build_conditional_commit(&path, build_condition(1))));
 }
+
+#[test]
+fn empty_tree_stays_whole_while_it_has_a_file_or_a_reserved_name() {
+    let group = &mut Group::create_volume();
+    let check_refusal = |group: &mut Group| {
+        let result = group.apply_mutation(build_remove("tree", RemoveMode::EmptyTree));
+        assert!(matches!(result, Err(IndexError::NotEmpty(_))), "{result:?}");
+        group.get_entry("tree/a").unwrap();
+    };
+    for path in ["tree/a/file", "tree/b/file"] {
+        group.put_file(path, 1).unwrap();
+    }
+    group.apply_mutation(build_remove("tree/a/file", RemoveMode::File)).unwrap();
+    check_refusal(group);
+    group.apply_mutation(build_remove("tree/b/file", RemoveMode::File)).unwrap();
+    assert!(try_mutation(
+        group,
+        build_reservation(&parse_path("tree/b/new"), Condition::Absent, 1)
+    ));
+    check_refusal(group);
+    group.advance_time(NAME_RESERVATION_TIMEOUT);
+    group.apply_mutation(build_remove("tree", RemoveMode::EmptyTree)).unwrap();
+    assert_eq!(group.get_usage().directory_count, 0);
+}

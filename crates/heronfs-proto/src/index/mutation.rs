@@ -91,6 +91,9 @@ pub enum RemoveMode {
         /// Whether the key ends in `/`. A directory that is not empty becomes implicit.
         is_directory: bool,
     },
+    /// Like `Recursive`, but it fails with `NotEmpty` for a tree that contains a reserved name, or an
+    /// entry that is not [`Entry::is_plain_directory`]. From feature level 2.
+    EmptyTree,
 }
 
 impl RemoveMode {

@@ -107,6 +107,11 @@ impl Entry {
         !self.metadata.keys().all(|key| is_index_key(key))
     }
 
+    /// Returns whether this is a directory that is no S3 marker, and has no other metadata in use.
+    pub fn is_plain_directory(&self) -> bool {
+        self.is_directory() && (self.is_implicit() || !self.has_user_metadata())
+    }
+
     /// Returns whether the delete of this directory's S3 marker leaves the directory.
     pub fn is_kept(&self) -> bool {
         self.metadata.contains_key(KEPT_DIRECTORY_KEY)

@@ -160,6 +160,10 @@ pub struct ListedVersion {
     /// See [`RetiredEntry::sequence`].
     #[serde(default)]
     pub retired_sequence: u64,
+    /// For a current version, the last second in which `path` may have both got and lost another
+    /// content. From feature level 2.
+    #[serde(default)]
+    pub shared_second: Option<UnixTime>,
 }
 
 /// A retained version, or a removed directory.

@@ -13,7 +13,7 @@ use s3s::S3Result;
 use s3s::dto::Timestamp;
 
 use crate::error::{convert_error, is_missing_object};
-use crate::object::{convert_time, truncate_to_second};
+use crate::object::convert_time;
 
 fn list_parents(path: &VolumePath) -> impl Iterator<Item = VolumePath> + use<> {
     std::iter::successors(path.parent(), VolumePath::parent)
@@ -73,5 +73,5 @@ pub(crate) async fn fetch_modified_second(
     entry: &Entry,
 ) -> S3Result<Timestamp> {
     let time = KnownDirectories::default().fetch_last_modified(client, path, entry).await?;
-    Ok(convert_time(truncate_to_second(time)))
+    Ok(convert_time(time.truncate_to_second()))
 }
