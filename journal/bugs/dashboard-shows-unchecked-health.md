@@ -13,6 +13,3 @@
   `test_open_page_drops_its_figures_when_a_restarted_dashboard_has_none`,
   `test_unavailable_indexes_do_not_hide_an_unreadable_file_of_another` and
   `test_page_shows_a_shutdown_and_its_repair_and_renders_markup_as_text`.
-- **Open:** `fsck` and `volume list` do not report an index that refuses writes. A crawl has the time of its end, also after a pause of the
-  dashboard. A wiped peer keeps its old row for 24 hours. Writes do not mark a file check as outdated, so its count lags by up to 10 check
-  durations. No fix was attempted; `test_status_reports.py` has an expected failure for each.

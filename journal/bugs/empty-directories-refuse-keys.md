@@ -8,7 +8,4 @@
   empty, and commits again.
 - **Cost:** None without a conflict.
 - **Test:** `test_object_replaces_directories_that_contain_nothing`.
-- **Open:** A model that tested the fix found that it also removes a directory whose only file is still uncommitted on a mount
-  (`test_object_does_not_replace_the_directory_of_a_new_file_on_a_mount` is an expected failure). The two writes conflict, and the one that
-  commits second fails. Sparing every directory that a mount has used would bring back the loss of an array that zarr wrote on a mount,
-  and recording each new file in the index would add a mutation to every `create`.
+- **Regression:** It [also removed the directory of an uncommitted file](object-removes-directory-of-new-file.md).

@@ -8,9 +8,8 @@
 - **Fix:** It is the time at which the key got its content: the change time of the file, or the last rename of a parent if that is later.
   From feature level 2 the index records that rename in the directory's metadata, because its change time also advances with its entries.
   rclone gets the modification time from `x-amz-meta-mtime`.
-- **Considered:** The later of this and the modification time would hide changes of a file that is dated in the future. Two cases have
-  expected-failure tests. A date has whole seconds, so two contents of one second differ only if the first is retained at that key; rounding
-  up would refuse every condition in the second of a write. And `aws s3 sync` downloads a file of equal size only if the local one is newer
+- **Considered:** The later of this and the modification time would hide changes of a file that is dated in the future. One case has
+  an expected-failure test: `aws s3 sync` downloads a file of equal size only if the local one is newer
   (`compare_time` in its `syncstrategy/base.py`), while between buckets it needs the source to be newer, so no reported time serves both.
 - **Cost:** A GetObject or HeadObject makes one more query for each directory of its key, all at once; a GetObject overlaps them with its
   first block (reasoned). Sync tools can transfer a file once more after the upgrade.

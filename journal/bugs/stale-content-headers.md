@@ -13,6 +13,4 @@
 - **Test:** `test_headers_of_the_content_end_with_an_edit_on_a_mount`.
 - **Regression:** A model that tested the fix found that those files then served gzip bytes without their encoding. Their history does not
   tell them from edited ones, so the endpoint now reads their first bytes, and keeps a gzip or zstd encoding whose signature they have
-  (`test_content_encoding_stays_while_the_content_has_it`). Their stored hashes stay hidden, which only makes a tool compare otherwise.
-- **Open:** Those hidden hashes. `test_copy_without_an_etag_keeps_its_hash_after_the_upgrade` is an expected failure, on an archive that
-  9e1822f wrote. It passes with that release.
+  (`test_content_encoding_stays_while_the_content_has_it`). Their hashes are [checked against the content](upgrade-hides-stored-hashes.md).
