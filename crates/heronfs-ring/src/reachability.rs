@@ -23,7 +23,7 @@ const VOTER_COUNT: usize = 5;
 /// A successful dial confirms the address for this long.
 const CONFIRMATION_LIFETIME: Duration = Duration::from_secs(60);
 /// An overloaded peer fails handshakes too, and its removal would move the load to its neighbors.
-/// A failed handshake therefore counts only after this long without a successful one.
+/// A failed handshake therefore counts only once most have failed for this long.
 const HANDSHAKE_FAILURE_TIMEOUT: Duration = Duration::from_secs(120);
 /// The results of this many of the latest requests are accepted.
 const MAX_PENDING_COUNT: usize = 4 * VOTER_COUNT;
@@ -33,8 +33,10 @@ pub(crate) struct Reachability {
     is_unreachable: bool,
     /// The time of the last successful round, unless a dial has failed since.
     confirmed_at: Option<BootTime>,
-    /// The time of the last successful dial, or of the start.
+    /// The time of the last successful dial that left no `excess_failure_count`, or of the start.
     connected_at: BootTime,
+    /// How many more of the latest dials failed than succeeded, at most [`VOTER_COUNT`].
+    excess_failure_count: usize,
     next_round_at: BootTime,
     /// The neighbors that were asked and have not replied, oldest first.
     pending_ids: Vec<PeerId>,
@@ -55,6 +57,7 @@ impl Reachability {
             is_unreachable: false,
             confirmed_at: None,
             connected_at: now,
+            excess_failure_count: 0,
             next_round_at: now,
             pending_ids: Vec::new(),
             vote: None,
@@ -112,8 +115,13 @@ impl Reachability {
         self.pending_ids.remove(index);
         let is_connected = outcome == DialOutcome::Connected;
         if is_connected {
-            self.connected_at = now;
+            // The neighbors on this side of a black hole succeed.
+            self.excess_failure_count = self.excess_failure_count.saturating_sub(1);
+            if self.excess_failure_count == 0 {
+                self.connected_at = now;
+            }
         } else {
+            self.excess_failure_count = VOTER_COUNT.min(self.excess_failure_count + 1);
             self.confirmed_at = None;
         }
         if outcome == DialOutcome::HandshakeFailed

@@ -54,6 +54,22 @@ fn failed_handshakes_make_a_peer_unreachable_only_after_two_minutes() {
 }
 
 #[test]
+fn site_whose_handshakes_succeed_only_among_its_own_peers_becomes_unreachable() {
+    for seed in 0..8 {
+        let mut cluster = Cluster::start_converged(seed, 9);
+        cluster.blocked_outcome = DialOutcome::HandshakeFailed;
+        let pairs = (0..3).flat_map(|inner| (3..9).map(move |outer| [inner, outer]));
+        cluster.blocked_dials = pairs.flat_map(|[a, b]| [[a, b], [b, a]]).collect();
+        cluster.wait_until(300 * SECOND, |cluster| {
+            (0..3).all(|index| count_views_with(cluster, index) == 0)
+        });
+        cluster.advance_time(60 * SECOND);
+        let counts = Vec::from_iter((0..9).map(|index| count_views_with(&cluster, index)));
+        assert_eq!(counts, [0, 0, 0, 8, 8, 8, 8, 8, 8], "seed {seed}");
+    }
+}
+
+#[test]
 fn ring_forms_again_after_every_peer_was_unreachable() {
     let mut cluster = Cluster::start_converged(4, 10);
     (0..10).for_each(|index| block_dials_to(&mut cluster, index));
