@@ -4,7 +4,11 @@
 - **How it showed:** Three machines got a new cluster's credential. Their clients read the files of the earlier cluster.
 - **Cause:** A data directory did not record its cluster, and groups of the same name have the same key.
 - **Fix:** The file `cluster` records it, and the peer checks that before it changes anything. A directory of release 0.1.0 holds nothing
-  that names its cluster, so it adopts the first one.
-- **Cost:** One fsync at the first start.
-- **Test:** `data_directory_of_another_cluster_is_refused_and_left_unchanged`. Expected to fail:
-  `data_directory_of_another_cluster_and_of_an_earlier_release_is_refused`.
+  that names its cluster, which a model that tested the fix showed with the same loss. But its peer and volume IDs are random. So before it
+  opens such a directory, the peer asks the seeds' root group under a temporary identity, and exits if that knows none of them.
+- **Open:** If no root group answers, the directory adopts the cluster. Waiting would stop every cluster that is upgraded at once, whose root
+  group needs these peers. A later check cannot tell which of two root groups is the foreign one, because both can be on adopted directories.
+- **Cost:** One fsync, and one lookup of up to 2 s, at the first start.
+- **Test:** `data_directory_of_another_cluster_is_refused_and_left_unchanged`,
+  `data_directory_of_another_cluster_and_of_an_earlier_release_is_refused`, `data_directory_of_an_earlier_release_starts_in_its_own_cluster`.
+  Expected to fail: `data_directory_of_an_earlier_release_is_refused_while_the_other_cluster_is_off`.

@@ -12,6 +12,7 @@ mod election;
 mod failed_storage;
 mod group;
 mod history;
+mod inspect;
 mod instance;
 mod interface;
 mod leader;
@@ -26,6 +27,7 @@ mod store;
 
 pub use backend::{FileStorage, IndexFile, IndexStorage, MemoryStorage};
 pub use disk_job::DiskJob;
+pub use inspect::{StoredIds, read_stored_ids};
 pub use interface::*;
 pub use recovery::quorum::{
     QuorumReply, QuorumRule, TOLERATED_DISK_COUNT, has_recovery_quorum, match_replies,

@@ -2,10 +2,13 @@
 
 use std::path::Path;
 
+use heronfs_net::Credential;
 use heronfs_proto::codec::{decode_record, encode_record};
 use heronfs_store::write_file_atomically;
 
 use super::PeerError;
+use super::unbound_directory::check_unbound_directory;
+use crate::PeerConfig;
 
 const CLUSTER_FILE: &str = "cluster";
 
@@ -13,14 +16,19 @@ fn load_cluster_id(data_directory: &Path) -> Option<String> {
     decode_record(&std::fs::read(data_directory.join(CLUSTER_FILE)).ok()?).ok()
 }
 
-/// Fails if `data_directory` belongs to another cluster than `cluster_id`. It changes nothing.
-pub(super) fn check_cluster_id(data_directory: &Path, cluster_id: &str) -> Result<(), PeerError> {
+/// Fails if the data directory belongs to another cluster than `fleet_credential`. It changes nothing.
+pub(super) fn check_cluster_id(
+    config: &PeerConfig,
+    fleet_credential: &Credential,
+) -> Result<(), PeerError> {
+    let (data_directory, cluster_id) = (&config.data_directory, fleet_credential.cluster_id());
     match load_cluster_id(data_directory) {
+        None => check_unbound_directory(config, fleet_credential),
         Some(stored_id) if stored_id != cluster_id => Err(PeerError::InvalidSetting(format!(
             "data directory {data_directory:?} belongs to cluster {stored_id}, but the credential \
              to cluster {cluster_id}; use that cluster's credential, or an empty directory"
         ))),
-        _ => Ok(()),
+        Some(_) => Ok(()),
     }
 }
 

@@ -37,6 +37,7 @@ mod scrub;
 mod startup;
 mod state_file;
 mod timer;
+mod unbound_directory;
 
 use std::io;
 use std::net::SocketAddr;

@@ -21,7 +21,7 @@ use super::host::{find_local_address, get_unix_seconds, resolve_advertised_name}
 use super::state_file::StateWriter;
 use crate::{CoreConfig, HostState, MAX_ZONE_BYTES, PeerConfig, PeerCore};
 
-const INDEX_FILE: &str = "index.redb";
+pub(super) const INDEX_FILE: &str = "index.redb";
 /// The default reserve is a twentieth of the file system, and at most this.
 const MAX_DEFAULT_RESERVE_BYTES: u64 = 10 << 30;
 
@@ -46,8 +46,7 @@ impl Resources {
             tracing::warn!("{warning}");
         }
         let directory = &config.data_directory;
-        let cluster_id = fleet_credential.cluster_id();
-        check_cluster_id(directory, &cluster_id)?;
+        check_cluster_id(config, &fleet_credential)?;
         let feature_level = load_feature_level(directory)?;
         create_private_directory(directory)?;
         let disk_bytes = rustix::fs::statvfs(directory)
@@ -59,7 +58,7 @@ impl Resources {
         let store = Store::open(directory, options)?;
         let default_reserve_bytes = (disk_bytes / 20).min(MAX_DEFAULT_RESERVE_BYTES);
         store.set_reserve(config.reserve_bytes.unwrap_or(default_reserve_bytes));
-        adopt_cluster_id(directory, &cluster_id);
+        adopt_cluster_id(directory, &fleet_credential.cluster_id());
         if !directory.join(IDENTITY_FILE_NAME).exists() {
             reset_history(directory)?;
         }

@@ -7,6 +7,7 @@ use std::process::Command;
 use heronfs_proto::codec::{DISK_FORMAT_VERSION, encode_record};
 
 use crate::fixture::{CHUNK_BYTES, TestCluster, generate_content, run_command, wait_until};
+use crate::index_voters::wait_for_voters;
 
 fn copy_directory(source: &Path, destination: &Path) {
     fs::remove_dir_all(destination).unwrap();
@@ -96,14 +97,66 @@ fn peer_from_an_image_without_an_identity_counts_in_a_recovery() {
     cluster.assert_content("/data/file", b"content");
 }
 
-#[test]
-#[should_panic(expected = "the peer has adopted the directory")]
-fn data_directory_of_another_cluster_and_of_an_earlier_release_is_refused() {
-    let (earlier, later) = (TestCluster::start(3), TestCluster::start(3));
+/// Gives the first peer of `later` the directory of the first peer of `earlier`, without the file
+/// `cluster`, as release 0.1.0 leaves it, and without `removed_names`.
+fn move_unbound_directory(earlier: &TestCluster, later: &TestCluster, removed_names: &[&str]) {
     earlier.kill_peers(&[0]);
     later.kill_peers(&[0]);
-    let directory = later.peers()[0].data_directory();
-    copy_directory(&earlier.peers()[0].data_directory(), &directory);
-    fs::remove_file(directory.join("cluster")).unwrap();
+    let directory = earlier.peers()[0].data_directory();
+    for name in ["cluster"].iter().chain(removed_names) {
+        let _ = fs::remove_file(directory.join(name));
+        assert!(!directory.join(name).exists());
+    }
+    copy_directory(&directory, &later.peers()[0].data_directory());
+}
+
+#[test]
+fn data_directory_of_another_cluster_and_of_an_earlier_release_is_refused() {
+    let (earlier, later) = (TestCluster::start(3), TestCluster::start(3));
+    earlier.put("/data/file", &generate_content("earlier", CHUNK_BYTES));
+    // A voter, and then a peer that only holds chunks.
+    for removed_names in [&[][..], &["index.redb"]] {
+        move_unbound_directory(&earlier, &later, removed_names);
+        let error = later.peers()[0].start().unwrap_err().to_string();
+        assert!(error.contains("belongs to another cluster"), "{error}");
+        let directories = [&earlier, &later].map(|cluster| cluster.peers()[0].data_directory());
+        run_command(Command::new("diff").arg("-r").args(directories), &[]).expect_success();
+    }
+}
+
+#[test]
+#[should_panic(expected = "the peer has adopted the directory")]
+fn data_directory_of_an_earlier_release_is_refused_while_the_other_cluster_is_off() {
+    let (earlier, later) = (TestCluster::start(3), TestCluster::start(3));
+    move_unbound_directory(&earlier, &later, &[]);
+    later.kill_peers(&[1, 2]);
     assert!(later.peers()[0].start().is_err(), "the peer has adopted the directory");
+}
+
+#[test]
+fn data_directory_of_an_earlier_release_starts_in_its_own_cluster() {
+    let cluster = TestCluster::start(4);
+    cluster.run(&["volume", "create", "deleted"]).expect_success();
+    let start_unbound = |peer_index: usize, removed_names: &[&str]| {
+        let directory = cluster.peers()[peer_index].data_directory();
+        cluster.kill_peers(&[peer_index]);
+        removed_names.iter().for_each(|name| fs::remove_file(directory.join(name)).unwrap());
+        cluster.restart_peers(&[peer_index]).unwrap();
+        assert!(directory.join("cluster").exists());
+    };
+    start_unbound(0, &["cluster"]);
+    wait_for_voters(&cluster, 4);
+
+    // The only IDs of these holders are those of a deleted volume, and of an existing one.
+    let find_holder = || (0..4).find(|it| !cluster.peers()[*it].list_chunks().unwrap().is_empty());
+    cluster.put("/deleted/file", &generate_content("deleted", CHUNK_BYTES));
+    let holder = find_holder().unwrap();
+    cluster.kill_peers(&[holder]);
+    cluster.run(&["volume", "retention", "deleted", "0s"]).expect_success();
+    cluster.run(&["rm", "/deleted/file"]).expect_success();
+    cluster.run(&["volume", "delete", "deleted"]).expect_success();
+    start_unbound(holder, &["cluster", "index.redb"]);
+    wait_for_voters(&cluster, 4);
+    cluster.put("/data/file", &generate_content("kept", CHUNK_BYTES));
+    start_unbound(find_holder().unwrap(), &["cluster", "index.redb"]);
 }
