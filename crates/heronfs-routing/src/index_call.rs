@@ -234,8 +234,8 @@ impl IndexCall {
             Ok(_) => {
                 let hint = match self.group {
                     Group::Root => {
-                        "; `heronfs status` shows whether a seed has joined the ring. Only a new \
-                         cluster needs `heronfs bootstrap`"
+                        "; the voters are unreachable, or the cluster is not founded yet. `heronfs \
+                         status` shows whether a seed has joined the ring"
                     }
                     _ => "",
                 };

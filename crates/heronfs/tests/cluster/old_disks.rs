@@ -114,4 +114,7 @@ fn bootstrap_without_its_genesis_record_founds_no_second_index() {
     (0..3).for_each(|peer| fs::remove_file(get_index_path(&cluster, peer)).unwrap());
     cluster.restart_peers(&[0, 1, 2]).unwrap();
     cluster.run(&["bootstrap", "--timeout", "3s"]).expect_failure(4, "unavailable");
+    let listing = cluster.run(&["ls", "/", "--timeout", "2s"]);
+    assert!(!listing.get_stderr().contains("bootstrap"), "{}", listing.get_stderr());
+    listing.expect_failure(4, "no voter was found");
 }
