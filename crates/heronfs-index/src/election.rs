@@ -4,6 +4,8 @@
 //! follower measures silence from the moment that it needs the leader: it has a pending request, a
 //! heartbeat is overdue, or another voter or the ring reports a suspicion.
 
+pub(crate) mod takeover;
+
 use std::ops::Range;
 use std::time::Duration;
 

@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use heronfs_proto::consensus::{
-    Configuration, MemberId, MessageBody, RaftMessage, RaftMessageKind,
+    Configuration, MemberId, MemberState, MessageBody, RaftMessage, RaftMessageKind,
 };
 use heronfs_proto::{BootTime, Contact, PeerId};
 use raft::eraftpb::MessageType;
@@ -12,6 +12,7 @@ use crate::acknowledgement::Acknowledgements;
 use crate::context::{Context, Sender};
 use crate::database::StorageResult;
 use crate::election::LeaderMonitor;
+use crate::election::takeover::{Takeover, is_voter_without_leader};
 use crate::leader::Leader;
 use crate::node::Node;
 use crate::raft_codec::{from_raft_message, to_raft_message};
@@ -35,6 +36,7 @@ const IDLE_DELAY: Duration = Duration::from_secs(10);
 pub(crate) struct Instance {
     pub(crate) node: Node,
     pub(crate) monitor: LeaderMonitor,
+    takeover: Takeover,
     /// Present while the node is the leader.
     pub(crate) leader: Option<Box<Leader>>,
     pub(crate) snapshot_receiver: SnapshotReceiver,
@@ -54,6 +56,7 @@ impl Instance {
         Ok(Self {
             node: Node::new(context.member_id, store, configuration)?,
             monitor: LeaderMonitor::new(context.now),
+            takeover: Takeover::default(),
             leader: None,
             snapshot_receiver: SnapshotReceiver::default(),
             acknowledgements: Acknowledgements::default(),
@@ -87,6 +90,27 @@ impl Instance {
             self.monitor.handle_down_hint(now);
         } else if let Some(leader) = &mut self.leader {
             leader.followers.handle_down_hint(now, peer_id);
+        }
+    }
+
+    /// Handles a poll, or else an answer, from a voter that the leader may not reach.
+    pub(crate) fn consider_takeover(
+        &mut self,
+        context: &mut Context,
+        sender: Sender,
+        state: &MemberState,
+        is_poll: bool,
+    ) {
+        let leader = self.get_leader(context.now).filter(|_| self.leader.is_none());
+        if leader.is_none_or(|leader| leader.peer_id == sender.contact.peer_id)
+            || !is_voter_without_leader(&self.node, sender, state)
+        {
+            return;
+        }
+        if is_poll {
+            context.send(sender.contact, MessageBody::Ping);
+        } else {
+            self.takeover.record_answer(context, &mut self.node);
         }
     }
 

@@ -30,6 +30,16 @@ impl Group {
         } else if matches!(body, MessageBody::Poll(_) | MessageBody::Seal { .. }) {
             self.early_poll = context.host.history.record_poll(now, self.early_poll);
         }
+        if let (MessageBody::Poll(state) | MessageBody::State(state), Some(instance)) =
+            (&body, &mut self.instance)
+        {
+            instance.consider_takeover(
+                context,
+                sender,
+                state,
+                matches!(body, MessageBody::Poll(_)),
+            );
+        }
         match body {
             MessageBody::Raft(message) => {
                 let generation = Generation::from_term(message.term);

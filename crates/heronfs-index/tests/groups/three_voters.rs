@@ -176,6 +176,30 @@ fn reads_continue_after_the_leader_fails_or_a_disk_stalls_during_a_write() {
     }
 }
 
+#[test]
+fn voter_that_reaches_both_others_becomes_the_leader_behind_a_cut_link() {
+    for (is_inbound_cut, is_restarted) in [(false, false), (true, false), (true, true)] {
+        let mut cluster = Cluster::with_group(9, 3);
+        let voters = cluster.list_voters();
+        cluster.cut_links.insert((voters[0], voters[2]));
+        cluster.cut_links.extend(is_inbound_cut.then_some((voters[2], voters[0])));
+        if is_restarted {
+            cluster.restart_all(&voters[2..]);
+        }
+        cluster.run_for(seconds(30));
+        assert_eq!(cluster.find_leader(), Some(voters[1]));
+        cluster.write(voters[2], "a").unwrap();
+    }
+}
+
+#[test]
+fn voter_that_hears_nobody_does_not_change_the_leader() {
+    let mut cluster = Cluster::with_group(9, 3);
+    let voters = cluster.list_voters();
+    cluster.cut_links.extend([(voters[0], voters[2]), (voters[1], voters[2])]);
+    assert!(!cluster.run_until(seconds(60), |cluster| cluster.find_leader() != Some(voters[0])));
+}
+
 /// Sends a write that the third voter does not receive, calls `inject_fault`, and reads. The
 /// result must not change when the other two voters lose their disks.
 fn check_read_survives_a_lagging_voter(inject_fault: impl FnOnce(&mut Cluster, &[usize])) {

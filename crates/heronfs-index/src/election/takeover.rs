@@ -1,0 +1,54 @@
+//! Lets a follower take the leadership of a group of three whose leader cannot reach the third voter.
+//!
+//! Such a group needs every voter for a write, so one cut link would refuse all of them. The third
+//! voter polls for a leader. The follower pings it in return, so that its state proves both directions.
+
+use std::time::Duration;
+
+use heronfs_proto::BootTime;
+use heronfs_proto::consensus::{MIN_VOTER_COUNT, MemberState};
+use raft::eraftpb::MessageType;
+
+use crate::context::{Context, Sender};
+use crate::node::Node;
+
+/// The third voter must answer without a leader for this long.
+const TAKEOVER_DELAY: Duration = Duration::from_secs(10);
+/// A longer interval between two answers restarts that delay.
+const MAX_ANSWER_INTERVAL: Duration = Duration::from_secs(5);
+/// Limits the elections if the third voter cannot follow any leader.
+const RETRY_INTERVAL: Duration = Duration::from_secs(300);
+
+/// What a follower has heard from a voter without a leader.
+#[derive(Debug, Default)]
+pub(crate) struct Takeover {
+    /// The times of the first and the last answer.
+    answer_times: Option<(BootTime, BootTime)>,
+    earliest_retry: BootTime,
+}
+
+/// Returns whether the follower `node` could lead `sender`, which is one of three voters and has no leader.
+pub(crate) fn is_voter_without_leader(node: &Node, sender: Sender, state: &MemberState) -> bool {
+    let configuration = &node.configuration;
+    configuration.voters.len() == MIN_VOTER_COUNT
+        && configuration.has_voter_on(sender.contact.peer_id)
+        && state.leader.is_none()
+        && state.promised <= node.get_generation()
+        && !state.has_failed_disk
+}
+
+impl Takeover {
+    /// Records the answer of such a voter, and campaigns once it is due.
+    pub(crate) fn record_answer(&mut self, context: &mut Context, node: &mut Node) {
+        let now = context.now;
+        let recent = self.answer_times.filter(|(_, last)| now - *last <= MAX_ANSWER_INTERVAL);
+        let first = recent.map_or(now, |(first, _)| first);
+        self.answer_times = Some((first, now));
+        if now - first >= TAKEOVER_DELAY && now >= self.earliest_retry && node.can_campaign() {
+            self.earliest_retry = now + RETRY_INTERVAL;
+            // As in a transfer, this skips the pre-vote, which the leader would ignore.
+            node.step_local(MessageType::MsgTimeoutNow, context.member_id, false);
+            context.wake_at(now);
+        }
+    }
+}
