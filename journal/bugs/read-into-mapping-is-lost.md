@@ -1,14 +1,23 @@
 # A read into a shared mapping was committed as zeros
 
-- **Found by** a model that tested the mount's fixes.
-- **Symptom:** `readinto` a mapping, `msync` and `close` succeeded, and whole MiB were zeros. It took an outage of 11 s, or, once they wrote mappings
-  back, an unlock or a directory's rename in another thread.
-- **Cause:** a direct read pins its destination until the reply. An invalidation detaches pinned pages too, and the mount used one for each writeback
-  and at the end of a lease. The kernel makes its own when a reply has a new modification time.
-- **Fix:** the watchdog writes pages back with `sync_file_range`, through a random name that the daemon resolves without the index. The lease of a
-  writable mapping is always renewed, and a read that outlasts it gets `EIO`. The kernel is made to discard the attribute replies of such a file.
-- **Not fixed:** the kernel drops pages at each `mmap` of a descriptor with direct I/O, at a truncation and for a write to the same page. The mount
-  must drop them when the file changes otherwise, and the watchdog does when the daemon is paused for 9 s. A request does not name its destination, so
-  the daemon can neither wait for the right read nor repeat it.
-- **Cost:** each `stat` of a file with a writable mapping is a round trip to the watchdog, and each writeback opens the file. Not measured.
-- **Tests:** `test_mount_pinned_pages.py`, with one expected failure.
+- **Found by** two models that tested the mount's fixes.
+- **Symptom:** `readinto` a mapping, `msync` and `close` succeeded, and whole MiB were zeros. In release 0.1.0 it took a second `mmap` of the file, also a
+  read-only one, an `ftruncate`, a write to the same page, an `ls -l` after `fallocate`, or an outage or a pause of 10 s. For a while an unlock or a
+  directory's rename did it too, once they wrote mappings back.
+- **Cause:** a direct read pins its destination until the reply. `invalidate_inode_pages2` detaches pinned pages too. The kernel calls it at each `mmap` of a
+  descriptor with direct I/O, for a direct write, for a reply with a new length or time, and for the watchdog.
+- **Fix:** while the mount may have a writable mapping, the daemon finds the destination of each direct read in `/proc/TID/syscall` and `maps`. It writes
+  the bytes to the mapped file's draft before the reply, so it no longer matters where the reply lands. If it may not trace a caller, that caller's new
+  readers use the page cache, which pins nothing, while any file is open with `O_RDWR`.
+- **For other pins**, the mount avoids its own invalidations. The watchdog writes pages back with `sync_file_range`, through a random name that the daemon
+  resolves without the index. The lease of a writable mapping is always renewed, and the kernel is made to discard the attribute replies of such a file.
+- **Failed attempt:** `EIO` for each read of a process with a mapping that outlasted a lease. SQLite in WAL mode has one, and reported a corrupt database
+  after an outage. That check remains only for callers that cannot be traced, with `ESTALE`.
+- **Rejected:** delaying the writeback that precedes an invalidation until the running reads end. The kernel pins up to 256 pages, and may fault each in,
+  before the daemon hears of the read.
+- **Not fixed:** a read from another file system that pins, of which this mount hears nothing; and a caller that cannot be traced, as under Yama's
+  `ptrace_scope` 1 without root, whose source has direct I/O. The page cache for all descriptors would end that, but cached requests name no lock owner.
+- **Cost,** in three alternating runs of a debug build on three busy cores: while the mount has a writable mapping, a direct read of 4 KiB takes 188 to
+  257 µs instead of 31 to 41, and one of 1 MiB 653 to 804 µs instead of 294 to 425. Reading 32 MiB into a mapping, with `fsync`, takes 0.62 to 0.72 s
+  instead of 0.20 to 0.36. Not measured: each `stat` of such a file is a round trip to the watchdog, and each writeback opens the file.
+- **Tests:** `test_mount_pinned_pages.py`, with two expected failures.

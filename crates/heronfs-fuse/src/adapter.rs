@@ -19,7 +19,7 @@ use crate::dispatcher::Dispatcher;
 use crate::draft::{Caller, WriteOrigin};
 use crate::lock_requests::LockArguments;
 use crate::lock_table::Holder;
-use crate::operations::{Descriptor, FileSystem, RequestedName};
+use crate::operations::{Descriptor, DirectRead, FileSystem, RequestedName};
 use crate::replies::Reply;
 
 pub(crate) const MAX_WRITE_BYTES: u32 = 1 << 20;
@@ -221,10 +221,11 @@ impl Filesystem for Dispatcher {
         // Only direct I/O names a lock owner.
         let (range, is_page_read) = (offset..offset + u64::from(length), lock_owner.is_none());
         let (thread_id, started_at) = (request.pid(), BootTime::now());
+        let direct_read = DirectRead { inode_number: inode.0, offset, thread_id, started_at };
         let read = async move |fs: Arc<FileSystem>| {
             let pieces = fs.read_file(convert_handle(inode, handle), range, lock_owner).await?;
             if !is_page_read {
-                fs.check_destination(thread_id, started_at)?;
+                fs.save_mapped_read(direct_read, &pieces).await?;
             }
             Ok(pieces)
         };

@@ -38,7 +38,7 @@ pub(crate) struct KernelCache {
     pub writeback_count: usize,
     /// The end of the last lease on the pages that was not renewed in time.
     pub expired_at: BootTime,
-    /// The length in the last reply that the kernel was left to apply.
+    /// The length in the last reply that the kernel was left to apply, or that a write has given it.
     pub replied_length: u64,
 }
 
@@ -224,6 +224,13 @@ impl InodeState {
         self.unobserved_offset = None;
         if let Some(pending) = &mut self.kernel_cache.pending {
             pending.safe_length = length;
+        }
+    }
+
+    /// Precedes a reply without attributes that makes the kernel's length at least `length`.
+    pub(crate) fn record_kernel_length(&mut self, length: u64) {
+        if length > 0 && length == self.get_reported_length() {
+            self.kernel_cache.replied_length = length;
         }
     }
 

@@ -21,6 +21,7 @@ mod open_inodes;
 mod operations;
 mod processes;
 mod ranges;
+mod read_destination;
 mod recovery;
 mod replies;
 mod running_operations;

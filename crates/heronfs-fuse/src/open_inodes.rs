@@ -23,19 +23,6 @@ pub(crate) fn iter_descriptors(thread_id: u32) -> impl Iterator<Item = (PathBuf,
     links.filter_map(|link| read_inode_number(&link).map(|number| (link, number)))
 }
 
-/// Returns whether `thread_id` has a writable shared mapping of `inode_number`, or `/proc` cannot tell.
-pub(crate) fn may_have_writable_mapping(thread_id: u32, inode_number: u64) -> bool {
-    let Some(maps) =
-        fs::read(format!("/proc/{thread_id}/maps")).ok().filter(|_| is_own_namespace())
-    else {
-        return true;
-    };
-    String::from_utf8_lossy(&maps).lines().any(|line| {
-        let fields = Vec::from_iter(line.split_whitespace());
-        matches!(fields[..], [_, mode, _, _, number, ..] if mode.contains('w') && mode.ends_with('s') && number.parse() == Ok(inode_number))
-    })
-}
-
 /// Returns the inode number of the working directory of each process.
 pub(crate) fn iter_working_directories() -> impl Iterator<Item = u64> {
     iter_paths("/proc").filter_map(|process| read_inode_number(&process.join("cwd")))

@@ -77,7 +77,7 @@ fn read_status(thread_id: u32) -> String {
     String::from_utf8_lossy(&status).into_owned()
 }
 
-fn parse_field(text: &str, name: &str, radix: u32) -> Option<u64> {
+pub(crate) fn parse_field(text: &str, name: &str, radix: u32) -> Option<u64> {
     u64::from_str_radix(text.lines().find_map(|line| line.strip_prefix(name))?.trim(), radix).ok()
 }
 

@@ -168,9 +168,12 @@ impl Reply<Written> for ReplyWrite {
     fn send_result(self, result: Result<Written>) {
         let Written { inode, handle_id, byte_count, kernel_length } =
             unwrap_or_reply!(self, result);
-        if let Ok(handle) = inode.lock_state().get_handle(handle_id) {
+        let mut state = inode.lock_state();
+        state.record_kernel_length(kernel_length);
+        if let Ok(handle) = state.get_handle(handle_id) {
             handle.min_kernel_length = handle.min_kernel_length.map(|it| it.max(kernel_length));
         }
+        drop(state);
         self.written(byte_count);
     }
 

@@ -6,6 +6,7 @@ mod commit;
 mod directory;
 mod locks;
 mod lookup;
+mod mapped_reads;
 mod moved_directories;
 mod namespace;
 mod open;
@@ -28,6 +29,7 @@ use fuser::Errno;
 use heronfs_client::{Client, Name, RemotePath};
 use heronfs_proto::BootTime;
 use heronfs_proto::index::VolumeInfo;
+pub(crate) use mapped_reads::DirectRead;
 #[cfg(test)]
 pub(crate) use open::build_placeholder;
 use parking_lot::{Mutex, MutexGuard};
@@ -64,6 +66,8 @@ pub(crate) struct FileSystem {
     directories: Mutex<HashMap<u64, Arc<tokio::sync::Mutex<directory::OpenDirectory>>>>,
     directory_users: Mutex<moved_directories::DirectoryUsers>,
     writebacks: Mutex<writeback::Writebacks>,
+    /// The inodes that have had a readable writer during the present lease on their pages.
+    mapped_inode_numbers: Mutex<HashSet<u64>>,
     next_handle_id: AtomicU64,
     listed_entries: Mutex<ListedEntries>,
     thread_lookups: Mutex<ThreadLookups>,
@@ -113,6 +117,7 @@ impl FileSystem {
             directories: Mutex::default(),
             directory_users: Mutex::default(),
             writebacks: Mutex::default(),
+            mapped_inode_numbers: Mutex::default(),
             next_handle_id: AtomicU64::new(1),
             listed_entries: Mutex::default(),
             thread_lookups: Mutex::default(),

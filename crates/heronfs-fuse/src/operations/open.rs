@@ -167,6 +167,7 @@ impl FileSystem {
         thread_id: u32,
     ) -> Result<OpenedFile> {
         let handle_id = self.allocate_handle_id();
+        let needs_pages = !is_writing(flags) && self.must_avoid_direct_reads(thread_id).await;
         let mut locked = match flags.contains(OFlags::TRUNC) {
             true => Box::pin(self.lock_for_truncation(inode)).await?,
             false => inode.lock_content().await,
@@ -192,7 +193,8 @@ impl FileSystem {
         }
         let (is_readable, is_writer) = (!flags.contains(OFlags::WRONLY), is_writing(flags));
         let is_synchronous = flags.intersects(OFlags::SYNC);
-        let uses_pages = !is_writer && state.expects_repeated_read();
+        let uses_pages = !is_writer
+            && (state.expects_repeated_read() || (needs_pages && state.has_stable_attributes()));
         let handle = Handle {
             opener_id: thread_id,
             is_readable,

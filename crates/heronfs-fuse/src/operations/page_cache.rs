@@ -5,21 +5,17 @@ use std::pin::pin;
 use std::sync::Arc;
 use std::time::Duration;
 
-use fuser::Errno;
 use futures::future::maybe_done;
 use heronfs_client::{File, LEASE_DURATION};
 use heronfs_proto::BootTime;
-use tokio::task::block_in_place;
 
 use super::FileSystem;
-use crate::errno::Result;
 use crate::inode::{Inode, InodeState};
 use crate::kernel_cache::{ALL_PAGES, RaiseSignals};
-use crate::open_inodes::may_have_writable_mapping;
 use crate::watchdog::{Message, Task};
 
 /// How often the lease is checked. A deadline is not extended by less than this.
-const RENEWAL_INTERVAL: Duration = Duration::from_secs(1);
+pub(super) const RENEWAL_INTERVAL: Duration = Duration::from_secs(1);
 /// Fewer pages than this are dropped when their lease ends, unless a mapping can modify them.
 const MIN_RENEWED_BYTES: u64 = 1 << 20;
 
@@ -115,33 +111,6 @@ impl FileSystem {
         }
     }
 
-    /// Precedes the reply to a direct read by `thread_id` that began at `started_at`. Its destination can
-    /// be a mapping whose pages the watchdog has dropped meanwhile, so that the bytes would reach no file.
-    pub(crate) fn check_destination(&self, thread_id: u32, started_at: BootTime) -> Result<()> {
-        let now = BootTime::now();
-        // A lease that is being renewed ends only in an outage.
-        if now - started_at < RENEWAL_INTERVAL {
-            return Ok(());
-        }
-        let inodes = self.lock_inodes().list_changing_inodes();
-        let has_lost_pages = |inode: &Arc<Inode>| {
-            let state = inode.lock_state();
-            let ends = [state.pages.deadline, state.kernel_cache.expired_at];
-            state.may_have_dirty_pages() && ends.iter().any(|end| (started_at..=now).contains(end))
-        };
-        let mut inodes = inodes.into_iter().filter(has_lost_pages);
-        // The list of mappings waits for an `munmap`, whose writeback other tasks must serve.
-        if inodes.any(|inode| block_in_place(|| may_have_writable_mapping(thread_id, inode.number)))
-        {
-            tracing::warn!(
-                thread_id,
-                "returning EIO: a read has outlasted the lease on a writable mapping"
-            );
-            return Err(Errno::EIO);
-        }
-        Ok(())
-    }
-
     /// Precedes each reply that lets a process reach pages of `inode`, which are valid until `expiry`.
     pub(super) fn extend_page_lease(
         self: &Arc<Self>,
@@ -150,6 +119,9 @@ impl FileSystem {
         expiry: BootTime,
     ) {
         let can_modify_pages = state.can_modify_pages();
+        if can_modify_pages {
+            self.mapped_inode_numbers.lock().insert(inode.number);
+        }
         let pages = &mut state.pages;
         if pages.deadline <= BootTime::now() {
             state.kernel_cache.expired_at = pages.deadline;
@@ -168,6 +140,7 @@ impl FileSystem {
     /// Follows the release of the last readable handle. The pages stay for the next open.
     pub(super) fn end_page_lease(&self, inode: &Inode, state: &mut InodeState) {
         if std::mem::take(&mut state.pages.deadline) != BootTime::ZERO {
+            self.mapped_inode_numbers.lock().remove(&inode.number);
             self.watchdog.send_message(&Message::CancelDeadline { inode_number: inode.number });
         }
     }

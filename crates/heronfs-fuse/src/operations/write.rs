@@ -73,7 +73,7 @@ impl FileSystem {
         self.send_kernel_update(inode).await;
     }
 
-    async fn write_draft(
+    pub(super) async fn write_draft(
         &self,
         inode: &Arc<Inode>,
         handle_id: u64,
@@ -83,12 +83,13 @@ impl FileSystem {
     ) -> Result<()> {
         self.validate_lock(inode).await?;
         // The pages of a refused writeback would not reach the recovery directory.
-        if origin != WriteOrigin::Writeback {
+        let is_call = matches!(origin, WriteOrigin::Call { .. });
+        if is_call {
             self.validate_fences(&inode.volume).await?;
         }
         let (flags, caller) = match origin {
             WriteOrigin::Call { flags, caller } => (flags, caller),
-            WriteOrigin::Writeback => (OFlags::empty(), None),
+            WriteOrigin::Writeback | WriteOrigin::MappedRead => (OFlags::empty(), None),
         };
         let is_append = flags.contains(OFlags::APPEND);
         let requested = offset..offset.saturating_add(data.len() as u64);
@@ -108,6 +109,12 @@ impl FileSystem {
                 }
                 let pieces = match origin {
                     WriteOrigin::Writeback => select_current_pieces(&mut state, &requested, data),
+                    // A store beyond the end of the file has no effect.
+                    WriteOrigin::MappedRead => {
+                        let range = offset..requested.end.min(state.get_reported_length());
+                        let select_bytes = || (offset, &data[locate_range(&range, offset)]);
+                        Vec::from_iter((!range.is_empty()).then(select_bytes))
+                    }
                     // `RWF_NOAPPEND` shows only in the offset. Linux before 6.9 refuses it in this way.
                     _ if is_append
                         && Some(offset) < state.get_handle(handle_id)?.min_kernel_length =>
@@ -136,11 +143,11 @@ impl FileSystem {
         let is_streamed = {
             let mut state = inode.lock_state();
             caller.inspect(|&caller| state.writers.insert(caller));
-            let (mut length, is_call) = (state.get_length(), origin != WriteOrigin::Writeback);
-            if is_call {
-                let range = pieces[0].0..pieces[0].0 + data.len() as u64;
+            let mut length = state.get_length();
+            if origin != WriteOrigin::Writeback {
+                let range = pieces[0].0..pieces[0].0 + pieces[0].1.len() as u64;
                 length = length.max(range.end);
-                match range == requested {
+                match range.start == offset {
                     true => state.record_direct_write(range),
                     false => state.record_external_change(range),
                 }
@@ -153,9 +160,7 @@ impl FileSystem {
             // An append to an existing file uploads its bytes behind whichever version is current.
             !state.is_unlinked && (state.is_local() || !is_append)
         };
-        if origin != WriteOrigin::Writeback
-            && let Err(error) = self.check_quota(inode).await
-        {
+        if is_call && let Err(error) = self.check_quota(inode).await {
             return Err(self.fail_write(&mut locked, error).await);
         }
         for (offset, data) in pieces.into_iter().filter(|_| is_streamed) {
@@ -266,6 +271,7 @@ impl FileSystem {
         self.resize_file(&inode, Some(descriptor.handle_id), 0, |length| length.max(min_length))
             .await?;
         self.synchronize_kernel(&inode).await;
+        inode.lock_state().record_kernel_length(min_length);
         Ok(())
     }
 
