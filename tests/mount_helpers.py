@@ -1,7 +1,9 @@
 """A directory as two clients see it: through a mount, and through the command line."""
 
+import ctypes
 import errno
 import json
+import mmap
 import os
 import re
 import signal
@@ -80,6 +82,19 @@ def repeat_in_thread(function: Callable[[], object]) -> Iterator[None]:
         finally:
             is_stopped.set()
         repetition.result()
+
+
+@contextmanager
+def map_without_descriptor(descriptor: int, length: int) -> Iterator[ctypes.Array]:
+    """Map a file as C does. `mmap.mmap` calls `fstat`, and keeps a duplicate of `descriptor`."""
+    libc, size = ctypes.CDLL(None), ctypes.c_size_t(length)
+    libc.mmap.restype = ctypes.c_void_p
+    access = mmap.PROT_READ | mmap.PROT_WRITE
+    address = libc.mmap(None, size, access, mmap.MAP_SHARED, descriptor, ctypes.c_long(0))
+    try:
+        yield (ctypes.c_char * length).from_address(address)
+    finally:
+        libc.munmap(ctypes.c_void_p(address), size)
 
 
 def is_stale(descriptor: int) -> bool:

@@ -23,8 +23,10 @@ from mount_helpers import (
     find_watchdog,
     list_recovery_files,
     list_spool_paths,
+    map_without_descriptor,
 )
 
+MNT_FORCE, MNT_DETACH = 1, 2
 needs_root = pytest.mark.skipif(os.geteuid() != 0, reason="`mount` and `umount -f` need root")
 
 
@@ -65,6 +67,44 @@ def test_forced_unmount_commits_no_open_file(daemon, directory, tmp_path, option
     assert [path.read_bytes() for path in list_recovery_files(tmp_path)] == [b"half"]
 
 
+@needs_root
+def test_forced_unmount_commits_no_file_that_is_closed_just_afterwards(daemon, directory, tmp_path):
+    for name in "mapped", "truncated":
+        directory.write_remote(name, b"saved")
+    thread_directory = Path(f"/proc/{daemon.pid}/task")
+    with suppress(OSError), ExitStack() as stack:
+        file = stack.enter_context(open(directory / "mapped", "r+b"))
+        stack.enter_context(mmap.mmap(file.fileno(), 0))[:1] = b"S"
+        # This writes the page back, and commits nothing.
+        assert os.pread(file.fileno(), 1, 0) == b"S"
+        stack.callback(os.close, os.open(directory / "truncated", os.O_WRONLY | os.O_TRUNC))
+        # A child process would close its copy of the descriptor, which commits.
+        assert ctypes.CDLL(None).umount2(bytes(tmp_path / "mount"), MNT_FORCE | MNT_DETACH) == 0
+
+        def is_waiting_for_unmount() -> bool:
+            with suppress(FileNotFoundError, ProcessLookupError):
+                return any(
+                    "poll_schedule" in path.read_text() for path in thread_directory.glob("*/wchan")
+                )
+            return False
+
+        wait_until(lambda: daemon.poll() is not None or is_waiting_for_unmount(), "the abort")
+    daemon.wait(TIMEOUT_S)
+    assert [directory.read_remote(name) for name in ("mapped", "truncated")] == [b"saved"] * 2
+    assert [path.read_bytes() for path in list_recovery_files(tmp_path)] == [b"Saved"]
+
+
+def test_lazy_unmount_commits_a_mapping_that_outlasts_its_descriptor(daemon, directory, tmp_path):
+    directory.write_remote("file", b"saved")
+    with ExitStack() as stack:
+        with open(directory / "file", "r+b") as file:
+            mapping = stack.enter_context(map_without_descriptor(file.fileno(), 5))
+        subprocess.run(["fusermount3", "-uz", tmp_path / "mount"], check=True)
+        mapping[0] = b"S"
+    daemon.wait(TIMEOUT_S)
+    assert directory.read_remote("file") == b"Saved"
+
+
 def test_stopped_mount_keeps_the_stores_of_a_mapping(daemon, directory, tmp_path):
     directory.write_remote("file", b"saved")
     with suppress(OSError), ExitStack() as stack:
@@ -83,6 +123,10 @@ def test_stopped_mount_keeps_the_stores_of_a_mapping(daemon, directory, tmp_path
         "SIGTERM",
         "SIGTERM to both",
         pytest.param(
+            "SIGKILL to both",
+            marks=pytest.mark.xfail(strict=True, reason="no process is left to drop the pages"),
+        ),
+        pytest.param(
             "umount -f",
             marks=[
                 needs_root,
@@ -100,10 +144,10 @@ def test_mapping_loses_its_pages_when_the_daemon_ends(daemon, directory, tmp_pat
     watchdog_id = find_watchdog(daemon)
     with ByteReader(directory / "file", "mmap") as reader:
         assert reader.read_byte() == "a"
-        if cause == "SIGTERM to both":
+        if cause.endswith(" to both"):
             with pause_processes([daemon.pid]):
-                os.kill(watchdog_id, signal.SIGTERM)
-                daemon.terminate()
+                for process_id in watchdog_id, daemon.pid:
+                    os.kill(process_id, signal.Signals[cause.split()[0]])
         elif cause == "umount -f":
             subprocess.run(["umount", "-f", tmp_path / "mount"], check=False)
         else:

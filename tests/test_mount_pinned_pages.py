@@ -1,6 +1,5 @@
 """A read into a shared mapping, whose pages the kernel has pinned until the daemon's reply."""
 
-import ctypes
 import errno
 import mmap
 import os
@@ -18,7 +17,7 @@ from typing import BinaryIO
 import pytest
 
 from local_cluster import BINARY, Cluster, pause_processes, start_cluster, wait_until
-from mount_helpers import LEASE_BOUND_S, MIB, repeat_in_thread
+from mount_helpers import LEASE_BOUND_S, MIB, map_without_descriptor, repeat_in_thread
 
 CONTENT = b"a" * mmap.PAGESIZE
 NEEDS_ROOT = pytest.mark.skipif(os.geteuid() != 0, reason="a PID namespace needs root")
@@ -92,18 +91,12 @@ def test_stat_after_an_extension_keeps_the_destination_of_a_read(
     cluster, directory, prefix, tmp_path, extend
 ):
     directory.write_remote("input", CONTENT)
-    # Unlike `mmap.mmap`, this sends no `getattr`.
-    map_memory = ctypes.CDLL(None).mmap
-    map_memory.restype = ctypes.c_void_p
     with ExitStack() as stack, ThreadPoolExecutor(1) as pool:
         daemon = stack.enter_context(cluster.start_mount(tmp_path))
         source = stack.enter_context(open(tmp_path / "data" / prefix / "input", "rb", buffering=0))
         output = stack.enter_context(open(directory / "output", "w+b")).fileno()
         extend(output, 0, len(CONTENT))
-        access, length = mmap.PROT_READ | mmap.PROT_WRITE, ctypes.c_size_t(len(CONTENT))
-        address = map_memory(None, length, access, mmap.MAP_SHARED, output, ctypes.c_long(0))
-        stack.callback(ctypes.CDLL(None).munmap, ctypes.c_void_p(address), length)
-        destination = (ctypes.c_char * len(CONTENT)).from_address(address)
+        destination = stack.enter_context(map_without_descriptor(output, len(CONTENT)))
         with pause_processes([daemon.pid]):
             read = start_read(pool, lambda: source.readinto(destination))
             os.stat(directory / "output")

@@ -12,7 +12,8 @@
 - **For other pins**, the mount avoids its own invalidations. The watchdog writes pages back with `sync_file_range`, through a random name that the daemon
   resolves without the index. The lease of a writable mapping is always renewed, and the kernel is made to discard the attribute replies of such a file.
 - **Failed attempt:** `EIO` for each read of a process with a mapping that outlasted a lease. SQLite in WAL mode has one, and reported a corrupt database
-  after an outage. That check remains only for callers that cannot be traced, with `ESTALE`.
+  after an outage. That check remains only for callers that cannot be traced, with `ESTALE`. It also exempted reads of under 1 s, within which a lease can
+  end just as well.
 - **Rejected:** delaying the writeback that precedes an invalidation until the running reads end. The kernel pins up to 256 pages, and may fault each in,
   before the daemon hears of the read.
 - **Not fixed:** a read from another file system that pins, of which this mount hears nothing; and a caller that cannot be traced, as under Yama's

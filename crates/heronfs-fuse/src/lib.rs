@@ -127,14 +127,16 @@ pub async fn serve_mount(
     let result = tokio::select! {
         result = session_end => {
             let result = result.map_err(io::Error::other).flatten();
-            file_system.finish_drafts(unmount_watch.wait_for_unmount().await).await;
+            let finished_numbers = file_system.list_finished_drafts();
+            let is_unmounted = unmount_watch.wait_for_unmount().await;
+            file_system.finish_drafts(if is_unmounted { &finished_numbers } else { &[] }).await;
             return result;
         }
         result = supervision => result,
         () = shutdown => Ok(()),
     };
     let unmount_result = tokio::task::spawn_blocking(move || unmounter.unmount()).await;
-    file_system.finish_drafts(false).await;
+    file_system.finish_drafts(&[]).await;
     result.and(unmount_result?)
 }
 

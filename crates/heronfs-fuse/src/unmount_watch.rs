@@ -1,6 +1,7 @@
 //! Tells an unmount, which needs every file to be closed, from an abort such as `umount -f`.
 //!
-//! Both end the session with the same error. Only an unmount also destroys the superblock.
+//! Both end the session with the same error. An unmount also destroys the superblock, but so does
+//! the last `close` on a mount that was aborted and detached.
 
 use std::os::fd::OwnedFd;
 use std::path::Path;
@@ -30,7 +31,7 @@ impl UnmountWatch {
         )
     }
 
-    /// Follows the end of the session, and returns whether it is certain that no file is open.
+    /// Follows the end of the session, and returns whether no file is open any longer.
     pub(crate) async fn wait_for_unmount(self) -> bool {
         let Some(instance) = self.0 else { return false };
         let count_events =

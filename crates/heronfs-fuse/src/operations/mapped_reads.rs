@@ -5,6 +5,7 @@
 //! invalidation, and the reply then reaches no file. So the daemon stores those bytes in the draft itself.
 
 use std::sync::Arc;
+use std::time::Duration;
 
 use bytes::Bytes;
 use fuser::Errno;
@@ -12,13 +13,15 @@ use heronfs_proto::BootTime;
 use tokio::task::spawn_blocking;
 
 use super::FileSystem;
-use super::page_cache::RENEWAL_INTERVAL;
 use crate::draft::WriteOrigin;
 use crate::errno::Result;
 use crate::inode::Inode;
 use crate::read_destination::{
     MappedPiece, can_trace_thread, find_mapped_pieces, may_have_writable_mapping,
 };
+
+/// The pages are pinned before the request arrives and until the reply does, and the watchdog can be late.
+const INVALIDATION_MARGIN: Duration = Duration::from_millis(500);
 
 /// A request that is not for the page cache.
 #[derive(Clone, Copy)]
@@ -101,16 +104,16 @@ impl FileSystem {
 /// Fails a `read` whose destination is unknown if the watchdog may have dropped it, as a page of `inodes`.
 /// SQLite would report `EIO` as a corrupt database.
 async fn check_page_leases(read: DirectRead, mut inodes: Vec<Arc<Inode>>) -> Result<()> {
-    let (DirectRead { thread_id, started_at, .. }, now) = (read, BootTime::now());
-    // A lease that is being renewed ends only in an outage.
-    if now - started_at < RENEWAL_INTERVAL {
-        return Ok(());
-    }
+    let thread_id = read.thread_id;
+    let (started_at, ended_at) = (read.started_at, BootTime::now() + INVALIDATION_MARGIN);
     inodes.retain(|inode| {
         let state = inode.lock_state();
         let ends = [state.pages.deadline, state.kernel_cache.expired_at];
-        ends.iter().any(|end| (started_at..=now).contains(end))
+        ends.iter().any(|&end| started_at <= end + INVALIDATION_MARGIN && end <= ended_at)
     });
+    if inodes.is_empty() {
+        return Ok(());
+    }
     let search = move || inodes.iter().any(|it| may_have_writable_mapping(thread_id, it.number));
     if spawn_blocking(search).await.unwrap_or(true) {
         tracing::warn!(
