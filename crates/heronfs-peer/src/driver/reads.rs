@@ -1,7 +1,7 @@
 //! Gives the block server access to the store, and re-hashes the chunks that readers report.
 
 use std::collections::BTreeSet;
-use std::ops::ControlFlow;
+use std::ops::{ControlFlow, Range};
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -15,7 +15,7 @@ use heronfs_store::{BlockRead, Store, StoreError};
 use parking_lot::Mutex;
 
 use super::data_plane::DataPlane;
-use super::disk::Priority;
+use super::disk::{Disk, Priority};
 use super::limiter::PullTicket;
 use crate::repair_rate::Direction;
 
@@ -40,6 +40,25 @@ fn load_cached_blocks(file: BlockRead) -> Result<LoadedBlocks, StoreError> {
 fn copy_blocks(file: &BlockRead) -> Result<LoadedBlocks, StoreError> {
     let (data, hashes) = file.read_blocks()?;
     Ok(LoadedBlocks::new(data, file.get_chunk_length(), hashes))
+}
+
+/// Returns the result if the page cache has `leaves`, and otherwise the file from which to read them.
+async fn open_blocks(
+    disk: &Disk,
+    chunk_id: ChunkId,
+    leaves: Range<u32>,
+) -> ControlFlow<Result<LoadedBlocks, StoreError>, BlockRead> {
+    // The monitor only calls `stat`, which the kernel can answer from memory while `open` hangs.
+    let running = disk.running.start_operation();
+    let read_cached = move |store: &Store| {
+        let _running = running;
+        match store.prepare_read(chunk_id, leaves) {
+            Ok(file) if file.is_cached() => ControlFlow::Break(load_cached_blocks(file)),
+            Ok(file) => ControlFlow::Continue(file),
+            Err(error) => ControlFlow::Break(Err(error)),
+        }
+    };
+    disk.run_blocking(Priority::Foreground, read_cached).await
 }
 
 pub(super) struct StoredChunks {
@@ -68,12 +87,7 @@ impl ChunkSource for StoredChunks {
     ) -> Option<LoadedBlocks> {
         let (disk, chunk_id) = (&self.plane.disk, read.id.chunk_id);
         disk.store().get_chunk_length(chunk_id)?;
-        let read_cached = move |store: &Store| match store.prepare_read(chunk_id, read.leaves) {
-            Ok(file) if file.is_cached() => ControlFlow::Break(load_cached_blocks(file)),
-            Ok(file) => ControlFlow::Continue(file),
-            Err(error) => ControlFlow::Break(Err(error)),
-        };
-        let result = match disk.run_blocking(Priority::Foreground, read_cached).await {
+        let result = match open_blocks(disk, chunk_id, read.leaves).await {
             ControlFlow::Break(result) => result,
             ControlFlow::Continue(file) => {
                 let (class, byte_count) = (read.class, file.byte_count());
@@ -110,5 +124,38 @@ impl ChunkSource for StoredChunks {
             Some(ticket) => limiter.wait_for_pull(Direction::Send, ticket, byte_count).await,
             None => limiter.wait_for_bandwidth(Direction::Send, byte_count).await,
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::fs;
+
+    use heronfs_proto::hash_tree::hash_blocks;
+    use heronfs_proto::{BlobId, VolumeId};
+    use rustix::fs::{CWD, Mode, mkfifoat};
+    use tokio::time::timeout;
+
+    use super::*;
+
+    #[tokio::test]
+    async fn hung_open_counts_as_running_after_its_read_is_cancelled() {
+        let (directory, plane, _commands) =
+            DataPlane::create_for_test(&tokio::runtime::Handle::current());
+        let (disk, store) = (&plane.disk, plane.disk.store());
+        let blob_id = BlobId { volume_id: VolumeId(1), epoch: 0, sequence: 1 };
+        let (chunk_id, hashes) =
+            (ChunkId { blob_id, index: 0 }, hash_blocks(store.chunk_size(), 0, b"x"));
+        store.write_verified_chunk(chunk_id, &[b"x"], hashes).unwrap();
+        let path = fs::read_dir(directory.path().join("chunks")).unwrap().next().unwrap();
+        let path = path.unwrap().path();
+        // The `open` of a FIFO waits for a writer.
+        fs::remove_file(&path).unwrap();
+        mkfifoat(CWD, &path, Mode::RWXU).unwrap();
+        let read_timeout = Duration::from_millis(20);
+        assert!(timeout(read_timeout, open_blocks(disk, chunk_id, 0..1)).await.is_err());
+        let duration = disk.running.get_longest_duration();
+        fs::File::options().write(true).open(&path).unwrap();
+        assert!(duration > Duration::ZERO);
     }
 }
