@@ -54,6 +54,15 @@ def read_mapped_byte(descriptor: int) -> bytes:
 
 
 @functools.cache
+def get_writable_mapping(descriptor: int) -> mmap.mmap:
+    return mmap.mmap(descriptor, 0)
+
+
+def store_mapped_byte(descriptor: int, value: bytes) -> None:
+    get_writable_mapping(descriptor)[:1] = value
+
+
+@functools.cache
 def get_connection(path: str) -> sqlite3.Connection:
     return sqlite3.connect(path, isolation_level=None)
 

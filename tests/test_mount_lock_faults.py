@@ -12,9 +12,15 @@ from types import SimpleNamespace
 import h5py
 import pytest
 
-from local_cluster import pause_processes, start_cluster, wait_until
+from local_cluster import TIMEOUT_S, pause_processes, start_cluster, wait_until
 from lock_helpers import LockProcess
-from mount_helpers import create_directory, expect_errno, list_recovery_files, wait_for_request
+from mount_helpers import (
+    create_directory,
+    expect_errno,
+    list_recovery_files,
+    run_shell,
+    wait_for_request,
+)
 
 # For each file of the paused mount, the holder's first call after the pause.
 FIRST_CALLS = {
@@ -25,7 +31,7 @@ FIRST_CALLS = {
     "convert": ("set_lock", "flock", "SH"),
 }
 # A lost exclusive lock refuses all changes by its mount, so these are separate mounts.
-PAUSED_MOUNTS = ("paused", "undisturbed", "opened-before", "opened-after", "lock-file", "sqlite")
+PAUSED_MOUNTS = ("paused", "undisturbed", "opened-before", "opened-after", "lock-file", "others")
 # The files that no other client uses, and those with a shared lock.
 UNDISTURBED_FILES = ("writing", "idle", "journaled")
 # Those that the mount of `FIRST_CALLS` writes before and after it takes the locks that it loses.
@@ -40,6 +46,8 @@ SQL_STATEMENTS = (
     "begin",
     "insert into t values (zeroblob(200000))",
 )
+# Its job outlasts `flock`, and keeps the lock.
+BACKGROUND_SCRIPT = 'exec 8<&0; (read _ <&8 && mkdir "$0"; echo "exit code $?" >&2) &'
 OTHER_VOLUME = "lock-expiry"
 LOCK_LEASE_DURATION_S = 20
 
@@ -62,8 +70,9 @@ def expiry(cluster, mount, tmp_path_factory):
         closing_daemon = stack.enter_context(
             cluster.start_mount(root / "closing", "--timeout", "10m")
         )
-        lock = closer.open_file(root / "closing/data/lock-expiry/closing")
-        assert closer.run_call("wait_for_lock", lock, "flock", "EX") is None
+        for name, process in ("closing", closer), ("changing", changer):
+            lock = process.open_file(root / "closing/data/lock-expiry" / name)
+            assert process.run_call("wait_for_lock", lock, "flock", "EX") is None
         closed = closer.open_file(root / "closing" / OTHER_VOLUME / "closed")
         assert closer.run_call("write", closed, b"x") == 1
         cluster.run("put", "-", f"/{OTHER_VOLUME}/changed")
@@ -109,9 +118,18 @@ def expiry(cluster, mount, tmp_path_factory):
         assert holder.run_call("unlink", str(unlinked_path)) is None
         descriptors["other-volume"] = holder.open_file(volume.parent / OTHER_VOLUME / "file")
         assert holder.run_call("write", descriptors["other-volume"], b"x") == 1
-        database = str(root / "sqlite/data/lock-expiry/database")
+        database = str(root / "others/data/lock-expiry/database")
         for statement in SQL_STATEMENTS:
             assert holder.run_call("run_sql", database, statement) == []
+        directory.write_remote("mapped", b"aa")
+        descriptors["mapped"] = holder.open_file(root / "others/data/lock-expiry/mapped")
+        assert holder.run_call("wait_for_lock", descriptors["mapped"], "flock", "EX") is None
+        assert holder.run_call("store_mapped_byte", descriptors["mapped"], b"m") is None
+        paths = root / "others/data/lock-expiry/inherited", root / "others" / OTHER_VOLUME / "job"
+        argv = ["flock", paths[0], "sh", "-c", BACKGROUND_SCRIPT, paths[1]]
+        pipes = dict.fromkeys(("stdin", "stderr"), subprocess.PIPE)
+        background_job = stack.enter_context(subprocess.Popen(argv, **pipes))
+        assert background_job.wait(TIMEOUT_S) == 0
         with pause_processes(cluster.list_peer_process_ids()):
             closer.start_call("close", closed)
             changer.start_call("fchmod", changed, 0o400)
@@ -132,6 +150,7 @@ def expiry(cluster, mount, tmp_path_factory):
                 closer=closer,
                 changer=changer,
                 database=database,
+                background_job=background_job,
                 holder=holder,
                 descriptors=descriptors,
                 waiter=waiter,
@@ -202,10 +221,10 @@ def holder(expiry):
     waiter = expiry.waiter
     # This wait has lasted twice the `--timeout` of its mount.
     assert waiter.receive_result() is None
-    for name in *FIRST_CALLS, "lock-file", "database", "closing":
+    for name in *FIRST_CALLS, "lock-file", "database", "mapped", "inherited", "closing", "changing":
         descriptor = waiter.open_file(expiry.waiter_directory / name)
         assert waiter.run_call("wait_for_lock", descriptor, "flock", "EX") is None
-        if name == "closing":
+        if name == "changing":
             path = expiry.root / "waiting" / OTHER_VOLUME / "changed"
             assert waiter.run_call("chmod", str(path), 0o600) is None
         assert waiter.run_call("close", descriptor) is None
@@ -277,7 +296,15 @@ def test_lost_exclusive_lock_refuses_new_writers_until_its_release(expiry, holde
     assert expiry.directory.read_remote("opened-after") == b"b"
 
 
-def test_lost_lock_refuses_every_change_until_its_release(expiry, holder):
+def check_jobs_store_their_output(directory, second_directory) -> None:
+    """Their commits follow the end of a writer."""
+    for job in "(echo 1; echo 2)", "{ /bin/echo 1; /bin/echo 2; }":
+        assert run_shell(f"{job} > output", directory).returncode == 0
+        assert (second_directory / "output").read_bytes() == b"1\n2\n"
+        (second_directory / "output").unlink()
+
+
+def test_lost_lock_refuses_every_change_in_its_volume_until_its_release(expiry, holder):
     directory, descriptors = expiry.root / "lock-file/data/lock-expiry", expiry.descriptors
     counter, new_path = str(directory / "counter"), str(directory / "new-name")
     other_volume = expiry.root / "lock-file" / OTHER_VOLUME
@@ -291,6 +318,7 @@ def test_lost_lock_refuses_every_change_until_its_release(expiry, holder):
         ("mkdir", new_path),
         ("write", descriptors["closed-after-release"], b"x"),
         ("close", descriptors["closed-before-release"]),
+        ("write", descriptors["other-volume"], b"y"),
         ("close", descriptors["other-volume"]),
         ("mkdir", str(other_volume / "holder")),
         ("chmod", str(other_volume), 0o700),
@@ -298,14 +326,16 @@ def test_lost_lock_refuses_every_change_until_its_release(expiry, holder):
     assert [holder.run_call(*change) for change in changes] == ["EIO"] * len(changes)
     assert (directory / "counter").read_bytes() == b"0"
     with LockProcess() as unrelated:
-        assert unrelated.run_call("mkdir", str(other_volume / "unrelated")) == "EIO"
-    assert holder.run_call("set_lock", descriptors["lock-file"], "flock", "UN") == "EIO"
+        descriptor = unrelated.open_file(other_volume / "unrelated")
+        assert unrelated.run_call("write", descriptor, b"u") == 1
+        check_jobs_store_their_output(other_volume, expiry.root / "waiting" / OTHER_VOLUME)
+        assert holder.run_call("set_lock", descriptors["lock-file"], "flock", "UN") == "EIO"
+        assert unrelated.run_call("close", descriptor) is None
     assert holder.run_call("close", descriptors["closed-after-release"]) == "EIO"
     recovered = [path.read_bytes() for path in list_recovery_files(expiry.root / "cache-lock-file")]
     assert sorted(recovered) == [b"closed-after-release", b"closed-before-release", b"x"]
     for name in "closed-before-release", "closed-after-release":
         assert not expiry.directory.has_remote(name)
-    (other_volume / "unrelated").mkdir()
     assert holder.run_call("rename", counter, new_path) is None
 
 
@@ -322,6 +352,26 @@ def test_delayed_change_in_another_volume_does_not_follow_the_next_holders(expir
 def test_lost_lock_refuses_the_holders_parent_in_another_volume(expiry, holder):
     with expect_errno(errno.EIO):
         (expiry.root / "closing" / OTHER_VOLUME / "parent").mkdir()
+
+
+def test_lost_lock_refuses_a_background_job_in_another_volume(expiry, holder):
+    _, messages = expiry.background_job.communicate(b"\n", TIMEOUT_S)
+    assert messages.endswith(b"Input/output error\nexit code 1\n")
+
+
+@pytest.mark.xfail(strict=True, reason="nothing tells that a process relies on another's lock")
+def test_lost_lock_refuses_the_holders_sibling_in_another_volume(expiry, holder):
+    with LockProcess() as sibling:
+        path = expiry.root / "closing" / OTHER_VOLUME / "sibling"
+        assert sibling.run_call("mkdir", str(path)) == "EIO"
+
+
+def test_stores_into_a_mapping_under_a_lost_lock_are_kept_for_recovery(expiry, holder):
+    assert holder.run_call("fsync", expiry.descriptors["mapped"]) == "EIO"
+    assert expiry.directory.read_remote("mapped") == b"aa"
+    assert b"ma" in [
+        path.read_bytes() for path in list_recovery_files(expiry.root / "cache-others")
+    ]
 
 
 def test_lost_exclusive_lock_fails_every_open_writer(expiry, holder):

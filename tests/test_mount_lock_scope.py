@@ -59,6 +59,44 @@ def test_release_leaves_the_file_of_another_process_open(directory, second_direc
     assert directory.read_remote("data") == (b"later" if is_parent else b"early")
 
 
+def test_release_leaves_the_file_of_an_unrelated_opener_that_has_ended(directory):
+    directory.write_remote("result", b"old")
+    with LockProcess() as holder:
+        lock = holder.open_file(directory / "lock")
+        assert holder.run_call("wait_for_lock", lock, "flock", "EX") is None
+        argv = ["sh", "-c", 'exec 8<&0 > "$0"; cat <&8 &', directory / "result"]
+        with subprocess.Popen(argv, stdin=subprocess.PIPE, stderr=subprocess.PIPE) as launcher:
+            assert launcher.wait(TIMEOUT_S) == 0
+            assert holder.run_call("set_lock", lock, "flock", "UN") is None
+            assert directory.read_remote("result") == b"old"
+            launcher.communicate(b"new", TIMEOUT_S)
+    assert directory.read_remote("result") == b"new"
+
+
+ORPHAN_SOURCE = """
+import fcntl, os, sys
+lock = os.open("lock", os.O_RDWR | os.O_CREAT)
+fcntl.flock(lock, fcntl.LOCK_EX)
+if os.fork():
+    os._exit(0)
+sys.stdin.readline()
+os.write(os.open("data", os.O_WRONLY), b"new")
+fcntl.flock(lock, fcntl.LOCK_UN)
+print(flush=True)
+sys.stdin.readline()
+"""
+
+
+def test_release_commits_the_file_of_a_holder_whose_parent_has_ended(directory):
+    directory.write_remote("data", b"old")
+    argv, pipe = [sys.executable, "-c", ORPHAN_SOURCE], subprocess.PIPE
+    with subprocess.Popen(argv, cwd=directory.path, stdin=pipe, stdout=pipe, text=True) as parent:
+        assert parent.wait(TIMEOUT_S) == 0
+        print(file=parent.stdin, flush=True)
+        assert parent.stdout.readline()
+        assert directory.read_remote("data") == b"new"
+
+
 def test_release_commits_a_mapping_of_the_holders_parent(directory, second_directory):
     directory.write_remote("data", b"a")
     with LockProcess() as holder, open(directory / "data", "r+b") as data:

@@ -5,7 +5,7 @@ use std::sync::Arc;
 
 use fuser::{Errno, RenameFlags};
 use heronfs_client::{
-    Attributes, Condition, Entry, Error, ErrorKind, RemotePath, RemoveMode, WriteOptions,
+    Attributes, Client, Condition, Entry, Error, ErrorKind, RemotePath, RemoveMode, WriteOptions,
 };
 use heronfs_proto::BootTime;
 use heronfs_proto::index::IndexError;
@@ -27,8 +27,9 @@ impl FileSystem {
         name: RequestedName,
         mode: u32,
     ) -> Result<InodeAttributes> {
-        let create =
-            |path, options| async move { self.client.create_directory(&path, options).await };
+        let create = |client: Client, path, options| async move {
+            client.create_directory(&path, options).await
+        };
         self.create_entry(name, mode, create).await
     }
 
@@ -37,7 +38,9 @@ impl FileSystem {
         name: RequestedName,
         mode: u32,
     ) -> Result<InodeAttributes> {
-        let create = |path, options| async move { self.client.put(&path, &[][..], options).await };
+        let create = |client: Client, path, options| async move {
+            client.put(&path, &[][..], options).await
+        };
         self.create_entry(name, mode, create).await
     }
 
@@ -47,8 +50,9 @@ impl FileSystem {
         target: &Path,
     ) -> Result<InodeAttributes> {
         let target = target.to_str().ok_or(Errno::EILSEQ)?.to_owned();
-        let create =
-            |path, options| async move { self.client.create_symlink(&path, target, options).await };
+        let create = |client: Client, path, options| async move {
+            client.create_symlink(&path, target, options).await
+        };
         self.create_entry(name, 0o777, create).await
     }
 
@@ -56,11 +60,12 @@ impl FileSystem {
         &self,
         name: RequestedName,
         mode: u32,
-        create: impl FnOnce(RemotePath, WriteOptions) -> Creation,
+        create: impl FnOnce(Client, RemotePath, WriteOptions) -> Creation,
     ) -> Result<InodeAttributes> {
-        let ((location, path), requested_at) =
+        let ((location, path, client), requested_at) =
             (self.resolve_mutable_name(&name).await?, BootTime::now());
-        let result = create(path.clone(), build_options(Condition::Absent, Some(mode))).await;
+        let result =
+            create(client, path.clone(), build_options(Condition::Absent, Some(mode))).await;
         Ok(self
             .publish_entry(
                 &location,
@@ -73,14 +78,14 @@ impl FileSystem {
     }
 
     pub(crate) async fn remove_entry(&self, name: RequestedName, mode: RemoveMode) -> Result<()> {
-        let (location, path) = &self.resolve_mutable_name(&name).await?;
+        let (location, path, client) = &self.resolve_mutable_name(&name).await?;
         // Another client may have stored the name of a new file too, so the index is always asked.
         let has_new_file = self.lock_inodes().find_new_file(location).is_some();
         if !has_new_file {
             self.commit_database(location).await?;
         }
         let remove = |condition| async move {
-            match self.client.remove(path, mode, condition).await {
+            match client.remove(path, mode, condition).await {
                 Err(Error::Index(IndexError::NotFound(_)))
                     if has_new_file && condition == Condition::Always =>
                 {
@@ -98,8 +103,9 @@ impl FileSystem {
         destination_name: RequestedName,
         flags: RenameFlags,
     ) -> Result<()> {
-        let (source, source_path) = &self.resolve_mutable_name(&source_name).await?;
-        let (destination, destination_path) = &self.resolve_mutable_name(&destination_name).await?;
+        let (source, source_path, client) = &self.resolve_mutable_name(&source_name).await?;
+        let (destination, destination_path, _) =
+            &self.resolve_mutable_name(&destination_name).await?;
         if source_path.volume != destination_path.volume {
             return Err(Errno::EXDEV);
         }
@@ -121,7 +127,7 @@ impl FileSystem {
             .await?;
         }
         let rename = |condition| {
-            self.client.rename(source_path, destination_path, build_options(condition, None))
+            client.rename(source_path, destination_path, build_options(condition, None))
         };
         let entry = match flags.is_empty() {
             true => self.take_name(destination, destination_path, rename).await?,

@@ -50,7 +50,7 @@ impl FileSystem {
         flags: OFlags,
     ) -> Result<(InodeAttributes, OpenedFile)> {
         let thread_id = requested.thread_id;
-        let (location, path) = self.resolve_mutable_name(&requested).await?;
+        let (location, path, _) = self.resolve_mutable_name(&requested).await?;
         let parent = self.get_inode(location.parent)?;
         if parent.lock_state().is_unlinked {
             return Err(Errno::ENOENT);
@@ -136,7 +136,7 @@ impl FileSystem {
         }
         if is_writing(flags) {
             self.validate_lock_for_new_writer(&inode).await?;
-            self.validate_foreign_locks(&inode.volume).await?;
+            self.validate_foreign_locks(&inode.volume, thread_id).await?;
         }
         // After `O_TRUNC` the kernel drops all pages itself, and must not find its length raised later.
         if flags.contains(OFlags::TRUNC) {
@@ -167,6 +167,9 @@ impl FileSystem {
         thread_id: u32,
     ) -> Result<OpenedFile> {
         let handle_id = self.allocate_handle_id();
+        if is_writing(flags) {
+            self.record_open_under_locks(inode, thread_id, !flags.contains(OFlags::WRONLY));
+        }
         let needs_pages = !is_writing(flags) && self.must_avoid_direct_reads(thread_id).await;
         let mut locked = match flags.contains(OFlags::TRUNC) {
             true => Box::pin(self.lock_for_truncation(inode)).await?,

@@ -81,11 +81,13 @@ impl FileSystem {
         data: &[u8],
         origin: WriteOrigin,
     ) -> Result<()> {
-        self.validate_lock(inode).await?;
         // The pages of a refused writeback would not reach the recovery directory.
         let is_call = matches!(origin, WriteOrigin::Call { .. });
         if is_call {
-            self.validate_fences(&inode.volume).await?;
+            if let WriteOrigin::Call { caller: Some(caller), .. } = origin {
+                self.record_write_under_locks(inode, caller.thread_id);
+            }
+            self.validate_draft_locks(inode).await?;
         }
         let (flags, caller) = match origin {
             WriteOrigin::Call { flags, caller } => (flags, caller),
@@ -211,8 +213,7 @@ impl FileSystem {
         thread_id: u32,
         compute_length: impl FnOnce(u64) -> u64,
     ) -> Result<()> {
-        self.validate_lock(inode).await?;
-        self.validate_fences(&inode.volume).await?;
+        self.validate_draft_locks(inode).await?;
         // A change to the known length commits nothing, so that length must be current.
         let needs_refresh = {
             let state = inode.lock_state();
@@ -295,8 +296,7 @@ impl FileSystem {
             }
         }
         let inode = self.get_inode(destination.inode_number)?;
-        self.validate_lock(&inode).await?;
-        self.validate_fences(&inode.volume).await?;
+        self.validate_draft_locks(&inode).await?;
         let mut locked = inode.lock_content().await;
         let end = offset.saturating_add(length).min(file.entry().size);
         let is_synchronous = {

@@ -102,6 +102,10 @@ impl FileSystem {
         }
         self.report_lost_fence(&target);
         for inode in self.list_locked_inodes(node_lock) {
+            // The failed handles will refuse the stores into their mappings. The timeout ends a wait
+            // for a page that the caller has locked.
+            let _ =
+                tokio::time::timeout(self.client.timeout(), self.write_back_pages(&inode)).await;
             let mut locked = inode.lock_content().await;
             if !is_required() {
                 return;

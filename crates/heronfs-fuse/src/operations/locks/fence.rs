@@ -10,6 +10,7 @@ use heronfs_client::{Error, LockMode, Name, NodeLock, VolumeFence};
 use heronfs_proto::BootTime;
 use heronfs_proto::index::IndexError;
 
+use super::holders::{Holders, Relation};
 use super::outage::is_outage;
 use super::{FileSystem, MountLocks, get_lock_target};
 use crate::errno::{Result, translate_error};
@@ -22,44 +23,7 @@ use crate::processes::{read_ancestry, read_process_id};
 pub(super) struct Fence {
     holders: Holders,
     volume_fence: VolumeFence,
-    /// The inode of the first grant, for messages.
-    inode_number: u64,
     is_loss_reported: bool,
-}
-
-#[derive(Clone)]
-struct Holders {
-    node_lock: Arc<NodeLock>,
-    granted_at: BootTime,
-    /// The processes that took a lock or opened its descriptor, which their descendants can inherit.
-    process_ids: BTreeSet<u32>,
-    ancestor_ids: BTreeSet<u32>,
-}
-
-/// How close the writers of a file are to the holders of a lock.
-#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
-enum Relation {
-    Unrelated,
-    /// It may have passed its descriptors and mappings to a holder, or rely on a holder's lock.
-    Ancestor,
-    /// A holder, a descendant of one, or a process that `/proc` does not show.
-    Holder,
-}
-
-impl Holders {
-    /// Returns the closest relation among `thread_ids`. Without any, the writer is not known.
-    fn find_relation(&self, thread_ids: &[u32]) -> Relation {
-        let is_holder = |id| self.process_ids.contains(id) || self.process_ids.contains(&0);
-        let ancestries = Vec::from_iter(thread_ids.iter().map(|&id| read_ancestry(id)));
-        let relations = ancestries.iter().map(|ancestry| match ancestry {
-            Some(ids) if !ids.iter().any(is_holder) => match self.ancestor_ids.contains(&ids[0]) {
-                true => Relation::Ancestor,
-                false => Relation::Unrelated,
-            },
-            _ => Relation::Holder,
-        });
-        relations.max().unwrap_or(Relation::Holder)
-    }
 }
 
 /// Returns whether a draft is lost for a reason other than a conflict, which concerns only its file.
@@ -92,46 +56,45 @@ impl FileSystem {
         let is_known = (self.locks.lock().fences.get(&target))
             .is_some_and(|fence| fence.holders.process_ids.contains(&lock.process_id));
         let ancestor_ids = if is_known { None } else { read_ancestry(lock.process_id) };
-        let fences = &mut self.locks.lock().fences;
-        let fence = fences.entry(target).or_insert_with(|| Fence {
+        let mut locks = self.locks.lock();
+        let fence = locks.fences.entry(target).or_insert_with(|| Fence {
             holders: Holders {
                 node_lock: node_lock.clone(),
                 granted_at: BootTime::now(),
+                inode_number: inode.number,
                 process_ids: BTreeSet::new(),
                 ancestor_ids: BTreeSet::new(),
+                relations: Arc::default(),
             },
             volume_fence: VolumeFence::new(node_lock.clone()),
-            inode_number: inode.number,
             is_loss_reported: false,
         });
         fence.holders.process_ids.extend(opener_id.into_iter().chain([lock.process_id]));
         fence.holders.ancestor_ids.extend(ancestor_ids.into_iter().flatten());
+        if !is_known {
+            let holders = fence.holders.clone();
+            drop(locks);
+            self.record_open_files(&holders);
+        }
     }
 
     pub(super) fn has_lost_fence(&self, target: &LockTarget) -> bool {
         self.locks.lock().fences.get(target).is_some_and(|fence| fence.holders.node_lock.is_lost())
     }
 
-    fn list_holders(&self, is_selected: impl Fn(&NodeLock) -> bool) -> Vec<Holders> {
+    pub(super) fn list_holders(&self, is_selected: impl Fn(&NodeLock) -> bool) -> Vec<Holders> {
         let locks = self.locks.lock();
         let holders = locks.fences.values().map(|fence| &fence.holders);
         holders.filter(|holders| is_selected(&holders.node_lock)).cloned().collect()
     }
 
-    /// Precedes a change of a draft in `volume`. Fails while a process keeps a lost exclusive lock.
-    /// An outage is no error, because the commit checks the locks.
+    /// Precedes a change of a draft in `volume`. Fails while a process keeps a lost exclusive lock
+    /// there. An outage is no error, because the commit checks the locks.
     pub(in crate::operations) async fn validate_fences(&self, volume: &Name) -> Result<()> {
-        for holders in
-            self.list_holders(|it| it.is_lost() || (it.volume() == volume && !it.is_live()))
-        {
+        for holders in self.list_holders(|it| it.volume() == volume && !it.is_live()) {
             Box::pin(self.validate_fence(&holders.node_lock)).await?;
         }
         Ok(())
-    }
-
-    /// Precedes a change of `volume`. Fails if its commit would, because of a lock in another volume.
-    pub(in crate::operations) async fn validate_foreign_locks(&self, volume: &Name) -> Result<()> {
-        self.client.validate_foreign_locks(volume).await.map_err(translate_error)
     }
 
     pub(super) async fn validate_fence(&self, node_lock: &Arc<NodeLock>) -> Result<()> {
@@ -151,12 +114,12 @@ impl FileSystem {
         }
     }
 
-    /// Tells the operator which processes keep the mount from changing any volume.
+    /// Tells the operator which processes keep the mount from changing the volume of `target`.
     pub(super) fn report_lost_fence(&self, target: &LockTarget) {
         let (inode_number, process_ids) = match self.locks.lock().fences.get_mut(target) {
             Some(fence) if !fence.is_loss_reported => {
                 fence.is_loss_reported = true;
-                (fence.inode_number, fence.holders.process_ids.clone())
+                (fence.holders.inode_number, fence.holders.process_ids.clone())
             }
             _ => return,
         };
@@ -164,7 +127,7 @@ impl FileSystem {
         tracing::error!(
             path,
             ?process_ids,
-            "an exclusive lock is lost; all changes through this mount fail until its holder releases it"
+            "an exclusive lock is lost; changes in its volume fail until its holder releases it"
         );
     }
 
@@ -223,7 +186,7 @@ impl FileSystem {
     }
 
     /// Commits the changes of `holders` to `inode`, unless they `must_fail`. A lost lock also fails
-    /// those of unrelated processes.
+    /// those of unrelated processes in its volume.
     async fn commit_other_file(
         &self,
         inode: &Arc<Inode>,
@@ -231,16 +194,12 @@ impl FileSystem {
         must_fail: bool,
     ) -> Result<()> {
         let Holders { node_lock, granted_at, .. } = holders;
-        let find_relation = || {
-            let (thread_ids, is_anonymous) = {
-                let state = inode.lock_state();
-                (state.list_possible_writers(), state.may_have_anonymous_writes())
-            };
-            match holders.find_relation(&thread_ids) {
-                _ if node_lock.is_lost() => Relation::Holder,
-                Relation::Ancestor if is_anonymous => Relation::Holder,
+        let find_relation = || match node_lock.is_lost() {
+            true if inode.volume == *node_lock.volume() => Relation::Holder,
+            is_lost => match holders.find_file_relation(inode) {
+                Relation::Ancestor if is_lost => Relation::Holder,
                 relation => relation,
-            }
+            },
         };
         let is_holders_file = find_relation() == Relation::Holder;
         if is_holders_file {

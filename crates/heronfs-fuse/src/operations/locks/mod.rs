@@ -8,6 +8,8 @@ mod consistency;
 mod expiry;
 mod fairness;
 mod fence;
+mod holders;
+mod other_volumes;
 mod outage;
 mod release;
 
