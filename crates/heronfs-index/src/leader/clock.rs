@@ -105,15 +105,17 @@ impl Clock {
         let (now, interval) = (context.now, context.now - self.updated_at);
         let earliest = previous.add_duration(interval - interval / SLEW_DIVISOR);
         let is_heard = |id| followers.is_heard_within(now, id, Duration::MAX);
-        let has_reading = |id| is_heard(id) && !followers.is_failed(now, id);
         let is_running =
             is_write_quorum(node, |id| is_heard(id) && followers.is_responsive(now, id));
-        // The median of fewer clocks could differ, and would start the next round.
+        // The median of fewer clocks could differ, so a failed voter's last reading stays in it.
         let is_complete = |round| {
-            let mut voter_ids = node.configuration.list_voters().map(|(id, _)| id);
-            voter_ids.all(|id| !has_reading(id) || followers.has_answered(id, round))
+            let has_answered = |id| followers.has_answered(id, round);
+            let is_awaited =
+                |id| is_heard(id) && !has_answered(id) && !followers.is_failed(now, id);
+            is_write_quorum(node, has_answered)
+                && !node.configuration.list_voters().any(|(id, _)| is_awaited(id))
         };
-        let selected = select_time(context, node, followers, earliest, has_reading);
+        let selected = select_time(context, node, followers, earliest, is_heard);
         let time = match (self.step_round, selected) {
             (Some(round), Some(time)) if is_complete(round) => {
                 self.step_round = None;

@@ -249,7 +249,7 @@ fn time_follows_the_median_of_unsynchronized_clocks_whichever_voters_answer() {
         let message_count = cluster.message_count;
         cluster.run_for(seconds(3));
         assert!(cluster.message_count - message_count < 100, "the leader keeps reading the clocks");
-        assert_steady_time(&mut cluster, 2);
+        assert_steady_time(&mut cluster, 4);
     }
 }
 
