@@ -3,6 +3,7 @@
 import errno
 import os
 import subprocess
+import threading
 import time
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import ExitStack, suppress
@@ -10,7 +11,7 @@ from contextlib import ExitStack, suppress
 import pytest
 
 from local_cluster import pause_processes, start_cluster, wait_until
-from mount_helpers import LEASE_BOUND_S, expect_errno, list_spool_paths
+from mount_helpers import LEASE_BOUND_S, MIB, expect_errno, list_spool_paths, repeat_in_thread
 
 RWF_NOAPPEND = 0x20
 
@@ -41,6 +42,27 @@ def test_edit_at_the_old_offset_of_a_moved_append_fails(directory, second_direct
         with expect_errno(errno.ESTALE):
             os.pwrite(editor.fileno(), b"MINE", 0)
     assert directory.read_remote("log") == b"othermine"
+
+
+def test_open_succeeds_during_replacements_without_retention(cluster, mount, second_mount, prefix):
+    cluster.run("volume", "create", prefix)
+    cluster.run("volume", "retention", prefix, "0s")
+    # A lookup opens a file of one chunk by itself.
+    volume, length = second_mount / prefix, 5 * MIB
+    (volume / "source").write_bytes(bytes(length))
+
+    def replace_file() -> None:
+        path = volume / f"new-{threading.get_ident()}"
+        with open(volume / "source", "rb") as source, open(path, "wb") as file:
+            assert os.copy_file_range(source.fileno(), file.fileno(), length) == length
+        path.rename(volume / "file")
+
+    replace_file()
+    with ExitStack() as stack:
+        for _ in range(4):
+            stack.enter_context(repeat_in_thread(replace_file))
+        for _ in range(60):
+            os.close(os.open(mount / prefix / "file", os.O_RDONLY))
 
 
 def test_file_that_is_opened_during_its_local_replacement_stays_readable(cluster, mount, prefix):

@@ -36,6 +36,8 @@ pub(crate) struct ThreadLookup {
     pub revalidation_error: Option<Errno>,
     /// The thread's last lookup of this name has just ended with `EIO`.
     pub follows_timeout: bool,
+    /// The thread's last `open` has found the version of its lookup replaced, so this one opens any file.
+    pub must_open_file: bool,
     /// A listing answered it, so it can be older than the system call.
     pub is_listed: bool,
     /// [`LIFETIME`] has passed since.
@@ -52,6 +54,7 @@ impl ThreadLookup {
     pub(crate) fn new(location: Location, previous: Option<Self>) -> Result<Self> {
         let follows_timeout = (previous.as_ref())
             .is_some_and(|it| it.location == location && it.revalidation_error == Some(Errno::EIO));
+        let must_open_file = previous.as_ref().is_some_and(|it| it.must_open_file);
         let preceding_number = match &previous {
             Some(previous) if previous.location != location => previous.inode_number,
             Some(Self { revalidation_error: Some(Errno::ESTALE), .. }) => {
@@ -66,6 +69,7 @@ impl ThreadLookup {
             preceding_number,
             revalidation_error: None,
             follows_timeout,
+            must_open_file,
             is_listed: false,
             is_expired: false,
             file: None,
@@ -100,6 +104,7 @@ impl ThreadLookups {
             true => lookup,
             false => ThreadLookup {
                 revalidation_error: None,
+                must_open_file: false,
                 is_expired: true,
                 file: None,
                 relocation: None,

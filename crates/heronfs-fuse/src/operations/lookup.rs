@@ -164,7 +164,15 @@ impl FileSystem {
             if !is_volume {
                 client.wait_for_earlier_holders(&path.volume).await?;
             }
-            client.stat_or_open(path).await
+            let (entry, file) = client.stat_or_open(path).await?;
+            if lookup.must_open_file
+                && entry.is_file()
+                && file.is_none()
+                && let Ok(file) = Box::pin(client.open(path, OpenOptions::default())).await
+            {
+                return Ok((file.entry().clone(), Some(file)));
+            }
+            Ok((entry, file))
         };
         let result = self.client.prefetch_during(path, OpenOptions { version: None, range }, query);
         let result = result.await;

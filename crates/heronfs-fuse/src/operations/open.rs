@@ -129,7 +129,8 @@ impl FileSystem {
         if needs_refresh {
             match Box::pin(self.refresh_version(&inode, &path)).await {
                 Err(Errno::ESTALE) if is_validated => {
-                    Box::pin(self.open_known_version(&inode)).await?
+                    let result = Box::pin(self.open_known_version(&inode)).await;
+                    result.inspect_err(|_| self.prepare_repeated_open(&inode, thread_id))?
                 }
                 result => result?,
             }
@@ -146,6 +147,15 @@ impl FileSystem {
         let opened = self.add_handle(&inode, flags, thread_id).await?;
         self.synchronize_kernel(&inode).await;
         Ok(opened)
+    }
+
+    /// Makes the lookup with which the kernel repeats the `open` of `thread_id` open the file itself.
+    fn prepare_repeated_open(&self, inode: &Inode, thread_id: u32) {
+        let location = self.lock_inodes().get_location(inode.number);
+        if let Ok(mut lookup) = location.and_then(|location| ThreadLookup::new(location, None)) {
+            lookup.must_open_file = true;
+            self.thread_lookups.lock().insert_lookup(thread_id, lookup);
+        }
     }
 
     /// Precedes the truncation by an `open`, which the kernel does not order with writes. One that was
