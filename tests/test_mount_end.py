@@ -2,9 +2,11 @@
 
 import ctypes
 import errno
+import fcntl
 import mmap
 import os
 import platform
+import re
 import signal
 import subprocess
 from collections.abc import Iterator
@@ -15,6 +17,7 @@ import pytest
 
 from local_cluster import TIMEOUT_S, pause_processes, wait_until
 from mount_helpers import (
+    LEASE_BOUND_S,
     MIB,
     ByteReader,
     MountedDirectory,
@@ -83,9 +86,8 @@ def test_forced_unmount_commits_no_file_that_is_closed_just_afterwards(daemon, d
 
         def is_waiting_for_unmount() -> bool:
             with suppress(FileNotFoundError, ProcessLookupError):
-                return any(
-                    "poll_schedule" in path.read_text() for path in thread_directory.glob("*/wchan")
-                )
+                wait_channels = (path.read_text() for path in thread_directory.glob("*/wchan"))
+                return any(re.search("sys_p?poll|poll_schedule", name) for name in wait_channels)
             return False
 
         wait_until(lambda: daemon.poll() is not None or is_waiting_for_unmount(), "the abort")
@@ -156,6 +158,18 @@ def test_mapping_loses_its_pages_when_the_daemon_ends(daemon, directory, tmp_pat
         assert reader.read_byte() == "SIGBUS"
 
 
+@pytest.mark.xfail(strict=True, reason="only the watchdog drops the pages whose lease has ended")
+def test_mapping_loses_its_pages_while_the_watchdog_is_paused(daemon, directory):
+    directory.write_remote("file", b"a")
+    with ByteReader(directory / "file", "mmap") as reader:
+        assert reader.read_byte() == "a"
+        with pause_processes([find_watchdog(daemon)]):
+            directory.write_remote("file", b"b")
+            wait_until(
+                lambda: reader.read_byte() == "SIGBUS", "the end of the lease", LEASE_BOUND_S
+            )
+
+
 def test_pages_expire_behind_thousands_of_unanswered_reads(daemon, directory):
     file_bytes, stride_bytes, request_bytes = 32 * MIB, MIB // 2, 128 << 10
     directory.write_remote("file", b"a" * file_bytes)
@@ -212,6 +226,34 @@ def test_failed_edit_lists_its_ranges_and_leaves_the_cache_disk_free(cluster, pr
             (directory / "other").write_bytes(bytes(MIB))
     finally:
         subprocess.run(["umount", "--lazy", cache_directory], check=True)
+
+
+@needs_root
+@pytest.mark.parametrize("call", ["rename", "unlock", "unlock of a lock file"])
+def test_failed_writeback_fails_the_call_that_publishes_the_file(cluster, prefix, tmp_path, call):
+    cache_directory = tmp_path / "cache"
+    cache_directory.mkdir()
+    directory = create_directory(cluster, tmp_path / "mount", prefix)
+    for name in "file", "result", "lock":
+        directory.write_remote(name, b"saved")
+    subprocess.run(["mount", "-t", "tmpfs", "-o", "size=1m", "cache", cache_directory], check=True)
+    options = "--cache-dir", cache_directory, "--cache-size", 0
+    with ExitStack() as stack:
+        stack.callback(subprocess.run, ["umount", "--lazy", cache_directory], check=True)
+        stack.enter_context(cluster.start_mount(tmp_path / "mount", *options))
+        (cache_directory / "filler").write_bytes(bytes(MIB))
+        lock = stack.enter_context(open(directory / ("file" if call == "unlock" else "lock")))
+        with open(directory / "file", "r+b") as file:
+            mapping = stack.enter_context(map_without_descriptor(file.fileno(), 5))
+        if call != "rename":
+            fcntl.flock(lock, fcntl.LOCK_EX)
+        mapping[0] = b"S"
+        with expect_errno(errno.ENOSPC):
+            if call == "rename":
+                os.rename(directory / "file", directory / "result")
+            else:
+                fcntl.flock(lock, fcntl.LOCK_UN)
+    assert directory.has_remote("file")
 
 
 def test_mount_uses_another_recovery_directory_if_the_name_is_taken(cluster, prefix, tmp_path):

@@ -5,10 +5,12 @@
 
 use std::ops::Range;
 
+use fuser::Errno;
 use heronfs_proto::BootTime;
 use rangemap::RangeSet;
 use tokio_util::sync::CancellationToken;
 
+use crate::errno::Result;
 use crate::inode::InodeState;
 use crate::ranges::intersect_ranges;
 use crate::truncation::Truncation;
@@ -36,6 +38,10 @@ pub(crate) struct KernelCache {
     pub truncation: Option<Truncation>,
     /// The number of writebacks that have arrived and are not answered.
     pub writeback_count: usize,
+    /// The error of a writeback, which the mapping's process does not see, until a rename reports it.
+    pub rename_error: Option<Errno>,
+    /// The same, until the release of an exclusive lock reports it.
+    pub unlock_error: Option<Errno>,
     /// The end of the last lease on the pages that was not renewed in time.
     pub expired_at: BootTime,
     /// The length in the last reply that the kernel was left to apply, or that a write has given it.
@@ -95,6 +101,13 @@ impl KernelCache {
         Some(std::mem::take(&mut self.unraised_range)).filter(|it| self.has_stale_bytes(it))
     }
 
+    /// Precedes the reply to a writeback.
+    pub(crate) fn finish_writeback(&mut self, error: Option<Errno>) {
+        self.writeback_count -= 1;
+        self.rename_error = self.rename_error.or(error);
+        self.unlock_error = self.unlock_error.or(error);
+    }
+
     pub(crate) fn has_served_pages(&self) -> bool {
         !self.served_ranges.is_empty()
     }
@@ -150,6 +163,25 @@ impl InodeState {
     /// Returns whether a handle permits a writable shared mapping.
     pub(crate) fn can_modify_pages(&self) -> bool {
         self.handles.values().any(|handle| handle.is_readable && handle.is_writer)
+    }
+
+    /// Fails while the mapping of a failed writeback may exist, and once afterwards.
+    pub(crate) fn take_rename_error(&mut self) -> Result<()> {
+        let error = self.kernel_cache.rename_error;
+        if !self.has_failed_mapping() {
+            self.kernel_cache.rename_error = None;
+        }
+        error.map_or(Ok(()), Err)
+    }
+
+    /// Fails once after the failed writeback of a mapping that may still exist.
+    pub(crate) fn take_unlock_error(&mut self) -> Result<()> {
+        let error = self.kernel_cache.unlock_error.take();
+        error.filter(|_| self.has_failed_mapping()).map_or(Ok(()), Err)
+    }
+
+    fn has_failed_mapping(&self) -> bool {
+        self.handles.values().any(|it| it.is_readable && it.is_writer && it.commit_error.is_some())
     }
 
     /// Returns the bytes that the kernel may still count to the file, and would take for zeros.
@@ -219,6 +251,9 @@ impl InodeState {
         self.forget_kernel_length();
         if length < self.get_length() {
             self.record_direct_write(length..self.get_length());
+        }
+        if length == 0 {
+            (self.kernel_cache.rename_error, self.kernel_cache.unlock_error) = (None, None);
         }
         self.clear_excess_range();
         self.unobserved_offset = None;

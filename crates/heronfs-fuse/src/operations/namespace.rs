@@ -120,6 +120,7 @@ impl FileSystem {
         for inode in &[self.list_inodes_at(source), self.list_changing_descendants(source)].concat()
         {
             self.write_back_pages(inode).await;
+            inode.lock_state().take_rename_error()?;
             self.commit_if(inode, |state| {
                 state.creation.is_some()
                     || state.draft.as_ref().is_some_and(|draft| draft.has_writes)

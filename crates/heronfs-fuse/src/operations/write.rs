@@ -56,8 +56,9 @@ impl FileSystem {
             let writeback_count = usize::from(origin == WriteOrigin::Writeback);
             inode.lock_state().kernel_cache.writeback_count += writeback_count;
             result = self.write_draft(&inode, handle_id, offset, data, origin).await;
-            inode.lock_state().kernel_cache.writeback_count -= writeback_count;
-            if let WriteOrigin::Call { .. } = origin {
+            if origin == WriteOrigin::Writeback {
+                inode.lock_state().kernel_cache.finish_writeback(result.err());
+            } else {
                 kernel_length = offset.saturating_add(data.len() as u64);
                 self.synchronize_kernel(&inode).await;
                 self.drop_overtaken_pages(&inode, if result.is_ok() { kernel_length } else { 0 })

@@ -203,7 +203,11 @@ impl FileSystem {
         node_lock: &NodeLock,
     ) -> Result<()> {
         self.write_back_pages(inode).await;
-        self.commit_if(inode, |state| has_locked_changes(state, node_lock.mode())).await
+        self.commit_if(inode, |state| has_locked_changes(state, node_lock.mode())).await?;
+        match node_lock.mode() {
+            Some(LockMode::Exclusive) => inode.lock_state().take_unlock_error(),
+            _ => Ok(()),
+        }
     }
 
     /// Fails the drafts that the release of `node_lock` would commit.

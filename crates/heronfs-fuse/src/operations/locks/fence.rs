@@ -28,7 +28,7 @@ pub(super) struct Fence {
 
 /// Returns whether a draft is lost for a reason other than a conflict, which concerns only its file.
 fn has_general_failure(results: &[Result<()>]) -> bool {
-    results.iter().any(|result| matches!(*result, Err(Errno::EIO | Errno::EDQUOT)))
+    results.iter().any(|result| matches!(*result, Err(Errno::EIO | Errno::EDQUOT | Errno::ENOSPC)))
 }
 
 /// A truncation that waits for a lock of its own belongs to that lock.
@@ -204,6 +204,7 @@ impl FileSystem {
         let is_holders_file = find_relation() == Relation::Holder;
         if is_holders_file {
             self.write_back_pages(inode).await;
+            inode.lock_state().take_unlock_error()?;
         }
         // A holder may have been killed in the `close` of what it wrote before the grant.
         let may_be_committing = is_holders_file && inode.lock_state().draft.is_some();
