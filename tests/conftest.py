@@ -1,6 +1,7 @@
 """Fixtures for the tests that run real programs against a cluster."""
 
 import os
+import subprocess
 import sys
 import tempfile
 import uuid
@@ -9,7 +10,7 @@ from pathlib import Path
 import boto3
 import pytest
 
-from local_cluster import ACCESS_KEY, SECRET_KEY, start_cluster
+from local_cluster import ACCESS_KEY, BINARY, SECRET_KEY, start_cluster, wait_until
 from mount_helpers import create_directory
 
 
@@ -85,3 +86,18 @@ def second_mount(cluster):
 def second_directory(directory, second_mount, prefix):
     """`directory` on the second mount."""
     return second_mount / "data" / prefix
+
+
+@pytest.fixture
+def isolated_mount(cluster, tmp_path_factory):
+    """The root of a mount whose daemon has its own PID namespace, and so cannot see its callers."""
+    if os.geteuid() != 0:
+        pytest.skip("a PID namespace needs root")
+    mount_point = tmp_path_factory.mktemp("isolated-mount")
+    argv = ["unshare", "--pid", "--fork", "--kill-child", BINARY, "mount", mount_point]
+    with subprocess.Popen(argv, env=cluster.environment):
+        try:
+            wait_until(mount_point.is_mount, "the mount")
+            yield mount_point
+        finally:
+            subprocess.run(["umount", "--lazy", mount_point], check=True)

@@ -2,15 +2,14 @@
 
 import fcntl
 import os
-import select
 import subprocess
 import sys
-from contextlib import suppress
+from contextlib import ExitStack, suppress
 
 import pytest
 
-from local_cluster import TIMEOUT_S, pause_processes
-from lock_helpers import LockProcess
+from local_cluster import TIMEOUT_S, pause_processes, wait_until
+from lock_helpers import LockProcess, check_close_ends_posix_locks, check_ofd_cycle_waits
 from mount_helpers import MIB, wait_for_request
 
 # The waiter of another mount gets the lock after about 3 s, and so within this many turns of 1 s.
@@ -46,15 +45,28 @@ def test_read_ahead_does_not_make_a_closed_descriptor_refuse_a_lock(cluster, dir
         assert writer.receive_result() is None
 
 
-@pytest.mark.xfail(strict=True, reason="a read-only descriptor of an unlocked file gets no flush")
-def test_close_of_an_earlier_read_only_descriptor_ends_posix_locks(directory):
+@pytest.mark.parametrize(
+    ("is_duplicated", "is_remote"), [(False, False), (True, False), (False, True)]
+)
+def test_close_of_an_earlier_read_only_descriptor_ends_posix_locks(
+    directory, second_directory, is_duplicated, is_remote
+):
+    directory.write_remote("file", b"a")
+    other_path = (second_directory if is_remote else directory) / "file"
+    check_close_ends_posix_locks(directory / "file", other_path, is_duplicated)
+
+
+def test_close_of_an_earlier_read_only_descriptor_leaves_later_and_ofd_locks(directory):
     directory.write_remote("file", b"a")
     with LockProcess() as holder, LockProcess() as other:
         earlier = holder.open_file(directory / "file", os.O_RDONLY)
         locked, descriptor = (process.open_file(directory / "file") for process in (holder, other))
-        assert holder.run_call("set_lock", locked, "posix", "EX") is None
+        for start, kind in enumerate(("ofd", "posix")):
+            assert holder.run_call("set_lock", locked, kind, "EX", start, 1) is None
         assert holder.run_call("close", earlier) is None
-        assert other.run_call("set_lock", descriptor, "posix", "EX") is None
+        assert holder.run_call("set_lock", locked, "posix", "EX", 2, 1) is None
+        results = [other.run_call("set_lock", descriptor, "posix", "EX", it, 1) for it in range(3)]
+        assert results == ["EAGAIN", None, "EAGAIN"]
 
 
 @pytest.mark.xfail(strict=True, reason="the index knows no ranges")
@@ -67,28 +79,43 @@ def test_two_mounts_lock_different_ranges(directory, second_directory):
         assert results == [None, None]
 
 
-@pytest.mark.xfail(strict=True, reason="the index knows no waits")
-def test_cycle_between_mounts_gets_edeadlk(directory, second_directory):
-    with LockProcess() as first, LockProcess() as second:
-        waits = []
-        for process, path, names in (first, directory, "ab"), (second, second_directory, "ba"):
-            held, requested = (process.open_file(path / name) for name in names)
-            assert process.run_call("set_lock", held, "posix", "EX") is None
-            waits.append((process, requested))
-        for process, requested in waits:
-            process.start_call("wait_for_lock", requested, "posix", "EX")
-        assert first.has_result(1) or second.has_result()
+def start_waits(stack: ExitStack, files: list[tuple]) -> list[LockProcess]:
+    """Start a process for each pair of paths. It locks the first, and waits for the second."""
+    processes = [stack.enter_context(LockProcess()) for _ in files]
+    for process, (held, _) in zip(processes, files, strict=True):
+        assert process.run_call("set_lock", process.open_file(held), "posix", "EX") is None
+    for process, (_, requested) in zip(processes, files, strict=True):
+        process.start_call("wait_for_lock", process.open_file(requested), "posix", "EX")
+    return processes
 
 
-@pytest.mark.xfail(strict=True, reason="FUSE does not tell an OFD lock from a POSIX lock")
+def test_cycle_between_mounts_gets_edeadlk(cluster, directory, second_directory, prefix):
+    cluster.run("volume", "create", prefix)
+    first, second = directory.path, second_directory
+    # The cycle has a wait within the first mount, and a file in another volume.
+    other = f"../../{prefix}/c"
+    cycle = [
+        (first / "a", first / "b"),
+        (first / "b", first / other),
+        (second / other, second / "a"),
+    ]
+    # These wait behind the cycle.
+    chain = [(second / "d", second / "b"), (first / "e", first / "d")]
+    with ExitStack() as stack:
+        processes = start_waits(stack, cycle + chain)
+        wait_until(lambda: any(map(LockProcess.has_result, processes)), "a result")
+        assert not any(map(LockProcess.has_result, processes[len(cycle) :]))
+        results = []
+        while processes:
+            wait_until(lambda: any(map(LockProcess.has_result, processes)), "a result")
+            process = processes.pop([it.has_result() for it in processes].index(True))
+            results.append(process.receive_result())
+            process.kill()
+        assert results == ["EDEADLK", None, None, None, None]
+
+
 def test_cycle_of_ofd_locks_gets_no_edeadlk(directory):
-    with LockProcess() as first, LockProcess() as second:
-        descriptors = [process.open_file(directory / "file") for process in (first, second)]
-        for start, process in enumerate((first, second)):
-            assert process.run_call("set_lock", descriptors[start], "ofd", "EX", start, 1) is None
-        for start, process in enumerate((first, second)):
-            process.start_call("wait_for_lock", descriptors[start], "ofd", "EX", 1 - start, 1)
-        assert not select.select([first.stdout, second.stdout], [], [], 30)[0]
+    check_ofd_cycle_waits(directory / "file")
 
 
 HANDLER_SOURCE = """

@@ -28,6 +28,7 @@ mod running_operations;
 mod session_threads;
 mod spool;
 mod sync_errors;
+mod system_calls;
 mod thread_lookups;
 mod truncation;
 mod unmount_watch;

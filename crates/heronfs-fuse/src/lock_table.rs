@@ -2,10 +2,13 @@
 
 use std::collections::{BTreeSet, HashMap};
 use std::ops::Range;
+use std::sync::Arc;
 
 use heronfs_client::{LockMode, Name, NodeId, NodeLock};
 use indexmap::IndexMap;
 use rangemap::RangeMap;
+
+use crate::open_inodes::DescriptorSnapshot;
 
 #[cfg(test)]
 mod tests;
@@ -59,8 +62,8 @@ pub(crate) struct Lock {
 pub(crate) struct Waiter {
     pub target: LockTarget,
     pub lock: Lock,
-    /// It waits without a timeout.
-    pub is_blocking: bool,
+    /// It waits without a timeout, and not for an OFD lock, which any thread or process can release.
+    pub can_deadlock: bool,
     /// It waits for other mounts to release their shared locks, while this mount keeps its own.
     pub is_upgrading: bool,
 }
@@ -72,6 +75,8 @@ struct HeldRanges {
     process_id: u32,
     /// The index lock has expired, so they exclude only the processes of this mount.
     is_lost: bool,
+    /// The descriptors of the file that the holder of POSIX locks had at its last grant.
+    snapshot: Option<Arc<DescriptorSnapshot>>,
 }
 
 #[derive(Default)]
@@ -139,12 +144,59 @@ impl LockTable {
             for Lock { holder, .. } in self.iter_conflicts(target, request) {
                 if visited.insert(holder) {
                     let waiters = (self.waiters.values())
-                        .filter(|waiter| waiter.is_blocking && waiter.lock.holder == holder);
+                        .filter(|waiter| waiter.can_deadlock && waiter.lock.holder == holder);
                     pending.extend(waiters.map(|waiter| (&waiter.target, &waiter.lock)));
                 }
             }
         }
         visited.contains(&lock.holder)
+    }
+
+    /// Returns the files that stay locked while `holder` waits for `target`, and whether that excludes
+    /// readers. They are its own, and those of the holders that wait for it.
+    pub(crate) fn list_blocked_files(
+        &self,
+        target: &LockTarget,
+        holder: Holder,
+    ) -> Vec<(LockTarget, bool)> {
+        let (mut blocked, mut pending) = (BTreeSet::from([holder]), vec![holder]);
+        while let Some(holder) = pending.pop() {
+            for Waiter { target, lock, .. } in self.waiters.values().filter(|it| it.can_deadlock) {
+                if self.iter_conflicts(target, lock).any(|conflict| conflict.holder == holder)
+                    && blocked.insert(lock.holder)
+                {
+                    pending.push(lock.holder);
+                }
+            }
+        }
+        let files = self.files.iter().filter_map(|(file, holders)| {
+            let held = holders.iter().filter(|(it, held)| blocked.contains(it) && !held.is_lost);
+            let mode = held.flat_map(|(_, held)| held.ranges.iter().map(|(_, it)| it.0)).max()?;
+            // An upgrade excludes new readers.
+            let is_upgrading = file == target && holders.contains_key(&holder);
+            Some((file.clone(), mode == LockMode::Exclusive || is_upgrading))
+        });
+        files.collect()
+    }
+
+    /// Follows each [`Self::insert_lock`].
+    pub(crate) fn set_snapshot(
+        &mut self,
+        target: &LockTarget,
+        holder: Holder,
+        snapshot: Option<Arc<DescriptorSnapshot>>,
+    ) {
+        if let Some(held) = self.files.get_mut(target).and_then(|it| it.get_mut(&holder)) {
+            held.snapshot = snapshot;
+        }
+    }
+
+    pub(crate) fn list_snapshots(
+        &self,
+        target: &LockTarget,
+    ) -> Vec<(Holder, Arc<DescriptorSnapshot>)> {
+        let holders = self.iter_holders(target);
+        holders.filter_map(|(&holder, held)| Some((holder, held.snapshot.clone()?))).collect()
     }
 
     /// Grants `lock`, which has no conflict. It replaces what its holder had in that range.

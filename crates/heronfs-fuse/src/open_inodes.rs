@@ -4,13 +4,15 @@ use std::fs;
 use std::path::{Path, PathBuf};
 
 use rustix::fs::{AtFlags, CWD, StatxFlags, statx};
+use rustix::io::Errno;
+use rustix::process::{Pid, test_kill_process};
 
 use crate::processes::is_own_namespace;
 
 /// Returns the inode number of the target of `link`, without a request to its file system.
-fn read_inode_number(link: &Path) -> Option<u64> {
+fn read_inode_number(link: &Path) -> rustix::io::Result<u64> {
     let flags = AtFlags::STATX_DONT_SYNC | AtFlags::NO_AUTOMOUNT;
-    statx(CWD, link, flags, StatxFlags::INO).ok().map(|attributes| attributes.stx_ino)
+    statx(CWD, link, flags, StatxFlags::INO).map(|attributes| attributes.stx_ino)
 }
 
 fn iter_paths(directory: &str) -> impl Iterator<Item = PathBuf> + use<> {
@@ -20,15 +22,47 @@ fn iter_paths(directory: &str) -> impl Iterator<Item = PathBuf> + use<> {
 /// Returns the link and the inode number of each descriptor of `thread_id`.
 pub(crate) fn iter_descriptors(thread_id: u32) -> impl Iterator<Item = (PathBuf, u64)> {
     let links = iter_paths(&format!("/proc/{thread_id}/fd"));
-    links.filter_map(|link| read_inode_number(&link).map(|number| (link, number)))
+    links.filter_map(|link| read_inode_number(&link).ok().map(|number| (link, number)))
 }
 
 /// Returns the inode number of the working directory of each process.
 pub(crate) fn iter_working_directories() -> impl Iterator<Item = u64> {
-    iter_paths("/proc").filter_map(|process| read_inode_number(&process.join("cwd")))
+    iter_paths("/proc").filter_map(|process| read_inode_number(&process.join("cwd")).ok())
 }
 
 /// Returns whether [`iter_working_directories`] includes that of `thread_id`.
 pub(crate) fn is_working_directory_visible(thread_id: u32) -> bool {
     is_own_namespace() && fs::read_link(format!("/proc/{thread_id}/cwd")).is_ok()
+}
+
+/// The descriptors that a thread had of one file.
+pub(crate) struct DescriptorSnapshot {
+    process_id: Pid,
+    thread_id: u32,
+    descriptors: Vec<(PathBuf, u64)>,
+}
+
+impl DescriptorSnapshot {
+    /// Returns `None` if `thread_id` of `process_id` has no descriptor of `inode_numbers`.
+    pub(crate) fn new(process_id: u32, thread_id: u32, inode_numbers: &[u64]) -> Option<Self> {
+        let process_id = Pid::from_raw(process_id.try_into().ok()?)?;
+        let descriptors = iter_descriptors(thread_id).filter(|(_, it)| inode_numbers.contains(it));
+        let descriptors = Vec::from_iter(descriptors);
+        (!descriptors.is_empty()).then_some(Self { process_id, thread_id, descriptors })
+    }
+
+    /// Returns whether one of them is certainly closed.
+    pub(crate) fn has_closed_descriptor(&self) -> bool {
+        let is_missing = |(link, number): &(PathBuf, u64)| match read_inode_number(link) {
+            Ok(current_number) => current_number != *number,
+            Err(errno) => errno == Errno::NOENT,
+        };
+        // A thread that has ended shows no descriptors, although its process keeps them.
+        let is_visible = || {
+            let directory = format!("/proc/{}/task/{}/fd", self.process_id, self.thread_id);
+            iter_paths(&directory).next().is_some()
+        };
+        (self.descriptors.iter().any(is_missing) && is_visible())
+            || test_kill_process(self.process_id) == Err(Errno::SRCH)
+    }
 }

@@ -13,7 +13,7 @@ use rustix::process::{Pid, PidfdFlags, Signal, pidfd_open};
 /// A search reads at most this many directories and files.
 const MAX_SEARCH_STEPS: usize = 1024;
 /// `/proc` can block on a process that is in `execve` and waits for the very flush that searches.
-const SEARCH_TIMEOUT: Duration = Duration::from_millis(500);
+pub(crate) const SEARCH_TIMEOUT: Duration = Duration::from_millis(500);
 
 /// Returns whether one of `signals` is pending for `thread_id`, and is neither blocked nor handled.
 pub(crate) fn has_pending_signal(thread_id: u32, signals: &[Signal]) -> bool {

@@ -5,17 +5,13 @@
 use std::fs;
 use std::ops::Range;
 use std::os::unix::fs::FileExt;
-use std::time::{Duration, Instant};
 
-use procfs::process::{MemoryPageFlags, PageInfo, Process, Syscall};
+use procfs::process::{MemoryPageFlags, PageInfo, Process};
 use rustix::fs::{AtFlags, CWD, StatxFlags, statx};
 
 use crate::processes::{is_own_namespace, parse_field};
 use crate::ranges::{intersect_ranges, locate_range};
-
-/// A thread that has sent its request runs only until it starts to wait for the reply.
-const BLOCK_TIMEOUT: Duration = Duration::from_secs(10);
-const POLL_INTERVAL: Duration = Duration::from_micros(50);
+use crate::system_calls::{BLOCK_TIMEOUT, open_thread, read_system_call};
 
 /// A part of a read that goes into a shared mapping of a file on the same mount.
 #[derive(Debug, PartialEq, Eq)]
@@ -83,21 +79,9 @@ pub(crate) fn can_trace_thread(thread_id: u32) -> bool {
     open_thread(thread_id).is_some_and(|thread| thread.syscall().is_ok())
 }
 
-fn open_thread(thread_id: u32) -> Option<Process> {
-    Process::new(thread_id.try_into().ok()?).ok().filter(|_| is_own_namespace())
-}
-
 fn read_current_call(thread: &Process) -> Option<ReadCall> {
-    let deadline = Instant::now() + BLOCK_TIMEOUT;
-    let (number, [descriptor, address, count, offset, ..]) = loop {
-        match thread.syscall().ok()? {
-            Syscall::Blocked { syscall_number, argument_registers, .. } => {
-                break (syscall_number, argument_registers);
-            }
-            _ if Instant::now() < deadline => std::thread::sleep(POLL_INTERVAL),
-            _ => return None,
-        }
-    };
+    let (number, [descriptor, address, count, offset, ..]) =
+        read_system_call(thread, BLOCK_TIMEOUT)?;
     let (buffers, offset) = match number {
         libc::SYS_read => (Vec::from_iter(build_range(address, count)), u64::MAX),
         libc::SYS_pread64 => (Vec::from_iter(build_range(address, count)), offset),

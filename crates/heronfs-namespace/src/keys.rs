@@ -334,8 +334,17 @@ pub(crate) fn lock_session_item(tick: u64, session_id: LockSessionId) -> Key<(u6
     lock_session_queue().with_number(tick).with_number(session_id.0)
 }
 
+pub(crate) fn all_node_locks() -> Key<LockRecord> {
+    from_tag(44)
+}
+
+/// Returns the node of `key`, which [`node_lock`] has built.
+pub(crate) fn parse_locked_node(key: &Key<LockRecord>) -> NodeId {
+    NodeId(u64::from_be_bytes(*key.bytes[1..].first_chunk().expect("a node ID follows the tag")))
+}
+
 pub(crate) fn node_locks(node_id: NodeId) -> Key<LockRecord> {
-    from_tag(44).with_number(node_id.0)
+    all_node_locks().with_number(node_id.0)
 }
 
 /// Sorts the strongest mode first.

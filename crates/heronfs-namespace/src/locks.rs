@@ -7,8 +7,8 @@ use std::time::Duration;
 
 use heronfs_proto::PeerId;
 use heronfs_proto::index::{
-    IndexError, LOCK_SESSION_TIMEOUT, LockId, LockMode, LockSessionId, MAX_LOCK_RECORDS, NodeId,
-    VersionId,
+    IndexError, LOCK_SESSION_TIMEOUT, LockId, LockMode, LockSessionId, MAX_LOCK_RECORDS,
+    MAX_PAGE_LENGTH, NodeId, VersionId,
 };
 use heronfs_proto::path::VolumePath;
 use serde::{Deserialize, Serialize};
@@ -86,6 +86,27 @@ impl<T: Table> State<T> {
             }
         }
         Ok(None)
+    }
+
+    /// Answers [`heronfs_proto::index::Query::ListLockedNodes`].
+    pub fn list_locked_nodes(
+        &self,
+        first: NodeId,
+        last: NodeId,
+        session_id: Option<LockSessionId>,
+    ) -> Result<Vec<NodeId>> {
+        let (start, mut node_ids) = (keys::node_locks(first), Vec::new());
+        for item in self.scan(keys::all_node_locks(), &start.bytes)?.take(MAX_PAGE_LENGTH) {
+            let (key, lock) = item?;
+            let node_id = keys::parse_locked_node(&key);
+            if node_id.0 > last.0 {
+                break;
+            }
+            if Some(lock.session_id) != session_id {
+                node_ids.push(node_id);
+            }
+        }
+        Ok(node_ids)
     }
 
     pub fn require_lock(&self, owner: PeerId, lock_id: LockId) -> Result<()> {

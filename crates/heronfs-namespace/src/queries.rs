@@ -89,6 +89,9 @@ impl<T: Table> State<T> {
             Query::FindLockConflict { node_id, session_id, mode } => {
                 Reply::LockConflict(self.find_lock_conflict(*node_id, *session_id, *mode)?)
             }
+            Query::ListLockedNodes { first, last, session_id } => {
+                Reply::NodeIds(self.list_locked_nodes(*first, *last, *session_id)?)
+            }
             Query::GetNodePaths(node_ids) => {
                 check_limit("the number of nodes", node_ids.len() as u64, MAX_PAGE_LENGTH as u64)?;
                 let paths = node_ids.iter().map(|&node_id| self.find_node_path(node_id));

@@ -264,4 +264,6 @@ pub enum Reply {
     NodePaths(Vec<Option<crate::path::VolumePath>>),
     /// A number of bytes.
     ByteCount(u64),
+    /// The IDs of nodes, ascending.
+    NodeIds(Vec<NodeId>),
 }

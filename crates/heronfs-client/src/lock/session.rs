@@ -1,13 +1,14 @@
 //! The session that owns a client's locks in one volume, and its lease.
 
 use std::collections::{BTreeMap, HashMap};
+use std::ops::RangeInclusive;
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
 use std::sync::{Arc, Weak};
 
 use heronfs_proto::BootTime;
 use heronfs_proto::index::{
     IndexError, IndexRequest, LOCK_LEASE_DURATION, LOCK_RENEWAL_INTERVAL, LockSessionId, Mutation,
-    Outcome, VersionId,
+    NodeId, Outcome, Query, Reply, VersionId,
 };
 use heronfs_proto::path::Name;
 use parking_lot::Mutex;
@@ -43,6 +44,18 @@ impl Client {
             Err(Error::Index(IndexError::LockLost)) => Ok(()),
             result => result.map(drop),
         }
+    }
+
+    /// Returns the first page of the nodes in `range` on which other clients have locks, ascending.
+    pub async fn list_locked_nodes(
+        &self,
+        volume: &Name,
+        range: RangeInclusive<NodeId>,
+    ) -> Result<Vec<NodeId>> {
+        let (session_id, (first, last)) =
+            (self.lock_sessions().find_session_id(volume), range.into_inner());
+        let reply = self.query(volume, Query::ListLockedNodes { first, last, session_id }).await?;
+        expect_reply!(reply, Reply::NodeIds(node_ids) => node_ids)
     }
 
     /// Like [`Self::mutate`], without the fences, whose locks this restores and releases.

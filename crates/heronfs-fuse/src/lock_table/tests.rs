@@ -12,7 +12,7 @@ fn build_lock(holder: Holder, range: Range<u64>, mode: LockMode) -> Lock {
 }
 
 fn build_waiter(target: LockTarget, lock: Lock) -> Waiter {
-    Waiter { target, lock, is_blocking: true, is_upgrading: false }
+    Waiter { target, lock, can_deadlock: true, is_upgrading: false }
 }
 
 proptest! {

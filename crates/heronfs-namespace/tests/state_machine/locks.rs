@@ -53,6 +53,17 @@ fn advance_by_seconds(group: &mut Group, duration: Duration) {
 }
 
 #[test]
+fn locked_nodes_are_listed_within_a_range_and_without_the_own_session() {
+    let (mut group, [own, other]) = create_group();
+    for (lock_id, number) in [(other, 99), (other, 100), (own, 101), (other, 102), (other, 103)] {
+        set_lock(&mut group, LockId { node_id: NodeId(number), ..lock_id }, Shared).unwrap();
+    }
+    let (first, last, session_id) = (NodeId(100), NodeId(102), Some(own.session_id));
+    let reply = group.run_query(Query::ListLockedNodes { first, last, session_id });
+    assert_eq!(reply, Ok(Reply::NodeIds(vec![first, last])));
+}
+
+#[test]
 fn only_a_shared_lock_admits_another_session() {
     for held in [Shared, Upgrading, Exclusive] {
         for requested in [Shared, Upgrading, Exclusive] {

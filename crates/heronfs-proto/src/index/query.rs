@@ -91,6 +91,9 @@ pub enum Query {
     /// `ByteCount`: what the next write could free by discarding retained versions. The count stops
     /// once it has reached `limit_bytes`.
     CountDiscardableBytes { limit_bytes: u64 },
+    /// `NodeIds`: the nodes from `first` to `last` of up to [`super::MAX_PAGE_LENGTH`] locks, without the
+    /// locks of `session_id`.
+    ListLockedNodes { first: NodeId, last: NodeId, session_id: Option<LockSessionId> },
 }
 
 /// Part of a sorted list.

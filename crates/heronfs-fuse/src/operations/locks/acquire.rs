@@ -9,6 +9,7 @@ use heronfs_client::{Error, ErrorKind, LockMode, NodeLock};
 use heronfs_proto::BootTime;
 use heronfs_proto::index::IndexError;
 
+use super::deadlocks::CycleProbe;
 use super::fairness::MARKER_DELAY;
 use super::outage::is_outage;
 use super::{FileReference, FileSystem, get_lock_target};
@@ -16,6 +17,7 @@ use crate::errno::{Result, translate_node_error};
 use crate::inode::{Inode, LockUse};
 use crate::interruption::Interruption;
 use crate::lock_table::{Lock, WHOLE_FILE, Waiter};
+use crate::system_calls::{RecordOwner, read_record_owner};
 
 /// The index is polled at a random interval below a bound that doubles between these.
 const MIN_POLL_INTERVAL: Duration = Duration::from_millis(4);
@@ -38,6 +40,9 @@ struct LockRequest {
     reference: FileReference,
     inode: Arc<Inode>,
     lock: Lock,
+    thread_id: u32,
+    /// `None` if it is not known or makes no difference.
+    record_owner: Option<RecordOwner>,
     is_blocking: bool,
     interruption: Interruption,
     waiter_id: u64,
@@ -49,6 +54,13 @@ struct LockRequest {
 }
 
 impl LockRequest {
+    /// As in Linux, only the waits for POSIX locks form a deadlock.
+    fn can_deadlock(&self) -> bool {
+        self.is_blocking
+            && self.lock.holder.is_record()
+            && self.record_owner != Some(RecordOwner::OpenFile)
+    }
+
     /// Returns whether this is `flock(LOCK_SH | LOCK_NB)`, which precedes every read by HDF5.
     fn is_reader_lock(&self) -> bool {
         !self.is_blocking && !self.lock.holder.is_record() && self.lock.mode == LockMode::Shared
@@ -74,6 +86,7 @@ impl FileSystem {
         let inode = self.get_inode(inode_number)?;
         let target = get_lock_target(&inode, &inode.lock_state());
         let reference = self.register_file(&mut self.locks.lock(), target);
+        self.release_closed_locks(&reference).await;
         if let Some(conflict) = self.find_local_conflict(&reference, &lock).await {
             return Ok(Some(conflict));
         }
@@ -120,18 +133,25 @@ impl FileSystem {
         self: &Arc<Self>,
         inode_number: u64,
         lock: Lock,
+        thread_id: u32,
         is_blocking: bool,
         interruption: Interruption,
     ) -> Result<()> {
         let inode = self.get_inode(inode_number)?;
         inode.lock_state().get_handle(lock.handle_id)?.record_lock_use(LockUse::Requested);
+        let needs_owner = lock.holder.is_record()
+            && (is_blocking || !self.list_read_only_inodes(&inode).is_empty());
+        let record_owner = needs_owner.then(|| read_record_owner(thread_id)).flatten();
         self.create_node(&inode).await?;
         let target = get_lock_target(&inode, &inode.lock_state());
         let reference = self.register_file(&mut self.locks.lock(), target);
+        self.release_closed_locks(&reference).await;
         let mut request = LockRequest {
             reference,
             inode,
             lock,
+            thread_id,
+            record_owner,
             is_blocking,
             interruption,
             waiter_id: self.allocate_handle_id(),
@@ -209,9 +229,16 @@ impl FileSystem {
     ) -> Result<()> {
         let interruption = request.interruption.clone();
         let polling = async {
+            let mut probe = CycleProbe::new();
             loop {
                 if request.is_blocking && request.started_at.elapsed() > MARKER_DELAY {
-                    request.marker = self.register_marker(&request.reference.target);
+                    let (target, lock) = (&request.reference.target, &request.lock);
+                    request.marker = self.register_marker(target);
+                    if request.can_deadlock()
+                        && self.detect_remote_cycle(&mut probe, target, lock).await
+                    {
+                        return Err(Errno::EDEADLK);
+                    }
                 }
                 if let Some(marker) = &request.marker {
                     self.lock_marker(marker).await;
@@ -220,11 +247,11 @@ impl FileSystem {
                 *interval = MAX_POLL_INTERVAL.min(*interval * 2);
                 let result = self.find_remote_conflict(&request.reference, request.lock.mode).await;
                 if !matches!(result, Ok(Some(_))) {
-                    break;
+                    return Ok(());
                 }
             }
         };
-        interruption.run_until_interrupt(polling).await
+        interruption.run_until_interrupt(polling).await?
     }
 
     async fn try_grant(&self, request: &mut LockRequest) -> Result<(), Refusal> {
@@ -257,6 +284,12 @@ impl FileSystem {
             }
             inode.lock_state().get_handle(lock.handle_id).map_err(Refusal::File)?;
         }
+        let snapshot = match request.record_owner {
+            Some(RecordOwner::Process) => {
+                self.record_descriptors(inode, lock.process_id, request.thread_id).await
+            }
+            _ => None,
+        };
         request.interruption.disable().map_err(Refusal::File)?;
         let had_lock = self.locks.lock().table.has_lock(&reference.target, lock.holder);
         if let Some(node_lock) = &*index_lock {
@@ -267,7 +300,9 @@ impl FileSystem {
                 self.start_fence(inode, node_lock, lock);
             }
         }
-        self.locks.lock().table.insert_lock(&reference.target, lock);
+        let table = &mut self.locks.lock().table;
+        table.insert_lock(&reference.target, lock);
+        table.set_snapshot(&reference.target, lock.holder, snapshot);
         Ok(())
     }
 
@@ -328,10 +363,10 @@ impl FileSystem {
         is_local: bool,
     ) -> Result<()> {
         let LockRequest { ref reference, ref lock, is_blocking, .. } = *request;
-        let target = &reference.target;
+        let (target, can_deadlock) = (&reference.target, request.can_deadlock());
         let (is_upgrading, has_lost_flock) = {
             let table = &mut self.locks.lock().table;
-            if is_blocking && table.would_deadlock(target, lock) {
+            if can_deadlock && table.would_deadlock(target, lock) {
                 return Err(Errno::EDEADLK);
             }
             // As in Linux, the conversion of an `flock` gives up the old lock.
@@ -339,7 +374,7 @@ impl FileSystem {
                 && table.remove_locks(target, &WHOLE_FILE, |held| held.holder == lock.holder);
             let is_upgrading = !is_local && table.has_lock(target, lock.holder);
             let (target, lock) = (target.clone(), lock.clone());
-            let waiter = Waiter { target, lock, is_blocking, is_upgrading };
+            let waiter = Waiter { target, lock, can_deadlock, is_upgrading };
             table.waiters.insert(request.waiter_id, waiter);
             (is_upgrading, has_lost_flock)
         };

@@ -4,7 +4,9 @@
 //! holds one **index lock** with the strongest mode in that table, which excludes other mounts.
 
 mod acquire;
+mod closed_descriptors;
 mod consistency;
+mod deadlocks;
 mod expiry;
 mod fairness;
 mod fence;

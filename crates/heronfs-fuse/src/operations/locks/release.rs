@@ -63,6 +63,7 @@ impl FileSystem {
         inode: &Inode,
         handle_id: u64,
     ) {
+        self.check_descriptors(inode);
         let is_selected = |lock: &Lock| lock.handle_id == handle_id;
         let Some(reference) = self.remove_locks(inode, WHOLE_FILE, is_selected) else { return };
         tokio::spawn(async move {

@@ -1,0 +1,55 @@
+"""Callers that the daemon cannot see in `/proc`, because it has a PID namespace of its own."""
+
+import os
+import subprocess
+
+import pytest
+
+from local_cluster import pause_processes, wait_until
+from lock_helpers import LockProcess, check_close_ends_posix_locks, check_ofd_cycle_waits
+from mount_helpers import LEASE_BOUND_S, create_directory, wait_for_request
+
+
+@pytest.fixture
+def directory(cluster, isolated_mount, prefix):
+    return create_directory(cluster, isolated_mount, prefix)
+
+
+@pytest.mark.xfail(strict=True, reason="an `O_PATH` descriptor causes no request")
+def test_parent_of_a_path_descriptor_follows_the_move_of_another_client(
+    directory, second_directory
+):
+    for name in "old/moved", "new":
+        (second_directory / name).mkdir(parents=True)
+    new_parent = (directory / "new").stat().st_ino
+    descriptor = os.open(directory / "old/moved", os.O_PATH)
+    try:
+        (second_directory / "old/moved").rename(second_directory / "new/moved")
+        wait_until(
+            lambda: os.stat("..", dir_fd=descriptor).st_ino == new_parent, "..", LEASE_BOUND_S
+        )
+    finally:
+        os.close(descriptor)
+
+
+@pytest.mark.xfail(strict=True, reason="an interrupt does not tell whether its signal is fatal")
+def test_fatal_signal_ends_the_wait_for_the_cluster(cluster, directory):
+    with LockProcess() as caller, pause_processes(cluster.list_peer_process_ids()):
+        caller.start_call("stat", str(directory / "file"))
+        wait_for_request(caller)
+        caller.kill()
+        try:
+            caller.wait(2)
+        except subprocess.TimeoutExpired:
+            pytest.fail("the killed caller still waits")
+
+
+@pytest.mark.xfail(strict=True, reason="FUSE does not tell an OFD lock from a POSIX lock")
+def test_cycle_of_ofd_locks_gets_no_edeadlk(directory):
+    check_ofd_cycle_waits(directory / "file")
+
+
+@pytest.mark.xfail(strict=True, reason="a read-only descriptor of an unlocked file gets no flush")
+def test_close_of_an_earlier_read_only_descriptor_ends_posix_locks(directory):
+    directory.write_remote("file", b"a")
+    check_close_ends_posix_locks(directory / "file", directory / "file", is_duplicated=False)
