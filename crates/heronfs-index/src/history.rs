@@ -1,8 +1,8 @@
 //! Decides, for each group whose log this peer lacks, whether a bad disk is known to be the cause.
 //!
 //! It is in a small cluster, whose groups add every peer. A peer that has caught up with a large one
-//! lacks most logs for good, so it counts only for a recovery that already needed it before, and
-//! for a volume that is newer than its disk.
+//! lacks most logs for good, so it counts only for a recovery that already needed it before, for a
+//! volume that is newer than its disk, and right after another group has shown that the disk is old.
 
 use std::collections::BTreeSet;
 use std::time::Duration;
@@ -53,6 +53,13 @@ impl History {
         }
         let poll = self.last_early_poll.into_iter().chain(previous).find(|it| it.is_recent(now))?;
         Some(EarlyPoll { time: now, ..poll })
+    }
+
+    /// Records that the disk was restored, and is catching up now.
+    pub(crate) fn record_old_disk(&mut self, now: BootTime) {
+        if self.current.has_seen_large_cluster {
+            self.last_early_poll = Some(EarlyPoll { time: now, history: PeerHistory::default() });
+        }
     }
 
     /// Forgets the loaded volumes unless `root` has the log of a root group that lacks voters.

@@ -260,6 +260,9 @@ impl Instance {
                     context.host.outputs.push_back(crate::IndexOutput::GrantRemoved(removal));
                 }
                 (Applied::Configuration(next), leader) => {
+                    if self.node.store().has_forgotten_voter(&next, context.local.peer_id) {
+                        context.host.history.record_old_disk(context.now);
+                    }
                     if let Some(previous) = self.node.apply_configuration(next)?
                         && let Some(leader) = leader
                     {

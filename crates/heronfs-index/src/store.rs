@@ -12,7 +12,8 @@ use std::collections::BTreeSet;
 use heronfs_namespace::{Command, Genesis, Namespace, StorageError};
 use heronfs_proto::codec::decode;
 use heronfs_proto::consensus::{
-    Configuration, Generation, LogEntry, LogPosition, MemberState, SnapshotMetadata,
+    Configuration, Generation, LogEntry, LogPosition, MemberId, MemberState, SnapshotMetadata,
+    TARGET_VOTER_COUNT,
 };
 use heronfs_proto::index::{DeletedVolume, IndexResponse, MAX_PAGE_LENGTH, Query, Reply};
 use heronfs_proto::{GrantRemoval, Identity, PeerId, RingKey, Role, VolumeId};
@@ -56,6 +57,9 @@ pub(crate) struct Store {
     last_configuration: Option<Configuration>,
     /// Whether the database has a record of the group.
     is_stored: bool,
+    /// The members of the configurations that were loaded, and this peer's incarnations since. It is
+    /// `None` if the peer stopped during a recovery, which may have named an incarnation of it.
+    known_member_ids: Option<BTreeSet<MemberId>>,
     pub(crate) durability: Durability,
 }
 
@@ -75,6 +79,7 @@ impl Store {
             log: Log::default(),
             last_configuration: None,
             is_stored: false,
+            known_member_ids: Some(BTreeSet::new()),
             durability: Durability::default(),
         }
     }
@@ -95,9 +100,16 @@ impl Store {
                 return Err(StorageError::Inconsistent("the log lacks the applied entry"));
             }
             let durability = Durability::new(log.get_last_position().index);
-            let mut store =
-                Self { record, log, last_configuration: None, is_stored: true, durability };
+            let empty = Self::new(record.group_id);
+            let mut store = Self { record, log, is_stored: true, durability, ..empty };
             store.update_last_configuration()?;
+            let unapplied =
+                store.list_unapplied_configurations().collect::<StorageResult<Vec<_>>>()?;
+            let configurations = unapplied.iter().chain(&store.record.configuration);
+            let members = configurations.flat_map(Configuration::list_members);
+            let generation = Generation::from_term(store.log.get_last_position().term);
+            store.known_member_ids =
+                (store.record.promised <= generation).then(|| members.map(|(id, _)| id).collect());
             Ok(store)
         };
         tables::read_records(transaction)?.into_iter().map(load).collect()
@@ -183,14 +195,39 @@ impl Store {
         self.record.group_id.ring_key()
     }
 
-    fn update_last_configuration(&mut self) -> StorageResult {
+    /// Returns the configurations after the applied entry, the last first.
+    fn list_unapplied_configurations(&self) -> impl Iterator<Item = StorageResult<Configuration>> {
         let unapplied = self.record.applied.index + 1..=self.log.get_last_position().index;
-        let mut entries = unapplied.rev().filter_map(|index| self.log.get_entry(index));
-        self.last_configuration = match entries.find(|entry| entry.is_configuration) {
-            Some(entry) => Some(decode(&entry.data)?),
-            None => self.record.configuration.clone().filter(|_| self.has_log()),
-        };
+        let entries = unapplied.rev().filter_map(|index| self.log.get_entry(index));
+        entries.filter(|entry| entry.is_configuration).map(|entry| Ok(decode(&entry.data)?))
+    }
+
+    fn update_last_configuration(&mut self) -> StorageResult {
+        let unapplied = self.list_unapplied_configurations().next().transpose()?;
+        self.last_configuration =
+            unapplied.or_else(|| self.record.configuration.clone().filter(|_| self.has_log()));
         Ok(())
+    }
+
+    pub(crate) fn record_incarnation(&mut self, member_id: MemberId) {
+        if let Some(known_ids) = &mut self.known_member_ids {
+            known_ids.insert(member_id);
+        }
+    }
+
+    /// Returns whether `configuration` has a voter on this peer, `local_id`, of which its disk had no
+    /// trace. The disk is then older than that incarnation.
+    pub(crate) fn has_forgotten_voter(
+        &self,
+        configuration: &Configuration,
+        local_id: PeerId,
+    ) -> bool {
+        let Some(known_ids) = &self.known_member_ids else { return false };
+        configuration.list_voters().any(|(member_id, contact)| {
+            // A founder keeps a placeholder until it has taken part in a generation.
+            let is_placeholder = member_id.0 <= TARGET_VOTER_COUNT as u64;
+            contact.peer_id == local_id && !is_placeholder && !known_ids.contains(&member_id)
+        })
     }
 
     fn write_record(&mut self, transaction: &WriteTransaction) -> StorageResult {

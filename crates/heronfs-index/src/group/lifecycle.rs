@@ -35,7 +35,8 @@ impl Group {
         context: &Context,
         configuration: Configuration,
     ) -> StorageResult<&mut Instance> {
-        let store = std::mem::replace(&mut self.idle_store, Store::new(self.id));
+        let mut store = std::mem::replace(&mut self.idle_store, Store::new(self.id));
+        store.record_incarnation(self.member_id);
         self.sealed_by = None;
         Ok(self.instance.insert(Instance::new(context, store, configuration)?))
     }

@@ -53,6 +53,14 @@ fn old_disk_does_not_replace_a_group_that_is_off_while_the_root_group_has_shrunk
     });
 }
 
+/// Gives each stopped peer the history of a voter that has seen a large cluster.
+fn mark_large_cluster(cluster: &TestCluster) {
+    for peer in cluster.peers() {
+        fs::write(peer.data_directory().join("cluster_size"), encode_record(&(true, true)))
+            .unwrap();
+    }
+}
+
 #[test]
 fn cluster_that_was_once_large_recovers_with_a_disk_that_is_older_than_a_volume() {
     let cluster = TestCluster::start(3);
@@ -62,11 +70,24 @@ fn cluster_that_was_once_large_recovers_with_a_disk_that_is_older_than_a_volume(
     cluster.put("/later/file", b"content");
     cluster.kill_peers(&[0, 1, 2]);
     fs::write(get_index_path(&cluster, 0), backup).unwrap();
-    for peer in cluster.peers() {
-        fs::write(peer.data_directory().join("cluster_size"), encode_record(&(true, true)))
-            .unwrap();
-    }
+    mark_large_cluster(&cluster);
     cluster.restart_peers(&[0, 1, 2]).unwrap();
+    cluster.assert_content("/later/file", b"content");
+}
+
+#[test]
+fn restored_disk_from_a_large_cluster_counts_for_a_group_that_it_lacks() {
+    let cluster = TestCluster::start(9);
+    wait_for_voters(&cluster, 9);
+    let backup = back_up_index(&cluster, 0);
+    wait_for_voters(&cluster, 9);
+    cluster.run(&["volume", "create", "later"]).expect_success();
+    cluster.put("/later/file", b"content");
+    let all_peers = Vec::from_iter(0..9);
+    cluster.kill_peers(&all_peers);
+    fs::write(get_index_path(&cluster, 0), backup).unwrap();
+    mark_large_cluster(&cluster);
+    cluster.restart_peers(&all_peers[..7]).unwrap();
     cluster.assert_content("/later/file", b"content");
 }
 
