@@ -85,7 +85,7 @@ impl Leader {
     }
 
     /// Returns whether only a new generation readmits a voter: a failed recovery has sealed it, or
-    /// it restarted during a change that needs it.
+    /// it restarted and a change or a commit needs it.
     pub(crate) fn has_excluded_voter(&self, now: BootTime) -> bool {
         self.last_exclusion_report.is_some_and(|time| now - time < EXCLUSION_REPORT_TIMEOUT)
     }
@@ -125,7 +125,9 @@ impl Leader {
             }
         } else if configuration.get_contact(sender.member_id).is_none() {
             self.membership.record_offer(context.now, sender, state);
-            if is_change_incomplete(node) && configuration.has_voter_on(sender.contact.peer_id) {
+            let is_blocked =
+                is_change_incomplete(node) || self.commit_quorum.is_stalled(context.now);
+            if is_blocked && configuration.has_voter_on(sender.contact.peer_id) {
                 self.last_exclusion_report = Some(context.now);
             }
         } else if !state.is_running || state.promised < node.get_generation() {

@@ -18,14 +18,23 @@ use crate::node::Node;
 /// A voter lags if it has not stored an entry after this long. The timeout grows through the range
 /// with its fsync latency.
 const LAG_TIMEOUT: Range<Duration> = Duration::from_millis(500)..Duration::from_secs(3);
+/// Commits have stalled if an entry has awaited its commit for this long.
+const STALL_TIMEOUT: Duration = Duration::from_secs(10);
 
 #[derive(Debug, Default)]
 pub(super) struct CommitQuorum {
     /// An index of the log, and the time since which the leader waits for it.
     awaited: (u64, BootTime),
+    /// While the log has a later entry: the commit index, and since when it has not changed.
+    stall: Option<(u64, BootTime)>,
 }
 
 impl CommitQuorum {
+    /// Returns whether too few voters store entries, although a majority answers heartbeats.
+    pub(super) fn is_stalled(&self, now: BootTime) -> bool {
+        self.stall.is_some_and(|(_, start)| now - start >= STALL_TIMEOUT)
+    }
+
     /// Selects the quorum for the responses that follow.
     pub(super) fn update(
         &mut self,
@@ -34,9 +43,13 @@ impl CommitQuorum {
         followers: &Followers,
         proposals: &Proposals,
     ) {
+        let commit_index = node.raft.raft_log.committed;
+        let stall = self.stall.filter(|(index, _)| *index == commit_index);
+        self.stall = (commit_index < node.raft.raft_log.last_index())
+            .then(|| stall.unwrap_or((commit_index, context.now)));
         let is_changing =
             node.raft.has_pending_conf() || !node.configuration.outgoing_voters.is_empty();
-        let can_wait = !is_changing && proposals.has_write_after(node.raft.raft_log.committed);
+        let can_wait = !is_changing && proposals.has_write_after(commit_index);
         let requires_all = list_sets_of_three(&node.configuration).next().is_some()
             && (!self.has_lagging_voter(context, node, followers) || can_wait);
         if requires_all != node.raft.group_commit() {

@@ -126,6 +126,20 @@ fn small_group_recovers_from_a_power_cut_with_a_disk_that_stores_nothing() {
 }
 
 #[test]
+fn restarted_voters_rejoin_a_leader_whose_majority_includes_a_disk_that_stores_nothing() {
+    for peer_count in [9, 5] {
+        let mut cluster = Cluster::with_group(6, peer_count);
+        cluster.write(0, "a").unwrap();
+        let voters = cluster.list_voters();
+        cluster.peers[voters[1]].storage.set_full(true);
+        cluster.restart_all(&voters[peer_count / 2 + 1..]);
+        cluster.run_for(seconds(30));
+        assert!(cluster.write(voters[0], "b").is_ok(), "{peer_count} voters serve no write");
+        assert_eq!(Vec::from_iter(cluster.list_names(voters[0])), ["a", "b"]);
+    }
+}
+
+#[test]
 #[should_panic(expected = "the recovery waits")]
 fn small_group_recovers_from_a_power_cut_without_a_voter() {
     let mut cluster = Cluster::with_group(7, 5);
