@@ -45,6 +45,19 @@ def test_sync_of_saved_writes_does_not_report_an_earlier_conflict(directory, is_
         sync_path(directory / "file")
 
 
+def test_sync_saves_its_writes_and_reports_another_earlier_failure_as_eio(cluster, mount, prefix):
+    cluster.run("volume", "create", prefix)
+    cluster.run("put", "-", f"/{prefix}/file", input=b"old")
+    cluster.run("volume", "quota", prefix, 1000)
+    with expect_errno(errno.EDQUOT):
+        (mount / prefix / "file").write_bytes(bytes(2000))
+    with open(mount / prefix / "file", "r+b", buffering=0) as file:
+        file.write(b"O")
+        with expect_errno(errno.EIO):
+            os.fsync(file)
+        assert cluster.run("cat", f"/{prefix}/file").stdout == b"Old"
+
+
 @pytest.mark.skipif(os.geteuid() != 0, reason="a remount needs root")
 def test_sync_reports_a_failure_after_the_eviction_of_its_inode(cluster, mount, prefix):
     cluster.run("volume", "create", prefix)
