@@ -254,19 +254,7 @@ def test_concurrent_programs_on_two_mounts_see_and_keep_every_byte(
     assert run_workload(directory.path, second_directory, tmp_path, duration_s=10) > 0
 
 
-@pytest.mark.parametrize(
-    "may_fail",
-    [
-        True,
-        pytest.param(
-            False,
-            marks=pytest.mark.xfail(
-                strict=True, raises=OSError, reason="the kernel does not order O_TRUNC with writes"
-            ),
-        ),
-    ],
-)
-def test_truncating_open_beside_appends_shows_no_zeros(directory, may_fail):
+def test_truncating_open_beside_appends_shows_no_zeros(directory):
     directory.write_remote("log", b"a")
     (directory / "log").read_bytes()
     with (
@@ -277,19 +265,12 @@ def test_truncating_open_beside_appends_shows_no_zeros(directory, may_fail):
 
         def read_page() -> None:
             copy.seek(0)
-            try:
-                length = os.sendfile(copy.fileno(), reader.fileno(), 0, mmap.PAGESIZE)
-            except OSError as error:
-                assert error.errno == errno.ESTALE
-                return errors.append(error)
+            length = os.sendfile(copy.fileno(), reader.fileno(), 0, mmap.PAGESIZE)
             assert os.pread(copy.fileno(), length, 0) == b"a" * length
 
-        errors = []
         with repeat_in_thread(lambda: appender.write(b"a")), repeat_in_thread(read_page):
-            for _ in range(10 if may_fail else 300):
+            for _ in range(25):
                 open(directory / "log", "wb").close()
-                if errors and not may_fail:
-                    raise errors[0]
 
 
 def test_cached_reader_never_sees_zeros_for_truncated_bytes(directory):

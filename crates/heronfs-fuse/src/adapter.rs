@@ -89,7 +89,10 @@ impl Filesystem for Dispatcher {
     ) {
         let (handle_id, thread_id) = (handle.map(|handle| handle.0), request.pid());
         self.dispatch_change(request, reply, async move |fs| {
-            fs.set_attributes(inode.0, handle_id, changes, thread_id).await
+            match fs.serve_kernel_inode_lock(handle_id).await {
+                Some(result) => result,
+                None => fs.set_attributes(inode.0, handle_id, changes, thread_id).await,
+            }
         });
     }
 

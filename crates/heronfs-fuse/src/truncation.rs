@@ -4,8 +4,9 @@
 //! Until then, another reader would see the zeros that pad a new page.
 //!
 //! `O_TRUNC` zeroes the length twice: at once, and again under the inode's lock, which a write holds.
-//! A write that it has overtaken raises the length to its old end in between. A padded page cannot
-//! wait for the second time, because both calls can be waiting for that page, so its read fails.
+//! A write that it has overtaken raises the length to its old end in between. The watchdog takes that lock
+//! to prevent this, unless the mount is detached. A padded page cannot wait for the second time, because
+//! both calls can be waiting for that page, so its read fails then.
 
 use std::fs;
 use std::time::Duration;

@@ -9,6 +9,7 @@ use heronfs_proto::BootTime;
 use heronfs_proto::index::UnixTime;
 use rustix::fs::OFlags;
 
+use super::writeback::KernelInodeLock;
 use super::{Descriptor, FileSystem, RequestedName};
 use crate::draft::DraftKind;
 use crate::errno::{Result, translate_error};
@@ -158,15 +159,21 @@ impl FileSystem {
         }
     }
 
-    /// Precedes the truncation by an `open`, which the kernel does not order with writes. One that was
-    /// just answered gets time to raise the kernel's length first, if a reader could see that.
-    async fn lock_for_truncation<'a>(&self, inode: &'a Arc<Inode>) -> Result<LockedInode<'a>> {
-        let locked = self.lock_reported_content(inode).await?;
+    /// Precedes the truncation by an `open`, which the kernel does not order with writes. If a reader
+    /// could see the length that a running one sets, this takes the kernel's lock. Failing that, a write
+    /// that was just answered gets time to finish.
+    async fn lock_for_truncation<'a>(
+        self: &Arc<Self>,
+        inode: &'a Arc<Inode>,
+    ) -> Result<(LockedInode<'a>, Option<KernelInodeLock>)> {
         let may_race = |state: &InodeState| state.has_writers() && state.has_page_readers(None);
-        if may_race(&locked.lock_state()) {
+        let needs_lock = may_race(&inode.lock_state());
+        let kernel_lock = if needs_lock { self.lock_kernel_inode(inode).await } else { None };
+        let locked = self.lock_reported_content(inode).await?;
+        if kernel_lock.is_none() && may_race(&locked.lock_state()) {
             tokio::time::sleep(truncation::MIN_DELAY).await;
         }
-        Ok(locked)
+        Ok((locked, kernel_lock))
     }
 
     /// `flags` has `O_CREAT` only if the open has created the file.
@@ -181,9 +188,9 @@ impl FileSystem {
             self.record_open_under_locks(inode, thread_id, !flags.contains(OFlags::WRONLY));
         }
         let needs_pages = !is_writing(flags) && self.must_avoid_direct_reads(thread_id).await;
-        let mut locked = match flags.contains(OFlags::TRUNC) {
+        let (mut locked, kernel_lock) = match flags.contains(OFlags::TRUNC) {
             true => Box::pin(self.lock_for_truncation(inode)).await?,
-            false => inode.lock_content().await,
+            false => (inode.lock_content().await, None),
         };
         // The name was taken since the lookup, when the file had no reader for which to hold its version.
         if locked.lock_state().is_unlinked && !flags.contains(OFlags::WRONLY) {
@@ -203,6 +210,7 @@ impl FileSystem {
             let draft = state.record_change(kind, 0);
             draft.spooled_bytes = 0;
             draft.openers.insert(handle_id, Opener::new(thread_id));
+            kernel_lock.into_iter().for_each(KernelInodeLock::finish_truncation);
         }
         let (is_readable, is_writer) = (!flags.contains(OFlags::WRONLY), is_writing(flags));
         let is_synchronous = flags.intersects(OFlags::SYNC);

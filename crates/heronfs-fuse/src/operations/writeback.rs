@@ -3,16 +3,19 @@
 //! An invalidation would do that, but it also detaches the pages that a direct read has pinned as its
 //! destination, whose bytes are then lost. The watchdog therefore calls `sync_file_range`. It opens the
 //! inode by a random name in the mount point, which needs neither the index nor a lock of the file.
+//! In the same way it takes the kernel's lock of the inode for a truncation.
 
 use std::collections::HashMap;
+use std::ffi::OsString;
 use std::sync::Arc;
 use std::time::Duration;
 
-use fuser::FopenFlags;
+use fuser::{Errno, FopenFlags};
 use futures::future::join_all;
 use tokio::sync::oneshot;
 
 use super::{Descriptor, FileSystem, RequestedName};
+use crate::errno::Result;
 use crate::inode::Inode;
 use crate::inode_table::ROOT_INODE;
 use crate::kernel_cache::ALL_PAGES;
@@ -29,6 +32,18 @@ struct Writeback {
     thread_id: Option<u32>,
     /// Dropped at the release, which the kernel queues behind the pages.
     _release: oneshot::Sender<()>,
+    /// Present until the watchdog's truncation arrives, if it makes one.
+    lock_sender: Option<oneshot::Sender<KernelInodeLock>>,
+}
+
+/// The kernel's lock of an inode, which the watchdog holds in an `ftruncate` until this is dropped.
+pub(super) struct KernelInodeLock(oneshot::Sender<()>);
+
+impl KernelInodeLock {
+    /// Follows the truncation of the content. The kernel zeroes its length before any other write.
+    pub(super) fn finish_truncation(self) {
+        let _ = self.0.send(());
+    }
 }
 
 /// The writebacks in progress, by the ID that is their name and their handle.
@@ -54,20 +69,65 @@ impl FileSystem {
 
     /// Returns `false` if the mount point no longer leads to this mount.
     async fn sync_pages(&self, inode: &Arc<Inode>) -> bool {
-        // Ordinary handle IDs count from 1.
-        let (id, (_release, release)) = (rand::random::<u64>() | 1 << 63, oneshot::channel());
-        let writeback = Writeback { inode: inode.clone(), thread_id: None, _release };
-        self.writebacks.lock().0.insert(id, writeback);
-        let name = format!("{NAME_PREFIX}{id}");
-        let path = self.mount_point.join(&name).into_os_string();
-        let is_success = self.watchdog.run_task(Task::WriteBackPages { path }).await;
+        let is_success = self.run_on_file(inode, None, |path| Task::WriteBackPages { path }).await;
         if is_success {
-            // Before Linux 6.16, `sync_file_range` returns once the requests are queued.
-            let _ = tokio::time::timeout(self.client.timeout(), release).await;
             self.session_threads.wait_for_earlier_requests().await;
             while inode.lock_state().kernel_cache.writeback_count > 0 {
                 tokio::time::sleep(POLL_INTERVAL).await;
             }
+        }
+        is_success
+    }
+
+    /// Waits for the running write to `inode`, and excludes later ones. Returns `None` after the
+    /// timeout, or if the mount point no longer leads to this mount.
+    pub(super) async fn lock_kernel_inode(
+        self: &Arc<Self>,
+        inode: &Arc<Inode>,
+    ) -> Option<KernelInodeLock> {
+        let (file_system, inode, (sender, lock)) =
+            (self.clone(), inode.clone(), oneshot::channel());
+        tokio::spawn(async move {
+            file_system.run_on_file(&inode, Some(sender), |path| Task::TruncateFile { path }).await
+        });
+        tokio::time::timeout(self.client.timeout(), lock).await.ok()?.ok()
+    }
+
+    /// Answers the `setattr` of `handle_id` if it is the watchdog's.
+    pub(crate) async fn serve_kernel_inode_lock(
+        &self,
+        handle_id: Option<u64>,
+    ) -> Option<Result<InodeAttributes>> {
+        let (inode, lock_sender) = {
+            let mut writebacks = self.writebacks.lock();
+            let writeback = writebacks.0.get_mut(&handle_id?)?;
+            (writeback.inode.clone(), writeback.lock_sender.take())
+        };
+        let Some(lock_sender) = lock_sender else { return Some(Err(Errno::EIO)) };
+        let (lock, truncation) = oneshot::channel();
+        let _ = lock_sender.send(KernelInodeLock(lock));
+        let attributes =
+            || InodeAttributes { timeout: Duration::ZERO, ..self.build_attributes(&inode) };
+        Some(truncation.await.map(|()| attributes()).map_err(|_| Errno::EIO))
+    }
+
+    /// Runs the task that `build_task` makes of a path of `inode`, and returns whether it has succeeded.
+    async fn run_on_file(
+        &self,
+        inode: &Arc<Inode>,
+        lock_sender: Option<oneshot::Sender<KernelInodeLock>>,
+        build_task: fn(OsString) -> Task,
+    ) -> bool {
+        // Ordinary handle IDs count from 1.
+        let (id, (_release, release)) = (rand::random::<u64>() | 1 << 63, oneshot::channel());
+        let writeback = Writeback { inode: inode.clone(), thread_id: None, _release, lock_sender };
+        self.writebacks.lock().0.insert(id, writeback);
+        let name = format!("{NAME_PREFIX}{id}");
+        let path = self.mount_point.join(&name).into_os_string();
+        let is_success = self.watchdog.run_task(build_task(path)).await;
+        if is_success {
+            // Before Linux 6.16, `sync_file_range` returns once the requests are queued.
+            let _ = tokio::time::timeout(self.client.timeout(), release).await;
         }
         self.writebacks.lock().0.remove(&id);
         // The name would keep the inode, and the spool of an unlinked file.

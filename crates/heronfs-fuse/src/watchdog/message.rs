@@ -36,6 +36,8 @@ pub(crate) enum Task {
     LookUpDirectory { path: OsString },
     /// Makes the kernel send the modified pages of the file `path`, and keep them.
     WriteBackPages { path: OsString },
+    /// Calls `ftruncate` for the file `path`, during which the kernel holds the lock of its inode.
+    TruncateFile { path: OsString },
     /// Makes the kernel forget `name` in the directory `parent`, and waits for that directory's lock.
     DropName { parent: u64, name: String },
 }

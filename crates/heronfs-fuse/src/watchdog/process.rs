@@ -101,6 +101,9 @@ fn run_task(invalidator: &Invalidator, task: Task) -> bool {
         }
         Task::LookUpDirectory { path } => look_up_directory(path.as_ref()),
         Task::WriteBackPages { path } => write_back_pages(path.as_ref()),
+        Task::TruncateFile { path } => {
+            File::options().write(true).open(path).and_then(|file| file.set_len(0)).is_ok()
+        }
         Task::DropName { parent, name } => invalidator.drop_name(parent, &name),
     }
 }
