@@ -15,6 +15,8 @@ use parking_lot::Mutex;
 use tokio::io::{AsyncRead, AsyncWrite, AsyncWriteExt, ReadBuf};
 use tokio::time::timeout;
 
+use crate::connections::WriteStall;
+
 /// A third of the shortest default read timeout, which is that of Python's s3fs.
 const INTERIM_INTERVAL: Duration = Duration::from_secs(5);
 /// Python's `http.client` skips no other interim status.
@@ -22,7 +24,7 @@ const INTERIM_RESPONSE: &[u8] = b"HTTP/1.1 100 Continue\r\n\r\n";
 
 /// A connection that hyper and the handler of its request both write to, because hyper sends no
 /// interim response on request.
-pub(crate) struct SharedStream<S>(Arc<Mutex<S>>);
+pub(crate) struct SharedStream<S>(Arc<Mutex<S>>, WriteStall);
 
 /// HTTP/1.1 permits any number of interim responses, but Go before 1.24 fails at the sixth. They
 /// therefore go only to botocore, which boto3, s3fs and the AWS CLI use, and which never pipelines.
@@ -33,12 +35,12 @@ pub(crate) fn accepts_interim_responses<B>(request: &Request<B>) -> bool {
 }
 
 impl<S: AsyncWrite + Unpin> SharedStream<S> {
-    pub fn new(stream: S) -> Self {
-        Self(Arc::new(Mutex::new(stream)))
+    pub fn new(stream: S, stall: WriteStall) -> Self {
+        Self(Arc::new(Mutex::new(stream)), stall)
     }
 
     pub fn share(&self) -> Self {
-        Self(self.0.clone())
+        Self(self.0.clone(), self.1.clone())
     }
 
     /// Awaits `response`, and meanwhile sends an interim one in each [`INTERIM_INTERVAL`].
@@ -71,7 +73,7 @@ impl<S: AsyncWrite + Unpin> AsyncWrite for SharedStream<S> {
         context: &mut Context<'_>,
         bytes: &[u8],
     ) -> Poll<io::Result<usize>> {
-        Pin::new(&mut *self.0.lock()).poll_write(context, bytes)
+        self.1.record_result(Pin::new(&mut *self.0.lock()).poll_write(context, bytes))
     }
 
     fn poll_write_vectored(
@@ -79,7 +81,7 @@ impl<S: AsyncWrite + Unpin> AsyncWrite for SharedStream<S> {
         context: &mut Context<'_>,
         slices: &[IoSlice<'_>],
     ) -> Poll<io::Result<usize>> {
-        Pin::new(&mut *self.0.lock()).poll_write_vectored(context, slices)
+        self.1.record_result(Pin::new(&mut *self.0.lock()).poll_write_vectored(context, slices))
     }
 
     fn is_write_vectored(&self) -> bool {
@@ -87,7 +89,7 @@ impl<S: AsyncWrite + Unpin> AsyncWrite for SharedStream<S> {
     }
 
     fn poll_flush(self: Pin<&mut Self>, context: &mut Context<'_>) -> Poll<io::Result<()>> {
-        Pin::new(&mut *self.0.lock()).poll_flush(context)
+        self.1.record_result(Pin::new(&mut *self.0.lock()).poll_flush(context))
     }
 
     fn poll_shutdown(self: Pin<&mut Self>, context: &mut Context<'_>) -> Poll<io::Result<()>> {

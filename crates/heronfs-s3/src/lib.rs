@@ -8,6 +8,7 @@ mod buckets;
 mod checksum;
 mod conditional_write;
 mod conditions;
+mod connections;
 mod copy;
 mod directories;
 mod error;

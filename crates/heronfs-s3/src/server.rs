@@ -20,23 +20,20 @@ use s3s::{HttpError, HttpResponse};
 use socket2::{SockRef, TcpKeepalive};
 use tokio::io::{AsyncRead, AsyncWrite};
 use tokio::net::{TcpListener, TcpStream};
-use tokio::task::JoinSet;
 use tokio::time::{sleep, timeout};
 use tokio_rustls::TlsAcceptor;
 use tokio_util::sync::CancellationToken;
 
 use crate::adapter::Adapter;
+use crate::connections::{Connections, WriteStall};
 use crate::features::FeatureCheck;
 use crate::gateway::Gateway;
 use crate::interim_response::{SharedStream, accepts_interim_responses};
 use crate::{Account, error, guard, request_body};
 
-/// Further connections wait in the listen queue.
-const MAX_CONNECTION_COUNT: usize = 512;
 /// A connection is closed after this long without progress by the client.
 pub(crate) const IDLE_TIMEOUT: Duration = Duration::from_secs(60);
-/// The timeout of an unread response while most connection slots are free. A client's kernel reopens
-/// its window only after a sixteenth of its buffer is read, so a slow reader looks idle for minutes.
+/// The timeout of an unread response while no other client waits for its slot.
 const SLOW_READER_TIMEOUT: Duration = Duration::from_secs(15 * 60);
 /// Input is discarded for this long after the last response of a connection.
 const LINGER_TIMEOUT: Duration = Duration::from_secs(10);
@@ -82,11 +79,6 @@ pub fn load_tls_config(certificate_path: &Path, key_path: &Path) -> Result<Serve
         .with_single_cert(chain, key)?)
 }
 
-/// Returns how long a new connection beside `connection_count` others may leave its response unread.
-fn get_send_timeout(connection_count: usize) -> Duration {
-    if connection_count < MAX_CONNECTION_COUNT / 4 { SLOW_READER_TIMEOUT } else { IDLE_TIMEOUT }
-}
-
 fn configure_socket(stream: &TcpStream, send_timeout: Duration) -> std::io::Result<()> {
     let socket = SockRef::from(stream);
     socket.set_tcp_nodelay(true)?;
@@ -125,35 +117,37 @@ impl Server {
 
     /// Serves the connections of `listener` until `shutdown` completes.
     pub async fn serve(self, listener: TcpListener, shutdown: impl Future) {
-        let mut shutdown = pin!(shutdown);
-        let mut connections = JoinSet::new();
-        loop {
-            tokio::select! {
-                _ = &mut shutdown => break,
-                Some(_) = connections.join_next() => {}
-                accepted = listener.accept(), if connections.len() < MAX_CONNECTION_COUNT => match accepted {
-                    Ok((stream, address)) => {
-                        let server = self.clone();
-                        let is_large = connections.len() < MAX_LARGE_BUFFER_COUNT;
-                        let buffer_bytes = if is_large { CONNECTION_BUFFER_BYTES } else { SMALL_BUFFER_BYTES };
-                        let send_timeout = get_send_timeout(connections.len());
-                        connections.spawn(async move {
-                            if let Err(error) = server.serve_socket(stream, buffer_bytes, send_timeout).await {
-                                tracing::debug!(%address, %error, "the S3 connection failed");
-                            }
-                        });
-                    }
-                    Err(error) => {
-                        tracing::warn!(%error, "cannot accept an S3 connection");
-                        sleep(ACCEPT_RETRY_DELAY).await;
-                    }
-                },
-            }
+        let mut connections = Connections::default();
+        tokio::select! {
+            _ = shutdown => {}
+            () = self.accept_connections(&listener, &mut connections) => {}
         }
         drop(listener);
         self.shutdown.cancel();
-        if timeout(SHUTDOWN_TIMEOUT, connections.join_all()).await.is_err() {
+        if timeout(SHUTDOWN_TIMEOUT, connections.wait_until_closed()).await.is_err() {
             tracing::warn!("S3 requests in progress were cancelled by the shutdown");
+        }
+    }
+
+    /// Never returns.
+    async fn accept_connections(&self, listener: &TcpListener, connections: &mut Connections) {
+        loop {
+            let (stream, address) = match listener.accept().await {
+                Ok(accepted) => accepted,
+                Err(error) => {
+                    tracing::warn!(%error, "cannot accept an S3 connection");
+                    sleep(ACCEPT_RETRY_DELAY).await;
+                    continue;
+                }
+            };
+            let is_large = connections.wait_for_slot().await < MAX_LARGE_BUFFER_COUNT;
+            let buffer_bytes = if is_large { CONNECTION_BUFFER_BYTES } else { SMALL_BUFFER_BYTES };
+            let (server, stall) = (self.clone(), WriteStall::default());
+            connections.spawn_connection(stall.clone(), async move {
+                if let Err(error) = server.serve_socket(stream, buffer_bytes, stall).await {
+                    tracing::debug!(%address, %error, "the S3 connection failed");
+                }
+            });
         }
     }
 
@@ -161,15 +155,15 @@ impl Server {
         &self,
         mut stream: TcpStream,
         buffer_bytes: usize,
-        send_timeout: Duration,
+        stall: WriteStall,
     ) -> Result<(), s3s::StdError> {
-        configure_socket(&stream, send_timeout)?;
+        configure_socket(&stream, SLOW_READER_TIMEOUT)?;
         match &self.tls_acceptor {
             Some(acceptor) => {
                 let stream = timeout(IDLE_TIMEOUT, acceptor.accept(&mut stream)).await??;
-                self.serve_http(stream, buffer_bytes).await?
+                self.serve_http(stream, buffer_bytes, stall).await?
             }
-            None => self.serve_http(&mut stream, buffer_bytes).await?,
+            None => self.serve_http(&mut stream, buffer_bytes, stall).await?,
         }
         // A close with unread input resets the connection. A client that is still sending the body
         // of a refused request would then never read the error.
@@ -183,8 +177,9 @@ impl Server {
         &self,
         stream: impl AsyncRead + AsyncWrite + Unpin,
         buffer_bytes: usize,
+        stall: WriteStall,
     ) -> Result<(), s3s::StdError> {
-        let stream = SharedStream::new(stream);
+        let stream = SharedStream::new(stream, stall);
         let service = service_fn(|request| async {
             match accepts_interim_responses(&request) {
                 true => stream.share().await_response(self.handle_request(request)).await,
@@ -230,12 +225,6 @@ mod tests {
     use tokio::io::AsyncWriteExt;
 
     use super::*;
-
-    #[test]
-    fn slow_readers_get_a_long_timeout_on_a_minority_of_the_connections() {
-        assert_eq!(get_send_timeout(0), SLOW_READER_TIMEOUT);
-        assert_eq!(get_send_timeout(MAX_CONNECTION_COUNT / 2), IDLE_TIMEOUT);
-    }
 
     #[tokio::test]
     async fn response_that_the_client_does_not_read_times_out() {
