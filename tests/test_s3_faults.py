@@ -1,12 +1,16 @@
-"""An endpoint whose cluster has lost its quorum."""
+"""An endpoint whose cluster has lost its quorum or its chunks."""
 
+import io
+import os
 import socket
 import time
 from concurrent.futures import ThreadPoolExecutor
 from http.client import HTTPConnection
 from urllib.parse import urlsplit
 
-from local_cluster import pause_processes, start_cluster
+import boto3
+
+from local_cluster import ACCESS_KEY, SECRET_KEY, pause_processes, start_cluster, wait_until
 from s3_helpers import BUCKET, send_request, sign_headers
 
 
@@ -63,3 +67,22 @@ def test_botocore_gets_interim_responses_while_its_upload_waits(tmp_path):
             assert connection.sock.recv(100, socket.MSG_PEEK).startswith(b"HTTP/1.1 100 ")
         assert connection.getresponse().status == 200
         assert cluster.run("cat", f"/{BUCKET}/object").stdout == b"content"
+
+
+def test_backup_restores_a_volume_whose_copies_are_all_lost(tmp_path):
+    backup, content = tmp_path / "backup", os.urandom(9 << 20)
+    with start_cluster(tmp_path, peer_count=3) as cluster, cluster.start_s3() as url:
+        keys = {"aws_access_key_id": ACCESS_KEY, "aws_secret_access_key": SECRET_KEY}
+        s3 = boto3.client("s3", endpoint_url=url, region_name="us-east-1", **keys)
+        s3.upload_fileobj(io.BytesIO(content), BUCKET, "multipart", {"ContentType": "text/csv"})
+        s3.put_object(Bucket=BUCKET, Key="small", Body=content[:100], ContentType="text/csv")
+        cluster.run("get", "-r", "/data", backup)
+        for path in tmp_path.glob("peers/*/data/chunks/*"):
+            path.unlink()
+        wait_until(lambda: cluster.run("fsck", check=False).returncode == 4, "fsck sees the loss")
+
+        cluster.run("put", "-r", backup, "/data")
+        cluster.run("fsck")
+        for key, expected in [("multipart", content), ("small", content[:100])]:
+            response = s3.get_object(Bucket=BUCKET, Key=key)
+            assert (response["Body"].read(), response["ContentType"]) == (expected, "text/csv")

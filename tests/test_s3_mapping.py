@@ -102,6 +102,37 @@ def test_object_replaces_directories_that_contain_nothing(
     assert cluster.run("ls", f"/{BUCKET}/{prefix}/marked").stdout.split() == [b"a", b"b"]
 
 
+def test_copy_of_a_tree_keeps_the_marker_of_an_existing_directory(s3, cluster, prefix):
+    s3.put_object(Bucket=BUCKET, Key=f"{prefix}/source/file")
+    s3.put_object(Bucket=BUCKET, Key=f"{prefix}/copy/", Metadata={"run": "17"})
+    cluster.run("cp", "-r", f"/{BUCKET}/{prefix}/source", f"/{BUCKET}/{prefix}/copy")
+    assert s3.head_object(Bucket=BUCKET, Key=f"{prefix}/copy/")["Metadata"] == {"run": "17"}
+
+
+@pytest.mark.parametrize("is_edited", [False, True])
+def test_restore_of_a_backup_replaces_only_an_object_that_differs(
+    s3, cluster, directory, prefix, tmp_path, is_edited
+):
+    key, root, backup = f"{prefix}/file", f"/{BUCKET}/{prefix}", tmp_path / "backup"
+    s3.complete_multipart_upload(**upload_parts(s3, key, [os.urandom(5 << 20), b"last part"]))
+    if is_edited:
+        with open(directory / "file", "r+b") as file:
+            file.write(b"edit")
+    cluster.run("get", "-r", root, backup)
+    version = cluster.get_entry(f"{root}/file")["version"]
+    cluster.run("put", "-r", backup, root)
+    assert cluster.get_entry(f"{root}/file")["version"] == version
+
+    original = (backup / "file").read_bytes()
+    for offset in [100_000, len(original) - 1]:
+        content = bytearray(original)
+        content[offset] ^= 1
+        (backup / "file").write_bytes(content)
+        cluster.run("put", "-r", backup, root)
+        assert read_object(s3, key) == content
+        cluster.run("restore", f"{root}/file", "--version", version)
+
+
 def test_deleted_marker_is_not_listed_after_mkdir(s3, cluster, prefix):
     for key in [f"{prefix}/", f"{prefix}/file"]:
         s3.put_object(Bucket=BUCKET, Key=key)
@@ -190,7 +221,8 @@ def test_completion_compares_the_checksum_of_each_part(s3, prefix):
     def complete_upload(**checksum):
         s3.complete_multipart_upload(**upload, MultipartUpload={"Parts": [part | checksum]})
 
-    for checksum in [{"ChecksumCRC32": "AAAAAA=="}, {"ChecksumSHA256": "A" * 43 + "="}]:
+    crc32, sha256 = {"ChecksumCRC32": "AAAAAA=="}, {"ChecksumSHA256": "A" * 43 + "="}
+    for checksum in [crc32, sha256, crc32 | sha256]:
         with expect_error("InvalidPart"):
             complete_upload(**checksum)
     complete_upload(ChecksumCRC32=base64.b64encode(zlib.crc32(b"content").to_bytes(4)).decode())

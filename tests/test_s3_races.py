@@ -1,11 +1,16 @@
 """Requests whose check and commit a concurrent request comes between."""
 
-from concurrent.futures import ThreadPoolExecutor
+import time
+from concurrent.futures import FIRST_COMPLETED, ThreadPoolExecutor, wait
+from contextlib import suppress
+from datetime import timedelta
 from threading import Event
 
+import boto3
 import pytest
 from botocore.exceptions import ClientError
 
+from local_cluster import ACCESS_KEY, SECRET_KEY, pause_processes, read_ready_record, wait_until
 from s3_helpers import BUCKET, list_keys, read_object
 
 ROUND_COUNT = 25
@@ -25,9 +30,19 @@ def run_concurrently(*functions):
 
 
 @pytest.mark.parametrize(
-    ("copier", "change"), [("s3", "put"), ("s3", "delete"), ("s3", "delete_marker"), ("cp", "put")]
+    ("copier", "change", "has_child"),
+    [
+        ("s3", "put", False),
+        ("s3", "delete", False),
+        ("s3", "delete_marker", False),
+        ("s3", "delete_marker", True),
+        ("cp", "put", False),
+    ],
 )
-def test_copy_onto_its_source_undoes_no_change(s3, cluster, prefix, change, copier):
+def test_copy_onto_its_source_undoes_no_change(s3, cluster, prefix, change, copier, has_child):
+    other_keys = [f"{prefix}/file"] if has_child else []
+    for key in other_keys:
+        s3.put_object(Bucket=BUCKET, Key=key)
     key = f"{prefix}/" if change == "delete_marker" else prefix
     path, is_changed = f"/{BUCKET}/{key}", Event()
 
@@ -56,7 +71,43 @@ def test_copy_onto_its_source_undoes_no_change(s3, cluster, prefix, change, copi
         if change == "put":
             assert read_object(s3, key) == b"new"
         else:
-            assert list_keys(s3, prefix) == []
+            assert list_keys(s3, prefix) == other_keys
+
+
+def test_old_content_never_has_the_date_of_the_directory_that_replaces_it(s3, cluster, prefix):
+    def read_content_and_date(key):
+        with suppress(ClientError):
+            response = client.get_object(Bucket=BUCKET, Key=key)
+            return response["Body"].read(), response["LastModified"]
+
+    def list_content_and_date(key):
+        for item in client.list_objects_v2(Bucket=BUCKET, Prefix=key).get("Contents", []):
+            return b"old" if item["ETag"] == old_etag else b"new", item["LastModified"]
+
+    for index in range(ROUND_COUNT):
+        s3.put_object(Bucket=BUCKET, Key=f"{prefix}/{index}/next/file", Body=b"new")
+        key = f"{prefix}/{index}/current/file"
+        old_etag = s3.put_object(Bucket=BUCKET, Key=key, Body=b"old")["ETag"]
+    next_second = s3.head_object(Bucket=BUCKET, Key=key)["LastModified"] + timedelta(seconds=1)
+    wait_until(lambda: time.time() > next_second.timestamp(), "the next second")
+
+    keys = {"HERONFS_S3_ACCESS_KEY": ACCESS_KEY, "HERONFS_S3_SECRET_KEY": SECRET_KEY}
+    with (
+        cluster.start("s3", "--json", "--listen", "127.0.0.1:0", **keys) as endpoint,
+        ThreadPoolExecutor(8) as pool,
+    ):
+        client = boto3.client("s3", endpoint_url=read_ready_record(endpoint)["url"])
+        for index in range(ROUND_COUNT):
+            key, root = f"{prefix}/{index}/current/file", f"/{BUCKET}/{prefix}/{index}"
+            readers = [read_content_and_date, list_content_and_date] * 4
+            reads = [pool.submit(reader, key) for reader in readers]
+            # The other reads are then at different steps.
+            wait(reads, return_when=FIRST_COMPLETED)
+            with pause_processes([endpoint.pid]):
+                cluster.run("mv", f"{root}/current", f"{root}/previous")
+                cluster.run("mv", f"{root}/next", f"{root}/current")
+            for content, date in filter(None, [read.result() for read in reads]):
+                assert content == b"new" or date < next_second
 
 
 @pytest.mark.parametrize("suffix", ["", "/"])

@@ -37,7 +37,7 @@ export function assessHealth(state) {
   if (ring.updated_at === null) return ["unknown", "Crawling the ring…"];
   if (unreadable_file_count) return ["bad", `${formatQuantity(unreadable_file_count, "file")} unreadable${qualifier}`];
   if (hasIndexError(state)) return ["bad", "An index cannot be read"];
-  const writeProblem = ring.report.read_only_index_count ? "an index has too few voters and refuses writes" : null;
+  const writeProblem = state.has_refusing_index ? "an index refuses writes" : null;
   if (at_risk_file_count) {
     return ["warning", `Some chunks have fewer than 3 copies${qualifier}${writeProblem ? `, and ${writeProblem}` : ""}`];
   }

@@ -29,6 +29,8 @@ struct ClusterState {
     is_administrator: bool,
     /// Set if the dashboard's own credential expires soon.
     credential_warning: Option<String>,
+    /// Whether an index accepts no writes.
+    has_refusing_index: bool,
     ring: Survey<ring::RingReport>,
     volumes: Survey<Vec<volumes::VolumeRow>>,
     files: Survey<files::FileReport>,
@@ -79,10 +81,16 @@ impl Dashboard {
             let (result, time) = run_dated_survey(volumes::list_volume_rows(&survey_client)).await;
             state.lock().volumes.record_result(result, time, |report, rows, _| *report = rows);
         });
+        let survey_writes = repeat_survey(async || {
+            let names = state.lock().volumes.report.iter().map(|row| row.volume.clone()).collect();
+            let has_refusing_index = volumes::has_refusing_index(&survey_client, names).await;
+            state.lock().has_refusing_index = has_refusing_index;
+        });
         tokio::select! {
             never = heronfs_http::serve_router(self.listener, router) => match never {},
             () = survey_ring => Ok(()),
             () = survey_volumes => Ok(()),
+            () = survey_writes => Ok(()),
             () = files::watch_files(&client, &state) => Ok(()),
         }
     }

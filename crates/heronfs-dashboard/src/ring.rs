@@ -4,8 +4,7 @@ use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::net::SocketAddr;
 
 use heronfs_client::RingCrawl;
-use heronfs_proto::admin::{COPY_HISTOGRAM_BUCKETS, GroupSummary, PeerCounters, PeerStatus};
-use heronfs_proto::consensus::MIN_VOTER_COUNT;
+use heronfs_proto::admin::{COPY_HISTOGRAM_BUCKETS, PeerCounters, PeerStatus};
 use heronfs_proto::{Contact, Incarnation, MIN_COPIES, PeerId};
 use serde::{Serialize, Serializer};
 
@@ -23,8 +22,6 @@ pub(crate) struct RingReport {
     history: VecDeque<Sample>,
     /// Since this time, every crawl has seen a chunk below `MIN_COPIES`, and no upload has stored one.
     shortage_start: Option<f64>,
-    /// The indexes whose leader had too few live voters for a write in the last crawl.
-    read_only_index_count: usize,
     /// The peers that did not answer the last crawl.
     #[serde(skip)]
     pub silent_peers: BTreeSet<Contact>,
@@ -126,7 +123,6 @@ impl RingReport {
             BTreeSet::from_iter(crawl.peers.iter().map(|it| it.summary.contact.address));
         self.peers.retain(|_, row| row.is_online || !addresses.contains(&row.address));
 
-        self.read_only_index_count = count_read_only_indexes(&crawl.peers);
         if self.history.len() == MAX_SAMPLE_COUNT {
             self.history.pop_front();
         }
@@ -203,22 +199,6 @@ impl PeerAnswer {
         let pulled_bytes = self.counters.pulled_bytes.saturating_sub(start_bytes);
         if self.time > start_time { pulled_bytes as f64 / (self.time - start_time) } else { 0.0 }
     }
-}
-
-/// A voter is live if it has answered and lists the group. For a user all keys are equal, so each
-/// group is counted at its leader.
-fn count_read_only_indexes(peers: &[PeerStatus]) -> usize {
-    let list_roles = || {
-        let roles = peers.iter().map(|status| (status.summary.contact.peer_id, &status.groups));
-        roles.flat_map(|(peer_id, groups)| groups.iter().map(move |group| (peer_id, group)))
-    };
-    let members = BTreeSet::from_iter(list_roles().map(|(peer_id, group)| (group.group, peer_id)));
-    let is_read_only = |group: &GroupSummary| {
-        let is_live = |voter: &&Contact| members.contains(&(group.group, voter.peer_id));
-        group.voters.iter().filter(is_live).count() < MIN_VOTER_COUNT
-    };
-    let led_groups = list_roles().filter(|(peer_id, group)| group.leader_id == Some(*peer_id));
-    led_groups.filter(|(_, group)| is_read_only(group)).count()
 }
 
 fn serialize_values<S: Serializer>(

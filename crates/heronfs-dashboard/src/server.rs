@@ -36,6 +36,7 @@ struct StateResponse<'a> {
     target_copies: u8,
     is_administrator: bool,
     credential_warning: Option<&'a str>,
+    has_refusing_index: bool,
     ring: &'a Survey<RingReport>,
     volumes: Survey<Vec<VolumeRow>>,
     files: Survey<FileTotals>,
@@ -55,6 +56,7 @@ impl<'a> StateResponse<'a> {
             target_copies: state.target_copies,
             is_administrator: state.is_administrator,
             credential_warning: state.credential_warning.as_deref(),
+            has_refusing_index: state.has_refusing_index,
             ring,
             volumes: volumes.with_report(volume_rows),
             files: files.with_report(files.report.compute_totals(

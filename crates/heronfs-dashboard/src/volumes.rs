@@ -1,7 +1,7 @@
 //! The usage of each volume.
 
 use futures::{StreamExt, TryStreamExt};
-use heronfs_client::{Client, ErrorKind, Name, Result};
+use heronfs_client::{Client, ErrorKind, Group, Name, Result};
 use heronfs_proto::index::Usage;
 use serde::Serialize;
 
@@ -52,4 +52,11 @@ pub(crate) async fn list_volume_rows(client: &Client) -> Result<Vec<VolumeRow>> 
         }
     });
     Ok(rows.buffered(MAX_CONCURRENT_QUERIES).filter_map(std::future::ready).collect().await)
+}
+
+/// Returns whether the root index or that of one of `volumes` accepts no writes.
+pub(crate) async fn has_refusing_index(client: &Client, volumes: Vec<Name>) -> bool {
+    let groups = volumes.into_iter().map(Group::Volume).chain([Group::Root]);
+    let refusals = futures::stream::iter(groups).map(|group| client.find_write_refusal(group));
+    refusals.buffer_unordered(MAX_CONCURRENT_QUERIES).any(async |cause| cause.is_some()).await
 }

@@ -156,6 +156,10 @@ impl WritableState<'_> {
                 {
                     node.entry.metadata.insert(KEPT_DIRECTORY_KEY.to_owned(), String::new());
                 }
+                // Feature level 1 left its metadata in the directory of a deleted marker.
+                if self.is_level_2_request && node.entry.is_implicit() {
+                    node.entry.metadata.retain(|key, _| is_index_key(key));
+                }
                 self.set_implicit(&mut node.entry, false);
                 self.update_node(&location, node, attributes)
             }

@@ -15,7 +15,7 @@ use crate::adapter::VerifiedRequest;
 use crate::checksum::ContentHasher;
 use crate::conditional_write::{ConditionalWrite, Precondition, build_options};
 use crate::conditions::{ReadDecision, evaluate_read_conditions};
-use crate::directories::{put_marker, store_marker};
+use crate::directories::{put_marker, serialize_marker_change, store_marker};
 use crate::error::convert_error;
 use crate::object::{
     ObjectKey, bind_content_headers, build_attributes, check_version_id, convert_time,
@@ -157,7 +157,11 @@ async fn share_object(
             write.resolve_condition().await?
         };
         let result = if key.is_directory {
-            store_marker(client, &key.path, condition, &attributes).await
+            let change = async {
+                key.get_entry(client).await?;
+                Ok(store_marker(client, &key.path, condition, &attributes).await)
+            };
+            serialize_marker_change(write, change).await?
         } else {
             bind_content_headers(&mut attributes, &entry);
             let options = build_options(condition, &attributes);

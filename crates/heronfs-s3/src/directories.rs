@@ -17,11 +17,12 @@ use crate::conditional_write::{
     ConditionalWrite, Precondition, build_existence_error, build_options,
 };
 use crate::error::{convert_error, is_missing_object};
+use crate::object::ObjectKey;
 
 /// This many removals fit in one request even with the longest paths.
 const REMOVAL_BATCH_LENGTH: usize = MAX_REQUEST_BYTES / (2 * MAX_PATH_BYTES);
 /// A directory keeps its version when it becomes a marker or ceases to be one, so no condition
-/// orders two such changes. Conditional requests reserve this name in it instead, in turn.
+/// orders two such changes. Deletes and conditional requests reserve this name in it instead, in turn.
 const MARKER_RESERVATION_NAME: &str = ".heronfs-marker-reservation";
 const RESERVATION_POLL_INTERVAL: Duration = Duration::from_millis(20);
 const REMOVAL_RETRY_DELAY: Duration = Duration::from_millis(200);
@@ -46,8 +47,8 @@ pub(crate) async fn store_marker(
     })
 }
 
-/// Runs `change` of the marker at the key of `write` while no other conditional request does.
-async fn serialize_marker_change<T>(
+/// Runs `change` of the marker at the key of `write` while no other such request does.
+pub(crate) async fn serialize_marker_change<T>(
     write: &mut ConditionalWrite<'_>,
     change: impl Future<Output = S3Result<T>>,
 ) -> S3Result<T> {
@@ -126,14 +127,23 @@ pub(crate) async fn remove_marker(
         }
         Ok(())
     };
-    if condition == Condition::Always {
+    if condition == Condition::Always && !keeps_directory(client, key).await? {
         return Ok(removal.await);
     }
     let change = async {
-        key.get_entry(client).await?;
+        if condition != Condition::Always {
+            key.get_entry(client).await?;
+        }
         Ok(removal.await)
     };
     serialize_marker_change(write, change).await
+}
+
+/// Returns whether `key` is a marker whose directory would outlast its delete.
+async fn keeps_directory(client: &Client, key: &ObjectKey) -> S3Result<bool> {
+    let Some(entry) = key.find_entry(client).await? else { return Ok(false) };
+    let has_entries = async || !matches!(client.list(&key.path, false).try_next().await, Ok(None));
+    Ok(entry.is_kept() || has_entries().await)
 }
 
 /// Removes the directory `path` if it consists only of directories that are no objects, which an

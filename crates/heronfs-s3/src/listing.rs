@@ -93,29 +93,24 @@ impl<'a> Listing<'a> {
         Some(&key[..self.prefix.len() + index + delimiter.len()])
     }
 
-    async fn add_entry(&mut self, client: &Client, path: RemotePath, entry: Entry) -> S3Result<()> {
-        let key = format!("{}{}", path.path, if entry.is_directory() { "/" } else { "" });
+    fn add_entry(&mut self, path: VolumePath, entry: Entry) {
+        let key = format!("{path}{}", if entry.is_directory() { "/" } else { "" });
         if entry.is_directory() {
-            self.directories.insert_directory(path.path.clone(), entry.clone());
+            self.directories.insert_directory(path.clone(), entry.clone());
         }
         let (key, entry) = match self.find_common_prefix(&key) {
             Some(common_prefix) if entry.is_file() || entry.is_directory() => (common_prefix, None),
             None if is_object(&entry) => (key.as_str(), Some(entry)),
-            _ => return Ok(()),
+            _ => return,
         };
         if key <= self.items.last().map_or(self.marker, |(last_key, _)| last_key) {
-            return Ok(());
+            return;
         }
         self.is_truncated = self.items.len() == self.limit;
         if !self.is_truncated {
-            let mut object = None;
-            if let Some(entry) = entry {
-                let time = self.directories.fetch_last_modified(client, &path, &entry).await?;
-                object = Some((entry, time));
-            }
-            self.items.push((key.to_owned(), object));
+            let time = entry.as_ref().map(|it| self.directories.get_last_modified(&path, it));
+            self.items.push((key.to_owned(), entry.zip(time)));
         }
-        Ok(())
     }
 
     async fn fill(&mut self, client: &Client, bucket: &str) -> S3Result<()> {
@@ -131,11 +126,17 @@ impl<'a> Listing<'a> {
             path: RemotePath { volume: parse_bucket(bucket)?, path },
             is_directory: true,
         };
+        // The pages have every other directory before its entries.
+        let marker_directory = (self.marker.rsplit_once('/'))
+            .filter(|_| self.marker.starts_with(directory_key))
+            .and_then(|(text, _)| parse_key_path(text).ok());
+        let start = marker_directory.unwrap_or_else(|| directory.path.path.clone());
+        self.directories.fetch_ancestry(client, &directory.path.with_path(start)).await?;
         if name_prefix.is_empty()
             && directory_key > self.marker
             && let Some(entry) = directory.find_entry(client).await?
         {
-            self.add_entry(client, directory.path.clone(), entry).await?;
+            self.add_entry(directory.path.path.clone(), entry);
         }
 
         let mut cursor =
@@ -145,7 +146,7 @@ impl<'a> Listing<'a> {
         {
             let page = self.fetch_page(client, &directory.path, name_prefix, start_after).await?;
             for ListedEntry { path, entry } in page.items {
-                self.add_entry(client, directory.path.with_path(path), entry).await?;
+                self.add_entry(path, entry);
             }
             // Skip the remaining keys of a common prefix that the page ends in.
             cursor = page.next.map(|next| match self.items.last() {

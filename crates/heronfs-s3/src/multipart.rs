@@ -205,6 +205,12 @@ fn parse_completed_parts(upload: Option<CompletedMultipartUpload>) -> S3Result<V
             checksum_sha256: part.checksum_sha256,
             ..Checksum::default()
         };
+        if compute_fingerprint(&checksum).is_none() {
+            return Err(s3_error!(
+                InvalidPart,
+                "part {number} has several checksums, expected one"
+            ));
+        }
         Ok(NamedPart { number: parse_part_number(number)?, md5: etag.into_value(), checksum })
     };
     let parts = upload.and_then(|upload| upload.parts).unwrap_or_default();

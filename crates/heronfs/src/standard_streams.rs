@@ -5,7 +5,7 @@
 
 use std::os::fd::{AsRawFd, IntoRawFd};
 
-use rustix::fs::{Mode, OFlags, open};
+use rustix::net::{AddressFamily, SocketType, socket};
 
 /// The loader calls this before the runtime starts.
 #[used]
@@ -13,14 +13,13 @@ use rustix::fs::{Mode, OFlags, open};
 #[unsafe(link_section = ".init_array")]
 static CONSTRUCTOR: extern "C" fn() = reserve_closed_descriptors;
 
-/// Opens each closed descriptor for the wrong direction, so that its use fails with `EBADF`.
+/// Makes each closed descriptor a socket without a connection. Its use fails, and unlike a file it
+/// cannot be opened again as `/dev/stdin` or `/dev/stdout`.
 extern "C" fn reserve_closed_descriptors() {
-    for (number, flags) in [(0, OFlags::WRONLY), (1, OFlags::RDONLY)] {
-        // A new descriptor has the lowest free number.
-        if let Ok(descriptor) = open(c"/dev/null", flags, Mode::empty())
-            && descriptor.as_raw_fd() == number
-        {
-            let _ = descriptor.into_raw_fd();
-        }
+    // A new descriptor has the lowest free number.
+    while let Ok(descriptor) = socket(AddressFamily::UNIX, SocketType::STREAM, None)
+        && descriptor.as_raw_fd() <= 1
+    {
+        let _ = descriptor.into_raw_fd();
     }
 }

@@ -157,3 +157,22 @@ fn deleted_version_is_listed_and_restored() {
         group.run_query(Query::Stat { path: parse_path("a/file2"), version: source_version });
     assert!(matches!(result, Err(IndexError::NoSuchVersion { .. })), "{result:?}");
 }
+
+#[test]
+fn marker_that_was_deleted_at_level_1_does_not_return_with_its_directory() {
+    let group = &mut Group::create_volume();
+    let build_creation = |metadata| Mutation::CreateDirectory {
+        destination: parse_path("marker").into(),
+        attributes: Attributes { metadata, ..Attributes::default() },
+    };
+    group.feature_level = heronfs_proto::FeatureLevel::MIN;
+    let metadata = [("content-type".to_owned(), "text/plain".to_owned())];
+    group.apply_mutation(build_creation(Some(metadata.into()))).unwrap();
+    group.put_file("marker/file", 1).unwrap();
+    group
+        .apply_mutation(build_remove("marker", RemoveMode::Object { is_directory: true }))
+        .unwrap();
+    group.feature_level = heronfs_proto::FeatureLevel::LEVEL_2;
+    group.apply_mutation(build_creation(None)).unwrap();
+    assert!(group.get_entry("marker").unwrap().is_plain_directory());
+}

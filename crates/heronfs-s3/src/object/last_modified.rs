@@ -4,6 +4,7 @@
 //! a file does not, because `put`, `restore` and a rename keep an earlier one.
 
 use std::collections::BTreeMap;
+use std::iter::once;
 
 use futures::future::try_join_all;
 use heronfs_client::{Client, Result};
@@ -36,42 +37,60 @@ pub(crate) fn compute_last_modified<'a>(
     parents.into_iter().filter_map(Entry::moved).fold(entry.changed(), UnixTime::max)
 }
 
-/// The directories that one request has read. The root is never renamed, and is not among them.
+/// The directories that one request has read, without the root, which is never renamed.
+///
+/// A directory that is read after an entry can be another that has taken its path since, and whose
+/// rename would date the old content like the new. One that is read before only gives an older date.
 #[derive(Default)]
-pub(crate) struct KnownDirectories(BTreeMap<VolumePath, Option<Entry>>);
+pub(crate) struct KnownDirectories(BTreeMap<VolumePath, Entry>);
 
 impl KnownDirectories {
     pub fn insert_directory(&mut self, path: VolumePath, entry: Entry) {
-        self.0.insert(path, Some(entry));
+        self.0.insert(path, entry);
     }
 
-    /// Returns the `LastModified` of `entry` at `path`, and reads the parents that are not known.
-    pub async fn fetch_last_modified(
+    /// Reads `directory` and its parents, as far as they exist.
+    pub async fn fetch_ancestry(
         &mut self,
         client: &Client,
-        path: &RemotePath,
-        entry: &Entry,
-    ) -> S3Result<UnixTime> {
-        let parents = Vec::from_iter(list_parents(&path.path).filter(|parent| !parent.is_root()));
-        let unknown = parents.iter().filter(|parent| !self.0.contains_key(parent)).cloned();
-        let stats = Vec::from_iter(unknown.map(|parent| async move {
-            match client.stat(&path.with_path(parent.clone())).await {
-                // The key has changed since `entry` was read, so any later content is newer.
-                Err(error) if is_missing_object(&error) => Ok((parent, None)),
-                result => result.map(|entry| (parent, Some(entry))).map_err(convert_error),
-            }
-        }));
-        self.0.extend(try_join_all(stats).await?);
-        Ok(compute_last_modified(entry, parents.iter().filter_map(|it| self.0[it].as_ref())))
+        directory: &RemotePath,
+    ) -> S3Result<()> {
+        let paths = once(directory.path.clone()).chain(list_parents(&directory.path));
+        let stats = paths.filter(|path| !path.is_root()).map(|path| async move {
+            let entry = find_entry(client, &directory.with_path(path.clone())).await?;
+            S3Result::<_>::Ok(entry.map(|entry| (path, entry)))
+        });
+        self.0.extend(try_join_all(Vec::from_iter(stats)).await?.into_iter().flatten());
+        Ok(())
+    }
+
+    /// Returns the `LastModified` of `entry` at `path`.
+    pub fn get_last_modified(&self, path: &VolumePath, entry: &Entry) -> UnixTime {
+        compute_last_modified(entry, list_parents(path).filter_map(|parent| self.0.get(&parent)))
     }
 }
 
-/// Returns the `Last-Modified` header of `entry` at `path`.
+async fn find_entry(client: &Client, path: &RemotePath) -> S3Result<Option<Entry>> {
+    match client.stat(path).await {
+        Err(error) if is_missing_object(&error) => Ok(None),
+        result => result.map(Some).map_err(convert_error),
+    }
+}
+
+/// Returns the `Last-Modified` header of `entry`, which the caller has already read at `path`.
 pub(crate) async fn fetch_modified_second(
     client: &Client,
     path: &RemotePath,
     entry: &Entry,
 ) -> S3Result<Timestamp> {
-    let time = KnownDirectories::default().fetch_last_modified(client, path, entry).await?;
+    let (mut directories, parent) = (KnownDirectories::default(), path.path.parent());
+    directories.fetch_ancestry(client, &path.with_path(parent.unwrap_or(VolumePath::ROOT))).await?;
+    let mut time = directories.get_last_modified(&path.path, entry);
+    // The rename of a parent dates `entry` only if that is still at `path` afterwards.
+    if time > entry.changed()
+        && find_entry(client, path).await?.is_none_or(|current| current.version != entry.version)
+    {
+        time = entry.changed();
+    }
     Ok(convert_time(time.truncate_to_second()))
 }

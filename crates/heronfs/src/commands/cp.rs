@@ -86,9 +86,10 @@ async fn copy_entry(
     entry: &Entry,
     to: &RemotePath,
 ) -> Result<Entry, Error> {
-    let (mode, modified, metadata) = (entry.mode, entry.modified, entry.metadata.clone());
+    // An existing directory stays an S3 marker unless the source is one.
+    let metadata = (!entry.is_plain_directory()).then(|| entry.metadata.clone());
     let attributes =
-        Attributes { mode: Some(mode), modified: Some(modified), metadata: Some(metadata) };
+        Attributes { mode: Some(entry.mode), modified: Some(entry.modified), metadata };
     let options = WriteOptions { attributes, ..WriteOptions::default() };
     let version = Some(entry.version);
     match &entry.kind {

@@ -1,5 +1,6 @@
 //! Transfers between local files and remote ones, for `put` and `get`.
 
+mod comparison;
 mod destination;
 mod download;
 mod local_directory;

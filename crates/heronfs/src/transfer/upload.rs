@@ -18,7 +18,9 @@ use heronfs_proto::index::{
 };
 use heronfs_proto::path::{MAX_PATH_BYTES, RemotePath, VolumePath};
 use rustix::fs::{Dir, Mode, OFlags, open, readlinkat};
+use tokio::sync::Semaphore;
 
+use super::comparison::compare_chunks;
 use super::{ItemOutcome, TransferSummary, has_identical_content};
 use crate::progress::TransferProgress;
 
@@ -30,6 +32,8 @@ const ATTRIBUTE_BATCH_LENGTH: usize = MAX_REQUEST_BYTES / (2 * MAX_PATH_BYTES);
 const MAX_CONFIRMATIONS: usize = 256;
 /// A confirmation calls the 6 holders of a segment, and shares the limit with the uploads.
 const CONNECTIONS_PER_CONFIRMATION: usize = 12;
+/// The comparison of a file without a whole-file hash buffers a chunk.
+static COMPARISON_PERMITS: Semaphore = Semaphore::const_new(8);
 
 /// Stores the directory `local` as `remote`. Links are stored as links, and nothing is removed.
 pub async fn upload_tree(
@@ -85,8 +89,8 @@ pub async fn upload_tree(
     Ok(summary)
 }
 
-/// Yields an outcome for each of `files` whose stored version has 3 live copies, and sends the
-/// others to `items`, so that they are stored again.
+/// Yields an outcome for each of `files` whose stored version is identical and has 3 live copies, and
+/// sends the others to `items`, so that they are stored again.
 fn confirm_files(
     client: &Client,
     files: Receiver<(PutItem, Entry)>,
@@ -94,9 +98,12 @@ fn confirm_files(
     progress: &TransferProgress,
 ) -> impl Stream<Item = anyhow::Result<ItemOutcome>> {
     let concurrency = ControlPool::get_connection_limit() / CONNECTIONS_PER_CONFIRMATION;
-    let confirmations = files.map(move |(item, entry)| async move {
-        if client.has_required_copies(&entry).await {
-            return None;
+    let confirmations = files.map(move |(mut item, entry)| async move {
+        if entry.blake3.is_some() || has_identical_chunks(client, &item, &entry).await {
+            if client.has_required_copies(&entry).await {
+                return None;
+            }
+            item.options.attributes.metadata = Some(entry.metadata);
         }
         progress.add_total_bytes(entry.size);
         Some(item)
@@ -111,10 +118,18 @@ fn confirm_files(
     })
 }
 
+/// After an error the file is stored again, which reports any that persists.
+async fn has_identical_chunks(client: &Client, item: &PutItem, entry: &Entry) -> bool {
+    let PutSource::File(local) = &item.source else { return false };
+    let _permit = COMPARISON_PERMITS.acquire().await;
+    let Ok(file) = local.open_regular_file() else { return false };
+    compare_chunks(client, &item.path, entry, file).await.unwrap_or(false)
+}
+
 enum Plan {
     /// Write the item, which has this many bytes of content.
     Write(PutItem, u64),
-    /// Write the file only if this entry, which has the same content, lacks copies.
+    /// Write the file only if this entry differs or lacks copies. It has the same hash or none.
     Confirm(PutItem, Entry),
     /// The remote directory or link exists.
     Keep(ItemOutcome),
@@ -203,11 +218,12 @@ impl Planner {
             }
             (PutSource::Symlink(target), 0)
         } else if metadata.is_file() {
-            if let Some(entry) = stored
+            if let Some(entry) = stored.filter(|it| it.is_file() && it.size == metadata.len())
                 && let file = local.open_regular_file()?
                 && let attributes = read_attributes(&file.metadata()?)
-                && has_identical_content(&file, &entry)?
+                && (entry.blake3.is_none() || has_identical_content(&file, &entry)?)
             {
+                // If the file is stored again, its new version makes this update fail.
                 if (attributes.mode, attributes.modified)
                     != (Some(entry.mode), Some(entry.modified))
                 {

@@ -159,11 +159,12 @@ fn second_peer_on_one_data_directory_is_refused() {
 fn closed_standard_stream_is_not_an_empty_one() {
     let cluster = TestCluster::start(3);
     cluster.put("/data/file", b"content");
-    for arguments in ["put - /data/file <&-", "cat /data/file >&-"] {
+    for arguments in ["put - /data/file <&-", "put /dev/stdin /data/file <&-", "cat /data/file >&-"]
+    {
         let mut command = std::process::Command::new("sh");
         command.args(["-c", &format!("exec \"$0\" {arguments}"), crate::fixture::PROGRAM]);
         run_command(command.envs(cluster.build_client_environment()), &[])
-            .expect_failure(1, "Bad file descriptor");
+            .expect_failure(1, "os error");
     }
     cluster.assert_content("/data/file", b"content");
 }
