@@ -9,6 +9,7 @@ import signal
 import subprocess
 import time
 from collections.abc import Iterator
+from concurrent.futures import ThreadPoolExecutor
 from contextlib import ExitStack, contextmanager
 from pathlib import Path
 
@@ -18,6 +19,7 @@ from local_cluster import BINARY, TIMEOUT_S, pause_processes, wait_until
 
 # More than `put -r` opens at once.
 FILE_COUNT = 300
+KERNEL_VERSION = tuple(map(int, re.findall(r"\d+", os.uname().release)[:2]))
 
 
 @contextmanager
@@ -135,7 +137,46 @@ def test_put_notices_a_change_that_keeps_the_timestamps(cluster, prefix, tmp_pat
         subprocess.run(["umount", "--lazy", disk], check=True)
 
 
-@pytest.mark.xfail(strict=True, reason="a pipe does not tell its reader why it has ended")
-def test_put_refuses_the_output_of_a_killed_producer(cluster, prefix):
-    script = f'sh -c "echo part; kill -9 \\$\\$" | "$0" put - /data/{prefix}'
-    assert subprocess.run(["sh", "-c", script, BINARY], env=cluster.environment).returncode != 0
+@pytest.mark.parametrize(
+    ("ending", "is_stored"),
+    [
+        ("kill -9 $$", False),
+        ("sh -c 'kill -SEGV $$'; exit", False),
+        ("kill $$", True),
+        ("exit 1", True),
+        ("sleep 60 & kill -9 $!", True),
+    ],
+)
+def test_put_refuses_the_output_of_a_killed_producer(cluster, prefix, ending, is_stored):
+    # The output exceeds the pipe's buffer, so the producer ends after `put` has started.
+    argv = ["sh", "-c", f"ulimit -c 0; head -c 4M /dev/zero; {ending}"]
+    with subprocess.Popen(argv, stdout=subprocess.PIPE) as producer:
+        result = put_from_pipe(cluster, prefix, producer.stdout)
+    assert result.returncode == (0 if is_stored else 1), result.stderr
+    assert (cluster.run("stat", f"/data/{prefix}", check=False).returncode == 0) == is_stored
+
+
+@pytest.mark.skipif(KERNEL_VERSION < (6, 15), reason="the kernel keeps no status for a pidfd")
+def test_put_refuses_the_output_of_a_killed_producer_that_is_reaped(cluster, prefix):
+    argv = ["sh", "-c", "head -c 4M /dev/zero; kill -9 $$"]
+    read_end, write_end = os.pipe()
+    with subprocess.Popen(argv, stdout=write_end) as producer, ThreadPoolExecutor() as pool:
+        result = pool.submit(put_from_pipe, cluster, prefix, read_end)
+        producer.wait(TIMEOUT_S)
+        os.close(write_end)
+    os.close(read_end)
+    assert b"signal 9" in result.result().stderr
+
+
+@pytest.mark.xfail(strict=True, reason="nothing remains of the producer but its output")
+def test_put_refuses_the_output_of_a_producer_that_was_killed_before_its_start(cluster, prefix):
+    with subprocess.Popen(
+        ["sh", "-c", "echo part; kill -9 $$"], stdout=subprocess.PIPE
+    ) as producer:
+        producer.wait(TIMEOUT_S)
+        assert put_from_pipe(cluster, prefix, producer.stdout).returncode != 0
+
+
+def put_from_pipe(cluster, prefix, pipe):
+    argv, environment = [BINARY, "put", "-", f"/data/{prefix}"], cluster.environment
+    return subprocess.run(argv, env=environment, stdin=pipe, capture_output=True, timeout=TIMEOUT_S)

@@ -6,6 +6,7 @@ mod context;
 mod exit;
 mod logging;
 mod output;
+mod pipe_producers;
 mod progress;
 mod remote_target;
 mod signals;

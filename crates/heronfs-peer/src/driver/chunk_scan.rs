@@ -3,8 +3,10 @@
 use std::sync::Arc;
 use std::time::Duration;
 
+use heronfs_cache::Host;
 use heronfs_exchange::{DiskClass, DiskJob};
 use heronfs_proto::BootTime;
+use heronfs_proto::index::MAX_PAGE_LENGTH;
 use heronfs_proto::transfer::TrafficClass;
 use heronfs_store::{Store, StoreError, StoredChunk};
 use tokio::time::{sleep, timeout};
@@ -18,8 +20,8 @@ const MIN_SCAN_INTERVAL: Duration = Duration::from_secs(1);
 const MAX_SCAN_INTERVAL: Duration = Duration::from_secs(300);
 
 /// Makes each chunk file outside the inventory count again once it passes a re-hash, and removes it
-/// if it fails one. A file that cannot be read stays, and is marked as withdrawn.
-pub(super) async fn restore_chunks(plane: Arc<DataPlane>) {
+/// if it fails one. A file that cannot be read is marked as withdrawn, and stays until its blob is dead.
+pub(super) async fn restore_chunks(plane: Arc<DataPlane>, host: impl Host) {
     // The files that were withdrawn before the start may be readable now.
     let mut interval = MIN_SCAN_INTERVAL;
     loop {
@@ -50,7 +52,26 @@ pub(super) async fn restore_chunks(plane: Arc<DataPlane>) {
         if let Some(error) = first_error {
             let unreadable_count = unreadable_chunks.len();
             tracing::warn!(unreadable_count, %error, "keeping chunk files that do not count");
-            persist_withdrawals(&plane, unreadable_chunks).await;
+            persist_withdrawals(&plane, unreadable_chunks.clone()).await;
+            remove_dead_chunks(&plane, &host, unreadable_chunks).await;
+        }
+    }
+}
+
+/// The reclaim of dead blobs covers only the inventory, which lacks `chunks`.
+async fn remove_dead_chunks(plane: &DataPlane, host: &impl Host, mut chunks: Vec<StoredChunk>) {
+    let get_blob_id = |chunk: &StoredChunk| chunk.chunk_id.blob_id;
+    chunks.sort_by_key(get_blob_id);
+    let volumes =
+        chunks.chunk_by(|left, right| get_blob_id(left).volume_id == get_blob_id(right).volume_id);
+    for batch in Vec::from_iter(volumes.flat_map(|chunks| chunks.chunks(MAX_PAGE_LENGTH))) {
+        let dead_ids = host.list_dead_blobs(batch.iter().map(get_blob_id).collect()).await;
+        let mut batch = batch.to_vec();
+        batch.retain(|chunk| dead_ids.contains(&get_blob_id(chunk)));
+        let remove =
+            move |store: &Store| batch.iter().try_for_each(|it| store.remove_corrupt_file(it));
+        if let Err(error) = plane.disk.run_blocking(Priority::Background, remove).await {
+            tracing::warn!(%error, "cannot remove the unreadable chunk file of a dead blob");
         }
     }
 }

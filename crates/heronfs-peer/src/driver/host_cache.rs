@@ -27,7 +27,7 @@ const CALL_TIMEOUT: Duration = Duration::from_secs(3);
 const SWEEP_INTERVAL_PER_PEER: Duration = Duration::from_millis(250);
 
 #[derive(Clone)]
-struct PeerHost {
+pub(super) struct PeerHost {
     plane: Arc<DataPlane>,
     pool: ControlPool,
     router: Router,
@@ -66,6 +66,10 @@ pub(super) fn start_cache(
 }
 
 impl PeerHost {
+    pub(super) fn new(plane: Arc<DataPlane>, (pool, router): (ControlPool, Router)) -> Self {
+        Self { plane, pool, router }
+    }
+
     async fn run_procedure<P: Procedure>(&self, procedure: P) -> P::Outcome {
         CallDriver::new(&self.pool, &self.router).run_procedure(procedure).await
     }

@@ -234,7 +234,8 @@ async fn run_peer(
     forward_signals(&plane.core).map_err(PeerError::Runtime)?;
     bulk.spawn(state.clone().run(disk, plane.core.clone()));
     bulk.spawn(disk_monitor::monitor_disk(plane.clone()));
-    bulk.spawn(chunk_scan::restore_chunks(plane.clone()));
+    let host = host_cache::PeerHost::new(plane.clone(), service.share_routes());
+    bulk.spawn(chunk_scan::restore_chunks(plane.clone(), host));
     let (client_event_sender, client_events) = mpsc::channel(CLIENT_EVENT_QUEUE_LENGTH);
     clients.spawn(service.clone().dispatch_requests(requests, client_event_sender));
     clients.spawn(service.send_replies(index_replies));

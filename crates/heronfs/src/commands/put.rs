@@ -6,7 +6,7 @@ use std::io::{self, Seek};
 use std::os::fd::AsFd;
 use std::path::{Path, PathBuf};
 
-use anyhow::{Context as _, ensure};
+use anyhow::{Context as _, bail, ensure};
 use clap::Args;
 use heronfs_client::{Client, Error, WriteOptions};
 use heronfs_proto::index::{Condition, IndexError, VersionId};
@@ -14,6 +14,7 @@ use heronfs_proto::path::RemotePath;
 
 use crate::context::Context;
 use crate::exit::UsageError;
+use crate::pipe_producers::PipeProducers;
 use crate::progress::TransferProgress;
 use crate::remote_target::RemoteTarget;
 use crate::transfer::upload_tree;
@@ -80,6 +81,8 @@ async fn put_file(client: &Client, arguments: Arguments, context: &Context) -> a
         (File::open(&local), local.file_name().and_then(OsStr::to_str))
     };
     let file = file.with_context(|| format!("cannot open {}", local.display()))?;
+    // The expected size is the better proof.
+    let producers = size.is_none().then(|| PipeProducers::from_input(&file));
     let remote = remote.resolve(name)?;
     let metadata = Some(file.metadata()?).filter(|metadata| metadata.is_file());
     let position = (&file).stream_position().unwrap_or(0);
@@ -93,6 +96,9 @@ async fn put_file(client: &Client, arguments: Arguments, context: &Context) -> a
     let progress = TransferProgress::start(client, expected_bytes);
     let upload = client.start_upload(&remote.volume, expected_bytes.unwrap_or(0));
     let content = upload.finish_with_file(file).await?;
+    if let Some(signal) = producers.and_then(|producers| producers.find_crash_signal()) {
+        bail!("signal {signal} has killed the process that wrote the input; nothing was stored");
+    }
     if let Some(Size(size)) = size {
         let length = content.length();
         ensure!(

@@ -174,6 +174,34 @@ fn retire_leaves_another_peer_at_its_address_in_service() {
 }
 
 #[test]
+fn retire_fails_for_a_peer_that_cannot_open_its_index_file() {
+    let cluster = TestCluster::start(4);
+    let path = crate::index_voters::get_index_path(&cluster, 3);
+    cluster.kill_peers(&[3]);
+    fs::remove_file(&path).and_then(|()| fs::create_dir(&path)).unwrap();
+    cluster.restart_peers(&[3]).unwrap();
+    let address = cluster.peers()[3].address().to_string();
+    cluster.run(&["retire", "--timeout", "3s", &address]).expect_failure(4, "cannot finish");
+}
+
+#[test]
+fn retire_removes_an_unreadable_chunk_file_only_if_its_blob_is_dead() {
+    let cluster = TestCluster::start_with(4, |options| options.parameters.target_copies = 3);
+    cluster.run(&["volume", "retention", "data", "0s"]).expect_success();
+    cluster.put("/data/file", b"content");
+    let peer = &cluster.peers()[cluster.list_holders().into_values().next().unwrap()[0]];
+    let (path, address) = (peer.list_chunks().unwrap().remove(0).path, peer.address().to_string());
+    // Every access to a link to itself fails.
+    let link = peer.data_directory().join("link");
+    std::os::unix::fs::symlink(&path, &link).and_then(|()| fs::rename(&link, &path)).unwrap();
+    cluster.run(&["retire", "--timeout", "3s", &address]).expect_failure(4, "chunk files remain");
+    assert!(path.is_symlink());
+    cluster.run(&["rm", "/data/file"]).expect_success();
+    cluster.run(&["retire", &address]).expect_success();
+    assert!(!path.is_symlink());
+}
+
+#[test]
 fn retire_removes_a_chunk_file_that_returns_corrupt() {
     let cluster = TestCluster::start_with(4, |options| options.parameters.target_copies = 3);
     cluster.run(&["volume", "retention", "data", "0s"]).expect_success();
