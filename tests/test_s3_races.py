@@ -2,7 +2,7 @@
 
 import time
 from concurrent.futures import FIRST_COMPLETED, ThreadPoolExecutor, wait
-from contextlib import suppress
+from contextlib import contextmanager, suppress
 from datetime import timedelta
 from threading import Event
 
@@ -22,6 +22,14 @@ def get_status(operation, **arguments):
     except ClientError as error:
         response = error.response
     return response["ResponseMetadata"]["HTTPStatusCode"]
+
+
+@contextmanager
+def start_endpoint(cluster):
+    """Yield the process ID of another endpoint, and its client."""
+    keys = {"HERONFS_S3_ACCESS_KEY": ACCESS_KEY, "HERONFS_S3_SECRET_KEY": SECRET_KEY}
+    with cluster.start("s3", "--json", "--listen", "127.0.0.1:0", **keys) as process:
+        yield process.pid, boto3.client("s3", endpoint_url=read_ready_record(process)["url"])
 
 
 def run_concurrently(*functions):
@@ -74,6 +82,25 @@ def test_copy_onto_its_source_undoes_no_change(s3, cluster, prefix, change, copi
             assert list_keys(s3, prefix) == other_keys
 
 
+def test_delete_of_a_marker_does_not_remove_a_later_one(s3, cluster, prefix):
+    key = f"{prefix}/"
+    s3.put_object(Bucket=BUCKET, Key=f"{key}file")
+    with start_endpoint(cluster) as (process_id, client), ThreadPoolExecutor() as pool:
+        for _ in range(10):
+            s3.put_object(Bucket=BUCKET, Key=key)
+            deletion, is_deleted = pool.submit(client.delete_object, Bucket=BUCKET, Key=key), False
+            # The endpoint runs in short steps, until its delete is visible.
+            while not is_deleted:
+                has_returned = deletion.done()
+                with pause_processes([process_id]):
+                    if is_deleted := get_status(s3.head_object, Key=key) == 404:
+                        s3.put_object(Bucket=BUCKET, Key=key)
+                assert is_deleted or not has_returned
+                time.sleep(0.0002)
+            deletion.result()
+            assert get_status(s3.head_object, Key=key) == 200
+
+
 def test_old_content_never_has_the_date_of_the_directory_that_replaces_it(s3, cluster, prefix):
     def read_content_and_date(key):
         with suppress(ClientError):
@@ -91,19 +118,14 @@ def test_old_content_never_has_the_date_of_the_directory_that_replaces_it(s3, cl
     next_second = s3.head_object(Bucket=BUCKET, Key=key)["LastModified"] + timedelta(seconds=1)
     wait_until(lambda: time.time() > next_second.timestamp(), "the next second")
 
-    keys = {"HERONFS_S3_ACCESS_KEY": ACCESS_KEY, "HERONFS_S3_SECRET_KEY": SECRET_KEY}
-    with (
-        cluster.start("s3", "--json", "--listen", "127.0.0.1:0", **keys) as endpoint,
-        ThreadPoolExecutor(8) as pool,
-    ):
-        client = boto3.client("s3", endpoint_url=read_ready_record(endpoint)["url"])
+    with start_endpoint(cluster) as (process_id, client), ThreadPoolExecutor(8) as pool:
         for index in range(ROUND_COUNT):
             key, root = f"{prefix}/{index}/current/file", f"/{BUCKET}/{prefix}/{index}"
             readers = [read_content_and_date, list_content_and_date] * 4
             reads = [pool.submit(reader, key) for reader in readers]
             # The other reads are then at different steps.
             wait(reads, return_when=FIRST_COMPLETED)
-            with pause_processes([endpoint.pid]):
+            with pause_processes([process_id]):
                 cluster.run("mv", f"{root}/current", f"{root}/previous")
                 cluster.run("mv", f"{root}/next", f"{root}/current")
             for content, date in filter(None, [read.result() for read in reads]):

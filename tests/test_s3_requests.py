@@ -159,6 +159,20 @@ def test_date_of_two_contents_in_one_second_matches_neither(s3, cluster, prefix,
         read_object(s3, key, IfUnmodifiedSince=date)
 
 
+def test_change_of_permissions_keeps_the_date_and_a_rename_does_not(s3, directory, prefix):
+    def get_date():
+        return s3.list_objects_v2(Bucket=BUCKET, Prefix=prefix)["Contents"][0]["LastModified"]
+
+    s3.put_object(Bucket=BUCKET, Key=f"{prefix}/file", Body=b"content")
+    date = get_date()
+    wait_until(lambda: time.time() > date.timestamp() + 0.1, "a later time")
+    (directory / "file").chmod(0o600)
+    os.utime(directory / "file", (1e9, 1e9))
+    assert get_date() == date
+    (directory / "file").rename(directory / "renamed")
+    assert get_date() > date
+
+
 def test_date_of_an_unchanged_object_gives_not_modified_beside_a_new_object(s3, prefix):
     key = f"{prefix}/directory/page"
     s3.put_object(Bucket=BUCKET, Key=key, Body=b"content")

@@ -51,6 +51,9 @@ export function assessHealth(state) {
   if (writeProblem) return ["warning", `${copyState}, but ${writeProblem}`];
   const unreachableCount = countPeers((peer) => peer.state === "unreachable");
   if (unreachableCount) return ["warning", `${formatQuantity(unreachableCount, "peer")} cannot be reached`];
+  if (countPeers((peer) => peer.state === "online") < 3) {
+    return ["warning", `${copyState}, but fewer than 3 peers accept uploads`];
+  }
   const warningCount = countPeers((peer) => peer.is_online && peer.warnings.length);
   if (warningCount) return ["warning", `${formatQuantity(warningCount, "peer")} with warnings`];
   if (!file_count) {

@@ -4,9 +4,9 @@ use std::collections::BTreeMap;
 
 use heronfs_proto::PeerId;
 use heronfs_proto::index::{
-    Attributes, BlobExtent, Condition, Content, Destination, Entry, EntryKind, IndexError,
-    KEPT_DIRECTORY_KEY, MOVE_TIME_KEY, NodeHistory, RetirementCause, UnixTime, VersionId,
-    is_index_key,
+    Attributes, BlobExtent, CONTENT_TIME_KEY, Condition, Content, Destination, Entry, EntryKind,
+    IndexError, KEPT_DIRECTORY_KEY, MOVE_TIME_KEY, NodeHistory, RetirementCause, UnixTime,
+    VersionId, is_index_key,
 };
 use heronfs_proto::path::{MAX_PATH_BYTES, VolumePath};
 
@@ -173,6 +173,23 @@ impl WritableState<'_> {
         }
     }
 
+    pub fn set_marker(
+        &mut self,
+        destination: &Destination,
+        replaces_marker: bool,
+        attributes: &Attributes,
+    ) -> Result<Entry> {
+        let path = self.resolve_anchor(&destination.path)?;
+        let is_marker = self.find_entry(&path)?.is_some_and(|(_, Node { entry, .. })| {
+            entry.is_directory() && !entry.is_plain_directory()
+        });
+        match (replaces_marker, is_marker) {
+            (true, false) => Err(self.refuse(IndexError::NotFound, &path)),
+            (false, true) => Err(self.refuse(IndexError::AlreadyExists, &path)),
+            _ => self.create_directory(destination, attributes),
+        }
+    }
+
     pub fn set_attributes(
         &mut self,
         path: &VolumePath,
@@ -192,6 +209,10 @@ impl WritableState<'_> {
     ) -> Result<Entry> {
         let mut index_metadata = node.entry.metadata.clone();
         index_metadata.retain(|key, _| self.is_level_2_request && is_index_key(key));
+        if self.is_level_2_request && node.entry.is_file() && attributes.metadata.is_none() {
+            let times = format!("{} {}", self.header.wall_time.0, node.entry.content_changed().0);
+            index_metadata.insert(CONTENT_TIME_KEY.to_owned(), times);
+        }
         let mut node = Node { entry: apply_attributes(node.entry, attributes)?, ..node };
         node.entry.metadata.append(&mut index_metadata);
         self.record_change(&mut node.entry);

@@ -61,6 +61,9 @@ impl WritableState<'_> {
             Mutation::CreateDirectory { destination, attributes } => {
                 self.create_directory(destination, attributes).map(Outcome::Entry)
             }
+            Mutation::SetMarker { destination, replaces_marker, attributes } => {
+                self.set_marker(destination, *replaces_marker, attributes).map(Outcome::Entry)
+            }
             Mutation::CreateSymlink { destination, target, attributes } => {
                 self.create_symlink(destination, target, attributes).map(Outcome::Entry)
             }

@@ -43,6 +43,16 @@ impl WritableState<'_> {
         self.check_condition(path, Some(&node), condition)?;
         let entry = &node.entry;
         match mode {
+            RemoveMode::Marker if entry.is_plain_directory() => {
+                return Err(self.refuse(IndexError::NotFound, path));
+            }
+            RemoveMode::Marker => {
+                return self.remove_entry(
+                    path,
+                    condition,
+                    RemoveMode::Object { is_directory: true },
+                );
+            }
             RemoveMode::Object { is_directory: true }
                 if self.is_level_2_request && entry.is_directory() && entry.is_kept() =>
             {

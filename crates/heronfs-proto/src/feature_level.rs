@@ -15,11 +15,17 @@ type RequestPredicate = fn(&IndexRequest) -> bool;
 
 /// Each level above [`FeatureLevel::MIN`], with a predicate for the requests that it introduces.
 const INTRODUCED_REQUESTS: &[(FeatureLevel, RequestPredicate)] =
-    &[(FeatureLevel::LEVEL_2, removes_empty_tree)];
+    &[(FeatureLevel::LEVEL_2, has_level_2_mutation)];
 
-fn removes_empty_tree(request: &IndexRequest) -> bool {
+fn has_level_2_mutation(request: &IndexRequest) -> bool {
     let IndexRequest::Mutate { mutations, .. } = request else { return false };
-    mutations.iter().any(|it| matches!(it, Mutation::Remove { mode: RemoveMode::EmptyTree, .. }))
+    mutations.iter().any(|mutation| {
+        matches!(
+            mutation,
+            Mutation::Remove { mode: RemoveMode::EmptyTree | RemoveMode::Marker, .. }
+                | Mutation::SetMarker { .. }
+        )
+    })
 }
 
 impl FeatureLevel {

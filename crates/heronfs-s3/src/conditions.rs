@@ -62,7 +62,7 @@ async fn is_modified_since(
         let is_other_content = get_etag(&other) != get_etag(entry);
         shared_second == Some(date)
             || is_other_content
-                && (retired.is_none() || other.changed().truncate_to_second() == date)
+                && (retired.is_none() || other.content_changed().truncate_to_second() == date)
     };
     let versions = client.list_versions(path, false);
     let has_other_content = versions.try_any(|it| ready(has_date(it))).await;

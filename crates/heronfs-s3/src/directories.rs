@@ -1,13 +1,13 @@
 //! Directory markers, and the directories that are no objects.
 
-use std::collections::BTreeMap;
 use std::time::Duration;
 
-use futures::TryStreamExt;
+use futures::{FutureExt, TryStreamExt};
 use heronfs_client::{Client, Error, Result};
 use heronfs_proto::FeatureLevel;
 use heronfs_proto::index::{
-    Attributes, Condition, Entry, IndexError, ListedEntry, MAX_REQUEST_BYTES, Mutation, RemoveMode,
+    Attributes, Condition, Entry, IndexError, ListedEntry, MAX_REQUEST_BYTES, Mutation, Outcome,
+    RemoveMode,
 };
 use heronfs_proto::path::{MAX_PATH_BYTES, RemotePath};
 use hyper::header::CONTENT_TYPE;
@@ -17,21 +17,28 @@ use crate::conditional_write::{
     ConditionalWrite, Precondition, build_existence_error, build_options,
 };
 use crate::error::{convert_error, is_missing_object};
-use crate::object::ObjectKey;
 
 /// This many removals fit in one request even with the longest paths.
 const REMOVAL_BATCH_LENGTH: usize = MAX_REQUEST_BYTES / (2 * MAX_PATH_BYTES);
-/// A directory keeps its version when it becomes a marker or ceases to be one, so no condition
-/// orders two such changes. Deletes and conditional requests reserve this name in it instead, in turn.
+/// A directory keeps its version when it becomes a marker or ceases to be one. Feature level 1 has no
+/// condition for that, so conditional requests reserve this name in it instead, in turn.
 const MARKER_RESERVATION_NAME: &str = ".heronfs-marker-reservation";
 const RESERVATION_POLL_INTERVAL: Duration = Duration::from_millis(20);
 const REMOVAL_RETRY_DELAY: Duration = Duration::from_millis(200);
+/// While the root index is unavailable, a request continues after this long as at feature level 1.
+const FEATURE_LEVEL_TIMEOUT: Duration = Duration::from_secs(1);
 
-/// Creates or replaces the marker at `path` under `condition`.
+pub(crate) async fn has_feature_level_2(client: &Client) -> bool {
+    let client = client.with_timeout(client.timeout().min(FEATURE_LEVEL_TIMEOUT));
+    client.has_feature_level(FeatureLevel::LEVEL_2).await.unwrap_or(false)
+}
+
+/// Creates or replaces the marker at `path` under `condition`. `replaces_marker` needs feature level 2.
 pub(crate) async fn store_marker(
     client: &Client,
     path: &RemotePath,
     condition: Condition,
+    replaces_marker: Option<bool>,
     attributes: &Attributes,
 ) -> Result<Entry> {
     let mut options = build_options(condition, attributes);
@@ -39,16 +46,27 @@ pub(crate) async fn store_marker(
     metadata
         .entry(CONTENT_TYPE.to_string())
         .or_insert_with(|| "application/x-directory".to_owned());
-    client.create_directory(path, options).await.map_err(|error| match error {
-        Error::Index(IndexError::AlreadyExists(path)) if condition != Condition::Absent => {
-            IndexError::NotADirectory(path).into()
+    let (destination, attributes) = (options.build_destination(path), options.attributes);
+    let mutation = match replaces_marker {
+        Some(replaces_marker) => Mutation::SetMarker { destination, replaces_marker, attributes },
+        None => Mutation::CreateDirectory { destination, attributes },
+    };
+    match client.mutate(&path.volume, mutation).await {
+        Ok(Outcome::Entry(entry)) => Ok(entry),
+        Ok(other) => Err(Error::from_unexpected_reply(other)),
+        Err(Error::Index(IndexError::AlreadyExists(taken))) if condition != Condition::Absent => {
+            let is_marker = replaces_marker == Some(false)
+                && client.stat(path).await.map_or(true, |entry| entry.is_directory());
+            let variant =
+                if is_marker { IndexError::AlreadyExists } else { IndexError::NotADirectory };
+            Err(variant(taken).into())
         }
-        error => error,
-    })
+        Err(error) => Err(error),
+    }
 }
 
-/// Runs `change` of the marker at the key of `write` while no other such request does.
-pub(crate) async fn serialize_marker_change<T>(
+/// Runs `change` of the marker at the key of `write` while no other conditional request does.
+async fn serialize_marker_change<T>(
     write: &mut ConditionalWrite<'_>,
     change: impl Future<Output = S3Result<T>>,
 ) -> S3Result<T> {
@@ -79,8 +97,11 @@ pub(crate) async fn put_marker(
     let is_exclusive = matches!(write.precondition, Precondition::IfAbsent);
     loop {
         let condition = write.resolve_condition().await?;
-        let storing = store_marker(client, &key.path, condition, attributes);
-        let result = if is_exclusive && condition != Condition::Absent {
+        let has_version = matches!(condition, Condition::Version(_));
+        let is_checked = has_version && has_feature_level_2(client).await;
+        let replaces_marker = is_checked.then_some(!is_exclusive);
+        let storing = store_marker(client, &key.path, condition, replaces_marker, attributes);
+        let result = if is_exclusive && has_version && !is_checked {
             let change = async {
                 match key.find_entry(client).await? {
                     Some(_) => Err(build_existence_error(key)),
@@ -98,17 +119,18 @@ pub(crate) async fn put_marker(
     }
 }
 
-/// Removes the marker at the key of `write` under `condition`. Its directory stays if it has
-/// entries, and loses the metadata that would make it an object again after a `mkdir`.
+/// Removes the marker at the key of `write` under `condition`. Its directory stays if it has entries.
+/// A directory that is no object stays too: a mount may have a new file in it.
 pub(crate) async fn remove_marker(
     write: &mut ConditionalWrite<'_>,
     condition: Condition,
 ) -> S3Result<Result<()>> {
     let (client, key) = (write.client, write.key);
+    if has_feature_level_2(client).await {
+        return Ok(client.remove(&key.path, RemoveMode::Marker, condition).await.map(drop));
+    }
     let removal = async {
-        let mode = RemoveMode::Object { is_directory: true };
         let entry = client.stat(&key.path).await?;
-        // A directory that is no object stays: a mount may have a new file in it.
         if !key.is_object(&entry) {
             return Err(IndexError::NotFound(key.path.to_string()).into());
         }
@@ -116,34 +138,13 @@ pub(crate) async fn remove_marker(
             Condition::Always => Condition::Version(entry.version),
             condition => condition,
         };
-        if client.list(&key.path, false).try_next().await?.is_none() {
-            return client.remove(&key.path, mode, condition).await.map(drop);
-        }
-        let attributes = Attributes { metadata: Some(BTreeMap::new()), ..Attributes::default() };
-        client.set_attributes(&key.path, condition, attributes).await?;
-        // The object is deleted. This only lets the directory go with its last entry.
-        if let Err(error) = client.remove(&key.path, mode, condition).await {
-            tracing::debug!(%error, "cannot make the directory of a deleted marker implicit");
-        }
-        Ok(())
+        let mode = RemoveMode::Object { is_directory: true };
+        client.remove(&key.path, mode, condition).await.map(drop)
     };
-    if condition == Condition::Always && !keeps_directory(client, key).await? {
+    if condition == Condition::Always {
         return Ok(removal.await);
     }
-    let change = async {
-        if condition != Condition::Always {
-            key.get_entry(client).await?;
-        }
-        Ok(removal.await)
-    };
-    serialize_marker_change(write, change).await
-}
-
-/// Returns whether `key` is a marker whose directory would outlast its delete.
-async fn keeps_directory(client: &Client, key: &ObjectKey) -> S3Result<bool> {
-    let Some(entry) = key.find_entry(client).await? else { return Ok(false) };
-    let has_entries = async || !matches!(client.list(&key.path, false).try_next().await, Ok(None));
-    Ok(entry.is_kept() || has_entries().await)
+    serialize_marker_change(write, removal.map(Ok)).await
 }
 
 /// Removes the directory `path` if it consists only of directories that are no objects, which an

@@ -1,10 +1,7 @@
 //! Multipart uploads. Their state is in the index, so any endpoint can continue one.
 
-use std::time::Duration;
-
 use futures::{FutureExt, TryFutureExt};
 use heronfs_client::{Client, Error, StoredContent};
-use heronfs_proto::FeatureLevel;
 use heronfs_proto::index::{
     BlobExtent, Destination, Entry, IndexError, MAX_BLOBS_PER_VERSION, MAX_PAGE_LENGTH,
     MultipartId, Mutation, Outcome, Page, Query, Reply,
@@ -17,14 +14,12 @@ use crate::checksum::{
 };
 use crate::conditional_write::{ConditionalWrite, Precondition};
 use crate::copy::{check_source_conditions, copy_content, parse_copy_source};
+use crate::directories::has_feature_level_2;
 use crate::error::{convert_error, convert_unexpected_reply};
 use crate::listing::{KeyEncoder, clamp_limit};
 use crate::object::{ObjectKey, build_attributes, convert_time, parse_bucket};
 use crate::read::open_object;
 use crate::request_body::store_body;
-
-/// While the root index is unavailable, a request continues after this long without fingerprints.
-const FEATURE_LEVEL_TIMEOUT: Duration = Duration::from_secs(1);
 
 /// The fixed width makes the order of the text that of the numbers.
 fn format_upload_id(upload_id: MultipartId) -> String {
@@ -80,11 +75,6 @@ impl PartAddress {
             .map_err(convert_error)?;
         Ok((etag, checksum))
     }
-}
-
-async fn has_feature_level_2(client: &Client) -> bool {
-    let client = client.with_timeout(client.timeout().min(FEATURE_LEVEL_TIMEOUT));
-    client.has_feature_level(FeatureLevel::LEVEL_2).await.unwrap_or(false)
 }
 
 /// Returns the ETag in which an index of feature level 2 stores and compares `checksum` of a part.

@@ -5,9 +5,9 @@ use std::time::Duration;
 
 use futures::FutureExt;
 use futures::future::select_ok;
-use heronfs_proto::BootTime;
-use heronfs_proto::admin::{PeerStatus, RetireProgress, ScrubProgress};
+use heronfs_proto::admin::{PeerStatus, PeerSummary, RetireProgress, ScrubProgress};
 use heronfs_proto::control::{Request, Response, Target};
+use heronfs_proto::{BootTime, MIN_COPIES};
 
 use super::POLL_INTERVAL;
 use crate::error::expect_reply;
@@ -63,6 +63,8 @@ impl Client {
         mut report_progress: impl FnMut(RetireProgress),
     ) -> Result<()> {
         let peer = self.identify_peer(address).await?;
+        self.require_admin_role()?;
+        self.check_remaining_peers(peer).await?;
         let mut response =
             self.retry_call(peer, Request::SetRetiring(true), STARTUP_TIMEOUT).await?;
         loop {
@@ -72,6 +74,30 @@ impl Client {
                 return Ok(());
             }
             response = self.poll_peer(peer, Request::SetRetiring(true)).await?;
+        }
+    }
+
+    /// Fails if a retirement of `peer` could not end, and would stop every upload.
+    async fn check_remaining_peers(&self, peer: Target) -> Result<()> {
+        let deadline = BootTime::now() + STARTUP_TIMEOUT.min(self.timeout());
+        let is_remaining =
+            |other: &PeerSummary| !other.is_retiring && Some(other.contact.peer_id) != peer.peer_id;
+        loop {
+            let status = self.get_peer_status(peer).await?;
+            let mut count = status.neighbors.iter().filter(|it| is_remaining(it)).count();
+            if count < MIN_COPIES.into() {
+                let crawl = self.crawl_ring().await?;
+                count = crawl.peers.iter().filter(|it| is_remaining(&it.summary)).count();
+            }
+            if count >= MIN_COPIES.into() {
+                return Ok(());
+            }
+            if BootTime::now() >= deadline {
+                return Err(Error::Unavailable(format!(
+                    "only {count} other live peers would remain, and {MIN_COPIES} must; add a peer first"
+                )));
+            }
+            tokio::time::sleep(POLL_INTERVAL).await;
         }
     }
 

@@ -176,3 +176,28 @@ fn marker_that_was_deleted_at_level_1_does_not_return_with_its_directory() {
     group.apply_mutation(build_creation(None)).unwrap();
     assert!(group.get_entry("marker").unwrap().is_plain_directory());
 }
+
+#[test]
+fn conditions_on_a_marker_hold_although_its_directory_keeps_its_version() {
+    let group = &mut Group::create_volume();
+    let set_marker = |group: &mut Group, replaces_marker| {
+        let metadata = Some([("content-type".to_owned(), "text/plain".to_owned())].into());
+        let attributes = Attributes { metadata, ..Attributes::default() };
+        let destination = parse_path("tree/marker").into();
+        group.apply_mutation(Mutation::SetMarker { destination, replaces_marker, attributes })
+    };
+    let remove = |group: &mut Group, path, mode| group.apply_mutation(build_remove(path, mode));
+    group.put_file("tree/marker/file", 1).unwrap();
+    for _ in 0..2 {
+        assert!(matches!(set_marker(group, true), Err(IndexError::NotFound(_))));
+        let result = remove(group, "tree/marker", RemoveMode::Marker);
+        assert!(matches!(result, Err(IndexError::NotFound(_))));
+        set_marker(group, false).unwrap();
+        assert!(matches!(set_marker(group, false), Err(IndexError::AlreadyExists(_))));
+        set_marker(group, true).unwrap();
+        remove(group, "tree/marker", RemoveMode::Marker).unwrap();
+    }
+    set_marker(group, false).unwrap();
+    remove(group, "tree/marker/file", RemoveMode::File).unwrap();
+    assert!(matches!(remove(group, "tree", RemoveMode::EmptyTree), Err(IndexError::NotEmpty(_))));
+}

@@ -94,6 +94,9 @@ pub enum RemoveMode {
     /// Like `Recursive`, but it fails with `NotEmpty` for a tree that contains a reserved name, or an
     /// entry that is not [`Entry::is_plain_directory`]. From feature level 2.
     EmptyTree,
+    /// Like `Object` for a directory, but it fails with `NotFound` for [`Entry::is_plain_directory`].
+    /// From feature level 2.
+    Marker,
 }
 
 impl RemoveMode {
@@ -219,6 +222,11 @@ pub enum Mutation {
         expired_session_id: LockSessionId,
         version: Option<VersionId>,
     },
+
+    /// Like `CreateDirectory`, with a condition that no version expresses. If `replaces_marker`, it
+    /// fails with `NotFound` unless the directory is an S3 marker, and otherwise with `AlreadyExists`
+    /// if it is one. From feature level 2.
+    SetMarker { destination: Destination, replaces_marker: bool, attributes: Attributes },
 }
 
 /// The successful result of a [`Mutation`].

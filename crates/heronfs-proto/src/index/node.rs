@@ -16,6 +16,9 @@ pub const KEPT_DIRECTORY_KEY: &str = "heronfs-kept";
 /// From feature level 2, this metadata key of a multipart object lists the positions of its first 64
 /// empty parts, from 1 and separated by commas. Such a part has no blob.
 pub const EMPTY_PARTS_KEY: &str = "heronfs-empty-parts";
+/// From feature level 2, the index sets this metadata key when only the mode or the modification time
+/// of a file changes. It has the time of that change, a space, and [`Entry::content_changed`].
+pub const CONTENT_TIME_KEY: &str = "heronfs-content-time";
 
 /// Returns whether the index itself sets the metadata `key` of a directory.
 pub fn is_index_key(key: &str) -> bool {
@@ -94,6 +97,13 @@ impl Entry {
     /// Returns the time of the last change of content, name or attributes: the POSIX `ctime`.
     pub fn changed(&self) -> UnixTime {
         self.node_state().changed
+    }
+
+    /// Like [`Self::changed`], but without changes of only the mode or the modification time.
+    pub fn content_changed(&self) -> UnixTime {
+        let prefix = format!("{} ", self.changed().0);
+        let time = self.metadata.get(CONTENT_TIME_KEY).and_then(|text| text.strip_prefix(&prefix));
+        time.and_then(|text| text.parse().ok()).map_or(self.changed(), UnixTime)
     }
 
     /// Returns the time of the last rename of this directory, at which every path below it got its

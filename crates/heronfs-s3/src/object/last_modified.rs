@@ -29,12 +29,12 @@ pub(crate) async fn stat_parents(client: &Client, path: &RemotePath) -> Result<O
     }
 }
 
-/// Returns the last change of `entry`, or the last rename of one of its `parents` if that is later.
+/// Returns when `entry` got its content, its headers or its name, or a later rename among `parents`.
 pub(crate) fn compute_last_modified<'a>(
     entry: &Entry,
     parents: impl IntoIterator<Item = &'a Entry>,
 ) -> UnixTime {
-    parents.into_iter().filter_map(Entry::moved).fold(entry.changed(), UnixTime::max)
+    parents.into_iter().filter_map(Entry::moved).fold(entry.content_changed(), UnixTime::max)
 }
 
 /// The directories that one request has read, without the root, which is never renamed.
@@ -87,10 +87,10 @@ pub(crate) async fn fetch_modified_second(
     directories.fetch_ancestry(client, &path.with_path(parent.unwrap_or(VolumePath::ROOT))).await?;
     let mut time = directories.get_last_modified(&path.path, entry);
     // The rename of a parent dates `entry` only if that is still at `path` afterwards.
-    if time > entry.changed()
+    if time > entry.content_changed()
         && find_entry(client, path).await?.is_none_or(|current| current.version != entry.version)
     {
-        time = entry.changed();
+        time = entry.content_changed();
     }
     Ok(convert_time(time.truncate_to_second()))
 }

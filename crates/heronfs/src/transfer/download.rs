@@ -50,11 +50,16 @@ fn read_umask() -> u32 {
     umask.bits()
 }
 
-/// Gives the existing `file` the permissions and the time of `entry`. A bit of `umask` is not added,
-/// but stays if both have it, because a default ACL overrides the umask.
+/// Returns the permissions of `entry` for an existing file with `actual_mode`. A bit of `umask` is not
+/// added, but stays if both have it, because a default ACL overrides the umask.
+fn compute_mode(entry: &Entry, actual_mode: u32, umask: u32) -> u32 {
+    entry.mode & PERMISSION_BITS & (!umask | actual_mode)
+}
+
+/// Gives the existing `file` the permissions and the time of `entry`.
 fn update_attributes(file: &File, entry: &Entry, umask: u32) -> io::Result<()> {
     let actual = read_attributes(&file.metadata()?);
-    let mode = entry.mode & PERMISSION_BITS & (!umask | actual.mode.unwrap_or(0));
+    let mode = compute_mode(entry, actual.mode.unwrap_or(0), umask);
     if actual.mode != Some(mode) {
         file.set_permissions(Permissions::from_mode(mode))?;
     }
@@ -174,7 +179,7 @@ pub async fn download_tree(
     );
     let directories = stream::iter(directories.into_iter().rev());
     summary
-        .add_all(directories.then(|(path, entry)| download.finish_directory(path, entry)))
+        .add_all(directories.then(|(path, entry)| download.finish_directory(path, entry, 0o500)))
         .await?;
     // Concurrent calls of fsync share the commits of the file system's journal.
     let syncs = stream::iter(paths).map(|path| download.sync_directory(path));
@@ -238,10 +243,15 @@ impl TreeDownload<'_> {
     }
 
     /// If `entry` is a directory that excludes other users, creates it with those permissions
-    /// before any file is in it. [`Self::finish_directory`] reports a failure.
+    /// before any file is in it. One that an earlier run has left read-only becomes writable. The
+    /// last [`Self::finish_directory`] reports a failure.
     async fn restrict_directory(&self, relative_path: &str, entry: &Entry) {
-        if entry.is_directory() && entry.mode & 0o055 != 0o055 {
-            let _ = self.finish_directory(relative_path.to_owned(), entry.clone()).await;
+        let is_read_only = || {
+            let metadata = fs::symlink_metadata(self.local.join(relative_path));
+            metadata.is_ok_and(|metadata| metadata.mode() & 0o200 == 0)
+        };
+        if entry.is_directory() && (entry.mode & 0o055 != 0o055 || is_read_only()) {
+            let _ = self.finish_directory(relative_path.to_owned(), entry.clone(), 0o700).await;
         }
     }
 
@@ -253,20 +263,24 @@ impl TreeDownload<'_> {
         write_locally(&local, sync).await.map(|()| ItemOutcome::Directory)
     }
 
-    /// Creates the directory if it is empty, and sets its time. Its permissions are only narrowed,
-    /// and stay open to its owner so that a later run can resume.
+    /// Creates the directory if it is empty, and sets its time and its permissions. It keeps the bits
+    /// `owner_mode`, and the root all of its owner's, so that a later run can resume.
     async fn finish_directory(
         &self,
         relative_path: String,
         entry: Entry,
+        owner_mode: u32,
     ) -> anyhow::Result<ItemOutcome> {
         let (local, root) = (self.local.join(&relative_path), self.root.clone());
+        let (umask, owner_mode) =
+            (self.umask, if relative_path.is_empty() { 0o700 } else { owner_mode });
         write_locally(&local, move || {
             let directory = root.open_descendant(&relative_path)?;
             let metadata = directory.as_file().metadata()?;
             // Only the owner may change attributes.
             if metadata.uid() == rustix::process::geteuid().as_raw() {
-                let mode = metadata.mode() & (entry.mode | !0o077);
+                let special_bits = metadata.mode() & !PERMISSION_BITS;
+                let mode = special_bits | owner_mode | compute_mode(&entry, metadata.mode(), umask);
                 directory.as_file().set_permissions(Permissions::from_mode(mode))?;
                 directory.as_file().set_modified(entry.modified.into())?;
             }

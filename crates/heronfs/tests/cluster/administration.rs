@@ -174,6 +174,14 @@ fn retire_leaves_another_peer_at_its_address_in_service() {
 }
 
 #[test]
+fn retire_refuses_to_leave_two_peers() {
+    let cluster = TestCluster::start(3);
+    let address = cluster.peers()[0].address().to_string();
+    cluster.run(&["retire", "--timeout", "2s", &address]).expect_failure(4, "add a peer first");
+    cluster.put("/data/file", b"content");
+}
+
+#[test]
 fn retire_fails_for_a_peer_that_cannot_open_its_index_file() {
     let cluster = TestCluster::start(4);
     let path = crate::index_voters::get_index_path(&cluster, 3);
@@ -189,11 +197,13 @@ fn retire_removes_an_unreadable_chunk_file_only_if_its_blob_is_dead() {
     let cluster = TestCluster::start_with(4, |options| options.parameters.target_copies = 3);
     cluster.run(&["volume", "retention", "data", "0s"]).expect_success();
     cluster.put("/data/file", b"content");
-    let peer = &cluster.peers()[cluster.list_holders().into_values().next().unwrap()[0]];
-    let (path, address) = (peer.list_chunks().unwrap().remove(0).path, peer.address().to_string());
+    let holders = cluster.list_holders().into_values().next().unwrap();
+    let peer = &cluster.peers()[(0..4).find(|index| !holders.contains(index)).unwrap()];
+    let chunk = cluster.peers()[holders[0]].list_chunks().unwrap().remove(0);
+    let path = peer.data_directory().join("chunks").join(chunk.path.file_name().unwrap());
     // Every access to a link to itself fails.
-    let link = peer.data_directory().join("link");
-    std::os::unix::fs::symlink(&path, &link).and_then(|()| fs::rename(&link, &path)).unwrap();
+    std::os::unix::fs::symlink(&path, &path).unwrap();
+    let address = peer.address().to_string();
     cluster.run(&["retire", "--timeout", "3s", &address]).expect_failure(4, "chunk files remain");
     assert!(path.is_symlink());
     cluster.run(&["rm", "/data/file"]).expect_success();

@@ -190,6 +190,23 @@ fn permissions_follow_a_skipped_file_and_not_a_refused_directory() {
 
 /// The lost file keeps each command from finishing.
 #[test]
+fn repeated_get_follows_the_permissions_of_a_directory() {
+    let cluster = TestCluster::start(3);
+    let [source, copy] = ["source", "copy"].map(|name| cluster.get_local_path(name).join("inner"));
+    write_file(&source.join("file"), b"");
+    // Like `get -r`, the creation has applied the umask.
+    let open_mode = fs::metadata(&source).unwrap().mode() & 0o777;
+    for (mode, content) in [(0o700, "a"), (open_mode & 0o555, "b"), (open_mode, "c")] {
+        fs::write(source.join("file"), content).unwrap();
+        fs::set_permissions(&source, Permissions::from_mode(mode)).unwrap();
+        transfer_tree(&cluster, ["put", "source", "/data/tree"]);
+        transfer_tree(&cluster, ["get", "/data/tree", "copy"]);
+        assert_eq!(fs::metadata(&copy).unwrap().mode() & 0o777, mode);
+        assert_eq!(fs::read_to_string(copy.join("file")).unwrap(), content);
+    }
+}
+
+#[test]
 fn get_and_undelete_restrict_a_private_directory_before_they_fill_it() {
     let cluster = TestCluster::start(3);
     write_file(&cluster.get_local_path("tree/private/lost"), b"lost");
