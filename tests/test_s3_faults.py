@@ -8,10 +8,9 @@ from concurrent.futures import ThreadPoolExecutor
 from http.client import HTTPConnection
 from urllib.parse import urlsplit
 
-import boto3
-
-from local_cluster import ACCESS_KEY, SECRET_KEY, pause_processes, start_cluster, wait_until
+from local_cluster import pause_processes, start_cluster, wait_until
 from s3_helpers import BUCKET, send_request, sign_headers
+from test_s3_upgrade import start_cluster_with_s3
 
 
 def test_writes_just_after_the_loss_of_two_of_three_peers_are_refused(tmp_path):
@@ -71,11 +70,12 @@ def test_botocore_gets_interim_responses_while_its_upload_waits(tmp_path):
 
 def test_backup_restores_a_volume_whose_copies_are_all_lost(tmp_path):
     backup, content = tmp_path / "backup", os.urandom(9 << 20)
-    with start_cluster(tmp_path, peer_count=3) as cluster, cluster.start_s3() as url:
-        keys = {"aws_access_key_id": ACCESS_KEY, "aws_secret_access_key": SECRET_KEY}
-        s3 = boto3.client("s3", endpoint_url=url, region_name="us-east-1", **keys)
+    with start_cluster_with_s3(tmp_path) as (cluster, s3):
         s3.upload_fileobj(io.BytesIO(content), BUCKET, "multipart", {"ContentType": "text/csv"})
         s3.put_object(Bucket=BUCKET, Key="small", Body=content[:100], ContentType="text/csv")
+        etags = {
+            key: s3.head_object(Bucket=BUCKET, Key=key)["ETag"] for key in ["multipart", "small"]
+        }
         cluster.run("get", "-r", "/data", backup)
         for path in tmp_path.glob("peers/*/data/chunks/*"):
             path.unlink()
@@ -86,3 +86,14 @@ def test_backup_restores_a_volume_whose_copies_are_all_lost(tmp_path):
         for key, expected in [("multipart", content), ("small", content[:100])]:
             response = s3.get_object(Bucket=BUCKET, Key=key)
             assert (response["Body"].read(), response["ContentType"]) == (expected, "text/csv")
+            assert response["ETag"] == etags[key]
+
+
+def test_head_of_an_edited_object_needs_no_chunk(tmp_path):
+    with start_cluster_with_s3(tmp_path) as (cluster, s3), cluster.start_mount(tmp_path / "mount"):
+        s3.put_object(Bucket=BUCKET, Key="log", Body=b"first", ContentEncoding="gzip")
+        with open(tmp_path / "mount" / BUCKET / "log", "ab") as file:
+            file.write(b"second")
+        for path in tmp_path.glob("peers/*/data/chunks/*"):
+            path.unlink()
+        assert s3.head_object(Bucket=BUCKET, Key="log")["ContentLength"] == 11

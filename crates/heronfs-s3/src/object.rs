@@ -223,7 +223,7 @@ pub(crate) async fn fetch_headers(
     Ok(headers)
 }
 
-fn build_headers(entry: &Entry, has_content_headers: bool) -> HeaderMap {
+pub(crate) fn build_headers(entry: &Entry, has_content_headers: bool) -> HeaderMap {
     let mut headers = HeaderMap::new();
     headers.insert(CONTENT_TYPE, HeaderValue::from_static("application/octet-stream"));
     // `LastModified` is not the modification time, so rclone needs this if another front end set it.

@@ -1,6 +1,7 @@
 //! GetObject and HeadObject.
 
 use std::ops::Range;
+use std::time::Duration;
 
 use futures::{StreamExt, stream};
 use heronfs_client::{Client, File, OpenOptions};
@@ -17,7 +18,11 @@ use crate::conditions::check_read_conditions;
 use crate::error::{convert_error, is_missing_object};
 use crate::guard::get_header;
 use crate::object::last_modified::fetch_modified_second;
-use crate::object::{ObjectKey, STORED_HEADERS, check_version_id, fetch_headers, get_etag};
+use crate::object::{
+    ObjectKey, STORED_HEADERS, build_headers, check_version_id, fetch_headers, get_etag,
+};
+
+const HEAD_CONTENT_TIMEOUT: Duration = Duration::from_secs(3);
 
 /// A `Range` that is invalid or has several ranges selects the whole object (RFC 9110, 14.2).
 fn parse_range(headers: &HeaderMap) -> Option<dto::Range> {
@@ -80,16 +85,6 @@ fn find_part_range(entry: &Entry, part_number: i32) -> S3Result<Range<u64>> {
     let part = list_parts(entry).into_iter().zip(1..).find(|&(_, number)| number == part_number);
     part.map(|(range, _)| range)
         .ok_or_else(|| s3_error!(InvalidRange, "the object has no part {part_number}"))
-}
-
-async fn build_response_headers(
-    client: &Client,
-    key: &ObjectKey,
-    entry: &Entry,
-) -> S3Result<HeaderMap> {
-    let mut headers = fetch_headers(client, key, entry).await?;
-    headers.insert(ACCEPT_RANGES, HeaderValue::from_static("bytes"));
-    Ok(headers)
 }
 
 /// Returns the headers that the `response-*` parameters of `uri` set.
@@ -165,7 +160,8 @@ pub(crate) async fn get_object(
         tokio::try_join!(start_body, fetch_modified_second(client, &key.path, entry))?;
 
     // For GetObject, `s3s` adds the overrides itself.
-    let mut headers = build_response_headers(client, &key, entry).await?;
+    let mut headers = fetch_headers(client, &key, entry).await?;
+    headers.insert(ACCEPT_RANGES, HeaderValue::from_static("bytes"));
     for name in parse_header_overrides(&request.uri)?.keys() {
         headers.remove(name);
     }
@@ -199,7 +195,11 @@ pub(crate) async fn head_object(
         last_modified: Some(fetch_modified_second(client, &key.path, &entry).await?),
         ..Default::default()
     };
-    let mut headers = build_response_headers(client, &key, &entry).await?;
+    // Without a body, the headers that only an unavailable content could confirm can be omitted.
+    let reader = client.with_timeout(client.timeout().min(HEAD_CONTENT_TIMEOUT));
+    let headers = fetch_headers(&reader, &key, &entry).await;
+    let mut headers = headers.unwrap_or_else(|_| build_headers(&entry, false));
+    headers.insert(ACCEPT_RANGES, HeaderValue::from_static("bytes"));
     headers.extend(parse_header_overrides(&request.uri)?);
     Ok(S3Response::with_headers(output, headers))
 }

@@ -11,14 +11,18 @@ use anyhow::{Context as _, anyhow, bail};
 use futures::channel::mpsc::{self, Receiver, Sender};
 use futures::executor::block_on;
 use futures::{SinkExt, Stream, StreamExt, TryStreamExt, stream};
-use heronfs_client::{Client, PutItem, PutSource, TreePath, WriteOptions, read_attributes};
+use heronfs_client::{
+    Client, PutItem, PutSource, TreePath, WriteOptions, hash_file, read_attributes,
+};
 use heronfs_net::ControlPool;
+use heronfs_proto::Hash;
 use heronfs_proto::index::{
     Attributes, Condition, Entry, EntryKind, MAX_REQUEST_BYTES, Mutation, VersionId,
 };
 use heronfs_proto::path::{MAX_PATH_BYTES, RemotePath, VolumePath};
 use rustix::fs::{Dir, Mode, OFlags, open, readlinkat};
 use tokio::sync::Semaphore;
+use tokio::task::spawn_blocking;
 
 use super::comparison::compare_chunks;
 use super::{ItemOutcome, TransferSummary, has_identical_content};
@@ -63,7 +67,7 @@ pub async fn upload_tree(
     let (identical_sender, identical_files) = mpsc::channel(MAX_QUEUED_ITEMS);
     let (outcome_sender, outcomes) = mpsc::channel(MAX_QUEUED_ITEMS);
     let confirmed = confirm_files(client, identical_files, item_sender.clone(), &progress);
-    let walk = tokio::task::spawn_blocking({
+    let walk = spawn_blocking({
         let progress = Arc::downgrade(&progress);
         move || planner.walk_tree(item_sender, identical_sender, outcome_sender, &progress)
     });
@@ -89,8 +93,8 @@ pub async fn upload_tree(
     Ok(summary)
 }
 
-/// Yields an outcome for each of `files` whose stored version is identical and has 3 live copies, and
-/// sends the others to `items`, so that they are stored again.
+/// Yields an outcome for each of `files` whose stored version is identical, and sends the others to
+/// `items`. One that lacks 3 live copies is stored again.
 fn confirm_files(
     client: &Client,
     files: Receiver<(PutItem, Entry)>,
@@ -98,32 +102,67 @@ fn confirm_files(
     progress: &TransferProgress,
 ) -> impl Stream<Item = anyhow::Result<ItemOutcome>> {
     let concurrency = ControlPool::get_connection_limit() / CONNECTIONS_PER_CONFIRMATION;
-    let confirmations = files.map(move |(mut item, entry)| async move {
-        if entry.blake3.is_some() || has_identical_chunks(client, &item, &entry).await {
-            if client.has_required_copies(&entry).await {
-                return None;
-            }
-            item.options.attributes.metadata = Some(entry.metadata);
+    let confirmations = files.map(move |(item, entry)| async move {
+        let PutSource::File(local) = &item.source else { return Err(item) };
+        let hash = match entry.blake3 {
+            None => hash_if_identical(client, local, &item.path, &entry).await,
+            hash => hash,
+        };
+        if hash.is_some() && client.has_required_copies(&entry).await {
+            return Ok(Ok(ItemOutcome::Skipped));
         }
         progress.add_total_bytes(entry.size);
-        Some(item)
+        match hash.filter(|_| entry.etag.is_some() || !entry.metadata.is_empty()) {
+            Some(hash) => {
+                let result = store_object_again(client, local, &item.path, entry, hash).await;
+                Ok(result.with_context(|| format!("cannot store {}", item.path)))
+            }
+            None => Err(item),
+        }
     });
     let confirmations = confirmations.buffer_unordered(concurrency.clamp(1, MAX_CONFIRMATIONS));
     // The end of the stream drops `items`, which ends the uploads.
     stream::unfold((confirmations, items), async |(mut confirmations, mut items)| {
-        while let Some(item) = confirmations.next().await? {
-            items.feed(item).await.ok()?;
+        loop {
+            match confirmations.next().await? {
+                Ok(outcome) => return Some((outcome, (confirmations, items))),
+                Err(item) => items.feed(item).await.ok()?,
+            }
         }
-        Some((Ok(ItemOutcome::Skipped), (confirmations, items)))
     })
 }
 
-/// After an error the file is stored again, which reports any that persists.
-async fn has_identical_chunks(client: &Client, item: &PutItem, entry: &Entry) -> bool {
-    let PutSource::File(local) = &item.source else { return false };
+/// Returns the hash of `local` if it has the content of `entry`. After an error the file is stored
+/// again, which reports any that persists.
+async fn hash_if_identical(
+    client: &Client,
+    local: &TreePath,
+    path: &RemotePath,
+    entry: &Entry,
+) -> Option<Hash> {
     let _permit = COMPARISON_PERMITS.acquire().await;
-    let Ok(file) = local.open_regular_file() else { return false };
-    compare_chunks(client, &item.path, entry, file).await.unwrap_or(false)
+    let file = local.open_regular_file().ok()?;
+    let (hash, file) = spawn_blocking(move || (hash_file(&file, 0), file)).await.ok()?;
+    let is_identical = compare_chunks(client, path, entry, file).await.ok()?;
+    hash.ok().filter(|_| is_identical)
+}
+
+/// Stores `local` with the ETag and the metadata of `entry`, if it still has their content's `hash`.
+async fn store_object_again(
+    client: &Client,
+    local: &TreePath,
+    path: &RemotePath,
+    entry: Entry,
+    hash: Hash,
+) -> anyhow::Result<ItemOutcome> {
+    let upload = client.start_upload(&path.volume, entry.size);
+    let mut content = upload.finish_with_file(local.open_regular_file()?).await?;
+    let mut attributes = content.file_attributes.clone();
+    if content.blake3() == hash {
+        (content.etag, attributes.metadata) = (entry.etag, Some(entry.metadata));
+    }
+    let options = WriteOptions { attributes, ..WriteOptions::default() };
+    Ok(ItemOutcome::from_entry(&client.commit(path, content, options).await?))
 }
 
 enum Plan {

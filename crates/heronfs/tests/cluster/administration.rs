@@ -157,8 +157,9 @@ fn scrub_fails_for_a_chunk_that_it_cannot_read() {
 
 #[test]
 fn retire_leaves_another_peer_at_its_address_in_service() {
-    // A cluster of 3 has no room for the copies, so the retirement cannot finish.
-    let cluster = TestCluster::start(3);
+    // Only 3 disks have room for the copies, so the retirement cannot finish.
+    let cluster = TestCluster::start(4);
+    fs::remove_dir_all(cluster.peers()[3].data_directory().join("chunks")).unwrap();
     cluster.put("/data/file", b"content");
     let peer = &cluster.peers()[0];
     let mut command =
