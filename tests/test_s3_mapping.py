@@ -55,7 +55,7 @@ def test_content_encoding_stays_while_the_content_has_it(s3, directory, prefix):
     assert get_content_headers(s3, key) == {"ContentEncoding": "gzip", "Metadata": {"run": "17"}}
 
 
-@pytest.mark.parametrize(("path", "mode"), [("run/result", "xb")])
+@pytest.mark.parametrize(("path", "mode"), [("result", "wb"), ("run/result", "xb")])
 def test_object_does_not_replace_the_directory_of_a_new_file_on_a_mount(
     s3, cluster, directory, prefix, path, mode
 ):

@@ -3,6 +3,7 @@
 use std::collections::BTreeMap;
 
 use fuser::LockOwner;
+use heronfs_client::DirectoryReservation;
 use heronfs_proto::BootTime;
 use heronfs_proto::index::UnixTime;
 use rustix::fs::OFlags;
@@ -50,6 +51,8 @@ pub(crate) struct Draft {
     pub awaits_close: bool,
     /// The unreleased handles whose `open` created or truncated the file, by their IDs.
     pub openers: BTreeMap<u64, Opener>,
+    /// Keeps an S3 object from replacing the directory of a new file.
+    pub directory_reservation: Option<DirectoryReservation>,
 }
 
 /// The process that sent a request.

@@ -59,15 +59,21 @@ impl FileSystem {
         self.require_write_access(&path.volume).await?;
         self.validate_fences(&path.volume).await?;
         Box::pin(self.make_explicit(&parent)).await?;
-        let mut reservation = None;
+        let (mut reservation, mut directory_reservation) = (None, None);
         if flags.contains(OFlags::EXCL) {
             let result = Box::pin(self.client.reserve_name(&path)).await;
             reservation = Some(Arc::new(result.map_err(translate_error)?));
+        } else if !parent.get_path().path.is_root() {
+            let directory = parent.get_path();
+            directory_reservation = Some(Box::pin(self.client.reserve_directory(&directory)).await);
         }
         self.listed_entries.lock().record_change(BootTime::now(), &location);
         let creation = Creation { location: location.clone(), path, reservation };
         let inode = self.lock_inodes().insert_new_file(creation, build_placeholder(mode));
         let opened = self.add_handle(&inode, flags | OFlags::CREATE, thread_id).await?;
+        if let Some(draft) = &mut inode.lock_state().draft {
+            draft.directory_reservation = directory_reservation;
+        }
         Ok((self.publish_inode(&mut self.lock_inodes(), inode, &location), opened))
     }
 
