@@ -9,3 +9,4 @@
   still run after the finalization, then refused such parts.
 - **Cost:** One query to the root index beside each part and before a completion, of up to 1 s while that is down.
 - **Test:** `test_completion_compares_the_checksum_of_each_part`.
+- **Later:** A model found that two wrong checksums for one part passed, because a part stores one fingerprint. Such a completion is now refused.

@@ -1,7 +1,14 @@
-# `put -` stores the output of a killed producer (open)
+# `put -` stored the output of a killed producer (partly open)
 
 - **Found by:** a model that reviewed the known limits.
-- **Symptom:** Without `--size`, the prefix is committed and `put` exits 0.
+- **Symptom:** Without `--size`, the prefix was committed and `put` exited 0.
 - **Cause:** A pipe reports the same end of file whether its writer has finished or died.
-- **Fix:** None, and none was attempted.
-- **Test:** `test_put_refuses_the_output_of_a_killed_producer` is the expected failure.
+- **Fix:** Before it reads, `put` finds the topmost processes whose standard output is its pipe, and opens a pidfd for each. At the end it reads
+  their status from `/proc`, or from the pidfd once they are reaped (Linux 6.15). `SIGKILL` or a crash, also as a shell's exit code, refuses the write.
+- **Considered:** Refusing for any signal or exit code would discard streams that cannot be repeated: `SIGTERM` is the usual end of `tail -f`,
+  and `grep` and `diff` exit 1 with complete output.
+- **No fix exists** for a producer that was reaped before `put` started. The kernel then has only the pipe's bytes, which are those of a successful
+  run. A process of another user is not visible either.
+- **Cost:** One `readlink` for each process of the host, if the input is a pipe.
+- **Test:** `test_put_refuses_the_output_of_a_killed_producer`. `test_put_refuses_the_output_of_a_producer_that_was_killed_before_its_start` is the
+  expected failure.

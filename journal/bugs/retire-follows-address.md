@@ -9,5 +9,5 @@
   The peer answers with a failure, which the command retries for its timeout.
 - **Considered:** The first form retried the first refusal for the whole timeout instead of 5 s, which made an existing test take 120 s.
 - **Cost:** One more call.
-- **Test:** `retire_leaves_another_peer_at_its_address_in_service`, `retire_removes_a_chunk_file_that_returns_corrupt` and
-  `test_retire_fails_for_a_peer_that_cannot_write_its_state`.
+- **Test:** `retire_leaves_another_peer_at_its_address_in_service`, `retire_removes_a_chunk_file_that_returns_corrupt`,
+  `retire_fails_for_a_peer_that_cannot_open_its_index_file` and `test_retire_fails_for_a_peer_that_cannot_write_its_state`.

@@ -14,3 +14,5 @@
 - **Regression:** A model that tested the fix found that those files then served gzip bytes without their encoding. Their history does not
   tell them from edited ones, so the endpoint now reads their first bytes, and keeps a gzip or zstd encoding whose signature they have
   (`test_content_encoding_stays_while_the_content_has_it`). Their hashes are [checked against the content](upgrade-hides-stored-hashes.md).
+- **Regression:** That read made HeadObject fail while the holders were off. It now omits the header after 3 s
+  (`test_head_of_an_edited_object_needs_no_chunk`).

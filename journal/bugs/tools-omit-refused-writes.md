@@ -8,3 +8,5 @@
 - **Considered:** Counting the voters that answer misses full disks and cut links. The exit code stays, because scripts read 4 as lost data.
 - **Cost:** One call for each index, and 3 s for each 128 that refuse.
 - **Test:** `test_command_reports_an_index_that_refuses_writes`.
+- **Dashboard:** A model found it green while a cut link stopped all writes, because it counted the voters that answered its crawl. It now sends the same
+  request to each index, once a second.
