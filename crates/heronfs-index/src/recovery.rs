@@ -53,8 +53,8 @@ const MAX_PEER_COUNT: usize = 64;
 const MAX_GENERATION_STEP: u64 = 64;
 /// A forced generation skips this many, so that it exceeds those that the missing voters know.
 const FORCED_GENERATION_STEP: u64 = 1024 * MAX_GENERATION_STEP;
-/// It is also at least the Unix time in this unit. Of two forced recoveries from different voters,
-/// the later one therefore prevails.
+/// It is also at least the Unix time of its request in this unit. Of two forced recoveries from different
+/// voters, the later one therefore prevails.
 const FORCED_GENERATION_UNIT: Duration = Duration::from_millis(10);
 /// A wrong clock leaves half of the 40 bits of a generation for later ones.
 const MAX_TIME_GENERATION: u64 = 1 << 39;
@@ -105,6 +105,8 @@ pub(crate) struct Recovery {
     attempt: Option<Attempt>,
     /// A pending request to force the recovery, and when its polling ends.
     forced: Option<(ReplyToken, BootTime)>,
+    /// The time of that request.
+    forced_at: UnixTime,
 }
 
 impl Recovery {
@@ -125,6 +127,7 @@ impl Recovery {
             last_seal: None,
             attempt: None,
             forced: None,
+            forced_at: UnixTime(0),
         }
     }
 
@@ -135,12 +138,12 @@ impl Recovery {
         }
     }
 
-    pub(crate) fn start_forced_poll(&mut self, host: &mut Host, token: ReplyToken) {
+    pub(crate) fn start_forced_poll(&mut self, host: &mut Host, token: ReplyToken, time: UnixTime) {
         if self.forced.is_some() {
             let reason = "a forced recovery is in progress".to_owned();
             return host.reply_to_group_request(token, GroupResponse::Unavailable(reason));
         }
-        self.forced = Some((token, host.now + FORCED_POLL_DURATION));
+        (self.forced, self.forced_at) = (Some((token, host.now + FORCED_POLL_DURATION)), time);
         (self.next_poll, self.next_lookup) = (host.now, host.now);
     }
 
@@ -410,7 +413,7 @@ impl Recovery {
 
         let mut base = reports.iter().map(|report| report.state.promised.0).max()?;
         if is_forced {
-            let time = context.host.wall_time.measure_since(UnixTime(0));
+            let time = self.forced_at.measure_since(UnixTime(0));
             let tick_count = (time.as_nanos() / FORCED_GENERATION_UNIT.as_nanos()) as u64;
             base = (base + FORCED_GENERATION_STEP).max(tick_count.min(MAX_TIME_GENERATION));
         }

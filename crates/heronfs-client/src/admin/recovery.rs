@@ -1,14 +1,15 @@
 //! Inspection of an index group's voters, and forced recovery after the loss of its quorum.
 
 use std::collections::BTreeMap;
+use std::time::SystemTime;
 
 use futures::future::join_all;
 use heronfs_proto::consensus::{
     Generation, GroupReport, GroupRequest, GroupResponse, MIN_VOTER_COUNT,
 };
-use heronfs_proto::control::{Answer, Subject};
+use heronfs_proto::control::{Answer, Request, Subject};
 use heronfs_proto::path::Name;
-use heronfs_proto::{BootTime, Contact, RingKey};
+use heronfs_proto::{BootTime, Contact, FeatureLevel, RingKey};
 use tokio::time::sleep;
 
 use super::{PEER_TIMEOUT, POLL_INTERVAL};
@@ -91,9 +92,7 @@ impl Client {
                 None => select_proposer(self.list_stored_members(key).await?),
             };
             let response = match target {
-                Some(peer) => {
-                    self.call_group_member(peer, GroupRequest::ForceRecovery(key)).await?
-                }
+                Some(peer) => self.send_forced_recovery(peer, key).await?,
                 None => GroupResponse::NotMember,
             };
             let cause = match response {
@@ -113,6 +112,18 @@ impl Client {
             }
             sleep(POLL_INTERVAL).await;
         }
+    }
+
+    /// The voters of two forced recoveries may never have met, so only the administrator's clock
+    /// sees both. A peer of release 0.1.0 does not take it.
+    async fn send_forced_recovery(&self, peer: Contact, key: RingKey) -> Result<GroupResponse> {
+        let request = match self.request_levels(vec![peer], Request::GetFeatureLevels).await[..] {
+            [Ok(levels)] if levels.supported < FeatureLevel::LEVEL_2 => {
+                GroupRequest::ForceRecovery(key)
+            }
+            _ => GroupRequest::ForceRecoveryAt(key, SystemTime::now().into()),
+        };
+        self.call_group_member(peer, request).await
     }
 
     /// Like [`Self::force_recovery`], but a volume whose creation never completed, and which no peer

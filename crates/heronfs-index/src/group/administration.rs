@@ -8,7 +8,7 @@ use heronfs_proto::consensus::{
     Availability, Configuration, GenesisRecord, GroupReport, GroupRequest, GroupResponse,
     LogPosition, MIN_VOTER_COUNT, MemberId, TARGET_VOTER_COUNT,
 };
-use heronfs_proto::index::{DeletedVolume, IndexRequest, Query};
+use heronfs_proto::index::{DeletedVolume, IndexRequest, Query, UnixTime};
 use heronfs_proto::{BootTime, Identity, RingKey};
 
 use super::Group;
@@ -113,8 +113,12 @@ impl Group {
                 }),
                 None => GroupResponse::NotMember,
             },
-            GroupRequest::ForceRecovery(_) if !store.has_log() => GroupResponse::NotMember,
-            GroupRequest::ForceRecovery(_) => return Ok(self.force_recovery(context, token)),
+            GroupRequest::ForceRecovery(_) => {
+                return Ok(self.force_recovery(context, token, context.host.wall_time));
+            }
+            GroupRequest::ForceRecoveryAt(_, time) => {
+                return Ok(self.force_recovery(context, token, time));
+            }
         }))
     }
 
@@ -123,7 +127,11 @@ impl Group {
         &mut self,
         context: &mut Context,
         token: ReplyToken,
+        request_time: UnixTime,
     ) -> Option<GroupResponse> {
+        if !self.store().has_log() {
+            return Some(GroupResponse::NotMember);
+        }
         let now = context.now;
         if let Some((Instance { node, leader, .. }, contact)) =
             self.instance.as_ref().zip(self.get_leader(now))
@@ -136,7 +144,7 @@ impl Group {
                 _ => return Some(GroupResponse::NotRequired),
             }
         }
-        self.get_recovery(now).start_forced_poll(context.host, token);
+        self.get_recovery(now).start_forced_poll(context.host, token, request_time);
         None
     }
 

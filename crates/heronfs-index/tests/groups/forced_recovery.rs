@@ -13,7 +13,8 @@ use crate::operations::build_mkdir;
 
 fn force_recovery(cluster: &mut Cluster, peer: usize) {
     cluster.run_for(seconds(10));
-    let response = cluster.call_group(peer, GroupRequest::ForceRecovery(cluster.get_key()));
+    let request = GroupRequest::ForceRecoveryAt(cluster.get_key(), cluster.get_wall_time());
+    let response = cluster.call_group(peer, request);
     assert!(matches!(response, GroupResponse::Recovered { .. }), "{response:?}");
     cluster.run_for(seconds(10));
 }
@@ -155,10 +156,28 @@ fn write_beyond_the_partition_of_a_forced_recovery_is_kept() {
 }
 
 #[test]
+#[should_panic(expected = "lost")]
+fn later_of_two_forced_recoveries_prevails_although_the_clock_of_the_administrator_was_ahead() {
+    let mut cluster = Cluster::with_group(0, 7);
+    for (peers, name, offset) in [(vec![0, 1, 2], "lost", 3600), (vec![3, 4, 5, 6], "kept", 0)] {
+        cluster.wall_clock_offset = seconds(1_800_000_000 + offset);
+        (0..7).for_each(|peer| cluster.power_off(peer));
+        cluster.restart_all(&peers);
+        force_recovery(&mut cluster, peers[0]);
+        cluster.write(peers[0], name).unwrap();
+    }
+    cluster.restart_all(&[0, 1, 2]);
+    assert_every_voter_has_only(&mut cluster, 7, "kept");
+}
+
+#[test]
 fn later_of_two_forced_recoveries_from_different_voters_prevails() {
     for seed in 0..8 {
         let mut cluster = Cluster::with_group(seed, 7);
         cluster.wall_clock_offset = seconds(1_800_000_000);
+        cluster.peers[..3]
+            .iter_mut()
+            .for_each(|it| it.clock_error_seconds = 3600 * (seed as i64 % 2));
         for (peers, name) in [(vec![0, 1, 2], "lost"), (vec![3, 4, 5, 6], "kept")] {
             (0..7).for_each(|peer| cluster.power_off(peer));
             cluster.restart_all(&peers);

@@ -12,7 +12,7 @@
 use serde::{Deserialize, Serialize};
 
 use super::{Configuration, LogPosition, MemberId};
-use crate::index::DeletedVolume;
+use crate::index::{DeletedVolume, UnixTime};
 use crate::path::Name;
 use crate::{Contact, PeerId, RingKey, VolumeId};
 
@@ -51,6 +51,9 @@ pub enum GroupRequest {
     /// Like `Found`, but the first state continues the numbers of the deleted volume that had the
     /// name. A peer that does not support feature level 2 lacks this request.
     FoundAfter(GenesisRecord, DeletedVolume),
+    /// Like `ForceRecovery`, but the administrator's time orders it among forced recoveries, in place
+    /// of the peer's. A peer that does not support feature level 2 lacks this request.
+    ForceRecoveryAt(RingKey, UnixTime),
 }
 
 impl GroupRequest {
@@ -61,7 +64,7 @@ impl GroupRequest {
             | Self::CheckDeletion(volume_id)
             | Self::Found(GenesisRecord { volume_id, .. })
             | Self::FoundAfter(GenesisRecord { volume_id, .. }, _) => volume_id.ring_key(),
-            Self::GetStatus(key) | Self::ForceRecovery(key) => *key,
+            Self::GetStatus(key) | Self::ForceRecovery(key) | Self::ForceRecoveryAt(key, _) => *key,
         }
     }
 }
