@@ -6,6 +6,9 @@
 - **Fix:** Partial. A client's write now waits for all three. A new leader's first entry and a membership change still commit on two, and
   take earlier writes with them. A new leader cannot tell whether the third voter stored such a write and it was acknowledged. Hiding it
   could hide an acknowledged write, and waiting would stop reads whenever the leader of 3 fails under load.
+- **What failed:** Waiting for all three behind any uncommitted write hid it after an election too. But reads then stopped when the leader failed
+  during a write, and a restarted voter could not rejoin, because its change of members follows that write in the log. 7 of 28 seeds of
+  `random_lifecycles` never settled. The loss needs three failures at once, and the stop needs one.
 - **Cost:** None: such a write was not acknowledged before either.
 - **Test:** `write_that_one_of_three_voters_lacks_stays_invisible`. Expected to fail:
   `write_that_one_of_three_voters_lacks_stays_invisible_after_an_election`.
