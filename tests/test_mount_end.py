@@ -10,6 +10,7 @@ import re
 import signal
 import subprocess
 from collections.abc import Iterator
+from concurrent.futures import ThreadPoolExecutor
 from contextlib import ExitStack, suppress
 from pathlib import Path
 
@@ -254,6 +255,34 @@ def test_failed_writeback_fails_the_call_that_publishes_the_file(cluster, prefix
             else:
                 fcntl.flock(lock, fcntl.LOCK_UN)
     assert directory.has_remote("file")
+
+
+@needs_root
+def test_writers_on_a_frozen_cache_disk_do_not_block_a_reader(cluster, prefix, tmp_path):
+    cache_directory = tmp_path / "cache"
+    directory = create_directory(cluster, tmp_path / "mount", prefix)
+    directory.write_remote("input", b"content")
+    script = "mkdir cache; truncate -s 16m image; mkfs.ext4 -q image && mount -o loop image cache"
+    subprocess.run(["sh", "-c", script], cwd=tmp_path, check=True)
+    options = "--cache-dir", cache_directory, "--cache-size", 0
+    with ExitStack() as stack, ThreadPoolExecutor(3) as pool:
+        stack.callback(subprocess.run, ["umount", "--lazy", cache_directory], check=True)
+        daemon = stack.enter_context(cluster.start_mount(tmp_path / "mount", *options))
+
+        def count_frozen_threads() -> int:
+            with suppress(FileNotFoundError, ProcessLookupError):
+                paths = Path(f"/proc/{daemon.pid}/task").glob("*/wchan")
+                return sum("rwsem" in path.read_text() for path in paths)
+            return 0
+
+        subprocess.run(["fsfreeze", "--freeze", cache_directory], check=True)
+        # No child may inherit a descriptor of the writers, because its `close` would wait too.
+        argv = ["sh", "-c", 'read -r _; fsfreeze --unfreeze "$0"', cache_directory]
+        with subprocess.Popen(argv, stdin=subprocess.PIPE):
+            writes = [pool.submit((directory / name).write_bytes, b"a") for name in "ab"]
+            wait_until(lambda: count_frozen_threads() >= 2, "the writes to the spool")
+            assert pool.submit((directory / "input").read_bytes).result(TIMEOUT_S) == b"content"
+        assert [write.result() for write in writes] == [1, 1]
 
 
 def test_mount_uses_another_recovery_directory_if_the_name_is_taken(cluster, prefix, tmp_path):

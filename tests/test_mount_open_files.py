@@ -6,7 +6,7 @@ import subprocess
 import threading
 import time
 from concurrent.futures import ThreadPoolExecutor
-from contextlib import ExitStack, suppress
+from contextlib import ExitStack
 
 import pytest
 
@@ -175,10 +175,10 @@ def test_synchronous_append_of_many_buffers_is_one_version(directory):
     assert directory.list_version_sizes("log") == [300, 0]
 
 
-@pytest.mark.xfail(strict=True, reason="a request of the kernel lacks the flags of `pwritev2`")
 def test_write_that_must_not_append_is_not_appended_after_a_truncation(directory):
     with open(directory / "file", "ab", buffering=0) as file:
         file.truncate(4)
-        with suppress(OSError):
-            os.pwritev(file.fileno(), [b"AB"], 0, RWF_NOAPPEND)
+        for offset in 0, 9:
+            with expect_errno(errno.EOPNOTSUPP):
+                os.pwritev(file.fileno(), [b"AB"], offset, RWF_NOAPPEND)
     assert len(directory.read_remote("file")) == 4

@@ -1,4 +1,4 @@
-//! A barrier for the requests that the session threads have read.
+//! A barrier for the requests that the session threads have read, and a limit on their blocking calls.
 //!
 //! `close` returns once its release is queued. One thread can read that release and be preempted,
 //! while the other reads a later request for the lock that the release ends.
@@ -26,7 +26,11 @@ struct SessionThread {
 }
 
 #[derive(Default)]
-pub(crate) struct SessionThreads(Mutex<Vec<Arc<SessionThread>>>);
+pub(crate) struct SessionThreads {
+    threads: Mutex<Vec<Arc<SessionThread>>>,
+    /// Held by the session thread that is in a blocking call.
+    blocking_call: Mutex<()>,
+}
 
 fn get_thread_id() -> u32 {
     rustix::thread::gettid().as_raw_pid().cast_unsigned()
@@ -39,7 +43,7 @@ impl SessionThreads {
             let thread = current.get_or_init(|| {
                 let thread = SessionThread { thread_id: get_thread_id(), step_counter: 0.into() };
                 let thread = Arc::new(thread);
-                self.0.lock().push(thread.clone());
+                self.threads.lock().push(thread.clone());
                 thread
             });
             thread.step_counter.fetch_add(1, Ordering::Release);
@@ -49,9 +53,23 @@ impl SessionThreads {
         })
     }
 
+    /// Runs `call`, which a stalled disk can block. Only one session thread does that at a time, so
+    /// that the other still reads requests.
+    pub(crate) async fn run_blocking_call<T>(&self, call: impl FnOnce() -> T) -> T {
+        if CURRENT_THREAD.with(|current| current.get().is_some()) {
+            if let Some(_guard) = self.blocking_call.try_lock() {
+                return call();
+            }
+            // The request continues as a task.
+            tokio::task::yield_now().await;
+        }
+        tokio::task::block_in_place(call)
+    }
+
     /// Returns once every request that another thread has read has had its first step.
     pub(crate) async fn wait_for_earlier_requests(&self) {
-        let (mut threads, deadline) = (self.0.lock().clone(), Instant::now() + BARRIER_TIMEOUT);
+        let (mut threads, deadline) =
+            (self.threads.lock().clone(), Instant::now() + BARRIER_TIMEOUT);
         threads.retain(|thread| thread.thread_id != get_thread_id());
         for thread in threads {
             let load_counter = || thread.step_counter.load(Ordering::Acquire);

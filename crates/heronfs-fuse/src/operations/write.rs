@@ -16,6 +16,7 @@ use crate::errno::{Result, is_out_of_space, translate_error};
 use crate::inode::{Inode, InodeState, LockedInode};
 use crate::ranges::locate_range;
 use crate::replies::Written;
+use crate::system_calls::{BLOCK_TIMEOUT, open_thread, read_system_call};
 
 /// A truncation suspends writeback, so it waits only this long for the kernel to drop a page.
 const RESIZE_UPDATE_TIMEOUT: Duration = Duration::from_secs(2);
@@ -50,7 +51,13 @@ impl FileSystem {
         let inode = self.get_inode(inode_number)?;
         let (mut result, mut kernel_length) = (Ok(()), 0);
         if !data.is_empty() {
-            if matches!(origin, WriteOrigin::Call { flags, .. } if flags.contains(OFlags::APPEND)) {
+            if let WriteOrigin::Call { flags, caller } = origin
+                && flags.contains(OFlags::APPEND)
+            {
+                let is_at_end = offset == inode.lock_state().get_length();
+                if !is_at_end && has_noappend_flag(caller).await {
+                    return Err(Errno::EOPNOTSUPP);
+                }
                 inode.lock_state().record_append_offset(offset);
             }
             let writeback_count = usize::from(origin == WriteOrigin::Writeback);
@@ -118,7 +125,7 @@ impl FileSystem {
                         let select_bytes = || (offset, &data[locate_range(&range, offset)]);
                         Vec::from_iter((!range.is_empty()).then(select_bytes))
                     }
-                    // `RWF_NOAPPEND` shows only in the offset. Linux before 6.9 refuses it in this way.
+                    // Only `RWF_NOAPPEND` gives this offset, also where `/proc` does not show that flag.
                     _ if is_append
                         && Some(offset) < state.get_handle(handle_id)?.min_kernel_length =>
                     {
@@ -132,7 +139,9 @@ impl FileSystem {
                 self.check_length(last_offset.saturating_add(last_data.len() as u64))?;
                 (self.prepare_content(&mut locked, &state), pieces)
             };
-            match pieces.iter().try_for_each(|&(offset, data)| content.write_at(offset, data)) {
+            let write_pieces =
+                || pieces.iter().try_for_each(|&(offset, data)| content.write_at(offset, data));
+            match self.session_threads.run_blocking_call(write_pieces).await {
                 Ok(()) => break (locked, pieces),
                 Err(cause) if can_free_spool && is_out_of_space(&cause) => drop(locked),
                 Err(cause) => {
@@ -326,6 +335,14 @@ impl FileSystem {
         let max_length = self.client.parameters().chunk_size.get_chunk_offset(MAX_CHUNKS_PER_BLOB);
         if length > max_length { Err(Errno::EFBIG) } else { Ok(()) }
     }
+}
+
+/// Returns whether `/proc` shows `RWF_NOAPPEND` in the system call of `caller`. Its request lacks that
+/// flag. Linux before 6.9 refuses it with `EOPNOTSUPP`.
+async fn has_noappend_flag(caller: Option<Caller>) -> bool {
+    let read_call = move || read_system_call(&open_thread(caller?.thread_id)?, BLOCK_TIMEOUT);
+    let call = tokio::task::spawn_blocking(read_call).await;
+    matches!(call, Ok(Some((libc::SYS_pwritev2, [.., flags]))) if flags as i32 & libc::RWF_NOAPPEND != 0)
 }
 
 /// Returns the parts of `data`, a writeback of `range`, that no later change has replaced or removed,
