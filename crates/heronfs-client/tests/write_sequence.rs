@@ -394,3 +394,27 @@ fn bytes_on_a_slow_link_count_as_progress() {
     let outcome = driver.run_procedure(upload, |_, target, request| answer_call(target, request));
     assert_eq!((outcome.unwrap_err().exit_code(), driver.now), (4, received_at + TIMEOUT));
 }
+
+#[test]
+#[should_panic(expected = "the outcome is unknown")]
+fn mutation_just_after_the_loss_of_the_quorum_is_refused() {
+    let (mut driver, router) = (ScriptedDriver::default(), create_router());
+    let mut run_mutation = |has_quorum: bool| {
+        let mutations = vec![Mutation::ConfirmRecovery];
+        let call = MutateCall::new(
+            driver.now,
+            &router,
+            Group::Root,
+            mutations,
+            BTreeMap::new(),
+            9,
+            TIMEOUT,
+        );
+        driver.run_procedure(call, |_, target, request| {
+            answer_call(target, request)
+                .filter(|_| has_quorum || !matches!(request, Request::Index { .. }))
+        })
+    };
+    run_mutation(true).unwrap();
+    assert_ne!(run_mutation(false).unwrap_err().exit_code(), 5, "the outcome is unknown");
+}

@@ -145,15 +145,15 @@ impl Faults {
     }
 }
 
-/// Returns the number of acknowledged writes.
-fn run_seed(seed: u64) -> usize {
+/// Returns the number of acknowledged writes. `final_level` is that of the phases after the first.
+fn run_seed(seed: u64, final_level: FeatureLevel) -> usize {
     let peer_count = [3, 4, 5, 7, 9, 12, 16][seed as usize % 7];
     let mut cluster = Cluster::with_group(seed, peer_count);
     let (mut history, mut faults) = (History::default(), Faults::default());
     let mut disk_random = cluster.random.clone();
     for phase in 0..PHASE_COUNT {
         // Each run starts before the finalization of an upgrade.
-        cluster.feature_level = if phase == 0 { FeatureLevel::MIN } else { FeatureLevel::MAX };
+        cluster.feature_level = if phase == 0 { FeatureLevel::MIN } else { final_level };
         cluster.latency.1 = milliseconds(*[1, 40, 150].choose(&mut cluster.random).unwrap());
         cluster.loss_probability = *[0.0, 0.0, 0.02, 0.1].choose(&mut cluster.random).unwrap();
         for peer in &mut cluster.peers {
@@ -223,5 +223,12 @@ pub fn run_seeds(run_seed: fn(u64) -> usize) -> f64 {
 
 #[test]
 fn random_faults_lose_no_write_and_give_no_stale_read() {
-    assert!(run_seeds(run_seed) > 20.0, "too few writes were acknowledged");
+    let average_count = run_seeds(|seed| run_seed(seed, FeatureLevel::MAX));
+    assert!(average_count > 20.0, "too few writes were acknowledged");
+}
+
+#[test]
+fn random_faults_lose_no_write_and_give_no_stale_read_at_feature_level_1() {
+    let average_count = run_seeds(|seed| run_seed(seed, FeatureLevel::MIN));
+    assert!(average_count > 20.0, "too few writes were acknowledged");
 }
