@@ -1,6 +1,8 @@
 """Directories that the kernel still has in their old parent after another client has moved them."""
 
 import os
+import subprocess
+from concurrent.futures import ThreadPoolExecutor
 from contextlib import ExitStack
 
 import pytest
@@ -38,24 +40,29 @@ def test_parent_and_working_directory_follow_the_move_of_another_client(
         os.close(descriptor)
 
 
-@pytest.mark.parametrize(
-    ("is_in_use", "is_relative"),
-    [
-        (False, False),
-        (True, False),
-        (False, True),
-        pytest.param(
-            True,
-            True,
-            marks=pytest.mark.xfail(strict=True, reason="the kernel holds its rename lock"),
-        ),
-    ],
-)
+def test_parent_of_an_inherited_path_descriptor_follows_a_move(directory, second_directory):
+    for name in "old/moved", "new":
+        (second_directory / name).mkdir(parents=True)
+    new_parent = (directory / "new").stat().st_ino
+    with ThreadPoolExecutor(1) as pool:
+        descriptor = pool.submit(os.open, directory / "old/moved", os.O_PATH).result()
+    with subprocess.Popen(["cat"], stdin=subprocess.PIPE, pass_fds=[descriptor]) as child:
+        os.close(descriptor)
+        (second_directory / "old/moved").rename(second_directory / "new/moved")
+        parent = f"/proc/{child.pid}/fd/{descriptor}/.."
+        wait_until(
+            lambda: os.stat(parent).st_ino == new_parent, "the new parent", 3 * LEASE_BOUND_S
+        )
+
+
+@pytest.mark.parametrize("is_in_use", [False, True])
+@pytest.mark.parametrize("is_relative", [False, True])
 def test_directory_that_another_client_has_moved_can_be_renamed(
     directory, second_directory, is_in_use, is_relative
 ):
     for name in "first", "second", "third":
         (directory / name).mkdir()
+    used_descriptors = []
     with ExitStack() as stack:
 
         def open_directory(name: str) -> int:
@@ -67,11 +74,17 @@ def test_directory_that_another_client_has_moved_can_be_renamed(
         for name in "abcde":
             (directory / "first" / name).mkdir()
             if is_in_use:
-                open_directory(f"first/{name}")
+                used_descriptors.append(open_directory(f"first/{name}"))
             (second_directory / "first" / name).rename(second_directory / "second" / name)
             if is_relative:
                 source, destination = open_directory("second"), open_directory("third")
                 os.rename(name, name, src_dir_fd=source, dst_dir_fd=destination)
             else:
                 os.rename(directory / "second" / name, directory / "third" / name)
+        parent = (directory / "third").stat().st_ino
+        wait_until(
+            lambda: all(os.stat("..", dir_fd=it).st_ino == parent for it in used_descriptors),
+            "the new parent",
+            3 * LEASE_BOUND_S,
+        )
     assert sorted(os.listdir(second_directory / "third")) == list("abcde")

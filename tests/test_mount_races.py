@@ -2,7 +2,6 @@
 
 import os
 import random
-import subprocess
 import threading
 import time
 from concurrent.futures import ThreadPoolExecutor
@@ -11,7 +10,6 @@ from pathlib import Path
 
 import pytest
 
-from local_cluster import BINARY, wait_until
 from lock_helpers import LockProcess
 from mount_helpers import MIB, repeat_in_thread
 
@@ -74,23 +72,16 @@ def test_open_sees_the_file_of_a_directory_that_another_client_recreated(directo
         directory.run("rm", "output", "-r")
 
 
-@pytest.mark.skipif(os.geteuid() != 0, reason="a PID namespace needs root")
 @pytest.mark.parametrize("create", [Path.touch, Path.mkdir])
 def test_mount_in_its_own_pid_namespace_does_not_repeat_a_rename(
-    cluster, second_directory, prefix, tmp_path, create
+    isolated_mount, second_directory, prefix, create
 ):
-    argv = ["unshare", "--pid", "--fork", "--kill-child", BINARY, "mount", tmp_path]
-    with subprocess.Popen(argv, env=cluster.environment):
-        try:
-            wait_until(tmp_path.is_mount, "the mount")
-            paths = tmp_path / "data" / prefix, second_directory
-            with repeat_in_thread((tmp_path / "data").stat):
-                for index in range(RACE_COUNT):
-                    create(second_directory / "queued")
-                    renames = ((path / "queued", path / f"claimed-{index}") for path in paths)
-                    assert sorted(race_renames(*renames)) == [False, True]
-        finally:
-            subprocess.run(["umount", "--lazy", tmp_path], check=True)
+    paths = isolated_mount / "data" / prefix, second_directory
+    with repeat_in_thread((isolated_mount / "data").stat):
+        for index in range(RACE_COUNT):
+            create(second_directory / "queued")
+            renames = ((path / "queued", path / f"claimed-{index}") for path in paths)
+            assert sorted(race_renames(*renames)) == [False, True]
 
 
 def test_rename_onto_itself_during_a_replacement_keeps_the_file(directory, second_directory):
@@ -136,10 +127,7 @@ def test_open_and_chmod_succeed_while_another_mount_replaces_the_file(directory,
                 assert file.read(1) == b"a"
 
 
-LISTING_XFAIL = pytest.mark.xfail(strict=True, reason="a lookup does not name its system call")
-
-
-@pytest.mark.parametrize("is_lister", [False, pytest.param(True, marks=LISTING_XFAIL)])
+@pytest.mark.parametrize("is_lister", [False, True])
 def test_open_listing_does_not_refuse_a_removed_name(directory, second_directory, is_lister):
     # An entry is used for 1 s, which a slow round exceeds.
     with LockProcess() as other:

@@ -1,8 +1,8 @@
 //! The files of listings in progress, which answer the `stat` that follows each `readdir`.
 //!
-//! An entry is used only for the process that has its directory open, for at most a second, and until
-//! its file is opened or changed. Listings themselves never come from here, and an open or a change checks the name
-//! with the index. Only regular files are kept: a directory or a link would direct other requests.
+//! An entry is used only for the process that has its directory open, for at most a second, and only
+//! for a system call that reads attributes. Listings themselves never come from here. Only regular
+//! files are kept: a directory or a link would direct other requests.
 
 use std::collections::HashMap;
 use std::time::Duration;
@@ -13,6 +13,7 @@ use heronfs_proto::index::ListedEntry;
 
 use crate::inode_table::Location;
 use crate::processes::read_process_id;
+use crate::system_calls::is_reading_attributes;
 
 const ENTRY_LIFETIME: Duration = Duration::from_secs(1);
 /// About as many as a program can `stat` within the lifetime. Further pages are not kept.
@@ -61,7 +62,9 @@ impl ListedEntries {
     ) -> Option<(BootTime, Entry)> {
         let listed = self.directories.get(&location.parent)?.get(&location.name)?;
         let is_lister = *self.process_ids.get(&location.parent)? == read_process_id(thread_id)?;
-        (is_lister && now - listed.0 < ENTRY_LIFETIME).then(|| listed.clone())
+        // For a name that it finds, the kernel fails `mkdir` and `O_EXCL` without a further request.
+        (is_lister && now - listed.0 < ENTRY_LIFETIME && is_reading_attributes(thread_id))
+            .then(|| listed.clone())
     }
 
     /// Follows an `opendir` by `process_id`, or with `None` a release.

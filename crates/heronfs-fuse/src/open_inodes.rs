@@ -25,12 +25,16 @@ pub(crate) fn iter_descriptors(thread_id: u32) -> impl Iterator<Item = (PathBuf,
     links.filter_map(|link| read_inode_number(&link).ok().map(|number| (link, number)))
 }
 
-/// Returns the inode number of the working directory of each process.
-pub(crate) fn iter_working_directories() -> impl Iterator<Item = u64> {
-    iter_paths("/proc").filter_map(|process| read_inode_number(&process.join("cwd")).ok())
+pub(crate) fn iter_process_ids() -> impl Iterator<Item = u32> {
+    iter_paths("/proc").filter_map(|path| path.file_name()?.to_str()?.parse().ok())
 }
 
-/// Returns whether [`iter_working_directories`] includes that of `thread_id`.
+/// Returns the inode number of the working directory of `process_id`.
+pub(crate) fn read_working_directory(process_id: u32) -> Option<u64> {
+    read_inode_number(Path::new(&format!("/proc/{process_id}/cwd"))).ok()
+}
+
+/// Returns whether [`read_working_directory`] shows that of `thread_id`.
 pub(crate) fn is_working_directory_visible(thread_id: u32) -> bool {
     is_own_namespace() && fs::read_link(format!("/proc/{thread_id}/cwd")).is_ok()
 }

@@ -11,6 +11,28 @@ use crate::processes::is_own_namespace;
 /// A thread that has sent its request runs only until it starts to wait for the reply.
 pub(crate) const BLOCK_TIMEOUT: Duration = Duration::from_secs(10);
 const POLL_INTERVAL: Duration = Duration::from_micros(50);
+/// A longer wait would be slower than the query that [`is_reading_attributes`] saves.
+const ATTRIBUTE_BLOCK_TIMEOUT: Duration = Duration::from_micros(500);
+/// What `ls -l` and `find` call for each entry.
+const ATTRIBUTE_CALLS: &[i64] = &[
+    libc::SYS_statx,
+    libc::SYS_newfstatat,
+    #[cfg(target_arch = "x86_64")]
+    libc::SYS_stat,
+    #[cfg(target_arch = "x86_64")]
+    libc::SYS_lstat,
+    libc::SYS_getxattr,
+    libc::SYS_lgetxattr,
+    libc::SYS_listxattr,
+    libc::SYS_llistxattr,
+];
+const RENAME_CALLS: &[i64] = &[
+    libc::SYS_renameat2,
+    #[cfg(target_arch = "x86_64")]
+    libc::SYS_renameat,
+    #[cfg(target_arch = "x86_64")]
+    libc::SYS_rename,
+];
 
 /// The owner of an `fcntl` lock.
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -37,6 +59,21 @@ pub(crate) fn read_system_call(thread: &Process, timeout: Duration) -> Option<(i
             _ => return None,
         }
     }
+}
+
+fn is_in_call(thread_id: u32, numbers: &[i64], timeout: Duration) -> bool {
+    let call = open_thread(thread_id).and_then(|thread| read_system_call(&thread, timeout));
+    call.is_some_and(|(number, _)| numbers.contains(&number))
+}
+
+/// Returns whether the lookup of `thread_id` is known to belong to a call that only reads attributes.
+pub(crate) fn is_reading_attributes(thread_id: u32) -> bool {
+    is_in_call(thread_id, ATTRIBUTE_CALLS, ATTRIBUTE_BLOCK_TIMEOUT)
+}
+
+/// Returns whether the lookup of `thread_id` is known to belong to a rename.
+pub(crate) fn is_renaming(thread_id: u32) -> bool {
+    is_in_call(thread_id, RENAME_CALLS, BLOCK_TIMEOUT)
 }
 
 /// Returns the owner of the `fcntl` lock that `thread_id` requests, or `None` if `/proc` cannot tell.

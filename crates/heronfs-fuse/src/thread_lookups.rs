@@ -18,11 +18,24 @@ use crate::inode_table::Location;
 const LIFETIME: Duration = Duration::from_millis(500);
 /// The older half of the lookups is removed when there are this many.
 const MAX_LOOKUP_COUNT: usize = 4096;
+/// A lookup waits this long for the watchdog, whose call can need a lock that the lookup's holds.
+const RELOCATION_TIMEOUT: Duration = Duration::from_secs(1);
 
 /// The watchdog's lookup of a directory that has a new parent.
 pub(crate) struct Relocation {
-    pub task: tokio::task::JoinHandle<()>,
-    pub old_location: Location,
+    pub inode_number: u64,
+    /// Returns whether the kernel has moved its entry.
+    pub task: tokio::task::JoinHandle<bool>,
+}
+
+impl Relocation {
+    /// Precedes the thread's next lookup, which may be the first of a restarted `rename`. Returns the
+    /// directory if the kernel has not moved it, as it cannot while that call `holds_rename_lock`.
+    pub(crate) async fn find_unmoved_number(self, holds_rename_lock: bool) -> Option<u64> {
+        let timeout = if holds_rename_lock { Duration::ZERO } else { RELOCATION_TIMEOUT };
+        let result = tokio::time::timeout(timeout, self.task).await;
+        (!matches!(result, Ok(Ok(true)))).then_some(self.inode_number)
+    }
 }
 
 pub(crate) struct ThreadLookup {
@@ -46,6 +59,9 @@ pub(crate) struct ThreadLookup {
     pub file: Option<File>,
     /// Present if it has found a directory that the kernel has in another parent.
     pub relocation: Option<Relocation>,
+    /// A directory whose relocation has failed. Its next lookup returns an alias, which the kernel can
+    /// rename without moving the directory first.
+    pub unmoved_number: Option<u64>,
 }
 
 impl ThreadLookup {
@@ -74,6 +90,7 @@ impl ThreadLookup {
             is_expired: false,
             file: None,
             relocation: None,
+            unmoved_number: previous.and_then(|previous| previous.unmoved_number),
         })
     }
 
@@ -108,6 +125,7 @@ impl ThreadLookups {
                 is_expired: true,
                 file: None,
                 relocation: None,
+                unmoved_number: None,
                 ..lookup
             },
         })

@@ -79,6 +79,9 @@ impl FileSystem {
             return if mask.contains(AccessFlags::W_OK) { Err(Errno::EACCES) } else { Ok(()) };
         }
         let inode = self.get_inode(inode_number)?;
+        if inode_number & ALIAS_MARKER != 0 && inode.is_directory() {
+            return Err(Errno::ESTALE);
+        }
         if self.is_volume(inode_number) {
             Box::pin(self.get_directory_attributes(&inode)).await?;
         }

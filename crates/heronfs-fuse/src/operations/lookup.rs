@@ -14,6 +14,7 @@ use crate::errno::{Result, translate_error};
 use crate::inode::Inode;
 use crate::inode_table::{ALIAS_MARKER, InodeTable, Location, ROOT_INODE};
 use crate::replies::{InodeAttributes, VOLUME_NAME_TIMEOUT};
+use crate::system_calls::is_renaming;
 use crate::thread_lookups::ThreadLookup;
 
 /// A lookup that probably precedes a read fetches this much of the file beside its quorum read.
@@ -30,12 +31,19 @@ impl FileSystem {
         self: &Arc<Self>,
         requested: RequestedName,
     ) -> Result<InodeAttributes> {
+        // The kernel would move the entries of subdirectories below the alias.
+        if requested.parent & ALIAS_MARKER != 0 {
+            return Err(Errno::ESTALE);
+        }
         let (location, path) = self.resolve_name(&requested)?;
         let mut previous = self.thread_lookups.lock().take_lookup(requested.thread_id);
         if let Some(previous) = &mut previous
             && let Some(relocation) = previous.relocation.take()
         {
-            Box::pin(self.finish_relocation(relocation, previous.location == location)).await;
+            let holds_rename_lock =
+                previous.location == location && is_renaming(requested.thread_id);
+            previous.unmoved_number =
+                Box::pin(relocation.find_unmoved_number(holds_rename_lock)).await;
         }
         let mut lookup = ThreadLookup::new(location, previous)?;
         let mut result = self.find_inode(&path, &mut lookup, requested.thread_id).await;
@@ -47,8 +55,13 @@ impl FileSystem {
                     *reply = InodeAttributes { name_timeout, ..self.build_attributes(&inode) };
                 }
                 // The kernel would complete a rename between two names of one inode by itself.
-                if lookup.preceding_number == Some(reply.attributes.ino.0) && !reply.is_directory()
-                {
+                let number = reply.attributes.ino.0;
+                let is_repeated = lookup.preceding_number == Some(number) && !reply.is_directory();
+                let is_unmoved = lookup.unmoved_number.take_if(|it| *it == number).is_some();
+                if is_unmoved {
+                    self.directory_users.lock().unmoved_numbers.insert(number);
+                }
+                if is_repeated || is_unmoved {
                     reply.attributes.ino.0 |= ALIAS_MARKER;
                     reply.timeout = Duration::ZERO;
                 }
@@ -62,7 +75,7 @@ impl FileSystem {
         }
         match &result {
             Ok(reply) if reply.is_directory() => {
-                self.directory_users.lock().thread_ids.insert(requested.thread_id);
+                self.directory_users.lock().record_lookup(requested.thread_id);
             }
             Ok(_) => {}
             // The kernel drops the name, which `getcwd` needs.
@@ -111,7 +124,10 @@ impl FileSystem {
         lookup.is_listed = listed.is_some();
         let (requested_at, result) = match listed {
             Some((listed_at, entry)) => (listed_at, Ok(entry)),
-            None => (now, self.fetch_entry(path, lookup).await),
+            None => {
+                self.listed_entries.lock().remove_entry(&lookup.location);
+                (now, self.fetch_entry(path, lookup).await)
+            }
         };
         let location = &lookup.location;
         if let Some(inode) = new_file {
@@ -124,8 +140,8 @@ impl FileSystem {
             }
         }
         let entry = result?;
-        // A directory cannot have an alias, so the kernel is made to restart the system call.
-        let mut old_location = None;
+        // The alias of a directory has no entries, so the kernel is made to restart the system call.
+        let mut has_new_parent = false;
         if entry.is_directory() {
             let mut inodes = self.lock_inodes();
             if let Some(inode) = inodes.find_by_node(&path.volume, &entry) {
@@ -133,10 +149,8 @@ impl FileSystem {
                     inodes.remove_name(inode.number);
                     return Err(Errno::ESTALE);
                 }
-                old_location = inodes
-                    .get_location(inode.number)
-                    .ok()
-                    .filter(|it| it.parent != location.parent);
+                has_new_parent =
+                    inodes.get_location(inode.number).is_ok_and(|it| it.parent != location.parent);
             }
         }
         let reply = self.publish_entry(location, path, entry, requested_at, thread_id).await;
@@ -144,8 +158,7 @@ impl FileSystem {
             let expiry = requested_at + DIRECTORY_LEASE_DURATION;
             self.lock_inodes().set_lease_expiry(reply.attributes.ino.0, location, expiry);
         }
-        lookup.relocation =
-            old_location.map(|it| self.start_relocation(reply.attributes.ino.0, it));
+        lookup.relocation = has_new_parent.then(|| self.start_relocation(reply.attributes.ino.0));
         Ok(reply)
     }
 

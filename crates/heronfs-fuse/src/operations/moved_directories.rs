@@ -5,35 +5,43 @@
 
 use std::collections::{HashMap, HashSet};
 use std::sync::{Arc, Weak};
-use std::time::Duration;
 
 use futures::future::join_all;
 use heronfs_client::Name;
 use heronfs_proto::index::{Query, Reply};
 use tokio::task::spawn_blocking;
-use tokio::time::timeout;
 
 use super::FileSystem;
 use super::polling::{POLL_INTERVAL, split_into_batches};
 use crate::inode::Inode;
-use crate::inode_table::Location;
-use crate::open_inodes::{iter_descriptors, iter_working_directories};
+use crate::open_inodes::{iter_descriptors, iter_process_ids, read_working_directory};
+use crate::processes::read_process_id;
 use crate::thread_lookups::Relocation;
 use crate::watchdog::Task;
-
-/// A lookup waits this long for the watchdog, whose call can need a lock that the lookup's holds.
-const RELOCATION_TIMEOUT: Duration = Duration::from_secs(1);
 
 /// What tells the directories that a process can resolve `..` from. The kernel also keeps unused ones.
 #[derive(Default)]
 pub(super) struct DirectoryUsers {
     /// The threads that have looked up a directory since the last poll, or had one open then.
     /// An `O_PATH` descriptor causes no other request.
-    pub thread_ids: HashSet<u32>,
+    thread_ids: HashSet<u32>,
     /// The inode number of each directory handle.
     pub handles: HashMap<u64, u64>,
     /// The directories that a process has entered which `/proc` does not show.
     pub hidden_numbers: HashSet<u64>,
+    /// The directories for which the kernel has received an alias since their last poll.
+    pub unmoved_numbers: HashSet<u64>,
+    /// The processes of the last scan. Any other can have inherited a descriptor.
+    scanned_process_ids: HashSet<u32>,
+}
+
+impl DirectoryUsers {
+    /// Follows the lookup of a directory by `thread_id`, whose process can outlast it.
+    pub(super) fn record_lookup(&mut self, thread_id: u32) {
+        if self.thread_ids.insert(thread_id) {
+            self.thread_ids.extend(read_process_id(thread_id));
+        }
+    }
 }
 
 impl FileSystem {
@@ -61,7 +69,11 @@ impl FileSystem {
         let find_directory = |number| {
             self.get_inode(number).ok().filter(|it| it.is_directory() && !self.is_volume(number))
         };
-        let mut numbers = HashSet::<u64>::from_iter(iter_working_directories());
+        let process_ids = HashSet::from_iter(iter_process_ids());
+        let mut numbers = HashSet::<u64>::from_iter(
+            process_ids.iter().filter_map(|&id| read_working_directory(id)),
+        );
+        thread_ids.extend(process_ids.difference(&self.directory_users.lock().scanned_process_ids));
         thread_ids.retain(|&thread_id| {
             let open_numbers = iter_descriptors(thread_id).map(|(_, number)| number);
             let directories = Vec::from_iter(open_numbers.filter_map(find_directory));
@@ -70,8 +82,12 @@ impl FileSystem {
         });
         let mut users = self.directory_users.lock();
         users.thread_ids.extend(thread_ids);
+        users.scanned_process_ids = process_ids;
+        users.unmoved_numbers.retain(|&number| find_directory(number).is_some());
         users.hidden_numbers.retain(|&number| find_directory(number).is_some());
-        numbers.extend(users.handles.values().chain(&users.hidden_numbers));
+        numbers.extend(
+            users.handles.values().chain(&users.hidden_numbers).chain(&users.unmoved_numbers),
+        );
         numbers.into_iter().filter_map(find_directory).collect()
     }
 
@@ -84,46 +100,32 @@ impl FileSystem {
         let moves = directories.iter().zip(paths).filter_map(|(directory, path)| {
             let path = format!("/{volume}/{}", path?.as_str());
             let is_known = self.lock_inodes().has_linked_path(directory.number, &path);
-            (!is_known).then(|| self.look_up_in_kernel(directory.number, path))
+            let is_unmoved = self.directory_users.lock().unmoved_numbers.remove(&directory.number);
+            (is_unmoved || !is_known).then(|| self.look_up_in_kernel(directory.number, path))
         });
         join_all(moves).await;
     }
 
-    /// `path` leads from the mount point to the directory `number`.
-    async fn look_up_in_kernel(&self, number: u64, path: String) {
+    /// Returns whether the kernel now has the directory `number` at `path`, which starts at the mount point.
+    async fn look_up_in_kernel(&self, number: u64, path: String) -> bool {
         let mut absolute_path = self.mount_point.clone().into_os_string();
         absolute_path.push(path);
         // Outdated locations can form a cycle.
-        if absolute_path.len() >= libc::PATH_MAX as usize
-            || !self.watchdog.run_task(Task::LookUpDirectory { path: absolute_path }).await
-        {
+        let is_found = absolute_path.len() < libc::PATH_MAX as usize
+            && self.watchdog.run_task(Task::LookUpDirectory { path: absolute_path }).await;
+        if !is_found {
             // The next poll tries again.
             self.lock_inodes().remove_name(number);
         }
+        is_found
     }
 
-    /// Precedes the reply that shows the directory `number`, which was at `old_location`, in another
-    /// parent. If any rename holds the kernel's lock, that system call restarts once with `ESTALE`.
-    pub(super) fn start_relocation(
-        self: &Arc<Self>,
-        number: u64,
-        old_location: Location,
-    ) -> Relocation {
-        let (file_system, path) = (self.clone(), self.lock_inodes().describe_path(number));
-        let task = tokio::spawn(async move { file_system.look_up_in_kernel(number, path).await });
-        Relocation { task, old_location }
-    }
-
-    /// Precedes the thread's next lookup, which may be the first of a restarted `rename`. If that
-    /// `is_same_name`, it holds the kernel's lock again, and only an unused entry can be removed.
-    pub(super) async fn finish_relocation(&self, relocation: Relocation, is_same_name: bool) {
-        let Relocation { task, old_location } = relocation;
-        if !is_same_name {
-            let _ = timeout(RELOCATION_TIMEOUT, task).await;
-        } else if !task.is_finished() && self.lock_inodes().find_by_name(&old_location).is_none() {
-            let Location { parent, name } = old_location;
-            let removal = self.watchdog.run_task(Task::DropName { parent, name });
-            let _ = timeout(RELOCATION_TIMEOUT, removal).await;
-        }
+    /// Precedes the reply that shows the directory `inode_number` in another parent. If any rename
+    /// holds the kernel's lock, that system call restarts once with `ESTALE`.
+    pub(super) fn start_relocation(self: &Arc<Self>, inode_number: u64) -> Relocation {
+        let (file_system, path) = (self.clone(), self.lock_inodes().describe_path(inode_number));
+        let task =
+            tokio::spawn(async move { file_system.look_up_in_kernel(inode_number, path).await });
+        Relocation { inode_number, task }
     }
 }
