@@ -201,7 +201,10 @@ impl Instance {
             self.apply_committed_entries(context)?;
         }
         match &mut self.leader {
-            Some(leader) => leader.run_due_work(context, &mut self.node)?,
+            Some(leader) => {
+                self.takeover.check_success(&self.node);
+                leader.run_due_work(context, &mut self.node)?;
+            }
             None => self.monitor.check_leader(context, &mut self.node, needs_leader),
         }
         self.update_role(context);

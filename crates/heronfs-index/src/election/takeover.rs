@@ -38,6 +38,14 @@ pub(crate) fn is_voter_without_leader(node: &Node, sender: Sender, state: &Membe
 }
 
 impl Takeover {
+    /// Permits the next takeover at once if the leader `node` has reached every voter.
+    pub(crate) fn check_success(&mut self, node: &Node) {
+        let is_current = |id| node.get_matched_index(id) >= node.raft.raft_log.last_index();
+        if node.configuration.list_voters().all(|(id, _)| is_current(id)) {
+            *self = Self::default();
+        }
+    }
+
     /// Records the answer of such a voter, and campaigns once it is due.
     pub(crate) fn record_answer(&mut self, context: &mut Context, node: &mut Node) {
         let now = context.now;

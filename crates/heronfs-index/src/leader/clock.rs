@@ -21,6 +21,8 @@ const SLEW_DIVISOR: u32 = 10;
 const MAX_LEAD: Duration = Duration::from_secs(10);
 /// At feature level 1 only the time orders versions, so it steps back only if slewing would take weeks.
 const MAX_LEAD_AT_LEVEL_1: Duration = Duration::from_hours(24);
+/// A reading agrees with the log within this time. An idle leader with a deadline logs once a minute.
+const MAX_LOG_AGE: Duration = Duration::from_secs(120);
 /// A leader whose clock is further ahead of the median uses the median.
 const MAX_READING_DELAY: Duration = Duration::from_secs(2);
 /// A longer interval between two updates means that the leader was paused.
@@ -185,7 +187,8 @@ fn select_time(
     if !is_write_quorum(node, &has_reading) {
         return None;
     }
-    let median = select_median(followers.list_wall_times(context, node, has_reading), earliest);
+    let times = followers.list_wall_times(context, node, has_reading);
+    let median = select_median(times, node.configuration.voters.len(), earliest);
     let median = correct_delay(median, context.host.wall_time);
     let is_level_2 = context.host.feature_level >= FeatureLevel::LEVEL_2;
     let max_lead = if is_level_2 { MAX_LEAD } else { MAX_LEAD_AT_LEVEL_1 };
@@ -202,8 +205,17 @@ fn correct_delay(median: UnixTime, own_time: UnixTime) -> UnixTime {
 }
 
 /// Of the two middle values of an even number of `times`, selects the nearer one to `expected`.
-fn select_median(mut times: Vec<UnixTime>, expected: UnixTime) -> UnixTime {
+///
+/// If that is far from `expected`, a time that is near it prevails while the missing readings of
+/// `voter_count` could make it the median.
+fn select_median(mut times: Vec<UnixTime>, voter_count: usize, expected: UnixTime) -> UnixTime {
     times.sort_unstable();
-    let (lower, upper) = (times[(times.len() - 1) / 2], times[times.len() / 2]);
-    if lower.0.abs_diff(expected.0) <= upper.0.abs_diff(expected.0) { lower } else { upper }
+    let measure_distance = |time: &UnixTime| Duration::from_nanos(time.0.abs_diff(expected.0));
+    let select_nearest = |missing_count: usize| {
+        let excluded_count = (times.len() - 1).saturating_sub(missing_count) / 2;
+        let middle = &times[excluded_count..times.len() - excluded_count];
+        middle.iter().copied().min_by_key(measure_distance).expect("the leader has a reading")
+    };
+    let medians = [0, voter_count.saturating_sub(times.len())].map(select_nearest);
+    medians.into_iter().find(|time| measure_distance(time) <= MAX_LOG_AGE).unwrap_or(medians[0])
 }

@@ -253,6 +253,37 @@ fn time_follows_the_median_of_unsynchronized_clocks_whichever_voters_answer() {
     }
 }
 
+/// Two clocks of five are wrong. The leader and another right one stop after `idle_duration`.
+fn check_time_without_two_right_clocks(idle_duration: Duration) {
+    for (level, error_days) in LEVELS.into_iter().flat_map(|level| [(level, 3), (level, -3)]) {
+        let mut cluster = Cluster::with_level(10, 5, level);
+        let voters = cluster.list_voters();
+        for &peer in &voters[3..] {
+            cluster.peers[peer].clock_error_seconds = error_days * 24 * HOUR_SECONDS;
+        }
+        cluster.create_file("file");
+        cluster.run_for(idle_duration);
+        voters[..2].iter().for_each(|peer| cluster.power_off(*peer));
+        for _ in 0..3 {
+            cluster.run_for(seconds(100));
+            let time = cluster.create_file("file").created;
+            let error = Duration::from_nanos(time.0.abs_diff(cluster.get_wall_time().0));
+            assert!(error < seconds(1), "the time is wrong by {error:?}");
+        }
+    }
+}
+
+#[test]
+fn two_wrong_clocks_of_five_do_not_step_the_time_while_two_right_ones_are_off() {
+    check_time_without_two_right_clocks(Duration::ZERO);
+}
+
+#[test]
+#[should_panic(expected = "the time is wrong")]
+fn two_wrong_clocks_of_five_do_not_step_the_time_of_an_idle_group() {
+    check_time_without_two_right_clocks(seconds(200));
+}
+
 #[test]
 fn owner_renews_its_name_after_an_outage_or_a_step_before_another_client_takes_it() {
     let faults: [fn(&mut Cluster); 2] = [

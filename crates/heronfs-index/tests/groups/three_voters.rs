@@ -193,6 +193,19 @@ fn voter_that_reaches_both_others_becomes_the_leader_behind_a_cut_link() {
 }
 
 #[test]
+fn takeover_that_has_succeeded_does_not_delay_the_next() {
+    let mut cluster = Cluster::with_group(9, 3);
+    let voters = cluster.list_voters();
+    for round in 0..4 {
+        let leader = voters[round % 2];
+        cluster.cut_links.extend([(leader, voters[2]), (voters[2], leader)]);
+        cluster.run_for(seconds(25));
+        assert_eq!(cluster.find_leader(), Some(voters[1 - round % 2]), "round {round}");
+        cluster.heal();
+    }
+}
+
+#[test]
 fn voter_that_hears_nobody_does_not_change_the_leader() {
     let mut cluster = Cluster::with_group(9, 3);
     let voters = cluster.list_voters();
