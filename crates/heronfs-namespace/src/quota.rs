@@ -36,15 +36,31 @@ impl<T: Table> State<T> {
     /// Under a quota, the reply permits no more than the smallest reservation of `blob_ids`.
     pub fn build_uploads_reply(&self, blob_ids: Vec<BlobId>) -> Result<Reply> {
         let capability = Capability::default();
-        if self.header.quota_bytes.is_none() {
+        let Some(quota_bytes) = self.header.quota_bytes else {
             return Ok(Reply::Uploads { blob_ids, capability });
-        }
+        };
         let mut limit_bytes = u64::MAX;
         for &blob_id in &blob_ids {
             limit_bytes = limit_bytes.min(self.get_reservation(blob_id)?);
         }
-        let limit_bytes = limit_bytes.max(UNRESERVED_UPLOAD_BYTES);
+        if self.permits_unreserved_uploads(quota_bytes)? {
+            limit_bytes = limit_bytes.max(UNRESERVED_UPLOAD_BYTES);
+        }
         Ok(Reply::LimitedUploads { blob_ids, capability, limit_bytes })
+    }
+
+    /// Returns whether a pending upload may store [`UNRESERVED_UPLOAD_BYTES`] without a reservation.
+    fn permits_unreserved_uploads(&self, quota_bytes: u64) -> Result<bool> {
+        // Without retention, a commit can free more than a reservation would ask for. At feature
+        // level 1, a reservation would discard versions.
+        if self.header.retention.is_zero() || !self.is_level_2_request {
+            return Ok(true);
+        }
+        let usage = &self.header.usage;
+        let charged_bytes = usage.stored_bytes
+            + self.get_reserved_bytes()?
+            + usage.pending_upload_count * UNRESERVED_UPLOAD_BYTES;
+        Ok(charged_bytes <= quota_bytes.saturating_add(self.get_discardable_bytes()?))
     }
 }
 

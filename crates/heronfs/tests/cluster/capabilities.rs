@@ -402,9 +402,29 @@ fn earlier_capability_ends_with_the_discard_of_its_version() {
 }
 
 #[test]
-#[should_panic(expected = "the first block of an upload is not charged")]
 fn holder_refuses_every_upload_to_a_volume_at_its_quota() {
+    upload_first_block_at_quota("7d");
+}
+
+#[test]
+#[should_panic(expected = "the first block of an upload is not charged")]
+fn holder_refuses_every_upload_to_a_volume_at_its_quota_without_retention() {
+    upload_first_block_at_quota("0s");
+}
+
+#[test]
+fn last_bytes_of_a_quota_are_usable_and_a_file_without_retention_can_shrink_at_it() {
     let cluster = TestCluster::start(3);
+    cluster.run(&["volume", "quota", "data", "8B"]).expect_success();
+    cluster.put(FILE, b"full");
+    cluster.put("/data/other", b"last");
+    cluster.run(&["volume", "retention", "data", "0s"]).expect_success();
+    cluster.put(FILE, b"new");
+}
+
+fn upload_first_block_at_quota(retention: &str) {
+    let cluster = TestCluster::start(3);
+    cluster.run(&["volume", "retention", "data", retention]).expect_success();
     let blob_id = cluster.put(FILE, b"full")["blobs"][0].as_str().unwrap().parse().unwrap();
     create_user(&cluster, "analyst", "write");
     cluster.run(&["volume", "quota", "data", "5B"]).expect_success();
