@@ -10,6 +10,8 @@
   write every second.
 - **Considered:** The other side of a partition cannot learn of a revocation. It could only stop serving all users when it has not heard
   from the root index for 60 s, which would make every volume depend on the root index.
+- **No fix exists** for `peer_without_contact_to_an_informed_one_refuses_a_revoked_credential`, the expected failure. That peer receives the same
+  messages whether or not the name was revoked, so it can refuse that user only by refusing all of them.
 - **Cost:** Two calls to each voter of each volume. A permanently unreachable peer makes the revocation of a name without a grant need
   `--force`.
 - **Test:** `revoke_fails_while_most_voters_of_a_volume_are_unreachable`, `revoke_refuses_a_fleet_credential_that_a_silent_peer_may_use` and
