@@ -11,6 +11,7 @@ import sqlite3
 import struct
 import subprocess
 import sys
+from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
 from local_cluster import TIMEOUT_S
@@ -35,6 +36,12 @@ def set_lock(
 
 def wait_for_lock(descriptor: int, kind: str, mode: str, start=0, length=0) -> None:
     set_lock(descriptor, kind, mode, start, length, is_blocking=True)
+
+
+def open_in_thread(path: str) -> int:
+    """The thread that opens `path` ends before this returns."""
+    with ThreadPoolExecutor(1) as pool:
+        return pool.submit(os.open, path, os.O_RDWR | os.O_CREAT).result()
 
 
 def find_conflict(descriptor: int, mode: str, start=0, length=0) -> tuple | None:

@@ -15,6 +15,17 @@ def directory(cluster, isolated_mount, prefix):
     return create_directory(cluster, isolated_mount, prefix)
 
 
+def test_lock_on_a_shortened_file_gives_appends_the_current_end(directory, second_directory):
+    directory.write_remote("file", b"a" * 10)
+    with LockProcess() as holder:
+        descriptor = holder.open_file(directory / "file", os.O_WRONLY)
+        os.truncate(second_directory / "file", 3)
+        assert holder.run_call("wait_for_lock", descriptor, "flock", "EX") is None
+        assert holder.run_call("pwritev", descriptor, [b"c"], 0, os.RWF_APPEND) == 1
+        assert holder.run_call("close", descriptor) is None
+    assert directory.read_remote("file") == b"aaac"
+
+
 @pytest.mark.xfail(strict=True, reason="an `O_PATH` descriptor causes no request")
 def test_parent_of_a_path_descriptor_follows_the_move_of_another_client(
     directory, second_directory

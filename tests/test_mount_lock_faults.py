@@ -107,6 +107,9 @@ def expiry(cluster, mount, tmp_path_factory):
             assert holder.run_call("write", descriptors[name], b"j") == 1
         volume = root / "lock-file/data"
         directory.write_remote("counter", b"0")
+        unrelated = stack.enter_context(LockProcess())
+        path = str(volume.parent / OTHER_VOLUME / "unrelated")
+        descriptors["unrelated"] = unrelated.run_call("open_in_thread", path)
         descriptors["lock-file"] = holder.open_file(volume / "lock-expiry/lock-file")
         assert holder.run_call("wait_for_lock", descriptors["lock-file"], "flock", "EX") is None
         for name in "closed-before-release", "closed-after-release":
@@ -147,6 +150,7 @@ def expiry(cluster, mount, tmp_path_factory):
                 root=root,
                 directory=directory,
                 paused_daemons=[*paused_daemons, closing_daemon],
+                unrelated=unrelated,
                 closer=closer,
                 changer=changer,
                 database=database,
@@ -325,12 +329,10 @@ def test_lost_lock_refuses_every_change_in_its_volume_until_its_release(expiry, 
     ]
     assert [holder.run_call(*change) for change in changes] == ["EIO"] * len(changes)
     assert (directory / "counter").read_bytes() == b"0"
-    with LockProcess() as unrelated:
-        descriptor = unrelated.open_file(other_volume / "unrelated")
-        assert unrelated.run_call("write", descriptor, b"u") == 1
-        check_jobs_store_their_output(other_volume, expiry.root / "waiting" / OTHER_VOLUME)
-        assert holder.run_call("set_lock", descriptors["lock-file"], "flock", "UN") == "EIO"
-        assert unrelated.run_call("close", descriptor) is None
+    assert expiry.unrelated.run_call("write", descriptors["unrelated"], b"u") == 1
+    check_jobs_store_their_output(other_volume, expiry.root / "waiting" / OTHER_VOLUME)
+    assert holder.run_call("set_lock", descriptors["lock-file"], "flock", "UN") == "EIO"
+    assert expiry.unrelated.run_call("close", descriptors["unrelated"]) is None
     assert holder.run_call("close", descriptors["closed-after-release"]) == "EIO"
     recovered = [path.read_bytes() for path in list_recovery_files(expiry.root / "cache-lock-file")]
     assert sorted(recovered) == [b"closed-after-release", b"closed-before-release", b"x"]

@@ -64,6 +64,11 @@ def test_release_leaves_the_file_of_an_unrelated_opener_that_has_ended(directory
     with LockProcess() as holder:
         lock = holder.open_file(directory / "lock")
         assert holder.run_call("wait_for_lock", lock, "flock", "EX") is None
+        # The holder's own use of the file has ended.
+        descriptor = holder.open_file(directory / "result")
+        assert holder.run_call("write", descriptor, b"old") == 3
+        assert holder.run_call("close", descriptor) is None
+        assert (directory / "result").read_bytes() == b"old"
         argv = ["sh", "-c", 'exec 8<&0 > "$0"; cat <&8 &', directory / "result"]
         with subprocess.Popen(argv, stdin=subprocess.PIPE, stderr=subprocess.PIPE) as launcher:
             assert launcher.wait(TIMEOUT_S) == 0

@@ -79,6 +79,23 @@ def test_two_mounts_lock_different_ranges(directory, second_directory):
         assert results == [None, None]
 
 
+def test_close_of_a_path_descriptor_or_on_another_mount_leaves_posix_locks(
+    directory, second_directory
+):
+    directory.write_remote("file", b"a")
+    with LockProcess() as holder, LockProcess() as other:
+        reader = other.open_file(directory / "file", os.O_RDONLY)
+        descriptors = [
+            holder.open_file(directory / "file", os.O_PATH),
+            holder.open_file(second_directory / "file", os.O_RDONLY),
+        ]
+        locked = holder.open_file(directory / "file")
+        assert holder.run_call("set_lock", locked, "posix", "EX") is None
+        for descriptor in descriptors:
+            assert holder.run_call("close", descriptor) is None
+            assert other.run_call("set_lock", reader, "posix", "SH") == "EAGAIN"
+
+
 def start_waits(stack: ExitStack, files: list[tuple]) -> list[LockProcess]:
     """Start a process for each pair of paths. It locks the first, and waits for the second."""
     processes = [stack.enter_context(LockProcess()) for _ in files]

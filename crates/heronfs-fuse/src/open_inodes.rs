@@ -1,6 +1,7 @@
 //! The inodes that processes have open or work in, as far as `/proc` shows them.
 
 use std::fs;
+use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
 
 use rustix::fs::{AtFlags, CWD, StatxFlags, statx};
@@ -39,7 +40,17 @@ pub(crate) fn is_working_directory_visible(thread_id: u32) -> bool {
     is_own_namespace() && fs::read_link(format!("/proc/{thread_id}/cwd")).is_ok()
 }
 
-/// The descriptors that a thread had of one file.
+fn read_device(path: &Path) -> Option<(u32, u32)> {
+    let attributes = statx(CWD, path, AtFlags::STATX_DONT_SYNC, StatxFlags::empty()).ok()?;
+    Some((attributes.stx_dev_major, attributes.stx_dev_minor))
+}
+
+/// The mode of a descriptor's link is its access. One with `O_PATH` has none, and its `close` ends no lock.
+fn is_read_only(link: &Path) -> bool {
+    link.symlink_metadata().is_ok_and(|metadata| metadata.mode() & 0o600 == 0o400)
+}
+
+/// The read-only descriptors that a thread had of one file.
 pub(crate) struct DescriptorSnapshot {
     process_id: Pid,
     thread_id: u32,
@@ -47,10 +58,21 @@ pub(crate) struct DescriptorSnapshot {
 }
 
 impl DescriptorSnapshot {
-    /// Returns `None` if `thread_id` of `process_id` has no descriptor of `inode_numbers`.
-    pub(crate) fn new(process_id: u32, thread_id: u32, inode_numbers: &[u64]) -> Option<Self> {
+    /// Returns `None` if `thread_id` of `process_id` has no read-only descriptor of `inode_numbers` in
+    /// the mount at `mount_point`. Other mounts of the cluster have the same inode numbers.
+    pub(crate) fn new(
+        process_id: u32,
+        thread_id: u32,
+        mount_point: &Path,
+        inode_numbers: &[u64],
+    ) -> Option<Self> {
+        let device = read_device(mount_point)?;
         let process_id = Pid::from_raw(process_id.try_into().ok()?)?;
-        let descriptors = iter_descriptors(thread_id).filter(|(_, it)| inode_numbers.contains(it));
+        let descriptors = iter_descriptors(thread_id).filter(|(link, number)| {
+            inode_numbers.contains(number)
+                && read_device(link) == Some(device)
+                && is_read_only(link)
+        });
         let descriptors = Vec::from_iter(descriptors);
         (!descriptors.is_empty()).then_some(Self { process_id, thread_id, descriptors })
     }

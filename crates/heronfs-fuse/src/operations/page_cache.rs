@@ -102,11 +102,17 @@ impl FileSystem {
 
     /// Precedes the grant of a lock to `process_id`. Only a reply with attributes lowers the kernel's
     /// length, so the watchdog asks for them through that process's descriptor. If `/proc` does not
-    /// show it, the holder's next `fstat` or read does so.
-    pub(super) async fn lower_kernel_length(&self, inode: &Inode, process_id: u32) {
+    /// show that, it opens the file itself.
+    pub(super) async fn lower_kernel_length(&self, inode: &Arc<Inode>, process_id: u32) {
         if inode.lock_state().get_excess_range().is_some() {
             let task = Task::RefreshAttributes { inode_number: inode.number, process_id };
-            let _ = tokio::time::timeout(self.client.timeout(), self.watchdog.run_task(task)).await;
+            let refresh = async {
+                self.watchdog.run_task(task).await
+                    || self
+                        .run_on_file(inode, None, |path| Task::RefreshFileAttributes { path })
+                        .await
+            };
+            let _ = tokio::time::timeout(self.client.timeout(), refresh).await;
             inode.lock_state().clear_excess_range();
         }
     }

@@ -112,7 +112,7 @@ impl FileSystem {
     }
 
     /// Runs the task that `build_task` makes of a path of `inode`, and returns whether it has succeeded.
-    async fn run_on_file(
+    pub(super) async fn run_on_file(
         &self,
         inode: &Arc<Inode>,
         lock_sender: Option<oneshot::Sender<KernelInodeLock>>,

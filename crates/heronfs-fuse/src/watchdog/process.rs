@@ -15,7 +15,9 @@ use rustix::time::{
 };
 
 use super::invalidation::Invalidator;
-use super::probes::{look_up_directory, refresh_attributes, write_back_pages};
+use super::probes::{
+    look_up_directory, refresh_attributes, refresh_file_attributes, write_back_pages,
+};
 use super::{Message, Task};
 
 /// The time at which the pages of each inode are dropped.
@@ -99,6 +101,7 @@ fn run_task(invalidator: &Invalidator, task: Task) -> bool {
         Task::RefreshAttributes { inode_number, process_id } => {
             refresh_attributes(inode_number, process_id)
         }
+        Task::RefreshFileAttributes { path } => refresh_file_attributes(path.as_ref()),
         Task::LookUpDirectory { path } => look_up_directory(path.as_ref()),
         Task::WriteBackPages { path } => write_back_pages(path.as_ref()),
         Task::TruncateFile { path } => {

@@ -36,7 +36,9 @@ impl FileSystem {
         thread_id: u32,
     ) -> Option<Arc<DescriptorSnapshot>> {
         let numbers = Some(self.list_read_only_inodes(inode)).filter(|it| !it.is_empty())?;
-        let snapshot = move || DescriptorSnapshot::new(process_id, thread_id, &numbers);
+        let mount_point = self.mount_point.clone();
+        let snapshot =
+            move || DescriptorSnapshot::new(process_id, thread_id, &mount_point, &numbers);
         run_with_timeout(snapshot).await.flatten().map(Arc::new)
     }
 

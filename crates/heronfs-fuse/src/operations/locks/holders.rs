@@ -35,6 +35,8 @@ pub(super) struct Holders {
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 pub(super) enum Relation {
     Unrelated,
+    /// Only a record: a holder may have its descriptor, whose stores through a mapping name no process.
+    PossibleMapping,
     /// It may have passed its descriptors and mappings to a holder, or rely on a holder's lock.
     Ancestor,
     /// A holder, a descendant of one, or a process that `/proc` does not show.
@@ -77,15 +79,35 @@ impl Holders {
         let keys = (inode.number, 0)..=(inode.number, u32::MAX);
         let recorded = self.relations.lock().range(keys).map(|(_, &relation)| relation).max();
         match thread_ids.into_iter().map(|id| self.find_relation(id)).fold(recorded, Option::max) {
-            Some(Relation::Ancestor) if is_anonymous => Relation::Holder,
-            relation => relation.unwrap_or(Relation::Unrelated),
+            Some(Relation::PossibleMapping | Relation::Ancestor) if is_anonymous => {
+                Relation::Holder
+            }
+            None | Some(Relation::PossibleMapping) => Relation::Unrelated,
+            Some(relation) => relation,
         }
     }
 
     /// The descriptor of an ancestor counts only if it `is_mappable`. Its writes name their process.
     fn record_opener(&self, inode: &Inode, thread_id: u32, relation: Relation, is_mappable: bool) {
-        if relation == Relation::Holder || (relation == Relation::Ancestor && is_mappable) {
-            self.relations.lock().insert((inode.number, thread_id), relation);
+        let relation = match relation {
+            Relation::Holder => relation,
+            Relation::Ancestor if is_mappable => Relation::PossibleMapping,
+            _ => return,
+        };
+        // The first write of that thread needs a record of its own.
+        let thread_id = if relation == Relation::Holder { thread_id } else { u32::MAX };
+        self.relations.lock().insert((inode.number, thread_id), relation);
+    }
+
+    /// Precedes a new record for `inode`. If all its changes are committed, removes the earlier ones.
+    fn remove_finished_relations(&self, inode: &Inode) {
+        let is_finished = {
+            let state = inode.lock_state();
+            state.draft.is_none() && !state.has_writers()
+        };
+        if is_finished {
+            let keys = (inode.number, 0)..=(inode.number, u32::MAX);
+            self.relations.lock().extract_if(keys, |_, _| true).for_each(drop);
         }
     }
 }
@@ -99,6 +121,7 @@ impl FileSystem {
         is_readable: bool,
     ) {
         for holders in self.list_holders(|_| true) {
+            holders.remove_finished_relations(inode);
             self.prune_relations(&holders);
             let relation = holders.find_caller_relation(thread_id);
             holders.record_opener(inode, thread_id, relation, is_readable);
@@ -109,6 +132,7 @@ impl FileSystem {
     pub(in crate::operations) fn record_write_under_locks(&self, inode: &Inode, thread_id: u32) {
         let key = (inode.number, thread_id);
         for holders in self.list_holders(|_| true) {
+            holders.remove_finished_relations(inode);
             if !holders.relations.lock().contains_key(&key) {
                 self.prune_relations(&holders);
                 let relation = holders.find_caller_relation(thread_id);
@@ -119,7 +143,10 @@ impl FileSystem {
 
     /// Follows a grant that adds a process to `holders`.
     pub(super) fn record_open_files(&self, holders: &Holders) {
-        holders.relations.lock().retain(|_, relation| *relation == Relation::Holder);
+        holders
+            .relations
+            .lock()
+            .retain(|_, relation| !matches!(relation, Relation::Unrelated | Relation::Ancestor));
         let inodes = self.lock_inodes().list_changing_inodes();
         for inode in inodes {
             let openers = {
