@@ -18,6 +18,7 @@ from audit.cluster import Cluster, Record, get_peer_ip
 from audit.hosts import run_tool
 from audit.lock_jobs import (
     COUNTERS,
+    LOCK_VOLUME,
     SELF_LOCKED_COUNTERS,
     CorruptCounterError,
     create_counter,
@@ -121,6 +122,7 @@ def run_faults(cluster: Cluster, hosts: list[LockHost], seed: int, duration_s: f
 def record_lock_history(cluster: Cluster, seed: int, duration_s: float) -> None:
     """Write the logs of jobs and faults, and the `final` tree, to the cluster's directory."""
     cluster.run_checked("volume", "retention", "data", "0s")
+    cluster.run_checked("volume", "create", LOCK_VOLUME)
     hosts = [create_host(cluster, index) for index in range(MOUNT_COUNT)]
     volumes = [host.start_mount(host.get_mount_name()) / "data" for host in hosts]
     for name in COUNTERS:

@@ -23,7 +23,9 @@ ROW_COUNT = 40
 DATABASES = ("sqlite-delete-full", "sqlite-delete-off", "sqlite-truncate-off", "sqlite-persist-off")
 # The others have a lock file. Their jobs change the counter by the method that is its name.
 SELF_LOCKED_COUNTERS = ("flock", "lockf")
-COUNTERS = (*SELF_LOCKED_COUNTERS, "rewrite", "rename", "mapping", "open", *DATABASES)
+# The counter `foreign` is rewritten under a lock file in this volume.
+LOCK_VOLUME = "locks"
+COUNTERS = (*SELF_LOCKED_COUNTERS, "rewrite", "foreign", "rename", "mapping", "open", *DATABASES)
 ERROR_DELAY_S = 0.2
 
 # Receives the value that a job has read. A local disk has a whole counter from this call on.
@@ -86,12 +88,13 @@ def increment_database(path: Path, report: Report) -> None:
 def increment_file(path: Path, report: Report) -> None:
     is_self_locked = path.name in SELF_LOCKED_COUNTERS
     set_lock = fcntl.lockf if path.name == "lockf" else fcntl.flock
-    lock = os.open(path if is_self_locked else f"{path}.lock", os.O_RDWR | os.O_CREAT)
+    lock_path = path.parents[1] / LOCK_VOLUME / "lock" if path.name == "foreign" else f"{path}.lock"
+    lock = os.open(path if is_self_locked else lock_path, os.O_RDWR | os.O_CREAT)
     set_lock(lock, fcntl.LOCK_EX)
     descriptor = lock if path.name == "lockf" else os.open(path, os.O_RDWR)
     value = decode_counter(os.pread(descriptor, 2 * COUNTER_BYTES, 0))
     content, temporary_path = encode_counter(value + 1), f"{path}.new"
-    if path.name in ("flock", "rewrite", "rename"):
+    if path.name in ("flock", "rewrite", "foreign", "rename"):
         os.close(descriptor)
         destination = temporary_path if path.name == "rename" else path
         descriptor = os.open(destination, os.O_WRONLY | os.O_CREAT | os.O_TRUNC)
