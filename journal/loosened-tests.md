@@ -27,13 +27,13 @@ Another model read the removed and changed lines of these tests. Tests that are 
 |---|---|---|
 | 3d3d3e6 | The quota refuses the `write` in `test_fsync_reports_a_failed_commit_whose_error_the_shell_discarded`. | Weaker, with unchanged text: its error no longer comes from a commit. `test_fsync_reports_a_failed_commit_unless_a_replacement_follows` restores its three cases. |
 | 3d3d3e6 | Two tests of failed commits set the quota after the write, and one no longer runs `cat && rm`. | As strict. The commit still fails, and `close` must give `EDQUOT`. |
-| 9e6d5c0 | The test of expired locks counts only the recovery files with its own content. | Slightly weaker: an extra recovery file passes. Other mounts of the fixture now write such files. |
-| 9e6d5c0 | That fixture has five paused mounts instead of one, and the test retries a `mkdir` until the lost locks are released. | A lighter workload, which the new rule needs: a lost lock refuses all changes of its mount. It no longer has intact and lost exclusive locks on one paused mount. |
+| 9e6d5c0 | The test of expired locks counts only the recovery files with its own content. | Slightly weaker: an extra recovery file passes. Each mount of the fixture now has its own recovery directory, and the exact list is compared again. |
+| 9e6d5c0 | That fixture has five paused mounts instead of one, and the test retries a `mkdir` until the lost locks are released. | A lighter workload, which the new rule needs: a lost lock refuses all changes of its mount. It had no intact and lost exclusive locks on one paused mount. It has both again, and the retry is gone. |
 | 9e6d5c0 | `ESTALE` replaces `EIO` for reads, `ENOLCK` replaces `ENOSYS`, and an overtaken truncation gets `ESTALE`. | As strict for the new behavior. Each expects one error, and the content is still checked. |
-| eb84601 | A read with a paused or killed local peer no longer asserts 0 cache hits. | Slightly weaker, but a stopped peer cannot serve a hit. The bytes are checked, and the commit's other changes are stricter. |
+| eb84601 | A read with a paused or killed local peer no longer asserts 0 cache hits. | Slightly weaker, but a stopped peer cannot serve a hit. The assertion is back. |
 | 7e4efee | A `Progress` event restarts the simulated read's 30 s. | A looser timeout, the same as the product's. The limit of 600 s for the read remains. |
 | de28356 | The test of a dead blob pauses the leader. | Another schedule with the same assertions. Only a new leader now applies a write that one of three voters lacks. |
-| 65f6ae9 | `LastModified` is compared with the change time. | Weaker for a file from a mount, whose `LastModified` is only compared with the listing's. Its modification time is checked in the metadata. The date conditions are stricter. |
+| 65f6ae9 | `LastModified` is compared with the change time. | Weaker for a file from a mount, whose `LastModified` is only compared with the listing's. It is now compared with the change time on a second mount. The date conditions are stricter. |
 | 284a496 | The archive test accepts a chunk file that vanishes before its verification. | As strict. A chunk that was reclaimed before the listing always passed. |
 | 8923289, b916aec | The index and namespace simulations run at feature level 2 by default. | Weaker for level 1. The namespace model now runs at both levels, and each run of the random fault test starts at level 1. |
 | several | The recovery model has a stronger safety property, and the split ring has more reads. | Stricter. |
@@ -41,5 +41,13 @@ Another model read the removed and changed lines of these tests. Tests that are 
 A third model checked three later changes. The archive test's tolerance of a reclaimed chunk, and the move of the full-disk images to memory, are as strict.
 A wait that 73657db added to the clock tests was weaker; it is removed, and [the product is fixed](bugs/old-clock-reading-moves-time.md).
 
-Two changes after that have had no second reader. The full-disk test keeps its source tree in memory too, and the capability tests ask again for a block whose load
-waits for the disk.
+A fourth model read the changes from e1c9266 to e5af0d9, and restored the weaker tests of 9e6d5c0, eb84601 and 65f6ae9. The product passed them all.
+
+| commit | change | verdict |
+|---|---|---|
+| 4d16e03 | The capability tests ask again, for up to 10 s, for a block that is not yet loaded. | As strict. Every other reply ends the loop, and a block that a refused reader gets late now fails the test too. |
+| 3e408f8, 4d16e03 | The full-disk test keeps its images and its source tree in memory. | As strict. The file systems, their size and the assertions are the same. It never controlled the disk's latency. |
+| 73657db | The namespace model runs at both levels. | Stricter. |
+| 73657db, a4c5275 | The clock tests gained a wait and lost it again. | As strict as before, with one more test. |
+| 73657db, a4c5275 | The index's random faults run at level 1 in half of the seeds, and then only in the first phase of each. | Weaker: at 9e1822f every phase ran at level 1. A second test now runs every seed wholly at that level. |
+| bac2904, 8e5e55b | New tests. | Stricter. |

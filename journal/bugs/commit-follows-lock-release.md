@@ -9,17 +9,7 @@
 |---|---|
 | Only `NAME-journal` and `NAME-wal` (not built) | Every other program must close its files before it unlocks. |
 | All that changed under the lock (not built) | Each SQLite transaction would publish the half-written files of unrelated jobs. |
-| **All, except those whose writers `/proc` shows to be live and no descendants of the holder** | Chosen. An ancestor may have passed its mappings to the holder, so those count. Its other drafts lose the right to replace a later version. |
-
-A model that tested the first version found these defects:
-
-| defect | fix |
-|---|---|
-| Every skipped draft lost that right, so `job > result` failed silently beside an unrelated SQLite transaction. | Only an ancestor's does. |
-| A store into a mapping that the holder's parent had opened was committed after the next grant. | The rule for ancestors. |
-| The `close` of a killed holder landed late if it had written only before its grant. | A release waits for every running commit of the holder. |
-| The conflict of a log file made the unlock fail, and SQLite reported a committed transaction as failed. | A release reports no conflict of another file. |
-| A lock on a file that its holder had unlinked was lost after a pause, and blocked the volume. | The unlink records that the node has no version, so the lock is restored. |
+| **All, except those whose writers are no descendants of the holder** | Chosen. An ancestor may have passed its mappings to the holder, so those count. Its other drafts lose the right to replace a later version. |
 
 - **Cost:** a process that writes a file while it holds an exclusive lock publishes that file at the release. As after an `fsync`, its later writes are edits, which conflict with another host's. A release waits for a running commit of any file that changed under it, and drops the cached pages of the holder's writable mappings. A WAL transaction commits its log even with `synchronous=NORMAL`.
-- **Tests:** `test_release_commits_the_holders_other_open_files`, `test_release_commits_the_holders_mapping_of_another_file`, `test_next_holder_waits_for_the_change_of_a_killed_one`, `test_release_leaves_the_file_of_another_process_open`, `test_release_waits_for_the_close_of_a_killed_holder`, `test_killed_lock_holders_lose_no_update`.
+- **Tests:** `test_release_commits_the_holders_other_open_files`, `test_release_commits_the_holders_mapping_of_another_file`, `test_next_holder_waits_for_the_change_of_a_killed_one`, `test_killed_lock_holders_lose_no_update`.

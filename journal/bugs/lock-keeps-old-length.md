@@ -7,8 +7,7 @@
   detached inodes.
 - **Fix:** the grant raises the length by a notification. To lower it, the watchdog calls `statx` on the holder's descriptor in `/proc`. Detached
   inodes are moved too.
-- **Not fixed:** if `/proc` hides the holder from the daemon, a shorter length arrives with the holder's next `fstat`. Before that, `RWF_APPEND`
-  leaves a hole. No notification lowers a length.
+- **Hidden holders:** no notification lowers a length. If `/proc` does not show the descriptor, the watchdog opens the inode by a private name.
 - **Cost:** a grant that finds a shorter file lists the holder's descriptors. Not measured.
 - **Tests:** `test_lock_gives_appends_the_current_end`, `test_lock_lets_a_mapping_store_into_appended_bytes`,
-  `test_lock_moves_a_descriptor_that_has_appended_to_a_rewritten_file`.
+  `test_lock_on_a_shortened_file_gives_appends_the_current_end`, `test_lock_moves_a_descriptor_that_has_appended_to_a_rewritten_file`.

@@ -1,0 +1,8 @@
+# A lost lock discarded the output of unrelated jobs in other volumes
+
+- **Found by** a model that tested the mount.
+- **Symptom:** `python -c 'print(1)' > f` exited 0, and its bytes were only in the recovery directory.
+- **Cause:** The commit read its writers' ancestry from `/proc`, and took a process that was ending or had ended for a holder.
+- **Fix:** A writer's relation to the holders is recorded at the grant, at its `open` and at its first write. An ended process counts only by that record.
+- **Cost:** While a mount has an exclusive lock, each `open` for writing and each thread's first write to a file reads its ancestry, once for each lock (not measured).
+- **Test:** `test_lost_lock_refuses_every_change_in_its_volume_until_its_release`.
