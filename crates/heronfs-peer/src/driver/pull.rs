@@ -246,7 +246,8 @@ impl Pull {
                 (DiskClass::Replication(self.class), ChunkDigest { length, block_hashes });
             let result = self.plane.write_chunk(class, self.chunk_id, &digest, blocks).await;
             stored_length = result.ok().map(|()| length);
-        } else {
+        } else if self.class != TrafficClass::Background || !cancellation.is_cancelled() {
+            // A cancelled fill is rarely repeated: a late upload or another claimant has made the copy.
             self.plane.pulls.prefixes.keep_prefix(self.chunk_id, self.prefix);
         }
         self.plane.core.send_input(PeerInput::PullFinished(self.chunk_id, stored_length)).await;

@@ -137,3 +137,17 @@ async fn slow_source_gets_one_pull_at_a_time_which_keeps_its_blocks_and_its_clai
     assert_eq!(ends[0], (chunk_id, Some(CONTENT.len() as u32)));
     assert!(std::iter::from_fn(|| loads.try_recv().ok()).all(|index| index != 0));
 }
+
+#[tokio::test]
+async fn cancelled_pull_keeps_its_blocks_only_for_a_repair() {
+    let (_directory, plane, _) = DataPlane::create_for_test(&Handle::current());
+    let (plane, chunk_id) = (Arc::new(plane), ChunkId { blob_id: BLOB_ID, index: 0 });
+    for (class, expected_count) in [(TrafficClass::Repair, 1), (TrafficClass::Background, 0)] {
+        let (mut pull, cancellation) =
+            (Pull::new(plane.clone(), chunk_id, class), CancellationToken::new());
+        pull.prefix.blocks.push(CONTENT[..BLOCK_BYTES].into());
+        cancellation.cancel();
+        pull.run(Vec::new(), cancellation).await;
+        assert_eq!(plane.pulls.prefixes.take_prefix(chunk_id).blocks.len(), expected_count);
+    }
+}
