@@ -82,7 +82,7 @@ chosen again because its replacement had failed could be replaced by that same p
 `put` is above its earlier 1.04 with both binaries, so these runs cannot show a cost of a few percent.
 The preload and `put-slow` may be slower; there are too few runs to tell.
 
-The writer does not know zones, so a replacement can reduce a segment's spread, as any spare can.
+The writer did not know zones then, so [a spare could reduce a segment's spread](bugs/spare-reduces-zone-spread.md).
 Several peers on one interface see each other's uploads as contention, which costs at most
 4 replacements for each segment. Two uploads to the same holder: see [below](#concurrent-uploads).
 

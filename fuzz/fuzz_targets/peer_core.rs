@@ -212,6 +212,7 @@ fn build_seed() -> Vec<u8> {
         responder: build_contact(1),
         nearest: vec![build_contact(2)],
         answer: Some(Answer::Peers(vec![build_contact(3)])),
+        zones: Vec::new(),
     };
     let witnesses = (1..=NEIGHBOR_COUNT).map(|index| (build_contact(index), 3)).collect();
     let plan = DropPlan { chunks: 3, witnesses, required_count: 6, is_move: false };

@@ -67,7 +67,12 @@ fn answer_call(target: Target, request: &Request) -> CallResult {
         _ => return reply_from_index(Ok(Reply::Done)),
     };
     let responder = build_contact(target.address.port());
-    Some(Ok(Response::Location(Location { responder, nearest: Vec::new(), answer: Some(answer) })))
+    Some(Ok(Response::Location(Location {
+        responder,
+        nearest: Vec::new(),
+        answer: Some(answer),
+        zones: Vec::new(),
+    })))
 }
 
 /// Commits two chunks that peers 10 to 15 stored. Returns the exit code, and whether the mutation
@@ -295,7 +300,12 @@ fn upload_waits_for_missing_peers_but_not_for_full_ones() {
             };
             let responder = build_contact(target.address.port());
             let answer = Some(Answer::Peers(list_contacts(0..peer_count)));
-            Some(Ok(Response::Location(Location { responder, nearest: Vec::new(), answer })))
+            Some(Ok(Response::Location(Location {
+                responder,
+                nearest: Vec::new(),
+                answer,
+                zones: Vec::new(),
+            })))
         };
         let mut driver = ScriptedDriver::default();
         let outcome = run_upload(&mut driver, (1, Duration::ZERO), answer_without_space, |_| true);

@@ -60,7 +60,12 @@ fn answer_request(request: &Request, status: &PeerStatus) -> Response {
         Request::GetStatus => Response::Status(Box::new(status.clone())),
         Request::Locate(_) | Request::Resolve(_) => {
             let answer = Some(Answer::Peers(vec![responder]));
-            Response::Location(Location { responder, nearest: Vec::new(), answer })
+            Response::Location(Location {
+                responder,
+                nearest: Vec::new(),
+                answer,
+                zones: Vec::new(),
+            })
         }
         _ => Response::Denied("a stub has no index".to_owned()),
     }

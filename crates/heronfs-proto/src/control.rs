@@ -246,6 +246,9 @@ pub struct Location {
     /// Present if the responder is in the key's swarm, or is itself a holder or a voter, or
     /// has relayed a [`Request::Resolve`].
     pub answer: Option<Answer>,
+    /// With a placement: each of its peers that has a zone, and that zone.
+    #[serde(default)]
+    pub zones: Vec<(PeerId, String)>,
 }
 
 /// The result of a lookup. It can be incomplete or stale, and never proves absence.

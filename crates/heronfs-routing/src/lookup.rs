@@ -315,7 +315,8 @@ impl Lookup {
     }
 
     fn handle_location(&mut self, now: BootTime, location: Location) {
-        let Location { responder, nearest, answer } = location;
+        let Location { responder, nearest, answer, zones } = location;
+        self.router.record_zones(zones);
         self.has_reply = true;
         self.router.record_reply(now, responder.into());
         self.router.add_contacts(now, nearest.iter().copied());

@@ -105,12 +105,13 @@ impl Procedure for Relay {
             return;
         }
         if let Ok(Response::Location(reply)) = result {
-            let Location { nearest, answer, .. } = &mut self.location;
+            let Location { nearest, answer, zones, .. } = &mut self.location;
             let nearest_count = nearest.len();
             nearest.extend(reply.nearest);
             nearest.sort_by_cached_key(|contact| (get_distance(self.subject, contact), *contact));
             nearest.dedup();
             nearest.truncate(nearest_count);
+            *zones = reply.zones;
             *answer = reply.answer.filter(|answer| !answer.is_empty());
         }
         self.finish_if_settled(now);

@@ -21,6 +21,8 @@ use crate::{CallId, PendingCall};
 const MAX_CONTACT_COUNT: usize = 256;
 /// The voter lists of this many groups are kept; the least recently updated is evicted.
 const MAX_GROUP_COUNT: usize = 256;
+/// The zones of this many peers are kept. At the bound all are forgotten; each placement has its own.
+const MAX_ZONE_COUNT: usize = 8192;
 /// A reply or a failure determines a contact's [`Health`] for this long.
 const HEALTH_LIFETIME: Duration = Duration::from_secs(20);
 /// A peer that has queued a handshake counts as busy for this long, the timeout of a handshake.
@@ -79,6 +81,8 @@ pub(crate) struct State {
     /// Whether a seed may relay the first index queries.
     pub(crate) relays_queries: bool,
     contacts: BTreeMap<PeerId, CachedContact>,
+    /// The zones of the peers in recent placements.
+    zones: BTreeMap<PeerId, String>,
     /// The connections of late calls.
     connections: BTreeMap<SocketAddr, ConnectionState>,
     /// A relay, and until when its last answer, if that was slow, explains its silence.
@@ -118,6 +122,20 @@ impl Router {
     /// needs one control connection.
     pub fn enable_query_relay(&self) {
         self.lock_state().relays_queries = true;
+    }
+
+    pub(crate) fn record_zones(&self, zones: Vec<(PeerId, String)>) {
+        let known_zones = &mut self.lock_state().zones;
+        if known_zones.len() + zones.len() > MAX_ZONE_COUNT {
+            known_zones.clear();
+        }
+        known_zones.extend(zones);
+    }
+
+    /// Returns the zones that placements have named for `peers`.
+    pub fn list_zones(&self, peers: &[Contact]) -> BTreeMap<PeerId, String> {
+        let zones = &self.lock_state().zones;
+        peers.iter().filter_map(|it| Some((it.peer_id, zones.get(&it.peer_id)?.clone()))).collect()
     }
 
     /// Replaces the seeds.

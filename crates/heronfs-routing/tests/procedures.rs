@@ -150,7 +150,7 @@ impl RingModel {
             }
             _ => Answer::Peers(swarm),
         });
-        Location { responder, nearest, answer }
+        Location { responder, nearest, answer, zones: Vec::new() }
     }
 
     fn call_index(
@@ -482,8 +482,12 @@ fn answer_with_isolated_seed(ring: &RingModel, target: Target, request: &Request
         Request::Locate(_) | Request::Resolve(_) => vec![responder],
         _ => return (ROUND_TRIP, Ok(Response::Failed("no voter was found".to_owned()))),
     };
-    let location =
-        Location { responder, nearest: vec![responder], answer: Some(Answer::Peers(peers)) };
+    let location = Location {
+        responder,
+        nearest: vec![responder],
+        answer: Some(Answer::Peers(peers)),
+        zones: Vec::new(),
+    };
     (ROUND_TRIP, Ok(Response::Location(location)))
 }
 

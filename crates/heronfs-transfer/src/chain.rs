@@ -30,6 +30,7 @@ pub struct Chain {
     pub(crate) head_rotation: Arc<HeadRotation>,
     pub(crate) holder_replaced: Arc<Notify>,
     target_copies: usize,
+    zones: Arc<BTreeMap<PeerId, String>>,
 }
 
 #[derive(Debug, Default)]
@@ -57,7 +58,23 @@ impl Chain {
             head_rotation: Arc::default(),
             holder_replaced: Arc::default(),
             target_copies,
+            zones: Arc::default(),
         }
+    }
+
+    /// Sets the zones of the candidates that have one, so that a spare keeps the spread over them.
+    pub fn with_zones(self, zones: BTreeMap<PeerId, String>) -> Self {
+        Self { zones: Arc::new(zones), ..self }
+    }
+
+    /// Counts the `holders` in the zone of `peer`, which is 0 if it has none.
+    fn count_zone_copies<'a>(
+        &self,
+        peer: &Contact,
+        holders: impl IntoIterator<Item = &'a Contact>,
+    ) -> usize {
+        let Some(zone) = self.zones.get(&peer.peer_id) else { return 0 };
+        holders.into_iter().filter(|it| self.zones.get(&it.peer_id) == Some(zone)).count()
     }
 
     pub(crate) fn target_copies(&self) -> usize {
@@ -140,8 +157,8 @@ impl Penalties {
     }
 
     /// Moves the best spare to the position of the holder `peer_id`, which becomes the last spare.
-    /// Does nothing without a usable spare, or at the bound for `contention`. Only a download also
-    /// takes the spares that were replaced before: it matters more than a collision of uploads.
+    /// Does nothing at the bound for `contention`, or without a usable spare that keeps the spread
+    /// over zones. Only a download also takes the spares that were replaced before: it matters more than a collision of uploads.
     pub(crate) fn replace_holder(
         &self,
         now: BootTime,
@@ -165,9 +182,17 @@ impl Penalties {
         let mut usable =
             candidates.iter().enumerate().filter(|(_, it)| !self.is_penalized(now, it.peer_id));
         let holders: Vec<_> = usable.by_ref().take(chain.target_copies).collect();
-        let holder = holders.into_iter().find(|(_, it)| it.peer_id == peer_id);
-        let spare = usable.find(|(_, it)| !is_excluded(it.peer_id) && !is_local(it));
-        if let Some(((holder_index, &holder), (spare_index, &spare))) = holder.zip(spare) {
+        let Some(&(holder_index, &holder)) = holders.iter().find(|(_, it)| it.peer_id == peer_id)
+        else {
+            return;
+        };
+        let others = holders.iter().map(|(_, it)| *it).filter(|it| **it != holder);
+        let count_copies = |peer: &Contact| chain.count_zone_copies(peer, others.clone());
+        // As in a placement, a second copy in a zone costs less than a contended link.
+        let max_count = count_copies(&holder).max(usize::from(others.clone().count() > 1));
+        let spares = usable.filter(|(_, it)| !is_excluded(it.peer_id) && !is_local(it));
+        let spare = spares.min_by_key(|(_, it)| count_copies(it));
+        if let Some((spare_index, &spare)) = spare.filter(|(_, it)| count_copies(it) <= max_count) {
             tracing::debug!(%peer_id, spare_id = %spare.peer_id, ?contention, "replacing a contended holder");
             candidates[holder_index] = candidates.remove(spare_index);
             candidates.push(holder);
@@ -197,7 +222,18 @@ impl Penalties {
             .iter()
             .filter(|contact| !stored.contains(contact))
             .partition(|contact| self.is_penalized(now, contact.peer_id));
-        holders.truncate(missing_count);
+        // The placement ranks the spares as if all candidates before them had a copy.
+        let placed_count = (chain.state.lock().candidates.iter().take(chain.target_copies))
+            .filter(|contact| holders.contains(contact))
+            .count();
+        let mut spares = holders.split_off(placed_count.min(missing_count));
+        while holders.len() < missing_count
+            && let Some(index) = (0..spares.len()).min_by_key(|&it| {
+                chain.count_zone_copies(&spares[it], holders.iter().chain(stored))
+            })
+        {
+            holders.push(spares.remove(index));
+        }
         let local_holders: Vec<_> = holders.extract_if(.., |contact| is_local(contact)).collect();
         if !holders.is_empty() {
             let head_index = rotation % holders.len();
@@ -292,6 +328,25 @@ pub(crate) mod tests {
         assert_eq!(replace_holder(start, 1, Download), [4, 0, 2, 3]);
         assert_eq!(replace_holder(start, 2, Download), [4, 0, 2, 3]);
         assert_eq!(replace_holder(later, 2, Download), [4, 0, 1, 3]);
+    }
+
+    #[test]
+    fn spares_keep_the_spread_over_zones() {
+        let build_chain = || {
+            let zones = (0..9).map(|id| (PeerId(id), (id % 2).to_string())).collect();
+            Chain::new((0..9).map(build_contact).collect(), 6).with_zones(zones)
+        };
+        let (mut penalties, chain) = (Penalties::default(), build_chain());
+        // Peer 7 is the only spare in the zone of these.
+        for id in [1, 3, 5] {
+            penalties.replace_holder(BootTime::ZERO, &chain, PeerId(id), Upload, |_| false);
+        }
+        let holders = penalties.select_holders(BootTime::ZERO, &chain, 0, &[], |_| false);
+        assert_eq!(holders, [0, 7, 2, 3, 4, 5].map(build_contact));
+
+        penalties.add_failure(BootTime::ZERO, PeerId(1), UploadFailure::Busy);
+        let holders = penalties.select_holders(BootTime::ZERO, &build_chain(), 0, &[], |_| false);
+        assert_eq!(holders, [0, 2, 3, 4, 5, 7].map(build_contact));
     }
 
     #[test]

@@ -57,7 +57,7 @@ pub(super) async fn upload_blob(
         }
         permission.send_replace(upload.is_permitted());
         while let Some(transfer) = upload.poll_transfer() {
-            let chain = chains.get_chain(&transfer.candidates, client.parameters().target_copies);
+            let chain = chains.get_chain(&client, &transfer.candidates);
             let chunk = &unstored_chunks[&transfer.chunk_id];
             transfers.push(transfer_chunk(&client, chain, transfer, chunk));
         }
@@ -105,9 +105,12 @@ fn transfer_chunk<'a>(
 struct ChainCache(Option<(Arc<[Contact]>, Chain)>);
 
 impl ChainCache {
-    fn get_chain(&mut self, candidates: &Arc<[Contact]>, target_copies: u8) -> Chain {
+    fn get_chain(&mut self, client: &Client, candidates: &Arc<[Contact]>) -> Chain {
         self.0.take_if(|(cached, _)| !Arc::ptr_eq(cached, candidates));
-        let build_chain = || (candidates.clone(), Chain::new(candidates.to_vec(), target_copies));
+        let build_chain = || {
+            let chain = Chain::new(candidates.to_vec(), client.parameters().target_copies);
+            (candidates.clone(), chain.with_zones(client.router().list_zones(candidates)))
+        };
         self.0.get_or_insert_with(build_chain).1.clone()
     }
 }

@@ -122,7 +122,12 @@ impl LoadModel {
             Some((token, _)) => {
                 let peer = &self.cluster.peers[peer];
                 let answer = peer.hosting.clone().map(|hosting| Answer::Peers(hosting.voters));
-                let location = Location { responder: peer.contact, nearest: Vec::new(), answer };
+                let location = Location {
+                    responder: peer.contact,
+                    nearest: Vec::new(),
+                    answer,
+                    zones: Vec::new(),
+                };
                 self.cluster.replies.insert(token, Response::Location(location));
             }
             None => {}

@@ -151,7 +151,14 @@ impl PeerCore {
                 (view.get_swarm(key).is_some() || !peers.is_empty()).then_some(Answer::Peers(peers))
             }
         };
-        Location { responder: view.local().contact, nearest: view.list_nearest(key), answer }
+        let zones = match (subject, view.get_swarm(key)) {
+            (Subject::Placement(_), Some(swarm)) => (swarm.list_members())
+                .filter(|peer| !peer.zone.is_empty())
+                .map(|peer| (peer.peer_id(), peer.zone.clone()))
+                .collect(),
+            _ => Vec::new(),
+        };
+        Location { responder: view.local().contact, nearest: view.list_nearest(key), answer, zones }
     }
 
     fn get_counted_chunks(&self, segment_id: SegmentId) -> ChunkBitmap {
