@@ -16,6 +16,7 @@ use rand_chacha::ChaCha8Rng;
 use crate::database::{Database, SyncNumber};
 use crate::disk_job::DiskScheduler;
 use crate::history::History;
+use crate::round_trips::RoundTrips;
 use crate::{IndexConfig, IndexOutput, IndexStorage, ReplyToken};
 
 /// The interval between unanswered requests for the confirmation that a volume exists.
@@ -34,6 +35,7 @@ pub(crate) struct Host {
     pub(crate) has_root_state: bool,
     pub(crate) database: Database,
     pub(crate) disk: DiskScheduler,
+    pub(crate) round_trips: RoundTrips,
     pub(crate) random: ChaCha8Rng,
     pub(crate) outputs: VecDeque<IndexOutput>,
     /// Messages from this peer to itself.
@@ -52,6 +54,7 @@ impl Host {
             has_root_state: false,
             database: Database::new(storage),
             disk: DiskScheduler::default(),
+            round_trips: RoundTrips::default(),
             random: ChaCha8Rng::seed_from_u64(config.seed),
             outputs: VecDeque::new(),
             loopback: VecDeque::new(),
@@ -112,6 +115,8 @@ impl<'a> Context<'a> {
             disk: self.get_disk_state(),
             body: Box::new(body),
             wall_time: Some(self.host.wall_time),
+            timestamps: (to.peer_id != self.local.peer_id)
+                .then(|| self.host.round_trips.build_timestamps(self.now, to.peer_id)),
         };
         if to.peer_id == self.local.peer_id {
             self.host.loopback.push_back(message);

@@ -3,14 +3,17 @@
 //! Detection is on demand, so that an idle group needs a heartbeat only every few seconds. A
 //! follower measures silence from the moment that it needs the leader: it has a pending request, a
 //! heartbeat is overdue, or another voter or the ring reports a suspicion.
+//!
+//! The timeouts grow with the round trips to the other followers, so a leader that alone is slow is
+//! still replaced.
 
 pub(crate) mod takeover;
 
 use std::ops::Range;
 use std::time::Duration;
 
-use heronfs_proto::BootTime;
 use heronfs_proto::consensus::{Availability, MemberId, MessageBody, TARGET_VOTER_COUNT};
+use heronfs_proto::{BootTime, Contact};
 use raft::eraftpb::MessageType;
 
 use crate::context::Context;
@@ -39,6 +42,9 @@ const CAMPAIGN_BACKOFF: Range<Duration> = Duration::from_millis(200)..Duration::
 /// Without a leader for this long, a voter campaigns at this interval.
 const SLOW_CAMPAIGN_INTERVAL: Duration = Duration::from_secs(2);
 
+/// The election timeout grows by this multiple of the followers' delay, which varies between messages.
+const DELAYS_PER_TIMEOUT: u32 = 3;
+
 /// A period in which the follower expects a message from the leader.
 #[derive(Clone, Copy, Debug)]
 struct Silence {
@@ -59,6 +65,9 @@ pub(crate) struct LeaderMonitor {
     /// The longest recent silence that ended, and when.
     longest_silence: (Duration, BootTime),
     earliest_campaign: BootTime,
+    /// The delay of round trips to the leader, and the median of those to the other voters.
+    pub(crate) leader_delay: Duration,
+    follower_delay: Duration,
 }
 
 impl LeaderMonitor {
@@ -69,6 +78,26 @@ impl LeaderMonitor {
             silence: None,
             longest_silence: (Duration::ZERO, now),
             earliest_campaign: now,
+            leader_delay: Duration::ZERO,
+            follower_delay: Duration::ZERO,
+        }
+    }
+
+    fn update_delays(&mut self, context: &Context, node: &Node) {
+        let (now, round_trips) = (context.now, &context.host.round_trips);
+        let leader_id = self.leader_id.and_then(|id| node.get_contact(id)).map(|it| it.peer_id);
+        self.leader_delay =
+            leader_id.and_then(|id| round_trips.get_delay(now, id)).unwrap_or_default();
+        self.follower_delay = round_trips.get_median_delay(now, &node.configuration, leader_id);
+    }
+
+    /// Measures the round trip to `follower`, which suspects the leader, if the leader is slow.
+    /// Followers exchange no other messages.
+    pub(crate) fn probe_follower(&self, context: &mut Context, follower: Contact) {
+        if !self.leader_delay.is_zero()
+            && context.host.round_trips.get_delay(context.now, follower.peer_id).is_none()
+        {
+            context.send(follower, MessageBody::Ping);
         }
     }
 
@@ -76,6 +105,7 @@ impl LeaderMonitor {
         let (duration, time) = self.longest_silence;
         let duration = if now - time < SILENCE_RETENTION { duration } else { Duration::ZERO };
         (2 * duration).clamp(ELECTION_TIMEOUT.start, ELECTION_TIMEOUT.end)
+            + DELAYS_PER_TIMEOUT * self.follower_delay
     }
 
     fn measure_silence(&self, now: BootTime) -> Duration {
@@ -109,7 +139,7 @@ impl LeaderMonitor {
     /// Counts the leader as silent for at least `duration`.
     fn start_silence(&mut self, now: BootTime, duration: Duration, is_reported: bool) {
         let missing_duration = duration.saturating_sub(self.measure_silence(now));
-        let next_ping = now + PING_INTERVAL.saturating_sub(duration);
+        let next_ping = now + PING_INTERVAL.saturating_sub(duration) + self.leader_delay / 2;
         let initial =
             Silence { start: now, initial_duration: Duration::ZERO, next_ping, is_reported };
         self.silence.get_or_insert(initial).initial_duration += missing_duration;
@@ -122,12 +152,18 @@ impl LeaderMonitor {
 
     /// Handles a hint that the leader is down or is no longer the leader.
     pub(crate) fn handle_down_hint(&mut self, now: BootTime) {
-        self.start_silence(now, self.get_timeout(now) - HINT_TIMEOUT, false);
+        let remaining = HINT_TIMEOUT + 2 * self.follower_delay;
+        self.start_silence(now, self.get_timeout(now) - remaining, false);
     }
 
     /// Gives a candidate time to win before this voter campaigns.
     pub(crate) fn defer_campaign(&mut self, context: &mut Context) {
         self.earliest_campaign = context.draw_deadline(CAMPAIGN_BACKOFF);
+        if !self.follower_delay.is_zero() {
+            // A campaign takes two round trips.
+            let delay = context.draw_deadline(2 * self.follower_delay..4 * self.follower_delay);
+            self.earliest_campaign += delay - context.now;
+        }
     }
 
     /// Excludes `duration`, in which this peer did not run, from the silence.
@@ -145,6 +181,7 @@ impl LeaderMonitor {
         needs_leader: bool,
     ) {
         let now = context.now;
+        self.update_delays(context, node);
         if needs_leader
             || node.raft.leader_id == raft::INVALID_ID
             || context.is_due(self.last_heard + HEARTBEAT_TIMEOUT)
@@ -155,7 +192,7 @@ impl LeaderMonitor {
         let Some(silence) = &mut self.silence else { return };
         let is_slow = elapsed > timeout + SLOW_CAMPAIGN_INTERVAL;
         let ping_interval = if is_slow { SLOW_CAMPAIGN_INTERVAL } else { PING_INTERVAL };
-        if context.poll_interval(&mut silence.next_ping, ping_interval)
+        if context.poll_interval(&mut silence.next_ping, ping_interval + self.leader_delay / 2)
             && let Some(leader) = self.leader_id.and_then(|id| node.get_contact(id))
             && leader.peer_id != context.local.peer_id
         {
@@ -167,7 +204,8 @@ impl LeaderMonitor {
         let is_other = |id: MemberId| id != context.member_id && Some(id) != self.leader_id;
         let others: Vec<_> =
             node.configuration.list_voters().filter(|(id, _)| is_other(*id)).collect();
-        if !silence.is_reported && context.is_due(now + SUSPICION_DELAY.saturating_sub(elapsed)) {
+        let suspicion_delay = SUSPICION_DELAY + 2 * self.follower_delay;
+        if !silence.is_reported && context.is_due(now + suspicion_delay.saturating_sub(elapsed)) {
             silence.is_reported = true;
             for (_, contact) in &others {
                 context.send(*contact, MessageBody::SuspectLeader);
@@ -179,7 +217,8 @@ impl LeaderMonitor {
             }
             _ => TARGET_VOTER_COUNT,
         };
-        let remaining = (timeout + CAMPAIGN_STAGGER * rank as u32).saturating_sub(elapsed);
+        let stagger = CAMPAIGN_STAGGER + self.follower_delay / 2;
+        let remaining = (timeout + stagger * rank as u32).saturating_sub(elapsed);
         if context.is_due(self.earliest_campaign.max(now + remaining)) {
             node.step_local(MessageType::MsgHup, context.member_id, false);
             self.defer_campaign(context);

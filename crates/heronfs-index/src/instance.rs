@@ -79,6 +79,11 @@ impl Instance {
         contact.filter(|_| self.node.is_leader() || !self.monitor.is_leader_suspected(now))
     }
 
+    /// Returns how much longer than usual the leader needs for one round trip.
+    pub(crate) fn get_delay(&self) -> Duration {
+        self.leader.as_ref().map_or(self.monitor.leader_delay, |leader| leader.followers.delay)
+    }
+
     /// Returns whether `peer_id` hosts the leader and is not this peer.
     pub(crate) fn is_following(&self, peer_id: PeerId) -> bool {
         let contact = self.node.get_contact(MemberId(self.node.raft.leader_id));
@@ -133,6 +138,7 @@ impl Instance {
             // The candidate's question is a reason to verify that the leader is alive.
             if self.leader.is_none() {
                 self.monitor.handle_suspicion(context.now);
+                self.monitor.probe_follower(context, sender.contact);
             }
             return;
         }

@@ -193,6 +193,8 @@ impl Leader {
     }
 
     pub(crate) fn run_due_work(&mut self, context: &mut Context, node: &mut Node) -> StorageResult {
+        self.followers.delay =
+            context.host.round_trips.get_median_delay(context.now, &node.configuration, None);
         // A clone of this peer can replace it. Raft panics if a leader then commits an entry.
         let is_removed = node.configuration.get_contact(context.member_id).is_none();
         if is_removed || self.followers.has_lost_quorum(context, node) {

@@ -20,6 +20,7 @@ mod node;
 mod raft_codec;
 mod recovery;
 mod requests;
+mod round_trips;
 mod scrub;
 mod service;
 mod snapshot;

@@ -69,8 +69,8 @@ struct Report {
 }
 
 impl Report {
-    fn is_fresh(&self, now: BootTime) -> bool {
-        now - self.time < REPORT_TIMEOUT
+    fn is_fresh(&self, now: BootTime, delay: Duration) -> bool {
+        now - self.time < REPORT_TIMEOUT + 2 * delay
     }
 }
 
@@ -103,6 +103,8 @@ pub(crate) struct Recovery {
     /// When another proposer last sealed this peer.
     last_seal: Option<BootTime>,
     attempt: Option<Attempt>,
+    /// The median delay of the voters' round trips.
+    delay: Duration,
     /// A pending request to force the recovery, and when its polling ends.
     forced: Option<(ReplyToken, BootTime)>,
     /// The time of that request.
@@ -126,6 +128,7 @@ impl Recovery {
             earliest_attempt: now + delay,
             last_seal: None,
             attempt: None,
+            delay: Duration::ZERO,
             forced: None,
             forced_at: UnixTime(0),
         }
@@ -178,7 +181,7 @@ impl Recovery {
     /// Returns whether another peer leads the generation of the log that ends at `position`, or a
     /// later one. The leader of an earlier one yields when it is polled.
     fn has_other_leader(&self, context: &Context, position: LogPosition) -> bool {
-        self.reports.values().filter(|report| report.is_fresh(context.now)).any(
+        self.reports.values().filter(|report| report.is_fresh(context.now, self.delay)).any(
             |Report { state, .. }| {
                 state.leader.is_some_and(|leader| leader.peer_id != context.local.peer_id)
                     && state.promised >= Generation::from_term(position.term)
@@ -231,7 +234,8 @@ impl Recovery {
         (self.last_seal, self.quorum_since) = (Some(now), None);
     }
 
-    /// Returns the fsync latency of the slowest disk that a recovery of `configuration` needs.
+    /// Returns the fsync latency of the slowest disk that a recovery of `configuration` needs, plus
+    /// the delay of messages, which postpones a promise in the same way.
     fn get_sync_latency(&self, context: &Context, configuration: &Configuration) -> Duration {
         let disks = configuration.voters.values().filter_map(|voter| {
             let own_disk =
@@ -241,7 +245,7 @@ impl Recovery {
         let mut latencies: Vec<_> = disks.map(|disk| disk.get_sync_latency()).collect();
         latencies.sort_unstable();
         latencies.truncate(configuration.voters.len().div_ceil(2) + TOLERATED_DISK_COUNT);
-        latencies.pop().unwrap_or_default()
+        latencies.pop().unwrap_or_default() + self.delay
     }
 
     /// `own_state` describes `store`, which has a log. It names a leader only if that is this peer.
@@ -253,6 +257,7 @@ impl Recovery {
     ) -> Option<Decision> {
         let configuration = store.get_last_configuration()?;
         let position = store.log().get_last_position();
+        self.delay = context.host.round_trips.get_median_delay(context.now, configuration, None);
         // A voter with a leader refuses its seal, and a forced attempt would continue without it.
         if self.has_other_leader(context, position) {
             self.attempt.take_if(|attempt| attempt.is_forced);
@@ -304,6 +309,7 @@ impl Recovery {
         } else {
             ((context.now - self.start) / 4).clamp(POLL_INTERVAL.start, POLL_INTERVAL.end)
         };
+        let interval = interval + self.delay / 2;
         if context.poll_interval(&mut self.next_lookup, interval * LOOKUP_INTERVAL_FACTOR) {
             context.find_peers();
             self.find_silent_voter(context, configuration);
@@ -339,7 +345,8 @@ impl Recovery {
         position: LogPosition,
     ) -> Option<Attempt> {
         let (now, local_id) = (context.now, context.local.peer_id);
-        let mut reports: Vec<_> = self.reports.values().filter(|it| it.is_fresh(now)).collect();
+        let mut reports: Vec<_> =
+            self.reports.values().filter(|it| it.is_fresh(now, self.delay)).collect();
         if self.forced.is_some() {
             // A voter with a failed disk must not be among the survivors, who may be too few without it.
             reports.retain(|it| !it.state.has_failed_disk || it.sender.contact.peer_id == local_id);
@@ -391,6 +398,8 @@ impl Recovery {
             }
         } else if is_possible {
             let delay = choose_delay(context, configuration, position, &reports);
+            // A deferral must outlast an election or another peer's attempt.
+            let delay = delay + self.delay.mul_f64(4.0 * delay.div_duration_f64(DEFERRAL));
             let quorum_since = *self.quorum_since.get_or_insert(now);
             let mut start = quorum_since + delay;
             if self.reports[&local_id].state.leader.is_none()
@@ -399,7 +408,7 @@ impl Recovery {
                 start = start.max(self.get_lookup_deadline(quorum_since));
                 self.next_lookup = self.next_lookup.min(now + LOOKUP_WAIT.start);
             }
-            self.next_poll = self.next_poll.min(now + POLL_INTERVAL.start);
+            self.next_poll = self.next_poll.min(now + POLL_INTERVAL.start + self.delay / 2);
             context.wake_at(self.next_poll);
             let deferral = get_attempt_timeout(self.get_sync_latency(context, configuration)) / 2;
             let start = self.last_seal.map_or(start, |time| start.max(time + deferral));

@@ -212,8 +212,10 @@ impl Requests {
         if let Some(instance) = instance {
             self.answer_reads(context, instance)?;
             if let Some(leader) = instance.get_leader(context.now) {
-                self.send_forwarded_requests(context, leader, instance.node.raft.term);
-                self.request_read_index(context, leader, instance.node.raft.term);
+                // The reply needs a round trip to the leader, and one from there to the followers.
+                let (term, reply_delay) = (instance.node.raft.term, 2 * instance.get_delay());
+                self.send_forwarded_requests(context, leader, term, reply_delay);
+                self.request_read_index(context, leader, term, reply_delay);
             }
         }
         self.expire_requests(context, missing_voters);
@@ -295,12 +297,20 @@ impl Requests {
         Ok(())
     }
 
-    fn send_forwarded_requests(&mut self, context: &mut Context, leader: Contact, term: u64) {
+    fn send_forwarded_requests(
+        &mut self,
+        context: &mut Context,
+        leader: Contact,
+        term: u64,
+        reply_delay: Duration,
+    ) {
         for (&token, forwarded) in &mut self.forwarded {
             if std::mem::replace(&mut forwarded.term, term) != term {
                 forwarded.next_attempt = context.now;
             }
-            if context.poll_interval(&mut forwarded.next_attempt, FORWARD_RETRY_INTERVAL) {
+            if context
+                .poll_interval(&mut forwarded.next_attempt, FORWARD_RETRY_INTERVAL + reply_delay)
+            {
                 let pending = &mut forwarded.pending;
                 pending.open_count += 1;
                 let (identity, request) = (pending.identity.clone(), pending.request.clone());
@@ -309,7 +319,13 @@ impl Requests {
         }
     }
 
-    fn request_read_index(&mut self, context: &mut Context, leader: Contact, term: u64) {
+    fn request_read_index(
+        &mut self,
+        context: &mut Context,
+        leader: Contact,
+        term: u64,
+        reply_delay: Duration,
+    ) {
         let last_token = self.reads.back().map(|pending| pending.token);
         let Some(token) =
             last_token.filter(|token| self.read_indexes.range(token..).next().is_none())
@@ -325,7 +341,7 @@ impl Requests {
             && !self.unanswered_tokens.contains(&token)
         {
             self.unanswered_tokens.push(token);
-            self.next_read_retry = context.now + READ_RETRY_INTERVAL;
+            self.next_read_retry = context.now + READ_RETRY_INTERVAL + reply_delay;
             context.send(leader, MessageBody::ReadIndexRequest { token });
         }
         context.wake_at(self.next_read_retry);

@@ -388,7 +388,11 @@ impl IndexService {
             disk,
             body,
             wall_time,
+            timestamps,
         } = message;
+        if let Some(timestamps) = timestamps {
+            self.host.round_trips.record_message(self.host.now, peer_id, timestamps);
+        }
         // A peer without state answers these, so that the sender learns its member ID.
         if matches!(
             *body,

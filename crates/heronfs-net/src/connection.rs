@@ -40,12 +40,21 @@ pub enum ConnectionKind {
     Client,
     /// The test of [`crate::Network::check_path`], which the [`crate::Listener`] itself answers.
     Echo,
+    /// Like `Control`, for the messages of index groups. It is dialed only at feature level 2.
+    Consensus,
 }
 
 impl ConnectionKind {
     /// Of the kinds that a dialer offers, a listener selects the first in this order.
-    pub(crate) const ALL: [Self; 6] =
-        [Self::Echo, Self::Control, Self::Read, Self::Transfer, Self::Share, Self::Client];
+    pub(crate) const ALL: [Self; 7] = [
+        Self::Echo,
+        Self::Control,
+        Self::Read,
+        Self::Transfer,
+        Self::Share,
+        Self::Client,
+        Self::Consensus,
+    ];
 
     pub(crate) fn to_alpn(self) -> Vec<u8> {
         let name = match self {
@@ -55,6 +64,8 @@ impl ConnectionKind {
             Self::Client => "client",
             Self::Share => "share",
             Self::Echo => "echo",
+            // The suffix lets its handshake precede those of clients.
+            Self::Consensus => "consensus/control",
         };
         format!("heronfs/{PROTOCOL_VERSION}/{name}").into_bytes()
     }

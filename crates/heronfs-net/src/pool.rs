@@ -105,7 +105,7 @@ impl ControlPool {
         )
     }
 
-    /// Like [`Self::new`], for a pool that dials connections of `kind`: `Control` or `Client`.
+    /// Like [`Self::new`], for a pool that dials connections of `kind`: `Control`, `Client` or `Consensus`.
     pub fn with_kind(
         network: Network,
         kind: ConnectionKind,
@@ -146,7 +146,7 @@ impl ControlPool {
         *self.state.advertised_address.lock() = Some(address);
     }
 
-    /// Serves an accepted connection of kind `Control` or `Client`.
+    /// Serves an accepted connection of kind `Control`, `Client` or `Consensus`.
     pub fn adopt_connection(&self, connection: Connection) {
         let link = Link::new(false);
         let driver = LinkDriver { pool: self.state.clone(), link: link.clone() };

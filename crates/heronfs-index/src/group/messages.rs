@@ -71,6 +71,7 @@ impl Group {
             MessageBody::SuspectLeader => {
                 if let Some(Instance { monitor, leader: None, .. }) = &mut self.instance {
                     monitor.handle_suspicion(now);
+                    monitor.probe_follower(context, sender.contact);
                 }
             }
             MessageBody::ReadIndexRequest { token } => {

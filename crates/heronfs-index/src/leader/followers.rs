@@ -27,6 +27,8 @@ const HINTED_FAILURE_TIMEOUT: Duration = Duration::from_secs(1);
 const RESPONSIVE_SILENCE: Duration = Duration::from_millis(500);
 /// The leader steps down after this much silence of a majority.
 const QUORUM_TIMEOUT: Duration = Duration::from_secs(2);
+/// That timeout and those of a failure grow by this multiple of [`Followers::delay`].
+const DELAYS_PER_TIMEOUT: u32 = 4;
 
 #[derive(Debug)]
 struct Follower {
@@ -44,9 +46,9 @@ struct Follower {
 }
 
 impl Follower {
-    fn get_failure_time(&self) -> Option<BootTime> {
+    fn get_failure_time(&self, delay: Duration) -> Option<BootTime> {
         let timeout = if self.is_hinted_down { HINTED_FAILURE_TIMEOUT } else { FAILURE_TIMEOUT };
-        self.silent_since.map(|start| start + timeout)
+        self.silent_since.map(|start| start + timeout + DELAYS_PER_TIMEOUT * delay)
     }
 }
 
@@ -57,11 +59,14 @@ pub(crate) struct Followers {
     /// The number of the latest broadcast.
     round: u64,
     next_broadcast: BootTime,
+    /// The median delay of the voters' round trips.
+    pub(crate) delay: Duration,
 }
 
 impl Followers {
     pub(super) fn new(now: BootTime, node: &Node) -> Self {
-        let mut followers = Self { members: BTreeMap::new(), round: 0, next_broadcast: now };
+        let mut followers =
+            Self { members: BTreeMap::new(), round: 0, next_broadcast: now, delay: Duration::ZERO };
         followers.update_members(now, node);
         followers
     }
@@ -88,7 +93,7 @@ impl Followers {
     pub(crate) fn record_sent(&mut self, context: &mut Context, member_id: MemberId) {
         if let Some(follower) = self.members.get_mut(&member_id) {
             let silence = context.now - *follower.silent_since.get_or_insert(context.now);
-            let interval = (silence / 4).clamp(RETRY_INTERVAL, HEARTBEAT_INTERVAL);
+            let interval = (silence / 4).clamp(RETRY_INTERVAL, HEARTBEAT_INTERVAL) + self.delay / 2;
             context.wake_at(*follower.next_heartbeat.get_or_insert(context.now + interval));
         }
     }
@@ -135,10 +140,11 @@ impl Followers {
 
     /// Keeps sending heartbeats to the members that have not answered `round`.
     pub(super) fn retry_round(&mut self, context: &mut Context, round: u64) {
+        let retry_at = context.now + RETRY_INTERVAL + self.delay / 2;
         let unconfirmed =
             self.members.values_mut().filter(|member| member.acknowledged_round < round);
         for follower in unconfirmed {
-            context.wake_at(*follower.next_heartbeat.get_or_insert(context.now + RETRY_INTERVAL));
+            context.wake_at(*follower.next_heartbeat.get_or_insert(retry_at));
         }
     }
 
@@ -170,7 +176,8 @@ impl Followers {
     }
 
     pub(super) fn is_failed(&self, now: BootTime, member_id: MemberId) -> bool {
-        let failure_time = self.members.get(&member_id).and_then(Follower::get_failure_time);
+        let failure_time =
+            self.members.get(&member_id).and_then(|it| it.get_failure_time(self.delay));
         failure_time.is_some_and(|time| time <= now)
     }
 
@@ -203,7 +210,8 @@ impl Followers {
     }
 
     pub(super) fn has_lost_quorum(&self, context: &Context, node: &Node) -> bool {
-        !node.configuration.has_quorum(|id| self.measure_silence(context.now, id) < QUORUM_TIMEOUT)
+        let timeout = QUORUM_TIMEOUT + DELAYS_PER_TIMEOUT * self.delay;
+        !node.configuration.has_quorum(|id| self.measure_silence(context.now, id) < timeout)
     }
 
     pub(super) fn send_heartbeats(&mut self, context: &mut Context, node: &mut Node) {

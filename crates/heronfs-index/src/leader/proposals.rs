@@ -64,7 +64,7 @@ struct QueuedRequest {
     origin: Origin,
     identity: Identity,
     request: IndexRequest,
-    deadline: BootTime,
+    queued_at: BootTime,
     barrier: Option<Barrier>,
 }
 
@@ -110,8 +110,14 @@ impl Proposals {
             let reason = format!("the leader has {MAX_QUEUE_LENGTH} queued requests");
             return origin.reply(context, IndexError::Refused(reason).into());
         }
-        let deadline = context.now + ADMISSION_TIMEOUT;
-        self.queued.push_back(QueuedRequest { origin, identity, request, deadline, barrier: None });
+        let queued_at = context.now;
+        self.queued.push_back(QueuedRequest {
+            origin,
+            identity,
+            request,
+            queued_at,
+            barrier: None,
+        });
     }
 
     /// Returns whether this leader has proposed a client's write after `index`.
@@ -148,7 +154,9 @@ impl Proposals {
             self.answer_reads(context, node, followers);
             self.admit_requests(context, node, followers, clock)?;
         }
-        while let Some(queued) = self.queued.pop_front_if(|queued| context.is_due(queued.deadline))
+        let timeout = ADMISSION_TIMEOUT + 2 * followers.delay;
+        while let Some(queued) =
+            self.queued.pop_front_if(|it| context.is_due(it.queued_at + timeout))
         {
             let reason = describe_refusal(context.now, node, followers);
             queued.origin.reply(context, IndexError::Refused(reason).into());
@@ -207,9 +215,10 @@ impl Proposals {
         let transaction = context.host.database.begin_read()?;
         let (applied_index, last_index) =
             (node.get_applied_index(), node.raft.raft_log.last_index());
+        let max_age = RECENT_RESPONSE_AGE + 2 * followers.delay;
         let is_recently_confirmed = node.configuration.voters.len()
             >= MIN_VOTER_COUNT_WITHOUT_ROUND
-            && is_write_quorum(node, |id| followers.is_heard_within(now, id, RECENT_RESPONSE_AGE));
+            && is_write_quorum(node, |id| followers.is_heard_within(now, id, max_age));
         let accepted_writes = get_accepted_writes(context, node, followers);
         for mut queued in std::mem::take(&mut self.queued) {
             let is_confirmed = queued.barrier.is_some_and(|barrier| {

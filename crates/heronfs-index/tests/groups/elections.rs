@@ -72,13 +72,27 @@ fn queued_links_message_loss_and_short_pauses_cause_no_election() {
 
 /// Hosts that a mass repair leaves without CPU time delay their messages in this way.
 #[test]
-#[should_panic(expected = "the group serves no write")]
 fn group_serves_writes_while_each_message_takes_over_a_second() {
     let mut cluster = Cluster::with_group(2, 9);
     let writer = cluster.list_voters()[0];
     cluster.latency = (milliseconds(1200), milliseconds(1500));
     cluster.run_for(seconds(30));
     assert!(cluster.write(writer, "a").is_ok(), "the group serves no write");
+}
+
+#[test]
+fn group_whose_messages_take_over_a_second_elects_a_leader_and_keeps_it() {
+    for seed in 0..8 {
+        let mut cluster = Cluster::with_group(seed, 9);
+        cluster.latency = (milliseconds(1000), milliseconds(1200));
+        cluster.power_off(cluster.list_voters()[0]);
+        cluster.run_for(seconds(45));
+        let leader = cluster.find_leader().unwrap_or_else(|| panic!("seed {seed} has no leader"));
+        for _ in 0..20 {
+            assert_eq!(cluster.read(leader, "a"), Ok(false), "seed {seed}");
+        }
+        assert_eq!(cluster.find_leader(), Some(leader), "seed {seed}");
+    }
 }
 
 #[test]

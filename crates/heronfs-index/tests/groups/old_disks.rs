@@ -116,6 +116,7 @@ fn invite_to_other_groups(cluster: &mut Cluster, sender: usize, peer: usize) {
             disk: Default::default(),
             body: Box::new(MessageBody::Invite),
             wall_time: None,
+            timestamps: None,
         };
         cluster.inject(peer, IndexInput::Message { sender: contact.peer_id, message });
     }

@@ -166,6 +166,7 @@ fn sealed_peers_ignore_a_delayed_join_of_the_old_generation() {
             disk: Default::default(),
             body: Box::new(body),
             wall_time: None,
+            timestamps: None,
         };
         cluster.inject(peer, IndexInput::Message { sender: leader.peer_id, message });
     }

@@ -132,6 +132,7 @@ fn delayed_heartbeat_responses_do_not_confirm_a_read_on_a_deposed_leader() {
             disk: Default::default(),
             body: Box::new(body),
             wall_time: None,
+            timestamps: None,
         };
         cluster.inject(leader, IndexInput::Message { sender: contact.peer_id, message });
     }

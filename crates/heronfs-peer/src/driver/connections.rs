@@ -10,6 +10,7 @@ use heronfs_proto::Role;
 use heronfs_transfer::UploadServer;
 use tokio::runtime::Handle;
 
+use super::consensus_pool::ConsensusPool;
 use super::data_plane::DataPlane;
 use super::memory::record_transfer_end;
 use super::reads::StoredChunks;
@@ -77,6 +78,7 @@ pub(super) struct ControlPools {
     pub control_runtime: Handle,
     /// For clients. It runs on the runtime of the listener.
     pub clients: ControlPool,
+    pub consensus: Arc<ConsensusPool>,
 }
 
 /// Keeps the calls of clients on the current runtime, and moves the other connections.
@@ -97,6 +99,13 @@ pub(super) async fn accept_connections(
                 }
                 continue;
             }
+            (ConnectionKind::Consensus, Role::Peer) => {
+                if let Err(error) = pools.consensus.adopt_connection(connection) {
+                    tracing::warn!(%error, "cannot serve a voter's connection");
+                }
+                continue;
+            }
+            (ConnectionKind::Consensus, _) => continue,
             (ConnectionKind::Control | ConnectionKind::Client, _) => {
                 pools.clients.adopt_connection(connection);
                 continue;

@@ -177,7 +177,10 @@ impl ControlLoop {
         match &input {
             PeerInput::Response(call_id, _) => drop(self.calls.remove(call_id)),
             PeerInput::PullFinished(chunk_id, _) => drop(self.pulls.remove(chunk_id)),
-            PeerInput::HostState(host) => self.pool.set_advertised_address(host.address),
+            PeerInput::HostState(host) => {
+                self.pool.set_advertised_address(host.address);
+                self.index_settings.consensus.set_advertised_address(host.address);
+            }
             _ => {}
         }
         self.core.handle_input(BootTime::now(), input);
@@ -298,7 +301,7 @@ impl ControlLoop {
                     storage,
                     self.plane.core.clone(),
                     self.index_settings.client_queue.clone(),
-                    self.plane.network.clone(),
+                    self.index_settings.consensus.clone(),
                 );
                 self.index_thread.insert(thread.map_err(PeerError::Runtime)?)
             }

@@ -1,4 +1,4 @@
-//! Runs the `IndexService` on a thread of its own, and its disk jobs on another.
+//! Runs the `IndexService` on a thread of its own, and its disk jobs on a blocking thread.
 
 use std::io;
 use std::path::PathBuf;
@@ -8,9 +8,11 @@ use std::thread::JoinHandle;
 use std::time::{Duration, Instant, SystemTime};
 
 use heronfs_index::{DiskJob, FileStorage, IndexConfig, IndexInput, IndexOutput, IndexService};
-use heronfs_net::Network;
-use heronfs_proto::{BootTime, Revocations};
+use heronfs_net::ControlPool;
+use heronfs_proto::control::PeerMessage;
+use heronfs_proto::{BootTime, FeatureLevel, Revocations};
 
+use super::consensus_pool::ConsensusPool;
 use super::data_plane::{CoreCommand, CoreHandle};
 use super::index_queue::ClientQueue;
 use crate::PeerInput;
@@ -28,12 +30,14 @@ pub(super) struct IndexSettings {
     pub path: PathBuf,
     pub scrub_period: Duration,
     pub client_queue: Arc<ClientQueue>,
+    pub consensus: Arc<ConsensusPool>,
 }
 
 pub(super) struct IndexThread {
     /// Other threads have weak references, so that dropping this one ends the thread.
     inputs: Arc<mpsc::Sender<IndexInput>>,
     queue_length: Arc<AtomicUsize>,
+    consensus: Arc<ConsensusPool>,
     thread: JoinHandle<()>,
 }
 
@@ -43,8 +47,9 @@ impl IndexThread {
         storage: FileStorage,
         core: CoreHandle,
         client_queue: Arc<ClientQueue>,
-        network: Network,
+        consensus: Arc<ConsensusPool>,
     ) -> io::Result<Self> {
+        let (runtime, pool) = consensus.get_or_start()?;
         let (inputs, receiver) = mpsc::channel();
         let queue_length = Arc::new(AtomicUsize::new(0));
         let inputs = Arc::new(inputs);
@@ -54,8 +59,15 @@ impl IndexThread {
             // It is lost only if the peer is exiting.
             let _ = weak_inputs.upgrade().is_some_and(|inputs| inputs.send(input).is_ok());
         };
-        let disk_jobs = spawn_disk_thread(send_input.clone())?;
-        client_queue.set_input_sender(send_input);
+        client_queue.set_input_sender(send_input.clone());
+        let start_disk_job = move |job: DiskJob| {
+            let send_input = send_input.clone();
+            runtime.spawn_blocking(move || {
+                let start = Instant::now();
+                job.run();
+                send_input(IndexInput::DiskJobFinished(start.elapsed()));
+            });
+        };
         let shared_length = queue_length.clone();
         let thread = std::thread::Builder::new().name("index".to_owned()).spawn(move || {
             let service = IndexService::new(config, Box::new(storage));
@@ -63,31 +75,29 @@ impl IndexThread {
                 service,
                 &receiver,
                 &shared_length,
-                &disk_jobs,
+                start_disk_job,
                 &core,
                 &client_queue,
-                &network,
+                &pool,
             );
         })?;
-        Ok(Self { inputs, queue_length, thread })
+        Ok(Self { inputs, queue_length, consensus, thread })
     }
 
     /// Queues `input`. Returns it if the queue is full.
     pub(super) fn send_input(&self, input: IndexInput) -> Option<IndexInput> {
-        let limit = match input {
-            IndexInput::Request { .. } | IndexInput::GroupRequest { .. } => MAX_QUEUED_REQUESTS,
-            IndexInput::Message { .. }
-            | IndexInput::PeerDown(_)
-            | IndexInput::Peers { .. }
-            | IndexInput::Address(_) => MAX_QUEUED_MESSAGES,
-            // State changes are rare, and must not be lost.
-            _ => usize::MAX,
-        };
-        if self.queue_length.load(Ordering::Relaxed) >= limit {
-            return Some(input);
+        // The core's first message follows the peer's history, which no message may overtake.
+        let is_message = matches!(input, IndexInput::Message { .. });
+        let refused_input = queue_input(&self.inputs, &self.queue_length, input);
+        if is_message {
+            self.consensus.connect_index(|| {
+                let (inputs, length) = (Arc::downgrade(&self.inputs), self.queue_length.clone());
+                Box::new(move |input| {
+                    inputs.upgrade().and_then(|inputs| queue_input(&inputs, &length, input));
+                })
+            });
         }
-        self.queue_length.fetch_add(1, Ordering::Relaxed);
-        self.inputs.send(input).err().map(|error| error.0)
+        refused_input
     }
 
     /// Closes the database, so that the next start needs no repair. Drop the core's queue first.
@@ -99,29 +109,37 @@ impl IndexThread {
     }
 }
 
-fn spawn_disk_thread(
-    send_input: impl Fn(IndexInput) + Send + 'static,
-) -> io::Result<mpsc::Sender<DiskJob>> {
-    let (sender, jobs) = mpsc::channel::<DiskJob>();
-    std::thread::Builder::new().name("index-disk".to_owned()).spawn(move || {
-        for job in jobs {
-            let start = Instant::now();
-            job.run();
-            send_input(IndexInput::DiskJobFinished(start.elapsed()));
-        }
-    })?;
-    Ok(sender)
+fn queue_input(
+    inputs: &mpsc::Sender<IndexInput>,
+    queue_length: &AtomicUsize,
+    input: IndexInput,
+) -> Option<IndexInput> {
+    let limit = match input {
+        IndexInput::Request { .. } | IndexInput::GroupRequest { .. } => MAX_QUEUED_REQUESTS,
+        IndexInput::Message { .. }
+        | IndexInput::PeerDown(_)
+        | IndexInput::Peers { .. }
+        | IndexInput::Address(_) => MAX_QUEUED_MESSAGES,
+        // State changes are rare, and must not be lost.
+        _ => usize::MAX,
+    };
+    if queue_length.load(Ordering::Relaxed) >= limit {
+        return Some(input);
+    }
+    queue_length.fetch_add(1, Ordering::Relaxed);
+    inputs.send(input).err().map(|error| error.0)
 }
 
 fn run_service(
     mut service: IndexService,
     inputs: &mpsc::Receiver<IndexInput>,
     queue_length: &AtomicUsize,
-    disk_jobs: &mpsc::Sender<DiskJob>,
+    start_disk_job: impl Fn(DiskJob),
     core: &CoreHandle,
     client_queue: &ClientQueue,
-    network: &Network,
+    pool: &ControlPool,
 ) {
+    let network = pool.network();
     let levels = network.watch_feature_level();
     loop {
         let delay = service.poll_timeout().map_or(Duration::MAX, |at| at - BootTime::now());
@@ -145,6 +163,11 @@ fn run_service(
                     names: Vec::new(),
                     grant_removals: vec![removal],
                 });
+            } else if *levels.borrow() >= FeatureLevel::LEVEL_2
+                && let IndexOutput::Send { to, message } = output
+            {
+                // Below that level, a member may accept only control connections.
+                pool.send(to, PeerMessage::Consensus(message));
             } else if let Some(output) = client_queue.route_output(output)
                 && core.0.blocking_send(CoreCommand::Input(PeerInput::Index(output))).is_err()
             {
@@ -152,7 +175,7 @@ fn run_service(
             }
         }
         if let Some(job) = service.poll_disk_job() {
-            disk_jobs.send(job).expect("the disk thread runs until its sender is dropped");
+            start_disk_job(job);
         }
     }
 }

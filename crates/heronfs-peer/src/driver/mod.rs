@@ -5,14 +5,15 @@
 //! | the caller's | The core and the control connections of peers. It never blocks. |
 //! | 1 client thread | Inbound handshakes, and the calls of clients. |
 //! | 2 bulk workers | TLS and hashing for reads, uploads and pulls. |
-//! | 2 index threads, on voters only | The `IndexService`; its writes and fsyncs. |
-//! | blocking threads, while in use | Chunk I/O, at normal or low priority. |
+//! | 2 index threads, on voters only | The `IndexService`; its connections to other members. |
+//! | blocking threads, while in use | Chunk I/O, at normal or low priority; the fsyncs of the index. |
 
 mod background_scrub;
 mod chunk_scan;
 mod client_service;
 mod cluster_file;
 mod connections;
+mod consensus_pool;
 mod control_loop;
 mod data_plane;
 mod dial_back;
@@ -53,6 +54,7 @@ use tokio::sync::mpsc;
 
 use self::client_service::ClientService;
 use self::connections::{BulkServers, ControlPools, accept_connections};
+use self::consensus_pool::ConsensusPool;
 use self::control_loop::ControlLoop;
 use self::data_plane::{CoreHandle, DataPlane};
 use self::disk::{Disk, THREAD_KEEP_ALIVE, build_background_runtime};
@@ -237,12 +239,15 @@ async fn run_peer(
     let host = host_cache::PeerHost::new(plane.clone(), service.share_routes());
     bulk.spawn(chunk_scan::restore_chunks(plane.clone(), host));
     let (client_event_sender, client_events) = mpsc::channel(CLIENT_EVENT_QUEUE_LENGTH);
+    let consensus =
+        ConsensusPool::new(plane.network.clone(), contact.address, client_event_sender.clone());
     clients.spawn(service.clone().dispatch_requests(requests, client_event_sender));
     clients.spawn(service.send_replies(index_replies));
     let pools = ControlPools {
         peers: pool.clone(),
         control_runtime: Handle::current(),
         clients: client_pool,
+        consensus: consensus.clone(),
     };
     clients.spawn(accept_connections(listener, pools, servers, bulk.clone()));
     bulk.spawn(memory::run_memory_release());
@@ -258,6 +263,7 @@ async fn run_peer(
         path: resources.index_path,
         scrub_period: config.scrub_period,
         client_queue,
+        consensus,
     };
     let config = Arc::new(config);
     let monitor = HostMonitor { config, plane: plane.clone(), state: state.clone(), bound_address };

@@ -28,6 +28,18 @@ pub struct ConsensusMessage {
     /// The sender's wall clock, unless its release predates this field.
     #[serde(default)]
     pub wall_time: Option<UnixTime>,
+    /// Absent if the sender's release predates this field.
+    #[serde(default)]
+    pub timestamps: Option<Timestamps>,
+}
+
+/// The readings from which two peers compute their round-trip time. They affect only timeouts.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Timestamps {
+    /// The sender's monotonic clock.
+    pub sent_micros: u64,
+    /// `sent_micros` of the receiver's latest message, plus the time since the sender handled that.
+    pub echo_micros: Option<u64>,
 }
 
 /// The speed and the free space of the disk that stores a peer's index.
