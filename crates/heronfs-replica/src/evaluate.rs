@@ -37,7 +37,7 @@ impl ReplicaControl {
         let had_claim = self.table[index].activity().pull.has_claim();
         self.apply_pull_plan(now, index, pull_plan, &mut schedule.deadline);
         let segment = &self.table[index];
-        if had_claim && !segment.activity().pull.has_claim() && segment.held != 0 {
+        if had_claim && !segment.activity().pull.has_claim() {
             schedule.deadline.schedule(now + WITHDRAWN_CLAIM_DELAY);
         }
         let is_at_risk = view.local().leaving && self.is_needed_as_source(now, view, index);

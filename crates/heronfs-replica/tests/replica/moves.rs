@@ -175,6 +175,34 @@ fn retiring_holders_leave_a_full_set_of_copies() {
 }
 
 #[test]
+fn primary_without_a_copy_releases_a_guest_after_it_withdraws_its_claim() {
+    let mut stall_count = 0;
+    for seed in 0..40 {
+        let (mut cluster, segment_id) = (Cluster::new(seed, 24), create_segment_id(seed));
+        cluster.config.parameters.target_copies = 3;
+        let peers = cluster.list_by_distance(segment_id.ring_key());
+        let (primary, guest) = (peers[0], peers[23]);
+        for holder in [peers[1], peers[2], guest] {
+            cluster.peers[holder].disk.insert(segment_id, 1);
+        }
+        cluster.peers[primary].is_disk_stalled = true;
+        cluster.peers[guest].info.retiring = true;
+        cluster.start_all();
+        cluster.advance_time(seconds(10));
+        // Like a claim that is still in the queue, this pull never reports its end.
+        stall_count += std::mem::take(&mut cluster.peers[primary].pulls).len();
+        let deadline = cluster.now + seconds(90);
+        while cluster.pull_count == 0 && cluster.now < deadline {
+            cluster.advance_time(Duration::from_millis(100));
+        }
+        // The end of the filling would cause another evaluation, unless it arrives with the copy.
+        cluster.advance_time(Duration::from_millis(700));
+        assert!(!cluster.list_holders(segment_id).contains(&guest), "seed {seed}");
+    }
+    assert!(stall_count > 0, "the primary never claimed the chunk");
+}
+
+#[test]
 fn retiring_holder_keeps_one_of_the_last_three_copies() {
     let (mut cluster, segment_id, holders) = start_with_segment(8, 3, 3);
     cluster.update_peer(holders[0], |info| info.retiring = true);
