@@ -97,6 +97,14 @@ def map_without_descriptor(descriptor: int, length: int) -> Iterator[ctypes.Arra
         libc.munmap(ctypes.c_void_p(address), size)
 
 
+def replace_with_copy(source_path: Path, path: Path) -> None:
+    """Rename a copy that shares the chunks of `source_path` over `path`."""
+    copy_path, length = path.with_name(f"new-{threading.get_ident()}"), source_path.stat().st_size
+    with open(source_path, "rb") as source, open(copy_path, "wb") as copy:
+        assert os.copy_file_range(source.fileno(), copy.fileno(), length) == length
+    copy_path.rename(path)
+
+
 def is_stale(descriptor: int) -> bool:
     try:
         os.pread(descriptor, 1, 0)

@@ -3,15 +3,22 @@
 import errno
 import os
 import subprocess
-import threading
 import time
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import ExitStack
+from functools import partial
 
 import pytest
 
 from local_cluster import pause_processes, start_cluster, wait_until
-from mount_helpers import LEASE_BOUND_S, MIB, expect_errno, list_spool_paths, repeat_in_thread
+from mount_helpers import (
+    LEASE_BOUND_S,
+    MIB,
+    expect_errno,
+    list_spool_paths,
+    repeat_in_thread,
+    replace_with_copy,
+)
 
 RWF_NOAPPEND = 0x20
 
@@ -48,15 +55,9 @@ def test_open_succeeds_during_replacements_without_retention(cluster, mount, sec
     cluster.run("volume", "create", prefix)
     cluster.run("volume", "retention", prefix, "0s")
     # A lookup opens a file of one chunk by itself.
-    volume, length = second_mount / prefix, 5 * MIB
-    (volume / "source").write_bytes(bytes(length))
-
-    def replace_file() -> None:
-        path = volume / f"new-{threading.get_ident()}"
-        with open(volume / "source", "rb") as source, open(path, "wb") as file:
-            assert os.copy_file_range(source.fileno(), file.fileno(), length) == length
-        path.rename(volume / "file")
-
+    volume = second_mount / prefix
+    (volume / "source").write_bytes(bytes(5 * MIB))
+    replace_file = partial(replace_with_copy, volume / "source", volume / "file")
     replace_file()
     with ExitStack() as stack:
         for _ in range(4):

@@ -2,7 +2,6 @@
 
 import os
 import random
-import threading
 import time
 from concurrent.futures import ThreadPoolExecutor
 from functools import partial
@@ -11,7 +10,7 @@ from pathlib import Path
 import pytest
 
 from lock_helpers import LockProcess
-from mount_helpers import MIB, repeat_in_thread
+from mount_helpers import MIB, repeat_in_thread, replace_with_copy
 
 RACE_COUNT = 100
 MAX_START_DELAY_S = 0.003
@@ -106,15 +105,10 @@ def test_rename_onto_itself_during_a_replacement_keeps_the_file(directory, secon
 
 def test_open_and_chmod_succeed_while_another_mount_replaces_the_file(directory, second_directory):
     # A lookup opens a file of one chunk by itself.
-    length = 5 * MIB
-    directory.write_remote("source", b"a" * length)
-
-    def replace_file() -> None:
-        path = second_directory / f"new-{threading.get_ident()}"
-        with open(second_directory / "source", "rb") as source, open(path, "wb") as file:
-            assert os.copy_file_range(source.fileno(), file.fileno(), length) == length
-        path.rename(second_directory / "file")
-
+    directory.write_remote("source", b"a" * 5 * MIB)
+    replace_file = partial(
+        replace_with_copy, second_directory / "source", second_directory / "file"
+    )
     replace_file()
     with (
         repeat_in_thread(replace_file),

@@ -45,12 +45,18 @@ def test_sync_of_saved_writes_does_not_report_an_earlier_conflict(directory, is_
         sync_path(directory / "file")
 
 
-def test_sync_saves_its_writes_and_reports_another_earlier_failure_as_eio(cluster, mount, prefix):
+@pytest.fixture
+def failed_write(cluster, mount, prefix) -> None:
+    """A write to `file` in the volume `prefix` has exceeded the quota."""
     cluster.run("volume", "create", prefix)
     cluster.run("put", "-", f"/{prefix}/file", input=b"old")
     cluster.run("volume", "quota", prefix, 1000)
     with expect_errno(errno.EDQUOT):
         (mount / prefix / "file").write_bytes(bytes(2000))
+
+
+@pytest.mark.usefixtures("failed_write")
+def test_sync_saves_its_writes_and_reports_another_earlier_failure_as_eio(cluster, mount, prefix):
     with open(mount / prefix / "file", "r+b", buffering=0) as file:
         file.write(b"O")
         with expect_errno(errno.EIO):
@@ -59,12 +65,8 @@ def test_sync_saves_its_writes_and_reports_another_earlier_failure_as_eio(cluste
 
 
 @pytest.mark.skipif(os.geteuid() != 0, reason="a remount needs root")
-def test_sync_reports_a_failure_after_the_eviction_of_its_inode(cluster, mount, prefix):
-    cluster.run("volume", "create", prefix)
-    cluster.run("put", "-", f"/{prefix}/file", input=b"old")
-    cluster.run("volume", "quota", prefix, 1000)
-    with expect_errno(errno.EDQUOT):
-        (mount / prefix / "file").write_bytes(bytes(2000))
+@pytest.mark.usefixtures("failed_write")
+def test_sync_reports_a_failure_after_the_eviction_of_its_inode(mount, prefix):
     subprocess.run(["mount", "--internal-only", "-o", "remount", mount], check=True)
     with expect_errno(errno.EDQUOT):
         sync_path(mount / prefix / "file")
