@@ -6,9 +6,9 @@ import fcntl
 import mmap
 import os
 import platform
-import re
 import signal
 import subprocess
+import threading
 from collections.abc import Iterator
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import ExitStack, suppress
@@ -75,23 +75,16 @@ def test_forced_unmount_commits_no_open_file(daemon, directory, tmp_path, option
 def test_forced_unmount_commits_no_file_that_is_closed_just_afterwards(daemon, directory, tmp_path):
     for name in "mapped", "truncated":
         directory.write_remote(name, b"saved")
-    thread_directory = Path(f"/proc/{daemon.pid}/task")
-    with suppress(OSError), ExitStack() as stack:
+    with ExitStack() as stack:
         file = stack.enter_context(open(directory / "mapped", "r+b"))
         stack.enter_context(mmap.mmap(file.fileno(), 0))[:1] = b"S"
         # This writes the page back, and commits nothing.
         assert os.pread(file.fileno(), 1, 0) == b"S"
         stack.callback(os.close, os.open(directory / "truncated", os.O_WRONLY | os.O_TRUNC))
-        # A child process would close its copy of the descriptor, which commits.
-        assert ctypes.CDLL(None).umount2(bytes(tmp_path / "mount"), MNT_FORCE | MNT_DETACH) == 0
-
-        def is_waiting_for_unmount() -> bool:
-            with suppress(FileNotFoundError, ProcessLookupError):
-                wait_channels = (path.read_text() for path in thread_directory.glob("*/wchan"))
-                return any(re.search("sys_p?poll|poll_schedule", name) for name in wait_channels)
-            return False
-
-        wait_until(lambda: daemon.poll() is not None or is_waiting_for_unmount(), "the abort")
+        with pause_processes([daemon.pid]), suppress(OSError):
+            # A child process would close its copy of the descriptor, which commits.
+            assert ctypes.CDLL(None).umount2(bytes(tmp_path / "mount"), MNT_FORCE | MNT_DETACH) == 0
+            stack.close()
     daemon.wait(TIMEOUT_S)
     assert [directory.read_remote(name) for name in ("mapped", "truncated")] == [b"saved"] * 2
     assert [path.read_bytes() for path in list_recovery_files(tmp_path)] == [b"Saved"]
@@ -106,6 +99,35 @@ def test_lazy_unmount_commits_a_mapping_that_outlasts_its_descriptor(daemon, dir
         mapping[0] = b"S"
     daemon.wait(TIMEOUT_S)
     assert directory.read_remote("file") == b"Saved"
+
+
+@needs_root
+def test_lazy_unmount_commits_the_truncation_of_a_long_job(daemon, directory, tmp_path):
+    directory.write_remote("file", b"saved")
+    with open(directory / "file", "wb"):
+        # The daemon does not search so many younger threads for a duplicate of the descriptor.
+        for _ in range(1100):
+            thread = threading.Thread()
+            thread.start()
+            thread.join()
+        assert ctypes.CDLL(None).umount2(bytes(tmp_path / "mount"), MNT_DETACH) == 0
+    daemon.wait(TIMEOUT_S)
+    assert directory.read_remote("file") == b""
+
+
+def test_failed_commit_of_a_mapping_fails_its_rename(cluster, daemon, prefix, tmp_path):
+    cluster.run("volume", "create", prefix)
+    cluster.run("put", "-", f"/{prefix}/file", input=bytes(2000))
+    cluster.run("volume", "quota", prefix, 1000)
+    path = tmp_path / "mount" / prefix / "file"
+    with suppress(OSError), ExitStack() as stack:
+        file = stack.enter_context(open(path, "r+b"))
+        stack.enter_context(mmap.mmap(file.fileno(), 0))[:1] = b"S"
+        # The child closes its copy of the descriptor, and ignores the failed commit.
+        subprocess.run(["true"], check=True)
+        with expect_errno(errno.EDQUOT):
+            path.rename(path.with_name("result"))
+    assert path.exists()
 
 
 def test_stopped_mount_keeps_the_stores_of_a_mapping(daemon, directory, tmp_path):

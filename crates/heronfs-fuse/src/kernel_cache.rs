@@ -38,7 +38,7 @@ pub(crate) struct KernelCache {
     pub truncation: Option<Truncation>,
     /// The number of writebacks that have arrived and are not answered.
     pub writeback_count: usize,
-    /// The error of a writeback, which the mapping's process does not see, until a rename reports it.
+    /// An error that has lost a mapping's stores, and that its process may not see, until a rename reports it.
     pub rename_error: Option<Errno>,
     /// The same, until the release of an exclusive lock reports it.
     pub unlock_error: Option<Errno>,
@@ -104,6 +104,11 @@ impl KernelCache {
     /// Precedes the reply to a writeback.
     pub(crate) fn finish_writeback(&mut self, error: Option<Errno>) {
         self.writeback_count -= 1;
+        self.record_lost_stores(error);
+    }
+
+    /// Follows an `error` by which the stores of a mapping may be lost.
+    pub(crate) fn record_lost_stores(&mut self, error: Option<Errno>) {
         self.rename_error = self.rename_error.or(error);
         self.unlock_error = self.unlock_error.or(error);
     }
@@ -165,7 +170,7 @@ impl InodeState {
         self.handles.values().any(|handle| handle.is_readable && handle.is_writer)
     }
 
-    /// Fails while the mapping of a failed writeback may exist, and once afterwards.
+    /// Fails while the mapping whose stores were lost may exist, and once afterwards.
     pub(crate) fn take_rename_error(&mut self) -> Result<()> {
         let error = self.kernel_cache.rename_error;
         if !self.has_failed_mapping() {
@@ -174,7 +179,7 @@ impl InodeState {
         error.map_or(Ok(()), Err)
     }
 
-    /// Fails once after the failed writeback of a mapping that may still exist.
+    /// Fails once after the loss of the stores of a mapping that may still exist.
     pub(crate) fn take_unlock_error(&mut self) -> Result<()> {
         let error = self.kernel_cache.unlock_error.take();
         error.filter(|_| self.has_failed_mapping()).map_or(Ok(()), Err)

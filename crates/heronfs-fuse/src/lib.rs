@@ -95,7 +95,8 @@ pub async fn serve_mount(
     let spool_directory = SpoolDirectory::open(&options.spool_directory, spool_limit_bytes)?;
     detach_dead_mount(mount_point)?;
     let (absolute_path, watchdog) = (mount_point.canonicalize()?, Watchdog::new()?);
-    let file_system = Arc::new(FileSystem::new(client, absolute_path, spool_directory, watchdog));
+    let file_system =
+        Arc::new(FileSystem::new(client, absolute_path.clone(), spool_directory, watchdog));
     let poller = Arc::new(BusyPoller::default());
     let dispatcher = Dispatcher::new(file_system.clone(), poller.clone());
     let mut session = Session::new(dispatcher, mount_point, &build_session_config(&options))?;
@@ -114,7 +115,8 @@ pub async fn serve_mount(
         let device = session.as_fd().try_clone_to_owned()?;
         poller.device.get_or_init(|| device);
     }
-    let unmount_watch = UnmountWatch::new(mount_point);
+    let unmount_watch = UnmountWatch::new(absolute_path, session.as_fd())?;
+    let unmount_watch = file_system.unmount_watch.get_or_init(|| unmount_watch);
     let mut unmounter = session.unmount_callable();
     // Not a blocking task: the session of a detached mount lasts until its last file is closed,
     // and the runtime would wait for that.
@@ -128,16 +130,15 @@ pub async fn serve_mount(
     let result = tokio::select! {
         result = session_end => {
             let result = result.map_err(io::Error::other).flatten();
-            let finished_numbers = file_system.list_finished_drafts();
-            let is_unmounted = unmount_watch.wait_for_unmount().await;
-            file_system.finish_drafts(if is_unmounted { &finished_numbers } else { &[] }).await;
+            let are_files_closed = tokio::task::block_in_place(|| unmount_watch.wait_for_lazy_unmount());
+            file_system.finish_drafts(are_files_closed).await;
             return result;
         }
         result = supervision => result,
         () = shutdown => Ok(()),
     };
     let unmount_result = tokio::task::spawn_blocking(move || unmounter.unmount()).await;
-    file_system.finish_drafts(&[]).await;
+    file_system.finish_drafts(false).await;
     result.and(unmount_result?)
 }
 

@@ -65,15 +65,6 @@ pub(crate) fn may_have_writable_mapping(thread_id: u32, inode_number: u64) -> bo
     mappings.is_none_or(|mappings| mappings.iter().any(|it| it.inode_number == inode_number))
 }
 
-/// Returns whether one of `process_ids` is known to have a writable shared mapping of `inode_number`.
-pub(crate) fn has_writable_mapping(
-    process_ids: impl Iterator<Item = u32>,
-    inode_number: u64,
-) -> bool {
-    let mut mappings = process_ids.filter_map(list_writable_mappings).flatten();
-    mappings.any(|mapping| mapping.inode_number == inode_number)
-}
-
 /// Returns whether the daemon may read the system calls of `thread_id`, which Yama can forbid.
 pub(crate) fn can_trace_thread(thread_id: u32) -> bool {
     open_thread(thread_id).is_some_and(|thread| thread.syscall().is_ok())

@@ -10,8 +10,7 @@ use crate::draft::Caller;
 use crate::errno::Result;
 use crate::inode::{Inode, InodeState};
 use crate::lock_table::Holder;
-use crate::processes::{Opener, is_own_namespace};
-use crate::read_destination::has_writable_mapping;
+use crate::processes::Opener;
 
 /// Returns whether a `close` of `handle_id` by `caller` must acknowledge writes.
 fn has_writes_of(state: &InodeState, handle_id: u64, caller: Caller) -> bool {
@@ -39,23 +38,6 @@ fn is_abandoned(state: &InodeState) -> bool {
     })
 }
 
-/// Returns whether a process has a writable mapping of `inode`, or `/proc` cannot tell. The openers come
-/// first, because after an abort their next page fault ends them.
-fn may_be_mapped(inode: &Inode) -> bool {
-    let opener_ids = {
-        let state = inode.lock_state();
-        if !state.may_have_dirty_pages() {
-            return false;
-        }
-        state.list_possible_writers()
-    };
-    let processes = procfs::process::all_processes().into_iter().flatten().flatten();
-    let process_ids = processes.map(|process| process.pid.cast_unsigned());
-    opener_ids.contains(&0)
-        || !is_own_namespace()
-        || has_writable_mapping(opener_ids.into_iter().chain(process_ids), inode.number)
-}
-
 impl FileSystem {
     /// Serves each `close` of a descriptor, also of a duplicate. It ends the caller's POSIX locks.
     pub(crate) async fn flush_file(
@@ -66,6 +48,9 @@ impl FileSystem {
         let inode = self.get_inode(inode_number)?;
         let commit = self.commit_at_close(&inode, handle_id, caller);
         self.release_record_locks(&inode, Holder::Record(caller.lock_owner.0), commit).await?;
+        if inode.lock_state().draft.is_some() {
+            self.check_detachment();
+        }
         inode.lock_state().get_handle(handle_id).map(drop)
     }
 
@@ -190,29 +175,24 @@ impl FileSystem {
         self.commit_draft(&mut locked).await
     }
 
-    /// Follows the end of the session at once. Returns the inodes whose drafts lack only the release
-    /// that an unmount drops, unless the session was aborted and their last process has ended since.
-    pub(crate) fn list_finished_drafts(&self) -> Vec<u64> {
-        let is_finished = |state: &InodeState| {
-            // The `close` of a truncation commits it, unless a duplicate may still write.
-            let draft = state.draft.as_ref().filter(|it| it.has_writes || state.creation.is_some());
-            draft.is_some_and(|draft| !draft.awaits_close)
-        };
-        let mut inodes = self.lock_inodes().list_inodes(is_finished);
-        inodes.retain(|inode| !may_be_mapped(inode));
-        inodes.iter().map(|inode| inode.number).collect()
+    /// Precedes a reply after which only a release may be left to commit a draft.
+    pub(super) fn check_detachment(&self) {
+        if let Some(unmount_watch) = self.unmount_watch.get() {
+            unmount_watch.check_detachment();
+        }
     }
 
-    /// Ends the mount, and commits the drafts of `finished_numbers`. The others may be incomplete, and
-    /// are kept for recovery.
-    pub(crate) async fn finish_drafts(&self, finished_numbers: &[u64]) {
+    /// Ends the mount. If `are_files_closed`, the kernel has dropped the releases that would have
+    /// committed the drafts that await no `close`. The others may be incomplete, and are kept for recovery.
+    pub(crate) async fn finish_drafts(&self, are_files_closed: bool) {
         self.commits.close();
         self.commits.wait().await;
         let has_draft = |state: &InodeState| state.draft.is_some() && !state.is_unlinked;
         let inodes = self.lock_inodes().list_inodes(has_draft);
         for inode in inodes {
             let mut locked = inode.lock_content().await;
-            if finished_numbers.contains(&inode.number) {
+            let awaits_close = locked.lock_state().draft.as_ref().is_some_and(|it| it.awaits_close);
+            if are_files_closed && !awaits_close {
                 let _ = self.commit_draft(&mut locked).await;
             } else if has_draft(&locked.lock_state()) {
                 let error = Error::Unavailable("the mount was stopped".to_owned());

@@ -272,6 +272,13 @@ impl FileSystem {
         locked.release_name().await;
         let errno = translate_node_error(error);
         self.record_sync_error(locked.inode, errno);
+        {
+            // The `close` of a child's inherited descriptor can commit them, and report the error to nobody.
+            let mut state = locked.lock_state();
+            let has_stores = state.draft.as_ref().is_some_and(|draft| draft.has_anonymous_writes)
+                && state.kernel_cache.has_served_pages();
+            state.kernel_cache.record_lost_stores(has_stores.then_some(errno));
+        }
         for handle in locked.lock_state().handles.values_mut().filter(|handle| handle.is_writer) {
             handle.commit_error.get_or_insert(errno);
         }

@@ -21,8 +21,8 @@ mod writeback;
 use std::collections::{HashMap, HashSet};
 use std::ffi::OsStr;
 use std::path::PathBuf;
-use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
+use std::sync::{Arc, OnceLock};
 use std::time::SystemTime;
 
 use fuser::Errno;
@@ -44,6 +44,7 @@ use crate::session_threads::SessionThreads;
 use crate::spool::SpoolDirectory;
 use crate::sync_errors::SyncErrors;
 use crate::thread_lookups::ThreadLookups;
+use crate::unmount_watch::UnmountWatch;
 use crate::watchdog::Watchdog;
 
 /// The state of one mount.
@@ -56,6 +57,8 @@ pub(crate) struct FileSystem {
     spool_directory: Arc<SpoolDirectory>,
     pub watchdog: Watchdog,
     pub session_threads: SessionThreads,
+    /// Set before the session starts.
+    pub unmount_watch: OnceLock<UnmountWatch>,
     /// The changes that continue after their killed callers have received `EINTR`.
     pub interrupted_changes: RunningOperations<()>,
     /// By handle ID, until their replies.
@@ -109,6 +112,7 @@ impl FileSystem {
             spool_directory,
             watchdog,
             session_threads: SessionThreads::default(),
+            unmount_watch: OnceLock::new(),
             interrupted_changes: RunningOperations::default(),
             page_reads: RunningOperations::default(),
             locks: Mutex::default(),

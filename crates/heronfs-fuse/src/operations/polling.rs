@@ -40,6 +40,10 @@ impl FileSystem {
             tokio::time::sleep(POLL_INTERVAL).await;
             let Some(file_system) = file_system.upgrade() else { return };
             let mut inodes = file_system.lock_inodes().list_read_inodes();
+            // An `munmap` sends no writeback if its pages are clean.
+            if inodes.iter().any(|inode| inode.lock_state().may_have_dirty_pages()) {
+                file_system.check_detachment();
+            }
             inodes.retain(|inode| may_miss_append(&inode.lock_state()));
             for (volume, batch) in split_into_batches(inodes) {
                 tokio::spawn(file_system.clone().poll_versions(volume, batch));

@@ -65,6 +65,7 @@ impl FileSystem {
             result = self.write_draft(&inode, handle_id, offset, data, origin).await;
             if origin == WriteOrigin::Writeback {
                 inode.lock_state().kernel_cache.finish_writeback(result.err());
+                self.check_detachment();
             } else {
                 kernel_length = offset.saturating_add(data.len() as u64);
                 self.synchronize_kernel(&inode).await;
