@@ -5,8 +5,10 @@ import errno
 import json
 import mmap
 import os
+import platform
 import re
 import signal
+import struct
 import subprocess
 import sys
 import threading
@@ -103,6 +105,21 @@ def replace_with_copy(source_path: Path, path: Path) -> None:
     with open(source_path, "rb") as source, open(copy_path, "wb") as copy:
         assert os.copy_file_range(source.fileno(), copy.fileno(), length) == length
     copy_path.rename(path)
+
+
+def run_asynchronous_io(call: str, descriptor: int, buffer: object, offset: int = 0) -> int:
+    """Run `pread` or `pwrite` with `io_submit`, and return its result."""
+    call_numbers = {"x86_64": (206, 207, 208, 209), "aarch64": (0, 1, 4, 2)}
+    io_setup, io_destroy, io_getevents, io_submit = call_numbers[platform.machine()]
+    libc, context, event = ctypes.CDLL(None), ctypes.c_ulong(), (ctypes.c_int64 * 4)()
+    opcode = ["pread", "pwrite"].index(call)
+    address = ctypes.addressof(ctypes.c_char.from_buffer(buffer))
+    request = struct.pack("16xHxxIQQQ16x", opcode, descriptor, address, len(buffer), offset)
+    assert libc.syscall(io_setup, 1, ctypes.byref(context)) == 0
+    assert libc.syscall(io_submit, context, 1, ctypes.byref(ctypes.c_char_p(request))) == 1
+    assert libc.syscall(io_getevents, context, 1, 1, event, None) == 1
+    assert libc.syscall(io_destroy, context) == 0
+    return event[2]
 
 
 def is_stale(descriptor: int) -> bool:

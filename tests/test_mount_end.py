@@ -115,19 +115,26 @@ def test_lazy_unmount_commits_the_truncation_of_a_long_job(daemon, directory, tm
     assert directory.read_remote("file") == b""
 
 
-def test_failed_commit_of_a_mapping_fails_its_rename(cluster, daemon, prefix, tmp_path):
+@pytest.mark.parametrize("call", ["rename", "unlock"])
+def test_failed_commit_of_a_mapping_fails_its_publication(cluster, daemon, prefix, tmp_path, call):
     cluster.run("volume", "create", prefix)
-    cluster.run("put", "-", f"/{prefix}/file", input=bytes(2000))
+    for name in "file", "lock":
+        cluster.run("put", "-", f"/{prefix}/{name}", input=bytes(2000))
     cluster.run("volume", "quota", prefix, 1000)
     path = tmp_path / "mount" / prefix / "file"
-    with suppress(OSError), ExitStack() as stack:
-        file = stack.enter_context(open(path, "r+b"))
-        stack.enter_context(mmap.mmap(file.fileno(), 0))[:1] = b"S"
+    descriptor = os.open(path, os.O_RDWR)
+    with open(path.with_name("lock")) as lock, map_without_descriptor(descriptor, 1) as mapping:
+        fcntl.flock(lock, fcntl.LOCK_EX)
+        mapping[0] = b"S"
         # The child closes its copy of the descriptor, and ignores the failed commit.
         subprocess.run(["true"], check=True)
         with expect_errno(errno.EDQUOT):
-            path.rename(path.with_name("result"))
-    assert path.exists()
+            if call == "rename":
+                path.rename(path.with_name("result"))
+            else:
+                fcntl.flock(lock, fcntl.LOCK_UN)
+    with suppress(OSError):
+        os.close(descriptor)
 
 
 def test_stopped_mount_keeps_the_stores_of_a_mapping(daemon, directory, tmp_path):

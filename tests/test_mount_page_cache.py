@@ -5,8 +5,6 @@ import errno
 import fcntl
 import mmap
 import os
-import platform
-import struct
 import subprocess
 import sys
 from collections.abc import Iterator
@@ -17,7 +15,14 @@ import pytest
 
 from concurrent_mounts import run_workload
 from local_cluster import wait_until
-from mount_helpers import LEASE_BOUND_S, MIB, append_bytes, expect_errno, repeat_in_thread
+from mount_helpers import (
+    LEASE_BOUND_S,
+    MIB,
+    append_bytes,
+    expect_errno,
+    repeat_in_thread,
+    run_asynchronous_io,
+)
 
 LIBC = ctypes.CDLL(None)
 LIBC.mmap.restype = ctypes.c_void_p
@@ -209,17 +214,9 @@ def test_fallocate_does_not_rely_on_an_outdated_length(directory, second_directo
 
 
 def test_asynchronous_append_keeps_its_parts_in_order(directory):
-    call_numbers = {"x86_64": (206, 207, 208, 209), "aarch64": (0, 1, 4, 2)}
-    io_setup, io_destroy, io_getevents, io_submit = call_numbers[platform.machine()]
     content = b"".join(bytes([index]) * MIB for index in range(32))
-    context, event = ctypes.c_ulong(), (ctypes.c_int64 * 4)()
     descriptor = os.open(directory / "file", os.O_WRONLY | os.O_CREAT | os.O_APPEND | os.O_DIRECT)
-    address, pwrite_opcode = ctypes.cast(content, ctypes.c_void_p).value, 1
-    request = struct.pack("16xHxxIQQ24x", pwrite_opcode, descriptor, address, len(content))
-    assert LIBC.syscall(io_setup, 1, ctypes.byref(context)) == 0
-    assert LIBC.syscall(io_submit, context, 1, ctypes.byref(ctypes.c_char_p(request))) == 1
-    assert LIBC.syscall(io_getevents, context, 1, 1, event, None) == 1
-    assert LIBC.syscall(io_destroy, context) == 0
+    assert run_asynchronous_io("pwrite", descriptor, bytearray(content)) == len(content)
     os.close(descriptor)
     assert directory.read_remote("file")[::MIB] == bytes(range(32))
 

@@ -17,7 +17,13 @@ from typing import BinaryIO
 import pytest
 
 from local_cluster import BINARY, Cluster, pause_processes, start_cluster, wait_until
-from mount_helpers import LEASE_BOUND_S, MIB, map_without_descriptor, repeat_in_thread
+from mount_helpers import (
+    LEASE_BOUND_S,
+    MIB,
+    map_without_descriptor,
+    repeat_in_thread,
+    run_asynchronous_io,
+)
 
 CONTENT = b"a" * mmap.PAGESIZE
 NEEDS_ROOT = pytest.mark.skipif(os.geteuid() != 0, reason="a PID namespace needs root")
@@ -174,6 +180,39 @@ def test_kernel_invalidation_keeps_the_destination_of_a_read(
         assert result.result() == 100
         read.pool.shutdown()
     assert own_cluster.run("cat", f"/data/{prefix}").stdout == CONTENT[:100] + expected_rest
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="`/proc` does not show its buffer")
+def test_second_mapping_keeps_the_destination_of_an_asynchronous_read(
+    own_cluster, tmp_path, prefix
+):
+    with own_cluster.start_mount(tmp_path), ExitStack() as stack:
+        read = stack.enter_context(prepare_read(tmp_path / "data" / prefix))
+        arguments = "pread", read.source.fileno(), read.mapping, read.source.tell()
+        with pause_processes(own_cluster.list_peer_process_ids()):
+            result = start_read(read.pool, lambda: run_asynchronous_io(*arguments))
+            stack.enter_context(mmap.mmap(read.output, 0))
+        assert result.result() == len(CONTENT)
+    assert own_cluster.run("cat", f"/data/{prefix}").stdout.startswith(CONTENT)
+
+
+@pytest.mark.xfail(strict=True, reason="a read from the same mount drops the pages that it fills")
+def test_read_into_a_page_keeps_the_bytes_that_another_mount_reads_into_it(
+    cluster, directory, prefix, tmp_path
+):
+    directory.write_remote("input", CONTENT)
+    with (
+        cluster.start_mount(tmp_path) as daemon,
+        open(tmp_path / "data" / prefix / "input", "rb", buffering=0) as other_source,
+        prepare_read(directory / "output") as read,
+    ):
+        with pause_processes([daemon.pid]):
+            result = start_read(
+                read.pool, lambda: other_source.readinto(memoryview(read.mapping)[:9])
+            )
+            read.source.readinto(memoryview(read.mapping)[9:])
+        assert result.result() == 9
+    assert directory.read_remote("output").startswith(CONTENT)
 
 
 @NEEDS_ROOT

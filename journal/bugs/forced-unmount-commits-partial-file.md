@@ -3,13 +3,15 @@
 - **Found by** a model that tested the mount.
 - **Symptom:** the writer got `ENOTCONN`, and its first 10 bytes replaced the saved version.
 - **Cause:** an abort ends the session like an unmount, which was taken as proof that every file was closed.
-- **Fix:** a remaining draft is committed only if inotify reports the end of the superblock, and no system call has changed the draft since its last
-  commit. The mount table would not do: `umount -fl` leaves it while files are open.
-- **A gap in that fix,** found by another model: after `umount -fl`, a job that ended within 1 s also ended the superblock. Its bare truncation, or the
-  pages that its mapping had written back, were committed. Such a truncation is no longer committed at the end, nor is a file that `/proc` shows as
-  mapped when the session ends.
-- **What remains:** FUSE ends the session of a lazy unmount and of an abort alike. A process that unmaps its file between the abort and the daemon's
-  look at `/proc` still passes for the former. Never committing would send each such mapping of a lazy unmount to the recovery directory.
-- **Cost:** the daemon exits 1 s later after an abort. Where `/proc` cannot tell, a lazy unmount keeps the stores of a last mapping only for recovery.
+- **Fix:** a remaining draft is committed only after a lazy unmount, and only if no system call has changed it since its last commit. `umount -f` aborts
+  before it detaches, so the daemon checks at each writeback, at a flush that leaves a draft, and every 4 s for a mapping, whether the mount is detached
+  and still connected. inotify must then report the end of the superblock.
+- **Failed attempts,** found by two more models: inotify alone also reports that end if a job exits within 1 s of `umount -fl`, and its bare truncation
+  was committed. Looking in `/proc` for a mapping at the end of the session lost the race against a job that was blocked in a request, in 7 of 8 runs.
+  Never committing a truncation dropped that of a long job after `umount -l`.
+- **Cost:** if a plain `umount` overtakes a release that the daemon has not yet read, the stores of a mapping that outlasted its descriptor go to the
+  recovery directory, and a truncation that its `close` has not committed has no effect. Both are logged. From reading, an abort through
+  `/sys/fs/fuse` of a mount that is already detached still passes for an unmount if its last job ends within 1 s.
 - **Tests:** `test_forced_unmount_commits_no_open_file`, `test_forced_unmount_commits_no_file_that_is_closed_just_afterwards`,
-  `test_lazy_unmount_commits_a_mapping_that_outlasts_its_descriptor`.
+  `test_lazy_unmount_commits_a_mapping_that_outlasts_its_descriptor`, and `test_lazy_unmount_commits_the_truncation_of_a_long_job`, which fails without
+  the fix only if the release is lost.

@@ -18,7 +18,12 @@
   before the daemon hears of the read.
 - **Not fixed:** a read from another file system that pins, of which this mount hears nothing; and a caller that cannot be traced, as under Yama's
   `ptrace_scope` 1 without root, whose source has direct I/O. The page cache for all descriptors would end that, but cached requests name no lock owner.
+  AIO and io_uring keep their buffers in structures that the request does not identify.
+- **A new case:** the fix drops the pages that a read has filled, and those between concurrent ones. That detaches one that such an unseen read has
+  pinned, as in 4 to 11 of 64 rows that two threads filled from two mounts. The fix stays, because the old loss took only a read-only viewer.
+  Storing the bytes in the pages would avoid it, but no notification orders that with a writeback in flight; this was not built.
 - **Cost,** in three alternating runs of a debug build on three busy cores: while the mount has a writable mapping, a direct read of 4 KiB takes 188 to
   257 µs instead of 31 to 41, and one of 1 MiB 653 to 804 µs instead of 294 to 425. Reading 32 MiB into a mapping, with `fsync`, takes 0.62 to 0.72 s
-  instead of 0.20 to 0.36. Not measured: each `stat` of such a file is a round trip to the watchdog, and each writeback opens the file.
-- **Tests:** `test_mount_pinned_pages.py`, with two expected failures.
+  instead of 0.20 to 0.36. On a saturated machine, 2,000 reads of 400 bytes took 25 s into a mapping and 5 to 6 s into other memory,
+  instead of 0.5 s. Not measured: each `stat` of such a file is a round trip to the watchdog, and each writeback opens the file.
+- **Tests:** `test_mount_pinned_pages.py`, with four expected failures.

@@ -116,11 +116,14 @@ impl InodeTable {
         self.written.insert(inode.number, inode.clone());
     }
 
-    /// Returns the inodes that were opened for writing, and still have a writer or a draft.
+    /// Returns the inodes that were opened for writing, and still have a writer, a draft, or a mapping
+    /// that has lost stores.
     pub(crate) fn list_changing_inodes(&mut self) -> Vec<Arc<Inode>> {
         self.written.retain(|_, inode| {
             let state = inode.lock_state();
-            state.draft.is_some() || state.has_writers()
+            state.draft.is_some()
+                || state.has_writers()
+                || (state.kernel_cache.rename_error.is_some() && state.has_failed_mapping())
         });
         self.written.values().cloned().collect()
     }

@@ -40,8 +40,8 @@ pub(crate) struct KernelCache {
     pub writeback_count: usize,
     /// An error that has lost a mapping's stores, and that its process may not see, until a rename reports it.
     pub rename_error: Option<Errno>,
-    /// The same, until the release of an exclusive lock reports it.
-    pub unlock_error: Option<Errno>,
+    /// The last such error and its time, until the release of an exclusive lock reports it.
+    unlock_error: Option<(Errno, BootTime)>,
     /// The end of the last lease on the pages that was not renewed in time.
     pub expired_at: BootTime,
     /// The length in the last reply that the kernel was left to apply, or that a write has given it.
@@ -110,7 +110,7 @@ impl KernelCache {
     /// Follows an `error` by which the stores of a mapping may be lost.
     pub(crate) fn record_lost_stores(&mut self, error: Option<Errno>) {
         self.rename_error = self.rename_error.or(error);
-        self.unlock_error = self.unlock_error.or(error);
+        self.unlock_error = error.map(|errno| (errno, BootTime::now())).or(self.unlock_error);
     }
 
     pub(crate) fn has_served_pages(&self) -> bool {
@@ -179,13 +179,15 @@ impl InodeState {
         error.map_or(Ok(()), Err)
     }
 
-    /// Fails once after the loss of the stores of a mapping that may still exist.
-    pub(crate) fn take_unlock_error(&mut self) -> Result<()> {
-        let error = self.kernel_cache.unlock_error.take();
-        error.filter(|_| self.has_failed_mapping()).map_or(Ok(()), Err)
+    /// Fails once if a mapping that may still exist has lost stores at `start` or later.
+    pub(crate) fn take_unlock_error(&mut self, start: BootTime) -> Result<()> {
+        match self.kernel_cache.unlock_error.take() {
+            Some((errno, time)) if time >= start && self.has_failed_mapping() => Err(errno),
+            _ => Ok(()),
+        }
     }
 
-    fn has_failed_mapping(&self) -> bool {
+    pub(crate) fn has_failed_mapping(&self) -> bool {
         self.handles.values().any(|it| it.is_readable && it.is_writer && it.commit_error.is_some())
     }
 

@@ -205,7 +205,7 @@ impl FileSystem {
         self.write_back_pages(inode).await;
         self.commit_if(inode, |state| has_locked_changes(state, node_lock.mode())).await?;
         match node_lock.mode() {
-            Some(LockMode::Exclusive) => inode.lock_state().take_unlock_error(),
+            Some(LockMode::Exclusive) => inode.lock_state().take_unlock_error(BootTime::ZERO),
             _ => Ok(()),
         }
     }

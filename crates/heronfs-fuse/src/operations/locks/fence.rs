@@ -204,7 +204,7 @@ impl FileSystem {
         let is_holders_file = find_relation() == Relation::Holder;
         if is_holders_file {
             self.write_back_pages(inode).await;
-            inode.lock_state().take_unlock_error()?;
+            inode.lock_state().take_unlock_error(*granted_at)?;
         }
         // A holder may have been killed in the `close` of what it wrote before the grant.
         let may_be_committing = is_holders_file && inode.lock_state().draft.is_some();
