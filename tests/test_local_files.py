@@ -156,6 +156,21 @@ def test_put_refuses_the_output_of_a_killed_producer(cluster, prefix, ending, is
     assert (cluster.run("stat", f"/data/{prefix}", check=False).returncode == 0) == is_stored
 
 
+def test_put_stores_the_log_of_a_killed_producer(cluster, prefix):
+    argv = ["sh", "-c", "head -c 4M /dev/zero; kill -9 $$"]
+    with subprocess.Popen(argv, stdout=subprocess.PIPE, stderr=subprocess.STDOUT) as producer:
+        assert put_from_pipe(cluster, prefix, producer.stdout).returncode == 0
+
+
+def test_put_refuses_the_output_of_a_pipeline_whose_first_stage_is_killed(cluster, prefix):
+    argv = ["sh", "-c", "head -c 4M /dev/zero; kill -9 $$"]
+    with (
+        subprocess.Popen(argv, stdout=subprocess.PIPE) as first,
+        subprocess.Popen(["cat"], stdin=first.stdout, stdout=subprocess.PIPE) as second,
+    ):
+        assert b"signal 9" in put_from_pipe(cluster, prefix, second.stdout).stderr
+
+
 @pytest.mark.skipif(KERNEL_VERSION < (6, 15), reason="the kernel keeps no status for a pidfd")
 def test_put_refuses_the_output_of_a_killed_producer_that_is_reaped(cluster, prefix):
     argv = ["sh", "-c", "head -c 4M /dev/zero; kill -9 $$"]

@@ -48,6 +48,26 @@ def test_stored_hash_is_shown_only_while_the_content_has_it(s3, directory, prefi
         assert get_content_headers(s3, key)["Metadata"] == expected
 
 
+def test_copy_to_another_volume_keeps_the_headers_of_an_edited_file(s3, cluster, directory, prefix):
+    key, content = f"{prefix}/file", os.urandom(1 << 20)
+    s3.put_object(Bucket=BUCKET, Key=key, Body=content)
+    with open(directory / "file", "ab") as file:
+        file.write(b"edit")
+    # With the names of the other headers, the metadata is within 40 bytes of its limit.
+    metadata = {"md5": hashlib.md5(content + b"edit").hexdigest(), "long": "x" * 8020}
+    s3.copy_object(
+        Bucket=BUCKET,
+        Key=key,
+        CopySource=f"{BUCKET}/{key}",
+        MetadataDirective="REPLACE",
+        Metadata=metadata,
+    )
+    (directory / "file").chmod(0o600)
+    cluster.run("volume", "create", prefix)
+    cluster.run("cp", f"/{BUCKET}/{key}", f"/{prefix}/{key}")
+    assert get_content_headers(s3, key, prefix)["Metadata"] == metadata
+
+
 def test_content_encoding_stays_while_the_content_has_it(s3, directory, prefix):
     key = f"{prefix}/file"
     s3.put_object(Bucket=BUCKET, Key=key, Body=gzip.compress(b"before"), **CONTENT_HEADERS)

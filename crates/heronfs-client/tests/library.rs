@@ -420,3 +420,19 @@ async fn write_that_reuses_the_name_of_a_directory_outlasts_the_leases_on_it() {
         assert!(started_at.elapsed() >= DIRECTORY_LEASE_DURATION, "round {index}");
     }
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn reservation_of_a_removed_directory_fails() {
+    let cluster = EmbeddedCluster::start().await;
+    let (client, path) = (cluster.create_client(), parse_path("/data/directory"));
+    let entry = client.create_directory(&path, WriteOptions::default()).await.unwrap();
+    client.remove(&path, RemoveMode::EmptyTree, Condition::Always).await.unwrap();
+    let directory = RemotePath::from_node(path.volume, entry.node_id());
+    // An attempt that takes over 1 s is not awaited.
+    for _ in 0..20 {
+        if let Err(error) = cluster.create_client().reserve_directory(&directory).await {
+            return assert_eq!(error.kind(), ErrorKind::NotFound);
+        }
+    }
+    panic!("the removed directory was reserved");
+}

@@ -188,13 +188,10 @@ pub(crate) fn bind_content_headers(attributes: &mut Attributes, source: &Entry) 
 
 /// A write through the mount or an append keeps the metadata of a file, and removes its ETag.
 async fn has_valid_content_headers(client: &Client, key: &ObjectKey, entry: &Entry) -> bool {
-    if !entry.is_file() || entry.etag.is_some() {
-        return true;
-    }
-    match entry.metadata.get(CONTENT_ID_KEY) {
-        Some(content_id) => *content_id == compute_content_id(entry),
-        None => matches_stored_hash(client, &key.path, entry).await,
-    }
+    !entry.is_file()
+        || entry.etag.is_some()
+        || entry.metadata.get(CONTENT_ID_KEY).is_some_and(|id| *id == compute_content_id(entry))
+        || matches_stored_hash(client, &key.path, entry).await
 }
 
 /// Returns the stored headers of `entry`, the object of `key`, that still hold. If its history does

@@ -1,5 +1,6 @@
 //! Finds out whether the process that writes into a pipe was killed, which the pipe does not show.
 
+use std::collections::BTreeMap;
 use std::fs::{self, File};
 use std::os::fd::OwnedFd;
 use std::os::unix::fs::{FileTypeExt, MetadataExt};
@@ -23,7 +24,7 @@ const CRASH_SIGNALS: [Signal; 7] = [
 const PARENT_FIELD: usize = 4;
 const EXIT_CODE_FIELD: usize = 52;
 
-/// The visible processes whose standard output is one pipe, without those that they have started.
+/// The visible stages of the pipeline that ends in one pipe, without the processes that they start.
 pub struct PipeProducers(Vec<(i32, OwnedFd)>);
 
 impl PipeProducers {
@@ -31,18 +32,25 @@ impl PipeProducers {
     pub fn from_input(input: &File) -> Self {
         let pipe = input.metadata().ok().filter(|metadata| metadata.file_type().is_fifo());
         let Some(pipe) = pipe else { return Self(Vec::new()) };
-        // Unlike `stat`, `readlink` does not wait for the file system of another process's output.
-        let target = format!("pipe:[{}]", pipe.ino());
-        let is_writer = |id: i32| {
-            fs::read_link(format!("/proc/{id}/fd/1")).is_ok_and(|link| link.as_os_str() == &*target)
-        };
         let entries = fs::read_dir("/proc").into_iter().flatten().flatten();
-        let producers = (entries.filter_map(|entry| entry.file_name().to_str()?.parse().ok()))
-            .filter(|&id| {
-                is_writer(id) && !read_stat_field(id, PARENT_FIELD).is_some_and(is_writer)
-            })
-            .filter_map(|id| Some((id, pidfd_open(Pid::from_raw(id)?, PidfdFlags::empty()).ok()?)));
-        Self(producers.collect())
+        let ids = entries.filter_map(|entry| entry.file_name().to_str()?.parse().ok());
+        let mut outputs = BTreeMap::from_iter(ids.filter_map(|id| Some((id, find_pipe(id, 1)?))));
+        let (mut pipes, mut producers) = (vec![pipe.ino()], Vec::new());
+        while let Some(pipe) = pipes.pop() {
+            let writers = BTreeMap::from_iter(outputs.extract_if(.., |_, output| *output == pipe));
+            for &id in writers.keys() {
+                let is_child =
+                    read_stat_field(id, PARENT_FIELD).is_some_and(|it| writers.contains_key(&it));
+                // Output that includes the standard error is a log, which matters most after a crash.
+                if !is_child && find_pipe(id, 2) != Some(pipe) {
+                    let pidfd =
+                        Pid::from_raw(id).and_then(|it| pidfd_open(it, PidfdFlags::empty()).ok());
+                    producers.extend(pidfd.map(|pidfd| (id, pidfd)));
+                    pipes.extend(find_pipe(id, 0));
+                }
+            }
+        }
+        Self(producers)
     }
 
     /// Returns the signal that has killed one of them. Call it at the end of the input.
@@ -56,6 +64,13 @@ impl PipeProducers {
             CRASH_SIGNALS.map(Signal::as_raw).contains(&signal).then_some(signal)
         })
     }
+}
+
+/// Returns the inode number of the pipe at `descriptor`. Unlike `stat`, `readlink` does not wait for
+/// the file system of another process's file.
+fn find_pipe(process_id: i32, descriptor: u8) -> Option<u64> {
+    let link = fs::read_link(format!("/proc/{process_id}/fd/{descriptor}")).ok()?;
+    link.to_str()?.strip_prefix("pipe:[")?.strip_suffix(']')?.parse().ok()
 }
 
 fn read_stat_field(process_id: i32, number: usize) -> Option<i32> {

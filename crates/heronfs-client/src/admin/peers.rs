@@ -67,6 +67,11 @@ impl Client {
         self.check_remaining_peers(peer).await?;
         let mut response =
             self.retry_call(peer, Request::SetRetiring(true), STARTUP_TIMEOUT).await?;
+        // Another command may have passed the first check at the same time.
+        if let Err(error) = self.check_remaining_peers(peer).await {
+            self.retry_call(peer, Request::SetRetiring(false), STARTUP_TIMEOUT).await?;
+            return Err(error);
+        }
         loop {
             let progress = expect_reply!(response, Response::Retire(progress) => progress)?;
             report_progress(progress);
@@ -85,7 +90,8 @@ impl Client {
         loop {
             let status = self.get_peer_status(peer).await?;
             let mut count = status.neighbors.iter().filter(|it| is_remaining(it)).count();
-            if count < MIN_COPIES.into() {
+            // A neighbor's summary can be outdated.
+            if count < 3 * usize::from(MIN_COPIES) {
                 let crawl = self.crawl_ring().await?;
                 count = crawl.peers.iter().filter(|it| is_remaining(&it.summary)).count();
             }

@@ -65,7 +65,8 @@ impl FileSystem {
             reservation = Some(Arc::new(result.map_err(translate_error)?));
         } else if !parent.get_path().path.is_root() {
             let directory = parent.get_path();
-            directory_reservation = Some(Box::pin(self.client.reserve_directory(&directory)).await);
+            let result = Box::pin(self.client.reserve_directory(&directory)).await;
+            directory_reservation = Some(result.map_err(translate_error)?);
         }
         self.listed_entries.lock().record_change(BootTime::now(), &location);
         let creation = Creation { location: location.clone(), path, reservation };

@@ -17,7 +17,8 @@ use heronfs_client::{
 use heronfs_net::ControlPool;
 use heronfs_proto::Hash;
 use heronfs_proto::index::{
-    Attributes, Condition, Entry, EntryKind, MAX_REQUEST_BYTES, Mutation, VersionId,
+    Attributes, CONTENT_TIME_KEY, Condition, Entry, EntryKind, MAX_REQUEST_BYTES, Mutation,
+    VersionId,
 };
 use heronfs_proto::path::{MAX_PATH_BYTES, RemotePath, VolumePath};
 use rustix::fs::{Dir, Mode, OFlags, open, readlinkat};
@@ -152,13 +153,14 @@ async fn store_object_again(
     client: &Client,
     local: &TreePath,
     path: &RemotePath,
-    entry: Entry,
+    mut entry: Entry,
     hash: Hash,
 ) -> anyhow::Result<ItemOutcome> {
     let upload = client.start_upload(&path.volume, entry.size);
     let mut content = upload.finish_with_file(local.open_regular_file()?).await?;
     let mut attributes = content.file_attributes.clone();
     if content.blake3() == hash {
+        entry.metadata.remove(CONTENT_TIME_KEY);
         (content.etag, attributes.metadata) = (entry.etag, Some(entry.metadata));
     }
     let options = WriteOptions { attributes, ..WriteOptions::default() };

@@ -183,6 +183,19 @@ fn retire_refuses_to_leave_two_peers() {
 }
 
 #[test]
+fn concurrent_retirements_leave_three_peers() {
+    let cluster = TestCluster::start(4);
+    let commands = Vec::from_iter(cluster.peers().iter().map(|peer| {
+        let mut command = cluster.build_command(&["retire", &peer.address().to_string()]);
+        KillOnDrop(command.stdout(Stdio::null()).stderr(Stdio::null()).spawn().unwrap())
+    }));
+    for mut command in commands {
+        wait_until(|| command.0.try_wait().unwrap().ok_or("retire is running".to_owned()));
+    }
+    assert!((0..4).filter(|&index| cluster.get_status(index)["is_retiring"] == true).count() <= 1);
+}
+
+#[test]
 fn retire_fails_for_a_peer_that_cannot_open_its_index_file() {
     let cluster = TestCluster::start(4);
     let path = crate::index_voters::get_index_path(&cluster, 3);
