@@ -9,3 +9,4 @@
   apart, and missing a rename would keep old bytes.
 - **Cost:** About 60 bytes for each such file.
 - **Test:** `test_change_of_permissions_keeps_the_date_and_a_rename_does_not`.
+- **Regression:** A model found that `cp` sent the key back, and so exceeded the limit on metadata. It now drops it.

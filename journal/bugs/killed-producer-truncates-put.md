@@ -7,6 +7,8 @@
   their status from `/proc`, or from the pidfd once they are reaped (Linux 6.15). `SIGKILL` or a crash, also as a shell's exit code, refuses the write.
 - **Considered:** Refusing for any signal or exit code would discard streams that cannot be repeated: `SIGTERM` is the usual end of `tail -f`,
   and `grep` and `diff` exit 1 with complete output.
+- **Regression:** A model found that the fix discarded the log of a crashed job (`job 2>&1 | put -`), and missed earlier stages. A stage that shares the pipe
+  with its standard error is now exempt, and the search follows standard inputs. The writer of a FIFO or of another descriptor is still not found.
 - **No fix exists** for a producer that was reaped before `put` started. The kernel then has only the pipe's bytes, which are those of a successful
   run. A process of another user is not visible either.
 - **Cost:** One `readlink` for each process of the host, if the input is a pipe.

@@ -14,3 +14,5 @@
 - **Failed attempt:** Serializing copies and deletes with a reserved name. Busy copiers then starved a delete for its whole timeout.
 - **Limit:** The first, third and fourth need feature level 2.
 - **Cost:** An endpoint asks the root index for the feature level until that is 2.
+- **Regression:** A model found that at feature level 1, `cp -r` then revived a deleted marker. It now keeps only the metadata of a current one
+  (`test_copy_of_a_tree_revives_no_deleted_marker`).

@@ -13,3 +13,5 @@
   A tree of over 1,024 directories is removed in steps. Feature level 1 removes the directory as before.
 - **Cost:** Two index writes for each series of new files in a directory, one of them within `create` (reasoned).
 - **Test:** `test_object_does_not_replace_the_directory_of_a_new_file_on_a_mount` and `empty_tree_stays_whole_while_it_has_a_file_or_a_reserved_name`.
+- **Later:** A model found that `create` succeeded although the reservation had shown the directory to be gone. It now fails
+  (`reservation_of_a_removed_directory_fails`). A mount of release 0.1.0 reserves nothing, and the index cannot tell that one is running.

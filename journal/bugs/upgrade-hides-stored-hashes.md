@@ -10,3 +10,5 @@
 - **Remains:** Without such a hash, only the signature of gzip or zstd can prove an encoding. Nothing that was stored proves another.
 - **Cost:** One read of each such version by each endpoint, also of edited ones (reasoned).
 - **Test:** `test_copy_without_an_etag_keeps_its_hash_after_the_upgrade` and `test_stored_hash_is_shown_only_while_the_content_has_it`.
+- **Later:** A model found that `cp` between volumes and `put -r` hid the headers of an edited file, whose content ID names its blobs. The hashes are now checked
+  in that case too (`test_copy_to_another_volume_keeps_the_headers_of_an_edited_file`).
