@@ -64,8 +64,10 @@ pub struct ReplicaControl {
     pub(crate) reclaim: Reclaim,
     pub(crate) totals: Totals,
     pub(crate) lag: HostLag,
-    /// The end of the pause after the start of a segment's pulls or drop.
+    /// The time of the next turn to start the pulls or drops of segments.
     start_deadline: Deadline,
+    /// The segments that may still start before that.
+    remaining_start_count: u32,
     /// The keys from the predecessor to the local peer.
     nearest_range: KeyRange,
     /// The keys whose swarms include the local peer, unless it is detached.
@@ -116,6 +118,7 @@ impl ReplicaControl {
             totals: Totals::default(),
             lag: HostLag::default(),
             start_deadline: Deadline::default(),
+            remaining_start_count: 0,
             nearest_range: KeyRange::ALL,
             member_range: KeyRange::ALL,
             is_detached: false,
@@ -296,13 +299,15 @@ impl ReplicaControl {
         self.reclaim.start_requests(&mut self.outbox);
     }
 
-    /// Returns whether the pulls or the drop of a segment may start now, and if so begins the pause before the next.
+    /// Returns whether the pulls or the drop of a segment may start now.
     pub(crate) fn take_start_turn(&mut self, now: BootTime) -> bool {
-        let may_start = self.start_deadline.0.is_none();
-        if may_start {
+        if self.start_deadline.0.is_none() {
+            self.remaining_start_count = self.lag.begin_turn(now);
             self.start_deadline
                 .wait_until(now, now + self.lag.get_delay(now).max(MIN_START_INTERVAL));
         }
+        let may_start = self.remaining_start_count > 0;
+        self.remaining_start_count -= u32::from(may_start);
         may_start
     }
 

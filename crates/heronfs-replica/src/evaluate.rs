@@ -93,6 +93,7 @@ impl ReplicaControl {
             move_time: self.move_time,
             repair_backlog: self.pulls.repair_backlog,
             gossip_delay: self.lag.get_delay(now),
+            burst_size: self.lag.get_burst_size(),
             config: &self.config,
             view,
             swarm,

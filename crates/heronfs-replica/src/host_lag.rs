@@ -18,6 +18,12 @@ const MAX_DELAY: Duration = Duration::from_secs(8);
 const DELAY_HALF_LIFE: Duration = Duration::from_secs(15);
 /// A delay below this has ended.
 const MIN_DELAY: Duration = Duration::from_millis(50);
+/// The starts in one turn double at this interval while turns follow each other. A lag that outlasts
+/// the throttle has another cause, and must not postpone the repair.
+const BURST_DOUBLING_INTERVAL: Duration = Duration::from_secs(20);
+const MAX_BURST_DOUBLINGS: u32 = 8;
+/// They begin at one again after this long without a turn.
+const BURST_RESET_DELAY: Duration = Duration::from_secs(60);
 
 /// The average time by which the timers of replica control are late.
 #[derive(Debug, Default)]
@@ -26,6 +32,8 @@ pub(crate) struct HostLag {
     /// The delay at `updated_at`.
     delay: Duration,
     updated_at: BootTime,
+    /// The first and the latest of the consecutive turns that had a delay.
+    turn_times: Option<(BootTime, BootTime)>,
 }
 
 impl HostLag {
@@ -39,8 +47,22 @@ impl HostLag {
             ((excess * DELAY_FACTOR).min(MAX_DELAY).max(self.get_delay(now)), now);
     }
 
-    /// Returns the least interval between two batches of gossip, and between the starts of two segments'
-    /// pulls or drops. It is zero on a healthy host.
+    /// Records a turn to start pulls or drops, and returns the number of segments that may start in it.
+    pub fn begin_turn(&mut self, now: BootTime) -> u32 {
+        let recent = self.turn_times.filter(|(_, latest)| now - *latest < BURST_RESET_DELAY);
+        self.turn_times = (!self.get_delay(now).is_zero())
+            .then_some((recent.map_or(now, |(first, _)| first), now));
+        self.get_burst_size()
+    }
+
+    /// Returns the number of segments that could start in the latest turn.
+    pub fn get_burst_size(&self) -> u32 {
+        let duration = self.turn_times.map_or(Duration::ZERO, |(first, latest)| latest - first);
+        1 << (duration.div_duration_f64(BURST_DOUBLING_INTERVAL) as u32).min(MAX_BURST_DOUBLINGS)
+    }
+
+    /// Returns the least interval between two turns to start pulls or drops, and between two batches
+    /// of gossip that alter no count. It is zero on a healthy host.
     pub fn get_delay(&self, now: BootTime) -> Duration {
         let half_lives = (now - self.updated_at).div_duration_f64(DELAY_HALF_LIFE);
         Some(self.delay.mul_f64((-half_lives).exp2()))

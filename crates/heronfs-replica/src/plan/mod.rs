@@ -111,6 +111,8 @@ pub(crate) struct Context<'a> {
     pub repair_backlog: u32,
     /// The time by which a lack of CPU time delays gossip.
     pub gossip_delay: std::time::Duration,
+    /// The segments that start within that time.
+    pub burst_size: u32,
     pub config: &'a ReplicaConfig,
     pub view: &'a View,
     pub swarm: Swarm<'a>,

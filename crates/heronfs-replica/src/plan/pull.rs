@@ -200,7 +200,12 @@ impl Planner<'_> {
             let rank_delay = if is_slow { BUSY_RANK_DELAY } else { RANK_DELAY };
             let rank_delay = rank_delay + self.context.gossip_delay * GOSSIP_DELAYS_PER_RANK;
             let round = (*now - start_time).div_duration_f64(rank_delay) as u32;
-            claimed |= self.select_own_share(deficit, round, class) & !declined;
+            let own_share = self.select_own_share(deficit, round, class);
+            claimed |= own_share & !declined;
+            if own_share & declined != 0 {
+                // On a lagging host the backlog can end long before the round.
+                schedule.deadline.schedule(*now + BUSY_RANK_DELAY);
+            }
             if deficit & !claimed != 0 {
                 schedule.deadline.schedule(start_time + rank_delay * (round + 1));
             } else if unclaimed & !claimed != 0 {
@@ -216,9 +221,10 @@ impl Planner<'_> {
 
     /// Returns the chunks that the local peer leaves to others because of its backlog.
     fn select_declined(&self) -> ChunkBitmap {
-        let Context { segment, view, repair_backlog, .. } = self.context;
+        let Context { segment, view, repair_backlog, gossip_delay, burst_size, .. } = self.context;
         let pull = &segment.activity().pull;
-        let is_busy = view.local().link_busy || !self.context.gossip_delay.is_zero();
+        let is_throttled = !gossip_delay.is_zero() && *burst_size < MAX_BUSY_REPAIR_BACKLOG / 4;
+        let is_busy = view.local().link_busy || is_throttled;
         let limit = if is_busy { MAX_BUSY_REPAIR_BACKLOG } else { MAX_REPAIR_BACKLOG };
         let is_backlogged = pull.active == 0 && repair_backlog - pull.repair_backlog >= limit;
         if is_backlogged { self.repairs & !self.last_copies } else { 0 }

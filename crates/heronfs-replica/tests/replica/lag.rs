@@ -46,6 +46,20 @@ fn uploads_to_hosts_with_unequal_lag_are_filled_without_a_seventh_copy() {
 }
 
 #[test]
+fn only_possible_receiver_repairs_thousands_of_segments_in_time_although_its_timers_are_late() {
+    let mut cluster = Cluster::new(1, 4);
+    for segment_id in (0..3000).map(create_segment_id) {
+        cluster.peers[..3].iter_mut().for_each(|peer| peer.disk.extend([(segment_id, 1)]));
+    }
+    cluster.peers[3].timer_lateness = Duration::from_millis(250);
+    cluster.start_all();
+    cluster.advance_time(seconds(60));
+    cluster.stop_peers([0]);
+    cluster.advance_time(seconds(600));
+    assert_eq!(cluster.pull_count, 3000);
+}
+
+#[test]
 fn peer_asks_the_index_about_only_one_of_many_repairs() {
     let mut cluster = Cluster::new(2, 3);
     for segment_id in (0..20).map(create_segment_id) {
