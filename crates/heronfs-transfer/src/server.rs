@@ -35,6 +35,10 @@ const SLOW_STORE_DURATION: Duration = Duration::from_millis(80);
 const MIN_SLOW_STORE_COUNT: u32 = 2;
 /// With more bytes in progress, a slow disk is not reported, so that writers wait for it.
 const MAX_UNAWAITED_BYTES: usize = 64 << 20;
+/// A sender may have given up on an upload that was contended or took this long.
+const LATE_RECEIPT_DURATION: Duration = Duration::from_millis(500);
+/// Its cancellation then follows the last block in the socket, and the holder waits this long for it.
+const CANCELLATION_DELAY: Duration = Duration::from_millis(100);
 
 /// The upload traffic that one received block accounts for.
 #[derive(Clone, Copy, Debug)]
@@ -350,17 +354,30 @@ impl<S: ChunkSink> StreamTask<S> {
         }
     }
 
+    /// Returns whether the sender has replaced or bypassed this holder, whose copy would be surplus.
+    async fn is_abandoned(&self, receipt_duration: Duration) -> bool {
+        let is_contended = (self.session.streams.lock().get(&self.stream_id))
+            .is_none_or(|stream| stream.is_contention_reported);
+        (is_contended || receipt_duration >= LATE_RECEIPT_DURATION)
+            && tokio::time::timeout(CANCELLATION_DELAY, self.cancellation.cancelled()).await.is_ok()
+    }
+
     async fn run(self, header: ChunkHeader, feed: ChunkFeed) {
         let mut blocks = feed.blocks.clone();
         let (chunk_id, digest) = (header.chunk_id, header.digest.clone());
         let relay_event =
             |event| self.session.send_reply(UploadReply::Event(self.stream_id, event));
         let forwarding = forward_chunk(&self.pool, header, feed, relay_event);
-        let receipt_time = OnceLock::new();
+        let (start_time, receipt_time) = (Instant::now(), OnceLock::new());
         let receiving = async {
             let block_count = digest.block_hashes.len();
             let blocks = blocks.wait_for(|blocks| blocks.len() == block_count).await.ok()?.clone();
-            self.session.report_state(self.stream_id, self.get_received_state());
+            let state = self.get_received_state();
+            self.session.report_state(self.stream_id, state);
+            // A writer does not wait for a slow disk, and still counts on its copy.
+            if state == CopyState::Received && self.is_abandoned(start_time.elapsed()).await {
+                return None;
+            }
             receipt_time.get_or_init(Instant::now);
             Some(blocks)
         };

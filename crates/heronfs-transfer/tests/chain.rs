@@ -273,13 +273,25 @@ async fn contended_holder_that_was_sent_the_whole_chunk_is_not_replaced_for_it()
 }
 
 #[tokio::test]
-#[should_panic(expected = "the chunk has a surplus copy")]
 async fn contended_holder_that_receives_the_chunk_after_its_replacement_does_not_store_it() {
     let fixture = Fixture::start(7, &[(0, Behavior::ContendedAndDelayed(1500))]);
     fixture.upload_chunk(0, 2 * BLOCK_BYTES).await.unwrap();
     tokio::time::sleep(std::time::Duration::from_secs(2)).await;
     let has_copy = |holder: &&TestHolder| !holder.sink.chunks.lock().unwrap().is_empty();
     assert_eq!(fixture.holders.iter().filter(has_copy).count(), 6, "the chunk has a surplus copy");
+}
+
+#[tokio::test]
+#[should_panic(expected = "a chunk has a surplus copy")]
+async fn replaced_holder_stores_no_chunk_whose_cancellation_is_behind_other_blocks() {
+    let fixture = Fixture::start(7, &[(5, Behavior::ContendedAndDelayed(3000))]);
+    let uploads = (1..4).map(|index| fixture.upload_chunk(index, 2 * BLOCK_BYTES));
+    futures::future::try_join_all(uploads).await.unwrap();
+    for _ in 0..200 {
+        let counts = fixture.holders.iter().map(|holder| holder.sink.chunks.lock().unwrap().len());
+        assert!(counts.sum::<usize>() <= 3 * 6, "a chunk has a surplus copy");
+        tokio::time::sleep(std::time::Duration::from_millis(100)).await;
+    }
 }
 
 #[tokio::test]
