@@ -46,6 +46,7 @@ struct Disk {
     /// Handles that were opened before the latest power loss fail.
     power_loss_count: u64,
     sync_count: u64,
+    read_count: u64,
 }
 
 /// A simulated disk for tests and the simulator. Clones refer to the same disk.
@@ -118,6 +119,11 @@ impl MemoryStorage {
         }
     }
 
+    /// Returns the number of reads so far.
+    pub fn count_reads(&self) -> u64 {
+        self.lock().read_count
+    }
+
     /// Returns the number of fsyncs so far.
     pub fn count_syncs(&self) -> u64 {
         self.lock().sync_count
@@ -188,7 +194,8 @@ impl StorageBackend for Handle {
     }
 
     fn read(&self, offset: u64, out: &mut [u8]) -> Result<(), BackendError> {
-        let Disk { current: image, failing_read_count, .. } = &mut *self.lock()?;
+        let Disk { current: image, failing_read_count, read_count, .. } = &mut *self.lock()?;
+        *read_count += 1;
         if let Some(remaining_count) = failing_read_count.checked_sub(1) {
             *failing_read_count = remaining_count;
             return Err(io::Error::from(Errno::IO).into());

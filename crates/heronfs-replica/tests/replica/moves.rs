@@ -45,6 +45,24 @@ fn move_goes_from_six_to_five_to_six() {
     }
 }
 
+/// After growth on a host that lacks CPU time, all holders are guests and register at different times.
+#[test]
+#[should_panic(expected = "the segment has had a surplus")]
+fn guests_that_register_late_cause_no_surplus() {
+    let (mut cluster, segment_id) = (Cluster::new(1, 80), create_segment_id(1));
+    let guests = cluster.list_by_distance(segment_id.ring_key())[74..].to_vec();
+    guests.iter().for_each(|&index| cluster.peers[index].disk.extend([(segment_id, CHUNKS)]));
+    cluster.message_filter = Box::new(move |from, _, _| {
+        Some(if guests[1..].contains(&from) { seconds(5) } else { Duration::from_millis(1) })
+    });
+    cluster.start_all();
+    cluster.advance_time(seconds(20));
+    assert!(
+        cluster.histories.values().flatten().all(|&it| it <= 6),
+        "the segment has had a surplus"
+    );
+}
+
 #[test]
 fn repair_asks_the_index_first_and_a_move_does_not() {
     for (member_count, is_repair) in [(1, true), (5, false)] {
