@@ -192,6 +192,15 @@ def test_put_refuses_the_output_of_a_producer_that_was_killed_before_its_start(c
         assert put_from_pipe(cluster, prefix, producer.stdout).returncode != 0
 
 
+@pytest.mark.xfail(strict=True, reason="only standard outputs are searched")
+def test_put_refuses_the_output_of_a_killed_producer_on_another_descriptor(cluster, prefix):
+    read_end, write_end = os.pipe()
+    script = f"dd if=/dev/zero of=/dev/fd/{write_end} bs=4M count=1 status=none; kill -9 $$"
+    with subprocess.Popen(["sh", "-c", script], pass_fds=[write_end]), open(read_end) as pipe:
+        os.close(write_end)
+        assert put_from_pipe(cluster, prefix, pipe).returncode != 0
+
+
 def put_from_pipe(cluster, prefix, pipe):
     argv, environment = [BINARY, "put", "-", f"/data/{prefix}"], cluster.environment
     return subprocess.run(argv, env=environment, stdin=pipe, capture_output=True, timeout=TIMEOUT_S)

@@ -50,16 +50,11 @@ fn read_umask() -> u32 {
     umask.bits()
 }
 
-/// Returns the permissions of `entry` for an existing file with `actual_mode`. A bit of `umask` is not
-/// added, but stays if both have it, because a default ACL overrides the umask.
-fn compute_mode(entry: &Entry, actual_mode: u32, umask: u32) -> u32 {
-    entry.mode & PERMISSION_BITS & (!umask | actual_mode)
-}
-
-/// Gives the existing `file` the permissions and the time of `entry`.
+/// Gives the existing `file` the permissions and the time of `entry`. A bit of `umask` is not added,
+/// but stays if both have it, because a default ACL overrides the umask.
 fn update_attributes(file: &File, entry: &Entry, umask: u32) -> io::Result<()> {
     let actual = read_attributes(&file.metadata()?);
-    let mode = compute_mode(entry, actual.mode.unwrap_or(0), umask);
+    let mode = entry.mode & PERMISSION_BITS & (!umask | actual.mode.unwrap_or(0));
     if actual.mode != Some(mode) {
         file.set_permissions(Permissions::from_mode(mode))?;
     }
@@ -264,7 +259,8 @@ impl TreeDownload<'_> {
     }
 
     /// Creates the directory if it is empty, and sets its time and its permissions. It keeps the bits
-    /// `owner_mode`, and the root all of its owner's, so that a later run can resume.
+    /// `owner_mode`, and the root all of its owner's, so that a later run can resume. Those of other
+    /// users are only narrowed, because the directory can have private local files.
     async fn finish_directory(
         &self,
         relative_path: String,
@@ -272,15 +268,14 @@ impl TreeDownload<'_> {
         owner_mode: u32,
     ) -> anyhow::Result<ItemOutcome> {
         let (local, root) = (self.local.join(&relative_path), self.root.clone());
-        let (umask, owner_mode) =
-            (self.umask, if relative_path.is_empty() { 0o700 } else { owner_mode });
+        let owner_mode = if relative_path.is_empty() { 0o700 } else { owner_mode };
         write_locally(&local, move || {
             let directory = root.open_descendant(&relative_path)?;
             let metadata = directory.as_file().metadata()?;
             // Only the owner may change attributes.
             if metadata.uid() == rustix::process::geteuid().as_raw() {
-                let special_bits = metadata.mode() & !PERMISSION_BITS;
-                let mode = special_bits | owner_mode | compute_mode(&entry, metadata.mode(), umask);
+                let shared_mode = metadata.mode() & !0o700 & (entry.mode | !0o077);
+                let mode = shared_mode | owner_mode | entry.mode & 0o700;
                 directory.as_file().set_permissions(Permissions::from_mode(mode))?;
                 directory.as_file().set_modified(entry.modified.into())?;
             }
