@@ -196,7 +196,6 @@ def test_second_mapping_keeps_the_destination_of_an_asynchronous_read(
     assert own_cluster.run("cat", f"/data/{prefix}").stdout.startswith(CONTENT)
 
 
-@pytest.mark.xfail(strict=True, reason="a read from the same mount drops the pages that it fills")
 def test_read_into_a_page_keeps_the_bytes_that_another_mount_reads_into_it(
     cluster, directory, prefix, tmp_path
 ):

@@ -70,8 +70,6 @@ pub(crate) enum WriteOrigin {
     Call { flags: OFlags, caller: Option<Caller> },
     /// The modified pages of a shared mapping.
     Writeback,
-    /// The bytes that a direct read stores in a shared mapping.
-    MappedRead,
 }
 
 struct Writer {

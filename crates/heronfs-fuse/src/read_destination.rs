@@ -16,9 +16,9 @@ use crate::system_calls::{BLOCK_TIMEOUT, open_thread, read_system_call};
 /// A part of a read that goes into a shared mapping of a file on the same mount.
 #[derive(Debug, PartialEq, Eq)]
 pub(crate) struct MappedPiece {
-    pub inode_number: u64,
-    /// In the mapped file.
-    pub offset: u64,
+    /// The number and the arguments of the system call.
+    pub call: (i64, [u64; 6]),
+    pub address: u64,
     /// The indexes of its bytes in the reply.
     pub indexes: Range<usize>,
 }
@@ -26,13 +26,13 @@ pub(crate) struct MappedPiece {
 /// A writable shared mapping.
 struct Mapping {
     addresses: Range<u64>,
-    offset: u64,
     device: (u32, u32),
     inode_number: u64,
 }
 
 /// A call of `read` or of one of its variants.
 struct ReadCall {
+    registers: (i64, [u64; 6]),
     descriptor: u64,
     offset: u64,
     buffers: Vec<Range<u64>>,
@@ -56,7 +56,7 @@ pub(crate) fn find_mapped_pieces(
     }
     let mut mappings = list_writable_mappings(thread_id)?;
     mappings.retain(|it| it.device == (source.stx_dev_major, source.stx_dev_minor));
-    Some(locate_pieces(&buffers, &mappings))
+    Some(locate_pieces(&call, &buffers, &mappings))
 }
 
 /// Returns whether `thread_id` has a writable shared mapping of `inode_number`, or `/proc` cannot tell.
@@ -71,8 +71,8 @@ pub(crate) fn can_trace_thread(thread_id: u32) -> bool {
 }
 
 fn read_current_call(thread: &Process) -> Option<ReadCall> {
-    let (number, [descriptor, address, count, offset, ..]) =
-        read_system_call(thread, BLOCK_TIMEOUT)?;
+    let registers = read_system_call(thread, BLOCK_TIMEOUT)?;
+    let (number, [descriptor, address, count, offset, ..]) = registers;
     let (buffers, offset) = match number {
         libc::SYS_read => (Vec::from_iter(build_range(address, count)), u64::MAX),
         libc::SYS_pread64 => (Vec::from_iter(build_range(address, count)), offset),
@@ -86,7 +86,7 @@ fn read_current_call(thread: &Process) -> Option<ReadCall> {
         parse_field(&description.ok()?, "pos:", 10)
     };
     let offset = if offset == u64::MAX { read_position()? } else { offset };
-    Some(ReadCall { descriptor, offset, buffers })
+    Some(ReadCall { registers, descriptor, offset, buffers })
 }
 
 fn build_range(start: u64, length: u64) -> Option<Range<u64>> {
@@ -137,28 +137,31 @@ fn list_writable_mappings(thread_id: u32) -> Option<Vec<Mapping>> {
 
 fn parse_writable_mapping(line: &str) -> Option<Mapping> {
     let fields = Vec::from_iter(line.split([' ', ':']).take(6));
-    let [addresses, mode, offset, major, minor, inode_number] = fields[..] else { return None };
+    let [addresses, mode, _, major, minor, inode_number] = fields[..] else { return None };
     let (start, end) =
         addresses.split_once('-').filter(|_| mode.contains('w') && mode.ends_with('s'))?;
     let parse_number = |text| u64::from_str_radix(text, 16).ok();
     Some(Mapping {
         addresses: parse_number(start)?..parse_number(end)?,
-        offset: parse_number(offset)?,
         device: (parse_number(major)? as u32, parse_number(minor)? as u32),
         inode_number: inode_number.parse().ok()?,
     })
 }
 
-fn locate_pieces(buffers: &[Range<u64>], mappings: &[Mapping]) -> Vec<MappedPiece> {
+fn locate_pieces(
+    call: &ReadCall,
+    buffers: &[Range<u64>],
+    mappings: &[Mapping],
+) -> Vec<MappedPiece> {
     let (mut pieces, mut index) = (Vec::new(), 0);
     for buffer in buffers {
-        for Mapping { addresses, offset, inode_number, .. } in mappings {
+        for Mapping { addresses, .. } in mappings {
             let common = intersect_ranges(buffer, addresses);
             if !common.is_empty() {
                 let Range { start, end } = locate_range(&common, buffer.start);
                 pieces.push(MappedPiece {
-                    inode_number: *inode_number,
-                    offset: offset + (common.start - addresses.start),
+                    call: call.registers,
+                    address: common.start,
                     indexes: index + start..index + end,
                 });
             }

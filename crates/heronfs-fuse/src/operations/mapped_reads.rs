@@ -2,7 +2,8 @@
 //!
 //! The kernel pins the destination before it sends the request. It detaches pinned pages from their file
 //! at any `mmap` of a descriptor with direct I/O, change of the length, write to the page or
-//! invalidation, and the reply then reaches no file. So the daemon stores those bytes in the draft itself.
+//! invalidation, and the reply then reaches no file. So the watchdog first stores those bytes in the
+//! mapping, and checks them. The reply then only repeats them, wherever it lands.
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -13,12 +14,12 @@ use heronfs_proto::BootTime;
 use tokio::task::spawn_blocking;
 
 use super::FileSystem;
-use crate::draft::WriteOrigin;
 use crate::errno::Result;
 use crate::inode::Inode;
 use crate::read_destination::{
     MappedPiece, can_trace_thread, find_mapped_pieces, may_have_writable_mapping,
 };
+use crate::watchdog::{MAX_STORE_BYTES, Task};
 
 /// The pages are pinned before the request arrives and until the reply does, and the watchdog can be late.
 const INVALIDATION_MARGIN: Duration = Duration::from_millis(500);
@@ -61,43 +62,29 @@ impl FileSystem {
         &self,
         read: DirectRead,
         data: &[Bytes],
-        mut inodes: Vec<Arc<Inode>>,
+        inodes: Vec<Arc<Inode>>,
     ) -> Result<()> {
-        // If the caller is killed from here on, its bytes must precede the release of its locks.
-        let change_guard = self.interrupted_changes.register_operation(());
         let range = read.offset..read.offset + data.iter().map(|it| it.len() as u64).sum::<u64>();
         let search = move || find_mapped_pieces(read.thread_id, read.inode_number, range);
         let Ok(Some(pieces)) = spawn_blocking(search).await else {
             return check_page_leases(read, inodes).await;
         };
-        inodes.retain(|inode| pieces.iter().any(|it| it.inode_number == inode.number));
-        if inodes.is_empty() {
-            return Ok(());
-        }
-        let (data, mut result) = (data.concat(), Ok(()));
-        for MappedPiece { inode_number, offset, indexes } in pieces {
-            if let Some(inode) = inodes.iter().find(|inode| inode.number == inode_number)
-                && result.is_ok()
-            {
-                result = self.write_mapped_piece(inode, offset, &data[indexes]).await;
+        let data = if pieces.is_empty() { Vec::new() } else { data.concat() };
+        for MappedPiece { call, address, indexes } in pieces {
+            let addresses = (address..).step_by(MAX_STORE_BYTES);
+            for (address, part) in addresses.zip(data[indexes].chunks(MAX_STORE_BYTES)) {
+                let (thread_id, data) = (read.thread_id, part.to_vec());
+                // As on a local disk, if the destination has been truncated or cannot be loaded.
+                if !self
+                    .watchdog
+                    .run_task(Task::StoreBytes { thread_id, call, address, data })
+                    .await
+                {
+                    return Err(Errno::EFAULT);
+                }
             }
         }
-        drop(change_guard);
-        for inode in &inodes {
-            self.send_kernel_update(inode).await;
-        }
-        result
-    }
-
-    /// As for a writeback, any handle that permits the mapping serves.
-    async fn write_mapped_piece(&self, inode: &Arc<Inode>, offset: u64, data: &[u8]) -> Result<()> {
-        let handle_id = {
-            let state = inode.lock_state();
-            let handles = state.handles.iter().filter(|(_, it)| it.is_readable && it.is_writer);
-            handles.min_by_key(|(_, handle)| handle.commit_error.is_some()).map(|(&id, _)| id)
-        };
-        let Some(handle_id) = handle_id else { return Ok(()) };
-        self.write_draft(inode, handle_id, offset, data, WriteOrigin::MappedRead).await
+        Ok(())
     }
 }
 

@@ -82,7 +82,7 @@ impl FileSystem {
         self.send_kernel_update(inode).await;
     }
 
-    pub(super) async fn write_draft(
+    async fn write_draft(
         &self,
         inode: &Arc<Inode>,
         handle_id: u64,
@@ -100,7 +100,7 @@ impl FileSystem {
         }
         let (flags, caller) = match origin {
             WriteOrigin::Call { flags, caller } => (flags, caller),
-            WriteOrigin::Writeback | WriteOrigin::MappedRead => (OFlags::empty(), None),
+            WriteOrigin::Writeback => (OFlags::empty(), None),
         };
         let is_append = flags.contains(OFlags::APPEND);
         let requested = offset..offset.saturating_add(data.len() as u64);
@@ -120,12 +120,6 @@ impl FileSystem {
                 }
                 let pieces = match origin {
                     WriteOrigin::Writeback => select_current_pieces(&mut state, &requested, data),
-                    // A store beyond the end of the file has no effect.
-                    WriteOrigin::MappedRead => {
-                        let range = offset..requested.end.min(state.get_reported_length());
-                        let select_bytes = || (offset, &data[locate_range(&range, offset)]);
-                        Vec::from_iter((!range.is_empty()).then(select_bytes))
-                    }
                     // Only `RWF_NOAPPEND` gives this offset, also where `/proc` does not show that flag.
                     _ if is_append
                         && Some(offset) < state.get_handle(handle_id)?.min_kernel_length =>
@@ -157,8 +151,8 @@ impl FileSystem {
             let mut state = inode.lock_state();
             caller.inspect(|&caller| state.writers.insert(caller));
             let mut length = state.get_length();
-            if origin != WriteOrigin::Writeback {
-                let range = pieces[0].0..pieces[0].0 + pieces[0].1.len() as u64;
+            if is_call {
+                let range = pieces[0].0..pieces[0].0 + data.len() as u64;
                 length = length.max(range.end);
                 match range.start == offset {
                     true => state.record_direct_write(range),

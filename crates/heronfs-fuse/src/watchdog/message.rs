@@ -7,8 +7,10 @@ use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 
-/// Exceeds the length of a message with the longest path.
-const MAX_MESSAGE_BYTES: usize = 16 << 10;
+/// The most data in one [`Task::StoreBytes`].
+pub(crate) const MAX_STORE_BYTES: usize = 32 << 10;
+/// Exceeds the length of a message with that data, or with the longest path.
+const MAX_MESSAGE_BYTES: usize = MAX_STORE_BYTES + 1024;
 
 #[derive(Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) enum Message {
@@ -40,6 +42,8 @@ pub(crate) enum Task {
     WriteBackPages { path: OsString },
     /// Calls `ftruncate` for the file `path`, during which the kernel holds the lock of its inode.
     TruncateFile { path: OsString },
+    /// Stores `data` at `address` of `thread_id`, if that still waits in the system call `call`.
+    StoreBytes { thread_id: u32, call: (i64, [u64; 6]), address: u64, data: Vec<u8> },
     /// Makes the kernel forget `name` in the directory `parent`, and waits for that directory's lock.
     DropName { parent: u64, name: String },
 }

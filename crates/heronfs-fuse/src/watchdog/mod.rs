@@ -15,7 +15,7 @@ use std::io::{self, Read, Write};
 use std::os::fd::{AsRawFd, BorrowedFd, OwnedFd};
 use std::sync::Arc;
 
-pub(crate) use message::{Message, Task};
+pub(crate) use message::{MAX_STORE_BYTES, Message, Task};
 use parking_lot::Mutex;
 pub use process::run_watchdog;
 use rustix::ioctl::{Opcode, Setter, ioctl, opcode};

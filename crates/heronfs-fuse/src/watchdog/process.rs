@@ -16,7 +16,7 @@ use rustix::time::{
 
 use super::invalidation::Invalidator;
 use super::probes::{
-    look_up_directory, refresh_attributes, refresh_file_attributes, write_back_pages,
+    look_up_directory, refresh_attributes, refresh_file_attributes, store_bytes, write_back_pages,
 };
 use super::{Message, Task};
 
@@ -106,6 +106,9 @@ fn run_task(invalidator: &Invalidator, task: Task) -> bool {
         Task::WriteBackPages { path } => write_back_pages(path.as_ref()),
         Task::TruncateFile { path } => {
             File::options().write(true).open(path).and_then(|file| file.set_len(0)).is_ok()
+        }
+        Task::StoreBytes { thread_id, call, address, data } => {
+            store_bytes(thread_id, call, address, &data).is_some()
         }
         Task::DropName { parent, name } => invalidator.drop_name(parent, &name),
     }
