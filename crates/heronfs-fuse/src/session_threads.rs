@@ -53,7 +53,7 @@ impl SessionThreads {
         })
     }
 
-    /// Runs `call`, which a stalled disk can block. Only one session thread does that at a time, so
+    /// Runs `call`, which a stalled disk or a process can block. Only one session thread does that at a time, so
     /// that the other still reads requests.
     pub(crate) async fn run_blocking_call<T>(&self, call: impl FnOnce() -> T) -> T {
         if CURRENT_THREAD.with(|current| current.get().is_some()) {

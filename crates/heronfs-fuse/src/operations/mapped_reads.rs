@@ -66,7 +66,7 @@ impl FileSystem {
     ) -> Result<()> {
         let range = read.offset..read.offset + data.iter().map(|it| it.len() as u64).sum::<u64>();
         let search = move || find_mapped_pieces(read.thread_id, read.inode_number, range);
-        let Ok(Some(pieces)) = spawn_blocking(search).await else {
+        let Some(pieces) = self.session_threads.run_blocking_call(search).await else {
             return check_page_leases(read, inodes).await;
         };
         let data = if pieces.is_empty() { Vec::new() } else { data.concat() };
