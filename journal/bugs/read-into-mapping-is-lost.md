@@ -6,8 +6,9 @@
   directory's rename did it too, once they wrote mappings back.
 - **Cause:** a direct read pins its destination until the reply. `invalidate_inode_pages2` detaches pinned pages too. The kernel calls it at each `mmap` of a
   descriptor with direct I/O, for a direct write, for a reply with a new length or time, and for the watchdog.
-- **Fix:** while the mount may have a writable mapping, the daemon finds the destination of each direct read in `/proc/TID/syscall` and `maps`. It writes
-  the bytes to the mapped file's draft before the reply, so it no longer matters where the reply lands. If it may not trace a caller, that caller's new
+- **Fix:** while the mount may have a writable mapping, the daemon finds the destination of each direct read in `/proc/TID/syscall` and `maps`. The watchdog
+  stores the bytes there through `/proc/TID/mem` and reads them back, so it no longer matters where the reply lands.
+  If it may not trace a caller, that caller's new
   readers use the page cache, which pins nothing, while any file is open with `O_RDWR`.
 - **For other pins**, the mount avoids its own invalidations. The watchdog writes pages back with `sync_file_range`, through a random name that the daemon
   resolves without the index. The lease of a writable mapping is always renewed, and the kernel is made to discard the attribute replies of such a file.
@@ -19,11 +20,10 @@
 - **Not fixed:** a read from another file system that pins, of which this mount hears nothing; and a caller that cannot be traced, as under Yama's
   `ptrace_scope` 1 without root, whose source has direct I/O. The page cache for all descriptors would end that, but cached requests name no lock owner.
   AIO and io_uring keep their buffers in structures that the request does not identify.
-- **A new case:** the fix drops the pages that a read has filled, and those between concurrent ones. That detaches one that such an unseen read has
-  pinned, as in 4 to 11 of 64 rows that two threads filled from two mounts. The fix stays, because the old loss took only a read-only viewer.
-  Storing the bytes in the pages would avoid it, but no notification orders that with a writeback in flight; this was not built.
-- **Cost,** in three alternating runs of a debug build on three busy cores: while the mount has a writable mapping, a direct read of 4 KiB takes 188 to
-  257 µs instead of 31 to 41, and one of 1 MiB 653 to 804 µs instead of 294 to 425. Reading 32 MiB into a mapping, with `fsync`, takes 0.62 to 0.72 s
-  instead of 0.20 to 0.36. On a saturated machine, 2,000 reads of 400 bytes took 25 s into a mapping and 5 to 6 s into other memory,
-  instead of 0.5 s. Not measured: each `stat` of such a file is a round trip to the watchdog, and each writeback opens the file.
-- **Tests:** `test_mount_pinned_pages.py`, with four expected failures.
+- **Another failed attempt:** writing the bytes to the mapped file's draft. Their pages then had to be dropped, which detached those that an unseen read
+  had pinned: 4 to 11 of 64 rows that two threads filled from two mounts were lost.
+- **Cost,** in three alternating runs of a debug build on three cores of a saturated machine: while the mount has a writable mapping, a direct read of
+  4 KiB into other memory takes 518 to 714 µs instead of 130 to 306, and one of 1 MiB 2.0 to 3.7 ms instead of 1.6 to 1.8. Reading 32 MiB into a mapping,
+  with `fsync`, takes 1.7 to 4.0 s instead of 0.6 to 0.7. In one run, 2,000 reads of 400 bytes took 1.6 s into other memory and 11.8 s into a mapping,
+  instead of 0.4 and 0.2 s. Not measured: each `stat` of such a file is a round trip to the watchdog, and each writeback opens the file.
+- **Tests:** `test_mount_pinned_pages.py`, with three expected failures.
