@@ -8,6 +8,10 @@
 - **What failed:** The first change alone reached 4 of 2,001 groups. Each input of the control thread visited every hosted group and every
   deletion check, so the leaders lost their quorums.
 - **Cost:** Reasoned: memory for each group that invites the peer. The case of 2,000 volumes passes in 42 s, their creation included.
-- **Test:** `wiped_peer_joins_while_many_other_groups_invite_it`.
-- **Open:** With four cores for the three peers, the peer rejoined within 30 s in 2 of 2 runs. While other tests used those cores, it reached
-  1,379 of 2,001 groups in 120 s, and 7 of 8 writes failed. That run was not profiled, and no deterministic test shows it.
+- **Test:** `wiped_peer_joins_while_many_other_groups_invite_it`, `wiped_peer_rejoins_many_groups_on_hosts_that_lack_cpu_time`. Expected to
+  fail: `wiped_peer_rejoins_many_groups_whose_heartbeats_take_half_of_the_cpu_time`.
+- **Open:** With all three peers on one core of a busy machine, the peer reached 24 of 2,001 groups in 120 s. One peer led every group, so its
+  wipe started 2,001 elections at once. Their messages queue for longer than the timeouts, and the retries sustain that load. In virtual time,
+  with 40 groups, fixed timeouts collapsed at 5 ms of CPU time for each message. [Timeouts that grow with the round trip](mass-repair-starves-index.md)
+  pass at 12 ms, and fail at 20 ms. A limit of 32 groups that add a peer at once did not help on the one core, and was dropped: the elections
+  come first. A limit on concurrent elections was not tried.

@@ -24,6 +24,8 @@ pub const VOLUME_NAME: &str = "data";
 pub const SCRUB_PERIOD: Duration = Duration::from_secs(600);
 /// The ring reports a silent peer as down after this long.
 const DETECTION_DELAY: Duration = Duration::from_secs(3);
+/// A peer drops a message that would wait for longer.
+const MAX_QUEUE_DELAY: Duration = Duration::from_secs(3);
 const SWARM_SIDE_COUNT: usize = 10;
 
 pub const fn seconds(count: u64) -> Duration {
@@ -56,6 +58,8 @@ pub struct Peer {
     service: Option<IndexService>,
     stopped_at: BootTime,
     paused_until: BootTime,
+    /// When it will have processed the messages that are in transit to it.
+    busy_until: BootTime,
     /// Inputs that were queued for an earlier process are dropped.
     start_count: u64,
 }
@@ -67,6 +71,8 @@ pub struct Cluster {
     pub peers: Vec<Peer>,
     /// The range of one-way delays.
     pub latency: (Duration, Duration),
+    /// The CPU time that a message takes at its recipient, which processes one at a time.
+    pub message_cost: Duration,
     pub loss_probability: f64,
     /// Directed links that lose everything.
     pub cut_links: BTreeSet<(usize, usize)>,
@@ -96,6 +102,7 @@ impl Cluster {
             volume_id: VolumeId::new(VOLUME_NAME, seed),
             peers: Vec::new(),
             latency: (Duration::from_micros(100), milliseconds(2)),
+            message_cost: Duration::ZERO,
             loss_probability: 0.0,
             cut_links: BTreeSet::new(),
             filter: Box::new(|_, _, _| true),
@@ -143,6 +150,7 @@ impl Cluster {
             service: None,
             stopped_at: BootTime::ZERO,
             paused_until: BootTime::ZERO,
+            busy_until: BootTime::ZERO,
             start_count: 0,
         });
         self.start(peer);
@@ -300,6 +308,12 @@ impl Cluster {
                     && (self.filter)(source, target, &message.body)
                 {
                     let delay = self.random.random_range(self.latency.0..=self.latency.1);
+                    let busy_until = &mut self.peers[target].busy_until;
+                    if *busy_until - self.now > MAX_QUEUE_DELAY {
+                        return;
+                    }
+                    *busy_until = self.now.max(*busy_until) + self.message_cost;
+                    let delay = delay + (*busy_until - self.now);
                     let arrival = self.last_arrivals.entry((source, target)).or_default();
                     *arrival = (self.now + delay).max(*arrival);
                     let (arrival, sender) = (*arrival, self.peers[source].contact.peer_id);

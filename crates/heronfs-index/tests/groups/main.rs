@@ -7,6 +7,7 @@ mod disk_errors;
 mod elections;
 mod forced_recovery;
 mod founding;
+mod many_groups;
 mod membership;
 mod old_disks;
 mod operations;
