@@ -155,36 +155,34 @@ fn write_beyond_the_partition_of_a_forced_recovery_is_kept() {
     );
 }
 
-#[test]
-#[should_panic(expected = "lost")]
-fn later_of_two_forced_recoveries_prevails_although_the_clock_of_the_administrator_was_ahead() {
-    let mut cluster = Cluster::with_group(0, 7);
-    for (peers, name, offset) in [(vec![0, 1, 2], "lost", 3600), (vec![3, 4, 5, 6], "kept", 0)] {
-        cluster.wall_clock_offset = seconds(1_800_000_000 + offset);
+/// Forces a recovery from 3 of 7 voters, while the administrator's clock is `error_seconds` ahead,
+/// and then one from the other 4. The first 3 then return.
+fn check_later_forced_recovery_prevails(cluster: &mut Cluster, error_seconds: u64) {
+    for (peers, name, error) in
+        [(vec![0, 1, 2], "lost", error_seconds), (vec![3, 4, 5, 6], "kept", 0)]
+    {
+        cluster.wall_clock_offset = seconds(1_800_000_000 + error);
         (0..7).for_each(|peer| cluster.power_off(peer));
         cluster.restart_all(&peers);
-        force_recovery(&mut cluster, peers[0]);
+        force_recovery(cluster, peers[0]);
         cluster.write(peers[0], name).unwrap();
     }
     cluster.restart_all(&[0, 1, 2]);
-    assert_every_voter_has_only(&mut cluster, 7, "kept");
+    assert_every_voter_has_only(cluster, 7, "kept");
 }
 
 #[test]
 fn later_of_two_forced_recoveries_from_different_voters_prevails() {
     for seed in 0..8 {
         let mut cluster = Cluster::with_group(seed, 7);
-        cluster.wall_clock_offset = seconds(1_800_000_000);
-        cluster.peers[..3]
-            .iter_mut()
-            .for_each(|it| it.clock_error_seconds = 3600 * (seed as i64 % 2));
-        for (peers, name) in [(vec![0, 1, 2], "lost"), (vec![3, 4, 5, 6], "kept")] {
-            (0..7).for_each(|peer| cluster.power_off(peer));
-            cluster.restart_all(&peers);
-            force_recovery(&mut cluster, peers[0]);
-            cluster.write(peers[0], name).unwrap();
-        }
-        cluster.restart_all(&[0, 1, 2]);
-        assert_every_voter_has_only(&mut cluster, 7, "kept");
+        let error_seconds = 3600 * (seed as i64 % 2);
+        cluster.peers[..3].iter_mut().for_each(|peer| peer.clock_error_seconds = error_seconds);
+        check_later_forced_recovery_prevails(&mut cluster, 0);
     }
+}
+
+#[test]
+#[should_panic(expected = "lost")]
+fn later_of_two_forced_recoveries_prevails_although_the_clock_of_the_administrator_was_ahead() {
+    check_later_forced_recovery_prevails(&mut Cluster::with_group(0, 7), 3600);
 }
