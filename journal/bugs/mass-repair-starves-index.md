@@ -21,6 +21,7 @@
 | The same with adaptive timeouts | 12 |
 | The same with the voters on other cores, as a control | 0 of 201; the longest took 4.3 s |
 | Adaptive timeouts and the consensus thread | 0 of 101; the longest took 6.0 s |
+| The same with the [relaxed throttle](lagging-peer-delays-repair.md) | 0 of 519; the longest took 6.4 s |
 
 - **Adaptive timeouts alone did not help:** a message waited longer than any reasonable timeout. They remain for feature level 1 and
   for slow networks, where the model shows their gain. Their gain beside the thread was not measured.
