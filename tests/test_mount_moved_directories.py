@@ -55,6 +55,20 @@ def test_parent_of_an_inherited_path_descriptor_follows_a_move(directory, second
         )
 
 
+def test_moved_directory_can_be_renamed_repeatedly_by_bare_names(directory, second_directory):
+    for name in "first/moved", "second", "third":
+        (directory / name).mkdir(parents=True)
+    with LockProcess() as user, ExitStack() as stack:
+        user.run_call("chdir", str(directory / "first/moved"))
+        source, destination = (os.open(directory / it, os.O_RDONLY) for it in ("second", "third"))
+        stack.callback(lambda: list(map(os.close, (source, destination))))
+        (second_directory / "first/moved").rename(second_directory / "second/moved")
+        for _ in range(4):
+            os.rename("moved", "moved", src_dir_fd=source, dst_dir_fd=destination)
+            source, destination = destination, source
+    assert os.listdir(second_directory / "second") == ["moved"]
+
+
 @pytest.mark.parametrize("is_in_use", [False, True])
 @pytest.mark.parametrize("is_relative", [False, True])
 def test_directory_that_another_client_has_moved_can_be_renamed(

@@ -59,7 +59,7 @@ impl FileSystem {
                 let is_repeated = lookup.preceding_number == Some(number) && !reply.is_directory();
                 let is_unmoved = lookup.unmoved_number.take_if(|it| *it == number).is_some();
                 if is_unmoved {
-                    self.directory_users.lock().unmoved_numbers.insert(number);
+                    self.mark_unmoved(number);
                 }
                 if is_repeated || is_unmoved {
                     reply.attributes.ino.0 |= ALIAS_MARKER;
@@ -158,7 +158,13 @@ impl FileSystem {
             let expiry = requested_at + DIRECTORY_LEASE_DURATION;
             self.lock_inodes().set_lease_expiry(reply.attributes.ino.0, location, expiry);
         }
-        lookup.relocation = has_new_parent.then(|| self.start_relocation(reply.attributes.ino.0));
+        let number = reply.attributes.ino.0;
+        // The kernel can have discarded an earlier reply with this parent.
+        let needs_relocation = has_new_parent
+            || (reply.is_directory()
+                && self.find_unmoved_mark(number).is_some()
+                && is_renaming(thread_id));
+        lookup.relocation = needs_relocation.then(|| self.start_relocation(number));
         Ok(reply)
     }
 

@@ -29,8 +29,9 @@ pub(super) struct DirectoryUsers {
     pub handles: HashMap<u64, u64>,
     /// The directories that a process has entered which `/proc` does not show.
     pub hidden_numbers: HashSet<u64>,
-    /// The directories for which the kernel has received an alias since their last poll.
-    pub unmoved_numbers: HashSet<u64>,
+    /// The directories that the kernel may have in another parent than the inode table, each with a
+    /// unique mark. A successful lookup by the watchdog removes the mark that preceded it.
+    unmoved_marks: HashMap<u64, u64>,
     /// The processes of the last scan. Any other can have inherited a descriptor.
     scanned_process_ids: HashSet<u32>,
 }
@@ -83,10 +84,10 @@ impl FileSystem {
         let mut users = self.directory_users.lock();
         users.thread_ids.extend(thread_ids);
         users.scanned_process_ids = process_ids;
-        users.unmoved_numbers.retain(|&number| find_directory(number).is_some());
+        users.unmoved_marks.retain(|&number, _| find_directory(number).is_some());
         users.hidden_numbers.retain(|&number| find_directory(number).is_some());
         numbers.extend(
-            users.handles.values().chain(&users.hidden_numbers).chain(&users.unmoved_numbers),
+            users.handles.values().chain(&users.hidden_numbers).chain(users.unmoved_marks.keys()),
         );
         numbers.into_iter().filter_map(find_directory).collect()
     }
@@ -100,7 +101,7 @@ impl FileSystem {
         let moves = directories.iter().zip(paths).filter_map(|(directory, path)| {
             let path = format!("/{volume}/{}", path?.as_str());
             let is_known = self.lock_inodes().has_linked_path(directory.number, &path);
-            let is_unmoved = self.directory_users.lock().unmoved_numbers.remove(&directory.number);
+            let is_unmoved = self.find_unmoved_mark(directory.number).is_some();
             (is_unmoved || !is_known).then(|| self.look_up_in_kernel(directory.number, path))
         });
         join_all(moves).await;
@@ -108,6 +109,7 @@ impl FileSystem {
 
     /// Returns whether the kernel now has the directory `number` at `path`, which starts at the mount point.
     async fn look_up_in_kernel(&self, number: u64, path: String) -> bool {
+        let mark = self.find_unmoved_mark(number);
         let mut absolute_path = self.mount_point.clone().into_os_string();
         absolute_path.push(path);
         // Outdated locations can form a cycle.
@@ -117,12 +119,25 @@ impl FileSystem {
             // The next poll tries again.
             self.lock_inodes().remove_name(number);
         }
+        let marks = &mut self.directory_users.lock().unmoved_marks;
+        if is_found && marks.get(&number) == mark.as_ref() {
+            marks.remove(&number);
+        }
         is_found
+    }
+
+    pub(super) fn mark_unmoved(&self, number: u64) {
+        self.directory_users.lock().unmoved_marks.insert(number, self.allocate_handle_id());
+    }
+
+    pub(super) fn find_unmoved_mark(&self, number: u64) -> Option<u64> {
+        self.directory_users.lock().unmoved_marks.get(&number).copied()
     }
 
     /// Precedes the reply that shows the directory `inode_number` in another parent. If any rename
     /// holds the kernel's lock, that system call restarts once with `ESTALE`.
     pub(super) fn start_relocation(self: &Arc<Self>, inode_number: u64) -> Relocation {
+        self.mark_unmoved(inode_number);
         let (file_system, path) = (self.clone(), self.lock_inodes().describe_path(inode_number));
         let task =
             tokio::spawn(async move { file_system.look_up_in_kernel(inode_number, path).await });
