@@ -135,6 +135,18 @@ def test_cycle_of_ofd_locks_gets_no_edeadlk(directory):
     check_ofd_cycle_waits(directory / "file")
 
 
+def test_sqlite_reports_an_outage_as_an_io_error(cluster, directory, prefix, tmp_path):
+    path = str(tmp_path / "data" / prefix / "database")
+    with cluster.start_mount(tmp_path, "--timeout", "8s"), LockProcess() as reader:
+        with LockProcess() as writer:
+            statement = "create table t as select randomblob(9000000)"
+            assert writer.run_call("run_sql", str(directory / "database"), statement) == []
+        assert reader.run_call("run_sql", path, "begin") == []
+        assert reader.run_call("run_sql", path, "select count(*) from sqlite_master") == [(1,)]
+        with pause_processes(cluster.list_peer_process_ids()):
+            assert reader.run_call("run_sql", path, "select * from t") == "disk I/O error"
+
+
 HANDLER_SOURCE = """
 import os, signal, sys
 signal.signal(signal.SIGTERM, lambda *_: None)

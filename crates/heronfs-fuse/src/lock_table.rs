@@ -96,6 +96,10 @@ impl LockTable {
         self.files.get(target).is_some_and(|holders| holders.contains_key(&holder))
     }
 
+    pub(crate) fn has_holder(&self, holder: Holder) -> bool {
+        self.files.values().any(|holders| holders.contains_key(&holder))
+    }
+
     /// Lost locks count too.
     pub(crate) fn has_exclusive_lock(&self, target: &LockTarget) -> bool {
         self.iter_locks(target, &WHOLE_FILE).any(|lock| lock.mode == LockMode::Exclusive)

@@ -13,6 +13,7 @@ use super::{FileSystem, RequestedName};
 use crate::errno::{Result, translate_error};
 use crate::inode::Inode;
 use crate::inode_table::{ALIAS_MARKER, InodeTable, Location, ROOT_INODE};
+use crate::processes::read_ancestry;
 use crate::replies::{InodeAttributes, VOLUME_NAME_TIMEOUT};
 use crate::system_calls::is_renaming;
 use crate::thread_lookups::ThreadLookup;
@@ -21,6 +22,11 @@ use crate::thread_lookups::ThreadLookup;
 const PREFETCH_BYTES: u64 = 128 << 10;
 /// The timeout of a lookup that repeats one that has just had its whole timeout.
 const REPEAT_TIMEOUT: Duration = Duration::from_secs(2);
+
+/// Returns whether `thread_id` is known not to be the watchdog's, whose lookup is a relocation itself.
+fn is_outside_daemon(thread_id: u32) -> bool {
+    read_ancestry(thread_id).is_some_and(|ids| !ids.contains(&std::process::id()))
+}
 
 impl FileSystem {
     /// Asks the index, so that an open sees every acknowledged write and rename.
@@ -163,7 +169,7 @@ impl FileSystem {
         let needs_relocation = has_new_parent
             || (reply.is_directory()
                 && self.find_unmoved_mark(number).is_some()
-                && is_renaming(thread_id));
+                && is_outside_daemon(thread_id));
         lookup.relocation = needs_relocation.then(|| self.start_relocation(number));
         Ok(reply)
     }

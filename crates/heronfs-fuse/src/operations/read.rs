@@ -17,6 +17,21 @@ impl FileSystem {
     /// Returns `range`, shortened to the end of the file. Without `lock_owner`, the kernel caches it.
     pub(crate) async fn read_file(
         self: &Arc<Self>,
+        descriptor: Descriptor,
+        range: Range<u64>,
+        lock_owner: Option<LockOwner>,
+    ) -> Result<Vec<Bytes>> {
+        match self.read_pieces(descriptor, range, lock_owner).await {
+            // SQLite reports `EIO` from a read of its database or journal as corruption.
+            Err(Errno::EIO) if self.is_locked_read(descriptor.inode_number, lock_owner) => {
+                Err(Errno::ESTALE)
+            }
+            result => result,
+        }
+    }
+
+    async fn read_pieces(
+        self: &Arc<Self>,
         Descriptor { inode_number, handle_id }: Descriptor,
         range: Range<u64>,
         lock_owner: Option<LockOwner>,

@@ -18,13 +18,14 @@ mod release;
 use std::collections::HashMap;
 use std::sync::Arc;
 
+use fuser::LockOwner;
 use heronfs_client::NodeLock;
 use parking_lot::Mutex;
 use tokio::sync::Notify;
 
 use super::FileSystem;
 use crate::inode::{Inode, InodeState};
-use crate::lock_table::{LockTable, LockTarget, WHOLE_FILE};
+use crate::lock_table::{Holder, LockTable, LockTarget, WHOLE_FILE};
 
 #[derive(Default)]
 pub(super) struct MountLocks {
@@ -114,6 +115,14 @@ impl FileSystem {
 
     fn list_locked_inodes(&self, node_lock: &NodeLock) -> Vec<Arc<Inode>> {
         self.lock_inodes().list_open_inodes(node_lock.volume(), node_lock.node_id())
+    }
+
+    /// Returns whether a read of `inode_number` by `lock_owner` is under an `fcntl` lock, also one on
+    /// another file.
+    pub(super) fn is_locked_read(&self, inode_number: u64, lock_owner: Option<LockOwner>) -> bool {
+        lock_owner.is_some_and(|owner| self.locks.lock().table.has_holder(Holder::Record(owner.0)))
+            || (self.get_inode(inode_number))
+                .is_ok_and(|it| self.has_record_locks(&it, &it.lock_state()))
     }
 
     /// Returns whether a process has an `fcntl` lock on `inode`, whose state is `state`.
