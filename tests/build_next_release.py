@@ -58,7 +58,7 @@ EDITS = [
     Edit("crates/heronfs-proto/src/feature_level.rs", r"MAX: Self = Self\(", r"\g<0>1 + "),
     Edit(
         "crates/heronfs-proto/src/feature_level.rs",
-        r"RequestPredicate\)\] = &\[",
+        r"RequestPredicate\)\] =\s+&\[",
         r"""\g<0>(FeatureLevel::MAX, |request| {
             matches!(request, IndexRequest::Mutate { mutations, .. }
                 if matches!(mutations[..], [crate::index::Mutation::SetNextQuota(_)]))
