@@ -9,6 +9,9 @@
 - **What failed:** Waiting for all three behind any uncommitted write hid it after an election too. But reads then stopped when the leader failed
   during a write, and a restarted voter could not rejoin, because its change of members follows that write in the log. 7 of 28 seeds of
   `random_lifecycles` never settled. The loss needs three failures at once, and the stop needs one.
+- **Regression:** [The takeover behind a cut link](cut-link-stops-writes-of-three.md) caused such an election when a path dropped only large
+  packets, and the first reproduction failed again. Its probe now carries the uncommitted entries, so it starts only if they reach the third voter
+  (`write_that_does_not_reach_the_third_voter_causes_no_takeover`, `takeover_completes_a_write_that_a_cut_link_has_interrupted`).
 - **Cost:** None: such a write was not acknowledged before either.
 - **Test:** `write_that_one_of_three_voters_lacks_stays_invisible`. Expected to fail:
   `write_that_one_of_three_voters_lacks_stays_invisible_after_an_election`.

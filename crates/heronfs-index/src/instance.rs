@@ -12,7 +12,7 @@ use crate::acknowledgement::Acknowledgements;
 use crate::context::{Context, Sender};
 use crate::database::StorageResult;
 use crate::election::LeaderMonitor;
-use crate::election::takeover::{Takeover, is_voter_without_leader};
+use crate::election::takeover::{Takeover, build_probe, is_voter_without_leader};
 use crate::leader::Leader;
 use crate::node::Node;
 use crate::raft_codec::{from_raft_message, to_raft_message};
@@ -113,7 +113,7 @@ impl Instance {
             return;
         }
         if is_poll {
-            context.send(sender.contact, MessageBody::Ping);
+            context.send(sender.contact, build_probe(&self.node));
         } else {
             self.takeover.record_answer(context, &mut self.node);
         }

@@ -1,16 +1,17 @@
 //! Lets a follower take the leadership of a group of three whose leader cannot reach the third voter.
 //!
 //! Such a group needs every voter for a write, so one cut link would refuse all of them. The third
-//! voter polls for a leader. The follower pings it in return, so that its state proves both directions.
+//! voter polls for a leader. The follower probes it in return, so that its state proves both directions.
 
 use std::time::Duration;
 
 use heronfs_proto::BootTime;
-use heronfs_proto::consensus::{MIN_VOTER_COUNT, MemberState};
-use raft::eraftpb::MessageType;
+use heronfs_proto::consensus::{MIN_VOTER_COUNT, MemberState, MessageBody};
+use raft::eraftpb::{Message, MessageType};
 
 use crate::context::{Context, Sender};
 use crate::node::Node;
+use crate::raft_codec::{from_raft_message, to_raft_entry};
 
 /// The third voter must answer without a leader for this long.
 const TAKEOVER_DELAY: Duration = Duration::from_secs(10);
@@ -18,6 +19,8 @@ const TAKEOVER_DELAY: Duration = Duration::from_secs(10);
 const MAX_ANSWER_INTERVAL: Duration = Duration::from_secs(5);
 /// Limits the elections if the third voter cannot follow any leader.
 const RETRY_INTERVAL: Duration = Duration::from_secs(300);
+/// A probe ends with the entry that takes it to this size, which exceeds any packet.
+const MAX_PROBE_BYTES: usize = 16 << 10;
 
 /// What a follower has heard from a voter without a leader.
 #[derive(Debug, Default)]
@@ -35,6 +38,27 @@ pub(crate) fn is_voter_without_leader(node: &Node, sender: Sender, state: &Membe
         && state.leader.is_none()
         && state.promised <= node.get_generation()
         && !state.has_failed_disk
+}
+
+/// Returns the message whose answer counts towards a takeover.
+///
+/// A new leader commits the uncommitted entries, on two peers if they do not reach the third. So the
+/// probe carries them, in an append for no member, which the recipient answers with its state.
+pub(crate) fn build_probe(node: &Node) -> MessageBody {
+    let (log, mut entries, mut byte_count) = (node.store().log(), Vec::new(), 0);
+    for entry in (node.raft.raft_log.committed + 1..).map_while(|index| log.get_entry(index)) {
+        entries.push(to_raft_entry(0, entry.clone()));
+        byte_count += entry.data.len();
+        if byte_count >= MAX_PROBE_BYTES {
+            break;
+        }
+    }
+    if entries.is_empty() {
+        return MessageBody::Ping;
+    }
+    let append =
+        Message { msg_type: MessageType::MsgAppend, entries: entries.into(), ..Message::default() };
+    from_raft_message(&append).map_or(MessageBody::Ping, MessageBody::Raft)
 }
 
 impl Takeover {

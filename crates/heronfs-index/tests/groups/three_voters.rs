@@ -240,6 +240,31 @@ fn write_that_one_of_three_voters_lacks_stays_invisible() {
 }
 
 #[test]
+fn write_that_does_not_reach_the_third_voter_causes_no_takeover() {
+    check_read_survives_a_lagging_voter(|cluster, voters| {
+        cluster.cut_links.insert((voters[0], voters[2]));
+        cluster.run_for(seconds(30));
+    });
+}
+
+#[test]
+fn takeover_completes_a_write_that_a_cut_link_has_interrupted() {
+    let mut cluster = Cluster::with_group(9, 3);
+    let voters = cluster.list_voters();
+    let request = cluster.build_write(voters[0], vec![build_mkdir("a")]).unwrap();
+    let link = (voters[0], voters[2]);
+    cluster.filter = Box::new(move |from, to, body| {
+        (from, to) != link || !matches!(body, MessageBody::Raft(it) if !it.entries.is_empty())
+    });
+    cluster.send_request(voters[0], request);
+    cluster.run_for(seconds(1));
+    cluster.cut_links.insert(link);
+    cluster.run_for(seconds(30));
+    cluster.write(voters[2], "b").unwrap();
+    assert_eq!(cluster.read(voters[2], "a"), Ok(true));
+}
+
+#[test]
 #[should_panic(expected = "a write that a read saw is lost")]
 fn write_that_one_of_three_voters_lacks_stays_invisible_after_an_election() {
     check_read_survives_a_lagging_voter(|cluster, voters| {
