@@ -186,3 +186,13 @@ fn later_of_two_forced_recoveries_from_different_voters_prevails() {
 fn later_of_two_forced_recoveries_prevails_although_the_clock_of_the_administrator_was_ahead() {
     check_later_forced_recovery_prevails(&mut Cluster::with_group(0, 7), 3600);
 }
+
+#[test]
+#[should_panic(expected = "NotRequired")]
+fn recovery_is_forced_directly_after_the_loss_of_the_quorum() {
+    let mut cluster = Cluster::with_group(0, 5);
+    let voters = cluster.list_voters();
+    voters[2..].iter().for_each(|peer| cluster.power_off(*peer));
+    let response = cluster.call_group(voters[0], GroupRequest::ForceRecovery(cluster.get_key()));
+    assert!(matches!(response, GroupResponse::Recovered { .. }), "{response:?}");
+}
