@@ -11,5 +11,5 @@
   acknowledge uncommitted bytes. Refusing or shortening a full request would split the call too, and only root can raise the kernel's limit of 256.
   Without tracing, `RWF_NOAPPEND` is not recognized beyond the known end, after a truncation, or if the file had another writer at the `open`.
 - **Cost:** an append that follows another host's can read `/proc` once. Not measured.
-- **Tests:** `test_write_that_must_not_append_is_refused`, `test_write_that_must_not_append_is_not_appended_after_a_truncation`. Expected failure:
-  `test_synchronous_append_of_many_buffers_is_one_version`.
+- **Tests:** `test_write_that_must_not_append_is_refused`, `test_write_that_must_not_append_is_not_appended_after_a_truncation`. Expected failures:
+  `test_synchronous_append_of_many_buffers_is_one_version`, `test_write_of_a_hidden_caller_that_must_not_append_is_not_appended`.

@@ -10,4 +10,4 @@
   stay full.
 - **Cost:** A dead client's records last until writes resume. At level 1 an outage still adds up to 120 s, which only the
   retention can notice. Retention still runs on full disks.
-- **Test:** `nothing_expires_while_renewals_are_refused` and `outage_takes_nothing_from_a_short_retention` failed before.
+- **Test:** `nothing_expires_while_renewals_are_refused` and `outages_and_steps_take_nothing_from_a_short_retention` failed before.

@@ -4,4 +4,4 @@
 - **Symptom:** Whoever has a peer's disk can read, change and delete everything.
 - **Cause:** All peers share the fleet credential, and disks are not encrypted.
 - **Fix:** None, and none was attempted.
-- **Test:** None; an expected-failure test is still missing.
+- **Test:** `test_chunk_files_do_not_contain_the_plaintext` is expected to fail. The fleet credential's rights have no such test.

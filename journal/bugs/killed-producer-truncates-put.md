@@ -12,5 +12,6 @@
 - **No fix exists** for a producer that was reaped before `put` started. The kernel then has only the pipe's bytes, which are those of a successful
   run. A process of another user is not visible either.
 - **Cost:** One `readlink` for each process of the host, if the input is a pipe.
-- **Test:** `test_put_refuses_the_output_of_a_killed_producer`. `test_put_refuses_the_output_of_a_producer_that_was_killed_before_its_start` is the
-  expected failure.
+- **Test:** `test_put_refuses_the_output_of_a_killed_producer`. Expected failures:
+  `test_put_refuses_the_output_of_a_producer_that_was_killed_before_its_start`, `test_put_refuses_the_output_of_a_producer_that_fails`,
+  `test_put_refuses_the_output_of_a_killed_producer_on_another_descriptor`, `test_put_refuses_the_output_of_a_killed_producer_on_a_fifo`.

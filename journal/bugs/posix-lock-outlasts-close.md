@@ -7,4 +7,4 @@
 - **Considered:** A flush for every reader. The kernel lets no signal end that request, so each `close`, `exec` and exit of a process with an open file would block on a paused daemon.
 - **Not fixed:** The lock still lasts longer if the daemon may not trace the holder, because it must [tell an OFD lock](ofd-cycle-gets-edeadlk.md); if the thread that took it has ended; or if the descriptor's number is reused for that file before a check.
 - **Cost:** While a file has a read-only handle, each POSIX grant lists the holder's descriptors (not measured).
-- **Test:** `test_close_of_an_earlier_read_only_descriptor_ends_posix_locks`, whose variant in `test_mount_hidden_callers.py` is expected to fail, and `test_close_of_an_earlier_read_only_descriptor_leaves_later_and_ofd_locks`.
+- **Test:** `test_close_of_an_earlier_read_only_descriptor_ends_posix_locks`, whose variant in `test_mount_hidden_callers.py` is expected to fail, and `test_close_of_an_earlier_read_only_descriptor_leaves_later_and_ofd_locks`. Also expected to fail: `test_close_ends_a_posix_lock_whose_thread_has_ended` and `test_close_ends_a_posix_lock_although_the_descriptor_number_is_reused`.

@@ -8,4 +8,5 @@
 - **Failed attempt:** Applying all bits, as for files. A model found that this opened an existing private local directory, with files that the volume does
   not have. Nothing tells it from the copy of an earlier run, so the bits of other users are still only narrowed.
 - **Cost:** One `lstat` for each directory.
-- **Test:** `repeated_get_follows_the_permissions_of_a_directory_but_never_opens_it_to_others`.
+- **Test:** `repeated_get_follows_the_permissions_of_a_directory_but_never_opens_it_to_others`. `test_repeated_get_opens_a_directory_to_other_users`
+  is expected to fail.

@@ -8,4 +8,5 @@
 - **Attempts:** On paper only. A process ID in each removal would split `find -exec rm` and `xargs rm` into many sequences, and
   would not tell which of two overlapping ones the user means. The same times occur in `cp -r` followed by `rm -r`, where every
   file must return, so no rule on times is right for both.
-- **Test:** `sequence_excludes_a_temporary_file_that_was_removed_just_before_it` is the expected failure.
+- **Test:** `sequence_excludes_a_temporary_file_that_was_removed_just_before_it` and
+  `test_undelete_restores_a_tree_whose_removal_a_commit_overlapped` are expected to fail.
