@@ -51,3 +51,28 @@ A fourth model read the changes from e1c9266 to e5af0d9, and restored the weaker
 | 73657db, a4c5275 | The clock tests gained a wait and lost it again. | As strict as before, with one more test. |
 | 73657db, a4c5275 | The index's random faults run at level 1 in half of the seeds, and then only in the first phase of each. | Weaker: at 9e1822f every phase ran at level 1. A second test now runs every seed wholly at that level. |
 | bac2904, 8e5e55b | New tests. | Stricter. |
+
+## Changes since e5af0d9
+
+A fifth model read them. Tests that are not listed were refactored or extended, or only lost their expected-failure mark.
+
+| test | change | verdict |
+|---|---|---|
+| `test_cycle_of_ofd_locks_gets_no_edeadlk` | It waited 2 s for a wrong result instead of 30 s. | Weaker: the search for cycles between mounts starts after 2 s. Restored. |
+| `test_truncating_open_beside_appends_shows_no_zeros` | The case that allows no error had 25 truncations instead of 300. | Weaker for a rare race. Restored; it takes about 60 s on a busy machine. |
+| `test_dashboard_marks_a_lagging_file_count_as_outdated` | It had 5 files instead of 30, and gained an assertion. | Weaker: a poll can miss a lag. Restored; it takes about 30 s. |
+| `closed_standard_stream_is_not_an_empty_one` | It accepted any "os error". | Weaker. Each case now names the stream that failed. |
+| `test_paused_dashboard_does_not_date_old_answers_to_the_present` | It stops at the first attempt that pauses a crawl. | As strict: that attempt has the same bound. As before, nothing asserts that one of the 10 attempts is valid. |
+| `small_group_recovers_with_a_wiped_voter_while_the_cluster_grows` | The root group is down during the growth, and the test passes. | A narrower case. If the root group answers, the recovery still waits. That known issue now has no expected failure; `wiped_peer_that_has_caught_up_counts_for_no_later_recovery` asserts the wait. |
+| `old_disk_does_not_replace_a_group_that_is_off_while_the_root_group_has_shrunk` | It runs on real peers, and passes. | Stricter: the daemon decides, and the content is checked. |
+| `voter_of_a_small_working_root_group_forgets_that_the_cluster_was_large` | Deleted with its mechanism. | `cluster_that_was_once_large_recovers_with_a_disk_that_is_older_than_a_volume` tests its purpose. |
+| `history_has_the_address_at_the_first_neighbor_and_ends_in_a_large_cluster` | The history ends only after a read from the root group. | As strict for the new rule; it asserts both states. |
+| `later_of_two_forced_recoveries_from_different_voters_prevails` | The request has the administrator's time, and half of the seeds have wrong clocks on voters. | Stricter for current clients. It no longer covers the order of two requests without a time. |
+| `slow_readers_get_a_long_timeout_on_a_minority_of_the_connections` | Deleted with its function. | `slow_reader_loses_its_slot_only_to_a_waiting_client_and_after_slower_ones` is stricter. |
+| `retire_leaves_another_peer_at_its_address_in_service` | It has 4 peers with a failed disk instead of 3. | As strict: the retirement still cannot finish. |
+| The tests of a first block at the quota, and of a data directory of an earlier release | Each is split into a passing case and an expected failure. | Stricter. |
+| `test_put_refuses_the_output_of_a_killed_producer` | Its producer runs until `put` has started. | As strict: the earlier case remains an expected failure. |
+| `test_read_that_outlasts_the_lease_on_its_destination_fails` | Replaced: the read must succeed, or get `ESTALE` for a hidden caller. | Stricter, since the stored bytes are compared. It now needs root. |
+| The tests of lost locks | The holder's parent is refused in another volume, so a sibling's write shows that others are not. | Stricter: recovery files are compared exactly. |
+| `test_cycle_between_mounts_gets_edeadlk` | Its cycle has three processes and two volumes. | Stricter: exactly one gets `EDEADLK`. |
+| `test_command_reports_an_index_that_refuses_writes`, and the test of an object that replaces the directory of a new file | They assert the exact result. | Stricter. |

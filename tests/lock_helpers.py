@@ -134,7 +134,7 @@ def check_ofd_cycle_waits(path: Path) -> None:
             assert process.run_call("set_lock", descriptors[start], "ofd", "EX", start, 1) is None
         for start, process in enumerate((first, second)):
             process.start_call("wait_for_lock", descriptors[start], "ofd", "EX", 1 - start, 1)
-        assert not select.select([first.stdout, second.stdout], [], [], 2)[0]
+        assert not select.select([first.stdout, second.stdout], [], [], 30)[0]
         first.kill()
         assert second.receive_result() is None
 

@@ -266,7 +266,7 @@ def test_truncating_open_beside_appends_shows_no_zeros(directory):
             assert os.pread(copy.fileno(), length, 0) == b"a" * length
 
         with repeat_in_thread(lambda: appender.write(b"a")), repeat_in_thread(read_page):
-            for _ in range(25):
+            for _ in range(300):
                 open(directory / "log", "wb").close()
 
 

@@ -115,6 +115,6 @@ def test_dashboard_marks_a_lagging_file_count_as_outdated(dashboard):
         return report["file_count"] == expected_count
 
     # The check of a small volume lags by under 1 s, so a poll can miss a single lag.
-    for file_count in range(1, 6):
+    for file_count in range(1, 31):
         cluster.run("put", "-", f"/data/{file_count}")
         wait_until(partial(has_checked_files, file_count), f"a check of {file_count} files")
