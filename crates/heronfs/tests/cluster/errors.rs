@@ -159,12 +159,15 @@ fn second_peer_on_one_data_directory_is_refused() {
 fn closed_standard_stream_is_not_an_empty_one() {
     let cluster = TestCluster::start(3);
     cluster.put("/data/file", b"content");
-    for arguments in ["put - /data/file <&-", "put /dev/stdin /data/file <&-", "cat /data/file >&-"]
-    {
+    for (arguments, message) in [
+        ("put - /data/file <&-", "cannot read the input"),
+        ("put /dev/stdin /data/file <&-", "cannot open /dev/stdin"),
+        ("cat /data/file >&-", "cannot write to standard output"),
+    ] {
         let mut command = std::process::Command::new("sh");
         command.args(["-c", &format!("exec \"$0\" {arguments}"), crate::fixture::PROGRAM]);
         run_command(command.envs(cluster.build_client_environment()), &[])
-            .expect_failure(1, "os error");
+            .expect_failure(1, message);
     }
     cluster.assert_content("/data/file", b"content");
 }
