@@ -22,7 +22,7 @@
   AIO and io_uring keep their buffers in structures that the request does not identify.
 - **Another failed attempt:** writing the bytes to the mapped file's draft. Their pages then had to be dropped, which detached those that an unseen read
   had pinned: 4 to 11 of 64 rows that two threads filled from two mounts were lost.
-- **Cost,** in three alternating runs of a debug build on three cores of a saturated machine: while the mount has a writable mapping, a direct read of
+- **Cost,** in three alternating runs of a debug build on three cores of a saturated machine, before [a thread switch](many-reads-deadlock-mount.md) returned: while the mount has a writable mapping, a direct read of
   4 KiB into other memory takes 518 to 714 µs instead of 130 to 306, and one of 1 MiB 2.0 to 3.7 ms instead of 1.6 to 1.8. Reading 32 MiB into a mapping,
   with `fsync`, takes 1.7 to 4.0 s instead of 0.6 to 0.7. In one run, 2,000 reads of 400 bytes took 1.6 s into other memory and 11.8 s into a mapping,
   instead of 0.4 and 0.2 s. Not measured: each `stat` of such a file is a round trip to the watchdog, and each writeback opens the file.

@@ -9,11 +9,14 @@ use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::{Duration, Instant};
 
 use parking_lot::Mutex;
+use tokio::sync::Semaphore;
 
 use crate::processes::is_runnable;
 
 const POLL_INTERVAL: Duration = Duration::from_millis(1);
 const BARRIER_TIMEOUT: Duration = Duration::from_secs(5);
+/// Each blocking call takes one of the runtime's spare threads. Without any, it would stop a worker.
+const MAX_BLOCKING_CALL_COUNT: usize = 16;
 
 thread_local! {
     static CURRENT_THREAD: OnceCell<Arc<SessionThread>> = const { OnceCell::new() };
@@ -25,11 +28,18 @@ struct SessionThread {
     step_counter: AtomicU64,
 }
 
-#[derive(Default)]
 pub(crate) struct SessionThreads {
     threads: Mutex<Vec<Arc<SessionThread>>>,
     /// Held by the session thread that is in a blocking call.
     blocking_call: Mutex<()>,
+    blocking_permits: Semaphore,
+}
+
+impl Default for SessionThreads {
+    fn default() -> Self {
+        let blocking_permits = Semaphore::new(MAX_BLOCKING_CALL_COUNT);
+        Self { threads: Mutex::default(), blocking_call: Mutex::default(), blocking_permits }
+    }
 }
 
 fn get_thread_id() -> u32 {
@@ -53,7 +63,7 @@ impl SessionThreads {
         })
     }
 
-    /// Runs `call`, which a stalled disk or a process can block. Only one session thread does that at a time, so
+    /// Runs `call`, which a stalled disk can block. Only one session thread does that at a time, so
     /// that the other still reads requests.
     pub(crate) async fn run_blocking_call<T>(&self, call: impl FnOnce() -> T) -> T {
         if CURRENT_THREAD.with(|current| current.get().is_some()) {
@@ -63,6 +73,7 @@ impl SessionThreads {
             // The request continues as a task.
             tokio::task::yield_now().await;
         }
+        let _permit = self.blocking_permits.acquire().await;
         tokio::task::block_in_place(call)
     }
 

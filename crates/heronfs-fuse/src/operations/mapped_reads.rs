@@ -11,6 +11,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use fuser::Errno;
 use heronfs_proto::BootTime;
+use tokio::sync::Semaphore;
 use tokio::task::spawn_blocking;
 
 use super::FileSystem;
@@ -23,6 +24,18 @@ use crate::watchdog::{MAX_STORE_BYTES, Task};
 
 /// The pages are pinned before the request arrives and until the reply does, and the watchdog can be late.
 const INVALIDATION_MARGIN: Duration = Duration::from_millis(500);
+
+/// A search waits for the caller's `munmap`, whose writeback needs the runtime's other spare threads.
+static SEARCH_PERMITS: Semaphore = Semaphore::const_new(16);
+/// Further stores would fill the socket of a dead watchdog, and block the task that restarts it.
+static STORE_PERMITS: Semaphore = Semaphore::const_new(3);
+
+/// Runs `search`, which reads the memory map of a caller.
+async fn run_search<T: Send + 'static>(search: impl FnOnce() -> T + Send + 'static) -> Option<T> {
+    let permit = SEARCH_PERMITS.acquire().await;
+    // An interrupted request does not end its thread, so the permit goes with that.
+    spawn_blocking(move || (search(), permit).0).await.ok()
+}
 
 /// A request that is not for the page cache.
 #[derive(Clone, Copy)]
@@ -66,7 +79,7 @@ impl FileSystem {
     ) -> Result<()> {
         let range = read.offset..read.offset + data.iter().map(|it| it.len() as u64).sum::<u64>();
         let search = move || find_mapped_pieces(read.thread_id, read.inode_number, range);
-        let Some(pieces) = self.session_threads.run_blocking_call(search).await else {
+        let Some(pieces) = run_search(search).await.flatten() else {
             return check_page_leases(read, inodes).await;
         };
         let data = if pieces.is_empty() { Vec::new() } else { data.concat() };
@@ -74,6 +87,7 @@ impl FileSystem {
             let addresses = (address..).step_by(MAX_STORE_BYTES);
             for (address, part) in addresses.zip(data[indexes].chunks(MAX_STORE_BYTES)) {
                 let (thread_id, data) = (read.thread_id, part.to_vec());
+                let _permit = STORE_PERMITS.acquire().await;
                 // As on a local disk, if the destination has been truncated or cannot be loaded.
                 if !self
                     .watchdog
@@ -102,7 +116,7 @@ async fn check_page_leases(read: DirectRead, mut inodes: Vec<Arc<Inode>>) -> Res
         return Ok(());
     }
     let search = move || inodes.iter().any(|it| may_have_writable_mapping(thread_id, it.number));
-    if spawn_blocking(search).await.unwrap_or(true) {
+    if run_search(search).await.unwrap_or(true) {
         tracing::warn!(
             thread_id,
             "returning ESTALE: a read has outlasted the lease on a writable mapping"
