@@ -7,5 +7,9 @@
   start that pull long after the upload. The model shows the seventh copy once the peers' lags differ; its earlier test gave all the same lag.
   The failed run itself left no log that proves this cause.
 - **Fix:** the delay applies only to changes that alter no count: the completion of a claimed pull, and flags.
+- **Second case:** the test failed again at a load average of 900, with a seventh copy of two chunks in turn. A peer whose claim outranks
+  another's does not count that claim, so it pulls until it hears of the completion. The completion is therefore sent at once while another
+  peer claims the chunk (`competing_claimant_hears_at_once_of_the_copies_of_a_peer_whose_timers_are_late`). This cause is inferred too.
+  Two claims that cross on a starved host can still make a seventh copy for a moment.
 - **Cost (reasoned):** a lagging peer sends about one more batch of gossip for each segment that it claims or is sent.
 - **Test:** `uploads_to_hosts_with_unequal_lag_are_filled_without_a_seventh_copy`.

@@ -230,7 +230,9 @@ impl ReplicaControl {
         let segment = &mut self.table[index];
         let is_published = state != SegmentState::default();
         if std::mem::replace(&mut segment.is_published, is_published) || is_published {
-            self.publisher.set_state(now, (segment.key, segment.id), state);
+            let mut claims = segment.records.iter().map(|record| record.get_state().pulling);
+            let is_contested = claims.any(|chunks| chunks & state.held != 0);
+            self.publisher.set_state(now, (segment.key, segment.id), state, is_contested);
         }
     }
 

@@ -236,8 +236,15 @@ impl Publisher {
         self.tick_deadline.schedule(now);
     }
 
-    /// Queues the local state of a segment for the next batch, if it has changed.
-    pub fn set_state(&mut self, now: BootTime, entry: (RingKey, SegmentId), state: SegmentState) {
+    /// Queues the local state of a segment for the next batch, if it has changed. It
+    /// `is_contested` if another peer still claims a chunk that it holds.
+    pub fn set_state(
+        &mut self,
+        now: BootTime,
+        entry: (RingKey, SegmentId),
+        state: SegmentState,
+        is_contested: bool,
+    ) {
         let previous = self.published.get(&entry).copied().unwrap_or_default();
         if previous == state {
             self.changes.remove(&entry);
@@ -255,7 +262,8 @@ impl Publisher {
             (now + BATCH_DELAY).max(self.last_batch_time + MIN_BATCH_INTERVAL)
         };
         // A subscriber that hears late of a copy or a claim makes a surplus copy meanwhile.
-        let extra_interval = if keeps_counts { self.extra_interval } else { Duration::ZERO };
+        let extra_interval =
+            if keeps_counts && !is_contested { self.extra_interval } else { Duration::ZERO };
         self.batch_deadline.schedule(deadline.max(self.last_batch_time + extra_interval));
     }
 

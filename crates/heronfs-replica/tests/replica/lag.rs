@@ -70,3 +70,24 @@ fn peer_asks_the_index_about_only_one_of_many_repairs() {
     assert_eq!(cluster.pull_count, 20 * CHUNK_COUNT);
     assert_eq!(cluster.checked_blob_count, 1);
 }
+
+#[test]
+fn competing_claimant_hears_at_once_of_the_copies_of_a_peer_whose_timers_are_late() {
+    for seed in 0..4 {
+        let (mut cluster, segment_id) = (Cluster::new(seed, 4), create_segment_id(seed));
+        cluster.peers[..2].iter_mut().for_each(|peer| peer.disk.extend([(segment_id, u64::MAX)]));
+        cluster.peers[2].is_disk_stalled = true;
+        cluster.start_peers(0..3);
+        cluster.advance_time(seconds(10));
+        assert!(!cluster.peers[2].pulls.is_empty());
+        cluster.peers[3].timer_lateness = Duration::from_millis(200);
+        cluster.start_peers([3]);
+        let deadline = cluster.now + seconds(600);
+        while cluster.pull_count < 64 && cluster.now < deadline {
+            cluster.advance_time(Duration::from_millis(100));
+        }
+        assert_eq!(cluster.pull_count, 64);
+        cluster.advance_time(seconds(1));
+        assert_eq!(cluster.peers[2].pulls.len(), 0, "seed {seed}");
+    }
+}
