@@ -18,6 +18,3 @@
   `small_group_recovers_from_a_power_cut_with_a_disk_that_stores_nothing`.
   `group_of_four_survives_a_failure_after_a_long_pause_of_another_voter`. Expected to fail:
   `voters_that_were_removed_in_an_outage_count_after_a_power_cut`, `small_group_recovers_from_a_power_cut_without_a_voter`.
-
-Of about 2,100 simulator seeds at a4c5275, 9 ended with an index that was unavailable or refused writes: 380, 520, 857, 1024, 1307, 1524, 1881, 1912 and 2077.
-They are not analyzed. The earlier release passed 10,000 seeds, without permanently read-only disks.

@@ -1,8 +1,14 @@
-# Overlapping faults leave an index unavailable in the simulator (open)
+# Overlapping faults leave a small index unavailable in the simulator (open)
 
 - **Found by:** a model that ran `heronfs-sim`.
-- **Symptom:** Of about 2,100 seeds at a4c5275, 9 ended with an index that was unavailable or refused writes: 380, 520, 857, 1024,
-  1307, 1524, 1881, 1912 and 2077.
-- **Cause:** Not analyzed.
-- **Fix:** None, and none was attempted.
-- **Test:** None; an expected-failure test is still missing.
+- **Symptom:** Of seeds 0 to 2,999 at bbb5aea, 7 end with an index that is unavailable or refuses writes: 545, 1024, 1320, 1460, 2124, 2694 and
+  2699. None violates a safety check. A change of the code changes what a seed does.
+- **Cause:** The faults include a disk that stays read-only once 9 hosts exist, but retirements or a blocked growth can leave the index far
+  fewer voters. The seeds that were traced end in one of these states:
+  - One of 3 voters, or half of the voters, cannot write. No change of members can be committed. The others then found a generation every 3 s, in vain.
+  - A recovery of under 9 voters needs a peer whose failed disk is unreadable, or that [lacks its log](shrunken-group-waits-for-voter.md).
+- **Fix:** None for those states; `volume recover --force` is their documented remedy. The analysis found and fixed two other causes:
+  [a failed disk in the leader's majority](failed-disk-blocks-restarted-voters.md) and [clock steps](restart-counts-towards-retention.md).
+- **Attempts:** Counting a failed disk as empty let some of these seeds pass, and [lost writes](full-disk-counts-as-empty.md). The simulator's
+  faults and checks are unchanged: forcing a recovery in every small group with a failed disk would have hidden the first of those causes.
+- **Test:** No seed is pinned. `small_group_recovers_from_a_power_cut_without_a_voter` is the expected failure for a missing voter.
