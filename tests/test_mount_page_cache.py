@@ -133,7 +133,7 @@ def test_writeback_of_the_last_page_shows_no_zeros_for_an_append(directory):
 
         copy.write(b"a")
         with repeat_in_thread(write_back_page), repeat_in_thread(read_page):
-            for _ in range(25):
+            for _ in range(300):
                 appender.write(b"a")
     assert directory.read_remote("file") == b"a" * 301
 
