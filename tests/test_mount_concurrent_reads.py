@@ -4,10 +4,14 @@ import ctypes
 import mmap
 import os
 import signal
+import subprocess
+import sys
 import time
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import ExitStack, contextmanager
 from functools import partial
+
+import pytest
 
 from local_cluster import pause_processes, wait_until
 from mount_helpers import MIB, find_watchdog, map_without_descriptor, repeat_in_thread
@@ -92,3 +96,42 @@ def test_munmap_completes_beside_many_reads_of_its_process(cluster, directory, p
         stack.enter_context(repeat_in_thread(modify_output))
         with kill_on_failure(daemon):
             wait_until(lambda: unmap_count >= 10, "10 calls of munmap", TIMEOUT_S)
+
+
+READER_SOURCE = """
+import mmap, os, sys
+source = os.open(sys.argv[1], os.O_RDONLY)
+mapping = mmap.mmap(os.open(sys.argv[2], os.O_RDWR), 0)
+mapping[:] = b"x" * len(mapping)
+print(flush=True)
+input()
+os.preadv(source, [mapping], 0)
+"""
+
+
+def count_queued_bytes(process_id):
+    sockets = subprocess.check_output(["ss", "--unix", "--processes", "--numeric"], text=True)
+    lines = [line for line in sockets.splitlines() if f"pid={process_id}," in line]
+    return sum(int(line.split()[2]) for line in lines)
+
+
+def test_killed_reader_does_not_exit_before_the_store_into_its_mapping(
+    cluster, directory, prefix, tmp_path
+):
+    directory.write_remote("input", b"a" * mmap.PAGESIZE)
+    directory.write_remote("output", bytes(mmap.PAGESIZE))
+    root = tmp_path / "mount/data" / prefix
+    argv = [sys.executable, "-c", READER_SOURCE, root / "input", root / "output"]
+    with (
+        cluster.start_mount(tmp_path / "mount") as daemon,
+        subprocess.Popen(argv, stdin=subprocess.PIPE, stdout=subprocess.PIPE, bufsize=0) as reader,
+    ):
+        reader.stdout.readline()
+        watchdog_id = find_watchdog(daemon)
+        with pause_processes([watchdog_id]):
+            reader.stdin.write(b"\n")
+            wait_until(lambda: count_queued_bytes(watchdog_id) >= mmap.PAGESIZE, "the store")
+            reader.kill()
+            with pytest.raises(subprocess.TimeoutExpired):
+                reader.wait(2)
+        assert reader.wait(TIMEOUT_S) == -signal.SIGKILL

@@ -12,7 +12,7 @@
 - **Rejected:** without `FUSE_ATOMIC_O_TRUNC` the kernel would order both, but the `open` would no longer say that it truncates.
 - **Result:** no zero and no error in 5,411 reads of four runs, with a truncating `open` in a loop beside two appenders.
 - **Not fixed:** a model that reviewed the tests ran the test with 300 truncations. With 30 busy processes on its three cores, `sendfile` gave `a\0` for
-  `aa` in 1 of 10 runs, of which 5 were interrupted. Without them 1 of 29 runs failed, and its message was not kept. The cause is unknown, and no fix was
+  `aa` in 1 of 10 runs, of which 5 were interrupted. Without them 1 of 26 runs failed, and its message was not kept. The cause is unknown, and no fix was
   attempted. The race is too rare for a strict expected failure. `test_writeback_of_the_last_page_shows_no_zeros_for_an_append`, which has no
   truncation, also read a zero for the last appended byte, in 1 of 19 runs. At e5af0d9 it passed 18 of 18, too few to show a regression.
 - **Cost:** such an `open` waits for the watchdog's lookup and `open`, and for up to 100 ms behind a page read. inotify reports one more writer.

@@ -17,6 +17,7 @@ use rustix::fs::OFlags;
 
 use crate::dispatcher::Dispatcher;
 use crate::draft::{Caller, WriteOrigin};
+use crate::interruption::Interruption;
 use crate::lock_requests::LockArguments;
 use crate::lock_table::Holder;
 use crate::operations::{Descriptor, DirectRead, FileSystem, RequestedName};
@@ -225,16 +226,18 @@ impl Filesystem for Dispatcher {
         let (range, is_page_read) = (offset..offset + u64::from(length), lock_owner.is_none());
         let (thread_id, started_at) = (request.pid(), BootTime::now());
         let direct_read = DirectRead { inode_number: inode.0, offset, thread_id, started_at };
+        let interruption = Interruption::default();
+        let store_interruption = interruption.clone();
         let read = async move |fs: Arc<FileSystem>| {
             let pieces = fs.read_file(convert_handle(inode, handle), range, lock_owner).await?;
             if !is_page_read {
-                fs.save_mapped_read(direct_read, &pieces).await?;
+                fs.save_mapped_read(direct_read, &pieces, &store_interruption).await?;
             }
             Ok(pieces)
         };
         match is_page_read {
             true => self.dispatch_page_read(request, reply, handle.0, read),
-            false => self.dispatch_query(request, reply, read),
+            false => self.dispatch_direct_read(request, reply, interruption, read),
         }
     }
 

@@ -1,4 +1,4 @@
-//! The agreement between a lock request and the signal that ends it: only one of them takes effect.
+//! The agreement between a request and the signal that ends it: only one of them takes effect.
 
 use std::sync::{Arc, OnceLock};
 

@@ -17,6 +17,7 @@ use tokio::task::spawn_blocking;
 use super::FileSystem;
 use crate::errno::Result;
 use crate::inode::Inode;
+use crate::interruption::Interruption;
 use crate::read_destination::{
     MappedPiece, can_trace_thread, find_mapped_pieces, may_have_writable_mapping,
 };
@@ -48,11 +49,16 @@ pub(crate) struct DirectRead {
 
 impl FileSystem {
     /// Precedes the reply to `read`, which consists of `data`.
-    pub(crate) async fn save_mapped_read(&self, read: DirectRead, data: &[Bytes]) -> Result<()> {
+    pub(crate) async fn save_mapped_read(
+        &self,
+        read: DirectRead,
+        data: &[Bytes],
+        interruption: &Interruption,
+    ) -> Result<()> {
         let inodes = self.list_mapped_inodes();
         match inodes.is_empty() || data.iter().all(Bytes::is_empty) {
             true => Ok(()),
-            false => Box::pin(self.write_mapped_pieces(read, data, inodes)).await,
+            false => Box::pin(self.write_mapped_pieces(read, data, inodes, interruption)).await,
         }
     }
 
@@ -76,13 +82,19 @@ impl FileSystem {
         read: DirectRead,
         data: &[Bytes],
         inodes: Vec<Arc<Inode>>,
+        interruption: &Interruption,
     ) -> Result<()> {
         let range = read.offset..read.offset + data.iter().map(|it| it.len() as u64).sum::<u64>();
         let search = move || find_mapped_pieces(read.thread_id, read.inode_number, range);
         let Some(pieces) = run_search(search).await.flatten() else {
             return check_page_leases(read, inodes).await;
         };
-        let data = if pieces.is_empty() { Vec::new() } else { data.concat() };
+        if pieces.is_empty() {
+            return Ok(());
+        }
+        // A store that outlasted its caller would overwrite later ones.
+        interruption.disable()?;
+        let data = data.concat();
         for MappedPiece { call, address, indexes } in pieces {
             let addresses = (address..).step_by(MAX_STORE_BYTES);
             for (address, part) in addresses.zip(data[indexes].chunks(MAX_STORE_BYTES)) {
