@@ -17,6 +17,7 @@ mod kernel_cache;
 mod listed_entries;
 mod lock_requests;
 mod lock_table;
+mod memory_searches;
 mod open_inodes;
 mod operations;
 mod processes;

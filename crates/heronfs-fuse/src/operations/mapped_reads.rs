@@ -18,6 +18,8 @@ use super::FileSystem;
 use crate::errno::Result;
 use crate::inode::Inode;
 use crate::interruption::Interruption;
+use crate::memory_searches::MemorySearches;
+use crate::processes::read_process_id;
 use crate::read_destination::{
     MappedPiece, can_trace_thread, find_mapped_pieces, may_have_writable_mapping,
 };
@@ -26,17 +28,8 @@ use crate::watchdog::{MAX_STORE_BYTES, Task};
 /// The pages are pinned before the request arrives and until the reply does, and the watchdog can be late.
 const INVALIDATION_MARGIN: Duration = Duration::from_millis(500);
 
-/// A search waits for the caller's `munmap`, whose writeback needs the runtime's other spare threads.
-static SEARCH_PERMITS: Semaphore = Semaphore::const_new(16);
 /// Further stores would fill the socket of a dead watchdog, and block the task that restarts it.
 static STORE_PERMITS: Semaphore = Semaphore::const_new(3);
-
-/// Runs `search`, which reads the memory map of a caller.
-async fn run_search<T: Send + 'static>(search: impl FnOnce() -> T + Send + 'static) -> Option<T> {
-    let permit = SEARCH_PERMITS.acquire().await;
-    // An interrupted request does not end its thread, so the permit goes with that.
-    spawn_blocking(move || (search(), permit).0).await.ok()
-}
 
 /// A request that is not for the page cache.
 #[derive(Clone, Copy)]
@@ -85,9 +78,11 @@ impl FileSystem {
         interruption: &Interruption,
     ) -> Result<()> {
         let range = read.offset..read.offset + data.iter().map(|it| it.len() as u64).sum::<u64>();
+        let (searches, process_id) =
+            (&self.memory_searches, read_process_id(read.thread_id).unwrap_or(0));
         let search = move || find_mapped_pieces(read.thread_id, read.inode_number, range);
-        let Some(pieces) = run_search(search).await.flatten() else {
-            return check_page_leases(read, inodes).await;
+        let Some(pieces) = searches.run_search(process_id, search).await.flatten() else {
+            return check_page_leases(searches, process_id, read, inodes).await;
         };
         if pieces.is_empty() {
             return Ok(());
@@ -116,7 +111,12 @@ impl FileSystem {
 
 /// Fails a `read` whose destination is unknown if the watchdog may have dropped it, as a page of `inodes`.
 /// SQLite would report `EIO` as a corrupt database.
-async fn check_page_leases(read: DirectRead, mut inodes: Vec<Arc<Inode>>) -> Result<()> {
+async fn check_page_leases(
+    searches: &MemorySearches,
+    process_id: u32,
+    read: DirectRead,
+    mut inodes: Vec<Arc<Inode>>,
+) -> Result<()> {
     let thread_id = read.thread_id;
     let (started_at, ended_at) = (read.started_at, BootTime::now() + INVALIDATION_MARGIN);
     inodes.retain(|inode| {
@@ -128,7 +128,7 @@ async fn check_page_leases(read: DirectRead, mut inodes: Vec<Arc<Inode>>) -> Res
         return Ok(());
     }
     let search = move || inodes.iter().any(|it| may_have_writable_mapping(thread_id, it.number));
-    if run_search(search).await.unwrap_or(true) {
+    if searches.run_search(process_id, search).await.unwrap_or(true) {
         tracing::warn!(
             thread_id,
             "returning ESTALE: a read has outlasted the lease on a writable mapping"

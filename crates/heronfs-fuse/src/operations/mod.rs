@@ -39,6 +39,7 @@ use crate::errno::{Result, translate_error};
 use crate::inode::Inode;
 use crate::inode_table::{InodeTable, Location, ROOT_INODE};
 use crate::listed_entries::ListedEntries;
+use crate::memory_searches::MemorySearches;
 use crate::running_operations::RunningOperations;
 use crate::session_threads::SessionThreads;
 use crate::spool::SpoolDirectory;
@@ -71,6 +72,7 @@ pub(crate) struct FileSystem {
     writebacks: Mutex<writeback::Writebacks>,
     /// The inodes that have had a readable writer during the present lease on their pages.
     mapped_inode_numbers: Mutex<HashSet<u64>>,
+    memory_searches: MemorySearches,
     next_handle_id: AtomicU64,
     listed_entries: Mutex<ListedEntries>,
     thread_lookups: Mutex<ThreadLookups>,
@@ -122,6 +124,7 @@ impl FileSystem {
             directory_users: Mutex::default(),
             writebacks: Mutex::default(),
             mapped_inode_numbers: Mutex::default(),
+            memory_searches: MemorySearches::default(),
             next_handle_id: AtomicU64::new(1),
             listed_entries: Mutex::default(),
             thread_lookups: Mutex::default(),
