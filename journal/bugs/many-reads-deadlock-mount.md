@@ -7,5 +7,7 @@
 - **Fix:** Searches run on spare threads again, at most 16 at once and 2 for each process. Blocking writes to the spool have the same limit.
 - **Attempts:** A test that queued the calls at a paused daemon passed without the fix. With only the total limit, one blocked
   process delayed the read of another by 12 s, as the same model found (`blocked_process_does_not_delay_the_search_of_another`).
+- **Open:** 8 blocked processes take all 16 permits; a model saw a read wait 11 s for them.
+  `eight_blocked_processes_do_not_delay_the_search_of_another` is the expected failure.
 - **Cost:** A thread switch for each direct read while the mount has a writable mapping. It was over half of that read's added time.
 - **Test:** `test_munmap_completes_beside_many_reads_of_its_process` hung before.

@@ -104,8 +104,7 @@ pub async fn serve_mount(
     let mut command =
         file_system.watchdog.build_command(session.as_fd(), &options.watchdog_arguments)?;
     let watchdog = command.spawn()?;
-    let supervision = supervise_watchdog(command, watchdog, || {
-        file_system.watchdog.repeat_pending_tasks();
+    let supervision = supervise_watchdog(&file_system.watchdog, command, watchdog, || {
         file_system.resend_page_deadlines();
     });
     tokio::spawn(FileSystem::restore_expired_locks(Arc::downgrade(&file_system)));

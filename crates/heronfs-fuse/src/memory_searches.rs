@@ -55,21 +55,33 @@ mod tests {
 
     use super::*;
 
-    #[tokio::test]
-    async fn blocked_process_does_not_delay_the_search_of_another() {
+    async fn check_search_beside_blocked_processes(process_count: u32, timeout: Duration) {
         let (searches, memory_lock) = (MemorySearches::default(), Arc::new(Semaphore::new(0)));
-        let blocked = join_all((0..2 * MAX_SEARCH_COUNT).map(|_| {
+        let blocked = join_all((0..2 * MAX_SEARCH_COUNT as u32).map(|index| {
             let memory_lock = memory_lock.clone();
-            searches.run_search(1, move || drop(futures::executor::block_on(memory_lock.acquire())))
+            searches.run_search(1 + index % process_count, move || {
+                drop(futures::executor::block_on(memory_lock.acquire()))
+            })
         }));
         let other = async {
             // All of the blocked searches have now asked for their permits.
             tokio::time::sleep(Duration::from_millis(10)).await;
-            let search = searches.run_search(2, || true);
-            let result = tokio::time::timeout(Duration::from_secs(20), search).await;
+            let search = searches.run_search(0, || true);
+            let result = tokio::time::timeout(timeout, search).await;
             memory_lock.close();
             result
         };
-        assert_eq!(tokio::join!(blocked, other).1, Ok(Some(true)));
+        assert_eq!(tokio::join!(blocked, other).1, Ok(Some(true)), "the search waits");
+    }
+
+    #[tokio::test]
+    async fn blocked_process_does_not_delay_the_search_of_another() {
+        check_search_beside_blocked_processes(1, Duration::from_secs(20)).await;
+    }
+
+    #[tokio::test]
+    #[should_panic(expected = "the search waits")]
+    async fn eight_blocked_processes_do_not_delay_the_search_of_another() {
+        check_search_beside_blocked_processes(8, Duration::from_secs(1)).await;
     }
 }

@@ -20,7 +20,7 @@ use crate::inode::Inode;
 use crate::inode_table::ROOT_INODE;
 use crate::kernel_cache::ALL_PAGES;
 use crate::replies::{InodeAttributes, OpenedFile};
-use crate::watchdog::{Message, Task};
+use crate::watchdog::Task;
 
 /// No volume's name starts with this.
 const NAME_PREFIX: &str = ".writeback-";
@@ -132,7 +132,7 @@ impl FileSystem {
         self.writebacks.lock().0.remove(&id);
         // The name would keep the inode, and the spool of an unlinked file.
         let task = Task::DropName { parent: ROOT_INODE, name };
-        self.watchdog.send_message(&Message::RunTask { task, token: id });
+        self.watchdog.start_task(task);
         is_success
     }
 

@@ -21,7 +21,8 @@ pub(crate) enum Message {
     /// Drop the pages now.
     DropPages { inode_number: u64 },
     /// Run `task`, and then send back `token` and one byte that says whether it has succeeded.
-    RunTask { task: Task, token: u64 },
+    /// Only the watchdog of `generation` does so, because the daemon repeats a predecessor's tasks.
+    RunTask { task: Task, token: u64, generation: u64 },
 }
 
 /// A call into the kernel that can wait for a reply of the daemon.

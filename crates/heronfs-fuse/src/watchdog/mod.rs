@@ -24,13 +24,21 @@ use tokio::process::{Child, Command};
 use tokio::sync::oneshot;
 
 const FUSE_DEV_IOC_CLONE: Opcode = opcode::read::<u32>(229, 0);
+const GENERATION_VARIABLE: &str = "WATCHDOG_GENERATION";
 
 /// The socket to the watchdog. Messages stay in it while the process is being restarted.
 pub(crate) struct Watchdog {
     daemon_end: File,
     watchdog_end: OwnedFd,
-    /// The callers of [`Self::run_task`], by token.
-    pending_tasks: Arc<Mutex<HashMap<u64, oneshot::Sender<bool>>>>,
+    pending_tasks: Arc<Mutex<PendingTasks>>,
+}
+
+#[derive(Default)]
+struct PendingTasks {
+    /// The number of restarts of the watchdog.
+    generation: u64,
+    /// The callers of [`Watchdog::run_task`], by token.
+    senders: HashMap<u64, oneshot::Sender<bool>>,
 }
 
 impl Watchdog {
@@ -45,7 +53,9 @@ impl Watchdog {
             let mut reply = [0; 9];
             while replies.read_exact(&mut reply).is_ok() {
                 let [token @ .., is_success] = reply;
-                if let Some(sender) = pending_tasks.lock().remove(&u64::from_ne_bytes(token)) {
+                if let Some(sender) =
+                    pending_tasks.lock().senders.remove(&u64::from_ne_bytes(token))
+                {
                     let _ = sender.send(is_success != 0);
                 }
             }
@@ -62,17 +72,33 @@ impl Watchdog {
     pub(crate) async fn run_task(&self, task: Task) -> bool {
         loop {
             let (token, (sender, receiver)) = (rand::random(), oneshot::channel());
-            self.pending_tasks.lock().insert(token, sender);
-            self.send_message(&Message::RunTask { task: task.clone(), token });
-            if let Ok(is_success) = receiver.await {
-                return is_success;
+            let generation = {
+                let mut tasks = self.pending_tasks.lock();
+                tasks.senders.insert(token, sender);
+                tasks.generation
+            };
+            self.send_message(&Message::RunTask { task: task.clone(), token, generation });
+            match receiver.await {
+                Ok(is_success) => return is_success,
+                // After the release of the first attempt's handle, a second would really truncate.
+                Err(_) if matches!(task, Task::TruncateFile { .. }) => return false,
+                Err(_) => {}
             }
         }
     }
 
-    /// Makes each [`Self::run_task`] send its message again, to a watchdog that was restarted.
-    pub(crate) fn repeat_pending_tasks(&self) {
-        self.pending_tasks.lock().clear();
+    /// Sends `task` without waiting for it. A restart of the watchdog can lose it.
+    pub(crate) fn start_task(&self, task: Task) {
+        let generation = self.pending_tasks.lock().generation;
+        self.send_message(&Message::RunTask { task, token: rand::random(), generation });
+    }
+
+    /// Makes each [`Self::run_task`] address the next watchdog, whose generation this returns.
+    fn begin_generation(&self) -> u64 {
+        let mut tasks = self.pending_tasks.lock();
+        tasks.senders.clear();
+        tasks.generation += 1;
+        tasks.generation
     }
 
     /// Returns the command that runs this executable with `arguments` as the watchdog of the
@@ -85,6 +111,7 @@ impl Watchdog {
         let mut command = Command::new("/proc/self/exe");
         // In a process group of its own, it is not stopped by the terminal's Ctrl-Z.
         command.arg0("heronfs").args(arguments).process_group(0).current_dir("/").env_clear();
+        command.env(GENERATION_VARIABLE, "0");
         command.stdin(self.watchdog_end.try_clone()?).stdout(clone_device(device)?);
         Ok(command)
     }
@@ -103,6 +130,7 @@ fn clone_device(device: BorrowedFd<'_>) -> io::Result<File> {
 /// Starts `command` again whenever `child` is killed, and then calls `on_restart`, because the
 /// deadlines are lost. Returns only if the watchdog fails.
 pub(crate) async fn supervise_watchdog(
+    watchdog: &Watchdog,
     mut command: Command,
     mut child: Child,
     on_restart: impl Fn(),
@@ -113,7 +141,8 @@ pub(crate) async fn supervise_watchdog(
             return Err(io::Error::other(format!("the watchdog process failed with {status}")));
         }
         tracing::warn!(%status, "restarting the watchdog process");
-        child = command.spawn()?;
+        child =
+            command.env(GENERATION_VARIABLE, watchdog.begin_generation().to_string()).spawn()?;
         on_restart();
     }
 }

@@ -18,7 +18,7 @@ use super::invalidation::Invalidator;
 use super::probes::{
     look_up_directory, refresh_attributes, refresh_file_attributes, store_bytes, write_back_pages,
 };
-use super::{Message, Task};
+use super::{GENERATION_VARIABLE, Message, Task};
 
 /// The time at which the pages of each inode are dropped.
 #[derive(Default)]
@@ -50,6 +50,8 @@ pub fn run_watchdog() -> io::Result<()> {
     let invalidator = Invalidator::new(io::stdout().as_fd().try_clone_to_owned()?.into());
     // Unlike the timeout of `poll`, this timer counts suspend.
     let timer = timerfd_create(TimerfdClockId::Boottime, TimerfdFlags::CLOEXEC)?;
+    let own_generation = std::env::var(GENERATION_VARIABLE).map_err(io::Error::other)?;
+    let own_generation: u64 = own_generation.parse().map_err(io::Error::other)?;
     let mut deadlines = Deadlines::default();
     loop {
         while let Some(&(deadline, inode_number)) = deadlines.queue.first()
@@ -75,7 +77,8 @@ pub fn run_watchdog() -> io::Result<()> {
             }
             Message::CancelDeadline { inode_number } => deadlines.cancel_deadline(inode_number),
             Message::DropPages { inode_number } => invalidator.drop_pages(inode_number),
-            Message::RunTask { task, token } => {
+            Message::RunTask { generation, .. } if generation != own_generation => {}
+            Message::RunTask { task, token, .. } => {
                 let socket = input.clone();
                 invalidator.spawn_thread(move |invalidator| {
                     let is_success = u8::from(run_task(&invalidator, task));
