@@ -1,6 +1,6 @@
 # What the fixes of 0.2.0 cost
 
-9e1822f (0.1.0 at feature level 1) against 60cc958 (0.2.0 at feature level 2). Fixes after 60cc958 were not measured; they include changes to
+9e1822f (0.1.0 at feature level 1) against 60cc958 (0.2.0 at feature level 2). Except in `disks`, later fixes were not measured; they include changes to
 the pace of repair, to the mount's mappings and to the check of locks after an upload.
 
 ## Method
@@ -37,11 +37,24 @@ Index writes were timed last: 100 consecutive calls each of `mkdir`, `rename` an
 | From the last departure to 3 copies of every chunk, s | 2.2, 2.5, 2.6 | 2.5, 1.8, not before the load ended |
 | Largest peer 3 s after the preload, MiB resident | 15.0, 16.6, 16.9 | 32.0, 23.8, 32.0 |
 
-Reads are as fast as before. The largest peer's memory has nearly doubled, and exceeds the goal of 20 MiB. The cause was
-[cancelled fills](bugs/cancelled-fills-keep-memory.md), and is fixed.
+Part of the memory was that of [cancelled fills](bugs/cancelled-fills-keep-memory.md). `disks` alone was repeated in the same way with 8f525b0,
+which frees them. The vCPUs waited for 51, 30 and 5 s in the runs of 9e1822f, and for 41, 44 and 32 s in the others.
 
-The repair of seed 3 shows no regression. With `duration_s=75`, the harness stops looking when the last reads end, 10 to 15 s after the last
-departure. Repair yields to readers on a busy link, the placement differs in each run, and an earlier run of 0.1.0 took 14.4 s. That run was not repeated.
+| figure, seeds 1 to 3 | 9e1822f | 8f525b0 |
+|---|---|---|
+| Reads | 402, 414, 407 | 401, 416, 408 |
+| Failed reads, violations and crashes | 0, 0, 0 | 0, 0, 0 |
+| p50 | 1.035, 1.033, 1.036 | 1.034, 1.034, 1.035 |
+| p99 | 1.076, 1.082, 1.083 | 1.090, 1.097, 1.094 |
+| MB/s | 703, 707, 707 | 704, 711, 700 |
+| Disk bytes for each byte | 1.121, 1.114, 1.121 | 1.126, 1.117, 1.113 |
+| Bytes from the reader's host | 6.5%, 6.7%, 5.9% | 6.1%, 7.5%, 5.0% |
+| From the last departure to 3 copies of every chunk, s | 1.9, 2.3, 14.2 | not before the load ended, 8.1, not before the load ended |
+| Largest peer 3 s after the preload, MiB resident | 15.6, 15.3, 15.2 | 21.1, 24.2, 19.8 |
+
+The rest of the memory is not examined. **Repair under this load may be slower.** With `duration_s=75`, the harness stops looking 10 to 15 s after
+the last departure. It had not seen the repair end in 3 of the 6 runs of 0.2.0, and in none of the 6 runs of 9e1822f did that happen. These runs do
+not show when those repairs ended; a longer load would.
 
 ## One client
 
