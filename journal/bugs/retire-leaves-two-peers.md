@@ -6,5 +6,3 @@
 - **Fix:** The command first counts the other peers that are not retiring, and exits 4 below 3. The dashboard is amber while fewer than 3 accept uploads.
 - **Cost:** A new peer must start before the old one is retired.
 - **Test:** `retire_refuses_to_leave_two_peers`.
-- **Later:** A model found that concurrent commands all passed the check. Each now repeats it after its peer has begun, and cancels below 3
-  (`concurrent_retirements_leave_three_peers`).

@@ -1,0 +1,7 @@
+# A non-blocking lock took 5 s while another process waited in `munmap`
+
+- **Found by:** a model that tested the mount's fixes.
+- **Symptom:** An unrelated `flock(LOCK_NB)` took 5.0 s instead of 0.01 s.
+- **Cause:** The search for a read's destination blocked a session thread, for which a lock request waits.
+- **Fix:** [Searches run on spare threads](many-reads-deadlock-mount.md).
+- **Test:** The finder's script holds. It has no test of its own.
