@@ -4,10 +4,12 @@
 - **Symptom:** 2 of 5 clocks were 3 hours off. When the leader and another right peer paused, the time stepped, and `undelete -r` restored
   12 of 20 files. Before the finalization, `restore` chose the wrong version.
 - **Cause:** A new leader has no reading of the failed voters, so it took the median of three.
-- **Fix:** A reading within 2 minutes of the log's time prevails if the missing readings could make it the median.
-- **Open:** After a longer idle time the log supports no reading. One right clock beside two that are ahead then looks like one that is
-  behind beside two right ones, and the second case is the likelier.
+- **Fix:** A reading within 2 minutes of the group's time prevails if the missing readings could make it the median. At first only the log
+  had that time, which left idle groups open. Heartbeats now carry it, and a follower advances it with its monotonic clock.
+- **Open:** After a power cut of over 2 minutes no peer knows the time, and the log supports no reading. Three right clocks beside four
+  that are ahead then give the same readings as three that are behind beside four right ones, so no rule is right for both.
 - **Attempts:** On paper, counting each missing voter as the log's time would leave the time hours behind with a single wrong clock.
-- **Cost:** None measured.
-- **Test:** `two_wrong_clocks_of_five_do_not_step_the_time_while_two_right_ones_are_off` failed before.
-  `two_wrong_clocks_of_five_do_not_step_the_time_of_an_idle_group` is the expected failure.
+- **Cost:** One more timestamp in each heartbeat; not measured.
+- **Test:** `two_wrong_clocks_of_five_do_not_step_the_time_while_two_right_ones_are_off` and
+  `two_wrong_clocks_of_five_do_not_step_the_time_of_an_idle_group` failed before.
+  `four_wrong_clocks_of_nine_do_not_step_the_time_after_a_power_cut` is the expected failure.

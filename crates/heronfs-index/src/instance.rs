@@ -13,7 +13,7 @@ use crate::context::{Context, Sender};
 use crate::database::StorageResult;
 use crate::election::LeaderMonitor;
 use crate::election::takeover::{Takeover, build_probe, is_voter_without_leader};
-use crate::leader::Leader;
+use crate::leader::{KnownTime, Leader};
 use crate::node::Node;
 use crate::raft_codec::{from_raft_message, to_raft_message};
 use crate::snapshot::SnapshotReceiver;
@@ -41,6 +41,8 @@ pub(crate) struct Instance {
     pub(crate) leader: Option<Box<Leader>>,
     pub(crate) snapshot_receiver: SnapshotReceiver,
     acknowledgements: Acknowledgements,
+    /// The group's time according to the last leader, for this member's next term as leader.
+    known_time: Option<KnownTime>,
     last_append: BootTime,
     /// Present while committed entries wait for [`APPLY_DELAY`].
     apply_deadline: Option<BootTime>,
@@ -60,6 +62,7 @@ impl Instance {
             leader: None,
             snapshot_receiver: SnapshotReceiver::default(),
             acknowledgements: Acknowledgements::default(),
+            known_time: None,
             last_append: context.now,
             apply_deadline: None,
         })
@@ -134,6 +137,7 @@ impl Instance {
         message: RaftMessage,
     ) {
         let (kind, term, round) = (message.kind, message.term, message.round);
+        let known_time = message.group_time.map(|time| KnownTime { time, known_at: context.now });
         if kind == RaftMessageKind::PreVote && self.get_leader(context.now).is_some() {
             // The candidate's question is a reason to verify that the leader is alive.
             if self.leader.is_none() {
@@ -158,6 +162,7 @@ impl Instance {
         match (kind, &mut self.leader) {
             (RaftMessageKind::Append | RaftMessageKind::Heartbeat, None) => {
                 self.monitor.record_heard(context.now, sender.member_id);
+                self.known_time = known_time.or(self.known_time);
             }
             (
                 RaftMessageKind::AppendResponse | RaftMessageKind::HeartbeatResponse,
@@ -188,7 +193,7 @@ impl Instance {
             && self.leader.is_none()
         {
             tracing::info!(group = %context.group_id, term, "this peer leads the index group");
-            self.leader = Some(Box::new(Leader::new(context.now, &self.node)));
+            self.leader = Some(Box::new(Leader::new(context.now, &self.node, self.known_time)));
         }
     }
 
@@ -210,6 +215,7 @@ impl Instance {
             Some(leader) => {
                 self.takeover.check_success(&self.node);
                 leader.run_due_work(context, &mut self.node)?;
+                self.known_time = leader.get_known_time();
             }
             None => self.monitor.check_leader(context, &mut self.node, needs_leader),
         }
@@ -312,8 +318,11 @@ impl Instance {
             }
             // An earlier incarnation of this peer is known to be dead.
             if contact.peer_id != context.local.peer_id
-                && let Some(message) = from_raft_message(&message)
+                && let Some(mut message) = from_raft_message(&message)
             {
+                if message.kind == RaftMessageKind::Heartbeat {
+                    message.group_time = self.known_time.map(|time| time.extrapolate(context.now));
+                }
                 context.send(contact, MessageBody::Raft(message));
             }
         }

@@ -22,6 +22,7 @@ use heronfs_proto::{BootTime, Contact};
 use raft::eraftpb::MessageType;
 
 use self::clock::Clock;
+pub(crate) use self::clock::KnownTime;
 use self::commit_quorum::CommitQuorum;
 use self::followers::Followers;
 pub(crate) use self::followers::HEARTBEAT_INTERVAL;
@@ -59,13 +60,13 @@ pub(crate) struct Leader {
 }
 
 impl Leader {
-    pub(crate) fn new(now: BootTime, node: &Node) -> Self {
+    pub(crate) fn new(now: BootTime, node: &Node, known_time: Option<KnownTime>) -> Self {
         Self {
             term: node.raft.term,
             followers: Followers::new(now, node),
             proposals: Proposals::default(),
             membership: Membership::default(),
-            clock: Clock::new(now),
+            clock: Clock::new(now, known_time),
             commit_quorum: CommitQuorum::default(),
             snapshots: BTreeMap::new(),
             next_maintenance: now,
@@ -77,6 +78,10 @@ impl Leader {
 
     pub(crate) fn resign(self, context: &mut Context) {
         self.proposals.return_queued(context);
+    }
+
+    pub(crate) fn get_known_time(&self) -> Option<KnownTime> {
+        self.clock.known_time
     }
 
     /// Returns whether the group cannot count a new peer until a failed voter returns.

@@ -21,7 +21,7 @@ const SLEW_DIVISOR: u32 = 10;
 const MAX_LEAD: Duration = Duration::from_secs(10);
 /// At feature level 1 only the time orders versions, so it steps back only if slewing would take weeks.
 const MAX_LEAD_AT_LEVEL_1: Duration = Duration::from_hours(24);
-/// A reading agrees with the log within this time. An idle leader with a deadline logs once a minute.
+/// A reading agrees with the group's time within this, since a leader with a deadline logs once a minute.
 const MAX_LOG_AGE: Duration = Duration::from_secs(120);
 /// A leader whose clock is further ahead of the median uses the median.
 const MAX_READING_DELAY: Duration = Duration::from_secs(2);
@@ -33,8 +33,23 @@ const TOLERATED_SKIP: Duration = Duration::from_secs(5);
 const RENEWAL_TIME: Duration = Duration::from_secs(20);
 const MAX_SKIP: Duration = TOLERATED_SKIP.saturating_add(RENEWAL_TIME);
 
+/// The last time of the group that a member knows, which advances with its monotonic clock.
+#[derive(Clone, Copy, Debug)]
+pub(crate) struct KnownTime {
+    pub(crate) time: UnixTime,
+    pub(crate) known_at: BootTime,
+}
+
+impl KnownTime {
+    pub(crate) fn extrapolate(self, now: BootTime) -> UnixTime {
+        self.time.add_duration(now - self.known_at)
+    }
+}
+
 #[derive(Debug)]
 pub(super) struct Clock {
+    /// The last time that readings confirmed, in this term or an earlier one.
+    pub(super) known_time: Option<KnownTime>,
     /// The time of the next command, from the first update.
     time: Option<UnixTime>,
     updated_at: BootTime,
@@ -52,9 +67,10 @@ pub(super) struct Clock {
 
 impl Clock {
     /// The previous leader may have logged a step just before its term ended.
-    pub(super) fn new(now: BootTime) -> Self {
+    pub(super) fn new(now: BootTime, known_time: Option<KnownTime>) -> Self {
         let (elapsed, skipped) = (Duration::ZERO, MAX_SKIP);
         Self {
+            known_time,
             time: None,
             updated_at: now,
             is_running: false,
@@ -117,7 +133,8 @@ impl Clock {
             is_write_quorum(node, has_answered)
                 && !node.configuration.list_voters().any(|(id, _)| is_awaited(id))
         };
-        let selected = select_time(context, node, followers, earliest, is_heard);
+        let expected = self.known_time.map_or(earliest, |known| known.extrapolate(now));
+        let selected = select_time(context, node, followers, earliest, expected, is_heard);
         let time = match (self.step_round, selected) {
             (Some(round), Some(time)) if is_complete(round) => {
                 self.step_round = None;
@@ -134,6 +151,9 @@ impl Clock {
             }
             (None, time) => time.unwrap_or(earliest),
         };
+        if selected.is_some() && self.step_round.is_none() {
+            self.known_time = Some(KnownTime { time, known_at: now });
+        }
         let increase = time.measure_since(previous);
         self.skipped += increase;
         if self.is_running && is_running && interval <= MAX_UPDATE_INTERVAL {
@@ -182,13 +202,14 @@ fn select_time(
     node: &Node,
     followers: &Followers,
     earliest: UnixTime,
+    expected: UnixTime,
     has_reading: impl Fn(MemberId) -> bool,
 ) -> Option<UnixTime> {
     if !is_write_quorum(node, &has_reading) {
         return None;
     }
     let times = followers.list_wall_times(context, node, has_reading);
-    let median = select_median(times, node.configuration.voters.len(), earliest);
+    let median = select_median(times, node.configuration.voters.len(), expected);
     let median = correct_delay(median, context.host.wall_time);
     let is_level_2 = context.host.feature_level >= FeatureLevel::LEVEL_2;
     let max_lead = if is_level_2 { MAX_LEAD } else { MAX_LEAD_AT_LEVEL_1 };

@@ -279,9 +279,23 @@ fn two_wrong_clocks_of_five_do_not_step_the_time_while_two_right_ones_are_off() 
 }
 
 #[test]
-#[should_panic(expected = "the time is wrong")]
 fn two_wrong_clocks_of_five_do_not_step_the_time_of_an_idle_group() {
     check_time_without_two_right_clocks(seconds(200));
+}
+
+/// No running peer has seen the group's time, and the log is too old to support a reading.
+#[test]
+#[should_panic(expected = "the time is wrong")]
+fn four_wrong_clocks_of_nine_do_not_step_the_time_after_a_power_cut() {
+    let mut cluster = Cluster::with_level(10, 9, FeatureLevel::LEVEL_2);
+    let voters = cluster.list_voters();
+    for &peer in &voters[5..] {
+        cluster.peers[peer].clock_error_seconds = 72 * HOUR_SECONDS;
+    }
+    voters.iter().for_each(|peer| cluster.power_off(*peer));
+    cluster.run_for(seconds(200));
+    cluster.restart_all(&voters[2..]);
+    assert!(cluster.create_file("file").created <= cluster.get_wall_time(), "the time is wrong");
 }
 
 #[test]

@@ -198,6 +198,9 @@ pub struct RaftMessage {
     pub round: u64,
     /// The entries that follow `index`.
     pub entries: Vec<LogEntry>,
+    /// The time of the group, in a leader's heartbeat. An idle group's log lacks it.
+    #[serde(default)]
+    pub group_time: Option<UnixTime>,
 }
 
 /// A log entry. Its index follows from its location.
