@@ -112,6 +112,7 @@ def expiry(cluster, mount, tmp_path_factory):
         descriptors["unrelated"] = unrelated.run_call("open_in_thread", path)
         descriptors["lock-file"] = holder.open_file(volume / "lock-expiry/lock-file")
         assert holder.run_call("wait_for_lock", descriptors["lock-file"], "flock", "EX") is None
+        assert unrelated.run_call("write", descriptors["unrelated"], b"u") == 1
         for name in "closed-before-release", "closed-after-release":
             descriptors[name] = holder.open_file(volume / "lock-expiry" / name)
             assert holder.run_call("write", descriptors[name], name.encode()) == len(name)
@@ -300,15 +301,7 @@ def test_lost_exclusive_lock_refuses_new_writers_until_its_release(expiry, holde
     assert expiry.directory.read_remote("opened-after") == b"b"
 
 
-def check_jobs_store_their_output(directory, second_directory) -> None:
-    """Their commits follow the end of a writer."""
-    for job in "(echo 1; echo 2)", "{ /bin/echo 1; /bin/echo 2; }":
-        assert run_shell(f"{job} > output", directory).returncode == 0
-        assert (second_directory / "output").read_bytes() == b"1\n2\n"
-        (second_directory / "output").unlink()
-
-
-def test_lost_lock_refuses_every_change_in_its_volume_until_its_release(expiry, holder):
+def test_lost_lock_refuses_every_change_until_its_release(expiry, holder):
     directory, descriptors = expiry.root / "lock-file/data/lock-expiry", expiry.descriptors
     counter, new_path = str(directory / "counter"), str(directory / "new-name")
     other_volume = expiry.root / "lock-file" / OTHER_VOLUME
@@ -329,16 +322,21 @@ def test_lost_lock_refuses_every_change_in_its_volume_until_its_release(expiry, 
     ]
     assert [holder.run_call(*change) for change in changes] == ["EIO"] * len(changes)
     assert (directory / "counter").read_bytes() == b"0"
-    assert expiry.unrelated.run_call("write", descriptors["unrelated"], b"u") == 1
-    check_jobs_store_their_output(other_volume, expiry.root / "waiting" / OTHER_VOLUME)
+    assert expiry.unrelated.run_call("write", descriptors["unrelated"], b"v") == "EIO"
+    # The shell ignores the error of a `close`, so its `open` must fail.
+    for name in "output", "changed":
+        assert run_shell(f"echo 1 > {name}", other_volume).returncode != 0
     assert holder.run_call("set_lock", descriptors["lock-file"], "flock", "UN") == "EIO"
-    assert expiry.unrelated.run_call("close", descriptors["unrelated"]) is None
+    assert expiry.unrelated.run_call("close", descriptors["unrelated"]) == "EIO"
     assert holder.run_call("close", descriptors["closed-after-release"]) == "EIO"
     recovered = [path.read_bytes() for path in list_recovery_files(expiry.root / "cache-lock-file")]
-    assert sorted(recovered) == [b"closed-after-release", b"closed-before-release", b"x"]
+    assert sorted(recovered) == [b"closed-after-release", b"closed-before-release", b"u", b"x"]
     for name in "closed-before-release", "closed-after-release":
         assert not expiry.directory.has_remote(name)
     assert holder.run_call("rename", counter, new_path) is None
+    assert run_shell("echo 1 > output", other_volume).returncode == 0
+    assert (expiry.root / "waiting" / OTHER_VOLUME / "output").read_bytes() == b"1\n"
+    assert not (expiry.root / "waiting" / OTHER_VOLUME / "unrelated").exists()
 
 
 def test_commit_in_another_volume_fails_if_the_lock_is_lost_during_its_upload(expiry, holder):
@@ -361,7 +359,6 @@ def test_lost_lock_refuses_a_background_job_in_another_volume(expiry, holder):
     assert messages.endswith(b"Input/output error\nexit code 1\n")
 
 
-@pytest.mark.xfail(strict=True, reason="nothing tells that a process relies on another's lock")
 def test_lost_lock_refuses_the_holders_sibling_in_another_volume(expiry, holder):
     with LockProcess() as sibling:
         path = expiry.root / "closing" / OTHER_VOLUME / "sibling"

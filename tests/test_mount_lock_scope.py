@@ -59,6 +59,17 @@ def test_release_leaves_the_file_of_another_process_open(directory, second_direc
     assert directory.read_remote("data") == (b"later" if is_parent else b"early")
 
 
+@pytest.mark.xfail(strict=True, reason="nothing tells that a process relies on another's lock")
+def test_release_commits_the_open_file_of_a_sibling(directory):
+    directory.write_remote("data", b"old")
+    with LockProcess() as holder, LockProcess() as sibling:
+        lock = holder.open_file(directory / "lock")
+        holder.run_call("wait_for_lock", lock, "flock", "EX")
+        sibling.run_call("write", sibling.open_file(directory / "data"), b"new")
+        holder.run_call("set_lock", lock, "flock", "UN")
+        assert directory.read_remote("data") == b"new"
+
+
 def test_release_leaves_the_file_of_an_unrelated_opener_that_has_ended(directory):
     directory.write_remote("result", b"old")
     with LockProcess() as holder:

@@ -23,7 +23,7 @@ use crate::read::RenewalBatches;
 use crate::sequence::{MutateCall, SegmentCopies};
 use crate::unsettled_requests::UnsettledRequests;
 use crate::write::WriteState;
-use crate::{ClientConfig, Error, NodeLock, ProgressSnapshot, Result, SeedResolver};
+use crate::{ClientConfig, Error, ProgressSnapshot, Result, SeedResolver};
 
 /// How long [`Client::close`] waits for cleanup. The index also cleans up by itself, later.
 const CLOSE_TIMEOUT: Duration = Duration::from_millis(250);
@@ -35,7 +35,6 @@ pub struct Client {
     timeout: Duration,
     always_checks_quorum: bool,
     required_lock: Option<LockId>,
-    pub(crate) foreign_locks: Vec<Arc<NodeLock>>,
 }
 
 struct SharedState {
@@ -111,7 +110,6 @@ impl Client {
             timeout,
             always_checks_quorum: false,
             required_lock: None,
-            foreign_locks: Vec::new(),
         })
     }
 
@@ -225,12 +223,12 @@ impl Client {
         };
         Box::pin(fence_locks.acquire_proxies(self)).await?;
         loop {
-            let lock_id = Box::pin(fence_locks.validate(self)).await?;
+            let lock_id = Box::pin(fence_locks.validate()).await?;
             let results = self
                 .send_mutations(&group, Some(lock_id), mutations.clone(), copies.clone())
                 .await?;
             let has_expired = matches!(results[..], [Err(Error::Index(IndexError::LockLost)), ..]);
-            if !has_expired || Box::pin(fence_locks.validate(self)).await? == lock_id {
+            if !has_expired || Box::pin(fence_locks.validate()).await? == lock_id {
                 return Ok(results);
             }
         }

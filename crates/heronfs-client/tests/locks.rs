@@ -19,15 +19,14 @@ async fn next_holder_waits_for_a_delayed_mutation_in_another_volume() {
     };
     let (first_lock, second_lock) = (create_lock(&first), create_lock(&second));
     first_lock.set_mode(Some(LockMode::Exclusive)).await.unwrap();
-    let _first_fence = VolumeFence::new(first_lock.clone());
+    let _first_fence = VolumeFence::new(first_lock);
     let wait_as_next_holder = async |timeout| {
         let _fence = VolumeFence::new(second_lock.clone());
         second.with_timeout(timeout).wait_for_earlier_holders(&volume).await
     };
 
-    let (holder, path) =
-        (first.with_foreign_locks(vec![first_lock]), "/other/new".parse().unwrap());
-    let create_directory = || Box::pin(holder.create_directory(&path, WriteOptions::default()));
+    let path = "/other/new".parse().unwrap();
+    let create_directory = || Box::pin(first.create_directory(&path, WriteOptions::default()));
     let (mut creation, mut completed_count) = (create_directory(), 0);
     // A mutation usually advances by one request at a time, until it blocks the next holder.
     loop {

@@ -30,9 +30,9 @@ pub(crate) struct VolumeFences {
     pub(super) proxies: Proxies,
 }
 
-/// While this exists, the index applies the client's mutations in the volume of a lock only under
-/// that lock. They restore it if it has expired, and fail with `LockLost` if it is lost.
-/// [`Client::with_foreign_locks`] extends that to other volumes.
+/// While this exists, the client's mutations depend on a lock. They restore it if it has expired, and
+/// fail with `LockLost` if it is lost. In its volume they are applied only under the lock, and in any
+/// other only before its next holder has returned from [`Client::wait_for_earlier_holders`].
 pub struct VolumeFence(Arc<FenceRecord>);
 
 impl VolumeFence {
@@ -103,7 +103,13 @@ pub(crate) struct FenceLocks {
     volume: Name,
     /// Those in `volume`. None of their fences is removed while this exists.
     local: Vec<(Arc<NodeLock>, TaskTrackerToken)>,
+    /// Those in other volumes. Their fences can end before the request.
+    foreign: Vec<Arc<FenceRecord>>,
     proxies: Vec<Arc<Proxy>>,
+}
+
+async fn validate_locks(records: &[Arc<FenceRecord>]) -> Result<()> {
+    try_join_all(records.iter().map(|record| record.validate_lock())).await.map(drop)
 }
 
 /// Returns whether `mutation` changes only a reservation, which a lost lock must not block.
@@ -112,37 +118,20 @@ fn is_exempt(mutation: &Mutation) -> bool {
 }
 
 impl Client {
-    /// Returns a clone whose mutations are applied only before the next holder of any of `foreign_locks`
-    /// has returned from [`Self::wait_for_earlier_holders`]. Each has a fence, and is in another volume.
-    pub fn with_foreign_locks(&self, foreign_locks: Vec<Arc<NodeLock>>) -> Self {
-        let mut client = self.clone();
-        client.foreign_locks = foreign_locks;
-        client
-    }
-
-    fn list_fences(&self, is_selected: impl Fn(&Arc<NodeLock>) -> bool) -> Vec<Arc<FenceRecord>> {
+    fn list_foreign_fences(&self, volume: &Name) -> Vec<Arc<FenceRecord>> {
         let records = self.volume_fences().records.lock();
-        records.iter().filter(|record| is_selected(&record.node_lock)).cloned().collect()
+        records.iter().filter(|record| record.node_lock.volume != *volume).cloned().collect()
     }
 
-    fn list_foreign_fences(&self) -> Vec<Arc<FenceRecord>> {
-        self.list_fences(|node_lock| self.foreign_locks.iter().any(|it| Arc::ptr_eq(it, node_lock)))
-    }
-
-    /// Fails if a mutation would be refused because of a lock of [`Self::with_foreign_locks`].
-    pub async fn validate_foreign_locks(&self) -> Result<()> {
-        // The fence of a lost lock can end before the mutations that were started under it.
-        if self.foreign_locks.iter().any(|node_lock| node_lock.is_lost()) {
-            return Err(IndexError::LockLost.into());
-        }
-        let records = self.list_foreign_fences();
-        try_join_all(records.iter().map(|record| record.validate_lock())).await.map(drop)
+    /// Fails if a mutation in `volume` would be refused because of a lock in another volume.
+    pub async fn validate_foreign_locks(&self, volume: &Name) -> Result<()> {
+        validate_locks(&self.list_foreign_fences(volume)).await
     }
 
     /// Precedes a read of `volume`. Returns once the earlier holders of the locks that have a fence in
     /// other volumes can no longer change it. Each fence costs one query for each volume.
     pub async fn wait_for_earlier_holders(&self, volume: &Name) -> Result<()> {
-        let records = self.list_fences(|node_lock| node_lock.volume != *volume);
+        let records = self.list_foreign_fences(volume);
         let waits = records.iter().map(|record| record.wait_for_earlier_holder(self, volume));
         try_join_all(waits).await.map(drop)
     }
@@ -157,33 +146,33 @@ impl Client {
             return None;
         }
         let records = self.volume_fences().records.lock();
-        let local = records.iter().filter(|record| record.node_lock.volume == *volume);
-        let local = Vec::from_iter(local.map(|it| (it.node_lock.clone(), it.mutations.token())));
-        (!local.is_empty() || !self.foreign_locks.is_empty()).then(|| FenceLocks {
+        let (local, foreign): (Vec<_>, Vec<_>) =
+            records.iter().cloned().partition(|record| record.node_lock.volume == *volume);
+        (!records.is_empty()).then(|| FenceLocks {
             volume: volume.clone(),
-            local,
+            local: local.iter().map(|it| (it.node_lock.clone(), it.mutations.token())).collect(),
+            foreign,
             proxies: Vec::new(),
         })
     }
 }
 
 impl FenceLocks {
-    /// Takes the proxies of the foreign locks of `client`. It precedes [`Self::validate`].
+    /// Takes the proxies of the foreign locks. It precedes [`Self::validate`].
     pub async fn acquire_proxies(&mut self, client: &Client) -> Result<()> {
         // A proxy of a lost lock would delay the next holder.
-        client.validate_foreign_locks().await?;
-        let records = client.list_foreign_fences();
-        let waits = records.iter().map(|it| it.wait_for_earlier_holder(client, &self.volume));
+        validate_locks(&self.foreign).await?;
+        let waits = self.foreign.iter().map(|it| it.wait_for_earlier_holder(client, &self.volume));
         try_join_all(waits).await?;
         let acquisitions =
-            client.foreign_locks.iter().map(|it| client.acquire_proxy(&self.volume, it));
+            self.foreign.iter().map(|it| client.acquire_proxy(&self.volume, &it.node_lock));
         self.proxies = try_join_all(acquisitions).await?;
         Ok(())
     }
 
     /// Makes all locks and proxies in the volume live in one session, and returns one of them. Locks
     /// expire only with their session, so a `RequireLock` for that one covers the others.
-    pub async fn validate(&self, client: &Client) -> Result<LockId> {
+    pub async fn validate(&self) -> Result<LockId> {
         loop {
             let proxies = self.proxies.iter().map(|proxy| &proxy.node_lock);
             let node_locks = Vec::from_iter(self.local.iter().map(|(lock, _)| lock).chain(proxies));
@@ -192,7 +181,7 @@ impl FenceLocks {
                 lock_ids.push(node_lock.validate().await?);
             }
             if lock_ids.iter().all(|lock_id| lock_id.session_id == lock_ids[0].session_id) {
-                return client.validate_foreign_locks().await.map(|()| lock_ids[0]);
+                return validate_locks(&self.foreign).await.map(|()| lock_ids[0]);
             }
         }
     }

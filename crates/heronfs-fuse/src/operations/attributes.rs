@@ -4,7 +4,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use fuser::{AccessFlags, Errno, FileAttr, FileType, INodeNo, SetAttr, TimeOrNow};
-use heronfs_client::{Attributes, Client, Condition, Entry, EntryKind, ErrorKind};
+use heronfs_client::{Attributes, Condition, Entry, EntryKind, ErrorKind};
 use heronfs_proto::BootTime;
 use heronfs_proto::index::UnixTime;
 
@@ -145,7 +145,6 @@ impl FileSystem {
                 return Err(Errno::ESTALE);
             }
         }
-        let client = self.validate_foreign_locks(&inode.volume, thread_id).await?;
         if let Some(length) = changes.size {
             self.record_write_under_locks(&inode, thread_id);
             self.resize_file(&inode, handle_id, thread_id, |_| length).await?;
@@ -158,7 +157,7 @@ impl FileSystem {
         });
         let mode = changes.mode.map(|mode| u32::from(mode.bits()) & 0o7777);
         if mode.is_some() || modified.is_some() {
-            match self.store_attributes(&client, &inode, mode, modified).await {
+            match self.store_attributes(&inode, mode, modified).await {
                 // The node had the name during this call, so the change has preceded its removal.
                 Err(Errno::ESTALE) if is_validated => {}
                 result => result?,
@@ -174,7 +173,6 @@ impl FileSystem {
     /// A draft takes the attributes into its commit, so `cp -p` and `tar` make one version.
     async fn store_attributes(
         &self,
-        client: &Client,
         inode: &Arc<Inode>,
         mode: Option<u32>,
         modified: Option<UnixTime>,
@@ -197,7 +195,7 @@ impl FileSystem {
         }
         let (path, attributes) = (inode.get_path(), Attributes { mode, modified, metadata: None });
         let requested_at = BootTime::now();
-        let result = client.set_attributes(&path, Condition::Always, attributes).await;
+        let result = self.client.set_attributes(&path, Condition::Always, attributes).await;
         self.follow_version(&mut locked, &result.map_err(translate_node_error)?, requested_at)
             .await;
         Ok(())

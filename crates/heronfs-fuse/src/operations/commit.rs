@@ -100,13 +100,12 @@ impl FileSystem {
         locked: &mut LockedInode<'_>,
         draft: &Draft,
     ) -> Result<Publication, Error> {
-        let client = self.build_commit_client(locked.inode);
         let Some(node_lock) = self.find_required_lock(locked.inode, &locked.lock_state()) else {
-            return self.publish_draft(&client, locked, draft).await;
+            return self.publish_draft(&self.client, locked, draft).await;
         };
         loop {
             let lock_id = node_lock.validate().await?;
-            let client = client.with_required_lock(Some(lock_id));
+            let client = self.client.with_required_lock(Some(lock_id));
             let result = self.publish_draft(&client, locked, draft).await;
             if let Ok(Publication::Version(entry) | Publication::Append(entry)) = &result {
                 node_lock.advance_version(entry.version);

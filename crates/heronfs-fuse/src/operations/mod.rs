@@ -173,18 +173,12 @@ impl FileSystem {
         self.build_path(&location).map(|path| (location, path))
     }
 
-    /// Like [`Self::resolve_name`], for a change, and with the client for that. Volumes are not changed
-    /// through a mount.
-    async fn resolve_mutable_name(
-        &self,
-        requested: &RequestedName,
-    ) -> Result<(Location, RemotePath, Client)> {
+    /// Like [`Self::resolve_name`], for a change. Volumes are not changed through a mount.
+    fn resolve_mutable_name(&self, requested: &RequestedName) -> Result<(Location, RemotePath)> {
         self.finish_lookups(requested.thread_id);
         if requested.parent == ROOT_INODE {
             return Err(Errno::EPERM);
         }
-        let (location, path) = self.resolve_name(requested)?;
-        let client = self.validate_foreign_locks(&path.volume, requested.thread_id).await?;
-        Ok((location, path, client))
+        self.resolve_name(requested)
     }
 }

@@ -5,7 +5,7 @@ use std::sync::Arc;
 
 use fuser::{Errno, RenameFlags};
 use heronfs_client::{
-    Attributes, Client, Condition, Entry, Error, ErrorKind, RemotePath, RemoveMode, WriteOptions,
+    Attributes, Condition, Entry, Error, ErrorKind, RemotePath, RemoveMode, WriteOptions,
 };
 use heronfs_proto::BootTime;
 use heronfs_proto::index::IndexError;
@@ -27,9 +27,8 @@ impl FileSystem {
         name: RequestedName,
         mode: u32,
     ) -> Result<InodeAttributes> {
-        let create = |client: Client, path, options| async move {
-            client.create_directory(&path, options).await
-        };
+        let create =
+            |path, options| async move { self.client.create_directory(&path, options).await };
         self.create_entry(name, mode, create).await
     }
 
@@ -38,9 +37,7 @@ impl FileSystem {
         name: RequestedName,
         mode: u32,
     ) -> Result<InodeAttributes> {
-        let create = |client: Client, path, options| async move {
-            client.put(&path, &[][..], options).await
-        };
+        let create = |path, options| async move { self.client.put(&path, &[][..], options).await };
         self.create_entry(name, mode, create).await
     }
 
@@ -50,9 +47,8 @@ impl FileSystem {
         target: &Path,
     ) -> Result<InodeAttributes> {
         let target = target.to_str().ok_or(Errno::EILSEQ)?.to_owned();
-        let create = |client: Client, path, options| async move {
-            client.create_symlink(&path, target, options).await
-        };
+        let create =
+            |path, options| async move { self.client.create_symlink(&path, target, options).await };
         self.create_entry(name, 0o777, create).await
     }
 
@@ -60,12 +56,10 @@ impl FileSystem {
         &self,
         name: RequestedName,
         mode: u32,
-        create: impl FnOnce(Client, RemotePath, WriteOptions) -> Creation,
+        create: impl FnOnce(RemotePath, WriteOptions) -> Creation,
     ) -> Result<InodeAttributes> {
-        let ((location, path, client), requested_at) =
-            (self.resolve_mutable_name(&name).await?, BootTime::now());
-        let result =
-            create(client, path.clone(), build_options(Condition::Absent, Some(mode))).await;
+        let ((location, path), requested_at) = (self.resolve_mutable_name(&name)?, BootTime::now());
+        let result = create(path.clone(), build_options(Condition::Absent, Some(mode))).await;
         Ok(self
             .publish_entry(
                 &location,
@@ -78,14 +72,14 @@ impl FileSystem {
     }
 
     pub(crate) async fn remove_entry(&self, name: RequestedName, mode: RemoveMode) -> Result<()> {
-        let (location, path, client) = &self.resolve_mutable_name(&name).await?;
+        let (location, path) = &self.resolve_mutable_name(&name)?;
         // Another client may have stored the name of a new file too, so the index is always asked.
         let has_new_file = self.lock_inodes().find_new_file(location).is_some();
         if !has_new_file {
             self.commit_database(location).await?;
         }
         let remove = |condition| async move {
-            match client.remove(path, mode, condition).await {
+            match self.client.remove(path, mode, condition).await {
                 Err(Error::Index(IndexError::NotFound(_)))
                     if has_new_file && condition == Condition::Always =>
                 {
@@ -103,9 +97,8 @@ impl FileSystem {
         destination_name: RequestedName,
         flags: RenameFlags,
     ) -> Result<()> {
-        let (source, source_path, client) = &self.resolve_mutable_name(&source_name).await?;
-        let (destination, destination_path, _) =
-            &self.resolve_mutable_name(&destination_name).await?;
+        let (source, source_path) = &self.resolve_mutable_name(&source_name)?;
+        let (destination, destination_path) = &self.resolve_mutable_name(&destination_name)?;
         if source_path.volume != destination_path.volume {
             return Err(Errno::EXDEV);
         }
@@ -128,7 +121,7 @@ impl FileSystem {
             .await?;
         }
         let rename = |condition| {
-            client.rename(source_path, destination_path, build_options(condition, None))
+            self.client.rename(source_path, destination_path, build_options(condition, None))
         };
         let entry = match flags.is_empty() {
             true => self.take_name(destination, destination_path, rename).await?,

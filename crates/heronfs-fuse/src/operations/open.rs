@@ -51,13 +51,13 @@ impl FileSystem {
         flags: OFlags,
     ) -> Result<(InodeAttributes, OpenedFile)> {
         let thread_id = requested.thread_id;
-        let (location, path, _) = self.resolve_mutable_name(&requested).await?;
+        let (location, path) = self.resolve_mutable_name(&requested)?;
         let parent = self.get_inode(location.parent)?;
         if parent.lock_state().is_unlinked {
             return Err(Errno::ENOENT);
         }
         self.require_write_access(&path.volume).await?;
-        self.validate_fences(&path.volume).await?;
+        self.validate_fences_for_new_writer(&path.volume).await?;
         Box::pin(self.make_explicit(&parent)).await?;
         let (mut reservation, mut directory_reservation) = (None, None);
         if flags.contains(OFlags::EXCL) {
@@ -145,7 +145,6 @@ impl FileSystem {
         }
         if is_writing(flags) {
             self.validate_lock_for_new_writer(&inode).await?;
-            self.validate_foreign_locks(&inode.volume, thread_id).await?;
         }
         // After `O_TRUNC` the kernel drops all pages itself, and must not find its length raised later.
         if flags.contains(OFlags::TRUNC) {

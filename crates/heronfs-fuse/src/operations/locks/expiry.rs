@@ -82,7 +82,7 @@ impl FileSystem {
         &self,
         inode: &Arc<Inode>,
     ) -> Result<()> {
-        self.validate_fences(&inode.volume).await?;
+        self.validate_fences_for_new_writer(&inode.volume).await?;
         // The first write reports a failure.
         let _ = self.validate_lock(inode).await;
         Ok(())

@@ -88,13 +88,34 @@ impl FileSystem {
         holders.filter(|holders| is_selected(&holders.node_lock)).cloned().collect()
     }
 
-    /// Precedes a change of a draft in `volume`. Fails while a process keeps a lost exclusive lock
-    /// there. An outage is no error, because the commit checks the locks.
-    pub(in crate::operations) async fn validate_fences(&self, volume: &Name) -> Result<()> {
-        for holders in self.list_holders(|it| it.volume() == volume && !it.is_live()) {
+    /// Fails while a process keeps a lost exclusive lock in any volume, because nothing tells which
+    /// changes rely on it. An outage of `volume` is no error, because the commit checks the locks.
+    async fn validate_fences(&self, volume: &Name) -> Result<()> {
+        let needs_check = |it: &NodeLock| it.is_lost() || (it.volume() == volume && !it.is_live());
+        for holders in self.list_holders(needs_check) {
             Box::pin(self.validate_fence(&holders.node_lock)).await?;
         }
         Ok(())
+    }
+
+    /// Precedes an `open` for writing in `volume`. It also fails if a lock in another volume cannot be
+    /// confirmed, because many programs ignore the error of their `close`.
+    pub(in crate::operations) async fn validate_fences_for_new_writer(
+        &self,
+        volume: &Name,
+    ) -> Result<()> {
+        self.validate_fences(volume).await?;
+        Box::pin(self.client.validate_foreign_locks(volume)).await.map_err(translate_error)
+    }
+
+    /// Precedes a change of the draft of `inode` by a system call. Fails if a lock that its commit
+    /// needs is lost.
+    pub(in crate::operations) async fn validate_draft_locks(
+        &self,
+        inode: &Arc<Inode>,
+    ) -> Result<()> {
+        self.validate_lock(inode).await?;
+        self.validate_fences(&inode.volume).await
     }
 
     pub(super) async fn validate_fence(&self, node_lock: &Arc<NodeLock>) -> Result<()> {
@@ -114,7 +135,7 @@ impl FileSystem {
         }
     }
 
-    /// Tells the operator which processes keep the mount from changing the volume of `target`.
+    /// Tells the operator which processes keep the lost lock on `target`, and so prevent all changes.
     pub(super) fn report_lost_fence(&self, target: &LockTarget) {
         let (inode_number, process_ids) = match self.locks.lock().fences.get_mut(target) {
             Some(fence) if !fence.is_loss_reported => {
@@ -127,7 +148,7 @@ impl FileSystem {
         tracing::error!(
             path,
             ?process_ids,
-            "an exclusive lock is lost; changes in its volume fail until its holder releases it"
+            "an exclusive lock is lost; all changes through this mount fail until its holder releases it"
         );
     }
 
@@ -186,7 +207,7 @@ impl FileSystem {
     }
 
     /// Commits the changes of `holders` to `inode`, unless they `must_fail`. A lost lock also fails
-    /// those of unrelated processes in its volume.
+    /// those of unrelated processes.
     async fn commit_other_file(
         &self,
         inode: &Arc<Inode>,
@@ -195,11 +216,8 @@ impl FileSystem {
     ) -> Result<()> {
         let Holders { node_lock, granted_at, .. } = holders;
         let find_relation = || match node_lock.is_lost() {
-            true if inode.volume == *node_lock.volume() => Relation::Holder,
-            is_lost => match holders.find_file_relation(inode) {
-                Relation::Ancestor if is_lost => Relation::Holder,
-                relation => relation,
-            },
+            true => Relation::Holder,
+            false => holders.find_file_relation(inode),
         };
         let is_holders_file = find_relation() == Relation::Holder;
         if is_holders_file {

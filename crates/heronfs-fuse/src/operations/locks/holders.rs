@@ -60,7 +60,7 @@ impl Holders {
 
     /// Like [`Self::find_relation`], for the thread of a request. It also finds the orphans that keep
     /// the lock after the end of the holders, such as the `job` of `flock FILE sh -c 'job &'`.
-    pub(super) fn find_caller_relation(&self, thread_id: u32) -> Relation {
+    fn find_caller_relation(&self, thread_id: u32) -> Relation {
         let relation = self.find_relation(thread_id).unwrap_or(Relation::Holder);
         let has_descriptor =
             |id| iter_descriptors(id).any(|(_, number)| number == self.inode_number);

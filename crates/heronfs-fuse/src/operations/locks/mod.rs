@@ -11,7 +11,6 @@ mod expiry;
 mod fairness;
 mod fence;
 mod holders;
-mod other_volumes;
 mod outage;
 mod release;
 
