@@ -1,6 +1,7 @@
 """The S3 endpoint on a cluster whose upgrade is not finalized."""
 
 import subprocess
+import time
 from functools import partial
 
 import pytest
@@ -9,8 +10,9 @@ from botocore.exceptions import ClientError
 import test_s3_mapping
 import test_s3_races
 import test_s3_requests
+from local_cluster import wait_until
 from mount_helpers import create_directory
-from s3_helpers import BUCKET, list_keys
+from s3_helpers import BUCKET, expect_error, list_keys, read_object
 from test_s3_upgrade import ARCHIVE_PATH, start_cluster_with_s3
 
 needs_level_2 = partial(pytest.mark.xfail, strict=True, reason="the fix needs feature level 2")
@@ -39,10 +41,10 @@ def directory(cluster, prefix):
     return create_directory(cluster, cluster.directory / "mount", prefix)
 
 
+@needs_level_2(raises=ClientError)
 def test_object_replaces_empty_directories(s3, cluster, prefix):
-    test_s3_mapping.test_object_replaces_directories_that_contain_nothing(
-        s3, cluster, prefix, "put", {}
-    )
+    cluster.run("mkdir", f"/{BUCKET}/{prefix}/empty")
+    s3.put_object(Bucket=BUCKET, Key=prefix, Body=b"content")
 
 
 def test_conditional_requests_on_a_marker_have_one_winner(s3, prefix):
@@ -58,19 +60,72 @@ def test_copy_of_a_tree_revives_no_deleted_marker(s3, cluster, prefix):
     assert list_keys(s3, f"{prefix}/copy") == [f"{prefix}/copy/file"]
 
 
-@needs_level_2(raises=OSError)
 def test_object_spares_the_directory_of_a_new_file(s3, directory, prefix):
     (directory / "output").mkdir()
     with open(directory / "output" / "result", "wb") as file:
         file.write(b"result")
-        test_s3_races.get_status(s3.put_object, Key=f"{prefix}/output")
+        with expect_error("KeyConflict"):
+            s3.put_object(Bucket=BUCKET, Key=f"{prefix}/output")
+    assert read_object(s3, f"{prefix}/output/result") == b"result"
 
 
-@needs_level_2(raises=AssertionError)
 def test_change_of_permissions_keeps_the_date(s3, directory, prefix):
     test_s3_requests.test_change_of_permissions_keeps_the_date_and_a_rename_does_not(
         s3, directory, prefix
     )
+
+
+def get_listed_date(s3, key):
+    return s3.list_objects_v2(Bucket=BUCKET, Prefix=key)["Contents"][0]["LastModified"]
+
+
+def put_object_and_wait(s3, key, delay_s=0.01):
+    """Return its `LastModified`, once that is `delay_s` old."""
+    s3.put_object(Bucket=BUCKET, Key=key, Body=b"content")
+    date = get_listed_date(s3, key)
+    wait_until(lambda: time.time() > date.timestamp() + delay_s, "a later time")
+    return date
+
+
+def test_recursive_change_of_permissions_keeps_the_date(s3, directory, prefix):
+    date = put_object_and_wait(s3, f"{prefix}/file")
+    subprocess.run(["chmod", "-R", "g+w", directory], check=True)
+    assert get_listed_date(s3, f"{prefix}/file") == date
+
+
+def test_change_of_permissions_keeps_date_conditions_in_the_root(s3, directory, prefix):
+    key = f"{prefix}-file"
+    put_object_and_wait(s3, key, delay_s=1)
+    date = s3.head_object(Bucket=BUCKET, Key=key)["LastModified"]
+    (directory.parent / key).chmod(0o600)
+    assert s3.head_object(Bucket=BUCKET, Key=key, IfUnmodifiedSince=date)["LastModified"] == date
+
+
+def test_change_of_permissions_does_not_hide_a_rename(s3, directory, prefix):
+    date = put_object_and_wait(s3, f"{prefix}/file")
+    (directory / "file").rename(directory / "renamed")
+    (directory / "renamed").chmod(0o600)
+    assert get_listed_date(s3, f"{prefix}/renamed") > date
+
+
+def change_permissions_and_add_a_sibling(s3, directory, prefix):
+    """Return the first `LastModified` of the changed object."""
+    date = put_object_and_wait(s3, f"{prefix}/file")
+    (directory / "file").chmod(0o600)
+    s3.put_object(Bucket=BUCKET, Key=f"{prefix}/sibling")
+    return date
+
+
+@needs_level_2(raises=AssertionError)
+def test_change_of_permissions_keeps_the_date_beside_a_new_object(s3, directory, prefix):
+    date = change_permissions_and_add_a_sibling(s3, directory, prefix)
+    assert get_listed_date(s3, f"{prefix}/file") == date
+
+
+def test_change_of_permissions_keeps_the_time_that_rclone_compares(s3, directory, prefix):
+    date = change_permissions_and_add_a_sibling(s3, directory, prefix)
+    metadata = s3.head_object(Bucket=BUCKET, Key=f"{prefix}/file")["Metadata"]
+    assert float(metadata["mtime"]) == pytest.approx(date.timestamp(), abs=0.002, rel=0)
 
 
 @needs_level_2(raises=ClientError)

@@ -49,7 +49,11 @@ async fn is_modified_since(
             && child.changed() != child.modified
             && child.changed().truncate_to_second() > date
     };
-    let second = compute_last_modified(entry, &directories).truncate_to_second();
+    // A rename changes the parent too, so a later change was one of attributes.
+    let rename_bound = directories.first().map_or(entry.changed(), Entry::changed).max(entry.created);
+    let content_time =
+        if entry.is_file() { entry.content_changed().min(rename_bound) } else { entry.changed() };
+    let second = compute_last_modified(content_time, &directories).truncate_to_second();
     if second > date || directories.iter().zip(directories.iter().skip(1)).any(is_renamed) {
         return Ok(true);
     }

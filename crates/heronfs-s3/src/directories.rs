@@ -6,10 +6,10 @@ use futures::{FutureExt, TryStreamExt};
 use heronfs_client::{Client, Error, Result};
 use heronfs_proto::FeatureLevel;
 use heronfs_proto::index::{
-    Attributes, Condition, Entry, IndexError, ListedEntry, MAX_REQUEST_BYTES, Mutation, Outcome,
+    Attributes, Condition, Entry, IndexError, ListedEntry, Mutation, Outcome,
     RemoveMode,
 };
-use heronfs_proto::path::{MAX_PATH_BYTES, RemotePath};
+use heronfs_proto::path::RemotePath;
 use hyper::header::CONTENT_TYPE;
 use s3s::S3Result;
 
@@ -18,8 +18,6 @@ use crate::conditional_write::{
 };
 use crate::error::{convert_error, is_missing_object};
 
-/// This many removals fit in one request even with the longest paths.
-const REMOVAL_BATCH_LENGTH: usize = MAX_REQUEST_BYTES / (2 * MAX_PATH_BYTES);
 /// A directory keeps its version when it becomes a marker or ceases to be one. Feature level 1 has no
 /// condition for that, so conditional requests reserve this name in it instead, in turn.
 const MARKER_RESERVATION_NAME: &str = ".heronfs-marker-reservation";
@@ -148,7 +146,7 @@ pub(crate) async fn remove_marker(
 }
 
 /// Removes the directory `path` if it consists only of directories that are no objects, which an
-/// S3 client can neither see nor delete. Returns false if something else is in it.
+/// S3 client can neither see nor delete. Returns false if something else is in it, or may be.
 pub(crate) async fn remove_directory_without_objects(
     client: &Client,
     path: &RemotePath,
@@ -169,28 +167,16 @@ async fn remove_empty_tree(client: &Client, path: &RemotePath) -> Result<bool> {
     if !root.is_plain_directory() {
         return Ok(!root.is_directory());
     }
-    let (mut listing, mut removals) = (client.list(path, true), Vec::new());
-    let mode = RemoveMode::EmptyDirectory;
-    while let Some(ListedEntry { path, entry }) = listing.try_next().await? {
+    let mut listing = client.list(path, true);
+    while let Some(ListedEntry { entry, .. }) = listing.try_next().await? {
         if !entry.is_plain_directory() {
             return Ok(false);
         }
-        removals.push(Mutation::Remove {
-            path,
-            condition: Condition::Version(entry.version),
-            mode,
-        });
     }
-    // Only this mode spares a directory in which a mount has an uncommitted file.
-    if client.has_feature_level(FeatureLevel::LEVEL_2).await? {
-        client.remove(path, RemoveMode::EmptyTree, Condition::Version(root.version)).await?;
-        return Ok(true);
+    // Feature level 1 has no removal that spares a directory in which a mount has an uncommitted file.
+    if !client.has_feature_level(FeatureLevel::LEVEL_2).await? {
+        return Ok(false);
     }
-    removals.reverse();
-    for batch in removals.chunks(REMOVAL_BATCH_LENGTH) {
-        // A removal that fails makes that of `path` fail too.
-        client.mutate_batch(&path.volume, batch.to_vec()).await?;
-    }
-    client.remove(path, mode, Condition::Version(root.version)).await?;
+    client.remove(path, RemoveMode::EmptyTree, Condition::Version(root.version)).await?;
     Ok(true)
 }

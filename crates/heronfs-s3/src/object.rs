@@ -223,9 +223,8 @@ pub(crate) async fn fetch_headers(
 pub(crate) fn build_headers(entry: &Entry, has_content_headers: bool) -> HeaderMap {
     let mut headers = HeaderMap::new();
     headers.insert(CONTENT_TYPE, HeaderValue::from_static("application/octet-stream"));
-    // `LastModified` is not the modification time, so rclone needs this if another front end set it.
-    let has_own_time = entry.modified != entry.created && entry.changed() != entry.created;
-    if entry.is_file() && (entry.etag.is_none() || has_own_time) {
+    // `LastModified` is the modification time only of an unchanged upload, so rclone needs this.
+    if entry.is_file() && (entry.etag.is_none() || entry.changed() != entry.created) {
         let value = HeaderValue::try_from(format_mtime(entry.modified));
         headers.extend(value.map(|value| (HeaderName::from_static(MTIME_HEADER), value)));
     }

@@ -29,15 +29,23 @@ pub(crate) async fn stat_parents(client: &Client, path: &RemotePath) -> Result<O
     }
 }
 
-/// Returns when `entry` got its content, its headers or its name, or a later rename among `parents`.
+/// Returns the later of `content_time` and the last rename among `parents`.
 pub(crate) fn compute_last_modified<'a>(
-    entry: &Entry,
+    content_time: UnixTime,
     parents: impl IntoIterator<Item = &'a Entry>,
 ) -> UnixTime {
-    parents.into_iter().filter_map(Entry::moved).fold(entry.content_changed(), UnixTime::max)
+    parents.into_iter().filter_map(Entry::moved).fold(content_time, UnixTime::max)
 }
 
-/// The directories that one request has read, without the root, which is never renamed.
+/// Feature level 1 does not record whether the last change of `file` was a rename or one of its
+/// attributes. A rename changes `parent` too, so a later change was none. In that case this returns
+/// the latest time at which `file` can have got its content or its name.
+fn find_time_before_attribute_change(file: &Entry, parent: &Entry) -> Option<UnixTime> {
+    let is_attribute_change = file.is_file() && file.content_changed() > parent.changed();
+    is_attribute_change.then(|| file.created.max(parent.modified.min(parent.changed())))
+}
+
+/// The directories that one request has read.
 ///
 /// A directory that is read after an entry can be another that has taken its path since, and whose
 /// rename would date the old content like the new. One that is read before only gives an older date.
@@ -56,7 +64,7 @@ impl KnownDirectories {
         directory: &RemotePath,
     ) -> S3Result<()> {
         let paths = once(directory.path.clone()).chain(list_parents(&directory.path));
-        let stats = paths.filter(|path| !path.is_root()).map(|path| async move {
+        let stats = paths.map(|path| async move {
             let entry = find_entry(client, &directory.with_path(path.clone())).await?;
             S3Result::<_>::Ok(entry.map(|entry| (path, entry)))
         });
@@ -64,9 +72,17 @@ impl KnownDirectories {
         Ok(())
     }
 
+    /// Returns when `entry` at `path` got its content, its headers or its name.
+    fn get_content_time(&self, path: &VolumePath, entry: &Entry) -> UnixTime {
+        let parent = path.parent().and_then(|parent| self.0.get(&parent));
+        let time = parent.and_then(|parent| find_time_before_attribute_change(entry, parent));
+        time.unwrap_or(entry.content_changed())
+    }
+
     /// Returns the `LastModified` of `entry` at `path`.
     pub fn get_last_modified(&self, path: &VolumePath, entry: &Entry) -> UnixTime {
-        compute_last_modified(entry, list_parents(path).filter_map(|parent| self.0.get(&parent)))
+        let parents = list_parents(path).filter_map(|parent| self.0.get(&parent));
+        compute_last_modified(self.get_content_time(path, entry), parents)
     }
 }
 
@@ -86,11 +102,12 @@ pub(crate) async fn fetch_modified_second(
     let (mut directories, parent) = (KnownDirectories::default(), path.path.parent());
     directories.fetch_ancestry(client, &path.with_path(parent.unwrap_or(VolumePath::ROOT))).await?;
     let mut time = directories.get_last_modified(&path.path, entry);
+    let content_time = directories.get_content_time(&path.path, entry);
     // The rename of a parent dates `entry` only if that is still at `path` afterwards.
-    if time > entry.content_changed()
+    if time > content_time
         && find_entry(client, path).await?.is_none_or(|current| current.version != entry.version)
     {
-        time = entry.content_changed();
+        time = content_time;
     }
     Ok(convert_time(time.truncate_to_second()))
 }
