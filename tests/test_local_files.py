@@ -192,13 +192,44 @@ def test_put_refuses_the_output_of_a_producer_that_was_killed_before_its_start(c
         assert put_from_pipe(cluster, prefix, producer.stdout).returncode != 0
 
 
-@pytest.mark.xfail(strict=True, reason="only standard outputs are searched")
 def test_put_refuses_the_output_of_a_killed_producer_on_another_descriptor(cluster, prefix):
     read_end, write_end = os.pipe()
     script = f"dd if=/dev/zero of=/dev/fd/{write_end} bs=4M count=1 status=none; kill -9 $$"
     with subprocess.Popen(["sh", "-c", script], pass_fds=[write_end]), open(read_end) as pipe:
         os.close(write_end)
-        assert put_from_pipe(cluster, prefix, pipe).returncode != 0
+        assert b"signal 9" in put_from_pipe(cluster, prefix, pipe).stderr
+
+
+def test_put_refuses_the_output_of_a_killed_producer_on_a_fifo(cluster, prefix, tmp_path):
+    os.mkfifo(fifo := tmp_path / "fifo")
+    argv = ["sh", "-c", 'exec > "$0"; head -c 4M /dev/zero; kill -9 $$', fifo]
+    with subprocess.Popen(argv), open(fifo, "rb") as pipe:
+        assert b"signal 9" in put_from_pipe(cluster, prefix, pipe).stderr
+
+
+def read_descriptor_details(process_id):
+    argv = ["sh", "-c", f"cat /proc/{process_id}/fdinfo/*"]
+    return subprocess.run(argv, capture_output=True, text=True).stdout
+
+
+@pytest.mark.parametrize(("is_log", "expected_code"), [(False, 1), (True, 0)])
+def test_put_finds_a_producer_that_starts_after_it(cluster, prefix, is_log, expected_code):
+    argv = [BINARY, "put", "-", f"/data/{prefix}"]
+    with subprocess.Popen(argv, env=cluster.environment, stdin=subprocess.PIPE) as put:
+        # The runtime of `put` polls its input only after the first search.
+        pipe = f"ino:{os.fstat(put.stdin.fileno()).st_ino:x} "
+        wait_until(lambda: pipe in read_descriptor_details(put.pid), "the wait for the input")
+        argv = ["sh", "-c", "head -c 4M /dev/zero; kill -9 $$"]
+        with subprocess.Popen(argv, stdout=put.stdin, stderr=put.stdin if is_log else None):
+            put.stdin.close()
+            assert put.wait(TIMEOUT_S) == expected_code
+
+
+@pytest.mark.xfail(strict=True, reason="a killed child can also be a helper that wrote nothing")
+def test_put_refuses_the_output_of_a_shell_that_continues_after_a_killed_command(cluster, prefix):
+    argv = ["sh", "-c", "sh -c 'head -c 4M /dev/zero; kill -9 $$'; true"]
+    with subprocess.Popen(argv, stdout=subprocess.PIPE) as producer:
+        assert put_from_pipe(cluster, prefix, producer.stdout).returncode != 0
 
 
 def put_from_pipe(cluster, prefix, pipe):

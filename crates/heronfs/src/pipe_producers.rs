@@ -1,14 +1,20 @@
 //! Finds out whether the process that writes into a pipe was killed, which the pipe does not show.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::fs::{self, File};
-use std::os::fd::OwnedFd;
+use std::io;
+use std::os::fd::{AsRawFd, OwnedFd};
+use std::os::unix::ffi::OsStrExt;
 use std::os::unix::fs::{FileTypeExt, MetadataExt};
 use std::os::unix::process::ExitStatusExt;
+use std::path::{Path, PathBuf};
 use std::process::ExitStatus;
+use std::str::FromStr;
 
+use rustix::io::ioctl_fionread;
 use rustix::ioctl::{Opcode, Updater, ioctl, opcode};
 use rustix::process::{Pid, PidfdFlags, Signal, pidfd_open};
+use tokio::net::unix::pipe::Receiver;
 
 /// Other signals are the usual way to end an endless producer, such as `tail -f`.
 const CRASH_SIGNALS: [Signal; 7] = [
@@ -24,53 +30,105 @@ const CRASH_SIGNALS: [Signal; 7] = [
 const PARENT_FIELD: usize = 4;
 const EXIT_CODE_FIELD: usize = 52;
 
-/// The visible stages of the pipeline that ends in one pipe, without the processes that they start.
-pub struct PipeProducers(Vec<(i32, OwnedFd)>);
+/// The descriptors with which each process can write into one pipe.
+type Writers = BTreeMap<i32, BTreeSet<u32>>;
+
+struct Producer {
+    pidfd: OwnedFd,
+    /// Whether the pipe is its standard output. Otherwise its exit code can be that of other work.
+    is_stage: bool,
+}
+
+/// The visible processes that write into one pipe or FIFO, and the earlier stages of their pipelines,
+/// without the processes that only inherit their descriptors.
+pub struct PipeProducers {
+    /// The target of the pipe's links in `/proc`.
+    pipe: PathBuf,
+    /// Whether the pipe was empty before the first search.
+    was_empty: bool,
+    producers: BTreeMap<i32, Producer>,
+}
 
 impl PipeProducers {
-    /// Finds those that are running now. There are none unless `input` is a pipe.
-    pub fn from_input(input: &File) -> Self {
-        let pipe = input.metadata().ok().filter(|metadata| metadata.file_type().is_fifo());
-        let Some(pipe) = pipe else { return Self(Vec::new()) };
-        let entries = fs::read_dir("/proc").into_iter().flatten().flatten();
-        let ids = entries.filter_map(|entry| entry.file_name().to_str()?.parse().ok());
-        let mut outputs = BTreeMap::from_iter(ids.filter_map(|id| Some((id, find_pipe(id, 1)?))));
-        let (mut pipes, mut producers) = (vec![pipe.ino()], Vec::new());
+    /// Finds those that are running now. Returns `None` unless `input` is a pipe or a FIFO.
+    pub fn from_input(input: &File) -> Option<Self> {
+        input.metadata().ok().filter(|metadata| metadata.file_type().is_fifo())?;
+        let pipe = fs::read_link(format!("/proc/self/fd/{}", input.as_raw_fd())).ok()?;
+        let was_empty = ioctl_fionread(input) == Ok(0);
+        let mut result = Self { pipe, was_empty, producers: BTreeMap::new() };
+        result.search_processes();
+        Some(result)
+    }
+
+    /// Searches again once `input` has data or has ended, because its writer can start after `put`.
+    pub async fn wait_for_output(&mut self, input: &File) -> io::Result<()> {
+        if self.was_empty && !self.producers.is_empty() {
+            // The descriptor stays blocking, and nothing is read through it here.
+            Receiver::from_file_unchecked(input.try_clone()?)?.readable().await?;
+            self.search_processes();
+        }
+        Ok(())
+    }
+
+    fn search_processes(&mut self) {
+        let (mut writers_by_pipe, mut pipes) = (list_writers(&self.pipe), vec![self.pipe.clone()]);
         while let Some(pipe) = pipes.pop() {
-            let writers = BTreeMap::from_iter(outputs.extract_if(.., |_, output| *output == pipe));
-            for &id in writers.keys() {
-                let is_child =
-                    read_stat_field(id, PARENT_FIELD).is_some_and(|it| writers.contains_key(&it));
+            let writers = writers_by_pipe.remove(&pipe).unwrap_or_default();
+            let is_log = writers.values().any(|descriptors| descriptors.contains(&2));
+            for (&id, descriptors) in &writers {
+                let is_stage = descriptors.contains(&1);
+                let parent = read_stat_field(id, PARENT_FIELD).and_then(|it| writers.get(&it));
+                let is_inherited =
+                    parent.is_some_and(|it| it.contains(&1) || it.is_superset(descriptors));
                 // Output that includes the standard error is a log, which matters most after a crash.
-                if !is_child && find_pipe(id, 2) != Some(pipe) {
-                    let pidfd =
-                        Pid::from_raw(id).and_then(|it| pidfd_open(it, PidfdFlags::empty()).ok());
-                    producers.extend(pidfd.map(|pidfd| (id, pidfd)));
-                    pipes.extend(find_pipe(id, 0));
+                if is_inherited || descriptors.contains(&2) || is_log && !is_stage {
+                    self.producers.remove(&id);
+                } else if let Some(process_id) = Pid::from_raw(id)
+                    && let Ok(pidfd) = pidfd_open(process_id, PidfdFlags::empty())
+                {
+                    self.producers.insert(id, Producer { pidfd, is_stage });
+                    pipes.extend(fs::read_link(format!("/proc/{id}/fd/0")).ok().filter(|_| is_stage));
                 }
             }
         }
-        Self(producers)
     }
 
     /// Returns the signal that has killed one of them. Call it at the end of the input.
     pub fn find_crash_signal(&self) -> Option<i32> {
-        self.0.iter().find_map(|(id, pidfd)| {
+        self.producers.iter().find_map(|(id, Producer { pidfd, is_stage })| {
             // `/proc` has the status from before a process closes its files until it is reaped.
             let unreaped_status = read_stat_field(*id, EXIT_CODE_FIELD);
             let status = ExitStatus::from_raw(read_reaped_status(pidfd).or(unreaped_status)?);
             // A shell exits with 128 plus the signal of its last command.
-            let signal = status.signal().or(status.code().map(|code| code - 128))?;
+            let exit_code = status.code().filter(|_| *is_stage);
+            let signal = status.signal().or(exit_code.map(|code| code - 128))?;
             CRASH_SIGNALS.map(Signal::as_raw).contains(&signal).then_some(signal)
         })
     }
 }
 
-/// Returns the inode number of the pipe at `descriptor`. Unlike `stat`, `readlink` does not wait for
-/// the file system of another process's file.
-fn find_pipe(process_id: i32, descriptor: u8) -> Option<u64> {
-    let link = fs::read_link(format!("/proc/{process_id}/fd/{descriptor}")).ok()?;
-    link.to_str()?.strip_prefix("pipe:[")?.strip_suffix(']')?.parse().ok()
+/// Lists the entries of `directory` whose names are numbers.
+fn list_numbered_entries<T: FromStr>(directory: &Path) -> impl Iterator<Item = (T, PathBuf)> + use<T> {
+    let entries = fs::read_dir(directory).into_iter().flatten().flatten();
+    entries.filter_map(|entry| Some((entry.file_name().to_str()?.parse().ok()?, entry.path())))
+}
+
+/// Returns the writers of `input`, which can be a FIFO, and of every anonymous pipe. Unlike `stat`,
+/// `readlink` and `lstat` do not wait for the file system of another process's file.
+fn list_writers(input: &Path) -> BTreeMap<PathBuf, Writers> {
+    let mut writers = BTreeMap::<_, Writers>::new();
+    for (id, process) in list_numbered_entries(Path::new("/proc")) {
+        for (descriptor, link) in list_numbered_entries(&process.join("fd")) {
+            if let Ok(target) = fs::read_link(&link)
+                && (target == input || target.as_os_str().as_bytes().starts_with(b"pipe:["))
+                // The link has the access mode of its descriptor.
+                && fs::symlink_metadata(&link).is_ok_and(|link| link.mode() & 0o200 != 0)
+            {
+                writers.entry(target).or_default().entry(id).or_default().insert(descriptor);
+            }
+        }
+    }
+    writers
 }
 
 fn read_stat_field(process_id: i32, number: usize) -> Option<i32> {

@@ -41,13 +41,12 @@ pub struct Arguments {
 }
 
 pub async fn run(arguments: Arguments, context: &Context) -> anyhow::Result<()> {
-    let client = context.connect().await?;
     let Arguments { local, remote, recursive, .. } = &arguments;
     if is_standard_input(local) || !local.is_dir() {
-        return put_file(&client, arguments, context).await;
+        return put_file(arguments, context).await;
     }
     ensure!(*recursive, UsageError(format!("{} is a directory; use put -r", local.display())));
-    upload_tree(&client, local, &remote.path).await?.report(context)
+    upload_tree(&context.connect().await?, local, &remote.path).await?.report(context)
 }
 
 fn is_standard_input(local: &Path) -> bool {
@@ -73,7 +72,7 @@ async fn check_condition(
     }
 }
 
-async fn put_file(client: &Client, arguments: Arguments, context: &Context) -> anyhow::Result<()> {
+async fn put_file(arguments: Arguments, context: &Context) -> anyhow::Result<()> {
     let Arguments { local, remote, if_version, if_absent, size, .. } = arguments;
     let (file, name) = if is_standard_input(&local) {
         (io::stdin().as_fd().try_clone_to_owned().map(File::from), None)
@@ -81,8 +80,9 @@ async fn put_file(client: &Client, arguments: Arguments, context: &Context) -> a
         (File::open(&local), local.file_name().and_then(OsStr::to_str))
     };
     let file = file.with_context(|| format!("cannot open {}", local.display()))?;
-    // The expected size is the better proof.
-    let producers = size.is_none().then(|| PipeProducers::from_input(&file));
+    // The expected size is the better proof. A producer can end while the client connects.
+    let mut producers = size.is_none().then(|| PipeProducers::from_input(&file)).flatten();
+    let client = &context.connect().await?;
     let remote = remote.resolve(name)?;
     let metadata = Some(file.metadata()?).filter(|metadata| metadata.is_file());
     let position = (&file).stream_position().unwrap_or(0);
@@ -93,6 +93,9 @@ async fn put_file(client: &Client, arguments: Arguments, context: &Context) -> a
         check_condition(client, &remote, if_version).await?;
     }
 
+    if let Some(producers) = &mut producers {
+        producers.wait_for_output(&file).await?;
+    }
     let progress = TransferProgress::start(client, expected_bytes);
     let upload = client.start_upload(&remote.volume, expected_bytes.unwrap_or(0));
     let content = upload.finish_with_file(file).await?;
