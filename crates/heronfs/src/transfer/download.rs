@@ -1,7 +1,7 @@
 //! `get` and `get -r`: concurrent downloads that keep permissions and modification times.
 
 use std::cell::RefCell;
-use std::collections::BTreeSet;
+use std::collections::{BTreeSet, HashMap};
 use std::fs::{self, File, Permissions};
 use std::io::{self, IoSlice, Write};
 use std::os::unix::fs::{MetadataExt, PermissionsExt};
@@ -41,6 +41,15 @@ fn create_directories(path: &Path) -> io::Result<()> {
     fs::create_dir_all(path)?;
     let mut created = path.ancestors().take(missing_count);
     created.try_for_each(|directory| LocalDirectory::open(get_parent(directory))?.sync_entries())
+}
+
+/// Counts the entries below `directory`, without following links.
+fn count_descendants(directory: &Path) -> io::Result<usize> {
+    fs::read_dir(directory)?.try_fold(0, |count, entry| {
+        let entry = entry?;
+        let is_directory = entry.file_type()?.is_dir();
+        Ok(count + 1 + if is_directory { count_descendants(&entry.path())? } else { 0 })
+    })
 }
 
 /// The umask is briefly another, so no other thread may create a file meanwhile.
@@ -153,6 +162,7 @@ pub async fn download_tree(
         window: Semaphore::new(WINDOW_BYTES as usize),
         progress: TransferProgress::start(client, Some(0)),
         directories: RefCell::new(Vec::from_iter(new_root)),
+        descendant_counts: RefCell::default(),
     };
     if is_new_root {
         download.restrict_directory("", root_entry).await;
@@ -173,9 +183,12 @@ pub async fn download_tree(
         directories.iter().map(|(path, _)| path.clone()).chain([String::new()]),
     );
     let directories = stream::iter(directories.into_iter().rev());
-    summary
-        .add_all(directories.then(|(path, entry)| download.finish_directory(path, entry, 0o500)))
-        .await?;
+    let (counts, is_complete) = (download.descendant_counts.take(), !summary.has_failures());
+    let results = directories.then(|(path, entry)| {
+        let descendant_count = is_complete.then(|| counts.get(&path).copied().unwrap_or(0));
+        download.finish_directory(path, entry, 0o500, descendant_count)
+    });
+    summary.add_all(results).await?;
     // Concurrent calls of fsync share the commits of the file system's journal.
     let syncs = stream::iter(paths).map(|path| download.sync_directory(path));
     summary.add_all(syncs.buffer_unordered(compute_concurrency())).await?;
@@ -191,6 +204,8 @@ struct TreeDownload<'a> {
     window: Semaphore,
     progress: TransferProgress,
     directories: RefCell<Vec<(String, Entry)>>,
+    /// The number of listed entries below each directory.
+    descendant_counts: RefCell<HashMap<String, usize>>,
 }
 
 impl TreeDownload<'_> {
@@ -200,6 +215,10 @@ impl TreeDownload<'_> {
     ) -> anyhow::Result<ItemOutcome> {
         let relative_path =
             path.strip_prefix(&self.remote.path).context("listed outside the tree")?;
+        for (length, _) in relative_path.match_indices('/') {
+            let ancestor = relative_path[..length].to_owned();
+            *self.descendant_counts.borrow_mut().entry(ancestor).or_default() += 1;
+        }
         if entry.is_directory() {
             self.directories.borrow_mut().push((relative_path.to_owned(), entry));
             return Ok(ItemOutcome::Directory);
@@ -246,7 +265,7 @@ impl TreeDownload<'_> {
             metadata.is_ok_and(|metadata| metadata.mode() & 0o200 == 0)
         };
         if entry.is_directory() && (entry.mode & 0o055 != 0o055 || is_read_only()) {
-            let _ = self.finish_directory(relative_path.to_owned(), entry.clone(), 0o700).await;
+            let _ = self.finish_directory(relative_path.to_owned(), entry.clone(), 0o700, None).await;
         }
     }
 
@@ -260,21 +279,29 @@ impl TreeDownload<'_> {
 
     /// Creates the directory if it is empty, and sets its time and its permissions. It keeps the bits
     /// `owner_mode`, and the root all of its owner's, so that a later run can resume. Those of other
-    /// users are only narrowed, because the directory can have private local files.
+    /// users are widened only if the directory has just `descendant_count` descendants, which this run
+    /// has stored. Any other could be a private local file.
     async fn finish_directory(
         &self,
         relative_path: String,
         entry: Entry,
         owner_mode: u32,
+        descendant_count: Option<usize>,
     ) -> anyhow::Result<ItemOutcome> {
         let (local, root) = (self.local.join(&relative_path), self.root.clone());
         let owner_mode = if relative_path.is_empty() { 0o700 } else { owner_mode };
+        let (path, allowed_mode) = (local.clone(), entry.mode & 0o077 & !self.umask);
         write_locally(&local, move || {
             let directory = root.open_descendant(&relative_path)?;
             let metadata = directory.as_file().metadata()?;
             // Only the owner may change attributes.
             if metadata.uid() == rustix::process::geteuid().as_raw() {
-                let shared_mode = metadata.mode() & !0o700 & (entry.mode | !0o077);
+                let mut shared_mode = metadata.mode() & !0o700 & (entry.mode | !0o077);
+                if allowed_mode & !shared_mode != 0
+                    && descendant_count.is_some_and(|count| count_descendants(&path).ok() == Some(count))
+                {
+                    shared_mode |= allowed_mode;
+                }
                 let mode = shared_mode | owner_mode | entry.mode & 0o700;
                 directory.as_file().set_permissions(Permissions::from_mode(mode))?;
                 directory.as_file().set_modified(entry.modified.into())?;

@@ -50,6 +50,11 @@ impl TransferSummary {
         Ok(summary)
     }
 
+    /// Returns whether an entry has failed.
+    pub fn has_failures(&self) -> bool {
+        self.held_error.is_some()
+    }
+
     /// Adds `results`, up to the first error that the remaining entries would have too.
     pub async fn add_all(
         &mut self,

@@ -190,18 +190,25 @@ fn permissions_follow_a_skipped_file_and_not_a_refused_directory() {
 
 /// The lost file keeps each command from finishing.
 #[test]
-fn repeated_get_follows_the_permissions_of_a_directory_but_never_opens_it_to_others() {
+fn repeated_get_follows_the_permissions_of_a_directory_but_exposes_no_local_file() {
     let cluster = TestCluster::start(3);
     let [source, copy] = ["source", "copy"].map(|name| cluster.get_local_path(name).join("inner"));
-    write_file(&source.join("file"), b"");
-    for (mode, content) in [(0o700, "a"), (0o555, "b"), (0o755, "c")] {
-        fs::write(source.join("file"), content).unwrap();
+    write_file(&source.join("nested/file"), b"");
+    let umask_bits = !fs::metadata(&source).unwrap().mode() & 0o077;
+    let copy_with_mode = |mode: u32| {
+        let content = format!("{mode:o}");
+        fs::write(source.join("nested/file"), &content).unwrap();
         fs::set_permissions(&source, Permissions::from_mode(mode)).unwrap();
         transfer_tree(&cluster, ["put", "source", "/data/tree"]);
         transfer_tree(&cluster, ["get", "/data/tree", "copy"]);
-        assert_eq!(fs::metadata(&copy).unwrap().mode() & 0o777, mode & 0o700);
-        assert_eq!(fs::read_to_string(copy.join("file")).unwrap(), content);
+        assert_eq!(fs::read_to_string(copy.join("nested/file")).unwrap(), content);
+        fs::metadata(&copy).unwrap().mode() & 0o777
+    };
+    for mode in [0o700, 0o555, 0o777, 0o700] {
+        assert_eq!(copy_with_mode(mode), mode & !umask_bits);
     }
+    write_file(&copy.join("nested/private"), b"");
+    assert_eq!(copy_with_mode(0o755), 0o700);
 }
 
 #[test]
