@@ -60,27 +60,6 @@ def test_undelete_restores_a_tree_whose_removal_a_commit_overlapped(directory):
     check_equal(directory.has_remote("tree/first"), True)
 
 
-@expect_failure(reason="`get -r` only narrows the permissions of other users")
-def test_repeated_get_opens_a_directory_to_other_users(cluster, prefix, tmp_path):
-    source, backup = tmp_path / "source", tmp_path / "backup"
-    (source / "inner").mkdir(parents=True)
-    for mode in 0o700, 0o755:
-        (source / "inner").chmod(mode)
-        cluster.run("put", "-r", source, f"/data/{prefix}")
-        cluster.run("get", "-r", f"/data/{prefix}", backup)
-    cluster.run("get", "-r", f"/data/{prefix}", tmp_path / "fresh")
-    assert (tmp_path / "fresh/inner").stat().st_mode & 0o777 == 0o755
-    check_equal(oct((backup / "inner").stat().st_mode & 0o777), oct(0o755))
-
-
-@expect_failure(reason="the writer of a FIFO is not found")
-def test_put_refuses_the_output_of_a_killed_producer_on_a_fifo(cluster, prefix, tmp_path):
-    os.mkfifo(fifo := tmp_path / "fifo")
-    argv = ["sh", "-c", 'exec > "$0"; head -c 4M /dev/zero; kill -9 $$', fifo]
-    with subprocess.Popen(argv), open(fifo, "rb") as pipe:
-        check_equal(put_from_pipe(cluster, prefix, pipe).returncode, 1)
-
-
 @expect_failure(reason="`grep` and `diff` also exit 1, with complete output")
 def test_put_refuses_the_output_of_a_producer_that_fails(cluster, prefix):
     argv = ["sh", "-c", "head -c 4M /dev/zero; exit 1"]

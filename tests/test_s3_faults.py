@@ -87,6 +87,8 @@ def test_backup_restores_a_volume_whose_copies_are_all_lost(tmp_path):
             response = s3.get_object(Bucket=BUCKET, Key=key)
             assert (response["Body"].read(), response["ContentType"]) == (expected, "text/csv")
             assert response["ETag"] == etags[key]
+        response = s3.get_object(Bucket=BUCKET, Key="multipart", PartNumber=2)
+        assert (response["PartsCount"], response["Body"].read()) == (2, content[8 << 20 :])
 
 
 def test_head_of_an_edited_object_needs_no_chunk(tmp_path):

@@ -89,7 +89,7 @@ def put_object_and_wait(s3, key, delay_s=0.01):
 
 def test_recursive_change_of_permissions_keeps_the_date(s3, directory, prefix):
     date = put_object_and_wait(s3, f"{prefix}/file")
-    subprocess.run(["chmod", "-R", "g+w", directory], check=True)
+    subprocess.run(["chmod", "-R", "g+w", directory / "."], check=True)
     assert get_listed_date(s3, f"{prefix}/file") == date
 
 
@@ -97,7 +97,7 @@ def test_change_of_permissions_keeps_date_conditions_in_the_root(s3, directory, 
     key = f"{prefix}-file"
     put_object_and_wait(s3, key, delay_s=1)
     date = s3.head_object(Bucket=BUCKET, Key=key)["LastModified"]
-    (directory.parent / key).chmod(0o600)
+    (directory / ".." / key).chmod(0o600)
     assert s3.head_object(Bucket=BUCKET, Key=key, IfUnmodifiedSince=date)["LastModified"] == date
 
 

@@ -14,6 +14,7 @@ from botocore.config import Config
 from s3_helpers import BUCKET, expect_error, list_keys, read_object, send_request, sign_headers
 
 CONTENT_HEADERS = {"ContentEncoding": "gzip", "Metadata": {"md5chksum": "hash", "run": "17"}}
+MAX_METADATA_BYTES = 8 << 10
 
 
 def get_content_headers(s3, key, bucket=BUCKET):
@@ -261,6 +262,36 @@ def test_part_number_never_selects_another_part(s3, prefix):
     assert (response["PartsCount"], response["Body"].read()) == (1, b"firstthird")
     with expect_error("InvalidRange"):
         read_object(s3, f"{prefix}-copy", PartNumber=2)
+
+
+def test_copy_to_another_volume_keeps_the_parts(s3, cluster, prefix):
+    parts = [b"first", b"other", b"", b"last"]
+    s3.complete_multipart_upload(**upload_parts(s3, prefix, parts))
+    s3.create_bucket(Bucket=prefix)
+    cluster.run("cp", f"/{BUCKET}/{prefix}", f"/{prefix}/copy")
+    for number, expected in enumerate(parts, 1):
+        response = s3.get_object(Bucket=prefix, Key="copy", PartNumber=number)
+        assert (response["PartsCount"], response["Body"].read()) == (len(parts), expected)
+
+
+def test_metadata_at_its_limit_survives_a_copy_and_an_undelete(s3, cluster, directory, prefix):
+    """The index adds its own keys at a `chmod`, a rename and the delete of a marker."""
+    root, content_type = f"/{BUCKET}/{prefix}", "text/csv"
+    used_bytes = len(f"content-type{content_type}x-amz-meta-padding")
+    metadata = {"padding": "x" * (MAX_METADATA_BYTES - used_bytes)}
+    for key in ["old/", "old/file"]:
+        s3.put_object(
+            Bucket=BUCKET, Key=f"{prefix}/{key}", ContentType=content_type, Metadata=metadata
+        )
+    (directory / "old/file").chmod(0o600)
+    cluster.run("mv", f"{root}/old", f"{root}/source")
+    cluster.run("cp", "-r", f"{root}/source", f"{root}/copy")
+    for key in ["source/", "source/file"]:
+        s3.delete_object(Bucket=BUCKET, Key=f"{prefix}/{key}")
+    cluster.run("undelete", "-r", f"{root}/source")
+    for key in ["copy/", "copy/file", "source/", "source/file"]:
+        response = s3.head_object(Bucket=BUCKET, Key=f"{prefix}/{key}")
+        assert response["Metadata"]["padding"] == metadata["padding"]
 
 
 def test_keys_pass_through_xml_unchanged(s3, s3_endpoint, prefix):

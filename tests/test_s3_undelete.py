@@ -1,23 +1,40 @@
 """What `heronfs undelete` restores after an S3 client's deletions."""
 
+import json
+
 import pytest
 from botocore.exceptions import ClientError
 
-from s3_helpers import BUCKET, read_object
-
-MARKER_XFAIL = pytest.mark.xfail(
-    strict=True, raises=ClientError, reason="the attributes of a directory have no versions"
-)
+from s3_helpers import BUCKET, list_keys, read_object
 
 
-@pytest.mark.parametrize(
-    "names", [["file", ""], pytest.param(["", "file"], marks=MARKER_XFAIL)], ids=["last", "first"]
-)
-def test_undelete_restores_a_directory_marker(s3, cluster, prefix, names):
+def put_tree_and_delete(s3, prefix, deleted_names):
     s3.put_object(Bucket=BUCKET, Key=f"{prefix}/", Metadata={"run": "17"})
     s3.put_object(Bucket=BUCKET, Key=f"{prefix}/file", Body=b"content")
-    for name in names:
+    for name in deleted_names:
         s3.delete_object(Bucket=BUCKET, Key=f"{prefix}/{name}")
+
+
+@pytest.mark.parametrize("names", [["file", ""], ["", "file"]], ids=["last", "first"])
+def test_undelete_restores_a_directory_marker(s3, cluster, prefix, names):
+    put_tree_and_delete(s3, prefix, names)
     cluster.run("undelete", "-r", f"/{BUCKET}/{prefix}")
     assert read_object(s3, f"{prefix}/file") == b"content"
     assert s3.head_object(Bucket=BUCKET, Key=f"{prefix}/")["Metadata"]["run"] == "17"
+
+
+def test_undelete_omits_a_marker_that_was_deleted_before_its_time(s3, cluster, directory, prefix):
+    root = f"/{BUCKET}/{prefix}/tree"
+    put_tree_and_delete(s3, f"{prefix}/tree", [""])
+    (directory / "tree").chmod(0o700)
+    cluster.run("rm", "-r", root)
+    record = cluster.run("undelete", "-r", "--dry-run", "--json", root).stdout.splitlines()[0]
+    cluster.run("undelete", "-r", root, "--at", json.loads(record)["time"])
+    assert list_keys(s3, prefix) == [f"{prefix}/tree/file"]
+
+
+@pytest.mark.xfail(strict=True, raises=ClientError, reason="only removed directories are retained")
+def test_undelete_restores_the_marker_of_a_directory_that_stays(s3, cluster, prefix):
+    put_tree_and_delete(s3, prefix, [""])
+    cluster.run("undelete", "-r", f"/{BUCKET}/{prefix}", check=False)
+    s3.head_object(Bucket=BUCKET, Key=f"{prefix}/")

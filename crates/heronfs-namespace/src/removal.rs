@@ -1,7 +1,7 @@
 //! Removal of entries and of subtrees.
 
 use heronfs_proto::index::{
-    Condition, Entry, IndexError, Outcome, RemoveMode, RetirementCause, is_index_key,
+    Condition, Entry, IndexError, MARKER_REMOVAL_TIME_KEY, Outcome, RemoveMode, RetirementCause, is_index_key,
 };
 use heronfs_proto::path::VolumePath;
 
@@ -63,6 +63,10 @@ impl WritableState<'_> {
             RemoveMode::Object { is_directory: true }
                 if entry.is_directory() && !self.is_empty_directory(entry)? =>
             {
+                if self.is_level_2_request && !entry.is_plain_directory() {
+                    let time = self.header.wall_time.0.to_string();
+                    node.entry.metadata.insert(MARKER_REMOVAL_TIME_KEY.to_owned(), time);
+                }
                 self.set_implicit(&mut node.entry, true);
                 self.replace_node(&location, &node)?;
                 return Ok(Outcome::Removed { entry_count: 0, is_complete: true });

@@ -7,6 +7,7 @@ mod limits;
 mod lock;
 mod mutation;
 mod node;
+mod parts;
 mod query;
 mod slice;
 

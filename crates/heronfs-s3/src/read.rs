@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use futures::{StreamExt, stream};
 use heronfs_client::{Client, File, OpenOptions};
-use heronfs_proto::index::{EMPTY_PARTS_KEY, Entry, EntryKind};
+use heronfs_proto::index::Entry;
 use hyper::header::{ACCEPT_RANGES, HeaderValue};
 use hyper::{HeaderMap, Uri};
 use s3s::dto::{
@@ -65,20 +65,9 @@ impl Selection {
     }
 }
 
-/// The blobs and the listed empty parts of a file are its parts only if its ETag counts as many.
-/// Otherwise, as after an edit or an append, the file has one part.
 fn list_parts(entry: &Entry) -> Vec<Range<u64>> {
-    let mut lengths = Vec::from_iter(entry.blobs.iter().map(|blob| blob.length));
-    let positions = entry.metadata.get(EMPTY_PARTS_KEY).into_iter().flat_map(|it| it.split(','));
-    for position in positions.flat_map(str::parse::<usize>) {
-        lengths.insert(position.saturating_sub(1).min(lengths.len()), 0);
-    }
-    let part_count = entry.etag.as_ref().and_then(|etag| etag.split_once('-')?.1.parse().ok());
-    if part_count != Some(lengths.len()) || matches!(entry.kind, EntryKind::SplicedFile { .. }) {
-        lengths = vec![entry.size];
-    }
     let add_range = |end: &mut u64, length| Some(std::mem::replace(end, *end + length)..*end);
-    lengths.into_iter().scan(0, add_range).collect()
+    entry.list_part_lengths().into_iter().scan(0, add_range).collect()
 }
 
 fn find_part_range(entry: &Entry, part_number: i32) -> S3Result<Range<u64>> {

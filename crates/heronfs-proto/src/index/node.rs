@@ -19,6 +19,9 @@ pub const EMPTY_PARTS_KEY: &str = "heronfs-empty-parts";
 /// From feature level 2, the index sets this metadata key when only the mode or the modification time
 /// of a file changes. It has the time of that change, a space, and [`Entry::content_changed`].
 pub const CONTENT_TIME_KEY: &str = "heronfs-content-time";
+/// From feature level 2, this metadata key has the time at which the S3 marker of an implicit directory
+/// was deleted. The directory keeps the marker's metadata until it is created again.
+pub const MARKER_REMOVAL_TIME_KEY: &str = "heronfs-marker-removed";
 
 /// Returns whether the index itself sets the metadata `key` of a directory.
 pub fn is_index_key(key: &str) -> bool {

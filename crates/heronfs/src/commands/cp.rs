@@ -6,7 +6,7 @@ use futures::TryStreamExt;
 use futures::future::try_join;
 use heronfs_client::{Client, Error, OpenOptions, WriteOptions};
 use heronfs_proto::index::{
-    Attributes, CONTENT_TIME_KEY, Entry, EntryKind, IndexError, IndexRequest, ListedEntry,
+    Attributes, Entry, EntryKind, IndexError, IndexRequest, ListedEntry,
     UploadRequest, VersionId,
 };
 use heronfs_proto::path::RemotePath;
@@ -87,14 +87,13 @@ async fn copy_entry(
     entry: &Entry,
     to: &RemotePath,
 ) -> Result<Entry, Error> {
-    let mut metadata = entry.metadata.clone();
-    metadata.remove(CONTENT_TIME_KEY);
     // An existing directory stays an S3 marker unless the source is one.
     let is_marker = |existing: Entry| !existing.is_plain_directory();
     let metadata = match entry.is_plain_directory() {
         true if client.stat(to).await.is_ok_and(is_marker) => None,
         true => Some(Default::default()),
-        false => Some(metadata),
+        false if from.volume == to.volume => Some(entry.copy_metadata()),
+        false => Some(entry.copy_metadata_with_parts()),
     };
     let attributes =
         Attributes { mode: Some(entry.mode), modified: Some(entry.modified), metadata };

@@ -11,7 +11,7 @@ use clap::Args;
 use futures::{StreamExt, TryStreamExt, stream};
 use heronfs_client::{Client, Error, ErrorKind, WriteOptions};
 use heronfs_proto::index::{
-    Attributes, Condition, Entry, IndexError, IndexRequest, RetiredEntry, UnixTime, UploadRequest,
+    Attributes, Condition, Entry, IndexError, IndexRequest, MARKER_REMOVAL_TIME_KEY, NodeHistory, NodeState, RetiredEntry, UnixTime, UploadRequest,
     VersionId,
 };
 use heronfs_proto::path::RemotePath;
@@ -138,6 +138,18 @@ fn print_omitted_journals(remote: &RemotePath, journals: Vec<RetiredEntry>) {
     }
 }
 
+/// The delete of an S3 marker leaves an implicit `directory` if that has entries. Makes it the marker
+/// again if the time of that delete `is_selected`, and otherwise drops the marker's metadata.
+fn restore_marker(directory: &mut Entry, is_selected: impl Fn(UnixTime) -> bool) {
+    let time = directory.metadata.get(MARKER_REMOVAL_TIME_KEY).and_then(|text| text.parse().ok());
+    if time.map(UnixTime).is_some_and(is_selected) {
+        let state = NodeState { is_implicit: false, ..directory.node_state() };
+        directory.history = NodeHistory::Changed(state.into());
+    } else {
+        directory.metadata.clear();
+    }
+}
+
 /// Returns the time of the state to restore and its entries, or `None` if there are none.
 fn select_entries(
     mut history: Vec<RetiredEntry>,
@@ -164,7 +176,14 @@ fn select_entries(
         }
     };
     let mut entries = BTreeMap::new();
-    for RetiredEntry { entry, retirement, .. } in candidates {
+    let is_selected = |removal: UnixTime| match (at, since) {
+        (None, None) => is_within_pause(removal, time),
+        _ => removal > time,
+    };
+    for RetiredEntry { mut entry, retirement, .. } in candidates {
+        if entry.is_implicit() {
+            restore_marker(&mut entry, is_selected);
+        }
         entries.entry(remote.with_path(retirement.path)).or_insert(entry);
     }
     (!entries.is_empty()).then_some((time, entries))
@@ -331,7 +350,7 @@ fn get_attributes(entry: &Entry) -> Attributes {
     Attributes {
         mode: Some(entry.mode),
         modified: Some(entry.modified),
-        metadata: Some(entry.metadata.clone()),
+        metadata: Some(entry.copy_metadata()),
     }
 }
 

@@ -17,7 +17,7 @@ use heronfs_client::{
 use heronfs_net::ControlPool;
 use heronfs_proto::Hash;
 use heronfs_proto::index::{
-    Attributes, CONTENT_TIME_KEY, Condition, Entry, EntryKind, MAX_REQUEST_BYTES, Mutation,
+    Attributes, Condition, Entry, EntryKind, MAX_REQUEST_BYTES, Mutation,
     VersionId,
 };
 use heronfs_proto::path::{MAX_PATH_BYTES, RemotePath, VolumePath};
@@ -153,15 +153,14 @@ async fn store_object_again(
     client: &Client,
     local: &TreePath,
     path: &RemotePath,
-    mut entry: Entry,
+    entry: Entry,
     hash: Hash,
 ) -> anyhow::Result<ItemOutcome> {
     let upload = client.start_upload(&path.volume, entry.size);
     let mut content = upload.finish_with_file(local.open_regular_file()?).await?;
     let mut attributes = content.file_attributes.clone();
     if content.blake3() == hash {
-        entry.metadata.remove(CONTENT_TIME_KEY);
-        (content.etag, attributes.metadata) = (entry.etag, Some(entry.metadata));
+        (attributes.metadata, content.etag) = (Some(entry.copy_metadata_with_parts()), entry.etag);
     }
     let options = WriteOptions { attributes, ..WriteOptions::default() };
     Ok(ItemOutcome::from_entry(&client.commit(path, content, options).await?))
