@@ -10,7 +10,8 @@
   The commit cannot create the directory again, because an acknowledged object has its name. Sparing every directory that a mount has used
   would bring back zarr's loss.
 - **Limits:** `create` waits at most 1 s for the reservation, so that it still works while the index refuses writes; the attempts continue.
-  A tree of over 1,024 directories is removed in steps. Feature level 1 removes the directory as before.
+  A tree of over 1,024 directories is removed in steps. Feature level 1 has no such mutation, so it refuses the key, as
+  9e1822f did (`test_object_spares_the_directory_of_a_new_file`).
 - **Cost:** Two index writes for each series of new files in a directory, one of them within `create` (reasoned).
 - **Test:** `test_object_does_not_replace_the_directory_of_a_new_file_on_a_mount` and `empty_tree_stays_whole_while_it_has_a_file_or_a_reserved_name`.
 - **Later:** A model found that `create` succeeded although the reservation had shown the directory to be gone. It now fails

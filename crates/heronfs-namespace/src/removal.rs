@@ -1,7 +1,8 @@
 //! Removal of entries and of subtrees.
 
 use heronfs_proto::index::{
-    Condition, Entry, IndexError, MARKER_REMOVAL_TIME_KEY, Outcome, RemoveMode, RetirementCause, is_index_key,
+    Condition, Entry, IndexError, MARKER_REMOVAL_TIME_KEY, Outcome, RemoveMode, RetirementCause,
+    is_index_key,
 };
 use heronfs_proto::path::VolumePath;
 

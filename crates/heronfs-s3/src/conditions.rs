@@ -50,7 +50,8 @@ async fn is_modified_since(
             && child.changed().truncate_to_second() > date
     };
     // A rename changes the parent too, so a later change was one of attributes.
-    let rename_bound = directories.first().map_or(entry.changed(), Entry::changed).max(entry.created);
+    let rename_bound =
+        directories.first().map_or(entry.changed(), Entry::changed).max(entry.created);
     let content_time =
         if entry.is_file() { entry.content_changed().min(rename_bound) } else { entry.changed() };
     let second = compute_last_modified(content_time, &directories).truncate_to_second();

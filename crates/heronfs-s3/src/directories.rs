@@ -6,8 +6,7 @@ use futures::{FutureExt, TryStreamExt};
 use heronfs_client::{Client, Error, Result};
 use heronfs_proto::FeatureLevel;
 use heronfs_proto::index::{
-    Attributes, Condition, Entry, IndexError, ListedEntry, Mutation, Outcome,
-    RemoveMode,
+    Attributes, Condition, Entry, IndexError, ListedEntry, Mutation, Outcome, RemoveMode,
 };
 use heronfs_proto::path::RemotePath;
 use hyper::header::CONTENT_TYPE;

@@ -87,7 +87,9 @@ impl PipeProducers {
                     && let Ok(pidfd) = pidfd_open(process_id, PidfdFlags::empty())
                 {
                     self.producers.insert(id, Producer { pidfd, is_stage });
-                    pipes.extend(fs::read_link(format!("/proc/{id}/fd/0")).ok().filter(|_| is_stage));
+                    pipes.extend(
+                        fs::read_link(format!("/proc/{id}/fd/0")).ok().filter(|_| is_stage),
+                    );
                 }
             }
         }
@@ -108,7 +110,9 @@ impl PipeProducers {
 }
 
 /// Lists the entries of `directory` whose names are numbers.
-fn list_numbered_entries<T: FromStr>(directory: &Path) -> impl Iterator<Item = (T, PathBuf)> + use<T> {
+fn list_numbered_entries<T: FromStr>(
+    directory: &Path,
+) -> impl Iterator<Item = (T, PathBuf)> + use<T> {
     let entries = fs::read_dir(directory).into_iter().flatten().flatten();
     entries.filter_map(|entry| Some((entry.file_name().to_str()?.parse().ok()?, entry.path())))
 }

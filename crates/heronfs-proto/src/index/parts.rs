@@ -4,7 +4,8 @@ use std::collections::BTreeMap;
 use std::iter::repeat_n;
 
 use super::{
-    CONTENT_TIME_KEY, EMPTY_PARTS_KEY, Entry, EntryKind, MARKER_REMOVAL_TIME_KEY, MAX_METADATA_BYTES, is_index_key,
+    CONTENT_TIME_KEY, EMPTY_PARTS_KEY, Entry, EntryKind, MARKER_REMOVAL_TIME_KEY,
+    MAX_METADATA_BYTES, is_index_key,
 };
 
 /// A client sets this metadata key when it stores a multipart object again as one blob. It lists
@@ -45,7 +46,10 @@ impl Entry {
     /// those beyond the limit on metadata, so a request cannot always send them back.
     pub fn copy_metadata(&self) -> BTreeMap<String, String> {
         let mut metadata = self.metadata.clone();
-        metadata.retain(|key, _| ![CONTENT_TIME_KEY, MARKER_REMOVAL_TIME_KEY].contains(&key.as_str()) && !is_index_key(key));
+        metadata.retain(|key, _| {
+            ![CONTENT_TIME_KEY, MARKER_REMOVAL_TIME_KEY].contains(&key.as_str())
+                && !is_index_key(key)
+        });
         metadata
     }
 
@@ -56,7 +60,9 @@ impl Entry {
         let runs = lengths.chunk_by(PartialEq::eq).map(|run| format!("{}x{}", run.len(), run[0]));
         let text = Vec::from_iter(runs).join(",");
         let byte_count: usize = metadata.iter().map(|(key, value)| key.len() + value.len()).sum();
-        if lengths.len() > 1 && byte_count + PART_LENGTHS_KEY.len() + text.len() <= MAX_METADATA_BYTES {
+        if lengths.len() > 1
+            && byte_count + PART_LENGTHS_KEY.len() + text.len() <= MAX_METADATA_BYTES
+        {
             metadata.insert(PART_LENGTHS_KEY.to_owned(), text);
         }
         metadata

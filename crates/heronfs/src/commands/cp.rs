@@ -6,8 +6,7 @@ use futures::TryStreamExt;
 use futures::future::try_join;
 use heronfs_client::{Client, Error, OpenOptions, WriteOptions};
 use heronfs_proto::index::{
-    Attributes, Entry, EntryKind, IndexError, IndexRequest, ListedEntry,
-    UploadRequest, VersionId,
+    Attributes, Entry, EntryKind, IndexError, IndexRequest, ListedEntry, UploadRequest, VersionId,
 };
 use heronfs_proto::path::RemotePath;
 

@@ -11,8 +11,8 @@ use clap::Args;
 use futures::{StreamExt, TryStreamExt, stream};
 use heronfs_client::{Client, Error, ErrorKind, WriteOptions};
 use heronfs_proto::index::{
-    Attributes, Condition, Entry, IndexError, IndexRequest, MARKER_REMOVAL_TIME_KEY, NodeHistory, NodeState, RetiredEntry, UnixTime, UploadRequest,
-    VersionId,
+    Attributes, Condition, Entry, IndexError, IndexRequest, MARKER_REMOVAL_TIME_KEY, NodeHistory,
+    NodeState, RetiredEntry, UnixTime, UploadRequest, VersionId,
 };
 use heronfs_proto::path::RemotePath;
 use serde_json::json;

@@ -265,7 +265,8 @@ impl TreeDownload<'_> {
             metadata.is_ok_and(|metadata| metadata.mode() & 0o200 == 0)
         };
         if entry.is_directory() && (entry.mode & 0o055 != 0o055 || is_read_only()) {
-            let _ = self.finish_directory(relative_path.to_owned(), entry.clone(), 0o700, None).await;
+            let _ =
+                self.finish_directory(relative_path.to_owned(), entry.clone(), 0o700, None).await;
         }
     }
 
@@ -298,7 +299,8 @@ impl TreeDownload<'_> {
             if metadata.uid() == rustix::process::geteuid().as_raw() {
                 let mut shared_mode = metadata.mode() & !0o700 & (entry.mode | !0o077);
                 if allowed_mode & !shared_mode != 0
-                    && descendant_count.is_some_and(|count| count_descendants(&path).ok() == Some(count))
+                    && descendant_count
+                        .is_some_and(|count| count_descendants(&path).ok() == Some(count))
                 {
                     shared_mode |= allowed_mode;
                 }

@@ -17,8 +17,7 @@ use heronfs_client::{
 use heronfs_net::ControlPool;
 use heronfs_proto::Hash;
 use heronfs_proto::index::{
-    Attributes, Condition, Entry, EntryKind, MAX_REQUEST_BYTES, Mutation,
-    VersionId,
+    Attributes, Condition, Entry, EntryKind, MAX_REQUEST_BYTES, Mutation, VersionId,
 };
 use heronfs_proto::path::{MAX_PATH_BYTES, RemotePath, VolumePath};
 use rustix::fs::{Dir, Mode, OFlags, open, readlinkat};
