@@ -4,10 +4,16 @@
 - **How it showed:** A recovery was forced from 3 of 7 voters, which then failed, and another from the other 4. When the 3 returned, about
   half of the volumes lost the files that had been saved since.
 - **Cause:** Both generations had the same round, so random bits ordered them.
-- **Fix:** A forced generation is at least the Unix time in units of 10 ms. An ordinary one adds at most 64. The time was first the proposer's,
-  and a model that tested that reversed the order with three peers an hour ahead. The command now sends the time of its own host.
-- **Open:** The two sets of voters share no peer and no message, so each run looks the same to them in either order. Only a clock can order
-  them, and an administrator's clock that is wrong by more than the time between the two recoveries still misorders them.
-- **Cost:** One more round trip. Reasoned: concurrent proposers tie in 1 of 64 attempts, and then retry.
-- **Test:** `later_of_two_forced_recoveries_from_different_voters_prevails`. Expected to fail:
-  `later_of_two_forced_recoveries_prevails_although_the_clock_of_the_administrator_was_ahead`.
+- **What failed:** Ordering them by the proposer's clock, and then by the administrator's. A clock that was an hour ahead reversed either. The two
+  sets of voters share no peer and no message, so each run looks the same to them in either order.
+- **Fix:** They are not ordered. From feature level 2, a forced recovery records the epochs that it supersedes, and each message carries those of
+  its sender's log. If neither of two peers has superseded the other's epoch, both stop and keep their logs. The administrator stops the
+  peers of one and forces a recovery of the other, which supersedes the first. The command is refused while both answer.
+- **Rejected:** Letting the index that has run since its recovery prevail over voters that have just started. It loses the later one's
+  writes if that was forced behind a partition and has restarted.
+- **Open:** Feature level 1 has no command to record the epochs, so the administrator's clock still decides there.
+- **Cost:** The index is unavailable from the return of the first voters until that command, also with right clocks. Reasoned: every recovery of a
+  group that was once forced waits 0.8 to 4 s for a lookup of its voters, and its messages have about 10 more bytes for each epoch.
+- **Test:** `conflicting_forced_recoveries_keep_their_logs_until_the_administrator_selects_one`,
+  `voters_of_earlier_forced_recoveries_join_the_one_that_continues_them`, `later_of_two_forced_recoveries_prevails_at_feature_level_1`.
+  Expected to fail: `later_of_two_forced_recoveries_prevails_at_feature_level_1_despite_a_wrong_clock`.

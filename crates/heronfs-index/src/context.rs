@@ -94,6 +94,8 @@ pub(crate) struct Context<'a> {
     pub(crate) local: Contact,
     pub(crate) group_id: VolumeId,
     pub(crate) member_id: MemberId,
+    /// The value of [`ConsensusMessage::epochs`].
+    pub(crate) epochs: Vec<u64>,
     /// The earliest deadline that was registered.
     pub(crate) next_deadline: Option<BootTime>,
     /// Whether the group must advance again after the next sync.
@@ -103,7 +105,16 @@ pub(crate) struct Context<'a> {
 impl<'a> Context<'a> {
     pub(crate) fn new(host: &'a mut Host, group_id: VolumeId, member_id: MemberId) -> Self {
         let (now, local) = (host.now, host.config.local);
-        Self { host, now, local, group_id, member_id, next_deadline: None, awaits_sync: false }
+        Self {
+            host,
+            now,
+            local,
+            group_id,
+            member_id,
+            epochs: Vec::new(),
+            next_deadline: None,
+            awaits_sync: false,
+        }
     }
 
     pub(crate) fn send(&mut self, to: Contact, body: MessageBody) {
@@ -117,6 +128,7 @@ impl<'a> Context<'a> {
             wall_time: Some(self.host.wall_time),
             timestamps: (to.peer_id != self.local.peer_id)
                 .then(|| self.host.round_trips.build_timestamps(self.now, to.peer_id)),
+            epochs: self.epochs.clone(),
         };
         if to.peer_id == self.local.peer_id {
             self.host.loopback.push_back(message);

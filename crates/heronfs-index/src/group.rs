@@ -14,7 +14,7 @@ use heronfs_proto::consensus::{
 use heronfs_proto::control::Response;
 use heronfs_proto::index::{IndexError, IndexRequest};
 use heronfs_proto::ring::PeerInfo;
-use heronfs_proto::{BootTime, Contact, Identity, PeerId, VolumeId};
+use heronfs_proto::{BootTime, Contact, FeatureLevel, Identity, PeerId, VolumeId};
 
 use self::administration::PendingReservation;
 use crate::context::{Context, Host, Sender};
@@ -84,6 +84,15 @@ impl Group {
             last_deletion_check: host.now,
             hosting: None,
         }
+    }
+
+    pub(crate) fn create_context<'a>(&self, host: &'a mut Host) -> Context<'a> {
+        let mut context = Context::new(host, self.id, self.member_id);
+        // An earlier level has no command that resolves a conflict.
+        if context.host.feature_level >= FeatureLevel::LEVEL_2 {
+            context.epochs = self.store().epochs().to_vec();
+        }
+        context
     }
 
     /// Answers everything that is pending, before the group is dropped.
@@ -234,6 +243,10 @@ impl Group {
             instance.run_due_work(context, needs_leader, self.requests.has_reads())?;
         }
         self.abandon_empty_instance(context)?;
+        let conflicts = self.recovery.as_ref().map(|recovery| &recovery.conflicts);
+        if let Some(reason) = conflicts.and_then(|it| it.describe_since(BootTime::ZERO)) {
+            self.requests.fail_all(context.host, &reason);
+        }
         let missing_voters = self.recovery.as_ref().map_or(&[][..], Recovery::list_missing_voters);
         self.requests.process_pending(context, self.instance.as_ref(), missing_voters)?;
         self.advance_recovery(context)?;

@@ -2,6 +2,7 @@
 //! leader or shows that the group needs a new generation. The peer with the best log founds that.
 
 mod attempt;
+pub(crate) mod conflicts;
 pub(crate) mod quorum;
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -18,6 +19,7 @@ use rand::RngExt;
 use rand::seq::IteratorRandom;
 
 use self::attempt::{Attempt, AttemptStatus, get_attempt_timeout};
+use self::conflicts::Conflicts;
 use self::quorum::{
     QUORUM_RULE, QuorumReply, TOLERATED_DISK_COUNT, has_recovery_quorum, is_counted,
 };
@@ -53,8 +55,8 @@ const MAX_PEER_COUNT: usize = 64;
 const MAX_GENERATION_STEP: u64 = 64;
 /// A forced generation skips this many, so that it exceeds those that the missing voters know.
 const FORCED_GENERATION_STEP: u64 = 1024 * MAX_GENERATION_STEP;
-/// It is also at least the Unix time of its request in this unit. Of two forced recoveries from different
-/// voters, the later one therefore prevails.
+/// It is also at least the Unix time of its request in this unit. That orders two forced recoveries from
+/// different voters at feature level 1, whose logs cannot record [`Conflicts`].
 const FORCED_GENERATION_UNIT: Duration = Duration::from_millis(10);
 /// A wrong clock leaves half of the 40 bits of a generation for later ones.
 const MAX_TIME_GENERATION: u64 = 1 << 39;
@@ -80,6 +82,8 @@ pub(crate) struct Decision {
     pub(crate) promises: BTreeMap<PeerId, QuorumReply>,
     /// The administrator's request, if it forced the recovery.
     pub(crate) forced_by: Option<ReplyToken>,
+    /// The epochs of the conflicting logs, which a forced recovery supersedes.
+    pub(crate) conflicting_epochs: BTreeSet<u64>,
 }
 
 /// The state of one search for a leader. It ends when the member has one.
@@ -105,10 +109,12 @@ pub(crate) struct Recovery {
     attempt: Option<Attempt>,
     /// The median delay of the voters' round trips.
     delay: Duration,
-    /// A pending request to force the recovery, and when its polling ends.
+    /// A pending request to force the recovery, and when its polling began.
     forced: Option<(ReplyToken, BootTime)>,
     /// The time of that request.
     forced_at: UnixTime,
+    /// Unless it is empty, only a forced recovery continues the group.
+    pub(crate) conflicts: Conflicts,
 }
 
 impl Recovery {
@@ -131,6 +137,7 @@ impl Recovery {
             delay: Duration::ZERO,
             forced: None,
             forced_at: UnixTime(0),
+            conflicts: Conflicts::default(),
         }
     }
 
@@ -146,7 +153,7 @@ impl Recovery {
             let reason = "a forced recovery is in progress".to_owned();
             return host.reply_to_group_request(token, GroupResponse::Unavailable(reason));
         }
-        (self.forced, self.forced_at) = (Some((token, host.now + FORCED_POLL_DURATION)), time);
+        (self.forced, self.forced_at) = (Some((token, host.now)), time);
         (self.next_poll, self.next_lookup) = (host.now, host.now);
     }
 
@@ -216,6 +223,20 @@ impl Recovery {
             let first_time = first_time.unwrap_or(now);
             self.reports.insert(peer_id, Report { sender, state, time: now, first_time });
         }
+    }
+
+    /// Handles the `state` of a peer whose `epochs` conflict with those of the local log.
+    pub(crate) fn handle_conflict(
+        &mut self,
+        now: BootTime,
+        contact: Contact,
+        epochs: &[u64],
+        state: &MemberState,
+    ) {
+        self.add_hint(now, contact, true);
+        self.conflicts.record_report(now, contact.address, epochs, state.promised);
+        self.reports.remove(&contact.peer_id);
+        self.attempt = None;
     }
 
     pub(crate) fn handle_promise(
@@ -293,7 +314,9 @@ impl Recovery {
             }
             AttemptStatus::Decided(promises) => {
                 let forced_by = self.forced.take_if(|_| attempt.is_forced).map(|(token, _)| token);
-                Some(Decision { generation: attempt.generation, promises, forced_by })
+                let (generation, conflicting_epochs) =
+                    (attempt.generation, self.conflicts.epochs.clone());
+                Some(Decision { generation, promises, forced_by, conflicting_epochs })
             }
         }
     }
@@ -375,23 +398,28 @@ impl Recovery {
                 || state.applied.index > 0
                 || Some(*first_time) <= self.confirmation_time;
         }
-        let is_possible = has_quorum(&replies);
-        if is_possible_if_confirmed && !is_possible {
+        let is_confirmed = has_quorum(&replies);
+        if is_possible_if_confirmed && !is_confirmed {
             context.request_volume_confirmation(&mut self.next_confirmation);
         }
+        let is_possible = is_confirmed && self.conflicts.is_empty();
         replies.retain(|peer_id, reply| {
             *peer_id == local_id || is_counted(configuration, reply.contact)
         });
 
-        let is_forced = !is_possible && self.forced.is_some_and(|(_, end)| context.is_due(end));
+        let is_forced = !is_possible
+            && self.forced.is_some_and(|(_, start)| context.is_due(start + FORCED_POLL_DURATION));
         if is_forced {
             let logs = reports.iter().filter(|report| report.state.applied.index > 0);
             let best = logs
                 .max_by_key(|report| report.state.position)
                 .filter(|best| best.state.position > Some(position));
             let redirect = best.map(|best| GroupResponse::Redirect(best.sender.contact));
-            if let Some(response) =
-                has_other_leader.then_some(GroupResponse::NotRequired).or(redirect)
+            // The administrator selects the log to keep by stopping the peers of the other.
+            let conflict = self.conflicts.describe_since(self.forced?.1);
+            if let Some(response) = (conflict.map(GroupResponse::Unavailable))
+                .or(has_other_leader.then_some(GroupResponse::NotRequired))
+                .or(redirect)
             {
                 context.host.reply_to_group_request(self.forced.take()?.0, response);
                 return None;
@@ -402,8 +430,10 @@ impl Recovery {
             let delay = delay + self.delay.mul_f64(4.0 * delay.div_duration_f64(DEFERRAL));
             let quorum_since = *self.quorum_since.get_or_insert(now);
             let mut start = quorum_since + delay;
+            // A forced recovery has removed the voters from which another one may have continued.
             if self.reports[&local_id].state.leader.is_none()
-                && !list_voters_without_log(configuration, &replies).is_empty()
+                && (!list_voters_without_log(configuration, &replies).is_empty()
+                    || !context.epochs.is_empty())
             {
                 start = start.max(self.get_lookup_deadline(quorum_since));
                 self.next_lookup = self.next_lookup.min(now + LOOKUP_WAIT.start);
@@ -424,6 +454,7 @@ impl Recovery {
         if is_forced {
             let time = self.forced_at.measure_since(UnixTime(0));
             let tick_count = (time.as_nanos() / FORCED_GENERATION_UNIT.as_nanos()) as u64;
+            base = base.max(self.conflicts.promised.0);
             base = (base + FORCED_GENERATION_STEP).max(tick_count.min(MAX_TIME_GENERATION));
         }
         let generation =

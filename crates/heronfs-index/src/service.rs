@@ -344,7 +344,7 @@ impl IndexService {
         self.update_root_state();
         let group = self.groups.get_mut(&key)?;
         self.dirty_keys.insert(key);
-        let mut context = Context::new(&mut self.host, group.id, group.member_id);
+        let mut context = group.create_context(&mut self.host);
         update(group, &mut context).inspect_err(|error| self.handle_storage_error(error)).ok()
     }
 
@@ -366,7 +366,7 @@ impl IndexService {
     fn advance_group(&mut self, key: RingKey) {
         self.update_root_state();
         let Some(group) = self.groups.get_mut(&key) else { return };
-        let mut context = Context::new(&mut self.host, group.id, group.member_id);
+        let mut context = group.create_context(&mut self.host);
         if let Err(error) = group.run_due_work(&mut context) {
             return self.handle_storage_error(&error);
         }
@@ -389,6 +389,7 @@ impl IndexService {
             body,
             wall_time,
             timestamps,
+            epochs,
         } = message;
         if let Some(timestamps) = timestamps {
             self.host.round_trips.record_message(self.host.now, peer_id, timestamps);
@@ -412,7 +413,7 @@ impl IndexService {
         self.update_group(group_id.ring_key(), |group, context| {
             if group.id == group_id {
                 group.last_message = context.now;
-                return group.handle_message(context, sender, *body);
+                return group.handle_message(context, sender, &epochs, *body);
             }
             group.handle_key_conflict(context.host);
             Ok(())

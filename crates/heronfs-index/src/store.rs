@@ -55,6 +55,8 @@ pub(crate) struct Store {
     log: Log,
     /// The last configuration in the log, committed or not.
     last_configuration: Option<Configuration>,
+    /// The epochs that the log has started or superseded, committed or not. The current one is last.
+    epochs: Vec<u64>,
     /// Whether the database has a record of the group.
     is_stored: bool,
     /// The members of the configurations that were loaded, and this peer's incarnations since. It is
@@ -78,6 +80,7 @@ impl Store {
             record,
             log: Log::default(),
             last_configuration: None,
+            epochs: Vec::new(),
             is_stored: false,
             known_member_ids: Some(BTreeSet::new()),
             durability: Durability::default(),
@@ -103,6 +106,7 @@ impl Store {
             let empty = Self::new(record.group_id);
             let mut store = Self { record, log, is_stored: true, durability, ..empty };
             store.update_last_configuration()?;
+            store.update_epochs(transaction)?;
             let unapplied =
                 store.list_unapplied_configurations().collect::<StorageResult<Vec<_>>>()?;
             let configurations = unapplied.iter().chain(&store.record.configuration);
@@ -121,6 +125,10 @@ impl Store {
 
     pub(crate) fn log(&self) -> &Log {
         &self.log
+    }
+
+    pub(crate) fn epochs(&self) -> &[u64] {
+        &self.epochs
     }
 
     pub(crate) fn is_stored(&self) -> bool {
@@ -209,6 +217,25 @@ impl Store {
         Ok(())
     }
 
+    fn update_epochs(&mut self, transaction: &ReadTransaction) -> StorageResult {
+        if !self.has_log() {
+            return Ok(());
+        }
+        self.epochs = self.get_namespace().list_epochs(transaction)?;
+        // A forced recovery starts its epoch directly before its configuration.
+        for index in self.record.applied.index + 1..self.log.get_last_position().index {
+            if let Some((entry, next)) =
+                self.log.get_entry(index).zip(self.log.get_entry(index + 1))
+                && next.is_configuration
+                && !entry.is_configuration
+                && !entry.data.is_empty()
+            {
+                self.epochs.extend(Command::decode(&entry.data)?.list_epochs());
+            }
+        }
+        Ok(())
+    }
+
     pub(crate) fn record_incarnation(&mut self, member_id: MemberId) {
         if let Some(known_ids) = &mut self.known_member_ids {
             known_ids.insert(member_id);
@@ -280,7 +307,11 @@ impl Store {
         }
         self.durability.truncate_log(first_index - 1);
         self.request_sync(database);
-        if is_truncation || has_configuration { self.update_last_configuration() } else { Ok(()) }
+        if is_truncation || has_configuration {
+            self.update_last_configuration()?;
+            self.update_epochs(&database.begin_read()?)?;
+        }
+        Ok(())
     }
 
     /// Compacts the log of an idle group further. See [`Self::append`] for `required_index`.
@@ -345,7 +376,7 @@ impl Store {
         self.record.slot = 1 - self.record.slot;
         (self.record.applied, self.record.compacted) = (position, position);
         self.record.configuration = configuration;
-        self.log = Log::new(position);
+        (self.log, self.epochs) = (Log::new(position), Vec::new());
         self.durability.truncate_log(0);
         self.request_sync(database);
         self.update_last_configuration()?;
@@ -380,7 +411,8 @@ impl Store {
     ) -> StorageResult {
         database.write(|transaction| {
             self.reset(database, transaction, metadata.position, Some(metadata.configuration))
-        })
+        })?;
+        self.update_epochs(&database.begin_read()?)
     }
 
     /// Deletes everything but the seal, and keeps `removal` as a pointer to the successors.

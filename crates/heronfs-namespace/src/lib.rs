@@ -36,6 +36,7 @@ mod upgrade;
 mod validation;
 mod volume_deletion;
 
+use std::collections::BTreeSet;
 use std::time::Duration;
 
 use heronfs_proto::codec::{DecodeError, decode};
@@ -79,6 +80,17 @@ impl Command {
     /// Decodes the payload of a log entry.
     pub fn decode(payload: &[u8]) -> Result<Self, DecodeError> {
         decode(payload)
+    }
+
+    /// Returns the epochs that the command supersedes, and then the one that it starts.
+    pub fn list_epochs(&self) -> Vec<u64> {
+        match &self.operation {
+            Operation::StartEpoch(epoch) => vec![*epoch],
+            Operation::Level2StartEpoch { epoch, superseded_epochs } => {
+                superseded_epochs.iter().chain([epoch]).copied().collect()
+            }
+            _ => Vec::new(),
+        }
     }
 
     /// Returns the caller and the request, if the command has one.
@@ -142,6 +154,13 @@ pub enum Operation {
     Level2Maintain {
         /// As in `Level2Request`.
         elapsed: Duration,
+    },
+    /// Replaces `StartEpoch` from feature level 2.
+    Level2StartEpoch {
+        /// The new random epoch.
+        epoch: u64,
+        /// The epochs whose logs may be discarded for this one.
+        superseded_epochs: BTreeSet<u64>,
     },
 }
 
@@ -238,6 +257,14 @@ impl Namespace {
     /// Returns the time of the last applied command.
     pub fn get_time(&self, transaction: &ReadTransaction) -> Result<UnixTime, StorageError> {
         Ok(self.load_state(transaction)?.header.wall_time)
+    }
+
+    /// Returns the superseded epochs and then the current one, without epoch 0. Of those that
+    /// [`Operation::StartEpoch`] has superseded, the state knows only the ones with a blob.
+    pub fn list_epochs(&self, transaction: &ReadTransaction) -> Result<Vec<u64>, StorageError> {
+        let header = self.load_state(transaction)?.header;
+        let superseded = header.blob_counts.into_keys().filter(|epoch| *epoch != header.epoch);
+        Ok(superseded.chain([header.epoch]).filter(|epoch| *epoch != 0).collect())
     }
 
     /// Returns whether `command` would end another client's name reservation that has timed out.

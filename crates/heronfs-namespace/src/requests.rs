@@ -70,6 +70,13 @@ impl WritableState<'_> {
                 self.start_epoch(*epoch);
                 Ok(Ok(Reply::Done))
             }
+            Operation::Level2StartEpoch { epoch, superseded_epochs } => {
+                for superseded_epoch in superseded_epochs {
+                    self.header.blob_counts.entry(*superseded_epoch).or_default();
+                }
+                self.start_epoch(*epoch);
+                Ok(Ok(Reply::Done))
+            }
         }
     }
 

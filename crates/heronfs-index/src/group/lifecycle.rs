@@ -6,6 +6,7 @@
 use std::time::Duration;
 
 use heronfs_namespace::{Command, Operation};
+use heronfs_proto::FeatureLevel;
 use heronfs_proto::codec::encode;
 use heronfs_proto::consensus::{
     Configuration, Generation, GroupResponse, LogEntry, LogPosition, MemberState, MessageBody,
@@ -83,6 +84,36 @@ impl Group {
         let generation = state.position.map(|position| Generation::from_term(position.term));
         if self.is_leader() && generation > Some(self.store().record().promised) {
             tracing::warn!(group = %self.id, "a later generation of the index group exists");
+            self.leave_generation(context);
+        }
+    }
+
+    /// Handles a message from a peer whose `epochs` conflict with the local ones. Both peers stop and
+    /// keep their logs.
+    pub(super) fn handle_conflict(
+        &mut self,
+        context: &mut Context,
+        sender: Sender,
+        epochs: &[u64],
+        body: &MessageBody,
+    ) {
+        if let MessageBody::Poll(state) | MessageBody::State(state) = body {
+            self.leave_generation(context);
+            let recovery = self.get_recovery(context.now);
+            if recovery.conflicts.is_empty() {
+                let (group, peer) = (context.group_id, sender.contact.address);
+                tracing::error!(%group, %peer, "a peer has a conflicting forced recovery of the index");
+            }
+            recovery.handle_conflict(context.now, sender.contact, epochs, state);
+        }
+        if !matches!(body, MessageBody::State(_)) {
+            self.send_state(context, sender);
+        }
+    }
+
+    /// Ends the instance, if one runs, and searches for a leader with the same log.
+    fn leave_generation(&mut self, context: &mut Context) {
+        if self.instance.is_some() {
             self.stop_instance(context);
             self.replace_member_id(context);
             self.get_recovery(context.now);
@@ -186,7 +217,7 @@ impl Group {
         context: &mut Context,
         decision: Decision,
     ) -> StorageResult {
-        let Decision { generation, promises, forced_by } = decision;
+        let Decision { generation, promises, forced_by, conflicting_epochs } = decision;
         assert!(self.instance.is_none(), "the proposer is sealed at generation {generation:?}");
         let last = self.idle_store.get_last_configuration().expect("a proposer has a log").clone();
         let (term, first_index) =
@@ -199,7 +230,14 @@ impl Group {
         );
         if forced_by.is_some() {
             // The epoch precedes the configuration, so that every leader of the generation has it.
-            let operation = Operation::StartEpoch(context.host.random.random_range(1..u64::MAX));
+            let epoch = context.host.random.random_range(1..u64::MAX);
+            let operation = if context.host.feature_level >= FeatureLevel::LEVEL_2 {
+                let mut superseded_epochs = conflicting_epochs;
+                superseded_epochs.extend(self.idle_store.epochs());
+                Operation::Level2StartEpoch { epoch, superseded_epochs }
+            } else {
+                Operation::StartEpoch(epoch)
+            };
             // The clock of one peer may be wrong, so the command repeats an earlier time.
             let transaction = context.host.database.begin_read()?;
             let time = self.idle_store.get_namespace().get_time(&transaction)?;

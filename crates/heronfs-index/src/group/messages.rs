@@ -8,6 +8,7 @@ use crate::context::{Context, Sender};
 use crate::database::StorageResult;
 use crate::instance::Instance;
 use crate::leader::{Leader, Origin};
+use crate::recovery::conflicts::has_conflict;
 
 impl Group {
     fn get_leader_mut(&mut self) -> Option<&mut Leader> {
@@ -22,8 +23,13 @@ impl Group {
         &mut self,
         context: &mut Context,
         sender: Sender,
+        epochs: &[u64],
         body: MessageBody,
     ) -> StorageResult {
+        if has_conflict(&context.epochs, epochs) {
+            self.handle_conflict(context, sender, epochs, &body);
+            return Ok(());
+        }
         let (now, own_id) = (context.now, self.member_id);
         if self.store().has_log() {
             self.early_poll = None;

@@ -4,12 +4,15 @@ use std::cell::Cell;
 use std::rc::Rc;
 
 use heronfs_index::IndexInput;
-use heronfs_proto::Role;
 use heronfs_proto::consensus::{GroupRequest, GroupResponse, MessageBody};
 use heronfs_proto::index::IndexRequest;
+use heronfs_proto::{FeatureLevel, Role};
 
 use crate::cluster::{Cluster, milliseconds, seconds};
 use crate::operations::build_mkdir;
+
+const EARLIER_PEERS: &[usize] = &[0, 1, 2];
+const LATER_PEERS: &[usize] = &[3, 4, 5, 6];
 
 fn force_recovery(cluster: &mut Cluster, peer: usize) {
     cluster.run_for(seconds(10));
@@ -156,43 +159,89 @@ fn write_beyond_the_partition_of_a_forced_recovery_is_kept() {
 }
 
 /// Forces a recovery from 3 of 7 voters, while the administrator's clock is `error_seconds` ahead,
-/// and then one from the other 4. The first 3 then return.
-fn check_later_forced_recovery_prevails(cluster: &mut Cluster, error_seconds: u64) {
+/// and then one from the other 4. Without `error_seconds` the requests have no time.
+fn force_two_recoveries(cluster: &mut Cluster, error_seconds: Option<u64>) {
     for (peers, name, error) in
-        [(vec![0, 1, 2], "lost", error_seconds), (vec![3, 4, 5, 6], "kept", 0)]
+        [(EARLIER_PEERS, "earlier", error_seconds.unwrap_or(0)), (LATER_PEERS, "later", 0)]
     {
         cluster.wall_clock_offset = seconds(1_800_000_000 + error);
         (0..7).for_each(|peer| cluster.power_off(peer));
-        cluster.restart_all(&peers);
-        force_recovery(cluster, peers[0]);
+        cluster.restart_all(peers);
+        cluster.run_for(seconds(10));
+        let request = match error_seconds {
+            Some(_) => GroupRequest::ForceRecoveryAt(cluster.get_key(), cluster.get_wall_time()),
+            None => GroupRequest::ForceRecovery(cluster.get_key()),
+        };
+        let response = cluster.call_group(peers[0], request);
+        assert!(matches!(response, GroupResponse::Recovered { .. }), "{response:?}");
+        cluster.run_for(seconds(10));
         cluster.write(peers[0], name).unwrap();
     }
-    cluster.restart_all(&[0, 1, 2]);
-    assert_every_voter_has_only(cluster, 7, "kept");
+}
+
+fn check_later_forced_recovery_prevails(mut cluster: Cluster, error_seconds: Option<u64>) {
+    cluster.feature_level = FeatureLevel::MIN;
+    force_two_recoveries(&mut cluster, error_seconds);
+    cluster.restart_all(EARLIER_PEERS);
+    assert_every_voter_has_only(&mut cluster, 7, "later");
 }
 
 #[test]
-fn later_of_two_forced_recoveries_from_different_voters_prevails() {
+fn later_of_two_forced_recoveries_prevails_at_feature_level_1() {
     for seed in 0..8 {
         let mut cluster = Cluster::with_group(seed, 7);
         let error_seconds = 3600 * (seed as i64 % 2);
         cluster.peers[..3].iter_mut().for_each(|peer| peer.clock_error_seconds = error_seconds);
-        check_later_forced_recovery_prevails(&mut cluster, 0);
+        check_later_forced_recovery_prevails(cluster, Some(0));
+        check_later_forced_recovery_prevails(Cluster::with_group(seed, 7), None);
     }
 }
 
 #[test]
-#[should_panic(expected = "lost")]
-fn later_of_two_forced_recoveries_prevails_although_the_clock_of_the_administrator_was_ahead() {
-    check_later_forced_recovery_prevails(&mut Cluster::with_group(0, 7), 3600);
+#[should_panic(expected = "earlier")]
+fn later_of_two_forced_recoveries_prevails_at_feature_level_1_despite_a_wrong_clock() {
+    check_later_forced_recovery_prevails(Cluster::with_group(0, 7), Some(3600));
 }
 
 #[test]
-#[should_panic(expected = "NotRequired")]
-fn recovery_is_forced_directly_after_the_loss_of_the_quorum() {
-    let mut cluster = Cluster::with_group(0, 5);
-    let voters = cluster.list_voters();
-    voters[2..].iter().for_each(|peer| cluster.power_off(*peer));
-    let response = cluster.call_group(voters[0], GroupRequest::ForceRecovery(cluster.get_key()));
-    assert!(matches!(response, GroupResponse::Recovered { .. }), "{response:?}");
+fn conflicting_forced_recoveries_keep_their_logs_until_the_administrator_selects_one() {
+    for seed in 0..12 {
+        let mut cluster = Cluster::with_group(seed, 7);
+        force_two_recoveries(&mut cluster, [Some(3600), Some(0), None][seed as usize % 3]);
+        if seed % 4 < 2 {
+            // The power cut can leave the start of the epoch unapplied.
+            cluster.restart_all(LATER_PEERS);
+        }
+        cluster.restart_all(EARLIER_PEERS);
+        assert!(cluster.read(0, "later").is_err(), "seed {seed}");
+        cluster.run_for(seconds(30));
+        for peer in 0..7 {
+            let error = cluster.read(peer, "later").unwrap_err().to_string();
+            assert!(error.contains("conflicting forced recoveries"), "seed {seed}: {error}");
+            let response = cluster.call_group(peer, GroupRequest::ForceRecovery(cluster.get_key()));
+            assert!(matches!(response, GroupResponse::Unavailable(_)), "{response:?}");
+        }
+
+        let mut sides = [(EARLIER_PEERS, "earlier"), (LATER_PEERS, "later")];
+        sides.rotate_left(seed as usize % 2);
+        let [(discarded_peers, _), (kept_peers, name)] = sides;
+        discarded_peers.iter().for_each(|peer| cluster.power_off(*peer));
+        force_recovery(&mut cluster, kept_peers[0]);
+        cluster.restart_all(discarded_peers);
+        assert_every_voter_has_only(&mut cluster, 7, name);
+    }
+}
+
+#[test]
+fn voters_of_earlier_forced_recoveries_join_the_one_that_continues_them() {
+    let mut cluster = Cluster::with_group(0, 9);
+    let mut voters = cluster.list_voters();
+    let other_voters = voters[1..].to_vec();
+    for survivor_count in [4, 2, 1] {
+        voters.drain(survivor_count..).for_each(|peer| cluster.power_off(peer));
+        force_recovery(&mut cluster, voters[0]);
+    }
+    cluster.restart_all(&other_voters);
+    cluster.wait_until_settled(9);
+    cluster.write(voters[0], "kept").unwrap();
 }

@@ -117,6 +117,7 @@ fn invite_to_other_groups(cluster: &mut Cluster, sender: usize, peer: usize) {
             body: Box::new(MessageBody::Invite),
             wall_time: None,
             timestamps: None,
+            epochs: Vec::new(),
         };
         cluster.inject(peer, IndexInput::Message { sender: contact.peer_id, message });
     }

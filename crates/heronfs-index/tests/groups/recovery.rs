@@ -167,6 +167,7 @@ fn sealed_peers_ignore_a_delayed_join_of_the_old_generation() {
             body: Box::new(body),
             wall_time: None,
             timestamps: None,
+            epochs: Vec::new(),
         };
         cluster.inject(peer, IndexInput::Message { sender: leader.peer_id, message });
     }

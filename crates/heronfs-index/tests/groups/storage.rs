@@ -68,6 +68,7 @@ fn snapshot_over_a_slow_link_completes_and_repeats_few_pages() {
             body: Box::new(MessageBody::SnapshotPage(page)),
             wall_time: None,
             timestamps: None,
+            epochs: Vec::new(),
         };
         cluster.inject(voters[2], IndexInput::Message { sender: contact.peer_id, message });
     }

@@ -133,6 +133,7 @@ fn delayed_heartbeat_responses_do_not_confirm_a_read_on_a_deposed_leader() {
             body: Box::new(body),
             wall_time: None,
             timestamps: None,
+            epochs: Vec::new(),
         };
         cluster.inject(leader, IndexInput::Message { sender: contact.peer_id, message });
     }

@@ -155,6 +155,7 @@ mod tests {
             body: Box::new(MessageBody::Invite),
             wall_time: None,
             timestamps: None,
+            epochs: Vec::new(),
         };
         let sender = remote_network.identity().key_id;
         thread.send_input(IndexInput::Message { sender, message: message.clone() });

@@ -31,6 +31,10 @@ pub struct ConsensusMessage {
     /// Absent if the sender's release predates this field.
     #[serde(default)]
     pub timestamps: Option<Timestamps>,
+    /// From feature level 2, the epochs of the forced recoveries that the sender's log has started or
+    /// superseded. The current one is last.
+    #[serde(default)]
+    pub epochs: Vec<u64>,
 }
 
 /// The readings from which two peers compute their round-trip time. They affect only timeouts.
