@@ -8,13 +8,15 @@ use heronfs_proto::consensus::{
     Generation, GroupReport, GroupRequest, GroupResponse, MIN_VOTER_COUNT,
 };
 use heronfs_proto::control::{Answer, Request, Subject};
+use heronfs_proto::index::Query;
 use heronfs_proto::path::Name;
 use heronfs_proto::{BootTime, Contact, FeatureLevel, RingKey};
+use heronfs_routing::Group;
 use tokio::time::sleep;
 
 use super::{PEER_TIMEOUT, POLL_INTERVAL};
 use crate::error::expect_reply;
-use crate::{Client, Error, Result};
+use crate::{Client, Error, ErrorKind, Result};
 
 const NOT_STORED: &str = "no reachable peer stores the index";
 
@@ -96,7 +98,16 @@ impl Client {
                 None => GroupResponse::NotMember,
             };
             let cause = match response {
-                GroupResponse::NotRequired => return Ok(RecoveryOutcome::NotRequired),
+                GroupResponse::NotRequired => {
+                    // A member has a leader for seconds after the loss of the quorum. Any answer to
+                    // a linearizable query, also the root group's refusal of this one, shows a quorum.
+                    let client = self.with_timeout(PEER_TIMEOUT);
+                    match client.query(Group::Key(key), Query::GetVolumeInfo).await {
+                        Err(Error::Unavailable(cause)) => cause,
+                        Err(error) if error.kind() == ErrorKind::Unavailable => error.to_string(),
+                        _ => return Ok(RecoveryOutcome::NotRequired),
+                    }
+                }
                 GroupResponse::Recovered { survivors, missing } => {
                     return Ok(RecoveryOutcome::Recovered { survivors, missing });
                 }

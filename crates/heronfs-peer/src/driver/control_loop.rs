@@ -24,7 +24,7 @@ use super::dial_back::dial_back;
 use super::disk_monitor::check_copies;
 use super::event_queue::EventQueue;
 use super::index_queue::build_refusal;
-use super::index_thread::{IndexSettings, IndexThread};
+use super::index_thread::{IndexSettings, IndexThread, get_queue_limit};
 use super::pull::Pull;
 use super::scrub::run_requested_scrub;
 use super::state_file::StateWriter;
@@ -56,6 +56,8 @@ pub(super) struct ControlLoop {
     bulk_runtime: Handle,
     index_settings: IndexSettings,
     index_thread: Option<IndexThread>,
+    /// The changes of state that wait for the start of `index_thread`.
+    deferred_index_inputs: Vec<IndexInput>,
     /// The pool bounds the calls of each connection, and the index answers each within seconds.
     callers: HashMap<RequestToken, Caller>,
     request_count: u64,
@@ -83,6 +85,7 @@ impl ControlLoop {
             bulk_runtime,
             index_settings,
             index_thread: None,
+            deferred_index_inputs: Vec::new(),
             callers: HashMap::new(),
             request_count: 0,
             calls: HashMap::new(),
@@ -104,7 +107,7 @@ impl ControlLoop {
         let (mut woken_at, mut run_duration) = (BootTime::now(), Duration::ZERO);
         loop {
             while let Some(output) = self.core.poll_output() {
-                self.perform_output(output)?;
+                self.perform_output(output);
             }
             if self.has_exited {
                 return Ok(self.index_thread);
@@ -192,13 +195,13 @@ impl ControlLoop {
         RequestToken(self.request_count)
     }
 
-    fn perform_output(&mut self, output: PeerOutput) -> Result<(), PeerError> {
+    fn perform_output(&mut self, output: PeerOutput) {
         match output {
             PeerOutput::Send(target, message) => self.pool.send(target, message),
             PeerOutput::Reply(token, response) => self.send_reply(token, response),
             PeerOutput::Call(call_id, target, request) => self.start_call(call_id, target, request),
             PeerOutput::CancelCall(call_id) => drop(self.calls.remove(&call_id)),
-            PeerOutput::Index(input) => self.send_to_index(input)?,
+            PeerOutput::Index(input) => self.send_to_index(input),
             PeerOutput::Pull { chunk_id, sources, class } => {
                 let cancellation = CancellationToken::new();
                 self.pulls.insert(chunk_id, cancellation.clone());
@@ -239,7 +242,6 @@ impl ControlLoop {
             }
             PeerOutput::Exit => self.has_exited = true,
         }
-        Ok(())
     }
 
     fn send_reply(&mut self, token: RequestToken, mut response: Response) {
@@ -285,29 +287,43 @@ impl ControlLoop {
         self.calls.insert(call_id, AbortOnDropHandle::new(task));
     }
 
-    fn send_to_index(&mut self, input: IndexInput) -> Result<(), PeerError> {
-        let thread = match &self.index_thread {
-            Some(thread) => thread,
-            None => {
-                let config = IndexConfig {
-                    local: self.core.view().local().contact,
-                    chunk_size: self.plane.network.parameters().chunk_size,
-                    seed: rand::random(),
-                    scrub_period: self.index_settings.scrub_period,
-                };
-                let storage = FileStorage::new(self.index_settings.path.clone());
-                let thread = IndexThread::spawn(
-                    config,
-                    storage,
-                    self.plane.core.clone(),
-                    self.index_settings.client_queue.clone(),
-                    self.index_settings.consensus.clone(),
-                );
-                self.index_thread.insert(thread.map_err(PeerError::Runtime)?)
-            }
+    fn start_index_thread(&mut self) -> std::io::Result<IndexThread> {
+        let config = IndexConfig {
+            local: self.core.view().local().contact,
+            chunk_size: self.plane.network.parameters().chunk_size,
+            seed: rand::random(),
+            scrub_period: self.index_settings.scrub_period,
         };
-        let cause = "the peer's index queue is full";
-        match thread.send_input(input) {
+        let thread = IndexThread::spawn(
+            config,
+            FileStorage::new(self.index_settings.path.clone()),
+            self.plane.core.clone(),
+            self.index_settings.client_queue.clone(),
+            self.index_settings.consensus.clone(),
+        )?;
+        self.deferred_index_inputs.drain(..).for_each(|input| drop(thread.send_input(input)));
+        Ok(thread)
+    }
+
+    /// Each input retries a start of the index thread that has failed, as for lack of descriptors.
+    fn send_to_index(&mut self, input: IndexInput) {
+        if self.index_thread.is_none() {
+            match self.start_index_thread() {
+                Ok(thread) => self.index_thread = Some(thread),
+                Err(error) if self.deferred_index_inputs.is_empty() => {
+                    tracing::warn!(%error, "cannot start the index thread");
+                }
+                Err(_) => {}
+            }
+        }
+        let (refused_input, cause) = match &self.index_thread {
+            Some(thread) => (thread.send_input(input), "the peer's index queue is full"),
+            None if get_queue_limit(&input).is_none() => {
+                return self.deferred_index_inputs.push(input);
+            }
+            None => (Some(input), "the peer cannot start its index thread"),
+        };
+        match refused_input {
             Some(IndexInput::Request { token, request, .. }) => {
                 let response = Response::Index(build_refusal(&request, cause).into());
                 self.send_reply(RequestToken(token), response);
@@ -318,6 +334,5 @@ impl ControlLoop {
             }
             _ => {}
         }
-        Ok(())
     }
 }

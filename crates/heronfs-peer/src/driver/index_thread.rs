@@ -109,21 +109,25 @@ impl IndexThread {
     }
 }
 
+/// Returns the queue length at which `input` is refused, or `None` if it must not be lost.
+pub(super) fn get_queue_limit(input: &IndexInput) -> Option<usize> {
+    match input {
+        IndexInput::Request { .. } | IndexInput::GroupRequest { .. } => Some(MAX_QUEUED_REQUESTS),
+        IndexInput::Message { .. }
+        | IndexInput::PeerDown(_)
+        | IndexInput::Peers { .. }
+        | IndexInput::Address(_) => Some(MAX_QUEUED_MESSAGES),
+        // State changes are rare.
+        _ => None,
+    }
+}
+
 fn queue_input(
     inputs: &mpsc::Sender<IndexInput>,
     queue_length: &AtomicUsize,
     input: IndexInput,
 ) -> Option<IndexInput> {
-    let limit = match input {
-        IndexInput::Request { .. } | IndexInput::GroupRequest { .. } => MAX_QUEUED_REQUESTS,
-        IndexInput::Message { .. }
-        | IndexInput::PeerDown(_)
-        | IndexInput::Peers { .. }
-        | IndexInput::Address(_) => MAX_QUEUED_MESSAGES,
-        // State changes are rare, and must not be lost.
-        _ => usize::MAX,
-    };
-    if queue_length.load(Ordering::Relaxed) >= limit {
+    if get_queue_limit(&input).is_some_and(|limit| queue_length.load(Ordering::Relaxed) >= limit) {
         return Some(input);
     }
     queue_length.fetch_add(1, Ordering::Relaxed);

@@ -41,14 +41,19 @@ impl TestCluster {
 
     /// Starts a cluster after `configure` has changed its options.
     pub fn start_with(peer_count: usize, configure: impl FnOnce(&mut ClusterOptions)) -> Self {
+        let cluster = Self::start_peers(peer_count, configure);
+        cluster.bootstrap().unwrap();
+        cluster
+    }
+
+    /// Like [`Self::start_with`], but founds no index.
+    pub fn start_peers(peer_count: usize, configure: impl FnOnce(&mut ClusterOptions)) -> Self {
         let directory = TempDir::with_prefix("heronfs-test-").unwrap();
         let mut options =
             ClusterOptions::new(PROGRAM.into(), directory.path().join("cluster"), peer_count);
         options.parameters.chunk_size = ChunkSize::try_from(CHUNK_BYTES as u64).unwrap();
         configure(&mut options);
-        let cluster = Self { cluster: LocalCluster::start_peers(options).unwrap(), directory };
-        cluster.bootstrap().unwrap();
-        cluster
+        Self { cluster: LocalCluster::start_peers(options).unwrap(), directory }
     }
 
     /// Returns a path in the test's temporary directory, which is each command's working directory.

@@ -5,6 +5,8 @@ use std::io::Read;
 use std::os::unix::fs::FileExt;
 use std::path::{Path, PathBuf};
 
+use rustix::process::{Pid, Resource, Rlimit, getrlimit, prlimit};
+
 use crate::fixture::{TestCluster, wait_until};
 
 pub fn get_index_path(cluster: &TestCluster, peer_index: usize) -> PathBuf {
@@ -145,6 +147,34 @@ fn forced_recovery_restores_a_volume_and_the_root_after_the_loss_of_a_majority()
     cluster.restart_peers(&[3, 4, 5, 6]).unwrap();
     wait_for_voters(&cluster, 7);
     assert_eq!(cluster.list_paths("/data"), ["/data/file", "/data/later"]);
+}
+
+#[test]
+fn recovery_is_forced_directly_after_the_loss_of_the_quorum() {
+    let cluster = TestCluster::start(5);
+    cluster.put("/data/file", b"content");
+    cluster.kill_peers(&wait_for_voters(&cluster, 5)[2..]);
+    let outcome = cluster.run(&["volume", "recover", "data", "--force", "--json"]).expect_json();
+    assert_eq!(outcome["is_recovered"], true);
+}
+
+#[test]
+fn peer_without_descriptors_for_its_index_thread_starts_it_later() {
+    let cluster = TestCluster::start_peers(3, |_| {});
+    let limit_descriptors = |(peer_index, spare_count): (usize, u64)| {
+        let process_id = cluster.peers()[peer_index].get_process_id().unwrap();
+        let used_count = fs::read_dir(format!("/proc/{process_id}/fd")).unwrap().count() as u64;
+        let limit =
+            Rlimit { current: Some(used_count + spare_count), ..getrlimit(Resource::Nofile) };
+        prlimit(Pid::from_raw(process_id as i32), Resource::Nofile, limit).unwrap();
+    };
+    // The command's connection needs one descriptor, and the thread at least three.
+    (0..3).map(|peer_index| (peer_index, 2)).for_each(limit_descriptors);
+    let _ = cluster.run(&["bootstrap", "--timeout", "2s"]);
+    assert!(cluster.peers().iter().all(|peer| peer.is_running()), "a peer has exited");
+    (0..3).map(|peer_index| (peer_index, 500)).for_each(limit_descriptors);
+    cluster.bootstrap().unwrap();
+    cluster.put("/data/file", b"content");
 }
 
 #[test]
