@@ -59,7 +59,7 @@ A fifth model read them. Tests that are not listed were refactored or extended, 
 | test | change | verdict |
 |---|---|---|
 | `test_cycle_of_ofd_locks_gets_no_edeadlk` | It waited 2 s for a wrong result instead of 30 s. | Weaker: the search for cycles between mounts starts after 2 s. Restored. |
-| `test_truncating_open_beside_appends_shows_no_zeros` | The case that allows no error had 25 truncations instead of 300. | Weaker for a rare race. Not restored: with 300 [the product sometimes fails it](bugs/truncating-open-shows-zeros.md). |
+| `test_truncating_open_beside_appends_shows_no_zeros` | The case that allows no error had 25 truncations instead of 300. | Weaker for a rare race. Restored after [its fix](bugs/cached-read-returns-zero-for-append.md). |
 | `test_dashboard_marks_a_lagging_file_count_as_outdated` | It had 5 files instead of 30, and gained an assertion. | Weaker: a poll can miss a lag. Restored; it takes about 30 s. |
 | `closed_standard_stream_is_not_an_empty_one` | It accepted any "os error". | Weaker. Each case now names the stream that failed. |
 | `test_paused_dashboard_does_not_date_old_answers_to_the_present` | It stops at the first attempt that pauses a crawl. | As strict: that attempt has the same bound. As before, nothing asserts that one of the 10 attempts is valid. |

@@ -15,7 +15,8 @@ From the source of Linux 6.1, of 6.12, and of the notifications in a later snaps
 | An invalidation waits for locked pages and writes modified ones back. A truncation suspends writeback. | Page reads and writebacks never wait for one, and a truncation only with a timeout. |
 | 6.1 drops no page for a direct write, and refuses shared mappings of a descriptor with direct I/O. | The daemon drops them itself. |
 | Those two versions write back a copy of a page, which can arrive after the page is dropped. | Only a new read makes a stale range current again. |
-| 7.3 zeroes a page beyond the length when it writes that page back (observed). | A read of the last page waits for the raise. |
+| 7.3 zeroes a page beyond the length when it writes that page back (observed). | A read of the last page waits for the raise, or makes one if a write has not returned yet. |
+| `read` and `sendfile` get a page before they read the length, and an invalidation does not wait for them. | A raise waits until the known readers have run. |
 
 ## Options
 

@@ -7,22 +7,26 @@ import mmap
 import os
 import subprocess
 import sys
+import threading
 from collections.abc import Iterator
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import contextmanager, suppress
+from pathlib import Path
 
 import pytest
 
 from concurrent_mounts import run_workload
-from local_cluster import wait_until
+from local_cluster import pause_processes, wait_until
 from mount_helpers import (
     LEASE_BOUND_S,
     MIB,
     append_bytes,
     expect_errno,
+    map_without_descriptor,
     repeat_in_thread,
     run_asynchronous_io,
 )
+from test_mount_pinned_pages import start_read
 
 LIBC = ctypes.CDLL(None)
 LIBC.mmap.restype = ctypes.c_void_p
@@ -136,6 +140,73 @@ def test_writeback_of_the_last_page_shows_no_zeros_for_an_append(directory):
             for _ in range(300):
                 appender.write(b"a")
     assert directory.read_remote("file") == b"a" * 301
+
+
+def test_writeback_during_an_unfinished_append_keeps_its_bytes(
+    cluster, directory, prefix, tmp_path
+):
+    directory.write_remote("file", b"a")
+    directory.write_remote("source", b"c")
+    with (
+        cluster.start_mount(tmp_path) as source_daemon,
+        open(tmp_path / "data" / prefix / "source", "rb") as source_file,
+        mmap.mmap(source_file.fileno(), 0, access=mmap.ACCESS_COPY) as source,
+        open(directory / "file", "r+b", buffering=0) as editor,
+        open(directory / "file", "ab", buffering=0) as appender,
+        open(os.memfd_create("edit"), "r+b", buffering=0) as edit,
+        map_without_descriptor(editor.fileno(), 1) as mapping,
+        ThreadPoolExecutor(1) as pool,
+    ):
+        edit.write(b"A")
+        # A request takes 256 buffers. The page fault for the next one delays the new length.
+        buffers = [b"b" * 32] * 256 + [source]
+        thread_id = pool.submit(threading.get_native_id).result()
+        with pause_processes([source_daemon.pid]):
+            append = pool.submit(os.writev, appender.fileno(), buffers)
+            wait_channel = Path(f"/proc/self/task/{thread_id}/wchan")
+            wait_until(lambda: "folio_wait" in wait_channel.read_text(), "the page fault")
+            os.preadv(edit.fileno(), [mapping], 0)
+            offset, write_and_wait = ctypes.c_long(0), 7
+            assert LIBC.sync_file_range(editor.fileno(), offset, offset, write_and_wait) == 0
+            os.preadv(edit.fileno(), [mapping], 0)
+        assert append.result() == 256 * 32 + 1
+    assert directory.read_remote("file") == b"A" + b"b" * 256 * 32 + b"c"
+
+
+@pytest.mark.parametrize(
+    "mount_name",
+    [
+        "mount",
+        pytest.param(
+            "isolated_mount",
+            marks=pytest.mark.xfail(strict=True, reason="the request names no thread"),
+        ),
+    ],
+)
+def test_append_waits_for_a_reader_that_may_hold_the_old_last_page(
+    cluster, directory, prefix, tmp_path, request, mount_name
+):
+    directory.write_remote("log", b"a")
+    directory.write_remote("other", b"c")
+    path = request.getfixturevalue(mount_name) / "data" / prefix / "log"
+    with (
+        cluster.start_mount(tmp_path) as other_daemon,
+        open(tmp_path / "data" / prefix / "other", "rb") as other,
+        open(path, "rb") as reader,
+        open(path, "ab", buffering=0) as appender,
+        open(os.memfd_create("copy"), "wb") as copy,
+        ThreadPoolExecutor(1) as reader_pool,
+        ThreadPoolExecutor(1) as appender_pool,
+    ):
+        assert reader_pool.submit(os.sendfile, copy.fileno(), reader.fileno(), 0, 1).result() == 1
+        # No call holds a reader between its page and the length. In `/proc`, a sleep for any page
+        # looks the same.
+        with pause_processes([other_daemon.pid]):
+            start_read(reader_pool, lambda: os.sendfile(copy.fileno(), other.fileno(), 0, 1))
+            append = appender_pool.submit(appender.write, b"b")
+            with pytest.raises(TimeoutError):
+                append.result(0.5)
+        assert append.result() == 1
 
 
 @contextmanager
@@ -266,7 +337,7 @@ def test_truncating_open_beside_appends_shows_no_zeros(directory):
             assert os.pread(copy.fileno(), length, 0) == b"a" * length
 
         with repeat_in_thread(lambda: appender.write(b"a")), repeat_in_thread(read_page):
-            for _ in range(25):
+            for _ in range(300):
                 open(directory / "log", "wb").close()
 
 

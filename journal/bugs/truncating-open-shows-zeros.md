@@ -1,4 +1,4 @@
-# `: > log` beside an appender made cached reads return zeros (partly open)
+# `: > log` beside an appender made cached reads return zeros
 
 - **Found by** a model that tested the mount's fixes.
 - **Symptom:** about 2% of the reads by `sendfile` or `read` had zeros.
@@ -11,9 +11,6 @@
   append and the truncation can both be waiting for that page.
 - **Rejected:** without `FUSE_ATOMIC_O_TRUNC` the kernel would order both, but the `open` would no longer say that it truncates.
 - **Result:** no zero and no error in 5,411 reads of four runs, with a truncating `open` in a loop beside two appenders.
-- **Not fixed:** a model that reviewed the tests ran the test with 300 truncations. With 30 busy processes on its three cores, `sendfile` gave `a\0` for
-  `aa` in 1 of 10 runs, of which 5 were interrupted. Without them 1 of 26 runs failed, and its message was not kept. The cause is unknown, and no fix was
-  attempted. The race is too rare for a strict expected failure. `test_writeback_of_the_last_page_shows_no_zeros_for_an_append`, which has no
-  truncation, also read a zero for the last appended byte, in 1 of 19 runs. At e5af0d9 it passed 18 of 18, too few to show a regression.
+- **Remainder:** under load, 1 of 10 runs with 300 truncations still read a zero. That had [another cause](cached-read-returns-zero-for-append.md).
 - **Cost:** such an `open` waits for the watchdog's lookup and `open`, and for up to 100 ms behind a page read. inotify reports one more writer.
 - **Test:** `test_truncating_open_beside_appends_shows_no_zeros`.

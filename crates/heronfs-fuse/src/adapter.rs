@@ -229,7 +229,8 @@ impl Filesystem for Dispatcher {
         let interruption = Interruption::default();
         let store_interruption = interruption.clone();
         let read = async move |fs: Arc<FileSystem>| {
-            let pieces = fs.read_file(convert_handle(inode, handle), range, lock_owner).await?;
+            let file = convert_handle(inode, handle);
+            let pieces = fs.read_file(file, range, lock_owner, thread_id).await?;
             if !is_page_read {
                 fs.save_mapped_read(direct_read, &pieces, &store_interruption).await?;
             }

@@ -12,6 +12,7 @@ use tokio_util::sync::CancellationToken;
 
 use crate::errno::Result;
 use crate::inode::InodeState;
+use crate::page_readers::PageReaders;
 use crate::ranges::intersect_ranges;
 use crate::truncation::Truncation;
 
@@ -31,6 +32,11 @@ pub(crate) struct KernelCache {
     unraised_range: Range<u64>,
     raise_signals: Option<RaiseSignals>,
     pending: Option<PendingUpdate>,
+    /// A write has extended the content without an update. The kernel raises its length only at the end of
+    /// that system call, and until then the writeback of a new page would zero the written bytes.
+    pub has_unconfirmed_length: bool,
+    /// The threads that have asked for a page since the last update that raised the length.
+    pub page_readers: PageReaders,
     /// The kernel's length can be this, although the content is shorter. No notification lowers it,
     /// and the kernel can discard any reply to a lookup or a `getattr`.
     max_length: u64,
@@ -67,6 +73,8 @@ pub(crate) struct PendingUpdate {
     /// The kernel's length can be below `safe_length`: it has missed the reply to a write, or an
     /// earlier attempt found no inode, which a reply in flight then creates.
     pub has_missed_length: bool,
+    /// The threads that must not see the new length together with an old page.
+    pub page_readers: PageReaders,
     change_count: u64,
 }
 
@@ -153,6 +161,9 @@ impl InodeState {
         let cache = &mut self.kernel_cache;
         let pending = cache.pending.as_mut()?;
         (cache.unraised_range, cache.raise_signals) = (0..0, None);
+        if pending.safe_length < length {
+            pending.page_readers.take_threads(&mut cache.page_readers);
+        }
         if can_modify_pages && pending.safe_length < length {
             cache.unraised_range = pending.safe_length..length;
             cache.raise_signals = Some(signals.clone());
@@ -250,6 +261,8 @@ impl InodeState {
             || (is_extension && (cache.has_served_pages() || cache.pending.is_some()))
         {
             self.record_external_change(range);
+        } else {
+            self.kernel_cache.has_unconfirmed_length |= is_extension;
         }
     }
 

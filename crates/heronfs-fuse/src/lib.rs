@@ -20,6 +20,7 @@ mod lock_table;
 mod memory_searches;
 mod open_inodes;
 mod operations;
+mod page_readers;
 mod processes;
 mod ranges;
 mod read_destination;

@@ -34,7 +34,7 @@ pub(crate) struct Truncation {
 }
 
 /// Returns the processor time that `thread_id` has used.
-fn read_run_time(thread_id: u32) -> Option<Duration> {
+pub(crate) fn read_run_time(thread_id: u32) -> Option<Duration> {
     let statistics = fs::read_to_string(format!("/proc/{thread_id}/schedstat")).ok()?;
     statistics.split(' ').next()?.parse().ok().map(Duration::from_nanos)
 }

@@ -61,7 +61,10 @@ impl FileSystem {
         if let Some(handle_id) = reader_id {
             validation?;
             self.validate_lock_for_read(&inode).await?;
-            inode.lock_state().get_reading_handle(handle_id)?;
+            let mut state = inode.lock_state();
+            if state.get_reading_handle(handle_id)?.uses_pages {
+                state.kernel_cache.page_readers.insert_thread(thread_id);
+            }
         }
         Ok(reply)
     }

@@ -5,11 +5,13 @@ use std::pin::pin;
 use std::sync::Arc;
 use std::time::Duration;
 
+use fuser::Errno;
 use futures::future::maybe_done;
 use heronfs_client::{File, LEASE_DURATION};
 use heronfs_proto::BootTime;
 
 use super::FileSystem;
+use crate::errno::Result;
 use crate::inode::{Inode, InodeState};
 use crate::kernel_cache::{ALL_PAGES, RaiseSignals};
 use crate::watchdog::{Message, Task};
@@ -72,6 +74,7 @@ impl FileSystem {
         // kernel zeroes the rest of the last page, which can contain a later append by then.
         let raised_length = (length > update.safe_length).then_some(length);
         if raised_length.is_some() || (update.has_missed_length && length > 0) {
+            update.page_readers.wait_for_progress(&signals.page_read).await;
             self.watchdog.run_task(Task::RaiseLength { inode_number: inode.number, length }).await;
         }
         let zeroed_range = inode.lock_state().kernel_cache.finish_raise();
@@ -82,6 +85,24 @@ impl FileSystem {
             self.drop_pages(inode, range).await;
         }
         inode.lock_state().kernel_cache.finish_update(&update, raised_length, has_inode);
+    }
+
+    /// Precedes the read of a page. If a mapping can modify it, the kernel first gets the length that
+    /// an unfinished write would give it. The lock of the content excludes a truncation.
+    pub(super) async fn confirm_kernel_length(&self, inode: &Arc<Inode>) -> Result<()> {
+        let get_length = |state: &InodeState| {
+            let is_needed = state.kernel_cache.has_unconfirmed_length && state.can_modify_pages();
+            Some(state.get_reported_length()).filter(|&length| is_needed && length > 0)
+        };
+        if get_length(&inode.lock_state()).is_none() {
+            return Ok(());
+        }
+        let locked = inode.lock_content().await;
+        let Some(length) = get_length(&locked.lock_state()) else { return Ok(()) };
+        let task = self.watchdog.run_task(Task::RaiseLength { inode_number: inode.number, length });
+        tokio::time::timeout(self.client.timeout(), task).await.map_err(|_| Errno::EIO)?;
+        locked.lock_state().kernel_cache.has_unconfirmed_length = false;
+        Ok(())
     }
 
     /// Precedes the reply to a write that makes the kernel's length at least `end`. If `O_TRUNC` has

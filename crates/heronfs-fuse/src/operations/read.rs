@@ -20,8 +20,9 @@ impl FileSystem {
         descriptor: Descriptor,
         range: Range<u64>,
         lock_owner: Option<LockOwner>,
+        thread_id: u32,
     ) -> Result<Vec<Bytes>> {
-        match self.read_pieces(descriptor, range, lock_owner).await {
+        match self.read_pieces(descriptor, range, lock_owner, thread_id).await {
             // SQLite reports `EIO` from a read of its database or journal as corruption.
             Err(Errno::EIO) if self.is_locked_read(descriptor.inode_number, lock_owner) => {
                 Err(Errno::ESTALE)
@@ -35,6 +36,7 @@ impl FileSystem {
         Descriptor { inode_number, handle_id }: Descriptor,
         range: Range<u64>,
         lock_owner: Option<LockOwner>,
+        thread_id: u32,
     ) -> Result<Vec<Bytes>> {
         let (inode, is_page_read) = (self.get_inode(inode_number)?, lock_owner.is_none());
         let raise_signals = {
@@ -42,11 +44,17 @@ impl FileSystem {
             let handle = state.get_reading_handle(handle_id)?;
             handle.record_access(lock_owner);
             handle.uses_pages |= is_page_read;
+            if is_page_read {
+                state.kernel_cache.page_readers.insert_thread(thread_id);
+            }
             is_page_read.then(|| state.kernel_cache.record_page_read(&range)).flatten()
         };
         if let Some(signals) = raise_signals {
             signals.page_read.cancel();
             signals.length_raised.cancelled().await;
+        }
+        if is_page_read {
+            self.confirm_kernel_length(&inode).await?;
         }
         // An attempt has no result if the inode's version or draft changes under it.
         let (pieces, expiry) = loop {

@@ -5,7 +5,7 @@
 //! notification therefore has a thread, and one that is slow is repeated on parts of its range.
 
 use std::collections::HashMap;
-use std::fs::File;
+use std::fs::{self, File};
 use std::io::{self, Read, Write};
 use std::ops::Range;
 use std::os::fd::AsRawFd;
@@ -14,11 +14,9 @@ use std::time::Duration;
 
 use bytes::{Buf, BufMut};
 use rustix::io::{Errno, ioctl_fionbio};
-use rustix::process::Pid;
 
 use crate::adapter::MAX_WRITE_BYTES;
 use crate::kernel_cache::{ALL_PAGES, PAGE_BYTES};
-use crate::processes::read_thread_state;
 
 const FUSE_NOTIFY_INVAL_INODE: i32 = 2;
 const FUSE_NOTIFY_INVAL_ENTRY: i32 = 3;
@@ -77,7 +75,7 @@ impl Invalidator {
     pub(super) fn raise_length(&self, inode_number: u64, length: u64) {
         let (sender, reports) = mpsc::channel();
         self.spawn_thread(move |invalidator| {
-            let _ = sender.send(Some(rustix::thread::gettid()));
+            let _ = sender.send(Some(read_own_thread_id()));
             invalidator.store_last_byte(inode_number, length);
             let _ = sender.send(None);
         });
@@ -115,7 +113,7 @@ impl Invalidator {
             let sender = sender.clone();
             // A thread reports its ID before its notification, and `None` after it.
             self.spawn_thread(move |invalidator| {
-                let _ = sender.send((range.clone(), Some(rustix::thread::gettid())));
+                let _ = sender.send((range.clone(), Some(read_own_thread_id())));
                 invalidator.drop_range(inode_number, &range);
                 let _ = sender.send((range, None));
             });
@@ -181,8 +179,19 @@ fn encode_message(code: i32, request_id: u64, body: &[u8]) -> Vec<u8> {
     message
 }
 
-fn is_blocked(thread_id: Pid) -> bool {
-    read_thread_state(thread_id.as_raw_pid().cast_unsigned()) != Some('R')
+/// Returns the ID of this thread in `/proc`, which can belong to an outer PID namespace, or else 0.
+fn read_own_thread_id() -> i32 {
+    let link = fs::read_link("/proc/thread-self").unwrap_or_default();
+    link.file_name().and_then(|name| name.to_str()?.parse().ok()).unwrap_or(0)
+}
+
+/// Returns whether `thread_id` sleeps in its notification, or `/proc` cannot tell. Before that it can
+/// sleep too, in an allocation or a page fault.
+fn is_blocked(thread_id: i32) -> bool {
+    // The parser of `procfs` fails for a thread in a page fault.
+    let Ok(call) = fs::read_to_string(format!("/proc/{thread_id}/syscall")) else { return true };
+    let number = call.split(' ').next().and_then(|number| number.parse().ok());
+    matches!(number, Some(libc::SYS_write | libc::SYS_writev))
 }
 
 /// Returns the parts of `range`, or none if it is one page.
