@@ -6,9 +6,12 @@ import socket
 import time
 from concurrent.futures import ThreadPoolExecutor
 from http.client import HTTPConnection
+from pathlib import Path
 from urllib.parse import urlsplit
 
-from local_cluster import pause_processes, start_cluster, wait_until
+import pytest
+
+from local_cluster import TIMEOUT_S, pause_processes, start_cluster, wait_until
 from s3_helpers import BUCKET, send_request, sign_headers
 from test_s3_upgrade import start_cluster_with_s3
 
@@ -99,3 +102,35 @@ def test_head_of_an_edited_object_needs_no_chunk(tmp_path):
         for path in tmp_path.glob("peers/*/data/chunks/*"):
             path.unlink()
         assert s3.head_object(Bucket=BUCKET, Key="log")["ContentLength"] == 11
+
+
+def find_socket_inode(local_port, remote_port):
+    """It is 0 once its process has closed it."""
+    for line in Path("/proc/net/tcp").read_text().splitlines()[1:]:
+        fields = line.split()
+        if (fields[1][-4:], fields[2][-4:]) == (f"{local_port:04X}", f"{remote_port:04X}"):
+            return int(fields[9])
+    return None
+
+
+@pytest.mark.xfail(
+    strict=True, raises=pytest.fail.Exception, reason="bytes in the socket's buffer count as sent"
+)
+def test_endpoint_keeps_the_socket_of_an_unread_response(s3, s3_endpoint, prefix):
+    """The kernel drops the unsent bytes of a closed socket after about 5 minutes."""
+    s3.put_object(Bucket=BUCKET, Key=prefix, Body=bytes(32 << 10))
+    url = f"{s3_endpoint}/{BUCKET}/{prefix}"
+    headers = sign_headers("GET", url, {"X-Amz-Content-SHA256": "UNSIGNED-PAYLOAD"})
+    parts = urlsplit(url)
+    headers |= {"Host": parts.netloc, "Connection": "close"}
+    lines = [f"GET {parts.path} HTTP/1.1", *(f"{name}: {value}" for name, value in headers.items())]
+    with socket.socket() as connection:
+        connection.setsockopt(socket.SOL_SOCKET, socket.SO_RCVBUF, 4096)
+        connection.connect((parts.hostname, parts.port))
+        connection.sendall("\r\n".join([*lines, "", ""]).encode())
+        assert connection.recv(12) == b"HTTP/1.1 200"
+        deadline = time.monotonic() + TIMEOUT_S
+        while time.monotonic() < deadline:
+            if find_socket_inode(parts.port, connection.getsockname()[1]) == 0:
+                pytest.fail("the socket is closed before its bytes are sent")
+            time.sleep(0.1)

@@ -15,6 +15,7 @@ from s3_helpers import BUCKET, expect_error, list_keys, read_object, send_reques
 
 CONTENT_HEADERS = {"ContentEncoding": "gzip", "Metadata": {"md5chksum": "hash", "run": "17"}}
 MAX_METADATA_BYTES = 8 << 10
+BROTLI_STREAM = b"\x0b\x02\x80hello\x03"
 
 
 def get_content_headers(s3, key, bucket=BUCKET):
@@ -38,6 +39,30 @@ def test_headers_of_the_content_end_with_an_edit_on_a_mount(s3, cluster, directo
         s3.copy_object(Bucket=prefix, **source)
         assert get_content_headers(s3, key, prefix) == edited
         s3.copy_object(Bucket=BUCKET, **source, MetadataDirective="REPLACE", **CONTENT_HEADERS)
+
+
+@pytest.mark.parametrize(
+    ("encoding", "content"),
+    [
+        ("deflate", zlib.compress(b"hello")),
+        ("br", BROTLI_STREAM),
+        pytest.param(
+            "custom",
+            b"hello",
+            marks=pytest.mark.xfail(strict=True, reason="only known encodings can be checked"),
+        ),
+    ],
+    ids=["deflate", "br", "custom"],
+)
+def test_encoding_is_shown_only_while_the_content_has_it(s3, directory, prefix, encoding, content):
+    """After a rewrite, the file has no ETag, like a copy that release 0.1.0 has made."""
+    key = f"{prefix}/file"
+    s3.put_object(Bucket=BUCKET, Key=key, Body=content, ContentEncoding=encoding)
+    edits = [b"plain text", b"", BROTLI_STREAM[:-2], BROTLI_STREAM + b"appended"]
+    for new_content, expected in [*((edit, None) for edit in edits), (content, encoding)]:
+        (directory / "file").write_bytes(new_content)
+        assert get_content_headers(s3, key)["ContentEncoding"] == expected, new_content
+        assert read_object(s3, key) == new_content
 
 
 def test_stored_hash_is_shown_only_while_the_content_has_it(s3, directory, prefix):

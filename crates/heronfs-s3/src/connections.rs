@@ -121,4 +121,18 @@ mod tests {
         connections.wait_for_slot().await;
         assert!((IDLE_TIMEOUT..2 * IDLE_TIMEOUT).contains(&start.elapsed()));
     }
+
+    /// Its kernel sends nothing until it has read a sixteenth of its buffer, like a stalled one's.
+    #[tokio::test(start_paused = true)]
+    #[should_panic(expected = "a slow reader is closed")]
+    async fn slow_readers_keep_their_slots_while_a_client_waits() {
+        let (mut connections, mut clients) = (Connections::default(), Vec::new());
+        for _ in 0..MAX_CONNECTION_COUNT {
+            clients.push(start_download(&mut connections).await);
+        }
+        let _ = timeout(2 * IDLE_TIMEOUT, connections.wait_for_slot()).await;
+        for client in &mut clients {
+            assert!(client.read_exact(&mut [0; 2]).await.is_ok(), "a slow reader is closed");
+        }
+    }
 }

@@ -1,12 +1,13 @@
 //! The mapping between objects and entries: keys, ETags and headers.
 
+mod content_encoding;
 pub(crate) mod last_modified;
 mod stored_hashes;
 
 use std::collections::BTreeMap;
 use std::time::SystemTime;
 
-use heronfs_client::{Client, OpenOptions};
+use heronfs_client::Client;
 use heronfs_proto::codec::encode;
 use heronfs_proto::hash_tree::hash_content;
 use heronfs_proto::index::{Attributes, Entry, UnixTime};
@@ -17,6 +18,7 @@ use s3s::dto::{ETag, Owner, Timestamp};
 use s3s::{S3Result, s3_error};
 
 use crate::error::{convert_error, is_missing_object};
+use crate::object::content_encoding::has_encoding;
 use crate::object::stored_hashes::{HASH_HEADERS, matches_stored_hash};
 
 const USER_METADATA_PREFIX: &str = "x-amz-meta-";
@@ -195,7 +197,7 @@ async fn has_valid_content_headers(client: &Client, key: &ObjectKey, entry: &Ent
 }
 
 /// Returns the stored headers of `entry`, the object of `key`, that still hold. If its history does
-/// not show that for `Content-Encoding`, the first bytes of its content can.
+/// not show that for `Content-Encoding`, its content can.
 pub(crate) async fn fetch_headers(
     client: &Client,
     key: &ObjectKey,
@@ -207,14 +209,7 @@ pub(crate) async fn fetch_headers(
     let Some(encoding) = encoding.filter(|_| !has_content_headers) else {
         return Ok(headers);
     };
-    let signature: &[u8] = match encoding.to_ascii_lowercase().as_str() {
-        "gzip" | "x-gzip" => b"\x1f\x8b",
-        "zstd" => b"\x28\xb5\x2f\xfd",
-        _ => return Ok(headers),
-    };
-    let options = OpenOptions { version: Some(entry.version), range: 0..signature.len() as u64 };
-    let read_start = async { client.read(&key.path, options).await?.next().await };
-    if read_start.await.map_err(convert_error)?.is_some_and(|start| start == signature) {
+    if has_encoding(client, &key.path, entry, encoding).await.map_err(convert_error)? {
         headers.extend(encoding.parse().map(|value| (CONTENT_ENCODING, value)));
     }
     Ok(headers)
