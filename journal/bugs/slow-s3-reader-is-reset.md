@@ -10,3 +10,4 @@
   An unread response that fits the socket's buffer counts as sent, and the kernel drops it about 5 minutes after the idle connection is closed.
 - **Cost:** Up to 512 stalled downloads keep their buffers for 15 minutes, not 128 (reasoned).
 - **Test:** `slow_reader_loses_its_slot_only_to_a_waiting_client_and_after_slower_ones`.
+  Expected failures: `slow_readers_keep_their_slots_while_a_client_waits` and `test_endpoint_keeps_the_socket_of_an_unread_response`.

@@ -9,4 +9,4 @@
 - **Cost:** One call for each index, and 3 s for each 128 that refuse.
 - **Test:** `test_command_reports_an_index_that_refuses_writes`.
 - **Dashboard:** A model found it green while a cut link stopped all writes, because it counted the voters that answered its crawl. It now sends the same
-  request to each index, once a second.
+  request to each index, once a second (`test_dashboard_reports_refused_writes_behind_a_cut_link`).

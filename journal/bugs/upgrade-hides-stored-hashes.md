@@ -7,7 +7,9 @@
   blobs. A request waits until 10 s after the start of that read, and at most 4 files above 64 MiB are read at once.
 - **Considered:** Trusting the first version of a node, or one that equals its predecessor. A `cp` or a `restore` of an edited file looks
   the same, and its stale MD5 made rclone delete the edit.
-- **Remains:** Without such a hash, only the signature of gzip or zstd can prove an encoding. Nothing that was stored proves another.
+- **Encodings:** Without such a hash, a signature proves gzip, zstd, deflate and compress. Brotli has none, so each request decodes such a file of up to
+  4 MiB. A prefix would not do, because plain text can start like an uncompressed block. Nothing that was stored proves an unknown encoding; that case of
+  `test_encoding_is_shown_only_while_the_content_has_it` is the expected failure.
 - **Cost:** One read of each such version by each endpoint, also of edited ones (reasoned).
 - **Test:** `test_copy_without_an_etag_keeps_its_hash_after_the_upgrade` and `test_stored_hash_is_shown_only_while_the_content_has_it`.
 - **Later:** A model found that `cp` between volumes and `put -r` hid the headers of an edited file, whose content ID names its blobs. The hashes are now checked
