@@ -141,7 +141,7 @@ def run_shell(script: str, directory: Path) -> subprocess.CompletedProcess:
 
 
 def find_watchdog(daemon: subprocess.Popen) -> int:
-    return int(subprocess.check_output(["pgrep", "--parent", str(daemon.pid)]))
+    return int(subprocess.check_output(["pgrep", "--newest", "--parent", str(daemon.pid)]))
 
 
 def wait_for_request(process: subprocess.Popen) -> None:

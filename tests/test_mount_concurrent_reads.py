@@ -1,15 +1,18 @@
 """Many concurrent direct reads on a mount that has a writable mapping."""
 
 import ctypes
+import fcntl
 import mmap
 import os
+import re
 import signal
 import subprocess
 import sys
 import time
 from concurrent.futures import ThreadPoolExecutor
-from contextlib import ExitStack, contextmanager
+from contextlib import ExitStack, contextmanager, suppress
 from functools import partial
+from pathlib import Path
 
 import pytest
 
@@ -135,3 +138,102 @@ def test_killed_reader_does_not_exit_before_the_store_into_its_mapping(
             with pytest.raises(subprocess.TimeoutExpired):
                 reader.wait(2)
         assert reader.wait(TIMEOUT_S) == -signal.SIGKILL
+
+
+# Its threads exist before the first `input`, because a new one would need the memory map.
+UNMAPPER_SOURCE = """
+import ctypes, mmap, os, sys, threading, time
+source = os.open(sys.argv[1], os.O_RDONLY)
+output, slow_output = (mmap.mmap(os.open(path, os.O_RDWR), 0) for path in sys.argv[2:4])
+output[0] = slow_output[0] = 1
+libc, address = ctypes.CDLL(None), ctypes.addressof(ctypes.c_char.from_buffer(slow_output))
+read_start, unmap_start = threading.Event(), threading.Event()
+
+def read_source():
+    read_start.wait()
+    os.preadv(source, [output], 0)
+
+def map_memory():
+    unmap_start.wait()
+    while True:
+        libc.mmap(None, 1, 0, mmap.MAP_PRIVATE | mmap.MAP_ANONYMOUS, -1, ctypes.c_long(0))
+        time.sleep(0.01)
+
+for function in [map_memory] + [read_source] * 4:
+    threading.Thread(target=function).start()
+print(flush=True)
+input()
+read_start.set()
+input()
+unmap_start.set()
+libc.munmap(ctypes.c_void_p(address), 1)
+os._exit(0)
+"""
+
+
+def count_waiting_threads(process_id, function_pattern):
+    thread_count = 0
+    for path in Path(f"/proc/{process_id}/task").iterdir():
+        with suppress(OSError):
+            thread_count += bool(re.search(function_pattern, (path / "wchan").read_text()))
+    return thread_count
+
+
+@pytest.mark.parametrize("blocked_step", ["search", "store"])
+def test_processes_in_munmap_delay_no_other_read_or_lock(
+    cluster, directory, prefix, tmp_path, blocked_step
+):
+    content, process_count = b"a" * mmap.PAGESIZE, 8 if blocked_step == "search" else 1
+    directory.write_remote("input", content)
+    for name in "output", "own-output", "slow-output":
+        directory.write_remote(name, bytes(len(content)))
+    root, slow_root = (tmp_path / name / "data" / prefix for name in ("mount", "slow"))
+    argv = [sys.executable, "-c", UNMAPPER_SOURCE, root / "input", root / "output"]
+    with ExitStack() as stack:
+        daemon = stack.enter_context(cluster.start_mount(tmp_path / "mount"))
+        slow_daemon = stack.enter_context(cluster.start_mount(tmp_path / "slow"))
+        options = {"stdin": subprocess.PIPE, "stdout": subprocess.PIPE, "bufsize": 0}
+        processes = []
+        for _ in range(process_count):
+            process = subprocess.Popen([*argv, slow_root / "slow-output"], **options)
+            processes.append(stack.enter_context(process))
+            stack.callback(process.kill)
+            process.stdout.readline()
+        watchdog_id, pool = find_watchdog(daemon), stack.enter_context(ThreadPoolExecutor(1))
+        # With a writer, reads bypass the page cache.
+        source = stack.enter_context(open(root / "input", "r+b", buffering=0))
+        output = stack.enter_context(open(root / "own-output", "r+b"))
+        mapping = stack.enter_context(mmap.mmap(output.fileno(), 0))
+        fcntl.flock(source, fcntl.LOCK_EX)
+        contender = stack.enter_context(open(root / "input", "rb"))
+
+        def wait_for_threads(function_pattern, thread_count):
+            for process in processes:
+                wait_until(
+                    lambda pid=process.pid: (
+                        count_waiting_threads(pid, function_pattern) == thread_count
+                    ),
+                    function_pattern,
+                )
+
+        def measure_refused_lock():
+            start_time = time.monotonic()
+            with pytest.raises(BlockingIOError):
+                fcntl.flock(contender, fcntl.LOCK_EX | fcntl.LOCK_NB)
+            return time.monotonic() - start_time
+
+        stack.enter_context(pause_processes([slow_daemon.pid]))
+        with pause_processes([daemon.pid if blocked_step == "search" else watchdog_id]):
+            for process in processes:
+                process.stdin.write(b"\n")
+            wait_for_threads("request_wait_answer", 4)
+            if blocked_step == "store":
+                wait_until(lambda: count_queued_bytes(watchdog_id) >= 3 * len(content), "stores")
+            for process in processes:
+                process.stdin.write(b"\n")
+            wait_for_threads("vm_mmap|rwsem", 1)
+        # A lock request would wait for a blocked session thread until its timeout of 5 s.
+        assert any(measure_refused_lock() < 5 for _ in range(3))
+        assert pool.submit(source.readinto, mapping).result(TIMEOUT_S) == len(content)
+        assert mapping[:] == content
+        wait_for_threads("request_wait_answer", 4)

@@ -1,14 +1,17 @@
-"""Tasks that a killed watchdog had not read."""
+"""Tasks that a killed watchdog had not read or not finished."""
 
+import mmap
 import os
 import signal
+import subprocess
 import time
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import ExitStack
+from pathlib import Path
 
-from local_cluster import wait_until
-from mount_helpers import find_watchdog
-from test_mount_concurrent_reads import count_queued_bytes
+from local_cluster import TIMEOUT_S, pause_processes, start_cluster, wait_until
+from mount_helpers import MIB, find_watchdog
+from test_mount_concurrent_reads import count_queued_bytes, count_waiting_threads
 
 FILE_COUNT = 8
 
@@ -47,3 +50,50 @@ def test_restart_does_not_repeat_a_truncation(cluster, directory, prefix, tmp_pa
             # A repeated truncation would be committed by now.
             time.sleep(0.1)
             assert [directory.read_remote(name) for name in names] == [content] * FILE_COUNT
+
+
+def test_restart_does_not_repeat_a_store(cluster, directory, prefix, tmp_path):
+    content = os.urandom(32 << 10)
+    directory.write_remote("input", content)
+    directory.write_remote("output", bytes(len(content)))
+    root = tmp_path / "mount/data" / prefix
+    with (
+        cluster.start_mount(tmp_path / "mount") as daemon,
+        open(root / "input", "rb", buffering=0) as source,
+        open(root / "output", "r+b") as output,
+        mmap.mmap(output.fileno(), 0) as mapping,
+        ThreadPoolExecutor(1) as pool,
+    ):
+        mapping[:] = b"x" * len(content)
+        watchdog_id = find_watchdog(daemon)
+        os.kill(watchdog_id, signal.SIGSTOP)
+        try:
+            read = pool.submit(source.readinto, mapping)
+            wait_until(lambda: count_queued_bytes(watchdog_id) >= len(content), "the store")
+        finally:
+            os.kill(watchdog_id, signal.SIGKILL)
+        assert read.result() == len(content)
+        assert mapping[:] == content
+        statistics = Path(f"/proc/{find_watchdog(daemon)}/io").read_text().split()
+        assert int(statistics[statistics.index("wchar:") + 1]) // len(content) == 1
+
+
+def test_watchdog_is_restarted_while_its_threads_wait_for_a_page(tmp_path):
+    mount_point = tmp_path / "mount"
+    with start_cluster(tmp_path / "cluster", peer_count=3) as cluster, ExitStack() as stack:
+        cluster.run("put", "-", "/data/file", input=os.urandom(8 * MIB + 1))
+        daemon = stack.enter_context(cluster.start_mount(mount_point))
+        pool = stack.enter_context(ThreadPoolExecutor(1))
+        file = stack.enter_context(open(mount_point / "data/file", "a+b", buffering=0))
+        copy = stack.enter_context(open(os.memfd_create("copy"), "wb"))
+        # The next page read causes a raise of the length, which waits for the last page.
+        file.write(b"a")
+        watchdog_id = find_watchdog(daemon)
+        with pause_processes(cluster.list_peer_process_ids()):
+            read = pool.submit(os.sendfile, copy.fileno(), file.fileno(), 8 * MIB, 1)
+            wait_until(lambda: count_waiting_threads(watchdog_id, "folio_wait"), "the raise")
+            os.kill(watchdog_id, signal.SIGKILL)
+            argv = ["pgrep", "--parent", str(daemon.pid)]
+            wait_until(lambda: len(subprocess.check_output(argv).split()) == 2, "the restart", 15)
+        assert read.result(TIMEOUT_S) == 1
+        wait_until(lambda: not Path(f"/proc/{watchdog_id}").exists(), "the first watchdog's exit")

@@ -6,4 +6,4 @@
 - **Cause:** An unread task stayed in the socket, and the daemon also sent it again. The second `ftruncate` got an ordinary handle.
 - **Fix:** A task names the generation of its watchdog, and a successor ignores it. The truncation is never repeated.
 - **Cost:** An `open` during a restart truncates without the kernel's lock, so a concurrent cached read can get `ESTALE`.
-- **Test:** `test_restart_does_not_repeat_a_truncation` failed before.
+- **Tests:** `test_restart_does_not_repeat_a_truncation` and `test_restart_does_not_repeat_a_store` failed before.

@@ -1,27 +1,27 @@
-//! Limits the threads that read the memory map of a caller.
+//! The threads that read the memory map of a caller.
 //!
-//! Such a search waits for that process's `munmap`, whose writeback needs other spare threads.
+//! Such a search waits for that process's `munmap`, whose writeback needs the main runtime's spare threads.
 
 use std::collections::HashMap;
-use std::sync::{Arc, Weak};
+use std::sync::{Arc, LazyLock, Weak};
 
 use parking_lot::Mutex;
+use tokio::runtime::{Builder, Runtime};
 use tokio::sync::Semaphore;
-use tokio::task::spawn_blocking;
 
-const MAX_SEARCH_COUNT: usize = 16;
-/// One blocked process leaves the other permits to the rest.
+/// A search delays those of other processes only while half as many processes are blocked.
+const MAX_SEARCH_COUNT: usize = 4096;
 const MAX_SEARCH_COUNT_PER_PROCESS: usize = 2;
 
-pub(crate) struct MemorySearches {
-    permits: Arc<Semaphore>,
-    process_permits: Mutex<HashMap<u32, Weak<Semaphore>>>,
-}
+/// Only its pool of blocking threads is used, which grows on demand.
+static SEARCH_RUNTIME: LazyLock<Runtime> = LazyLock::new(|| {
+    let runtime = Builder::new_current_thread().max_blocking_threads(MAX_SEARCH_COUNT).build();
+    runtime.expect("a runtime without drivers needs no resource")
+});
 
-impl Default for MemorySearches {
-    fn default() -> Self {
-        Self { permits: Semaphore::new(MAX_SEARCH_COUNT).into(), process_permits: Mutex::default() }
-    }
+#[derive(Default)]
+pub(crate) struct MemorySearches {
+    process_permits: Mutex<HashMap<u32, Weak<Semaphore>>>,
 }
 
 impl MemorySearches {
@@ -31,9 +31,8 @@ impl MemorySearches {
         process_id: u32,
         search: impl FnOnce() -> T + Send + 'static,
     ) -> Option<T> {
-        let process_permit = self.get_process_permits(process_id).acquire_owned().await;
-        let permits = (process_permit, self.permits.clone().acquire_owned().await);
-        spawn_blocking(move || (search(), permits).0).await.ok()
+        let permit = self.get_process_permits(process_id).acquire_owned().await;
+        SEARCH_RUNTIME.spawn_blocking(move || (search(), permit).0).await.ok()
     }
 
     fn get_process_permits(&self, process_id: u32) -> Arc<Semaphore> {
@@ -55,9 +54,9 @@ mod tests {
 
     use super::*;
 
-    async fn check_search_beside_blocked_processes(process_count: u32, timeout: Duration) {
+    async fn check_search_beside_blocked_processes(process_count: u32) {
         let (searches, memory_lock) = (MemorySearches::default(), Arc::new(Semaphore::new(0)));
-        let blocked = join_all((0..2 * MAX_SEARCH_COUNT as u32).map(|index| {
+        let blocked = join_all((0..32).map(|index| {
             let memory_lock = memory_lock.clone();
             searches.run_search(1 + index % process_count, move || {
                 drop(futures::executor::block_on(memory_lock.acquire()))
@@ -67,7 +66,7 @@ mod tests {
             // All of the blocked searches have now asked for their permits.
             tokio::time::sleep(Duration::from_millis(10)).await;
             let search = searches.run_search(0, || true);
-            let result = tokio::time::timeout(timeout, search).await;
+            let result = tokio::time::timeout(Duration::from_secs(20), search).await;
             memory_lock.close();
             result
         };
@@ -76,12 +75,11 @@ mod tests {
 
     #[tokio::test]
     async fn blocked_process_does_not_delay_the_search_of_another() {
-        check_search_beside_blocked_processes(1, Duration::from_secs(20)).await;
+        check_search_beside_blocked_processes(1).await;
     }
 
     #[tokio::test]
-    #[should_panic(expected = "the search waits")]
     async fn eight_blocked_processes_do_not_delay_the_search_of_another() {
-        check_search_beside_blocked_processes(8, Duration::from_secs(1)).await;
+        check_search_beside_blocked_processes(8).await;
     }
 }

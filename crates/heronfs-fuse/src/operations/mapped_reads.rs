@@ -11,7 +11,6 @@ use std::time::Duration;
 use bytes::Bytes;
 use fuser::Errno;
 use heronfs_proto::BootTime;
-use tokio::sync::Semaphore;
 use tokio::task::spawn_blocking;
 
 use super::FileSystem;
@@ -27,9 +26,6 @@ use crate::watchdog::{MAX_STORE_BYTES, Task};
 
 /// The pages are pinned before the request arrives and until the reply does, and the watchdog can be late.
 const INVALIDATION_MARGIN: Duration = Duration::from_millis(500);
-
-/// Further stores would fill the socket of a dead watchdog, and block the task that restarts it.
-static STORE_PERMITS: Semaphore = Semaphore::const_new(3);
 
 /// A request that is not for the page cache.
 #[derive(Clone, Copy)]
@@ -94,7 +90,6 @@ impl FileSystem {
             let addresses = (address..).step_by(MAX_STORE_BYTES);
             for (address, part) in addresses.zip(data[indexes].chunks(MAX_STORE_BYTES)) {
                 let (thread_id, data) = (read.thread_id, part.to_vec());
-                let _permit = STORE_PERMITS.acquire().await;
                 // As on a local disk, if the destination has been truncated or cannot be loaded.
                 if !self
                     .watchdog
