@@ -7,7 +7,7 @@ use std::ops::Range;
 use std::os::fd::AsRawFd;
 
 use memmap2::{MmapOptions, MmapRaw};
-use rustix::fs::{Advice, fadvise};
+use rustix::fs::{Advice, OFlags, fadvise, fcntl_getfl, fcntl_setfl};
 use rustix::io::{Errno, ReadWriteFlags, pread, preadv2};
 
 /// The kernel truncates a longer advice to the device's largest request, typically 1280 KiB.
@@ -19,6 +19,14 @@ pub struct MappedPages {
     _mapping: MmapRaw,
 }
 
+/// An update of the access time waits for the file system's journal, and `mmap` makes it with the
+/// address space locked, which stops every thread. So this descriptor makes no further update.
+fn map_file(options: &MmapOptions, file: &File) -> io::Result<MmapRaw> {
+    // Only the file's owner may set the flag. The pages are right without it.
+    let _ = fcntl_setfl(file, fcntl_getfl(file)? | OFlags::NOATIME);
+    options.map_raw_read_only(file)
+}
+
 /// Reads `range` of `file` into the page cache, in few requests. Returns `None` if a part is unreadable.
 pub fn load_pages(file: &File, range: Range<u64>) -> Option<MappedPages> {
     for offset in range.clone().step_by(ADVICE_BYTES as usize) {
@@ -27,7 +35,7 @@ pub fn load_pages(file: &File, range: Range<u64>) -> Option<MappedPages> {
     }
     let mut options = MmapOptions::new();
     options.offset(range.start).len((range.end - range.start) as usize).populate();
-    let pages = MappedPages { _mapping: options.map_raw_read_only(file).ok()? };
+    let pages = MappedPages { _mapping: map_file(&options, file).ok()? };
     // `MAP_POPULATE` ignores a page that it cannot read.
     is_resident(file, &[range]).then_some(pages)
 }
@@ -37,7 +45,7 @@ pub fn load_pages(file: &File, range: Range<u64>) -> Option<MappedPages> {
 pub fn is_resident(file: &File, ranges: &[Range<u64>]) -> bool {
     let page_bytes = rustix::param::page_size();
     let length = ranges.iter().map(|range| range.end as usize).max().unwrap_or(0);
-    let Ok(mapping) = MmapOptions::new().len(length).map_raw_read_only(file) else { return false };
+    let Ok(mapping) = map_file(MmapOptions::new().len(length), file) else { return false };
     ranges.iter().filter(|range| !range.is_empty()).all(|range| {
         let start = range.start as usize / page_bytes * page_bytes;
         let (address, length) =

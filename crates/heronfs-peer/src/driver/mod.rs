@@ -235,7 +235,8 @@ async fn run_peer(
     tokio::spawn(join_monitor::monitor_join(pool.clone(), plane.core.clone()));
     forward_signals(&plane.core).map_err(PeerError::Runtime)?;
     bulk.spawn(state.clone().run(disk, plane.core.clone()));
-    bulk.spawn(disk_monitor::monitor_disk(plane.clone()));
+    // A hung `open` on a bulk worker stops the timers of that runtime.
+    tokio::spawn(disk_monitor::monitor_disk(plane.clone()));
     let host = host_cache::PeerHost::new(plane.clone(), service.share_routes());
     bulk.spawn(chunk_scan::restore_chunks(plane.clone(), host));
     let (client_event_sender, client_events) = mpsc::channel(CLIENT_EVENT_QUEUE_LENGTH);

@@ -42,6 +42,12 @@ fn copy_blocks(file: &BlockRead) -> Result<LoadedBlocks, StoreError> {
     Ok(LoadedBlocks::new(data, file.get_chunk_length(), hashes))
 }
 
+/// Runs on the caller's thread. Its `open` can still hang, in a permission check.
+fn open_cached_blocks(disk: &Disk, chunk_id: ChunkId, leaves: Range<u32>) -> Option<LoadedBlocks> {
+    let _running = disk.running.start_operation();
+    load_cached_blocks(disk.store().prepare_cached_read(chunk_id, leaves)?).ok()
+}
+
 /// Returns the result if the page cache has `leaves`, and otherwise the file from which to read them.
 async fn open_blocks(
     disk: &Disk,
@@ -76,8 +82,7 @@ impl ChunkSource for StoredChunks {
     type PullTicket = PullTicket;
 
     fn read_cached_blocks(&self, read: &DiskRead) -> Option<LoadedBlocks> {
-        let store = self.plane.disk.store();
-        load_cached_blocks(store.prepare_cached_read(read.id.chunk_id, read.leaves.clone())?).ok()
+        open_cached_blocks(&self.plane.disk, read.id.chunk_id, read.leaves.clone())
     }
 
     async fn read_blocks(
@@ -130,6 +135,7 @@ impl ChunkSource for StoredChunks {
 #[cfg(test)]
 mod tests {
     use std::fs;
+    use std::path::{Path, PathBuf};
 
     use heronfs_proto::hash_tree::hash_blocks;
     use heronfs_proto::{BlobId, VolumeId};
@@ -138,20 +144,44 @@ mod tests {
 
     use super::*;
 
-    #[tokio::test]
-    async fn hung_open_counts_as_running_after_its_read_is_cancelled() {
-        let (directory, plane, _commands) =
-            DataPlane::create_for_test(&tokio::runtime::Handle::current());
-        let (disk, store) = (&plane.disk, plane.disk.store());
+    /// Stores a chunk whose `open` waits until a writer opens the returned FIFO.
+    fn create_hanging_chunk(directory: &Path, store: &Store) -> (ChunkId, PathBuf) {
         let blob_id = BlobId { volume_id: VolumeId(1), epoch: 0, sequence: 1 };
         let (chunk_id, hashes) =
             (ChunkId { blob_id, index: 0 }, hash_blocks(store.chunk_size(), 0, b"x"));
         store.write_verified_chunk(chunk_id, &[b"x"], hashes).unwrap();
-        let path = fs::read_dir(directory.path().join("chunks")).unwrap().next().unwrap();
+        let path = fs::read_dir(directory.join("chunks")).unwrap().next().unwrap();
         let path = path.unwrap().path();
-        // The `open` of a FIFO waits for a writer.
         fs::remove_file(&path).unwrap();
         mkfifoat(CWD, &path, Mode::RWXU).unwrap();
+        (chunk_id, path)
+    }
+
+    #[tokio::test]
+    async fn hung_open_of_a_cached_read_counts_as_running() {
+        let (directory, plane, _commands) =
+            DataPlane::create_for_test(&tokio::runtime::Handle::current());
+        let (chunk_id, path) = create_hanging_chunk(directory.path(), plane.disk.store());
+        let disk = plane.disk.clone();
+        let reader =
+            std::thread::spawn(move || open_cached_blocks(&disk, chunk_id, 0..1).is_none());
+        let wait_until_running = async {
+            while plane.disk.running.get_longest_duration().is_zero() {
+                tokio::time::sleep(Duration::from_millis(1)).await;
+            }
+        };
+        let result = timeout(Duration::from_secs(30), wait_until_running).await;
+        let _writer = fs::File::options().read(true).write(true).open(&path).unwrap();
+        assert!(reader.join().unwrap());
+        result.expect("the open counts as running");
+    }
+
+    #[tokio::test]
+    async fn hung_open_counts_as_running_after_its_read_is_cancelled() {
+        let (directory, plane, _commands) =
+            DataPlane::create_for_test(&tokio::runtime::Handle::current());
+        let disk = &plane.disk;
+        let (chunk_id, path) = create_hanging_chunk(directory.path(), disk.store());
         let read_timeout = Duration::from_millis(20);
         assert!(timeout(read_timeout, open_blocks(disk, chunk_id, 0..1)).await.is_err());
         let duration = disk.running.get_longest_duration();
