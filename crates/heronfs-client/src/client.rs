@@ -7,7 +7,7 @@ use std::time::Duration;
 use heronfs_cache::CachedExchange;
 use heronfs_net::{CallDriver, ControlPool, Credential, Network};
 use heronfs_proto::codec::encode;
-use heronfs_proto::control::{Answer, CallError, Request, Response, Subject, Target};
+use heronfs_proto::control::{Answer, CallError, Holder, Request, Response, Subject, Target};
 use heronfs_proto::index::{
     IndexError, IndexRequest, LockId, Mutation, Outcome, Query, Reply, check_request_size,
 };
@@ -173,6 +173,18 @@ impl Client {
         let (now, router) = (BootTime::now(), self.router());
         let lookup = Lookup::with_answer_count(now, router, subject, self.timeout, answer_count);
         Ok(self.create_call_driver().run_procedure(lookup).await?)
+    }
+
+    /// Finds the holders of `segment_id`, more thoroughly as `retry_count` grows.
+    pub(crate) async fn look_up_holders(
+        &self,
+        segment_id: SegmentId,
+        retry_count: u32,
+    ) -> Result<Vec<Holder>> {
+        let (now, router) = (BootTime::now(), self.router());
+        let lookup = Lookup::for_holders(now, router, segment_id, self.timeout, retry_count);
+        let answer = self.create_call_driver().run_procedure(lookup).await?;
+        expect_reply!(answer, Answer::Holders(holders) => holders)
     }
 
     /// Sends `request` to any voter of `group`. Use [`Self::mutate`] for mutations.

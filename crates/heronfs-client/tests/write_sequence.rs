@@ -1,10 +1,10 @@
 //! The sans-IO write sequence against scripted peers, in virtual time.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use heronfs_client::sequence::{
-    Allocation, BlobUpload, CopyCheck, MutateCall, SegmentCopies, StoredBlob,
+    Allocation, BlobUpload, CopyCheck, MutateCall, SegmentCopies, Splice, StoredBlob,
 };
 use heronfs_client::{Group, Result};
 use heronfs_proto::control::{
@@ -172,6 +172,35 @@ fn copies_that_are_not_yet_gossiped_are_confirmed_without_a_delay() {
     });
     outcome.unwrap();
     assert!(driver.now - BootTime::ZERO < Duration::from_millis(20));
+}
+
+#[test]
+fn copies_in_both_parts_of_a_split_ring_are_confirmed() {
+    // The first part has the peers below 100, and each part knows only its own peers.
+    let (mut driver, seeds) = (ScriptedDriver::default(), list_contacts([0, 100]));
+    let router = Router::new(seeds.iter().map(|seed| seed.address).collect());
+    (0..3).for_each(|index| router.record_reply(driver.now, build_contact(index).into()));
+    let copies = SegmentCopies { chunks: 0b11, holders: BTreeSet::new() };
+    let copies = BTreeMap::from([(SegmentId { blob_id: BLOB_ID, index: 0 }, copies)]);
+    let check =
+        CopyCheck::new(driver.now, &router, copies, driver.now + Splice::CONFIRMATION_TIMEOUT);
+    let outcome = driver.run_procedure(check, |_, target, request| {
+        let (port, mut result) = (target.address.port(), answer_call(target, request));
+        match &mut result {
+            Some(Ok(Response::Copies(bitmaps))) if ![20, 21, 120].contains(&port) => {
+                bitmaps.fill(0)
+            }
+            Some(Ok(Response::Location(Location {
+                answer: Some(Answer::Holders(holders)),
+                ..
+            }))) if port >= 100 => {
+                holders[0].contact = build_contact(120);
+            }
+            _ => {}
+        }
+        result
+    });
+    outcome.unwrap();
 }
 
 #[test]

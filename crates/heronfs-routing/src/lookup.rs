@@ -31,8 +31,8 @@ const MAX_CANDIDATE_COUNT: usize = 128;
 const EMPTY_ANSWER_QUORUM: usize = 6;
 /// A repeated lookup of holders merges the answers of this many peers.
 const RETRY_ANSWER_COUNT: usize = 3;
-/// From this retry on it also asks every seed. Earlier ones are common, and would load the seeds.
-const EVERY_SEED_RETRY_COUNT: u32 = 4;
+/// From this retry on, a lookup of holders also asks every seed. Earlier ones are common, and would load the seeds.
+pub const EVERY_SEED_RETRY_COUNT: u32 = 4;
 /// How long silent peers may delay an outcome that is empty, incomplete or a rejection.
 const STRAGGLER_TIMEOUT: Duration = Duration::from_millis(250);
 /// A silent call is cancelled after this long, so that the next round dials again.
@@ -112,7 +112,7 @@ impl Lookup {
         Self::start(now, router, subject, timeout, answer_count, answer_count == 1)
     }
 
-    /// Starts a reader's lookup of the holders of `segment_id`, after `retry_count` that have not
+    /// Starts a lookup of the holders of `segment_id`, after `retry_count` that have not
     /// helped. The awaited chunk may be only in another part of a split ring.
     pub fn for_holders(
         now: BootTime,

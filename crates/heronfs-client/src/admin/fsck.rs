@@ -8,14 +8,14 @@ use futures::future::{Either, join_all, ready};
 use futures::{Stream, StreamExt, TryStreamExt, stream};
 use heronfs_net::ControlPool;
 use heronfs_proto::admin::COPY_HISTOGRAM_BUCKETS;
-use heronfs_proto::control::{Answer, Request, Response, Subject};
+use heronfs_proto::control::{Request, Response};
 use heronfs_proto::index::{Entry, ListedEntry};
 use heronfs_proto::path::RemotePath;
 use heronfs_proto::{BootTime, ChunkBitmap, Contact, MIN_COPIES, PeerId, SegmentId};
+use heronfs_routing::EVERY_SEED_RETRY_COUNT;
 use parking_lot::Mutex;
 
 use super::PEER_TIMEOUT;
-use crate::error::expect_reply;
 use crate::sequence::list_file_chunks;
 use crate::{Client, Error, ErrorKind, Result};
 
@@ -23,8 +23,6 @@ const MAX_CONCURRENT_FILES: usize = 32;
 const MAX_CONCURRENT_SEGMENTS_PER_FILE: usize = 4;
 /// The check of a segment calls its 6 holders at once.
 const CONNECTIONS_PER_FILE: usize = 6 * MAX_CONCURRENT_SEGMENTS_PER_FILE;
-/// The views of this many swarm members are merged, so that one stale view hides no holder.
-const ANSWER_COUNT: usize = 3;
 /// A peer whose call fails sooner, as with a refused connection, is simply asked each time.
 const MIN_SILENCE: Duration = Duration::from_millis(250);
 
@@ -171,13 +169,27 @@ impl FileChecker {
         Ok(Some(file))
     }
 
+    /// A retry merges several views, so that a stale one hides no holder. Missing copies may be in
+    /// another part of a split ring.
     async fn check_segment(
         &self,
         segment_id: SegmentId,
         chunks: ChunkBitmap,
     ) -> Result<(CopyHistogram, Vec<PeerId>)> {
-        let answer = self.client.look_up_merged(Subject::Holders(segment_id), ANSWER_COUNT).await?;
-        let mut holders = expect_reply!(answer, Answer::Holders(holders) => holders)?;
+        let (histogram, holder_ids) = self.count_copies(segment_id, chunks, 1).await?;
+        if histogram[..MIN_COPIES.into()].iter().all(|&chunk_count| chunk_count == 0) {
+            return Ok((histogram, holder_ids));
+        }
+        self.count_copies(segment_id, chunks, EVERY_SEED_RETRY_COUNT).await
+    }
+
+    async fn count_copies(
+        &self,
+        segment_id: SegmentId,
+        chunks: ChunkBitmap,
+        retry_count: u32,
+    ) -> Result<(CopyHistogram, Vec<PeerId>)> {
+        let mut holders = self.client.look_up_holders(segment_id, retry_count).await?;
         holders.retain(|holder| !self.excluded_zones.contains(&holder.zone));
         let calls = holders.iter().map(|holder| self.ask_holder(holder.contact, segment_id));
         let bitmaps = join_all(calls).await;

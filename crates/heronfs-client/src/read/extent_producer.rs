@@ -7,10 +7,8 @@ use std::sync::Arc;
 use futures::FutureExt;
 use heronfs_cache::CachedStream;
 use heronfs_exchange::{Extent, Locator};
-use heronfs_proto::control::Answer;
 use heronfs_proto::index::BlobExtent;
-use heronfs_proto::{BLOCK_BYTES, BootTime, CHUNKS_PER_SEGMENT, SegmentId};
-use heronfs_routing::Lookup;
+use heronfs_proto::{BLOCK_BYTES, CHUNKS_PER_SEGMENT, SegmentId};
 
 use super::file::PinnedVersion;
 use crate::{Client, Result};
@@ -154,14 +152,9 @@ pub(super) fn create_locator(client: Client) -> Locator {
     Arc::new(move |segment_id, retry_count| {
         let client = client.clone();
         async move {
-            let (now, router, timeout) = (BootTime::now(), client.router(), client.timeout());
-            let lookup = Lookup::for_holders(now, router, segment_id, timeout, retry_count);
-            let answer = client.create_call_driver().run_procedure(lookup).await;
-            tracing::debug!(?segment_id, retry_count, is_found = answer.is_ok(), "located");
-            match answer {
-                Ok(Answer::Holders(holders)) => holders,
-                _ => Vec::new(),
-            }
+            let holders = client.look_up_holders(segment_id, retry_count).await;
+            tracing::debug!(?segment_id, retry_count, is_found = holders.is_ok(), "located");
+            holders.unwrap_or_default()
         }
         .boxed()
     })

@@ -88,6 +88,7 @@ pub struct CopyCheck {
     lookups: BTreeMap<SegmentId, Vec<Lookup>>,
     has_started_lookups: bool,
     started_at: BootTime,
+    round_count: u32,
     round_started_at: BootTime,
     round_interval: Duration,
     deadline: BootTime,
@@ -108,6 +109,7 @@ impl CopyCheck {
             lookups: BTreeMap::new(),
             has_started_lookups: false,
             started_at: now,
+            round_count: 1,
             round_started_at: now,
             round_interval: MIN_ROUND_INTERVAL,
             deadline,
@@ -118,6 +120,7 @@ impl CopyCheck {
     }
 
     fn start_round(&mut self, now: BootTime) {
+        self.round_count += 1;
         self.round_started_at = now;
         self.round_interval = (self.round_interval * 2).min(MAX_ROUND_INTERVAL);
         for call in self.calls.cancel_calls(|call| now - call.started_at >= CONFIRMATION_LIFETIME) {
@@ -194,13 +197,7 @@ impl CopyCheck {
                 let (router, timeout) = (&self.router, self.deadline - now);
                 self.lookups.entry(segment_id).or_insert_with(|| {
                     vec![
-                        Lookup::with_answer_count(
-                            now,
-                            router,
-                            Subject::Holders(segment_id),
-                            timeout,
-                            2,
-                        ),
+                        Lookup::for_holders(now, router, segment_id, timeout, self.round_count),
                         Lookup::new(now, router, Subject::Placement(segment_id), timeout),
                     ]
                 });

@@ -34,21 +34,26 @@ impl EmbeddedCluster {
                 .unwrap();
         credentials.admin.save(&credential_path).unwrap();
         credentials.peer.save(&fleet_path).unwrap();
-        let mut seeds = Vec::<SocketAddr>::new();
+        let mut cluster = Self { credential_path, seeds: Vec::new(), directory };
         for index in 0..3 {
-            let data_directory = directory.path().join(index.to_string());
-            let config = PeerConfig {
-                seeds: seeds.iter().map(SocketAddr::to_string).collect(),
-                reserve_bytes: Some(0),
-                ..PeerConfig::new(fleet_path.clone(), data_directory, ([127, 0, 0, 1], 0).into())
-            };
-            let (sender, receiver) = tokio::sync::oneshot::channel();
-            std::thread::spawn(|| {
-                heronfs_peer::run(config, |contact| sender.send(contact).unwrap())
-            });
-            seeds.push(receiver.await.unwrap().address);
+            cluster.seeds.push(cluster.start_peer(index, &cluster.seeds).await);
         }
-        Self { credential_path, seeds, directory }
+        cluster
+    }
+
+    /// Starts a peer whose data directory and zone are named `index`.
+    pub async fn start_peer(&self, index: usize, seeds: &[SocketAddr]) -> SocketAddr {
+        let [fleet_path, data_directory] =
+            ["peer.pem", &index.to_string()].map(|name| self.directory.path().join(name));
+        let config = PeerConfig {
+            seeds: seeds.iter().map(SocketAddr::to_string).collect(),
+            zone: index.to_string(),
+            reserve_bytes: Some(0),
+            ..PeerConfig::new(fleet_path, data_directory, ([127, 0, 0, 1], 0).into())
+        };
+        let (sender, receiver) = tokio::sync::oneshot::channel();
+        std::thread::spawn(|| heronfs_peer::run(config, |contact| sender.send(contact).unwrap()));
+        receiver.await.unwrap().address
     }
 
     pub fn create_client(&self) -> Client {
