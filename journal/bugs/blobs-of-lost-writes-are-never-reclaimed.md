@@ -1,8 +1,11 @@
-# The chunks of writes that a forced recovery lost are never reclaimed (open)
+# The chunks of writes that a forced recovery lost were never reclaimed
 
-- **Found by** a model that read the operator's tools.
-- **Symptom:** they keep their disk space after `volume recover --confirm`, until the volume is deleted. They do not count against the quota.
-- **Cause:** a blob is dead only if the state has allocated it, and the recovered state has not.
-- **Rejected:** declaring every unlisted blob of an earlier epoch dead after the confirmation. The earlier index may still run behind a partition,
-  allocate in that epoch, and later replace the recovered one by a higher generation. Its acknowledged files would then have no chunks.
-- **Test:** `blob_of_a_lost_write_is_reclaimed_after_the_recovery_is_confirmed` is expected to fail.
+- **Found by:** A model that read the operator's tools.
+- **How it showed:** They kept their disk space after `volume recover --confirm`, until the volume was deleted.
+- **Cause:** A blob was dead only if the state had allocated it, and the recovered state had not.
+- **Rejected at first:** Declaring every unlisted blob of an earlier epoch dead. The earlier index could still replace the recovered one by a higher
+  generation, and its acknowledged files would then have had no chunks.
+- **Fix:** From feature level 2, [that replacement cannot happen](missing-voters-outrank-forced-recovery.md). So after the confirmation, every
+  unlisted blob of a superseded epoch is dead. A recovery that was forced at level 1 still leaks them.
+- **Cost:** After the confirmation, a return to the superseded log no longer restores the lost writes.
+- **Test:** `blob_of_a_lost_write_is_reclaimed_after_the_recovery_is_confirmed`.

@@ -8,6 +8,12 @@
   opens such a directory, the peer asks the seeds' root group under a temporary identity, and exits if that knows none of them.
 - **Open:** If no root group answers, the directory adopts the cluster. Waiting would stop every cluster that is upgraded at once, whose root
   group needs these peers. A later check cannot tell which of two root groups is the foreign one, because both can be on adopted directories.
+- **Why no fix exists at the start:** Three such directories start while no other peer answers. In one run they are the whole cluster after an upgrade, and
+  must serve. In another they have the credential of a cluster that is off. The files and the messages are the same, and nothing in the files
+  derives from a credential.
+- **Rejected:** Marking the credentials that this release creates, and refusing every unbound directory with them: peers of 0.1.0 can use such a
+  credential, and one lost `cluster` file would stop its peer. Comparing the age of the directory with that of the credential: a wrong clock would
+  then refuse a cluster's own peers.
 - **Cost:** One fsync, and one lookup of up to 2 s, at the first start.
 - **Test:** `data_directory_of_another_cluster_is_refused_and_left_unchanged`,
   `data_directory_of_another_cluster_and_of_an_earlier_release_is_refused`, `data_directory_of_an_earlier_release_starts_in_its_own_cluster`.

@@ -7,7 +7,7 @@
 - **What failed:** Ordering them by the proposer's clock, and then by the administrator's. A clock that was an hour ahead reversed either. The two
   sets of voters share no peer and no message, so each run looks the same to them in either order.
 - **Fix:** They are not ordered. From feature level 2, a forced recovery records the epochs that it supersedes, and each message carries those of
-  its sender's log. If neither of two peers has superseded the other's epoch, both stop and keep their logs. The administrator stops the
+  its sender's log. If the greater generation has not superseded the other's epoch, both stop and keep their logs. The administrator stops the
   peers of one and forces a recovery of the other, which supersedes the first. The command is refused while both answer.
 - **Rejected:** Letting the index that has run since its recovery prevail over voters that have just started. It loses the later one's
   writes if that was forced behind a partition and has restarted.

@@ -9,6 +9,11 @@
 - **What failed:** Waiting for all three behind any uncommitted write hid it after an election too. But reads then stopped when the leader failed
   during a write, and a restarted voter could not rejoin, because its change of members follows that write in the log. 7 of 28 seeds of
   `random_lifecycles` never settled. The loss needs three failures at once, and the stop needs one.
+- **Why one case has no fix:** The leader sends a write to both followers and loses power. In one run it had stored and acknowledged the write, and
+  in another its own fsync had not finished. The followers see the same. They must show the write in the first run or stop reads after one failure,
+  so they show it in the second, where it is on two disks. Only a leader that fsyncs before it sends would avoid that, at two fsyncs in series for each write.
+- **What a fix of the rest needs:** If the former leader still runs, it knows that the write was not acknowledged. But Raft commits a prefix, so its
+  successor would have to drop the entry or serve reads below it, and pass that knowledge on at each further election. That was not built.
 - **Regression:** [The takeover behind a cut link](cut-link-stops-writes-of-three.md) caused such an election when a path dropped only large
   packets, and the first reproduction failed again. Its probe now carries the uncommitted entries, so it starts only if they reach the third voter
   (`write_that_does_not_reach_the_third_voter_causes_no_takeover`, `takeover_completes_a_write_that_a_cut_link_has_interrupted`).

@@ -5,10 +5,15 @@
   2699. None violates a safety check. A change of the code changes what a seed does.
 - **Cause:** The faults include a disk that stays read-only once 9 hosts exist, but retirements or a blocked growth can leave the index far
   fewer voters. The seeds that were traced end in one of these states:
-  - One of 3 voters, or half of the voters, cannot write. No change of members can be committed. The others then found a generation every 3 s, in vain.
+  - One of 3 voters, or half of the voters, cannot write. No change of members can be committed.
   - A recovery of under 9 voters needs a peer whose failed disk is unreadable, or that [lacks its log](shrunken-group-waits-for-voter.md).
 - **Fix:** None for those states; `volume recover --force` is their documented remedy. The analysis found and fixed two other causes:
   [a failed disk in the leader's majority](failed-disk-blocks-restarted-voters.md) and [clock steps](restart-counts-towards-retention.md).
+- **Futile generations, fixed:** With half of the disks failed, the others founded a generation about every 3 s (16 to 18 a minute), which could not
+  commit. Its leader often made `volume recover --force` report a quorum. Such a group now founds none.
+- **Why no automatic fix exists:** A change of members must be on a majority of the old voters, and on all of 3. Otherwise the failed disks, once
+  they work again, form a quorum of the old members with two restored ones, and lack the later writes.
 - **Attempts:** Counting a failed disk as empty let some of these seeds pass, and [lost writes](full-disk-counts-as-empty.md). The simulator's
   faults and checks are unchanged: forcing a recovery in every small group with a failed disk would have hidden the first of those causes.
-- **Test:** No seed is pinned. `small_group_recovers_from_a_power_cut_without_a_voter` is the expected failure for a missing voter.
+- **Test:** `group_with_half_of_its_disks_failed_founds_no_generation_until_it_is_forced_or_they_work`. No seed is pinned. Expected to fail:
+  `new_peer_replaces_one_of_three_voters_whose_disk_stays_failed`, `small_group_recovers_from_a_power_cut_without_a_voter`.

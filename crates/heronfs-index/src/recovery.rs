@@ -379,8 +379,17 @@ impl Recovery {
             .iter()
             .map(|it| (it.sender.contact.peer_id, QuorumReply::new(it.sender, &it.state)))
             .collect();
+        // A generation in which half of the voters store nothing cannot commit its first entry.
+        let can_commit = configuration.list_voter_sets().all(|voters| {
+            let has_failed_disk = |voter: &&Contact| {
+                reports.iter().any(|it| it.sender.contact == **voter && it.state.has_failed_disk)
+            };
+            2 * voters.values().filter(has_failed_disk).count() < voters.len()
+        });
         let has_quorum = |replies: &_| {
-            !has_other_leader && has_recovery_quorum(configuration, position, replies, QUORUM_RULE)
+            can_commit
+                && !has_other_leader
+                && has_recovery_quorum(configuration, position, replies, QUORUM_RULE)
         };
         let is_possible_if_confirmed = has_quorum(&replies);
         self.missing_voters = if is_possible_if_confirmed || has_other_leader {
@@ -433,7 +442,7 @@ impl Recovery {
             // A forced recovery has removed the voters from which another one may have continued.
             if self.reports[&local_id].state.leader.is_none()
                 && (!list_voters_without_log(configuration, &replies).is_empty()
-                    || !context.epochs.is_empty())
+                    || context.epochs.len() > 1)
             {
                 start = start.max(self.get_lookup_deadline(quorum_since));
                 self.next_lookup = self.next_lookup.min(now + LOOKUP_WAIT.start);

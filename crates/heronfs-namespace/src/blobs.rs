@@ -42,8 +42,8 @@ impl<T: Table> State<T> {
         })
     }
 
-    /// A blob is dead only if this state allocated it and no longer lists it. No later command can
-    /// list it again, so no tombstone is needed.
+    /// A blob is dead only if this state allocated it or superseded its epoch, and does not list it.
+    /// No later command can list it, so no tombstone is needed.
     pub fn get_blob_status(&self, blob_id: BlobId) -> Result<BlobStatus> {
         let header = &self.header;
         let is_allocated = blob_id.volume_id == self.get_volume()?.volume_id

@@ -259,12 +259,13 @@ impl Namespace {
         Ok(self.load_state(transaction)?.header.wall_time)
     }
 
-    /// Returns the superseded epochs and then the current one, without epoch 0. Of those that
-    /// [`Operation::StartEpoch`] has superseded, the state knows only the ones with a blob.
+    /// Returns the superseded epochs and then the current one. Of those that
+    /// [`Operation::StartEpoch`] has superseded, the state knows only 0 and the ones with a blob.
     pub fn list_epochs(&self, transaction: &ReadTransaction) -> Result<Vec<u64>, StorageError> {
         let header = self.load_state(transaction)?.header;
-        let superseded = header.blob_counts.into_keys().filter(|epoch| *epoch != header.epoch);
-        Ok(superseded.chain([header.epoch]).filter(|epoch| *epoch != 0).collect())
+        let mut superseded = BTreeSet::from_iter(header.blob_counts.into_keys().chain([0]));
+        superseded.remove(&header.epoch);
+        Ok(superseded.into_iter().chain([header.epoch]).collect())
     }
 
     /// Returns whether `command` would end another client's name reservation that has timed out.

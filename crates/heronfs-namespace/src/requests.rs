@@ -71,9 +71,9 @@ impl WritableState<'_> {
                 Ok(Ok(Reply::Done))
             }
             Operation::Level2StartEpoch { epoch, superseded_epochs } => {
-                for superseded_epoch in superseded_epochs {
-                    self.header.blob_counts.entry(*superseded_epoch).or_default();
-                }
+                // No log of these epochs replaces this one by itself, so their lost blobs can die.
+                let blob_counts = superseded_epochs.iter().map(|epoch| (*epoch, u64::MAX));
+                self.header.blob_counts.extend(blob_counts);
                 self.start_epoch(*epoch);
                 Ok(Ok(Reply::Done))
             }

@@ -1,5 +1,7 @@
 //! Dispatches the messages of one group.
 
+use std::cmp::Ordering;
+
 use heronfs_proto::consensus::{Generation, MemberState, MessageBody, RaftMessageKind};
 use heronfs_proto::index::IndexError;
 
@@ -26,7 +28,15 @@ impl Group {
         epochs: &[u64],
         body: MessageBody,
     ) -> StorageResult {
-        if has_conflict(&context.epochs, epochs) {
+        let ordering = match &body {
+            MessageBody::Poll(state) | MessageBody::State(state) => {
+                let [own, other] = [self.store().get_position(), state.position]
+                    .map(|position| Some(Generation::from_term(position?.term)));
+                own.cmp(&other)
+            }
+            _ => Ordering::Equal,
+        };
+        if has_conflict(&context.epochs, epochs, ordering) {
             self.handle_conflict(context, sender, epochs, &body);
             return Ok(());
         }

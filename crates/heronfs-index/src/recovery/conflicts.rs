@@ -1,19 +1,27 @@
-//! Two forced recoveries of one group, neither of which continues the other.
+//! Two logs of one group, of which the greater generation lacks a forced recovery of the other.
 //!
 //! Each may have acknowledged writes, and their voters share no message that orders them. So neither
 //! replaces the other: both stop, until an administrator forces a recovery of one of them.
 
+use std::cmp::Ordering;
 use std::collections::{BTreeMap, BTreeSet};
 use std::net::SocketAddr;
 
 use heronfs_proto::BootTime;
 use heronfs_proto::consensus::Generation;
 
-/// Returns whether two logs conflict. Each argument lists the epochs that a log has started or
-/// superseded, its current one last. It is empty if no recovery was forced.
-pub(crate) fn has_conflict(own_epochs: &[u64], other_epochs: &[u64]) -> bool {
-    own_epochs.last().is_some_and(|epoch| !other_epochs.contains(epoch))
-        && other_epochs.last().is_some_and(|epoch| !own_epochs.contains(epoch))
+/// Returns whether the log with `epochs` may replace the one with `other_epochs`. Each lists the
+/// superseded epochs and then the current one, or is empty if they are unknown.
+fn can_replace(epochs: &[u64], other_epochs: &[u64]) -> bool {
+    epochs.is_empty() || other_epochs.last().is_none_or(|epoch| epochs.contains(epoch))
+}
+
+/// Returns whether two logs conflict. `ordering` compares the generation of the own log with that
+/// of the other, and is `Equal` if it is unknown.
+pub(crate) fn has_conflict(own_epochs: &[u64], other_epochs: &[u64], ordering: Ordering) -> bool {
+    let can_prevail = ordering.is_ge() && can_replace(own_epochs, other_epochs);
+    let can_yield = ordering.is_le() && can_replace(other_epochs, own_epochs);
+    !can_prevail && !can_yield
 }
 
 /// What a member has heard from the peers whose logs conflict with its own.
@@ -50,7 +58,7 @@ impl Conflicts {
         let addresses = Vec::from_iter(reports.map(|(address, _)| address));
         (!addresses.is_empty()).then(|| {
             format!(
-                "the index has two conflicting forced recoveries, one of them on the peers \
+                "forced recoveries have left two conflicting logs, one of them on the peers \
                  {addresses:?}; stop the peers of the one to discard, and run \
                  `heronfs volume recover --force`"
             )

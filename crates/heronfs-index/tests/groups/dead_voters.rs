@@ -200,3 +200,38 @@ fn disk_that_cannot_be_read_does_not_count_as_empty_beside_two_old_ones() {
         restore_two_disks_beside_a_failed_one(120, is_restarted, MemoryStorage::set_shut_down);
     }
 }
+
+#[test]
+fn group_with_half_of_its_disks_failed_founds_no_generation_until_it_is_forced_or_they_work() {
+    for is_forced in [true, false] {
+        let mut cluster = Cluster::with_group(6, 4);
+        let voters = cluster.list_voters();
+        voters[2..].iter().for_each(|peer| cluster.peers[*peer].storage.set_shut_down(true));
+        assert!(cluster.write(voters[0], "a").is_err());
+        cluster.run_for(seconds(30));
+        let has_leader = cluster.run_until(seconds(30), |it| it.find_leader().is_some());
+        assert!(!has_leader, "a generation was founded in vain");
+        if is_forced {
+            cluster.add_peer();
+            let request = GroupRequest::ForceRecovery(cluster.get_key());
+            let response = cluster.call_group(voters[0], request);
+            assert!(matches!(response, GroupResponse::Recovered { .. }), "{response:?}");
+        } else {
+            cluster.peers.iter().for_each(|peer| peer.storage.set_shut_down(false));
+        }
+        cluster.wait_until_settled(if is_forced { 3 } else { 4 });
+        cluster.write(voters[0], "b").unwrap();
+    }
+}
+
+#[test]
+#[should_panic(expected = "writes stay refused")]
+fn new_peer_replaces_one_of_three_voters_whose_disk_stays_failed() {
+    let mut cluster = Cluster::with_group(6, 3);
+    let voters = cluster.list_voters();
+    cluster.peers[voters[2]].storage.set_shut_down(true);
+    let _ = cluster.write(voters[0], "a");
+    cluster.add_peer();
+    cluster.run_for(seconds(60));
+    assert!(cluster.write(voters[0], "b").is_ok(), "writes stay refused");
+}

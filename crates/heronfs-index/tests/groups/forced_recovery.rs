@@ -217,7 +217,7 @@ fn conflicting_forced_recoveries_keep_their_logs_until_the_administrator_selects
         cluster.run_for(seconds(30));
         for peer in 0..7 {
             let error = cluster.read(peer, "later").unwrap_err().to_string();
-            assert!(error.contains("conflicting forced recoveries"), "seed {seed}: {error}");
+            assert!(error.contains("two conflicting logs"), "seed {seed}: {error}");
             let response = cluster.call_group(peer, GroupRequest::ForceRecovery(cluster.get_key()));
             assert!(matches!(response, GroupResponse::Unavailable(_)), "{response:?}");
         }
@@ -244,4 +244,37 @@ fn voters_of_earlier_forced_recoveries_join_the_one_that_continues_them() {
     cluster.restart_all(&other_voters);
     cluster.wait_until_settled(9);
     cluster.write(voters[0], "kept").unwrap();
+}
+
+#[test]
+fn missing_voters_that_recover_with_a_sealed_survivor_do_not_replace_the_forced_recovery() {
+    let mut cluster = Cluster::with_group(0, 9);
+    let missing_peers = [0, 1, 2, 3, 4, 5];
+    missing_peers.iter().for_each(|peer| cluster.power_off(*peer));
+    // Peer 6 promises the forced generation, and receives none of its entries.
+    cluster.filter = Box::new(|_, to, body| to != 6 || !matches!(body, MessageBody::Raft(_)));
+    let new_peers = [cluster.add_peer(), cluster.add_peer()];
+    force_recovery(&mut cluster, 8);
+    let earlier_disk = cluster.peers[6].storage.copy_synced();
+    cluster.heal();
+    cluster.wait_until_settled(5);
+    cluster.write(8, "kept").unwrap();
+
+    let later_peers = [7, 8, new_peers[0], new_peers[1]];
+    cluster.isolate(&later_peers);
+    cluster.replace_disk(6, earlier_disk);
+    cluster.restart_all(&missing_peers);
+    cluster.run_for(seconds(20));
+    cluster.write(0, "lost").unwrap();
+    cluster.heal();
+    cluster.run_for(seconds(30));
+    for peer in [8, 0] {
+        let result = cluster.read(peer, "kept");
+        assert!(result.is_err(), "peer {peer} answered {result:?}");
+    }
+
+    (0..7).for_each(|peer| cluster.power_off(peer));
+    force_recovery(&mut cluster, 8);
+    cluster.restart_all(&Vec::from_iter(0..7));
+    assert_every_voter_has_only(&mut cluster, 9, "kept");
 }

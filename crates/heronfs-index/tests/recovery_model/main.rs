@@ -39,6 +39,10 @@ enum Defect {
     CountsHealthyPeers,
     /// A peer that cannot write reports no log.
     FailedDiskHidesLog,
+    /// A log without the forced recovery can found a greater generation, which replaces it.
+    IgnoresEpochs,
+    /// A voter that returns with entries that the forced recovery lacks acknowledges, and keeps its log.
+    KeepsDivergedLog,
 }
 
 #[derive(Clone, Copy, Debug, Default)]
@@ -66,6 +70,8 @@ struct RecoveryModel {
     can_fail_writes: bool,
     /// The write closes the volume, after which any peer may free its state.
     is_deleted_by_write: bool,
+    /// This generation needs no quorum. From its founding on, only its own commits and later ones count.
+    forced_generation: Option<u8>,
     defect: Option<Defect>,
 }
 
@@ -262,6 +268,24 @@ fn recovery_is_safe_beside_healthy_peers_without_state() {
         model.assert_safe();
         model.assert_unsafe_with(Defect::CountsHealthyPeers);
     }
+}
+
+#[test]
+fn recovery_is_safe_when_voters_return_after_a_forced_one() {
+    let model =
+        RecoveryModel { forced_generation: Some(1), ..build_model_with_two_recoveries(5, 0) };
+    model.assert_safe();
+    model.assert_unsafe_with(Defect::IgnoresEpochs);
+    let model = RecoveryModel {
+        voter_count: 3,
+        bad_disk_count: 1,
+        max_write_count: 1,
+        max_learner_count: 1,
+        can_resize: true,
+        ..model
+    };
+    model.assert_safe();
+    model.assert_unsafe_with(Defect::KeepsDivergedLog);
 }
 
 #[test]

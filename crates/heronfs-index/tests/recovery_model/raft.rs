@@ -54,7 +54,7 @@ impl RecoveryModel {
             return self.add_elections(state, index, term, successors);
         };
         for follower in (0..state.peers.len()).filter(|follower| *follower != index) {
-            add_replication(state, index, follower, successors);
+            self.add_replication(state, index, follower, successors);
         }
         if leadership.is_pending {
             return self.add_commit(state, index, leadership, successors);
@@ -66,6 +66,55 @@ impl RecoveryModel {
             });
         }
         self.add_membership_changes(state, index, successors);
+    }
+
+    /// The follower receives any prefix of the leader's log.
+    fn add_replication(
+        &self,
+        state: &State,
+        leader: usize,
+        follower: usize,
+        successors: &mut Successors,
+    ) {
+        let (
+            Peer { disk: Disk { log, .. }, term: Some(term), leadership: Some(leadership), .. },
+            peer,
+        ) = (state.peers[leader], state.peers[follower])
+        else {
+            unreachable!("the peer is a leader");
+        };
+        let named_sets = leadership.sets | state.get_last_sets(log);
+        let is_member =
+            peer.named & named_sets != 0 || peer.learner_in == Some(get_generation(term));
+        if !is_member || !accepts_term(&peer, term) {
+            return;
+        }
+        for last_id in state.list_entries(log) {
+            // A removed peer restarts from a snapshot, which is at least as late as its removal.
+            // That holds also if it has discarded the record of the removal.
+            let is_contained = state.contains(peer.disk.log, last_id) && !peer.disk.is_removed;
+            if (is_contained && Some(last_id) != log)
+                || (peer.disk.is_removed && !state.contains(Some(last_id), peer.disk.log.unwrap()))
+                || (peer.disk.is_discarded && !state.contains(Some(last_id), state.committed))
+            {
+                break;
+            }
+            successors.add("replicate", state, |next| {
+                let peer = &mut next.peers[follower];
+                follow_term(peer, term);
+                if !is_contained && !self.keeps_diverged_log(state, peer, log) {
+                    (peer.disk.log, peer.disk.is_removed) = (Some(last_id), false);
+                }
+                if Some(last_id) == log {
+                    peer.acknowledgements[usize::from(leadership.slot)] |= peer.named & named_sets;
+                }
+            });
+        }
+    }
+
+    fn keeps_diverged_log(&self, state: &State, peer: &Peer, leader_log: Option<u8>) -> bool {
+        self.defect == Some(Defect::KeepsDivergedLog)
+            && peer.disk.log.is_some_and(|last_id| !state.contains(leader_log, last_id))
     }
 
     /// Returns whether the last configuration of `leader` is joint, and too few peers in a set of
@@ -110,8 +159,12 @@ impl RecoveryModel {
             Some(Defect::CopiesInEitherSet) => has_enough_copies(sets),
             _ => list_sets(sets).all(has_enough_copies),
         };
+        let is_forced = (0..state.entries.len() as u8)
+            .any(|id| !self.is_before_forced_recovery(state, Some(id)));
         successors.add("commit", state, |next| {
-            if !is_acknowledged {
+            if is_forced && self.is_before_forced_recovery(state, log) {
+                // The voters behind a partition cannot learn of the forced recovery.
+            } else if !is_acknowledged {
                 // In a group of three, the entry is committed but is not acknowledged.
             } else if state.contains(log, state.committed) {
                 next.committed = log.unwrap();
@@ -222,7 +275,7 @@ impl RecoveryModel {
             }
             if peer.learner_in == Some(get_generation(term))
                 && peer.term == Some(term)
-                && peer.disk.log == log
+                && (peer.disk.log == log || self.keeps_diverged_log(state, peer, log))
             {
                 let is_replaceable = |other: usize| match peer.member_of & sets {
                     0 => other != leader && state.peers[other].member_of & sets != 0,
@@ -286,39 +339,4 @@ fn enter_joint(
         }
     }
     state.append(leader, old_set | new_set, false);
-}
-
-/// The follower receives any prefix of the leader's log.
-fn add_replication(state: &State, leader: usize, follower: usize, successors: &mut Successors) {
-    let (Peer { disk: Disk { log, .. }, term: Some(term), leadership: Some(leadership), .. }, peer) =
-        (state.peers[leader], state.peers[follower])
-    else {
-        unreachable!("the peer is a leader");
-    };
-    let named_sets = leadership.sets | state.get_last_sets(log);
-    let is_member = peer.named & named_sets != 0 || peer.learner_in == Some(get_generation(term));
-    if !is_member || !accepts_term(&peer, term) {
-        return;
-    }
-    for last_id in state.list_entries(log) {
-        // A removed peer restarts from a snapshot, which is at least as late as its removal.
-        // That holds also if it has discarded the record of the removal.
-        let is_contained = state.contains(peer.disk.log, last_id) && !peer.disk.is_removed;
-        if (is_contained && Some(last_id) != log)
-            || (peer.disk.is_removed && !state.contains(Some(last_id), peer.disk.log.unwrap()))
-            || (peer.disk.is_discarded && !state.contains(Some(last_id), state.committed))
-        {
-            break;
-        }
-        successors.add("replicate", state, |next| {
-            let peer = &mut next.peers[follower];
-            follow_term(peer, term);
-            if !is_contained {
-                (peer.disk.log, peer.disk.is_removed) = (Some(last_id), false);
-            }
-            if Some(last_id) == log {
-                peer.acknowledgements[usize::from(leadership.slot)] |= peer.named & named_sets;
-            }
-        });
-    }
 }

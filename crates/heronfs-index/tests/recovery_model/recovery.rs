@@ -95,7 +95,12 @@ impl RecoveryModel {
         for generation in unused {
             self.visit_incarnations(state, index, |state| {
                 let (disk, promised) = (state.peers[index].disk, state.peers[index].get_promised());
-                if disk.log.is_some() && !disk.is_removed && promised < generation {
+                // The product stops both logs if one without the forced recovery outranks it.
+                let has_conflict = self.forced_generation.is_some_and(|it| it < generation)
+                    && self.is_before_forced_recovery(state, disk.log)
+                    && self.defect != Some(Defect::IgnoresEpochs);
+                if disk.log.is_some() && !disk.is_removed && promised < generation && !has_conflict
+                {
                     successors.add("propose", state, |next| {
                         next.used_generations |= 1 << generation;
                         seal_log(&mut next.peers[index], generation);
@@ -127,9 +132,17 @@ impl RecoveryModel {
                 }
             });
         }
-        if self.has_quorum(state, generation, sets) {
+        if self.forced_generation == Some(generation) {
+            successors.add("force", state, |next| force_generation(next, index, generation));
+        } else if self.has_quorum(state, generation, sets) {
             successors.add("found", state, |next| found_generation(next, index, generation, sets));
         }
+    }
+
+    /// Returns whether `log` ends in a generation below the forced one.
+    pub fn is_before_forced_recovery(&self, state: &State, log: Option<u8>) -> bool {
+        let term = state.get_position(log).map_or(0, |(term, _)| term);
+        self.forced_generation.is_some_and(|generation| get_generation(term) < generation)
     }
 
     /// A storage error ends the incarnation at `index`, and the next one promises in memory.
@@ -242,6 +255,20 @@ fn describe_promises(
 fn seal_log(peer: &mut Peer, generation: u8) {
     (peer.term, peer.leadership, peer.proposal, peer.learner_in) = (None, None, None, None);
     peer.disk.promised = generation;
+}
+
+/// Founds `generation` with the peers that have promised it, and accepts the loss of earlier entries.
+fn force_generation(state: &mut State, proposer: usize, generation: u8) {
+    let set = state.allocate_set();
+    for peer in &mut state.peers {
+        if let Some(promise) = peer.promises[usize::from(generation)] {
+            peer.member_of |= set;
+            peer.named |= set * u8::from(promise.is_current);
+        }
+    }
+    (state.committed, state.peers[proposer].proposal) = (0, None);
+    state.start_term(proposer, generation * TERMS_PER_GENERATION, set);
+    state.append(proposer, set, true);
 }
 
 fn found_generation(state: &mut State, proposer: usize, generation: u8, sets: SetMask) {

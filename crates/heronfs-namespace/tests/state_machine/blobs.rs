@@ -242,16 +242,24 @@ fn inactive_multipart_upload_expires_with_its_parts() {
     assert_eq!(group.get_usage(), Usage::default());
 }
 
-/// The recovered index cannot tell them from the blobs of its predecessor, which may still run
-/// behind a partition and win in the end.
 #[test]
-#[should_panic(expected = "the blob is never reclaimed")]
 fn blob_of_a_lost_write_is_reclaimed_after_the_recovery_is_confirmed() {
     let (mut lost, mut group) = (Group::create_volume(), Group::create_volume());
-    let blob_id = lost.put_file("file", 1).unwrap().blobs[0].blob_id;
-    group.apply_operation(Operation::StartEpoch(99)).unwrap();
+    let [_, kept_id] =
+        [&mut lost, &mut group].map(|it| it.put_file("kept", 1).unwrap().blobs[0].blob_id);
+    let mut blob_ids = vec![kept_id, lost.put_file("lost", 1).unwrap().blobs[0].blob_id];
+    for epoch in [7, 8] {
+        lost.apply_operation(Operation::StartEpoch(epoch)).unwrap();
+        blob_ids.push(lost.put_file("lost", 1).unwrap().blobs[0].blob_id);
+    }
+    let superseded_epochs = [0, 7].into();
+    group.apply_operation(Operation::Level2StartEpoch { epoch: 99, superseded_epochs }).unwrap();
+    let list_statuses =
+        |group: &Group| Vec::from_iter(blob_ids.iter().map(|id| group.get_blob_status(*id)));
+    use BlobStatus::{Dead, Live, Unknown};
+    assert_eq!(list_statuses(&group), [Live, Unknown, Unknown, Unknown]);
     group.apply_mutation(Mutation::ConfirmRecovery).unwrap();
-    assert_eq!(group.get_blob_status(blob_id), BlobStatus::Dead, "the blob is never reclaimed");
+    assert_eq!(list_statuses(&group), [Live, Dead, Dead, Unknown]);
 }
 
 #[test]

@@ -31,8 +31,8 @@ pub struct ConsensusMessage {
     /// Absent if the sender's release predates this field.
     #[serde(default)]
     pub timestamps: Option<Timestamps>,
-    /// From feature level 2, the epochs of the forced recoveries that the sender's log has started or
-    /// superseded. The current one is last.
+    /// From feature level 2, the epochs that the sender's log has superseded, and then its current one.
+    /// It is empty if they are unknown, or there is no log.
     #[serde(default)]
     pub epochs: Vec<u64>,
 }
