@@ -67,7 +67,6 @@ def test_put_refuses_the_output_of_a_producer_that_fails(cluster, prefix):
         check_equal(put_from_pipe(cluster, prefix, producer.stdout).returncode, 1)
 
 
-@expect_failure(reason="`/proc` shows the descriptors of the locking thread only while it runs")
 def test_close_ends_a_posix_lock_whose_thread_has_ended(directory):
     directory.write_remote("file", b"a")
     with LockProcess() as other, open(directory / "file", "rb") as earlier:

@@ -1,5 +1,6 @@
 //! The inodes that processes have open or work in, as far as `/proc` shows them.
 
+use std::ffi::OsString;
 use std::fs;
 use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
@@ -54,7 +55,8 @@ fn is_read_only(link: &Path) -> bool {
 pub(crate) struct DescriptorSnapshot {
     process_id: Pid,
     thread_id: u32,
-    descriptors: Vec<(PathBuf, u64)>,
+    /// The name of each in `/proc`, and its inode number.
+    descriptors: Vec<(OsString, u64)>,
 }
 
 impl DescriptorSnapshot {
@@ -73,22 +75,28 @@ impl DescriptorSnapshot {
                 && read_device(link) == Some(device)
                 && is_read_only(link)
         });
-        let descriptors = Vec::from_iter(descriptors);
+        let descriptors = Vec::from_iter(
+            descriptors.filter_map(|(link, number)| Some((link.file_name()?.to_owned(), number))),
+        );
         (!descriptors.is_empty()).then_some(Self { process_id, thread_id, descriptors })
     }
 
     /// Returns whether one of them is certainly closed.
     pub(crate) fn has_closed_descriptor(&self) -> bool {
-        let is_missing = |(link, number): &(PathBuf, u64)| match read_inode_number(link) {
-            Ok(current_number) => current_number != *number,
-            Err(errno) => errno == Errno::NOENT,
+        let check_thread = |thread_id: u32| {
+            let directory = format!("/proc/{}/task/{thread_id}/fd", self.process_id);
+            let is_missing = |(name, number): &(OsString, u64)| match read_inode_number(
+                &Path::new(&directory).join(name),
+            ) {
+                Ok(current_number) => current_number != *number,
+                Err(errno) => errno == Errno::NOENT,
+            };
+            let has_missing = self.descriptors.iter().any(is_missing);
+            // A thread that has ended shows no descriptors, although its process keeps them.
+            (!has_missing || iter_paths(&directory).next().is_some()).then_some(has_missing)
         };
-        // A thread that has ended shows no descriptors, although its process keeps them.
-        let is_visible = || {
-            let directory = format!("/proc/{}/task/{}/fd", self.process_id, self.thread_id);
-            iter_paths(&directory).next().is_some()
-        };
-        (self.descriptors.iter().any(is_missing) && is_visible())
-            || test_kill_process(self.process_id) == Err(Errno::SRCH)
+        check_thread(self.thread_id)
+            .or_else(|| check_thread(self.process_id.as_raw_pid().cast_unsigned()))
+            .unwrap_or_else(|| test_kill_process(self.process_id) == Err(Errno::SRCH))
     }
 }
