@@ -36,7 +36,7 @@ def test_parent_of_a_path_descriptor_follows_the_move_of_another_client(
     try:
         (second_directory / "old/moved").rename(second_directory / "new/moved")
         wait_until(
-            lambda: os.stat("..", dir_fd=descriptor).st_ino == new_parent, "..", 3 * LEASE_BOUND_S
+            lambda: os.stat("..", dir_fd=descriptor).st_ino == new_parent, "..", LEASE_BOUND_S
         )
     finally:
         os.close(descriptor)

@@ -1,15 +1,18 @@
 """Directories that the kernel still has in their old parent after another client has moved them."""
 
 import os
+import socket
 import subprocess
+import time
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import ExitStack
+from pathlib import Path
 
 import pytest
 
-from local_cluster import wait_until
+from local_cluster import BINARY, pause_processes, wait_until
 from lock_helpers import LockProcess
-from mount_helpers import LEASE_BOUND_S
+from mount_helpers import LEASE_BOUND_S, find_watchdog
 
 
 def test_parent_and_working_directory_follow_the_move_of_another_client(
@@ -36,7 +39,7 @@ def test_parent_and_working_directory_follow_the_move_of_another_client(
                 str(directory / name) for name in names
             ]
 
-        wait_until(has_followed, "the new paths", 3 * LEASE_BOUND_S)
+        wait_until(has_followed, "the new paths", LEASE_BOUND_S)
         os.close(descriptor)
 
 
@@ -50,9 +53,7 @@ def test_parent_of_an_inherited_path_descriptor_follows_a_move(directory, second
         os.close(descriptor)
         (second_directory / "old/moved").rename(second_directory / "new/moved")
         parent = f"/proc/{child.pid}/fd/{descriptor}/.."
-        wait_until(
-            lambda: os.stat(parent).st_ino == new_parent, "the new parent", 3 * LEASE_BOUND_S
-        )
+        wait_until(lambda: os.stat(parent).st_ino == new_parent, "the new parent", LEASE_BOUND_S)
 
 
 def test_moved_directory_can_be_renamed_repeatedly_by_bare_names(directory, second_directory):
@@ -67,6 +68,28 @@ def test_moved_directory_can_be_renamed_repeatedly_by_bare_names(directory, seco
             os.rename("moved", "moved", src_dir_fd=source, dst_dir_fd=destination)
             source, destination = destination, source
     assert os.listdir(second_directory / "second") == ["moved"]
+
+
+def test_moved_directory_can_be_renamed_just_after_a_lookup_by_another_thread(
+    cluster, directory, prefix, tmp_path
+):
+    for name in "first/moved", "second", "third":
+        (directory / name).mkdir(parents=True)
+    (directory / "third/file").touch()
+    with ExitStack() as stack, ThreadPoolExecutor(1) as pool:
+        daemon = stack.enter_context(cluster.start_mount(tmp_path))
+        descriptors = {}
+        for name in "first/moved", "second", "third":
+            descriptors[name] = os.open(tmp_path / "data" / prefix / name, os.O_PATH)
+            stack.callback(os.close, descriptors[name])
+        _, second, third = descriptors.values()
+        # Beside other renames, the watchdog's lookups fail in the same way.
+        stack.enter_context(pause_processes([find_watchdog(daemon)]))
+        (directory / "first/moved").rename(directory / "second/moved")
+        lookup = pool.submit(os.rename, "file", "moved", src_dir_fd=third, dst_dir_fd=second)
+        assert isinstance(lookup.exception(), IsADirectoryError)
+        os.rename("moved", "moved", src_dir_fd=second, dst_dir_fd=third)
+    assert sorted(os.listdir(directory / "third")) == ["file", "moved"]
 
 
 @pytest.mark.parametrize("is_in_use", [False, True])
@@ -99,6 +122,41 @@ def test_directory_that_another_client_has_moved_can_be_renamed(
         wait_until(
             lambda: all(os.stat("..", dir_fd=it).st_ino == parent for it in used_descriptors),
             "the new parent",
-            3 * LEASE_BOUND_S,
+            LEASE_BOUND_S,
         )
     assert sorted(os.listdir(second_directory / "third")) == list("abcde")
+
+
+@pytest.fixture(scope="module")
+def followed_moves(cluster, mount, second_mount, tmp_path_factory):
+    """For each `O_PATH` descriptor that `/proc` hides, whether its `..` follows a move in time."""
+    if os.geteuid() != 0:
+        pytest.skip("a PID namespace needs root")
+    mount_point, root = tmp_path_factory.mktemp("hidden"), "data/hidden-descriptors"
+    argv = ["unshare", "--pid", "--kill-child", "--mount-proc", BINARY, "mount", mount_point]
+    for name in "old/process", "old/socket", "new":
+        (second_mount / root / name).mkdir(parents=True)
+    with ExitStack() as stack:
+        container = stack.enter_context(subprocess.Popen(argv, env=cluster.environment))
+        stack.callback(container.kill)
+        hidden_root = Path(f"/proc/{container.pid}/root{mount_point}") / root
+        wait_until(hidden_root.exists, "the mount")
+        descriptors = {"process": os.open(hidden_root / "old/process", os.O_PATH)}
+        stack.callback(lambda: list(map(os.close, descriptors.values())))
+        sender, receiver = map(stack.enter_context, socket.socketpair())
+        sent_descriptor = os.open(mount / root / "old/socket", os.O_PATH)
+        socket.send_fds(sender, [b"."], [sent_descriptor])
+        os.close(sent_descriptor)
+        for name in "process", "socket":
+            (second_mount / root / "old" / name).rename(second_mount / root / "new" / name)
+        time.sleep(LEASE_BOUND_S)
+        [descriptors["socket"]] = socket.recv_fds(receiver, 1, 1)[1]
+        parent = (second_mount / root / "new").stat().st_ino
+        return {name: os.stat("..", dir_fd=it).st_ino == parent for name, it in descriptors.items()}
+
+
+@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="`O_PATH` causes no request")
+@pytest.mark.parametrize("location", ["process", "socket"])
+def test_parent_of_a_hidden_path_descriptor_follows_a_move(followed_moves, location):
+    if not followed_moves[location]:
+        pytest.fail("`..` is the old parent")

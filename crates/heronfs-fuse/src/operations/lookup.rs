@@ -60,8 +60,16 @@ impl FileSystem {
                     let name_timeout = reply.name_timeout;
                     *reply = InodeAttributes { name_timeout, ..self.build_attributes(&inode) };
                 }
-                // The kernel would complete a rename between two names of one inode by itself.
                 let number = reply.attributes.ino.0;
+                // The kernel can have discarded an earlier reply with this parent.
+                if lookup.relocation.is_none()
+                    && reply.is_directory()
+                    && self.find_unmoved_mark(number).is_some()
+                    && is_outside_daemon(requested.thread_id)
+                {
+                    lookup.relocation = Some(self.start_relocation(number));
+                }
+                // The kernel would complete a rename between two names of one inode by itself.
                 let is_repeated = lookup.preceding_number == Some(number) && !reply.is_directory();
                 let is_unmoved = lookup.unmoved_number.take_if(|it| *it == number).is_some();
                 if is_unmoved {
@@ -147,7 +155,7 @@ impl FileSystem {
         }
         let entry = result?;
         // The alias of a directory has no entries, so the kernel is made to restart the system call.
-        let mut has_new_parent = false;
+        let mut moved_number = None;
         if entry.is_directory() {
             let mut inodes = self.lock_inodes();
             if let Some(inode) = inodes.find_by_node(&path.volume, &entry) {
@@ -155,22 +163,19 @@ impl FileSystem {
                     inodes.remove_name(inode.number);
                     return Err(Errno::ESTALE);
                 }
-                has_new_parent =
+                let has_new_parent =
                     inodes.get_location(inode.number).is_ok_and(|it| it.parent != location.parent);
+                moved_number = has_new_parent.then_some(inode.number);
             }
         }
+        // Other lookups see no move once the inode table has the new parent.
+        moved_number.inspect(|&number| self.mark_unmoved(number));
         let reply = self.publish_entry(location, path, entry, requested_at, thread_id).await;
         if reply.is_directory() && location.parent != ROOT_INODE {
             let expiry = requested_at + DIRECTORY_LEASE_DURATION;
             self.lock_inodes().set_lease_expiry(reply.attributes.ino.0, location, expiry);
         }
-        let number = reply.attributes.ino.0;
-        // The kernel can have discarded an earlier reply with this parent.
-        let needs_relocation = has_new_parent
-            || (reply.is_directory()
-                && self.find_unmoved_mark(number).is_some()
-                && is_outside_daemon(thread_id));
-        lookup.relocation = needs_relocation.then(|| self.start_relocation(number));
+        lookup.relocation = moved_number.map(|_| self.start_relocation(reply.attributes.ino.0));
         Ok(reply)
     }
 
