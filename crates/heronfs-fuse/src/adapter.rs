@@ -17,7 +17,8 @@ use rustix::fs::OFlags;
 
 use crate::dispatcher::Dispatcher;
 use crate::draft::{Caller, WriteOrigin};
-use crate::interruption::Interruption;
+use crate::inode_table::Location;
+use crate::interruption::{ChangeTarget, Interruption};
 use crate::lock_requests::LockArguments;
 use crate::lock_table::Holder;
 use crate::operations::{Descriptor, DirectRead, FileSystem, RequestedName};
@@ -36,6 +37,13 @@ fn convert_mode(mode: Mode) -> u32 {
 
 fn convert_name(request: &Request, parent: INodeNo, name: &OsStr) -> RequestedName {
     RequestedName { parent: parent.0, name: name.into(), thread_id: request.pid() }
+}
+
+impl RequestedName {
+    fn build_target(&self) -> ChangeTarget {
+        let name = self.name.to_string_lossy().into_owned();
+        ChangeTarget::Name(Location { parent: self.parent, name })
+    }
 }
 
 fn convert_handle(inode: INodeNo, handle: FileHandle) -> Descriptor {
@@ -89,7 +97,7 @@ impl Filesystem for Dispatcher {
         reply: ReplyAttr,
     ) {
         let (handle_id, thread_id) = (handle.map(|handle| handle.0), request.pid());
-        self.dispatch_change(request, reply, async move |fs| {
+        self.dispatch_change(request, reply, [ChangeTarget::Inode(inode.0)], async move |fs| {
             match fs.serve_kernel_inode_lock(handle_id).await {
                 Some(result) => result,
                 None => fs.set_attributes(inode.0, handle_id, changes, thread_id).await,
@@ -118,7 +126,7 @@ impl Filesystem for Dispatcher {
             return reply.error(Errno::EPERM);
         }
         let (name, mode) = (convert_name(request, parent, name), convert_mode(mode));
-        self.dispatch_change(request, reply, async move |fs| {
+        self.dispatch_change(request, reply, [name.build_target()], async move |fs| {
             fs.create_empty_file(name, mode).await
         });
     }
@@ -135,7 +143,9 @@ impl Filesystem for Dispatcher {
         reply: ReplyEntry,
     ) {
         let (name, mode) = (convert_name(request, parent, name), convert_mode(mode));
-        self.dispatch_change(request, reply, async move |fs| fs.create_directory(name, mode).await);
+        self.dispatch_change(request, reply, [name.build_target()], async move |fs| {
+            fs.create_directory(name, mode).await
+        });
     }
 
     fn symlink(
@@ -149,19 +159,23 @@ impl Filesystem for Dispatcher {
         reply: ReplyEntry,
     ) {
         let (name, target) = (convert_name(request, parent, name), target.to_owned());
-        self.dispatch_change(request, reply, async move |fs| {
+        self.dispatch_change(request, reply, [name.build_target()], async move |fs| {
             fs.create_symlink(name, &target).await
         });
     }
 
     fn unlink(&self, request: &Request, parent: INodeNo, name: &OsStr, reply: ReplyEmpty) {
         let (name, mode) = (convert_name(request, parent, name), RemoveMode::File);
-        self.dispatch_change(request, reply, async move |fs| fs.remove_entry(name, mode).await);
+        self.dispatch_change(request, reply, [name.build_target()], async move |fs| {
+            fs.remove_entry(name, mode).await
+        });
     }
 
     fn rmdir(&self, request: &Request, parent: INodeNo, name: &OsStr, reply: ReplyEmpty) {
         let (name, mode) = (convert_name(request, parent, name), RemoveMode::EmptyDirectory);
-        self.dispatch_change(request, reply, async move |fs| fs.remove_entry(name, mode).await);
+        self.dispatch_change(request, reply, [name.build_target()], async move |fs| {
+            fs.remove_entry(name, mode).await
+        });
     }
 
     fn rename(
@@ -177,7 +191,8 @@ impl Filesystem for Dispatcher {
     ) {
         let source = convert_name(request, parent, name);
         let destination = convert_name(request, new_parent, new_name);
-        self.dispatch_change(request, reply, async move |fs| {
+        let targets = [source.build_target(), destination.build_target()];
+        self.dispatch_change(request, reply, targets, async move |fs| {
             fs.rename_entry(source, destination, flags).await
         });
     }
@@ -196,14 +211,15 @@ impl Filesystem for Dispatcher {
         reply: ReplyCreate,
     ) {
         let (name, mode) = (convert_name(request, parent, name), convert_mode(mode));
-        self.dispatch_change(request, reply, async move |fs| {
+        self.dispatch_change(request, reply, [name.build_target()], async move |fs| {
             fs.create_file(name, mode, convert_flags(flags)).await
         });
     }
 
     fn open(&self, request: &Request, inode: INodeNo, flags: OpenFlags, _: bool, reply: ReplyOpen) {
         let (flags, thread_id) = (convert_flags(flags) - OFlags::CREATE, request.pid());
-        self.dispatch_change(request, reply, async move |fs| {
+        let targets = flags.contains(OFlags::TRUNC).then_some(ChangeTarget::Inode(inode.0));
+        self.dispatch_change(request, reply, targets, async move |fs| {
             match fs.open_writeback(inode.0, thread_id) {
                 Some(opened) => Ok(opened),
                 None => fs.open_file(inode.0, flags, thread_id).await,
@@ -260,7 +276,7 @@ impl Filesystem for Dispatcher {
             false => WriteOrigin::Call { flags: convert_flags(flags), caller },
         };
         let data = data.to_vec();
-        self.dispatch_change(request, reply, async move |fs| {
+        self.dispatch_change(request, reply, [ChangeTarget::Inode(inode.0)], async move |fs| {
             fs.write_file(convert_handle(inode, handle), offset, &data, origin).await
         });
     }
@@ -279,7 +295,9 @@ impl Filesystem for Dispatcher {
             return reply.error(Errno::EOPNOTSUPP);
         }
         let (file, end) = (convert_handle(inode, handle), offset.saturating_add(length));
-        self.dispatch_change(request, reply, async move |fs| fs.extend_file(file, end).await);
+        self.dispatch_change(request, reply, [ChangeTarget::Inode(inode.0)], async move |fs| {
+            fs.extend_file(file, end).await
+        });
     }
 
     fn copy_file_range(
@@ -299,7 +317,7 @@ impl Filesystem for Dispatcher {
             return reply.error(Errno::EOPNOTSUPP);
         }
         let source = convert_handle(source_inode, source_handle);
-        self.dispatch_change(request, reply, async move |fs| {
+        self.dispatch_change(request, reply, [ChangeTarget::Inode(inode.0)], async move |fs| {
             fs.share_range(source, convert_handle(inode, handle), offset, length).await
         });
     }
@@ -326,7 +344,7 @@ impl Filesystem for Dispatcher {
         reply: ReplyEmpty,
     ) {
         let file = convert_handle(inode, handle);
-        self.dispatch_change(request, reply, async move |fs| fs.sync_file(file).await);
+        self.dispatch_change(request, reply, [], async move |fs| fs.sync_file(file).await);
     }
 
     fn release(
@@ -340,7 +358,7 @@ impl Filesystem for Dispatcher {
         reply: ReplyEmpty,
     ) {
         let file = convert_handle(inode, handle);
-        self.dispatch_change(request, reply, async move |fs| {
+        self.dispatch_change(request, reply, [], async move |fs| {
             if fs.release_writeback(file.handle_id) { Ok(()) } else { fs.release_file(file).await }
         });
     }

@@ -14,7 +14,7 @@ use tokio_util::sync::DropGuard;
 
 use crate::busy_poll::BusyPoller;
 use crate::errno::Result;
-use crate::interruption::Interruption;
+use crate::interruption::{ChangeTarget, Interruption};
 use crate::operations::FileSystem;
 use crate::processes::has_pending_signal;
 use crate::replies::Reply;
@@ -41,6 +41,7 @@ struct InterruptPolicy {
     interruption: Option<Interruption>,
     /// After `EINTR`, the operation must still end before its caller's locks pass to another holder.
     precedes_releases: bool,
+    targets: Vec<ChangeTarget>,
     /// Dropped after the reply.
     registration: Option<DropGuard>,
 }
@@ -51,6 +52,7 @@ impl From<&'static [Signal]> for InterruptPolicy {
             signals: Some(signals),
             interruption: None,
             precedes_releases: false,
+            targets: Vec::new(),
             registration: None,
         }
     }
@@ -112,14 +114,16 @@ impl Dispatcher {
         self.dispatch(request, reply, policy, operation);
     }
 
-    /// Runs `operation`, whose caller must not see `EINTR`, and sends its result.
+    /// Runs `operation`, which changes `targets` and whose caller must not see `EINTR`, and sends its result.
     pub(crate) fn dispatch_change<T: Send + 'static, F: Operation<T>>(
         &self,
         request: &Request,
         reply: impl Reply<T>,
+        targets: impl IntoIterator<Item = ChangeTarget>,
         operation: impl FnOnce(Arc<FileSystem>) -> F,
     ) {
-        let policy = InterruptPolicy { precedes_releases: true, ..CHANGE_SIGNALS.into() };
+        let targets = Vec::from_iter(targets);
+        let policy = InterruptPolicy { precedes_releases: true, targets, ..CHANGE_SIGNALS.into() };
         self.dispatch(request, reply, policy, operation);
     }
 
@@ -189,6 +193,7 @@ impl Dispatcher {
         let interrupt = interrupts.lock().entry(request_id).or_default().clone();
         let (precedes_releases, registration) =
             (policy.precedes_releases, policy.registration.take());
+        let targets = std::mem::take(&mut policy.targets);
         self.runtime.spawn(async move {
             tokio::select! {
                 biased;
@@ -196,6 +201,8 @@ impl Dispatcher {
                 () = policy.wait_for_signal(thread_id, &interrupt) => {
                     let _change_guard = precedes_releases
                         .then(|| file_system.interrupted_changes.register_operation(()));
+                    let register = |it| file_system.interrupted_targets.register_operation(it);
+                    let _target_guards = Vec::from_iter(targets.into_iter().map(register));
                     reply.send_result(Err(Errno::EINTR));
                     if let Ok(output) = operation.await {
                         R::discard_output(file_system, output);

@@ -6,6 +6,14 @@ use fuser::Errno;
 use tokio::sync::Notify;
 
 use crate::errno::Result;
+use crate::inode_table::Location;
+
+/// What a request changes. If it continues after `EINTR`, the later lookups of that wait for it.
+#[derive(PartialEq)]
+pub(crate) enum ChangeTarget {
+    Name(Location),
+    Inode(u64),
+}
 
 #[derive(Clone, Default)]
 pub(crate) struct Interruption {

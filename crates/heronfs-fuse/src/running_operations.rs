@@ -3,8 +3,13 @@
 use parking_lot::Mutex;
 use tokio_util::sync::{CancellationToken, DropGuard};
 
-#[derive(Default)]
 pub(crate) struct RunningOperations<Key>(Mutex<Vec<(Key, CancellationToken)>>);
+
+impl<Key> Default for RunningOperations<Key> {
+    fn default() -> Self {
+        Self(Mutex::default())
+    }
+}
 
 impl<Key: PartialEq> RunningOperations<Key> {
     /// Registers an operation until the result is dropped.

@@ -13,6 +13,7 @@ use super::{FileSystem, RequestedName};
 use crate::errno::{Result, translate_error};
 use crate::inode::Inode;
 use crate::inode_table::{ALIAS_MARKER, InodeTable, Location, ROOT_INODE};
+use crate::interruption::ChangeTarget;
 use crate::processes::read_ancestry;
 use crate::replies::{InodeAttributes, VOLUME_NAME_TIMEOUT};
 use crate::system_calls::is_renaming;
@@ -42,6 +43,7 @@ impl FileSystem {
             return Err(Errno::ESTALE);
         }
         let (location, path) = self.resolve_name(&requested)?;
+        self.wait_for_interrupted_changes(&location).await;
         let mut previous = self.thread_lookups.lock().take_lookup(requested.thread_id);
         if let Some(previous) = &mut previous
             && let Some(relocation) = previous.relocation.take()
@@ -104,6 +106,17 @@ impl FileSystem {
         }
         self.thread_lookups.lock().insert_lookup(requested.thread_id, lookup);
         result
+    }
+
+    /// The kernel has released its locks for such a change, which would otherwise apply to the file
+    /// that a later program opens at `location`.
+    async fn wait_for_interrupted_changes(&self, location: &Location) {
+        let changes = &self.interrupted_targets;
+        changes.wait_for_operations(&ChangeTarget::Name(location.clone())).await;
+        let inode = self.lock_inodes().find_by_name(location);
+        if let Some(inode) = inode {
+            changes.wait_for_operations(&ChangeTarget::Inode(inode.number)).await;
+        }
     }
 
     /// Precedes the request that follows the lookups of a system call, and returns the last one.

@@ -38,6 +38,7 @@ use tokio_util::task::TaskTracker;
 use crate::errno::{Result, translate_error};
 use crate::inode::Inode;
 use crate::inode_table::{InodeTable, Location, ROOT_INODE};
+use crate::interruption::ChangeTarget;
 use crate::listed_entries::ListedEntries;
 use crate::memory_searches::MemorySearches;
 use crate::running_operations::RunningOperations;
@@ -62,6 +63,8 @@ pub(crate) struct FileSystem {
     pub unmount_watch: OnceLock<UnmountWatch>,
     /// The changes that continue after their killed callers have received `EINTR`.
     pub interrupted_changes: RunningOperations<()>,
+    /// Those of them that have a target.
+    pub interrupted_targets: RunningOperations<ChangeTarget>,
     /// By handle ID, until their replies.
     pub page_reads: RunningOperations<u64>,
     locks: Mutex<locks::MountLocks>,
@@ -116,6 +119,7 @@ impl FileSystem {
             session_threads: SessionThreads::default(),
             unmount_watch: OnceLock::new(),
             interrupted_changes: RunningOperations::default(),
+            interrupted_targets: RunningOperations::default(),
             page_reads: RunningOperations::default(),
             locks: Mutex::default(),
             sync_errors: Mutex::default(),

@@ -1,0 +1,47 @@
+"""Changes that continue in the daemon after their callers were killed."""
+
+import os
+from contextlib import ExitStack
+
+from local_cluster import pause_processes, start_cluster
+from lock_helpers import LockProcess
+from mount_helpers import wait_for_request
+
+# A call that is still running after this time has passed its lookups, unless the machine is busy.
+BLOCKED_DURATION_S = 0.5
+
+
+def test_change_of_a_killed_caller_precedes_later_calls(tmp_path):
+    volume = tmp_path / "mount/data"
+    paths = {name: str(volume / name / "file") for name in ("unlink", "rename", "chmod")}
+    arguments = {"unlink": (), "rename": (str(volume / "rename/old"),), "chmod": (0o700,)}
+    (tmp_path / "cluster").mkdir()
+    with ExitStack() as stack:
+        cluster = stack.enter_context(start_cluster(tmp_path / "cluster", 3))
+        stack.enter_context(cluster.start_mount(tmp_path / "mount"))
+        callers, jobs = ({it: stack.enter_context(LockProcess()) for it in paths} for _ in range(2))
+        for name in paths:
+            (volume / name).mkdir()
+            (volume / name / "file").write_bytes(b"old")
+        # The index then answers lookups, but accepts no writes.
+        with pause_processes(cluster.list_peer_process_ids()[:1]):
+            for name, caller in callers.items():
+                assert caller.run_call("access", paths[name], os.F_OK)
+                caller.start_call(name, paths[name], *arguments[name])
+                wait_for_request(caller)
+            for caller in callers.values():
+                assert not caller.has_result(BLOCKED_DURATION_S)
+                caller.kill()
+            for caller in callers.values():
+                caller.wait()
+            jobs["chmod"].start_call("access", paths["chmod"], os.X_OK)
+            for name in "unlink", "rename":
+                jobs[name].start_call("open", paths[name], os.O_WRONLY | os.O_CREAT | os.O_TRUNC)
+                jobs[name].has_result(BLOCKED_DURATION_S)
+        for name in "unlink", "rename":
+            descriptor = jobs[name].receive_result()
+            assert jobs[name].run_call("write", descriptor, b"new") == 3
+            assert jobs[name].run_call("close", descriptor) is None
+        contents = [cluster.run("cat", f"/data/{it}/file", check=False).stdout for it in paths]
+        is_executable = os.access(paths["chmod"], os.X_OK)
+        assert (contents[:2], jobs["chmod"].receive_result()) == ([b"new"] * 2, is_executable)
