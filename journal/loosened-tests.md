@@ -76,4 +76,4 @@ A fifth model read them. Tests that are not listed were refactored or extended, 
 | The tests of lost locks | The holder's parent is refused in another volume, so a sibling's write shows that others are not. | Stricter: recovery files are compared exactly. |
 | `test_cycle_between_mounts_gets_edeadlk` | Its cycle has three processes and two volumes. | Stricter: exactly one gets `EDEADLK`. |
 | `test_command_reports_an_index_that_refuses_writes`, and the test of an object that replaces the directory of a new file | They assert the exact result. | Stricter. |
-| `test_parent_of_a_path_descriptor_follows_the_move_of_another_client` | It lost its expected-failure mark, and waits 30 s instead of 10 s. | A looser timeout, the same as for visible callers. Not tried with 10 s. |
+| `test_parent_of_a_path_descriptor_follows_the_move_of_another_client` | It lost its expected-failure mark, and waits 30 s instead of 10 s. | A looser timeout, the same as for visible callers. It and the three tests of visible callers now wait 10 s, and pass in about 4 s. |

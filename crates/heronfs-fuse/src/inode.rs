@@ -89,6 +89,8 @@ pub(crate) struct Handle {
     pub is_synchronous: bool,
     /// The kernel's length is at least this, unless bytes were replaced or removed since the `open`.
     pub min_kernel_length: Option<u64>,
+    /// The time of the reply to its `open` and the length then, unless the draft had writes.
+    pub opened_length: Option<(BootTime, u64)>,
     /// [`InodeState::file`] with a read-ahead of its own.
     pub reader: Option<File>,
     /// It may have returned bytes that only the present draft has.
@@ -388,6 +390,10 @@ impl InodeState {
 
     pub(crate) fn has_readers(&self) -> bool {
         self.handles.values().any(|handle| handle.is_readable)
+    }
+
+    pub(crate) fn has_read_only_handle(&self) -> bool {
+        self.handles.values().any(|handle| !handle.is_writer)
     }
 
     pub(crate) fn has_writers(&self) -> bool {

@@ -25,6 +25,7 @@ impl LockArguments {
             holder: self.holder,
             range: *self.range.start()..self.range.end() + 1,
             mode: if is_exclusive { LockMode::Exclusive } else { LockMode::Shared },
+            inode_number: self.file.inode_number,
             handle_id: self.file.handle_id,
             process_id: self.process_id,
         }

@@ -53,9 +53,22 @@ pub(crate) struct Lock {
     pub range: Range<u64>,
     /// `Shared` or `Exclusive`.
     pub mode: LockMode,
-    /// The handle of the request.
+    /// The inode and the handle of the request.
+    pub inode_number: u64,
     pub handle_id: u64,
     pub process_id: u32,
+}
+
+/// A holder, and the inode through which it locks.
+///
+/// A file that another client has replaced can be open as two inodes. SQLite keeps the connections of a
+/// process apart by `st_ino`, so locks through different inodes must conflict, and end separately.
+pub(crate) type HolderKey = (Holder, u64);
+
+impl Lock {
+    pub(crate) fn get_key(&self) -> HolderKey {
+        (self.holder, self.inode_number)
+    }
 }
 
 /// A request that has met a conflict and will try again.
@@ -82,7 +95,7 @@ struct HeldRanges {
 #[derive(Default)]
 pub(crate) struct LockTable {
     /// The holders of each file, oldest first. No map is empty.
-    files: HashMap<LockTarget, IndexMap<Holder, HeldRanges>>,
+    files: HashMap<LockTarget, IndexMap<HolderKey, HeldRanges>>,
     /// By a unique number.
     pub waiters: HashMap<u64, Waiter>,
 }
@@ -92,12 +105,12 @@ impl LockTable {
         self.files.is_empty()
     }
 
-    pub(crate) fn has_lock(&self, target: &LockTarget, holder: Holder) -> bool {
-        self.files.get(target).is_some_and(|holders| holders.contains_key(&holder))
+    pub(crate) fn has_lock(&self, target: &LockTarget, key: HolderKey) -> bool {
+        self.files.get(target).is_some_and(|holders| holders.contains_key(&key))
     }
 
     pub(crate) fn has_holder(&self, holder: Holder) -> bool {
-        self.files.values().any(|holders| holders.contains_key(&holder))
+        self.files.values().flat_map(IndexMap::keys).any(|key| key.0 == holder)
     }
 
     /// Lost locks count too.
@@ -108,7 +121,7 @@ impl LockTable {
     fn iter_holders<'a>(
         &'a self,
         target: &LockTarget,
-    ) -> impl Iterator<Item = (&'a Holder, &'a HeldRanges)> + use<'a> {
+    ) -> impl Iterator<Item = (&'a HolderKey, &'a HeldRanges)> + use<'a> {
         self.files.get(target).into_iter().flatten()
     }
 
@@ -118,23 +131,30 @@ impl LockTable {
         target: &LockTarget,
         range: &Range<u64>,
     ) -> impl Iterator<Item = Lock> {
-        self.iter_holders(target).flat_map(move |(&holder, held)| {
+        self.iter_holders(target).flat_map(move |(&(holder, inode_number), held)| {
             held.ranges.overlapping(range).map(move |(range, &(mode, handle_id))| Lock {
                 holder,
                 range: range.clone(),
                 mode,
+                inode_number,
                 handle_id,
                 process_id: held.process_id,
             })
         })
     }
 
+    /// Returns the overlapping conflicts first. Each inode has a draft of its own, so exclusive locks
+    /// through different inodes conflict in any range.
     fn iter_conflicts(&self, target: &LockTarget, lock: &Lock) -> impl Iterator<Item = Lock> {
-        self.iter_locks(target, &lock.range).filter(|other| {
-            other.holder != lock.holder
-                && other.holder.is_record() == lock.holder.is_record()
-                && other.mode.excludes(lock.mode)
-        })
+        let overlapping = self
+            .iter_locks(target, &lock.range)
+            .filter(|other| other.get_key() != lock.get_key() && other.mode.excludes(lock.mode));
+        let other_writers = self.iter_locks(target, &WHOLE_FILE).filter(|other| {
+            other.inode_number != lock.inode_number
+                && (other.mode, lock.mode) == (LockMode::Exclusive, LockMode::Exclusive)
+        });
+        let conflicts = overlapping.chain(other_writers);
+        conflicts.filter(|other| other.holder.is_record() == lock.holder.is_record())
     }
 
     pub(crate) fn find_conflict(&self, target: &LockTarget, lock: &Lock) -> Option<Lock> {
@@ -174,10 +194,10 @@ impl LockTable {
             }
         }
         let files = self.files.iter().filter_map(|(file, holders)| {
-            let held = holders.iter().filter(|(it, held)| blocked.contains(it) && !held.is_lost);
+            let held = holders.iter().filter(|(it, held)| blocked.contains(&it.0) && !held.is_lost);
             let mode = held.flat_map(|(_, held)| held.ranges.iter().map(|(_, it)| it.0)).max()?;
             // An upgrade excludes new readers.
-            let is_upgrading = file == target && holders.contains_key(&holder);
+            let is_upgrading = file == target && holders.keys().any(|key| key.0 == holder);
             Some((file.clone(), mode == LockMode::Exclusive || is_upgrading))
         });
         files.collect()
@@ -187,10 +207,10 @@ impl LockTable {
     pub(crate) fn set_snapshot(
         &mut self,
         target: &LockTarget,
-        holder: Holder,
+        key: HolderKey,
         snapshot: Option<Arc<DescriptorSnapshot>>,
     ) {
-        if let Some(held) = self.files.get_mut(target).and_then(|it| it.get_mut(&holder)) {
+        if let Some(held) = self.files.get_mut(target).and_then(|it| it.get_mut(&key)) {
             held.snapshot = snapshot;
         }
     }
@@ -198,14 +218,14 @@ impl LockTable {
     pub(crate) fn list_snapshots(
         &self,
         target: &LockTarget,
-    ) -> Vec<(Holder, Arc<DescriptorSnapshot>)> {
+    ) -> Vec<(HolderKey, Arc<DescriptorSnapshot>)> {
         let holders = self.iter_holders(target);
-        holders.filter_map(|(&holder, held)| Some((holder, held.snapshot.clone()?))).collect()
+        holders.filter_map(|(&key, held)| Some((key, held.snapshot.clone()?))).collect()
     }
 
     /// Grants `lock`, which has no conflict. It replaces what its holder had in that range.
     pub(crate) fn insert_lock(&mut self, target: &LockTarget, lock: &Lock) {
-        let held = self.files.entry(target.clone()).or_default().entry(lock.holder).or_default();
+        let held = self.files.entry(target.clone()).or_default().entry(lock.get_key()).or_default();
         (held.process_id, held.is_lost) = (lock.process_id, false);
         held.ranges.insert(lock.range.clone(), (lock.mode, lock.handle_id));
     }
@@ -221,7 +241,7 @@ impl LockTable {
         let Some(holders) = self.files.get_mut(target) else { return false };
         for lock in &locks {
             let overlap = lock.range.start.max(range.start)..lock.range.end.min(range.end);
-            holders[&lock.holder].ranges.remove(overlap);
+            holders[&lock.get_key()].ranges.remove(overlap);
         }
         holders.retain(|_, held| !held.ranges.is_empty());
         if holders.is_empty() {

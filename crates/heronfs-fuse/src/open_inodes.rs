@@ -60,20 +60,18 @@ pub(crate) struct DescriptorSnapshot {
 }
 
 impl DescriptorSnapshot {
-    /// Returns `None` if `thread_id` of `process_id` has no read-only descriptor of `inode_numbers` in
+    /// Returns `None` if `thread_id` of `process_id` has no read-only descriptor of `inode_number` in
     /// the mount at `mount_point`. Other mounts of the cluster have the same inode numbers.
     pub(crate) fn new(
         process_id: u32,
         thread_id: u32,
         mount_point: &Path,
-        inode_numbers: &[u64],
+        inode_number: u64,
     ) -> Option<Self> {
         let device = read_device(mount_point)?;
         let process_id = Pid::from_raw(process_id.try_into().ok()?)?;
         let descriptors = iter_descriptors(thread_id).filter(|(link, number)| {
-            inode_numbers.contains(number)
-                && read_device(link) == Some(device)
-                && is_read_only(link)
+            *number == inode_number && read_device(link) == Some(device) && is_read_only(link)
         });
         let descriptors = Vec::from_iter(
             descriptors.filter_map(|(link, number)| Some((link.file_name()?.to_owned(), number))),

@@ -8,7 +8,7 @@ use super::*;
 const FILE: LockTarget = LockTarget::Inode(0);
 
 fn build_lock(holder: Holder, range: Range<u64>, mode: LockMode) -> Lock {
-    Lock { holder, range, mode, handle_id: 1, process_id: 1 }
+    Lock { holder, range, mode, inode_number: 1, handle_id: 1, process_id: 1 }
 }
 
 fn build_waiter(target: LockTarget, lock: Lock) -> Waiter {

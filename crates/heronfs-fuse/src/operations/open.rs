@@ -153,6 +153,7 @@ impl FileSystem {
         }
         let opened = self.add_handle(&inode, flags, thread_id).await?;
         self.synchronize_kernel(&inode).await;
+        inode.lock_state().record_opened_length(opened.descriptor.handle_id);
         Ok(opened)
     }
 
@@ -233,6 +234,7 @@ impl FileSystem {
             ..Handle::default()
         };
         state.handles.insert(handle_id, handle);
+        state.record_opened_length(handle_id);
         if is_readable && state.pages.served_bytes > 0 {
             let expiry = state.validated_at + LEASE_DURATION;
             self.extend_page_lease(inode, &mut state, expiry);

@@ -17,6 +17,7 @@ use crate::errno::{Result, translate_node_error};
 use crate::inode::{Inode, LockUse};
 use crate::interruption::Interruption;
 use crate::lock_table::{Lock, WHOLE_FILE, Waiter};
+use crate::ranges::intersect_ranges;
 use crate::system_calls::{RecordOwner, read_record_owner};
 
 /// The index is polled at a random interval below a bound that doubles between these.
@@ -31,7 +32,8 @@ const SQLITE_RESERVED_BYTE: Range<u64> = 0x4000_0001..0x4000_0002;
 /// Why an attempt has not granted a lock.
 enum Refusal {
     LocalConflict,
-    RemoteConflict,
+    /// The mode of the other mount's lock.
+    RemoteConflict(LockMode),
     Index(Error),
     File(Errno),
 }
@@ -44,6 +46,10 @@ struct LockRequest {
     /// `None` if it is not known or makes no difference.
     record_owner: Option<RecordOwner>,
     is_blocking: bool,
+    /// The length at an `open` that has just preceded it.
+    opened_length: Option<u64>,
+    /// It is refused if another client has changed this length.
+    required_length: Option<u64>,
     interruption: Interruption,
     waiter_id: u64,
     /// The index lock may now be stronger than the table requires.
@@ -87,7 +93,10 @@ impl FileSystem {
         let target = get_lock_target(&inode, &inode.lock_state());
         let reference = self.register_file(&mut self.locks.lock(), target);
         self.release_closed_locks(&reference).await;
-        if let Some(conflict) = self.find_local_conflict(&reference, &lock).await {
+        // SQLite would take a lock on other bytes for one on its RESERVED byte.
+        if let Some(conflict) = self.find_local_conflict(&reference, &lock).await
+            && !intersect_ranges(&conflict.range, &lock.range).is_empty()
+        {
             return Ok(Some(conflict));
         }
         let result = self.find_remote_conflict(&reference, lock.mode).await;
@@ -138,9 +147,14 @@ impl FileSystem {
         interruption: Interruption,
     ) -> Result<()> {
         let inode = self.get_inode(inode_number)?;
+        let opened_length = inode.lock_state().find_opened_length(lock.handle_id);
+        // The change may be by a writer that takes no locks, so without a conflict only the
+        // initialization of an empty file is refused.
+        let required_length = opened_length
+            .filter(|&length| length == 0 && !is_blocking && lock.mode == LockMode::Exclusive);
         inode.lock_state().get_handle(lock.handle_id)?.record_lock_use(LockUse::Requested);
-        let needs_owner = lock.holder.is_record()
-            && (is_blocking || !self.list_read_only_inodes(&inode).is_empty());
+        let needs_owner =
+            lock.holder.is_record() && (is_blocking || inode.lock_state().has_read_only_handle());
         let record_owner = needs_owner.then(|| read_record_owner(thread_id)).flatten();
         self.create_node(&inode).await?;
         let target = get_lock_target(&inode, &inode.lock_state());
@@ -153,6 +167,8 @@ impl FileSystem {
             thread_id,
             record_owner,
             is_blocking,
+            opened_length,
+            required_length,
             interruption,
             waiter_id: self.allocate_handle_id(),
             has_changed_locks: false,
@@ -182,7 +198,13 @@ impl FileSystem {
             let is_local = match self.try_grant(request).await {
                 Ok(()) => return Ok(()),
                 Err(Refusal::LocalConflict) => true,
-                Err(Refusal::RemoteConflict) => false,
+                Err(Refusal::RemoteConflict(mode)) => {
+                    if !request.is_blocking && deadline.is_none() {
+                        let grace_period = self.start_grace_period(request, mode).await;
+                        deadline = Some(Instant::now() + grace_period);
+                    }
+                    false
+                }
                 Err(Refusal::Index(error)) if request.is_blocking && is_outage(&error) => {
                     interruption.run_until_interrupt(tokio::time::sleep(MAX_POLL_INTERVAL)).await?;
                     continue;
@@ -197,8 +219,7 @@ impl FileSystem {
                 (true, true) => interruption.run_until_interrupt(released).await?,
                 (false, true) => self.poll_index(request, &mut poll_interval).await?,
                 (false, false) => {
-                    let now = Instant::now();
-                    let remainder = *deadline.get_or_insert(now + RELEASE_GRACE_PERIOD) - now;
+                    let remainder = deadline.map_or(Duration::ZERO, |it| it - Instant::now());
                     if remainder.is_zero() {
                         return Err(Errno::EAGAIN);
                     }
@@ -207,6 +228,27 @@ impl FileSystem {
                 }
             }
         }
+    }
+
+    /// Follows the first conflict of `request`, which must not block, with another mount's lock of
+    /// `held_mode`. Returns for how long it waits for a release that may be under way.
+    async fn start_grace_period(&self, request: &mut LockRequest, held_mode: LockMode) -> Duration {
+        // A `close` releases an exclusive POSIX lock before it returns.
+        if held_mode == LockMode::Exclusive
+            && request.lock.holder.is_record()
+            && read_record_owner(request.thread_id) != Some(RecordOwner::OpenFile)
+        {
+            return Duration::ZERO;
+        }
+        let truncated_length = {
+            let state = request.inode.lock_state();
+            state.is_truncated_before_lock().then(|| state.get_length())
+        };
+        request.required_length = match request.opened_length.or(truncated_length) {
+            None => self.fetch_length(&request.inode).await,
+            length => length,
+        };
+        RELEASE_GRACE_PERIOD
     }
 
     /// Precedes an attempt that may follow this mount's release at once.
@@ -276,6 +318,9 @@ impl FileSystem {
             *reference.file.required_lock.lock() = Some(node_lock.clone());
             self.synchronize_inodes(inode, node_lock, is_raised).await.map_err(Refusal::Index)?;
             self.lower_kernel_length(inode, lock.process_id).await;
+            if request.required_length.is_some_and(|it| inode.lock_state().has_other_length(it)) {
+                return Err(Refusal::File(Errno::EAGAIN));
+            }
             // Programs compare `fstat` with `stat` to check that they have locked the right file.
             // A SQLite writer does so while readers lock other ranges.
             let held_mode = self.locks.lock().table.get_required_mode(&reference.target);
@@ -291,7 +336,7 @@ impl FileSystem {
             _ => None,
         };
         request.interruption.disable().map_err(Refusal::File)?;
-        let had_lock = self.locks.lock().table.has_lock(&reference.target, lock.holder);
+        let had_lock = self.locks.lock().table.has_lock(&reference.target, lock.get_key());
         if let Some(node_lock) = &*index_lock {
             for inode in self.list_locked_inodes(node_lock) {
                 inode.lock_state().record_grant(lock, had_lock);
@@ -302,7 +347,7 @@ impl FileSystem {
         }
         let table = &mut self.locks.lock().table;
         table.insert_lock(&reference.target, lock);
-        table.set_snapshot(&reference.target, lock.holder, snapshot);
+        table.set_snapshot(&reference.target, lock.get_key(), snapshot);
         Ok(())
     }
 
@@ -350,7 +395,9 @@ impl FileSystem {
                 Err(Error::Index(IndexError::LockLost)) => {
                     self.discard_lost_lock(node_lock).await;
                 }
-                Err(Error::Index(IndexError::Locked(_))) => return Err(Refusal::RemoteConflict),
+                Err(Error::Index(IndexError::Locked(mode))) => {
+                    return Err(Refusal::RemoteConflict(mode));
+                }
                 Err(error) => return Err(Refusal::Index(error)),
             }
         }
@@ -372,7 +419,7 @@ impl FileSystem {
             // As in Linux, the conversion of an `flock` gives up the old lock.
             let has_lost_flock = !lock.holder.is_record()
                 && table.remove_locks(target, &WHOLE_FILE, |held| held.holder == lock.holder);
-            let is_upgrading = !is_local && table.has_lock(target, lock.holder);
+            let is_upgrading = !is_local && table.has_lock(target, lock.get_key());
             let (target, lock) = (target.clone(), lock.clone());
             let waiter = Waiter { target, lock, can_deadlock, is_upgrading };
             table.waiters.insert(request.waiter_id, waiter);
@@ -386,7 +433,7 @@ impl FileSystem {
         if is_upgrading
             && let Some(node_lock) = &mut *reference.file.index_lock.lock().await
             && node_lock.mode() == Some(LockMode::Shared)
-            && let Err(Refusal::RemoteConflict) =
+            && let Err(Refusal::RemoteConflict(_)) =
                 self.raise_index_lock(request, node_lock, LockMode::Upgrading).await
         {
             return Err(if is_blocking { Errno::EDEADLK } else { Errno::EAGAIN });

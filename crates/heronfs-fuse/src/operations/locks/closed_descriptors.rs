@@ -21,13 +21,6 @@ async fn run_with_timeout<T: Send + 'static>(
 }
 
 impl FileSystem {
-    /// Returns the numbers of the inodes of the node of `inode` that have a read-only handle.
-    pub(super) fn list_read_only_inodes(&self, inode: &Arc<Inode>) -> Vec<u64> {
-        let mut inodes = self.lock_inodes().list_inodes_of_node(inode);
-        inodes.retain(|inode| inode.lock_state().handles.values().any(|it| !it.is_writer));
-        inodes.iter().map(|inode| inode.number).collect()
-    }
-
     /// Precedes the grant of a POSIX lock on `inode` to `thread_id` of `process_id`.
     pub(super) async fn record_descriptors(
         &self,
@@ -35,10 +28,9 @@ impl FileSystem {
         process_id: u32,
         thread_id: u32,
     ) -> Option<Arc<DescriptorSnapshot>> {
-        let numbers = Some(self.list_read_only_inodes(inode)).filter(|it| !it.is_empty())?;
+        let number = inode.lock_state().has_read_only_handle().then_some(inode.number)?;
         let mount_point = self.mount_point.clone();
-        let snapshot =
-            move || DescriptorSnapshot::new(process_id, thread_id, &mount_point, &numbers);
+        let snapshot = move || DescriptorSnapshot::new(process_id, thread_id, &mount_point, number);
         run_with_timeout(snapshot).await.flatten().map(Arc::new)
     }
 
@@ -46,7 +38,7 @@ impl FileSystem {
     pub(super) async fn release_closed_locks(self: &Arc<Self>, reference: &FileReference) {
         let target = &reference.target;
         let snapshots = self.locks.lock().table.list_snapshots(target);
-        for (holder, snapshot) in snapshots {
+        for (key, snapshot) in snapshots {
             let checked = snapshot.clone();
             if run_with_timeout(move || checked.has_closed_descriptor()).await != Some(true) {
                 continue;
@@ -55,7 +47,7 @@ impl FileSystem {
                 let table = &mut self.locks.lock().table;
                 // A later grant has another snapshot.
                 table.list_snapshots(target).iter().any(|(_, it)| Arc::ptr_eq(it, &snapshot))
-                    && table.remove_locks(target, &WHOLE_FILE, |lock| lock.holder == holder)
+                    && table.remove_locks(target, &WHOLE_FILE, |lock| lock.get_key() == key)
             };
             if has_removed {
                 // The writers report a failed commit.

@@ -30,7 +30,7 @@ impl FileSystem {
         range: Range<u64>,
     ) -> Result<()> {
         let inode = self.get_inode(inode_number)?;
-        match self.remove_locks(&inode, range, |lock| lock.holder == holder) {
+        match self.remove_locks(&inode, range, |lock| lock.get_key() == (holder, inode.number)) {
             Some(reference) => Box::pin(self.finish_release(&reference)).await,
             None => Ok(()),
         }
@@ -44,7 +44,8 @@ impl FileSystem {
         holder: Holder,
         commit: impl Future<Output = Result<()>>,
     ) -> Result<()> {
-        let Some(reference) = self.remove_locks(inode, WHOLE_FILE, |lock| lock.holder == holder)
+        let Some(reference) =
+            self.remove_locks(inode, WHOLE_FILE, |lock| lock.get_key() == (holder, inode.number))
         else {
             return commit.await;
         };
