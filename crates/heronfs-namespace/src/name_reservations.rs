@@ -6,8 +6,8 @@
 use std::time::Duration;
 
 use heronfs_proto::index::{
-    Condition, Destination, IndexError, IndexRequest, Mutation, NAME_RESERVATION_TIMEOUT,
-    ReservationId, VersionId,
+    Condition, DIRECTORY_RESERVATION_PREFIX, Destination, IndexError, IndexRequest, Mutation,
+    NAME_RESERVATION_TIMEOUT, ReservationId, VersionId,
 };
 use heronfs_proto::path::VolumePath;
 use serde::{Deserialize, Serialize};
@@ -75,8 +75,23 @@ impl<T: Table> State<T> {
 
     /// Returns whether `directory` has a reservation that has not timed out.
     pub fn has_reserved_name(&self, directory: VersionId) -> Result<bool> {
+        self.has_reservation(directory, |_| true)
+    }
+
+    /// Like [`Self::has_reserved_name`], without the reservations that outlast their files.
+    pub fn has_exclusive_creation(&self, directory: VersionId) -> Result<bool> {
+        let prefix = keys::name_reservation(directory, DIRECTORY_RESERVATION_PREFIX);
+        self.has_reservation(directory, |key| !key.starts_with(&prefix.bytes))
+    }
+
+    fn has_reservation(
+        &self,
+        directory: VersionId,
+        is_counted: impl Fn(&[u8]) -> bool,
+    ) -> Result<bool> {
         for item in self.scan(keys::name_reservations(directory), &[])? {
-            if !item?.1.has_timed_out(self.header.clock) {
+            let (key, reservation) = item?;
+            if is_counted(&key.bytes) && !reservation.has_timed_out(self.header.clock) {
                 return Ok(true);
             }
         }

@@ -14,6 +14,12 @@ use crate::state::WritableState;
 use crate::tree::Location;
 
 impl WritableState<'_> {
+    /// Returns whether `directory` has no entry, nor an `O_EXCL` file that awaits its commit.
+    fn is_unused_directory(&self, directory: &Entry) -> Result<bool> {
+        Ok(self.is_empty_directory(directory)?
+            && !(self.is_level_2_request && self.has_exclusive_creation(directory.version)?))
+    }
+
     /// Checks that `entry` is an empty directory if `expects_directory`, and otherwise that it is
     /// not a directory.
     pub fn check_removable(
@@ -25,7 +31,7 @@ impl WritableState<'_> {
         match (entry.is_directory(), expects_directory) {
             (true, false) => Err(self.refuse(IndexError::IsADirectory, path)),
             (false, true) => Err(self.refuse(IndexError::NotADirectory, path)),
-            (true, true) if !self.is_empty_directory(entry)? => {
+            (true, true) if !self.is_unused_directory(entry)? => {
                 Err(self.refuse(IndexError::NotEmpty, path))
             }
             _ => Ok(()),
@@ -62,7 +68,7 @@ impl WritableState<'_> {
                 return Ok(Outcome::Removed { entry_count: 0, is_complete: true });
             }
             RemoveMode::Object { is_directory: true }
-                if entry.is_directory() && !self.is_empty_directory(entry)? =>
+                if entry.is_directory() && !self.is_unused_directory(entry)? =>
             {
                 if self.is_level_2_request && !entry.is_plain_directory() {
                     let time = self.header.wall_time.0.to_string();
@@ -135,7 +141,7 @@ impl WritableState<'_> {
         while let Some(parent) = location.get_parent()
             && let Some(node) = self.find_node(&parent)?
             && node.entry.is_implicit()
-            && self.is_empty_directory(&node.entry)?
+            && self.is_unused_directory(&node.entry)?
         {
             self.delete_entry(&parent, node, RetirementCause::Removal)?;
             self.touch_parent(&parent)?;

@@ -5,7 +5,7 @@ use std::collections::hash_map::{Entry, HashMap};
 use std::pin::pin;
 use std::time::Duration;
 
-use heronfs_proto::index::IndexError;
+use heronfs_proto::index::{DIRECTORY_RESERVATION_PREFIX, IndexError};
 use heronfs_proto::path::RemotePath;
 use parking_lot::Mutex;
 use tokio::sync::watch;
@@ -56,7 +56,7 @@ impl Client {
     async fn hold_directory(self, directory: RemotePath, sender: watch::Sender<AttemptResult>) {
         let mut reservation = None;
         loop {
-            let name = format!(".heronfs-directory-reservation-{:016x}", rand::random::<u64>());
+            let name = format!("{DIRECTORY_RESERVATION_PREFIX}{:016x}", rand::random::<u64>());
             let mut attempt = pin!(async { self.reserve_name(&directory.join(&name)?).await });
             let result = timeout(MAX_WAIT, &mut attempt).await;
             sender.send_replace(Some(match &result {

@@ -110,3 +110,26 @@ fn empty_tree_stays_whole_while_it_has_a_file_or_a_reserved_name() {
     group.apply_mutation(build_remove("tree", RemoveMode::EmptyTree)).unwrap();
     assert_eq!(group.get_usage().directory_count, 0);
 }
+
+#[test]
+fn directory_with_an_uncommitted_exclusive_file_is_not_empty() {
+    let removals =
+        [RemoveMode::EmptyDirectory, RemoveMode::Single].map(|mode| build_remove("tree", mode));
+    for removal in removals.into_iter().chain([build_rename("other", "tree")]) {
+        let group = &mut Group::create_volume();
+        for path in ["tree/file", "other/file"] {
+            group.put_file(path, 1).unwrap();
+        }
+        group.apply_mutation(build_remove("tree/file", RemoveMode::File)).unwrap();
+        let reserve_name = |group: &mut Group, name: &str| {
+            let path = parse_path(&format!("tree/{name}"));
+            group.apply_mutation(build_reservation(&path, Condition::Absent, 1)).unwrap();
+        };
+        reserve_name(group, "lock");
+        let result = group.apply_mutation(removal.clone());
+        assert!(matches!(result, Err(IndexError::NotEmpty(_))), "{result:?}");
+        group.advance_time(NAME_RESERVATION_TIMEOUT);
+        reserve_name(group, &format!("{DIRECTORY_RESERVATION_PREFIX}1"));
+        group.apply_mutation(removal).unwrap();
+    }
+}

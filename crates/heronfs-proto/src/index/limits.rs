@@ -48,6 +48,8 @@ pub const UPLOAD_KEEP_ALIVE_INTERVAL: Duration = Duration::from_secs(60);
 pub const DIRECTORY_LEASE_DURATION: Duration = Duration::from_millis(20);
 /// Another client can take a reserved name after this long without a renewal.
 pub const NAME_RESERVATION_TIMEOUT: Duration = Duration::from_secs(60);
+/// A reserved name that starts with this stands for a client's recent files in its directory.
+pub const DIRECTORY_RESERVATION_PREFIX: &str = ".heronfs-directory-reservation-";
 /// A lock session and its locks end after this long without a renewal.
 pub const LOCK_SESSION_TIMEOUT: Duration = Duration::from_secs(30);
 /// A client relies on its locks for this long after it sent a successful renewal.
