@@ -579,3 +579,24 @@ fn index_call_leaves_the_part_of_a_split_ring_whose_voters_have_no_quorum() {
     });
     assert_eq!(outcome.unwrap().result, Ok(Reply::Done));
 }
+
+#[test]
+#[should_panic(expected = "the minority has held a call for its whole timeout")]
+fn index_call_with_a_short_timeout_gets_past_four_voters_without_a_leader() {
+    let (ring, mut driver) = (RingModel::new(20), ScriptedDriver::default());
+    let (router, voters) = (ring.create_router(), ring.list_voters(RingKey::root_group()));
+    router.set_voters(driver.now, RingKey::root_group(), voters.clone());
+    let mut minority = BTreeSet::new();
+    voters.iter().for_each(|&voter| router.record_reply(driver.now, voter.into()));
+    let call = IndexCall::new(driver.now, &router, Group::Root, build_query(), TIMEOUT / 6);
+    // The first four voters that it asks hold the request.
+    let (outcome, _) = run_with_delays(&mut driver, call, |target, request| match request {
+        Request::Index { .. } if minority.len() < 4 || minority.contains(&target) => {
+            minority.insert(target);
+            let error = IndexError::Unavailable("no leader".to_owned());
+            Some((Duration::from_secs(5), Ok(Response::Index(error.into()))))
+        }
+        _ => ring.answer_with_relay(&mut BTreeMap::new(), target, request),
+    });
+    outcome.expect("the minority has held a call for its whole timeout");
+}
