@@ -10,6 +10,7 @@ use parking_lot::Mutex;
 use tokio::sync::Notify;
 
 use crate::head_rotation::HeadRotation;
+use crate::stall_timeout::STALL_TIMEOUT;
 
 /// A holder that refused a chunk is not chosen for this long, unless there is no other candidate.
 const FAILURE_PENALTY: Duration = Duration::from_secs(5);
@@ -102,6 +103,8 @@ struct Expiry {
     penalty: BootTime,
     /// Until then, chunks in flight skip the holder. It is at most `penalty`.
     bypass: BootTime,
+    /// The time of the penalty, if its only evidence is that a report of the holder was late.
+    lag_detected_at: Option<BootTime>,
 }
 
 impl Penalties {
@@ -117,13 +120,23 @@ impl Penalties {
         self.expiries.retain(|_, expiry| now < expiry.penalty);
         let expiry = self.expiries.entry(peer_id).or_default();
         expiry.penalty = expiry.penalty.max(now + penalty);
+        expiry.lag_detected_at = None;
         expiry
     }
 
     /// A holder with a slow disk forwards at full rate, so it is not bypassed. A bypass would send
     /// each chunk again to the holders behind it, which would write it twice.
     pub(crate) fn add_slow_disk(&mut self, now: BootTime, peer_id: PeerId) {
-        self.add_penalty(now, peer_id, SLOW_PENALTY);
+        self.add_penalty(now, peer_id, SLOW_PENALTY).lag_detected_at = Some(now);
+    }
+
+    /// Ends a recent penalty of `peer_id` for lag, because a holder before it in the chain, which
+    /// relays its blocks and its reports, has turned out to be silent.
+    pub(crate) fn remove_lag_penalty(&mut self, now: BootTime, peer_id: PeerId) {
+        let detected_at = self.expiries.get(&peer_id).and_then(|expiry| expiry.lag_detected_at);
+        if detected_at.is_some_and(|time| now - time <= STALL_TIMEOUT.end) {
+            self.expiries.remove(&peer_id);
+        }
     }
 
     pub(crate) fn add_failure(&mut self, now: BootTime, peer_id: PeerId, failure: UploadFailure) {
@@ -147,6 +160,7 @@ impl Penalties {
             _ => receiver_id,
         };
         self.add_failure(now, slow_id, UploadFailure::Slow);
+        self.expiries.entry(slow_id).or_default().lag_detected_at = Some(now);
     }
 
     /// Counts the candidates of `chain` that have no penalty and are not in `used_ids`.

@@ -238,6 +238,12 @@ impl ChainMonitor {
                 {
                     self.last_bypass = now;
                 }
+                if failure == UploadFailure::Unreachable && !attempt.chunk.is_direct {
+                    let peer_ids = attempt.list_holders().map(|holder| holder.peer_id);
+                    for peer_id in peer_ids.skip_while(|id| *id != event.peer_id).skip(1) {
+                        self.penalties.remove_lag_penalty(now, peer_id);
+                    }
+                }
                 // A bypass only confirms this writer's own verdict, and must not prolong it.
                 if failure == UploadFailure::Slow {
                     attempt.insert_replacement(event.peer_id);

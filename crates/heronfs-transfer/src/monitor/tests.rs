@@ -79,6 +79,20 @@ fn sender_is_bypassed_after_two_of_its_receivers_lag() {
 }
 
 #[test]
+fn holder_that_lagged_behind_a_silent_one_is_used_again_once_that_times_out() {
+    for (timeout_second, expected) in [(5, [0, 2, 3, 4]), (30, [0, 3, 4, 5])] {
+        let mut writer = Writer::new(6);
+        let mut attempt = writer.send_chunk(0, &[Stored, Received]);
+        assert_eq!(writer.list_bypassed(4, &attempt), [2]);
+        let state = CopyState::Failed(UploadFailure::Unreachable);
+        let event = HolderEvent { peer_id: PeerId(1), state };
+        writer.monitor.handle_event(get_time(timeout_second), &mut attempt, event);
+        let holders = Vec::from_iter(writer.send_chunk(timeout_second, &[]).list_holders());
+        assert_eq!(holders, expected.map(build_contact));
+    }
+}
+
+#[test]
 fn direct_chunk_has_no_sender_to_blame() {
     let mut writer = Writer::new(6);
     let mut attempt = writer.send_chunk(0, &[Stored, Stored]);
