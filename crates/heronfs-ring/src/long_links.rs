@@ -19,6 +19,9 @@ const LAST_LINK_FRACTION: f64 = 0.7;
 /// The search for a link ends within this many peers of its target. With a wider tolerance, a share
 /// of the whole ring would keep the first peer that it meets, which is a seed.
 const TOLERANCE_PEER_GAPS: u64 = 2;
+/// It is this many times wider if a search has found no nearer peer. About 2% of the targets lie in a
+/// gap that exceeds the tolerance, and one in ten million in a gap that exceeds this.
+const GAP_TOLERANCE_FACTOR: u64 = 4;
 /// Targets move with every change of the near range, so a link that was found is then kept within
 /// `1 / RELATIVE_TOLERANCE_DIVISOR` of the target's distance too.
 const RELATIVE_TOLERANCE_DIVISOR: u64 = 16;
@@ -29,6 +32,8 @@ struct Slot {
     peer: Option<Arc<PeerInfo>>,
     /// `peer` is near enough, so no better one is searched for.
     is_settled: bool,
+    /// A search for `target` has ended at `peer`.
+    is_nearest: bool,
 }
 
 impl Slot {
@@ -57,7 +62,8 @@ impl LongLinks {
         let ratio = (LAST_LINK_FRACTION * half_arc / first_distance)
             .powf(1.0 / (LINKS_PER_SIDE - 1) as f64);
         self.tolerance = TOLERANCE_PEER_GAPS * peer_gap;
-        let create_slot = || Slot { target: first_key, peer: None, is_settled: false };
+        let create_slot =
+            || Slot { target: first_key, peer: None, is_settled: false, is_nearest: false };
         self.slots.resize_with(MAX_LONG_LINK_COUNT, create_slot);
         for (index, slot) in self.slots.iter_mut().enumerate() {
             let level = (index / 2) as f64;
@@ -69,7 +75,9 @@ impl LongLinks {
                 _ => first_key.0.wrapping_sub(distance),
             });
             let error = slot.get_error();
+            slot.is_nearest &= error / GAP_TOLERANCE_FACTOR <= self.tolerance;
             slot.is_settled = error <= self.tolerance
+                || slot.is_nearest
                 || slot.is_settled && error <= distance / RELATIVE_TOLERANCE_DIVISOR;
         }
     }
@@ -81,9 +89,16 @@ impl LongLinks {
         let slot = self.slots.iter_mut().min_by_key(|slot| slot.target.distance_to(key))?;
         let error = slot.target.distance_to(key);
         (!slot.is_settled && error < slot.get_error()).then(|| {
-            slot.is_settled = error <= self.tolerance;
+            (slot.is_settled, slot.is_nearest) = (error <= self.tolerance, false);
             slot.peer.replace(peer.clone())
         })
+    }
+
+    /// Records that the search for `target` has ended at `peer_id`, which knows no nearer peer.
+    pub fn finish_search(&mut self, target: RingKey, peer_id: PeerId) {
+        for slot in self.slots.iter_mut().filter(|slot| slot.target == target) {
+            slot.is_nearest = slot.peer.as_ref().is_some_and(|peer| peer.peer_id() == peer_id);
+        }
     }
 
     /// Returns the targets whose links are not settled.
@@ -105,6 +120,7 @@ impl LongLinks {
         if let Some(slot) = self.slots.iter_mut().find(|it| it.peer.as_ref().is_some_and(is_match))
         {
             slot.is_settled &= replacement.is_some();
+            slot.is_nearest &= replacement.is_some();
             slot.peer = replacement;
         }
     }

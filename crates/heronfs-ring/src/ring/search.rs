@@ -85,6 +85,9 @@ impl Ring {
         let next_hop = (contacts.iter().copied())
             .min_by_key(|contact| get_distance(contact.peer_id))
             .filter(|contact| get_distance(contact.peer_id) < get_distance(responder_id));
+        if next_hop.is_none() {
+            self.long_links.finish_search(key, responder_id);
+        }
         // A near neighbor's list arrives with the exchanges.
         let is_unfinished = |contact: &Contact| match key == local_key {
             true => self.view.get_peer(contact.peer_id).is_none(),

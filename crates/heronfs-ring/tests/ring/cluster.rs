@@ -6,6 +6,7 @@ use std::time::Duration;
 
 use heronfs_proto::control::Target;
 use heronfs_proto::ring::DialOutcome;
+use heronfs_proto::ring::RingBody;
 use heronfs_proto::{BootTime, Contact, Incarnation, PeerId, RingKey, codec};
 use heronfs_ring::{
     ConnectionFailure, DownReason, MAX_NEIGHBOR_COUNT, NEAR_NEIGHBORS_PER_SIDE, PeerInfo, Ring,
@@ -52,6 +53,8 @@ pub struct Cluster {
     pub blocked_outcome: DialOutcome,
     pub message_count: u64,
     pub sent_bytes: u64,
+    /// The messages that search for a long link.
+    pub link_search_count: u64,
     queue: BTreeMap<(BootTime, u64), (usize, Event)>,
     event_count: u64,
 }
@@ -92,6 +95,7 @@ impl Cluster {
             blocked_outcome: DialOutcome::Unreachable,
             message_count: 0,
             sent_bytes: 0,
+            link_search_count: 0,
             queue: BTreeMap::new(),
             event_count: 0,
         }
@@ -280,6 +284,9 @@ impl Cluster {
     fn send_message(&mut self, source: usize, target: Target, message: RingMessage) {
         let destination = get_index(target.address);
         self.message_count += 1;
+        let local_key = message.sender.peer_id().ring_key();
+        self.link_search_count +=
+            u64::from(matches!(message.body, RingBody::FindPeers { key } if key != local_key));
         self.sent_bytes += codec::encode_message(&message).len() as u64;
         let is_cut = self.hosts[source].side != self.hosts[destination].side
             || self

@@ -73,6 +73,15 @@ fn idle_traffic_and_lookups_stay_small_at_600_peers() {
 }
 
 #[test]
+fn idle_ring_searches_for_no_long_link() {
+    let mut cluster = Cluster::start_converged(1, 200);
+    cluster.advance_time(2 * IDLE_DURATION);
+    cluster.link_search_count = 0;
+    cluster.advance_time(IDLE_DURATION);
+    assert_eq!(cluster.link_search_count, 0);
+}
+
+#[test]
 #[ignore = "takes a minute; prints the table of docs/architecture/ring.md"]
 fn idle_traffic_is_flat_up_to_10000_peers() {
     for peer_count in [9, 100, 300, 1000, 4000, 10_000] {
