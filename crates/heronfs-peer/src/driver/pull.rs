@@ -25,7 +25,7 @@ use tokio::sync::{Notify, watch};
 use tokio::time::timeout;
 use tokio_util::sync::CancellationToken;
 
-use self::prefixes::{KeptPrefixes, VerifiedPrefix};
+use self::prefixes::{KeptPrefixes, LONG_LIFETIME, SHORT_LIFETIME, VerifiedPrefix};
 use self::slow_sources::{SlowSources, SourceUse};
 use super::data_plane::DataPlane;
 use super::limiter::PullTicket;
@@ -239,25 +239,31 @@ impl Pull {
     /// `cancellation` has no effect, so the report always matches the disk.
     pub(super) async fn run(mut self, sources: Vec<Contact>, cancellation: CancellationToken) {
         let mut stored_length = None;
-        if cancellation.run_until_cancelled(self.fetch_chunk(sources)).await == Some(true) {
+        if cancellation.run_until_cancelled(self.fetch_chunk(&sources)).await == Some(true) {
             let VerifiedPrefix { blocks, block_hashes, .. } = self.prefix;
             let length = blocks.iter().map(|block| block.len() as u32).sum();
             let (class, digest) =
                 (DiskClass::Replication(self.class), ChunkDigest { length, block_hashes });
             let result = self.plane.write_chunk(class, self.chunk_id, &digest, blocks).await;
             stored_length = result.ok().map(|()| length);
-        } else if self.class != TrafficClass::Background || !cancellation.is_cancelled() {
-            // A cancelled fill is rarely repeated: a late upload or another claimant has made the copy.
-            self.plane.pulls.prefixes.keep_prefix(self.chunk_id, self.prefix);
+        } else {
+            let pulls = &self.plane.pulls;
+            let is_slow = sources.iter().any(|source| pulls.sources.is_slow(source.peer_id));
+            let lifetime = if is_slow || !cancellation.is_cancelled() {
+                LONG_LIFETIME
+            } else {
+                SHORT_LIFETIME
+            };
+            pulls.prefixes.keep_prefix(self.chunk_id, self.prefix, lifetime);
         }
         self.plane.core.send_input(PeerInput::PullFinished(self.chunk_id, stored_length)).await;
     }
 
     /// Tries each source in order. Those that were busy get a second attempt, which waits, and an
     /// interrupted attempt is repeated if it has gained blocks.
-    async fn fetch_chunk(&mut self, sources: Vec<Contact>) -> bool {
+    async fn fetch_chunk(&mut self, sources: &[Contact]) -> bool {
         let (plane, is_only_source) = (self.plane.clone(), sources.len() == 1);
-        let mut attempts: VecDeque<_> = sources.into_iter().map(|source| (source, true)).collect();
+        let mut attempts: VecDeque<_> = sources.iter().map(|&source| (source, true)).collect();
         while !self.prefix.is_complete()
             && let Some((source, is_first_attempt)) = attempts.pop_front()
         {

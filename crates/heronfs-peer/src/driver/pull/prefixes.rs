@@ -9,8 +9,12 @@ use heronfs_proto::{BLOCK_BYTES, BootTime, ChunkId, Hash};
 use heronfs_replica::MAX_ACTIVE_PULL_COUNT;
 use parking_lot::Mutex;
 
-/// The blocks of a failed or cancelled pull are kept for this long, which outlasts its backoff.
-const PREFIX_LIFETIME: Duration = Duration::from_secs(120);
+/// The blocks of a failed pull, or of one with a slow source, are kept for this long, which outlasts
+/// its backoff.
+pub(super) const LONG_LIFETIME: Duration = Duration::from_secs(120);
+/// The same for any other cancelled pull. Unless it restarts at once, a late upload or another
+/// claimant has usually made the copy.
+pub(super) const SHORT_LIFETIME: Duration = Duration::from_secs(2);
 
 /// The first blocks of a chunk, whose proofs all give the same hash.
 #[derive(Default)]
@@ -40,13 +44,14 @@ impl VerifiedPrefix {
     }
 }
 
-/// The prefixes of the latest pulls that have ended early, at most as many as can be active.
+/// The prefixes of the latest pulls that have ended early, at most as many as can be active, each
+/// with its expiry.
 #[derive(Default)]
 pub(super) struct KeptPrefixes(Mutex<VecDeque<(ChunkId, BootTime, VerifiedPrefix)>>);
 
 impl KeptPrefixes {
     pub fn remove_expired(&self, now: BootTime) {
-        self.0.lock().retain(|(_, kept_at, _)| now - *kept_at < PREFIX_LIFETIME);
+        self.0.lock().retain(|(_, expiry, _)| now < *expiry);
     }
 
     pub fn take_prefix(&self, chunk_id: ChunkId) -> VerifiedPrefix {
@@ -55,11 +60,11 @@ impl KeptPrefixes {
         index.and_then(|index| prefixes.remove(index)).map(|kept| kept.2).unwrap_or_default()
     }
 
-    pub fn keep_prefix(&self, chunk_id: ChunkId, prefix: VerifiedPrefix) {
+    pub fn keep_prefix(&self, chunk_id: ChunkId, prefix: VerifiedPrefix, lifetime: Duration) {
         if !prefix.blocks.is_empty() {
             let mut prefixes = self.0.lock();
             prefixes.truncate(MAX_ACTIVE_PULL_COUNT - 1);
-            prefixes.push_front((chunk_id, BootTime::now(), prefix));
+            prefixes.push_front((chunk_id, BootTime::now() + lifetime, prefix));
         }
     }
 }

@@ -46,6 +46,10 @@ impl SlowSources {
         self.speeds.lock().retain(|_, speed| now - speed.updated_at < SPEED_LIFETIME);
     }
 
+    pub fn is_slow(&self, source_id: PeerId) -> bool {
+        self.speeds.lock().get(&source_id).is_some_and(|speed| speed.is_slow)
+    }
+
     pub fn register_pull(&self, source_id: PeerId, ticket: PullTicket) -> SourceUse<'_> {
         self.pulls.lock().insert((source_id, ticket));
         SourceUse { sources: self, source_id, ticket }
@@ -54,7 +58,7 @@ impl SlowSources {
 
 impl SourceUse<'_> {
     pub fn is_slow(&self) -> bool {
-        self.sources.speeds.lock().get(&self.source_id).is_some_and(|speed| speed.is_slow)
+        self.sources.is_slow(self.source_id)
     }
 
     /// Records that a block has taken `duration` so far.

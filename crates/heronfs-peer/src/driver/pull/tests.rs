@@ -139,15 +139,22 @@ async fn slow_source_gets_one_pull_at_a_time_which_keeps_its_blocks_and_its_clai
 }
 
 #[tokio::test]
-async fn cancelled_pull_keeps_its_blocks_only_for_a_repair() {
-    let (_directory, plane, _) = DataPlane::create_for_test(&Handle::current());
-    let (plane, chunk_id) = (Arc::new(plane), ChunkId { blob_id: BLOB_ID, index: 0 });
-    for (class, expected_count) in [(TrafficClass::Repair, 1), (TrafficClass::Background, 0)] {
+async fn cancelled_pull_keeps_its_blocks_for_long_only_if_a_source_is_slow() {
+    for (block_time, expected_count) in [(Duration::ZERO, 0), (Duration::from_secs(1), 1)] {
+        let (_directory, plane, _) = DataPlane::create_for_test(&Handle::current());
+        let (plane, chunk_id) = (Arc::new(plane), ChunkId { blob_id: BLOB_ID, index: 0 });
+        let (source, _loads) = start_source(&plane);
         let (mut pull, cancellation) =
-            (Pull::new(plane.clone(), chunk_id, class), CancellationToken::new());
+            (Pull::new(plane.clone(), chunk_id, TrafficClass::Repair), CancellationToken::new());
         pull.prefix.blocks.push(CONTENT[..BLOCK_BYTES].into());
+        plane
+            .pulls
+            .sources
+            .register_pull(source.peer_id, pull.ticket)
+            .record_block_time(block_time);
         cancellation.cancel();
-        pull.run(Vec::new(), cancellation).await;
+        pull.run(vec![source], cancellation).await;
+        plane.pulls.prefixes.remove_expired(BootTime::now() + SHORT_LIFETIME);
         assert_eq!(plane.pulls.prefixes.take_prefix(chunk_id).blocks.len(), expected_count);
     }
 }
