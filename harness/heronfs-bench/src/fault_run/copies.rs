@@ -7,8 +7,10 @@ use std::time::Duration;
 use anyhow::Result;
 use heronfs_check::CopyTable;
 use heronfs_check::history::History;
-use heronfs_local::{LocalCluster, VOLUME};
+use heronfs_local::{LocalCluster, LocalPeer, VOLUME};
 use heronfs_proto::{BlobId, ChunkId, MIN_COPIES};
+use heronfs_ring::NEAR_NEIGHBORS_PER_SIDE;
+use serde_json::Value;
 
 use crate::fault_run::clients::parse_listing;
 use crate::fault_run::{CHUNK_BYTES, wait_until};
@@ -44,15 +46,43 @@ fn scan_listed_copies(cluster: &LocalCluster, should_verify: bool) -> Result<Opt
     Ok(Some(ListedCopies { chunk_ids, table }))
 }
 
+/// Returns the output of `status --json` for `peer`, or null if it does not answer.
+pub(super) fn get_peer_status(cluster: &LocalCluster, peer: &LocalPeer) -> Result<Value> {
+    let mut command = cluster.build_client_command();
+    let output =
+        command.args(["status", "--json", "--peer", &peer.address().to_string()]).output()?;
+    Ok(serde_json::from_slice(&output.stdout).unwrap_or_default())
+}
+
+/// Describes a peer that still reacts to the last fault. The disk of a restarted holder counts here
+/// before its neighbors know of it, and a pull that they have started meanwhile adds a seventh copy.
+fn find_active_peer(cluster: &LocalCluster) -> Result<Option<String>> {
+    let neighbor_count = (cluster.peers().len() - 1).min(2 * NEAR_NEIGHBORS_PER_SIDE) as u64;
+    for (index, peer) in cluster.peers().iter().enumerate() {
+        let status = get_peer_status(cluster, peer)?;
+        if status["is_view_stable"] != true
+            || status["neighbor_count"].as_u64() < Some(neighbor_count)
+            || status["active_pull_count"] != 0
+        {
+            return Ok(Some(format!("peer {index} lacks a neighbor or pulls a chunk")));
+        }
+    }
+    Ok(None)
+}
+
+/// With `should_settle`, it also waits for idle peers and at most 6 copies, and verifies those.
 fn wait_for_copies(
     cluster: &LocalCluster,
-    max_copies: usize,
-    should_verify: bool,
+    should_settle: bool,
 ) -> Result<Result<ListedCopies, String>> {
-    let expected = usize::from(MIN_COPIES)..=max_copies;
+    let expected = usize::from(MIN_COPIES)..=if should_settle { MAX_COPIES } else { usize::MAX };
     let mut failure_cause = String::new();
     let copies = wait_until(CONVERGENCE_TIMEOUT, || {
-        let Some(copies) = scan_listed_copies(cluster, should_verify)? else {
+        if should_settle && let Some(cause) = find_active_peer(cluster)? {
+            failure_cause = cause;
+            return Ok(None);
+        }
+        let Some(copies) = scan_listed_copies(cluster, should_settle)? else {
             failure_cause = "the volume cannot be listed".to_owned();
             return Ok(None);
         };
@@ -76,17 +106,17 @@ fn wait_for_copies(
 
 /// Waits until every chunk has at least 3 copies. Returns a violation if that takes too long.
 pub(crate) fn wait_for_repair(cluster: &LocalCluster) -> Result<Option<String>> {
-    Ok(wait_for_copies(cluster, usize::MAX, false)?.err())
+    Ok(wait_for_copies(cluster, false)?.err())
 }
 
-/// Waits for 3 to 6 intact copies of every chunk, and checks for `duration` that no copy is
+/// Waits for idle peers and 3 to 6 intact copies of every chunk, and checks for `duration` that no copy is
 /// removed and no count exceeds 6. A background copy towards the target may still arrive.
 pub(crate) fn check_convergence(
     cluster: &LocalCluster,
     duration: Duration,
     history: &mut History,
 ) -> Result<()> {
-    let mut previous = match wait_for_copies(cluster, MAX_COPIES, true)? {
+    let mut previous = match wait_for_copies(cluster, true)? {
         Ok(copies) => copies,
         Err(violation) => {
             history.cluster_violations.push(violation);

@@ -20,7 +20,7 @@ pub(crate) use network::FIRST_GROUP_ID;
 
 use crate::fault_run::RunOptions;
 use crate::fault_run::clients::Daemon;
-use crate::fault_run::copies::wait_for_repair;
+use crate::fault_run::copies::{get_peer_status, wait_for_repair};
 
 const MAX_FAULT_INTERVAL: Duration = Duration::from_secs(3);
 /// A paused mount or endpoint outlives its leases.
@@ -104,10 +104,7 @@ impl FaultInjector<'_> {
 
     /// Returns one of the index groups of `peer`, or null if it has none.
     fn get_group_status(&mut self, peer: &LocalPeer) -> Result<Value> {
-        let mut command = self.cluster.build_client_command();
-        let output =
-            command.args(["status", "--json", "--peer", &peer.address().to_string()]).output()?;
-        let status: Value = serde_json::from_slice(&output.stdout).unwrap_or_default();
+        let status = get_peer_status(self.cluster, peer)?;
         let groups = status["groups"].as_array().cloned().unwrap_or_default();
         let group_index = usize::from(self.random.random::<bool>()) % groups.len().max(1);
         Ok(groups.get(group_index).cloned().unwrap_or_default())
