@@ -36,8 +36,8 @@ during which the other four were killed.
 No wrong result and no repeated logic was found. Two costs were noted and left:
 
 - Among 4,000 peers, the mean interval between checks for dead blobs rose from 17 to 66 minutes (computed). The manual now says so.
-- A long link whose target has no peer within 2 mean gaps, about 2% of them (computed), never settles and is searched for in every
-  quiet round.
+- A long link whose target has no peer within 2 mean gaps, about 2% of them (computed), never settled and was searched for in every
+  quiet round. [That is fixed](bugs/long-links-never-settle.md).
 
 ## Other results
 

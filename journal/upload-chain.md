@@ -230,8 +230,8 @@ Measured with `heronfs dev --peers 30` on tmpfs and 40 concurrent `put`s of 24 M
 | Fixed timeout | 37, 40, 38 | 93, 92, 99 |
 | Adaptive timeout | 0, 0, 0 | 28, 29, 41 |
 
-The cost, not measured: while the timeout exceeds the writer's lag timeout of 1 s, a dead holder is bypassed later, and the holder behind it can be
-avoided for 60 s although it is healthy.
+The cost, not measured: while the timeout exceeds the writer's lag timeout of 1 s, a dead holder is bypassed later, and the holder behind it
+[is avoided until then](bugs/hop-timeout-avoids-healthy-holder.md).
 
 ## Left out
 
