@@ -15,3 +15,6 @@
   with 40 groups, fixed timeouts collapsed at 5 ms of CPU time for each message. [Timeouts that grow with the round trip](mass-repair-starves-index.md)
   pass at 12 ms, and fail at 20 ms. A limit of 32 groups that add a peer at once did not help on the one core, and was dropped: the elections
   come first. A limit on concurrent elections was not tried.
+- **Another attempt:** At 20 ms, repeats of seals and promises are the most frequent messages. A repeat interval that grows with the round trip raised the
+  groups after 120 s from 37, 39 and 30 of 40 to 39, 39 and 37, and was dropped. Heartbeats alone then take up to 98% of the time of the peer that
+  leads every group, so a fix has to spread the leaders or combine their heartbeats.
