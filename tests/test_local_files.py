@@ -16,6 +16,7 @@ from pathlib import Path
 import pytest
 
 from local_cluster import BINARY, TIMEOUT_S, pause_processes, wait_until
+from test_s3_mapping import upload_parts
 
 # More than `put -r` opens at once.
 FILE_COUNT = 300
@@ -73,6 +74,18 @@ def test_put_reads_nothing_that_replaces_a_file(cluster, prefix, tmp_path, repla
                 path.unlink()
                 os.mkfifo(path) if replacement == "fifo" else path.symlink_to(outside / path.name)
     assert not [entry["path"] for entry in list_files(cluster, remote) if entry["size"] > 0]
+
+
+def test_failed_put_keeps_the_attributes_of_a_file_without_a_hash(s3, cluster, prefix, tmp_path):
+    s3.complete_multipart_upload(**upload_parts(s3, f"{prefix}/directory/file", [b"old"]))
+    expected = cluster.get_entry(f"/data/{prefix}/directory/file")
+    path = tmp_path / "directory/file"
+    path.parent.mkdir()
+    path.write_bytes(b"new")
+    with block_put(cluster, tmp_path, f"/data/{prefix}"):
+        path.unlink()
+        os.mkfifo(path)
+    assert cluster.get_entry(f"/data/{prefix}/directory/file") == expected
 
 
 def test_put_stores_the_attributes_that_a_file_has_when_it_is_read(cluster, prefix, tmp_path):

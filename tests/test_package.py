@@ -1,6 +1,7 @@
 """The configuration file and the maintainer scripts of the Debian package, under dpkg."""
 
 import os
+import re
 import shutil
 import subprocess
 import tomllib
@@ -73,3 +74,15 @@ def test_installation_creates_the_configuration_and_a_purge_removes_it(package, 
     assert configuration.read_text() == (REPOSITORY / "packaging/config.toml").read_text()
     run_dpkg("--purge", "heronfs")
     assert not configuration.parent.exists()
+
+
+def test_documented_downgrade_keeps_the_configuration_without_a_prompt(package, run_dpkg, tmp_path):
+    """The first package of this machine was the later one, so dpkg does not know the file."""
+    manual = (REPOSITORY / "docs/deployment.md").read_text()
+    [option] = re.findall(r"--allow-downgrades -o Dpkg::Options::=(--[a-z-]+)", manual)
+    configuration = tmp_path / "root/etc/heronfs/config.toml"
+    run_dpkg("--install", package)
+    configuration.write_text(SITE_CONFIGURATION)
+    files = {"etc/heronfs/config.toml": "# The comments of an earlier release.\n"}
+    run_dpkg(option, "--install", build_package(tmp_path / "earlier", "1", files))
+    assert configuration.read_text() == SITE_CONFIGURATION

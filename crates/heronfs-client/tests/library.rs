@@ -374,7 +374,9 @@ async fn stream_of_a_removed_file_starts_only_within_its_lease_or_by_version() {
     let early_stream = file.read_range(0..7);
     client.remove(&path, RemoveMode::File, Condition::Always).await.unwrap();
     tokio::time::sleep(heronfs_client::LEASE_DURATION).await;
-    assert_eq!(file.read_range(0..7).next().await.unwrap_err().kind(), ErrorKind::Stale);
+    for range in [0..7, 7..8] {
+        assert_eq!(file.read_range(range).next().await.unwrap_err().kind(), ErrorKind::Stale);
+    }
     for mut stream in [early_stream, pinned_file.read_range(0..7)] {
         assert_eq!(stream.next().await.unwrap().unwrap(), "content");
     }

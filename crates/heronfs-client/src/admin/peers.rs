@@ -1,5 +1,6 @@
 //! Calls to one peer: status, scrub and retirement.
 
+use std::collections::BTreeSet;
 use std::net::SocketAddr;
 use std::time::Duration;
 
@@ -8,6 +9,7 @@ use futures::future::select_ok;
 use heronfs_proto::admin::{PeerStatus, PeerSummary, RetireProgress, ScrubProgress};
 use heronfs_proto::control::{Request, Response, Target};
 use heronfs_proto::{BootTime, MIN_COPIES};
+use heronfs_replica::accepts_uploads;
 
 use super::POLL_INTERVAL;
 use crate::error::expect_reply;
@@ -15,6 +17,13 @@ use crate::{Client, Error, Result};
 
 /// A command waits this long for a peer that refuses connections, as one does while it starts.
 const STARTUP_TIMEOUT: Duration = Duration::from_secs(5);
+/// A cancellation must hold for this long, which is several polls of a waiting `retire`.
+const CANCELLATION_CHECK_DELAY: Duration = Duration::from_millis(500);
+const MAX_CANCELLATION_ATTEMPTS: usize = 3;
+
+fn is_retiring(response: Response) -> Result<bool> {
+    expect_reply!(response, Response::Status(status) => status.summary.is_retiring)
+}
 
 impl Client {
     /// Returns the view of the peer at `target`.
@@ -56,7 +65,7 @@ impl Client {
     }
 
     /// Has the peer at `address` move its chunks and index roles away, and waits until it can be
-    /// wiped. The peer continues if this future is dropped.
+    /// wiped. The peer continues if this future is dropped. It fails if the retirement is cancelled.
     pub async fn retire_peer(
         &self,
         address: SocketAddr,
@@ -78,29 +87,44 @@ impl Client {
             if progress.chunk_count == 0 && progress.group_count == 0 {
                 return Ok(());
             }
-            response = self.poll_peer(peer, Request::SetRetiring(true)).await?;
+            // The only request for the progress also starts the retirement again.
+            if !is_retiring(self.poll_peer(peer, Request::GetStatus).await?)? {
+                let cause = format!("the retirement of the peer at {address} was cancelled");
+                return Err(Error::Unavailable(cause));
+            }
+            response = self.retry_call(peer, Request::SetRetiring(true), self.timeout()).await?;
         }
     }
 
     /// Fails if a retirement of `peer` could not end, and would stop every upload.
     async fn check_remaining_peers(&self, peer: Target) -> Result<()> {
         let deadline = BootTime::now() + STARTUP_TIMEOUT.min(self.timeout());
-        let is_remaining =
-            |other: &PeerSummary| !other.is_retiring && Some(other.contact.peer_id) != peer.peer_id;
+        let is_remaining = |other: &PeerSummary| {
+            let chunk_bytes = self.parameters().chunk_size.bytes();
+            Some(other.contact.peer_id) != peer.peer_id
+                && !(other.is_retiring || other.is_leaving)
+                && accepts_uploads(other.used_bytes, other.capacity_bytes)
+                && other.capacity_bytes.saturating_sub(other.used_bytes) > chunk_bytes
+        };
         loop {
             let status = self.get_peer_status(peer).await?;
             let mut count = status.neighbors.iter().filter(|it| is_remaining(it)).count();
             // A neighbor's summary can be outdated.
             if count < 3 * usize::from(MIN_COPIES) {
                 let crawl = self.crawl_ring().await?;
-                count = crawl.peers.iter().filter(|it| is_remaining(&it.summary)).count();
+                // A peer that is unreachable or has a failed disk answers, but is nobody's neighbor.
+                let neighbors = crawl.peers.iter().flat_map(|it| &it.neighbors);
+                let member_ids = BTreeSet::from_iter(neighbors.map(|it| it.contact.peer_id));
+                let summaries = crawl.peers.iter().map(|it| &it.summary);
+                let members = summaries.filter(|it| member_ids.contains(&it.contact.peer_id));
+                count = members.filter(|it| is_remaining(it)).count();
             }
             if count >= MIN_COPIES.into() {
                 return Ok(());
             }
             if BootTime::now() >= deadline {
                 return Err(Error::Unavailable(format!(
-                    "only {count} other live peers would remain, and {MIN_COPIES} must; add a peer first"
+                    "only {count} other peers that accept uploads would remain, and {MIN_COPIES} must; add a peer first"
                 )));
             }
             tokio::time::sleep(POLL_INTERVAL).await;
@@ -109,7 +133,18 @@ impl Client {
 
     /// Returns a retiring peer to normal service.
     pub async fn cancel_retirement(&self, address: SocketAddr) -> Result<()> {
-        self.call_starting_peer(address, Request::SetRetiring(false)).await.map(drop)
+        let peer = self.identify_peer(address).await?;
+        // The poll of a waiting `retire` can undo a cancellation that it has not seen.
+        for _ in 0..MAX_CANCELLATION_ATTEMPTS {
+            self.retry_call(peer, Request::SetRetiring(false), STARTUP_TIMEOUT).await?;
+            tokio::time::sleep(CANCELLATION_CHECK_DELAY).await;
+            if !is_retiring(self.retry_call(peer, Request::GetStatus, STARTUP_TIMEOUT).await?)? {
+                return Ok(());
+            }
+        }
+        Err(Error::Unavailable(format!(
+            "another `heronfs retire` keeps retiring the peer at {address}; stop that command first"
+        )))
     }
 
     /// Returns the peer that is at `address` now. No other peer answers a call to the result.

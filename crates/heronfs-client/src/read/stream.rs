@@ -23,7 +23,7 @@ const WAIT_STEP: Duration = Duration::from_millis(500);
 pub struct ReadStream {
     producer: ExtentProducer,
     ready: VecDeque<Bytes>,
-    /// The start of the read, if a lease must show that the version was current then.
+    /// The start of the read, while a lease must still show that the version was current then.
     started_at: Option<BootTime>,
 }
 
@@ -75,6 +75,10 @@ impl ReadStream {
         let mut step_end = Instant::now() + WAIT_STEP;
         while self.ready.is_empty() {
             if self.producer.is_finished() {
+                // An empty range reports the end of the file, which can be outdated too.
+                if self.started_at.is_some() {
+                    break;
+                }
                 return Ok(());
             }
             self.start_fetching().await?;
@@ -112,7 +116,10 @@ impl ReadStream {
             {
                 Err(version.describe_staleness())
             }
-            VersionStatus::Current | VersionStatus::Retained => Ok(()),
+            VersionStatus::Current | VersionStatus::Retained => {
+                self.started_at = None;
+                Ok(())
+            }
         }
     }
 

@@ -1,5 +1,6 @@
 //! `put -r`: one listing finds what is already stored, and the rest is written in batches.
 
+use std::cell::RefCell;
 use std::collections::HashMap;
 use std::ffi::OsStr;
 use std::io;
@@ -66,7 +67,9 @@ pub async fn upload_tree(
     let (item_sender, items) = mpsc::channel(MAX_QUEUED_ITEMS);
     let (identical_sender, identical_files) = mpsc::channel(MAX_QUEUED_ITEMS);
     let (outcome_sender, outcomes) = mpsc::channel(MAX_QUEUED_ITEMS);
-    let confirmed = confirm_files(client, identical_files, item_sender.clone(), &progress);
+    let file_updates = RefCell::default();
+    let confirmed =
+        confirm_files(client, identical_files, item_sender.clone(), &file_updates, &progress);
     let walk = spawn_blocking({
         let progress = Arc::downgrade(&progress);
         move || planner.walk_tree(item_sender, identical_sender, outcome_sender, &progress)
@@ -85,7 +88,8 @@ pub async fn upload_tree(
         let version = version.or_else(|| created_directories.get(&path).copied())?;
         Some(Mutation::SetAttributes { path, condition: Condition::Version(version), attributes })
     };
-    let mutations = Vec::from_iter(walk.await??.into_iter().filter_map(build_mutation));
+    let updates = walk.await??.into_iter().chain(file_updates.take());
+    let mutations = Vec::from_iter(updates.filter_map(build_mutation));
     for batch in mutations.chunks(ATTRIBUTE_BATCH_LENGTH) {
         // An update fails only if its entry was replaced or removed.
         client.mutate_batch(&remote.volume, batch.to_vec()).await?;
@@ -94,21 +98,26 @@ pub async fn upload_tree(
 }
 
 /// Yields an outcome for each of `files` whose stored version is identical, and sends the others to
-/// `items`. One that lacks 3 live copies is stored again.
+/// `items`. One that lacks 3 live copies is stored again. Only a skipped file adds to `updates`.
 fn confirm_files(
     client: &Client,
-    files: Receiver<(PutItem, Entry)>,
+    files: Receiver<Confirmation>,
     items: Sender<PutItem>,
+    updates: &RefCell<Vec<AttributeUpdate>>,
     progress: &TransferProgress,
 ) -> impl Stream<Item = anyhow::Result<ItemOutcome>> {
     let concurrency = ControlPool::get_connection_limit() / CONNECTIONS_PER_CONFIRMATION;
-    let confirmations = files.map(move |(item, entry)| async move {
+    let confirmations = files.map(move |Confirmation { item, entry, attributes }| async move {
         let PutSource::File(local) = &item.source else { return Err(item) };
         let hash = match entry.blake3 {
             None => hash_if_identical(client, local, &item.path, &entry).await,
             hash => hash,
         };
         if hash.is_some() && client.has_required_copies(&entry).await {
+            if (attributes.mode, attributes.modified) != (Some(entry.mode), Some(entry.modified)) {
+                let (path, version) = (item.path.path, Some(entry.version));
+                updates.borrow_mut().push(AttributeUpdate { path, version, attributes });
+            }
             return Ok(Ok(ItemOutcome::Skipped));
         }
         progress.add_total_bytes(entry.size);
@@ -165,11 +174,18 @@ async fn store_object_again(
     Ok(ItemOutcome::from_entry(&client.commit(path, content, options).await?))
 }
 
+/// A local file with its `attributes`, and the stored `entry`, which has the same hash or none.
+struct Confirmation {
+    item: PutItem,
+    entry: Entry,
+    attributes: Attributes,
+}
+
 enum Plan {
     /// Write the item, which has this many bytes of content.
     Write(PutItem, u64),
-    /// Write the file only if this entry differs or lacks copies. It has the same hash or none.
-    Confirm(PutItem, Entry),
+    /// Write the file only if its entry differs or lacks copies.
+    Confirm(Box<Confirmation>),
     /// The remote directory or link exists.
     Keep(ItemOutcome),
 }
@@ -196,7 +212,7 @@ impl Planner {
     fn walk_tree(
         mut self,
         mut items: Sender<PutItem>,
-        mut identical_files: Sender<(PutItem, Entry)>,
+        mut identical_files: Sender<Confirmation>,
         mut outcomes: Sender<anyhow::Result<ItemOutcome>>,
         progress: &Weak<TransferProgress>,
     ) -> anyhow::Result<Vec<AttributeUpdate>> {
@@ -209,7 +225,7 @@ impl Planner {
                     progress.upgrade().inspect(|progress| progress.add_total_bytes(bytes));
                     block_on(items.feed(item))?;
                 }
-                Ok(Plan::Confirm(item, entry)) => block_on(identical_files.feed((item, entry)))?,
+                Ok(Plan::Confirm(confirmation)) => block_on(identical_files.feed(*confirmation))?,
                 Ok(Plan::Keep(outcome)) => block_on(outcomes.feed(Ok(outcome)))?,
                 Err(error) => block_on(outcomes.feed(Err(error)))?,
             }
@@ -262,14 +278,9 @@ impl Planner {
                 && let attributes = read_attributes(&file.metadata()?)
                 && (entry.blake3.is_none() || has_identical_content(&file, &entry)?)
             {
-                // If the file is stored again, its new version makes this update fail.
-                if (attributes.mode, attributes.modified)
-                    != (Some(entry.mode), Some(entry.modified))
-                {
-                    self.queue_update(&path, Some(entry.version), &attributes);
-                }
                 let (source, options) = (PutSource::File(local.clone()), WriteOptions::default());
-                return Ok(Plan::Confirm(PutItem { path, source, options }, entry));
+                let item = PutItem { path, source, options };
+                return Ok(Plan::Confirm(Confirmation { item, entry, attributes }.into()));
             }
             // The upload reads them again, because the file can change until then.
             attributes = Attributes::default();

@@ -155,23 +155,81 @@ fn scrub_fails_for_a_chunk_that_it_cannot_read() {
         .expect_failure(4, "cannot read 1 chunks");
 }
 
+/// Adds a peer with the option `limit` to a cluster of 3, and waits until it is in the ring.
+fn start_limited_peer(cluster: &TestCluster, limit: &str) -> KillOnDrop {
+    let mut command =
+        cluster.build_command(&["peer", "--listen=127.0.0.1:0", "--reserve=0", limit]);
+    command.arg("--credential").arg(cluster.directory().join("credentials/peer.pem"));
+    command.arg("--data-dir").arg(cluster.get_local_path("limited")).stderr(Stdio::null());
+    let peer = KillOnDrop(command.spawn().unwrap());
+    wait_until(|| {
+        let records = cluster.run(&["peers", "--json"]).expect_json_lines();
+        let online_count = records.iter().filter(|record| record["state"] == "online").count();
+        (online_count == 4).then_some(()).ok_or(format!("{online_count} peers are online"))
+    });
+    peer
+}
+
+/// Starts to retire peer 0 of 3, whose only replacement needs hours for the copies. Returns the
+/// command and that replacement.
+fn start_slow_retirement(cluster: &TestCluster) -> [KillOnDrop; 2] {
+    cluster.put("/data/file", &generate_content("file", 64 * CHUNK_BYTES));
+    let replacement = start_limited_peer(cluster, "--bandwidth-limit=1KB");
+    let address = cluster.peers()[0].address().to_string();
+    let mut command = cluster.build_command(&["retire", "--timeout=5s", &address]);
+    let retirement = KillOnDrop(command.stderr(Stdio::null()).spawn().unwrap());
+    wait_until(|| is_retiring(cluster).then_some(()).ok_or("the peer is in service".to_owned()));
+    [retirement, replacement]
+}
+
+fn is_retiring(cluster: &TestCluster) -> bool {
+    cluster.get_status(0)["is_retiring"] == true
+}
+
 #[test]
-fn retire_leaves_another_peer_at_its_address_in_service() {
-    // Only 3 disks have room for the copies, so the retirement cannot finish.
+fn cancellation_ends_a_waiting_retire() {
+    let cluster = TestCluster::start(3);
+    let [mut retirement, _replacement] = start_slow_retirement(&cluster);
+    let address = cluster.peers()[0].address().to_string();
+    cluster.run(&["retire", "--cancel", &address]).expect_success();
+    let status = wait_until(|| retirement.0.try_wait().unwrap().ok_or("retire is running".into()));
+    assert_eq!(status.code(), Some(4));
+    assert!(!is_retiring(&cluster));
+}
+
+#[test]
+fn retire_does_not_count_a_peer_without_space() {
+    let cluster = TestCluster::start(3);
+    let _full_peer = start_limited_peer(&cluster, "--capacity=1KB");
+    let address = cluster.peers()[0].address().to_string();
+    cluster.run(&["retire", "--timeout", "2s", &address]).expect_failure(4, "add a peer first");
+}
+
+#[test]
+fn retire_does_not_count_a_peer_with_a_failed_disk() {
     let cluster = TestCluster::start(4);
     fs::remove_dir_all(cluster.peers()[3].data_directory().join("chunks")).unwrap();
     cluster.put("/data/file", b"content");
+    wait_until(|| {
+        let statuses = [0, 1, 2].map(|index| cluster.get_status(index));
+        let has_left = statuses.iter().all(|status| status["neighbor_count"] == 2);
+        has_left.then_some(()).ok_or(format!("{statuses:?}"))
+    });
+    let address = cluster.peers()[0].address().to_string();
+    cluster.run(&["retire", "--timeout", "2s", &address]).expect_failure(4, "add a peer first");
+    cluster.put("/data/file", b"content");
+}
+
+#[test]
+fn retire_leaves_another_peer_at_its_address_in_service() {
+    let cluster = TestCluster::start(3);
+    let [mut retirement, _replacement] = start_slow_retirement(&cluster);
     let peer = &cluster.peers()[0];
-    let mut command =
-        cluster.build_command(&["retire", "--timeout=5s", &peer.address().to_string()]);
-    let mut retirement = KillOnDrop(command.stderr(Stdio::null()).spawn().unwrap());
-    let is_retiring = || cluster.get_status(0)["is_retiring"] == true;
-    wait_until(|| is_retiring().then_some(()).ok_or("the peer is in service".to_owned()));
     peer.kill();
     fs::rename(peer.data_directory(), cluster.get_local_path("moved")).unwrap();
     peer.start().unwrap();
     assert_eq!(retirement.0.wait().unwrap().code(), Some(4));
-    assert!(!is_retiring());
+    assert!(!is_retiring(&cluster));
 }
 
 #[test]
