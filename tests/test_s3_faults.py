@@ -9,10 +9,20 @@ from http.client import HTTPConnection
 from pathlib import Path
 from urllib.parse import urlsplit
 
+import boto3
 import pytest
+from botocore.config import Config
 
-from local_cluster import TIMEOUT_S, pause_processes, start_cluster, wait_until
-from s3_helpers import BUCKET, send_request, sign_headers
+from local_cluster import (
+    ACCESS_KEY,
+    SECRET_KEY,
+    TIMEOUT_S,
+    pause_processes,
+    start_cluster,
+    wait_until,
+)
+from s3_helpers import BUCKET, expect_error, send_request, sign_headers
+from test_s3_mapping import upload_parts
 from test_s3_upgrade import start_cluster_with_s3
 
 
@@ -92,6 +102,20 @@ def test_backup_restores_a_volume_whose_copies_are_all_lost(tmp_path):
             assert response["ETag"] == etags[key]
         response = s3.get_object(Bucket=BUCKET, Key="multipart", PartNumber=2)
         assert (response["PartsCount"], response["Body"].read()) == (2, content[8 << 20 :])
+
+
+def test_repeated_completion_is_not_acknowledged_without_copies(tmp_path):
+    with start_cluster(tmp_path, peer_count=3) as cluster, cluster.start_s3() as url:
+        keys = {"aws_access_key_id": ACCESS_KEY, "aws_secret_access_key": SECRET_KEY}
+        config = Config(region_name="us-east-1", retries={"total_max_attempts": 1})
+        s3 = boto3.client("s3", endpoint_url=url, config=config, **keys)
+        completion = upload_parts(s3, "object", [b"content"])
+        s3.complete_multipart_upload(**completion)
+        for path in tmp_path.glob("peers/*/data/chunks/*"):
+            path.unlink()
+        wait_until(lambda: cluster.run("fsck", check=False).returncode == 4, "fsck sees the loss")
+        with expect_error("InternalError"):
+            s3.complete_multipart_upload(**completion)
 
 
 def test_head_of_an_edited_object_needs_no_chunk(tmp_path):

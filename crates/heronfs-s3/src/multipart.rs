@@ -296,9 +296,14 @@ pub(crate) async fn complete_upload(
             return Err(error);
         }
         let is_result =
-            |entry: Entry| entry.version.0 > upload_id.0 && entry.etag.as_ref() == Some(&etag);
-        if !key.find_entry(client).await?.is_some_and(is_result) {
+            |entry: &Entry| entry.version.0 > upload_id.0 && entry.etag.as_ref() == Some(&etag);
+        let Some(entry) = key.find_entry(client).await?.filter(is_result) else {
             return Err(convert_error(IndexError::NoSuchMultipartUpload.into()));
+        };
+        // The first request may have failed for a lack of copies after its commit.
+        if !client.has_required_copies(&entry).await {
+            let cause = format!("{} is committed, but 3 live peers do not confirm it", key.path);
+            return Err(convert_error(Error::OutcomeUnknown(cause)));
         }
     }
     Ok(S3Response::new(CompleteMultipartUploadOutput {
