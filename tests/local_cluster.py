@@ -34,11 +34,20 @@ def wait_until(condition: Callable[[], object], description: str, timeout_s: flo
         time.sleep(0.05)
 
 
+def has_pending_stop(process_id: int) -> bool:
+    status = Path(f"/proc/{process_id}/status").read_text()
+    signal_mask = int(status.split("ShdPnd:")[1].split()[0], 16)
+    return bool(signal_mask >> (signal.SIGSTOP - 1) & 1) and "\nState:\tR" in status
+
+
 @contextmanager
 def pause_processes(process_ids: list[int]) -> Iterator[None]:
     for process_id in process_ids:
         os.kill(process_id, signal.SIGSTOP)
     try:
+        # The other threads of a process run until its main thread gets a core and takes the signal.
+        while any(map(has_pending_stop, process_ids)):
+            time.sleep(0.001)
         yield
     finally:
         for process_id in process_ids:

@@ -144,6 +144,14 @@ def find_watchdog(daemon: subprocess.Popen) -> int:
     return int(subprocess.check_output(["pgrep", "--newest", "--parent", str(daemon.pid)]))
 
 
+def count_waiting_threads(process_id: int, function_pattern: str) -> int:
+    thread_count = 0
+    for path in Path(f"/proc/{process_id}/task").iterdir():
+        with suppress(OSError):
+            thread_count += bool(re.search(function_pattern, (path / "wchan").read_text()))
+    return thread_count
+
+
 def wait_for_request(process: subprocess.Popen) -> None:
     wait_channel = Path(f"/proc/{process.pid}/wchan")
     wait_until(

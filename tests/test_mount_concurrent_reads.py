@@ -4,20 +4,24 @@ import ctypes
 import fcntl
 import mmap
 import os
-import re
 import signal
 import subprocess
 import sys
 import time
 from concurrent.futures import ThreadPoolExecutor
-from contextlib import ExitStack, contextmanager, suppress
+from contextlib import ExitStack, contextmanager
 from functools import partial
-from pathlib import Path
 
 import pytest
 
 from local_cluster import pause_processes, wait_until
-from mount_helpers import MIB, find_watchdog, map_without_descriptor, repeat_in_thread
+from mount_helpers import (
+    MIB,
+    count_waiting_threads,
+    find_watchdog,
+    map_without_descriptor,
+    repeat_in_thread,
+)
 from test_mount_pinned_pages import start_read
 
 ROW_BYTES = 64 << 10
@@ -169,14 +173,6 @@ unmap_start.set()
 libc.munmap(ctypes.c_void_p(address), 1)
 os._exit(0)
 """
-
-
-def count_waiting_threads(process_id, function_pattern):
-    thread_count = 0
-    for path in Path(f"/proc/{process_id}/task").iterdir():
-        with suppress(OSError):
-            thread_count += bool(re.search(function_pattern, (path / "wchan").read_text()))
-    return thread_count
 
 
 @pytest.mark.parametrize("blocked_step", ["search", "store"])

@@ -8,9 +8,11 @@ import os
 import subprocess
 import sys
 import threading
+import time
 from collections.abc import Iterator
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import contextmanager, suppress
+from functools import partial
 from pathlib import Path
 
 import pytest
@@ -187,26 +189,28 @@ def test_append_waits_for_a_reader_that_may_hold_the_old_last_page(
     cluster, directory, prefix, tmp_path, request, mount_name
 ):
     directory.write_remote("log", b"a")
-    directory.write_remote("other", b"c")
+    directory.write_remote("other", bytes(3 * MIB))
     path = request.getfixturevalue(mount_name) / "data" / prefix / "log"
+    durations_s = []
     with (
         cluster.start_mount(tmp_path) as other_daemon,
         open(tmp_path / "data" / prefix / "other", "rb") as other,
         open(path, "rb") as reader,
         open(path, "ab", buffering=0) as appender,
         open(os.memfd_create("copy"), "wb") as copy,
-        ThreadPoolExecutor(1) as reader_pool,
-        ThreadPoolExecutor(1) as appender_pool,
+        ThreadPoolExecutor(1) as pool,
     ):
-        assert reader_pool.submit(os.sendfile, copy.fileno(), reader.fileno(), 0, 1).result() == 1
-        # No call holds a reader between its page and the length. In `/proc`, a sleep for any page
-        # looks the same.
-        with pause_processes([other_daemon.pid]):
-            start_read(reader_pool, lambda: os.sendfile(copy.fileno(), other.fileno(), 0, 1))
-            append = appender_pool.submit(appender.write, b"b")
-            with pytest.raises(TimeoutError):
-                append.result(0.5)
-        assert append.result() == 1
+        for offset in range(0, 3 * MIB, MIB):
+            assert pool.submit(os.sendfile, copy.fileno(), reader.fileno(), 0, 4096).result() > 0
+            # No call holds a reader between its page and the length. In `/proc`, a sleep for any
+            # page looks the same.
+            with pause_processes([other_daemon.pid]):
+                start_read(pool, partial(os.sendfile, copy.fileno(), other.fileno(), offset, 1))
+                start_time = time.monotonic()
+                appender.write(b"b")
+                durations_s.append(time.monotonic() - start_time)
+    # These are the timeouts for a sleeping reader and for a runnable one.
+    assert 0.25 <= min(durations_s) < 10
 
 
 @contextmanager

@@ -33,9 +33,8 @@ def start_read(pool: ThreadPoolExecutor, read: Callable[[], int]) -> Future[int]
     """Return once `read` waits for a daemon, on the only thread of `pool`."""
     thread_id = pool.submit(threading.get_native_id).result()
     wait_channel, result = Path(f"/proc/self/task/{thread_id}/wchan"), pool.submit(read)
-    wait_until(
-        lambda: re.search("request_wait_answer|folio_wait", wait_channel.read_text()), "the read"
-    )
+    function_pattern = "request_wait_answer|folio_wait|read_events|io_getevents"
+    wait_until(lambda: re.search(function_pattern, wait_channel.read_text()), "the read")
     return result
 
 

@@ -10,8 +10,8 @@ from contextlib import ExitStack
 from pathlib import Path
 
 from local_cluster import TIMEOUT_S, pause_processes, start_cluster, wait_until
-from mount_helpers import MIB, find_watchdog
-from test_mount_concurrent_reads import count_queued_bytes, count_waiting_threads
+from mount_helpers import MIB, count_waiting_threads, find_watchdog
+from test_mount_concurrent_reads import count_queued_bytes
 
 FILE_COUNT = 8
 

@@ -13,8 +13,9 @@
 - **Rejected:** Storing the appended bytes into the old page. The kernel drops that page before it sends a direct write, and a store raises the length
   before it copies.
 - **Not fixed:** The daemon cannot wait for a thread that it cannot see in `/proc`, nor for a `sendfile` that finds the page cached and is preempted
-  within those few instructions. It waits for at most 10 s, and not for a sleep on a page once a modifiable new page is being loaded, which awaits the raise.
+  within those few instructions. It waits for at most 10 s for a runnable thread. For a sleep on a page it waits 250 ms, and not at all once a modifiable new page is being loaded, which awaits the raise.
   No request or notification tells that a page's last reference is gone. These cases are from reading.
-- **Cost,** not measured: an append after a cached read waits for the next timer tick if that reader is running, and for its time slice if it is not.
+- **Cost,** not measured: an append after a cached read waits for the next timer tick if that reader is running, for its time slice if it is runnable, and up to 250 ms if it
+  sleeps for any page.
 - **Tests:** `test_append_waits_for_a_reader_that_may_hold_the_old_last_page` failed before, and is an expected failure for an invisible reader. It checks
   the wait, because no call was found that holds a thread in that window. Threads that spun on the page's lock did not widen it.

@@ -20,6 +20,10 @@
 - **Not fixed:** a read from another file system that pins, of which this mount hears nothing; and a caller that cannot be traced, as under Yama's
   `ptrace_scope` 1 without root, whose source has direct I/O. The page cache for all descriptors would end that, but cached requests name no lock owner.
   AIO and io_uring keep their buffers in structures that the request does not identify.
+- **No general fix,** by the source of Linux 6.12 and of a later snapshot: cached descriptors would end the invalidations for `mmap` and writes, but every change
+  of the length and the end of a lease still need one. Nothing reports a pin, or a copy into a detached page. All that the daemon sees of the loss is an ordinary
+  writeback during some read. Failing on that would fail correct programs, such as SQLite in WAL mode wherever it cannot be traced.
+- **Dropped attempt:** finding an AIO buffer through the arguments of `io_submit`. That works only without `FUSE_ASYNC_DIO`, which [io_uring needs](io-uring-read-repeats-bytes.md).
 - **Another failed attempt:** writing the bytes to the mapped file's draft. Their pages then had to be dropped, which detached those that an unseen read
   had pinned: 4 to 11 of 64 rows that two threads filled from two mounts were lost.
 - **Cost,** in three alternating runs of a debug build on three cores of a saturated machine, before [a thread switch](many-reads-deadlock-mount.md) returned: while the mount has a writable mapping, a direct read of

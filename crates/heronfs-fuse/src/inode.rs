@@ -16,6 +16,7 @@ use crate::errno::Result;
 use crate::inode_table::Location;
 use crate::kernel_cache::KernelCache;
 use crate::lock_table::{Holder, Lock};
+use crate::running_operations::RunningOperations;
 
 pub(crate) struct Inode {
     pub number: u64,
@@ -24,6 +25,8 @@ pub(crate) struct Inode {
     content: tokio::sync::Mutex<Option<Box<DraftContent>>>,
     /// Held while the kernel is sent an update of [`InodeState::kernel_cache`].
     pub kernel_update: tokio::sync::Mutex<()>,
+    /// The writes that extend the file, by their offsets.
+    pub extending_writes: RunningOperations<u64>,
 }
 
 /// The exclusive right to change an inode's version, draft or link count.
@@ -171,8 +174,9 @@ impl Inode {
             pages: PageLease::default(),
             kernel_cache: KernelCache::default(),
         };
-        let (content, kernel_update) = Default::default();
-        Arc::new(Self { number, volume, state: Mutex::new(state), content, kernel_update })
+        let (content, kernel_update, extending_writes) = Default::default();
+        let state = Mutex::new(state);
+        Arc::new(Self { number, volume, state, content, kernel_update, extending_writes })
     }
 
     pub(crate) fn lock_state(&self) -> MutexGuard<'_, InodeState> {

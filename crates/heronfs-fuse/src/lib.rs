@@ -62,8 +62,11 @@ const MIN_SPOOL_LIMIT_BYTES: u64 = adapter::MAX_WRITE_BYTES as u64 + spool::RANG
 /// The threads that read requests from the kernel. They never wait for the network. The kernel
 /// wakes them in turn, so more of them only make each one colder (journal/mount-performance.md).
 const SESSION_THREAD_COUNT: usize = 2;
-/// The bound on concurrent read-ahead, writeback and release requests.
-const MAX_BACKGROUND_REQUESTS: u16 = 64;
+/// The bound on concurrent asynchronous, read-ahead, writeback and release requests. An asynchronous one
+/// can wait for a writeback, so they must not reach it. The kernel lowers it for a user other than root.
+const MAX_BACKGROUND_REQUESTS: u16 = u16::MAX;
+/// With this many of them, the kernel starts no optional read-ahead or writeback.
+const CONGESTION_THRESHOLD: u16 = 48;
 
 /// The settings of a mount.
 #[derive(Clone, Debug)]
@@ -174,6 +177,8 @@ fn configure_kernel(config: &mut KernelConfig) {
         InitFlags::FUSE_ATOMIC_O_TRUNC,
         // A `read` from the page cache then needs valid attributes, and so a lease.
         InitFlags::FUSE_AUTO_INVAL_DATA,
+        // Without it, io_uring repeats a short read at the same offset, and returns both results.
+        InitFlags::FUSE_ASYNC_DIO,
         InitFlags::FUSE_PARALLEL_DIROPS,
         InitFlags::FUSE_POSIX_LOCKS | InitFlags::FUSE_FLOCK_LOCKS,
         InitFlags::FUSE_DIRECT_IO_ALLOW_MMAP,
@@ -185,8 +190,7 @@ fn configure_kernel(config: &mut KernelConfig) {
             );
         }
     }
-    // The parts of an asynchronous append would otherwise arrive in any order.
-    config.remove_capabilities(InitFlags::FUSE_ASYNC_DIO);
     let _ = config.set_max_write(adapter::MAX_WRITE_BYTES);
     let _ = config.set_max_background(MAX_BACKGROUND_REQUESTS);
+    let _ = config.set_congestion_threshold(CONGESTION_THRESHOLD);
 }

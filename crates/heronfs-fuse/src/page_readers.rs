@@ -8,7 +8,7 @@ use std::collections::VecDeque;
 use std::fs;
 use std::time::Duration;
 
-use tokio::time::{sleep, timeout};
+use tokio::time::{Instant, sleep, timeout};
 use tokio_util::sync::CancellationToken;
 
 use crate::processes::{is_own_namespace, read_thread_state};
@@ -18,6 +18,8 @@ const MAX_THREAD_COUNT: usize = 64;
 const POLL_INTERVAL: Duration = Duration::from_millis(1);
 /// A thread that gets no processor delays an append for at most this long.
 const PROGRESS_TIMEOUT: Duration = Duration::from_secs(10);
+/// A dropped page is locked only by threads that can run. A longer sleep is for some other page.
+const PAGE_WAIT_TIMEOUT: Duration = Duration::from_millis(250);
 
 /// The IDs of the last threads that have asked for a page, oldest first.
 #[derive(Clone, Default)]
@@ -43,9 +45,12 @@ impl PageReaders {
         if self.0.is_empty() || !is_own_namespace() {
             return;
         }
+        let started_at = Instant::now();
+        let may_await_old_page =
+            || !page_read.is_cancelled() && started_at.elapsed() < PAGE_WAIT_TIMEOUT;
         // A thread that wakes between the first two checks is runnable in the second.
         let is_delayed = |thread_id| {
-            (!page_read.is_cancelled() && is_waiting_for_page(thread_id))
+            (may_await_old_page() && is_waiting_for_page(thread_id))
                 || read_thread_state(thread_id) == Some('R')
         };
         let mut threads = Vec::from_iter(self.0.iter().filter_map(|&thread_id| {

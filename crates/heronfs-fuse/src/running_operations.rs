@@ -1,4 +1,4 @@
-//! Operations in progress that a lock must wait for.
+//! Operations in progress that a lock or a write must wait for.
 
 use parking_lot::Mutex;
 use tokio_util::sync::{CancellationToken, DropGuard};
@@ -22,8 +22,16 @@ impl<Key: PartialEq> RunningOperations<Key> {
 
     /// Waits for the operations that are registered with `key` now. Returns whether there were any.
     pub(crate) async fn wait_for_operations(&self, key: &Key) -> bool {
+        self.wait_for_matching_operations(|other| other == key).await
+    }
+
+    /// Like [`Self::wait_for_operations`], for each key that satisfies `is_match`.
+    pub(crate) async fn wait_for_matching_operations(
+        &self,
+        is_match: impl Fn(&Key) -> bool,
+    ) -> bool {
         let completions = Vec::from_iter(
-            self.0.lock().iter().filter(|(other, _)| other == key).map(|(_, it)| it.clone()),
+            self.0.lock().iter().filter(|(key, _)| is_match(key)).map(|(_, it)| it.clone()),
         );
         for completion in &completions {
             completion.cancelled().await;

@@ -7,9 +7,12 @@ use std::time::{Duration, Instant};
 use procfs::process::{Process, Syscall};
 
 use crate::processes::is_own_namespace;
+use crate::truncation::read_run_time;
 
 /// A thread that has sent its request runs only until it starts to wait for the reply.
 pub(crate) const BLOCK_TIMEOUT: Duration = Duration::from_secs(10);
+/// A thread that runs for longer has sent an asynchronous request. Its time is counted at each timer tick.
+const MAX_RUN_TIME: Duration = Duration::from_millis(20);
 const POLL_INTERVAL: Duration = Duration::from_micros(50);
 /// A longer wait would be slower than the query that [`is_reading_attributes`] saves.
 const ATTRIBUTE_BLOCK_TIMEOUT: Duration = Duration::from_micros(500);
@@ -49,13 +52,17 @@ pub(crate) fn open_thread(thread_id: u32) -> Option<Process> {
 
 /// Returns the number and the arguments of the call in which `thread` waits for a reply.
 pub(crate) fn read_system_call(thread: &Process, timeout: Duration) -> Option<(i64, [u64; 6])> {
-    let deadline = Instant::now() + timeout;
+    let (deadline, mut first_run_time) = (Instant::now() + timeout, None);
+    let mut has_continued = || {
+        let run_time = read_run_time(thread.pid.cast_unsigned());
+        run_time.is_some_and(|time| time > *first_run_time.get_or_insert(time) + MAX_RUN_TIME)
+    };
     loop {
         match thread.syscall().ok()? {
             Syscall::Blocked { syscall_number, argument_registers, .. } => {
                 return Some((syscall_number, argument_registers));
             }
-            _ if Instant::now() < deadline => std::thread::sleep(POLL_INTERVAL),
+            _ if Instant::now() < deadline && !has_continued() => std::thread::sleep(POLL_INTERVAL),
             _ => return None,
         }
     }

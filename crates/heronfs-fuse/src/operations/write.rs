@@ -8,6 +8,7 @@ use fuser::Errno;
 use heronfs_client::Error;
 use heronfs_proto::MAX_CHUNKS_PER_BLOB;
 use rustix::fs::OFlags;
+use tokio_util::sync::DropGuard;
 
 use super::{Descriptor, FileSystem};
 use crate::draft::{Caller, DraftKind, WriteOrigin};
@@ -51,6 +52,7 @@ impl FileSystem {
         let inode = self.get_inode(inode_number)?;
         let (mut result, mut kernel_length) = (Ok(()), 0);
         if !data.is_empty() {
+            let _registration = self.wait_for_earlier_parts(&inode, offset, data, origin).await;
             if let WriteOrigin::Call { flags, caller } = origin
                 && flags.contains(OFlags::APPEND)
             {
@@ -74,6 +76,31 @@ impl FileSystem {
             }
         }
         result.map(|()| Written { inode, handle_id, byte_count: data.len() as u32, kernel_length })
+    }
+
+    /// The kernel sends all parts of an asynchronous write at once. If that extends the file, it holds
+    /// the inode's lock until the last reply, so their offsets give their order.
+    async fn wait_for_earlier_parts(
+        &self,
+        inode: &Inode,
+        offset: u64,
+        data: &[u8],
+        origin: WriteOrigin,
+    ) -> Option<DropGuard> {
+        let WriteOrigin::Call { flags, .. } = origin else { return None };
+        let (is_append, (reported_length, length)) = (flags.contains(OFlags::APPEND), {
+            let state = inode.lock_state();
+            (state.get_reported_length(), state.get_length())
+        });
+        if !is_append && offset.saturating_add(data.len() as u64) <= reported_length {
+            return None;
+        }
+        let registration = inode.extending_writes.register_operation(offset);
+        if offset > reported_length || (is_append && offset != length) {
+            Box::pin(self.session_threads.wait_for_earlier_requests()).await;
+        }
+        inode.extending_writes.wait_for_matching_operations(|&other| other < offset).await;
+        Some(registration)
     }
 
     /// Follows a write whose caller was killed. The kernel has not raised its length for it.

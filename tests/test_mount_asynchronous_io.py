@@ -1,0 +1,79 @@
+"""Reads and writes by io_uring and AIO, whose parts the kernel sends at once."""
+
+import ctypes
+import mmap
+import os
+import struct
+from concurrent.futures import ThreadPoolExecutor
+
+import pytest
+
+from local_cluster import TIMEOUT_S
+from mount_helpers import MIB, repeat_in_thread, run_asynchronous_io
+from test_mount_concurrent_reads import kill_on_failure
+
+IORING_OP_READ, IORING_OP_WRITE = 22, 23
+CURRENT_POSITION = -1
+
+
+def run_io_uring(opcode, descriptor, buffer, offset):
+    """Run one operation, and return its result."""
+    io_uring_setup, io_uring_enter, entries_offset = 425, 426, 0x10000000
+    libc, parameters = ctypes.CDLL(None), (ctypes.c_uint32 * 30)()
+    ring_descriptor = libc.syscall(io_uring_setup, 1, parameters)
+    if ring_descriptor < 0:
+        pytest.skip("the kernel refuses io_uring")
+    tail_offset, completions_offset = parameters[11], parameters[25]
+    address = ctypes.addressof(ctypes.c_char.from_buffer(buffer))
+    with (
+        open(ring_descriptor, "rb", buffering=0),
+        mmap.mmap(ring_descriptor, mmap.PAGESIZE) as ring,
+        mmap.mmap(ring_descriptor, 64, offset=entries_offset) as entry,
+    ):
+        struct.pack_into("B3xiqQI", entry, 0, opcode, descriptor, offset, address, len(buffer))
+        struct.pack_into("I", ring, tail_offset, 1)
+        assert libc.syscall(io_uring_enter, ring_descriptor, 1, 1, 1, None, None) == 1
+        return struct.unpack_from("8xi", ring, completions_offset)[0]
+
+
+@pytest.mark.parametrize("flags", [os.O_RDONLY, os.O_RDWR | os.O_DIRECT])
+def test_io_uring_read_stops_at_the_end_of_the_file(directory, flags):
+    directory.write_remote("file", b"abc")
+    buffer = bytearray(8)
+    with open(os.open(directory / "file", flags), "rb") as file:
+        byte_count = run_io_uring(IORING_OP_READ, file.fileno(), buffer, 0)
+    assert buffer[:byte_count] == b"abc"
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="Linux does not advance the position")
+def test_io_uring_writes_at_the_current_position_follow_each_other(directory):
+    with open(os.open(directory / "file", os.O_WRONLY | os.O_CREAT | os.O_DIRECT), "wb") as file:
+        for content in b"a", b"b":
+            run_io_uring(IORING_OP_WRITE, file.fileno(), bytearray(content), CURRENT_POSITION)
+    assert directory.read_remote("file") == b"ab"
+
+
+@pytest.mark.parametrize("flags", [0, os.O_APPEND], ids=["write", "append"])
+def test_extension_in_over_64_parts_completes_beside_a_modified_mapping(
+    cluster, directory, prefix, tmp_path, flags
+):
+    directory.write_remote("file", b"a")
+    content = b"".join(bytes([index]) * MIB for index in range(1, 81))
+    path = tmp_path / "data" / prefix / "file"
+    with (
+        cluster.start_mount(tmp_path) as daemon,
+        open(os.open(path, os.O_RDWR | os.O_DIRECT | flags), "r+b", buffering=0) as file,
+        open(os.memfd_create("edit"), "r+b", buffering=0) as edit,
+        mmap.mmap(file.fileno(), 0) as mapping,
+        ThreadPoolExecutor(1) as pool,
+    ):
+        edit.write(b"A")
+        # Unlike a store, this lets other threads run during the page fault.
+        with (
+            repeat_in_thread(lambda: os.preadv(edit.fileno(), [mapping], 0)),
+            kill_on_failure(daemon),
+        ):
+            write = pool.submit(run_asynchronous_io, "pwrite", file.fileno(), bytearray(content), 1)
+            assert write.result(TIMEOUT_S) == len(content)
+    is_intact = directory.read_remote("file") == b"A" + content
+    assert is_intact
