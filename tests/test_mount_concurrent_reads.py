@@ -41,19 +41,26 @@ def kill_on_failure(daemon):
         raise
 
 
-def test_reads_into_a_mapping_continue_after_the_watchdog_is_killed(
-    cluster, directory, prefix, tmp_path
-):
-    row_count = 2 * os.cpu_count() + 16
-    content = os.urandom(row_count * ROW_BYTES)
+@contextmanager
+def open_input_and_mapping(directory, tmp_path, content):
+    """Yield the daemon of a new mount, a file with `content`, and a mapping of another file."""
     directory.write_remote("input", content)
     directory.write_remote("output", bytes(len(content)))
-    root = tmp_path / "mount/data" / prefix
+    root = tmp_path / f"mount{directory.remote_path}"
     with (
-        cluster.start_mount(tmp_path / "mount") as daemon,
+        directory.cluster.start_mount(tmp_path / "mount") as daemon,
         open(root / "input", "rb", buffering=0) as source,
         open(root / "output", "r+b") as output,
         mmap.mmap(output.fileno(), 0) as mapping,
+    ):
+        yield daemon, source, mapping
+
+
+def test_reads_into_a_mapping_continue_after_the_watchdog_is_killed(directory, tmp_path):
+    row_count = 2 * os.cpu_count() + 16
+    content = os.urandom(row_count * ROW_BYTES)
+    with (
+        open_input_and_mapping(directory, tmp_path, content) as (daemon, source, mapping),
         ExitStack() as stack,
     ):
 

@@ -1,6 +1,5 @@
 """Tasks that a killed watchdog had not read or not finished."""
 
-import mmap
 import os
 import signal
 import subprocess
@@ -11,7 +10,7 @@ from pathlib import Path
 
 from local_cluster import TIMEOUT_S, pause_processes, start_cluster, wait_until
 from mount_helpers import MIB, count_waiting_threads, find_watchdog
-from test_mount_concurrent_reads import count_queued_bytes
+from test_mount_concurrent_reads import count_queued_bytes, open_input_and_mapping
 
 FILE_COUNT = 8
 
@@ -52,16 +51,10 @@ def test_restart_does_not_repeat_a_truncation(cluster, directory, prefix, tmp_pa
             assert [directory.read_remote(name) for name in names] == [content] * FILE_COUNT
 
 
-def test_restart_does_not_repeat_a_store(cluster, directory, prefix, tmp_path):
+def test_restart_does_not_repeat_a_store(directory, tmp_path):
     content = os.urandom(32 << 10)
-    directory.write_remote("input", content)
-    directory.write_remote("output", bytes(len(content)))
-    root = tmp_path / "mount/data" / prefix
     with (
-        cluster.start_mount(tmp_path / "mount") as daemon,
-        open(root / "input", "rb", buffering=0) as source,
-        open(root / "output", "r+b") as output,
-        mmap.mmap(output.fileno(), 0) as mapping,
+        open_input_and_mapping(directory, tmp_path, content) as (daemon, source, mapping),
         ThreadPoolExecutor(1) as pool,
     ):
         mapping[:] = b"x" * len(content)
