@@ -99,3 +99,13 @@ def test_sync_reports_a_truncation_that_an_edit_has_overtaken(directory, second_
         with expect_errno(errno.ESTALE):
             os.fsync(file)
     assert directory.read_remote("file") == b"bld"
+
+
+def test_reader_sees_the_appends_of_its_mount_after_a_remote_truncation(directory):
+    directory.write_remote("log", b"old")
+    with open(directory / "log", "ab", 0) as log:
+        directory.write_remote("log", b"")
+        for count in range(1, 4):
+            log.write(b"a")
+            assert (directory / "log").read_bytes() == b"a" * count
+    assert directory.read_remote("log") == b"aaa"

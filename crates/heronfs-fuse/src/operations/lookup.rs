@@ -10,8 +10,9 @@ use heronfs_proto::BootTime;
 use heronfs_proto::index::{DIRECTORY_LEASE_DURATION, IndexError};
 
 use super::{FileSystem, RequestedName};
+use crate::draft::DraftKind;
 use crate::errno::{Result, translate_error};
-use crate::inode::Inode;
+use crate::inode::{Inode, InodeState};
 use crate::inode_table::{ALIAS_MARKER, InodeTable, Location, ROOT_INODE};
 use crate::interruption::ChangeTarget;
 use crate::processes::read_ancestry;
@@ -55,6 +56,14 @@ impl FileSystem {
         }
         let mut lookup = ThreadLookup::new(location, previous)?;
         let mut result = self.find_inode(&path, &mut lookup, requested.thread_id).await;
+        if let Ok(reply) = result
+            && !reply.is_directory()
+            && self.commit_hidden_appends(reply.attributes.ino.0).await
+        {
+            self.forget_inode(reply.attributes.ino.0, 1);
+            self.listed_entries.lock().remove_entry(&lookup.location);
+            result = Box::pin(self.find_inode(&path, &mut lookup, requested.thread_id)).await;
+        }
         match &mut result {
             Ok(reply) => {
                 if let Ok(inode) = self.get_inode(reply.attributes.ino.0) {
@@ -117,6 +126,26 @@ impl FileSystem {
         if let Some(inode) = inode {
             changes.wait_for_operations(&ChangeTarget::Inode(inode.number)).await;
         }
+    }
+
+    /// Commits the appends to the node of the inode `number` through its other inodes, which a
+    /// replacement has left behind. Returns whether there were any.
+    async fn commit_hidden_appends(&self, number: u64) -> bool {
+        let Ok(inode) = self.get_inode(number) else { return false };
+        let has_appends = |state: &InodeState| {
+            !state.is_unlinked
+                && state
+                    .draft
+                    .as_ref()
+                    .is_some_and(|it| it.kind == DraftKind::Append && it.has_writes)
+        };
+        let mut others = self.lock_inodes().list_inodes_of_node(&inode);
+        others.retain(|other| other.number != number && has_appends(&other.lock_state()));
+        for other in &others {
+            // Their writers report a failure.
+            let _ = Box::pin(self.commit_if(other, has_appends)).await;
+        }
+        !others.is_empty()
     }
 
     /// Precedes the request that follows the lookups of a system call, and returns the last one.
