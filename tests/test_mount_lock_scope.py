@@ -32,6 +32,18 @@ def test_release_commits_the_holders_other_open_files(directory, second_director
         assert (second_directory / "data").read_bytes() == b"new"
 
 
+@pytest.mark.parametrize("action", ["unlink", "rename", "replace"])
+def test_removal_of_a_lock_file_commits_the_holders_other_files(directory, action):
+    for name in "data", "other":
+        directory.write_remote(name, b"old")
+    with open(directory / "lock", "wb") as lock, open(directory / "data", "wb", 0) as data:
+        fcntl.flock(lock, fcntl.LOCK_EX)
+        data.write(b"new")
+        names = {"unlink": ["lock"], "rename": ["lock", "other"], "replace": ["other", "lock"]}
+        getattr(os, action)(*(directory / name for name in names[action]))
+        assert directory.read_remote("data") == b"new"
+
+
 def test_release_commits_the_holders_mapping_of_another_file(directory, second_directory):
     directory.write_remote("data", b"a")
     with open(directory / "lock", "wb") as lock, open(directory / "data", "r+b") as data:

@@ -73,6 +73,7 @@ impl FileSystem {
 
     pub(crate) async fn remove_entry(&self, name: RequestedName, mode: RemoveMode) -> Result<()> {
         let (location, path) = &self.resolve_mutable_name(&name)?;
+        self.commit_holders_files(location).await?;
         // Another client may have stored the name of a new file too, so the index is always asked.
         let has_new_file = self.lock_inodes().find_new_file(location).is_some();
         if !has_new_file {
@@ -109,6 +110,8 @@ impl FileSystem {
         if source == destination {
             return Ok(());
         }
+        self.commit_holders_files(source).await?;
+        self.commit_holders_files(destination).await?;
         // The new name must have the content that the program has written.
         for inode in &[self.list_inodes_at(source), self.list_changing_descendants(source)].concat()
         {

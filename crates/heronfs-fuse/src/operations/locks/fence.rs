@@ -169,6 +169,21 @@ impl FileSystem {
         result
     }
 
+    /// Precedes the removal or the rename of the file at `location`. That passes its exclusive lock on,
+    /// because the next holder locks another file of that name.
+    pub(in crate::operations) async fn commit_holders_files(
+        &self,
+        location: &Location,
+    ) -> Result<()> {
+        let Some(inode) = self.lock_inodes().find_by_name(location) else { return Ok(()) };
+        let target = get_lock_target(&inode, &inode.lock_state());
+        let holders = self.locks.lock().fences.get(&target).map(|fence| fence.holders.clone());
+        match holders {
+            Some(holders) => Box::pin(self.commit_other_files(&holders)).await,
+            None => Ok(()),
+        }
+    }
+
     /// Commits what `holders` have written to other files.
     ///
     /// The locked file follows those whose drafts began earlier, and precedes the others. A database
