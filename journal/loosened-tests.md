@@ -63,11 +63,11 @@ A fifth model read them. Tests that are not listed were refactored or extended, 
 | `test_dashboard_marks_a_lagging_file_count_as_outdated` | It had 5 files instead of 30, and gained an assertion. | Weaker: a poll can miss a lag. Restored; it takes about 30 s. |
 | `closed_standard_stream_is_not_an_empty_one` | It accepted any "os error". | Weaker. Each case now names the stream that failed. |
 | `test_paused_dashboard_does_not_date_old_answers_to_the_present` | It stops at the first attempt that pauses a crawl. | As strict: that attempt has the same bound. As before, nothing asserts that one of the 10 attempts is valid. |
-| `small_group_recovers_with_a_wiped_voter_while_the_cluster_grows` | The root group is down during the growth, and the test passes. | A narrower case. If the root group answers, the recovery still waits. That known issue now has no expected failure; `wiped_peer_that_has_caught_up_counts_for_no_later_recovery` asserts the wait. |
+| `small_group_recovers_with_a_wiped_voter_while_the_cluster_grows` | The root group is down during the growth, and the test passes. | A narrower case. If the root group answers, the recovery still waits. That case is an expected failure again. |
 | `old_disk_does_not_replace_a_group_that_is_off_while_the_root_group_has_shrunk` | It runs on real peers, and passes. | Stricter: the daemon decides, and the content is checked. |
 | `voter_of_a_small_working_root_group_forgets_that_the_cluster_was_large` | Deleted with its mechanism. | `cluster_that_was_once_large_recovers_with_a_disk_that_is_older_than_a_volume` tests its purpose. |
 | `history_has_the_address_at_the_first_neighbor_and_ends_in_a_large_cluster` | The history ends only after a read from the root group. | As strict for the new rule; it asserts both states. |
-| `later_of_two_forced_recoveries_from_different_voters_prevails` | The request has the administrator's time, and half of the seeds have wrong clocks on voters. | Stricter for current clients. It no longer covers the order of two requests without a time. |
+| `later_of_two_forced_recoveries_from_different_voters_prevails` | The request has the administrator's time, and half of the seeds have wrong clocks on voters. | Stricter for current clients. It lost the order of two requests without a time, which `later_of_two_forced_recoveries_prevails_at_feature_level_1` has again. At level 2 they [conflict](bugs/earlier-forced-recovery-prevails.md). |
 | `slow_readers_get_a_long_timeout_on_a_minority_of_the_connections` | Deleted with its function. | `slow_reader_loses_its_slot_only_to_a_waiting_client_and_after_slower_ones` is stricter. |
 | `retire_leaves_another_peer_at_its_address_in_service` | It has 4 peers with a failed disk instead of 3. | As strict: the retirement still cannot finish. |
 | The tests of a first block at the quota, and of a data directory of an earlier release | Each is split into a passing case and an expected failure. | Stricter. |
