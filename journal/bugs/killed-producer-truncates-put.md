@@ -9,14 +9,15 @@
   and `grep` and `diff` exit 1 with complete output.
 - **Regression:** A model found that the fix discarded the log of a crashed job (`job 2>&1 | put -`), and missed earlier stages. A stage that shares the pipe
   with its standard error is now exempt, and the search follows standard inputs.
-- **Other writers:** The search now reads every writable descriptor, so it finds the writer of a FIFO, of `>(put -)`, and a parent that feeds `put`. Only a
+- **Other writers:** The search now compares paths, and reads every descriptor of the parent, the grandparent and their children, so it finds the writer of a FIFO, of `>(put -)`, and a parent that feeds `put`. Only a
   signal counts for those that use another descriptor than 1. It runs before `put` connects, and again at the first byte if the pipe was empty.
   A process that only inherits its descriptors is ignored, since a killed helper may have written nothing.
+- **Failed attempt:** Reading the descriptors of all processes took 0.55 s for each `put` of root on a busy host with 58,000 of them.
 - **Exit codes stay ignored:** `grep -r`, `find` and `tar` also exit 1 or 2 after output that their users store today. A short producer ends before the search,
   so such a script would fail at random.
 - **No fix exists** for a producer that was reaped before `put` started. The kernel then has only the pipe's bytes, which are those of a successful
   run. A process of another user is not visible either.
-- **Cost:** One or two `readlink` calls for each descriptor of the visible processes, if the input is a pipe.
+- **Cost:** One or two searches, each with a read and two `readlink` calls for each process, if the input is a pipe.
 - **Test:** `test_put_refuses_the_output_of_a_killed_producer`, its variants `_on_a_fifo` and `_on_another_descriptor`, and
   `test_put_finds_a_producer_that_starts_after_it`. Expected failures: `test_put_refuses_the_output_of_a_producer_that_was_killed_before_its_start`,
   `test_put_refuses_the_output_of_a_producer_that_fails` and `test_put_refuses_the_output_of_a_shell_that_continues_after_a_killed_command`.

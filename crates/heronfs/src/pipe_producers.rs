@@ -3,6 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::fs::{self, File};
 use std::io;
+use std::iter::successors;
 use std::os::fd::{AsRawFd, OwnedFd};
 use std::os::unix::ffi::OsStrExt;
 use std::os::unix::fs::{FileTypeExt, MetadataExt};
@@ -13,7 +14,7 @@ use std::str::FromStr;
 
 use rustix::io::ioctl_fionread;
 use rustix::ioctl::{Opcode, Updater, ioctl, opcode};
-use rustix::process::{Pid, PidfdFlags, Signal, pidfd_open};
+use rustix::process::{Pid, PidfdFlags, Signal, getpid, pidfd_open};
 use tokio::net::unix::pipe::Receiver;
 
 /// Other signals are the usual way to end an endless producer, such as `tail -f`.
@@ -117,12 +118,26 @@ fn list_numbered_entries<T: FromStr>(
     entries.filter_map(|entry| Some((entry.file_name().to_str()?.parse().ok()?, entry.path())))
 }
 
+/// Lists the descriptors of `process` that the search reads. Reading all those of a busy host takes
+/// seconds, so only the `ancestors` of `put` and their children count with more than their outputs.
+fn list_descriptors(id: i32, process: &Path, ancestors: &[i32]) -> Vec<(u32, PathBuf)> {
+    let parent_id = read_stat_field(id, PARENT_FIELD);
+    if ancestors.iter().any(|&ancestor| ancestor == id || Some(ancestor) == parent_id) {
+        return list_numbered_entries(&process.join("fd")).collect();
+    }
+    [1, 2].map(|descriptor| (descriptor, process.join(format!("fd/{descriptor}")))).into()
+}
+
 /// Returns the writers of `input`, which can be a FIFO, and of every anonymous pipe. Unlike `stat`,
 /// `readlink` and `lstat` do not wait for the file system of another process's file.
 fn list_writers(input: &Path) -> BTreeMap<PathBuf, Writers> {
+    // A subshell can be between `put` and its shell. Every orphan is a child of process 1.
+    let find_parent = |id: &i32| read_stat_field(*id, PARENT_FIELD).filter(|&parent| parent > 1);
+    let ancestors =
+        Vec::from_iter(successors(find_parent(&getpid().as_raw_pid()), find_parent).take(2));
     let mut writers = BTreeMap::<_, Writers>::new();
     for (id, process) in list_numbered_entries(Path::new("/proc")) {
-        for (descriptor, link) in list_numbered_entries(&process.join("fd")) {
+        for (descriptor, link) in list_descriptors(id, &process, &ancestors) {
             if let Ok(target) = fs::read_link(&link)
                 && (target == input || target.as_os_str().as_bytes().starts_with(b"pipe:["))
                 // The link has the access mode of its descriptor.
