@@ -5,8 +5,7 @@
 - **Cause:** Holders confirm up to 2 s before the commit is sent, and the commit could then stall for the whole timeout.
 - **Fix:** After a commit that took over 1 s, the client asks the holders again. If 3 do not confirm within the timeout, the outcome
   is reported as unknown. A confirmation is now at most 3 s old at the acknowledgement.
-- **Remains:** No protocol closes the window, because a holder can fail while its last reply is in transit. A batch in which another
-  mutation has failed is not checked again, since the chunks of that one may be reclaimed already.
+- **Remains:** No protocol closes the window, because a holder can fail while its last reply is in transit.
 - **Cost (reasoned):** one more round trip after a slow commit. In a volume without retention, a slow commit whose version is replaced and
   reclaimed before its client hears of it is reported as unknown.
 - **Tests:** `stalled_commit_is_acknowledged_only_if_3_peers_confirm_again`. Expected to fail:

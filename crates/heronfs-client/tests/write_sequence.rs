@@ -11,8 +11,8 @@ use heronfs_proto::control::{
     Answer, CallError, Holder, Location, Request, Response, Subject, Target,
 };
 use heronfs_proto::index::{
-    IndexError, IndexRequest, IndexResponse, MAX_HASH_COUNT, Mutation, Outcome, Reply,
-    UploadRequest,
+    BlobExtent, Entry, EntryKind, IndexError, IndexRequest, IndexResponse, MAX_HASH_COUNT,
+    Mutation, Outcome, Reply, UnixTime, UploadRequest, VersionId,
 };
 use heronfs_proto::{BlobId, BootTime, Capability, Contact, Hash, SegmentId, VolumeId};
 use heronfs_routing::Router;
@@ -132,6 +132,56 @@ fn run_commit_with_failing_holders(lost_count: u32, first_failed_port: u16) -> u
 #[test]
 fn stalled_commit_is_acknowledged_only_if_3_peers_confirm_again() {
     assert_eq!([13, 12].map(|port| run_commit_with_failing_holders(u32::MAX, port)), [0, 5]);
+}
+
+#[test]
+fn stalled_batch_with_a_failed_mutation_confirms_the_chunks_of_the_others_again() {
+    let blob_ids = [BLOB_ID, BlobId { sequence: 2, ..BLOB_ID }];
+    let entry = Entry {
+        version: VersionId(1),
+        kind: EntryKind::File,
+        size: 1,
+        mode: 0,
+        modified: UnixTime(0),
+        created: UnixTime(0),
+        blobs: vec![BlobExtent { blob_id: BLOB_ID, length: 1 }],
+        blake3: None,
+        etag: None,
+        metadata: Default::default(),
+        history: Default::default(),
+    };
+    let run_batch = |lost_id: BlobId| {
+        let (mut driver, mut is_sent) = (ScriptedDriver::default(), false);
+        let copies =
+            SegmentCopies { chunks: 1, holders: list_contacts(10..16).into_iter().collect() };
+        let copies =
+            blob_ids.map(|blob_id| (SegmentId { blob_id, index: 0 }, copies.clone())).into();
+        let mutations = vec![Mutation::ConfirmRecovery; 2];
+        let call = MutateCall::new(
+            driver.now,
+            &create_router(),
+            Group::Root,
+            mutations,
+            copies,
+            9,
+            TIMEOUT,
+        );
+        let outcome = driver.run_procedure(call, |now, target, request| match request {
+            Request::Index { request: IndexRequest::Mutate { .. }, .. } => {
+                is_sent = true;
+                let outcomes = vec![Ok(Outcome::Entry(entry.clone())), Err(IndexError::LockLost)];
+                reply_from_index(Ok(Reply::Outcomes(outcomes)))
+                    .filter(|_| now - BootTime::ZERO > Duration::from_secs(2))
+            }
+            Request::ConfirmCopies(ids) if is_sent => Some(Ok(Response::Copies(
+                ids.iter().map(|id| (id.blob_id != lost_id).into()).collect(),
+            ))),
+            Request::ConfirmCopies(ids) => Some(Ok(Response::Copies(vec![1; ids.len()]))),
+            _ => answer_call(target, request),
+        });
+        outcome.map_or_else(|error| error.exit_code(), |_| 0)
+    };
+    assert_eq!(blob_ids.map(run_batch), [5, 0]);
 }
 
 #[test]

@@ -1,5 +1,6 @@
 //! One batch of mutations, from the last check of its copies to a final outcome.
 
+use std::collections::BTreeSet;
 use std::time::Duration;
 
 use heronfs_proto::BootTime;
@@ -192,13 +193,9 @@ impl MutateCall {
         };
         self.unsettled_request_id.take_if(|_| !matches!(outcome, Err(Error::OutcomeUnknown(_))));
         match outcome {
-            // The chunks of a failed mutation may be reclaimed already.
-            Ok(results)
-                if now - self.sent_at > MAX_UNCHECKED_COMMIT_DURATION
-                    && results.iter().all(Result::is_ok) =>
-            {
+            Ok(results) if now - self.sent_at > MAX_UNCHECKED_COMMIT_DURATION => {
                 let deadline = (self.sent_at + self.timeout).max(now + MIN_RECHECK_TIMEOUT);
-                let copies = std::mem::take(&mut self.copies);
+                let copies = select_committed_copies(std::mem::take(&mut self.copies), &results);
                 Some(Phase::Reconfirm(CopyCheck::new(now, &self.router, copies, deadline), results))
             }
             outcome => {
@@ -207,6 +204,19 @@ impl MutateCall {
             }
         }
     }
+}
+
+/// The chunks of a failed mutation may be reclaimed already.
+fn select_committed_copies(mut copies: Copies, results: &MutationResults) -> Copies {
+    if results.iter().any(Result::is_err) {
+        let blobs = results.iter().flat_map(|result| match result {
+            Ok(Outcome::Entry(entry)) => &entry.blobs[..],
+            _ => &[],
+        });
+        let blob_ids = BTreeSet::from_iter(blobs.map(|blob| blob.blob_id));
+        copies.retain(|segment_id, _| blob_ids.contains(&segment_id.blob_id));
+    }
+    copies
 }
 
 fn extract_results(reply: Reply) -> Result<MutationResults> {

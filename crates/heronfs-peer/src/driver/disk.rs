@@ -175,6 +175,14 @@ impl Disk {
         .await
     }
 
+    /// Returns once a worker of the foreground runtime has run a task and a timer.
+    pub(super) async fn probe_workers(&self) {
+        let _ = self
+            .foreground
+            .spawn(async { tokio::time::sleep(Duration::from_millis(1)).await })
+            .await;
+    }
+
     /// Runs a short `operation` without queueing. It completes even if the future is dropped.
     pub(super) async fn run_blocking<T: Send + 'static>(
         &self,

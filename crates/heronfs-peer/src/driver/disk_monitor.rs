@@ -113,6 +113,8 @@ async fn find_disk_failure(plane: &DataPlane, is_probe_due: bool) -> Option<Stri
     };
     // It counts from now, because other hung operations may have taken every thread.
     let _running = plane.disk.running.start_operation();
+    // The host's cache opens resident files on those workers.
+    plane.disk.probe_workers().await;
     let result = plane.disk.run_blocking(Priority::Foreground, check_disk).await;
     let is_failure = |error: &StoreError| !error.is_resource_shortage();
     result.err().filter(is_failure).map(|error| error.to_string())
@@ -158,6 +160,27 @@ mod tests {
         let is_expected = |command| matches!(command, Some(CoreCommand::Input(PeerInput::DiskChecked(cause))) if cause.is_some() == has_failed);
         let wait = async { while !is_expected(commands.recv().await) {} };
         timeout(Duration::from_secs(30), wait).await.expect("the condition is reported");
+    }
+
+    /// A read from the page cache opens its file on a worker of the disk's runtime.
+    #[tokio::test]
+    async fn hung_worker_is_reported_until_it_returns() {
+        let runtime = Builder::new_multi_thread().worker_threads(1).enable_all().build().unwrap();
+        let (_directory, plane, mut commands) = DataPlane::create_for_test(runtime.handle());
+        let (release, released) = std::sync::mpsc::channel::<()>();
+        runtime.spawn(async move { _ = released.recv() });
+        // A runtime cannot be dropped in an asynchronous context.
+        std::mem::forget(runtime);
+        let check_reports = async {
+            wait_for_condition(&mut commands, true).await;
+            drop(release);
+            wait_for_condition(&mut commands, false).await;
+        };
+        let [interval, disk_timeout] = [10, 500].map(Duration::from_millis);
+        tokio::select! {
+            () = check_reports => {}
+            () = run_monitor(&plane, interval, disk_timeout) => {}
+        }
     }
 
     /// With one thread the monitor's own checks hang too, and with two only the operation on a chunk.
