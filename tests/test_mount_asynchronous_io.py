@@ -3,13 +3,15 @@
 import ctypes
 import mmap
 import os
+import signal
 import struct
+import subprocess
 from concurrent.futures import ThreadPoolExecutor
 
 import pytest
 
-from local_cluster import TIMEOUT_S
-from mount_helpers import MIB, repeat_in_thread, run_asynchronous_io
+from local_cluster import TIMEOUT_S, pause_processes, start_cluster, wait_until
+from mount_helpers import MIB, count_waiting_threads, repeat_in_thread, run_asynchronous_io
 from test_mount_concurrent_reads import kill_on_failure
 
 IORING_OP_READ, IORING_OP_WRITE = 22, 23
@@ -77,3 +79,25 @@ def test_extension_in_over_64_parts_completes_beside_a_modified_mapping(
             assert write.result(TIMEOUT_S) == len(content)
     is_intact = directory.read_remote("file") == b"A" + content
     assert is_intact
+
+
+def test_signal_ends_a_direct_read_of_a_cached_file_in_an_outage(tmp_path):
+    path = tmp_path / "mount/data/file"
+    with start_cluster(tmp_path / "cluster", peer_count=3) as cluster:
+        cluster.run("put", "-", "/data/file", input=os.urandom(8 * MIB))
+        with (
+            cluster.start_mount(tmp_path / "mount"),
+            open(path, "rb") as file,
+            mmap.mmap(file.fileno(), 0, access=mmap.ACCESS_COPY) as mapping,
+        ):
+            # A cached page makes later readers use the page cache.
+            mapping.read(1)
+            with (
+                open(os.open(path, os.O_RDONLY | os.O_DIRECT), "rb") as source,
+                pause_processes(cluster.list_peer_process_ids()),
+                subprocess.Popen(["dd", "bs=8M", "of=/dev/null"], stdin=source) as reader,
+            ):
+                pattern = "request_wait_answer|fuse"
+                wait_until(lambda: count_waiting_threads(reader.pid, pattern), "the read")
+                reader.kill()
+                assert reader.wait(20) == -signal.SIGKILL

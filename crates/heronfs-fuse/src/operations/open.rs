@@ -221,7 +221,9 @@ impl FileSystem {
         }
         let (is_readable, is_writer) = (!flags.contains(OFlags::WRONLY), is_writing(flags));
         let is_synchronous = flags.intersects(OFlags::SYNC);
+        // `O_DIRECT` on a cached descriptor gives asynchronous requests, which no signal interrupts.
         let uses_pages = !is_writer
+            && !flags.contains(OFlags::DIRECT)
             && (state.expects_repeated_read() || (needs_pages && state.has_stable_attributes()));
         let handle = Handle {
             opener_id: thread_id,
