@@ -21,6 +21,7 @@ use crate::context::{Context, Host, Sender};
 use crate::database::StorageResult;
 use crate::history::EarlyPoll;
 use crate::instance::Instance;
+use crate::leader::is_change_incomplete;
 use crate::recovery::Recovery;
 use crate::recovery::quorum::is_counted;
 use crate::requests::{Caller, Requests};
@@ -181,6 +182,14 @@ impl Group {
             }
         }
         if let Some(Instance { node, leader: Some(leader), .. }) = &mut self.instance {
+            if is_change_incomplete(node) {
+                let is_substitute = |contact: &Contact| {
+                    is_counted(&node.configuration, *contact)
+                        && !node.configuration.has_voter_on(contact.peer_id)
+                };
+                let substitutes = swarm.iter().map(|peer| peer.contact).filter(is_substitute);
+                substitutes.for_each(|contact| context.send(contact, MessageBody::Invite));
+            }
             leader.membership.update_swarm(context, node, swarm);
         }
     }

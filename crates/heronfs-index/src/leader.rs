@@ -29,11 +29,12 @@ pub(crate) use self::followers::HEARTBEAT_INTERVAL;
 use self::membership::Membership;
 pub(crate) use self::proposals::Origin;
 use self::proposals::Proposals;
-pub(crate) use self::three_voters::list_sets_of_three;
-use self::three_voters::{find_blocking_voter, is_change_incomplete};
+use self::three_voters::find_blocking_voter;
+pub(crate) use self::three_voters::{is_change_incomplete, list_sets_of_three};
 use crate::context::{Context, Sender};
 use crate::database::StorageResult;
 use crate::node::Node;
+use crate::recovery::quorum::is_counted;
 use crate::snapshot::{SnapshotSender, TransferStatus};
 
 /// The least interval between checks for expired uploads and versions. An idle leader checks at
@@ -53,6 +54,7 @@ pub(crate) struct Leader {
     snapshots: BTreeMap<MemberId, SnapshotSender>,
     next_maintenance: BootTime,
     next_address_lookup: BootTime,
+    next_substitute_lookup: BootTime,
     /// The index of the last maintenance entry.
     maintenance_index: u64,
     /// When a voter or an invited peer that cannot join this generation last reported.
@@ -71,6 +73,7 @@ impl Leader {
             snapshots: BTreeMap::new(),
             next_maintenance: now,
             next_address_lookup: now,
+            next_substitute_lookup: now,
             maintenance_index: 0,
             last_exclusion_report: None,
         }
@@ -90,7 +93,7 @@ impl Leader {
     }
 
     /// Returns whether only a new generation readmits a voter: a failed recovery has sealed it, or
-    /// it restarted and a change or a commit needs it.
+    /// it restarted or was wiped, and a change or a commit needs it.
     pub(crate) fn has_excluded_voter(&self, now: BootTime) -> bool {
         self.last_exclusion_report.is_some_and(|time| now - time < EXCLUSION_REPORT_TIMEOUT)
     }
@@ -132,7 +135,10 @@ impl Leader {
             self.membership.record_offer(context.now, sender, state);
             let is_blocked =
                 is_change_incomplete(node) || self.commit_quorum.is_stalled(context.now);
-            if is_blocked && configuration.has_voter_on(sender.contact.peer_id) {
+            if is_blocked
+                && is_counted(configuration, sender.contact)
+                && (state.is_at_first_address || configuration.has_voter_on(sender.contact.peer_id))
+            {
                 self.last_exclusion_report = Some(context.now);
             }
         } else if !state.is_running || state.promised < node.get_generation() {
@@ -213,6 +219,12 @@ impl Leader {
             && context.poll_interval(&mut self.next_address_lookup, HEARTBEAT_INTERVAL)
         {
             context.find_address(voter.peer_id);
+        }
+        // Such a change invites nobody, and a wiped voter has a new peer ID.
+        if is_change_incomplete(node)
+            && context.poll_interval(&mut self.next_substitute_lookup, HEARTBEAT_INTERVAL)
+        {
+            context.find_peers();
         }
         self.clock.update(context, node, &mut self.followers)?;
         self.proposals.process_pending(context, node, &mut self.followers, &mut self.clock)?;

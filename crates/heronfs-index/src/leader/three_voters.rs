@@ -56,7 +56,7 @@ fn has_lagging_voter(node: &Node, predicate: impl Fn(MemberId) -> bool) -> bool 
 
 /// Returns whether a joint configuration is not yet on all peers of each set of three. Until it is, the
 /// leader does not leave it.
-pub(super) fn is_change_incomplete(node: &Node) -> bool {
+pub(crate) fn is_change_incomplete(node: &Node) -> bool {
     !node.configuration.outgoing_voters.is_empty() && has_lagging_voter(node, |_| true)
 }
 

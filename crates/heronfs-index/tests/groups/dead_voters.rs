@@ -235,3 +235,22 @@ fn new_peer_replaces_one_of_three_voters_whose_disk_stays_failed() {
     cluster.run_for(seconds(60));
     assert!(cluster.write(voters[0], "b").is_ok(), "writes stay refused");
 }
+
+#[test]
+fn wiped_peer_completes_a_retirement_that_its_voter_missed() {
+    for rank in 1..3 {
+        let mut cluster = Cluster::with_group(5, 4);
+        let voters = cluster.list_voters();
+        cluster.write(voters[0], "a").unwrap();
+        cluster.run_for(milliseconds(100));
+        cluster.power_off(voters[rank]);
+        cluster.inject(voters[3], IndexInput::SetAvailability(Availability::Retiring));
+        cluster.run_for(seconds(10));
+        let new_peer = cluster.wipe_peer(voters[rank]);
+        let is_retired = cluster.run_until(seconds(20), |it| it.peers[voters[3]].status.is_retired);
+        assert!(is_retired, "the change of members never completes");
+        cluster.wait_until_settled(3);
+        cluster.write(new_peer, "b").unwrap();
+        assert_eq!(Vec::from_iter(cluster.list_names(new_peer)), ["a", "b"]);
+    }
+}
