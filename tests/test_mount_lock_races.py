@@ -19,9 +19,15 @@ def connect_database(directory) -> closing:
     return closing(sqlite3.connect(directory / "db", timeout=0, isolation_level=None))
 
 
-def test_sqlite_connections_of_one_process_exclude_each_other(directory, second_directory):
+@pytest.mark.parametrize("has_reader", [False, True])
+def test_sqlite_connections_of_one_process_exclude_each_other(
+    directory, second_directory, has_reader
+):
     with connect_database(directory) as first, LockProcess() as other:
         first.execute("create table sample (value)")
+        if has_reader:
+            # The second connection then gets another inode.
+            other.open_file(directory / "db", os.O_RDONLY)
         statement = "insert into sample values (0)"
         assert other.run_call("run_sql", str(second_directory / "db"), statement) == []
         with connect_database(directory) as second:
@@ -36,13 +42,18 @@ def test_sqlite_connections_of_one_process_exclude_each_other(directory, second_
         assert first.execute("select count(*) from sample").fetchall() == [(2,)]
 
 
-@pytest.mark.xfail(
-    strict=True, raises=pytest.fail.Exception, reason="the `-shm` file has one inode"
+TWO_INODES = pytest.mark.xfail(
+    strict=True, raises=pytest.fail.Exception, reason="a reader keeps the old inode"
 )
-def test_sqlite_connections_in_wal_mode_exclude_each_other(directory, second_directory):
+
+
+@pytest.mark.parametrize("has_reader", [False, pytest.param(True, marks=TWO_INODES)])
+def test_sqlite_connections_in_wal_mode_exclude_each_other(directory, second_directory, has_reader):
     with connect_database(directory) as creator:
         creator.executescript("pragma journal_mode = wal; create table sample (value)")
-    with connect_database(directory) as first:
+    with connect_database(directory) as first, LockProcess() as reader:
+        if has_reader:
+            reader.open_file(directory / "db", os.O_RDONLY)
         with connect_database(second_directory) as remote:
             remote.executescript("pragma busy_timeout = 9000; insert into sample values (0)")
         with connect_database(directory) as second:

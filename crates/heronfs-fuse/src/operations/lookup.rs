@@ -298,9 +298,12 @@ impl FileSystem {
                 state.merge_known_version(&entry, requested_at)
             };
             // The lock waits for a commit of this mount, which may have made that version.
-            if is_known
-                || self.follow_version(&mut inode.lock_content().await, &entry, requested_at).await
-            {
+            let follow_entry = async || {
+                let mut locked = inode.lock_content().await;
+                self.follow_version(&mut locked, &entry, requested_at).await
+                    || self.move_before_lock(&mut locked, &entry, requested_at)
+            };
+            if is_known || follow_entry().await {
                 // Without a thread ID, any lookup may be for the destination of a rename.
                 let mut inodes = self.lock_inodes();
                 if thread_id != 0 || !inodes.may_have_other_name(requested_at, &inode, location) {

@@ -5,14 +5,14 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use fuser::Errno;
-use heronfs_client::{Condition, Error, ErrorKind, File, LockMode, NodeLock, OpenOptions};
+use heronfs_client::{Condition, Entry, Error, ErrorKind, File, LockMode, NodeLock, OpenOptions};
 use heronfs_proto::BootTime;
 use heronfs_proto::index::IndexError;
 
 use super::{FileSystem, get_lock_target};
 use crate::draft::{Draft, DraftKind};
 use crate::errno::{Result, translate_node_error};
-use crate::inode::{Inode, InodeState, LockUse, LockedInode};
+use crate::inode::{Handle, Inode, InodeState, LockUse, LockedInode};
 use crate::kernel_cache::ALL_PAGES;
 use crate::lock_table::WHOLE_FILE;
 use crate::operations::commit::build_options;
@@ -167,10 +167,7 @@ impl FileSystem {
                     // These writes were made without a lock. Their writers report a conflict.
                     let _ = self.commit_draft(&mut locked).await;
                 } else {
-                    self.mark_handles_outdated(inode);
-                    self.set_version(&mut locked, file.entry().clone(), requested_at);
-                    // A handle may have begun its first read meanwhile.
-                    self.mark_handles_outdated(inode);
+                    self.replace_version(&mut locked, file.entry(), requested_at);
                 }
             }
             locked.lock_state().offer_file(file.clone());
@@ -183,6 +180,44 @@ impl FileSystem {
         }
         drop(locked);
         self.synchronize_kernel(inode).await;
+    }
+
+    /// Moves an inode to the replacement `entry` that a lookup has found, if only a lock could let its
+    /// handles continue anyway. Returns whether it has. A second inode would have a second draft, and
+    /// SQLite in WAL mode writes its database without the exclusive lock that would join them.
+    pub(in crate::operations) fn move_before_lock(
+        &self,
+        locked: &mut LockedInode<'_>,
+        entry: &Entry,
+        requested_at: BootTime,
+    ) -> bool {
+        let can_move = {
+            let state = locked.lock_state();
+            // A plain reader may finish under its lease, and a first access must not change the version.
+            let needs_lock = |handle: &Handle| {
+                handle.has_accessed
+                    && !handle.uses_pages
+                    && ((handle.is_readable && handle.is_writer)
+                        || handle.lock_use != LockUse::None)
+            };
+            !state.handles.is_empty()
+                && state.handles.values().all(needs_lock)
+                && state.draft.is_none()
+                && state.can_be_looked_up()
+                // A lookup cannot lower the kernel's length reliably.
+                && entry.size >= state.entry.size
+        };
+        if can_move {
+            self.replace_version(locked, entry, requested_at);
+        }
+        can_move
+    }
+
+    fn replace_version(&self, locked: &mut LockedInode<'_>, entry: &Entry, requested_at: BootTime) {
+        self.mark_handles_outdated(locked.inode);
+        self.set_version(locked, entry.clone(), requested_at);
+        // A handle may have begun its first read meanwhile.
+        self.mark_handles_outdated(locked.inode);
     }
 
     /// A handle that has a lock will not ask for one before its next access, so it counts as one that

@@ -24,11 +24,10 @@ impl FileSystem {
                     file_system.spawn_descriptor_check(LockTarget::from(&*node_lock));
                 }
                 // The next use of the lock reports a failure.
-                let _ = node_lock.validate().await;
-                if node_lock.is_lost()
+                if let Err(error) = node_lock.validate().await
                     && let Some(file_system) = file_system.upgrade()
                 {
-                    file_system.report_lost_fence(&LockTarget::from(&*node_lock));
+                    file_system.report_failed_fence(&node_lock, &error);
                 }
             }
             tokio::time::sleep(LOCK_RENEWAL_INTERVAL).await;
@@ -104,7 +103,7 @@ impl FileSystem {
         if !is_required() {
             return;
         }
-        self.report_lost_fence(&target);
+        self.report_failed_fence(node_lock, &IndexError::LockLost.into());
         for inode in self.list_locked_inodes(node_lock) {
             // The failed handles will refuse the stores into their mappings. The timeout ends a wait
             // for a page that the caller has locked.

@@ -6,7 +6,7 @@ use std::sync::Arc;
 
 use fuser::Errno;
 use futures::future::join_all;
-use heronfs_client::{Error, LockMode, Name, NodeLock, VolumeFence};
+use heronfs_client::{Error, ErrorKind, LockMode, Name, NodeLock, VolumeFence};
 use heronfs_proto::BootTime;
 use heronfs_proto::index::IndexError;
 
@@ -23,7 +23,8 @@ use crate::processes::{read_ancestry, read_process_id};
 pub(super) struct Fence {
     holders: Holders,
     volume_fence: VolumeFence,
-    is_loss_reported: bool,
+    /// Whether the lock was lost at the last report of a failure.
+    reported_loss: Option<bool>,
 }
 
 /// Returns whether a draft is lost for a reason other than a conflict, which concerns only its file.
@@ -67,7 +68,7 @@ impl FileSystem {
                 relations: Arc::default(),
             },
             volume_fence: VolumeFence::new(node_lock.clone()),
-            is_loss_reported: false,
+            reported_loss: None,
         });
         fence.holders.process_ids.extend(opener_id.into_iter().chain([lock.process_id]));
         fence.holders.ancestor_ids.extend(ancestor_ids.into_iter().flatten());
@@ -135,21 +136,30 @@ impl FileSystem {
         }
     }
 
-    /// Tells the operator which processes keep the lost lock on `target`, and so prevent all changes.
-    pub(super) fn report_lost_fence(&self, target: &LockTarget) {
-        let (inode_number, process_ids) = match self.locks.lock().fences.get_mut(target) {
-            Some(fence) if !fence.is_loss_reported => {
-                fence.is_loss_reported = true;
+    /// Tells the operator which processes prevent changes, because `node_lock` has failed with `error`.
+    pub(super) fn report_failed_fence(&self, node_lock: &NodeLock, error: &Error) {
+        let is_lost = node_lock.is_lost();
+        let (inode_number, process_ids) = match self.locks.lock().fences.get_mut(&node_lock.into())
+        {
+            // Its volume is known to be deleted, or its holder has released it meanwhile.
+            _ if !is_lost && error.kind() == ErrorKind::NotFound => return,
+            _ if !is_lost && matches!(error, Error::Index(IndexError::LockLost)) => return,
+            Some(fence) if fence.reported_loss < Some(is_lost) => {
+                fence.reported_loss = Some(is_lost);
                 (fence.holders.inode_number, fence.holders.process_ids.clone())
             }
             _ => return,
         };
         let path = self.lock_inodes().describe_path(inode_number);
-        tracing::error!(
-            path,
-            ?process_ids,
-            "an exclusive lock is lost; all changes through this mount fail until its holder releases it"
-        );
+        let message = match is_lost {
+            true => {
+                "an exclusive lock is lost; all changes through this mount fail until its holder releases it"
+            }
+            false => {
+                "cannot renew an exclusive lock; all changes through this mount fail until it is renewed or released"
+            }
+        };
+        tracing::error!(path, ?process_ids, %error, "{message}");
     }
 
     /// Follows the release of the last exclusive lock on `target`, and precedes the commit of that
