@@ -6,6 +6,7 @@ import subprocess
 
 import pytest
 
+from local_cluster import pause_processes, start_cluster
 from lock_helpers import LockProcess
 from mount_helpers import expect_errno
 
@@ -109,3 +110,37 @@ def test_reader_sees_the_appends_of_its_mount_after_a_remote_truncation(director
             log.write(b"a")
             assert (directory / "log").read_bytes() == b"a" * count
     assert directory.read_remote("log") == b"aaa"
+
+
+def test_removal_fails_a_replacement_that_no_reader_could_see(directory):
+    directory.write_remote("log", b"old")
+    descriptor = os.open(directory / "log", os.O_WRONLY | os.O_TRUNC)
+    directory.write_remote("log", b"remote")
+    os.write(descriptor, b"line")
+    assert (directory / "log").read_bytes() == b"remote"
+    (directory / "log").unlink()
+    with expect_errno(errno.ESTALE):
+        os.close(descriptor)
+
+
+@pytest.mark.xfail(strict=True, reason="a lookup returns the inode of the current version")
+def test_reader_sees_the_replacement_of_its_mount_after_a_remote_change(directory):
+    directory.write_remote("log", b"old")
+    with open(directory / "log", "wb", 0) as log:
+        directory.write_remote("log", b"remote")
+        log.write(b"line")
+        assert (directory / "log").read_bytes() == b"line"
+
+
+def test_lookup_in_an_outage_does_not_fail_an_appender(tmp_path):
+    path = tmp_path / "mount/data/log"
+    (tmp_path / "cluster").mkdir()
+    with start_cluster(tmp_path / "cluster", 3) as cluster, cluster.start_mount(tmp_path / "mount"):
+        path.write_bytes(b"old")
+        with open(path, "ab", 0) as log:
+            cluster.run("put", "-", "/data/log")
+            log.write(b"a")
+            with pause_processes(cluster.list_peer_process_ids()[:1]):
+                path.stat()
+            log.write(b"b")
+        assert path.read_bytes() == b"ab"

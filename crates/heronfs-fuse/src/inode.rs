@@ -66,6 +66,8 @@ pub(crate) struct InodeState {
     pub changed: UnixTime,
     pub handles: BTreeMap<u64, Handle>,
     pub writers: Writers,
+    /// It has been opened for reading.
+    pub has_had_reader: bool,
     /// The total length of the reads that the daemon has answered.
     pub read_bytes: u64,
     pub pages: PageLease,
@@ -170,6 +172,7 @@ impl Inode {
             unobserved_offset: None,
             handles: BTreeMap::new(),
             writers: Writers::default(),
+            has_had_reader: false,
             read_bytes: 0,
             pages: PageLease::default(),
             kernel_cache: KernelCache::default(),

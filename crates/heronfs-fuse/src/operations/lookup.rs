@@ -129,7 +129,7 @@ impl FileSystem {
     }
 
     /// Commits the appends to the node of the inode `number` through its other inodes, which a
-    /// replacement has left behind. Returns whether there were any.
+    /// replacement has left behind. Returns whether it has tried that.
     async fn commit_hidden_appends(&self, number: u64) -> bool {
         let Ok(inode) = self.get_inode(number) else { return false };
         let has_appends = |state: &InodeState| {
@@ -141,11 +141,15 @@ impl FileSystem {
         };
         let mut others = self.lock_inodes().list_inodes_of_node(&inode);
         others.retain(|other| other.number != number && has_appends(&other.lock_state()));
+        // A commit that fails in an outage would fail their writers.
+        if others.is_empty() || !Box::pin(self.is_index_writable(&inode.volume)).await {
+            return false;
+        }
         for other in &others {
             // Their writers report a failure.
             let _ = Box::pin(self.commit_if(other, has_appends)).await;
         }
-        !others.is_empty()
+        true
     }
 
     /// Precedes the request that follows the lookups of a system call, and returns the last one.

@@ -11,6 +11,7 @@ use heronfs_proto::BootTime;
 use heronfs_proto::index::IndexError;
 
 use super::{FileSystem, RequestedName};
+use crate::draft::DraftKind;
 use crate::errno::{Result, translate_error};
 use crate::inode::{Inode, LockedInode};
 use crate::inode_table::Location;
@@ -230,10 +231,19 @@ impl FileSystem {
 
     /// Ends the drafts of the other inodes of the node, which has just lost its name through `inode`.
     async fn unlink_other_drafts(&self, inode: &Arc<Inode>) {
+        let has_had_reader = inode.lock_state().has_had_reader;
         let inodes = self.lock_inodes().list_inodes_of_node(inode);
         for other in inodes.iter().filter(|other| !Arc::ptr_eq(other, inode)) {
-            let locked = other.lock_content().await;
-            if locked.lock_state().draft.is_some() {
+            let mut locked = other.lock_content().await;
+            let draft = locked.lock_state().draft.as_ref().map(|it| (it.kind, it.has_writes));
+            // A reader such as `gzip` has missed these writes. A lookup commits appends instead.
+            if has_had_reader
+                && draft == Some((DraftKind::Replacement, true))
+                && !locked.lock_state().is_unlinked
+            {
+                let node_id = locked.lock_state().entry.node_id();
+                self.fail_draft(&mut locked, IndexError::NoSuchNode(node_id).into()).await;
+            } else if draft.is_some() {
                 self.record_unlink(&locked);
                 Self::mark_unlinked(&locked, None);
             }

@@ -237,6 +237,7 @@ impl FileSystem {
         };
         state.handles.insert(handle_id, handle);
         state.record_opened_length(handle_id);
+        state.has_had_reader |= is_readable;
         if is_readable && state.pages.served_bytes > 0 {
             let expiry = state.validated_at + LEASE_DURATION;
             self.extend_page_lease(inode, &mut state, expiry);

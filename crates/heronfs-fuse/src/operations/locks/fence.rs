@@ -188,10 +188,10 @@ impl FileSystem {
         let Some(inode) = self.lock_inodes().find_by_name(location) else { return Ok(()) };
         let target = get_lock_target(&inode, &inode.lock_state());
         let holders = self.locks.lock().fences.get(&target).map(|fence| fence.holders.clone());
-        match holders {
-            Some(holders) => Box::pin(self.commit_other_files(&holders)).await,
-            None => Ok(()),
-        }
+        let Some(holders) = holders else { return Ok(()) };
+        // In an outage only this call fails, and not the drafts.
+        Box::pin(self.client.probe_index_log(&inode.volume)).await.map_err(translate_error)?;
+        Box::pin(self.commit_other_files(&holders)).await
     }
 
     /// Commits what `holders` have written to other files.

@@ -21,6 +21,11 @@ pub(super) fn is_outage(error: &Error) -> bool {
 }
 
 impl FileSystem {
+    /// Returns whether the index of `volume` accepts a write within [`OUTAGE_TIMEOUT`].
+    pub(in crate::operations) async fn is_index_writable(&self, volume: &Name) -> bool {
+        self.run_unless_outage(volume, self.client.probe_index_log(volume)).await.is_ok()
+    }
+
     /// Runs `call`, a write to the index of `volume`, for at most [`OUTAGE_TIMEOUT`]. After a timeout,
     /// later calls fail at once until that index accepts a write.
     pub(super) async fn run_unless_outage<T>(
