@@ -153,6 +153,20 @@ def test_each_key_has_the_grants_of_its_credential(s3, cluster, prefix, tmp_path
         assert read_object(reader, prefix) == b"a"
 
 
+def test_key_is_refused_once_its_credential_has_expired(s3, cluster, prefix, tmp_path):
+    options = ["--name", prefix, "--output", tmp_path / "user.pem", "--valid-for", "8s"]
+    cluster.run("volume", "grant", BUCKET, prefix, "--access", "write")
+    cluster.run("credential", "create", "--role", "user", *options)
+    with cluster.start_s3("--credential", tmp_path / "user.pem") as url:
+        config = Config(retries={"total_max_attempts": 1})
+        client = boto3.client("s3", endpoint_url=url, config=config)
+        client.put_object(Bucket=BUCKET, Key=prefix, Body=b"first")
+        arguments = ["stat", f"/{BUCKET}/{prefix}", "--credential", tmp_path / "user.pem"]
+        wait_until(lambda: cluster.run(*arguments, check=False).returncode, "the expiry")
+        with expect_error("AccessDenied"):
+            client.put_object(Bucket=BUCKET, Key=prefix, Body=b"second")
+
+
 def test_https_accepts_the_trailing_checksum_that_boto3_sends_by_default(
     s3, cluster, prefix, tmp_path
 ):

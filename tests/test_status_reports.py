@@ -12,6 +12,7 @@ from dashboard_helpers import fetch_state
 from local_cluster import pause_processes, read_ready_record, start_cluster, wait_until
 
 UNAVAILABLE_EXIT_CODE = 4
+PERMISSION_DENIED_EXIT_CODE = 6
 DASHBOARD_PAUSE_S = 2
 
 
@@ -49,6 +50,24 @@ def test_command_reports_an_index_that_refuses_writes(cluster, read_only_cluster
 
     assert reports_refusal(read_only_cluster)
     assert not reports_refusal(cluster)
+
+
+def test_fsck_fails_if_its_grant_ends_during_the_check(cluster, prefix, tmp_path):
+    credential, tree = tmp_path / "user.pem", tmp_path / "tree"
+    tree.mkdir()
+    # The listing has two pages, and the report of the first exceeds the buffer of a pipe.
+    for index in range(1100):
+        (tree / f"{index:0200}").touch()
+    cluster.run("volume", "create", prefix)
+    cluster.run("put", "-r", tree, f"/{prefix}")
+    cluster.run("credential", "create", "--role", "user", "--name", prefix, "--output", credential)
+    cluster.run("volume", "grant", prefix, prefix, "--access", "read")
+    cluster.run("fsck", "--credential", credential)
+    with cluster.start("fsck", "--all", "--credential", credential) as process:
+        assert process.stdout.read(1)
+        cluster.run("volume", "grant", prefix, prefix, "--access", "none")
+        process.stdout.read()
+        assert process.wait() == PERMISSION_DENIED_EXIT_CODE
 
 
 def test_paused_dashboard_does_not_date_old_answers_to_the_present(dashboard):

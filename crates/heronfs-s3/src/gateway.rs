@@ -2,6 +2,7 @@
 
 use std::collections::HashMap;
 use std::sync::Arc;
+use std::time::SystemTime;
 
 use heronfs_client::Client;
 use s3s::auth::{S3Auth, SecretKey};
@@ -41,7 +42,17 @@ impl Gateway {
         let verified = VerifiedRequest::from_extensions(&request.extensions)?;
         request.headers = verified.headers.clone();
         request.trailing_headers = verified.trailing_headers.clone();
-        Ok(&self.get_account(&verified.access_key)?.client)
+        let client = &self.get_account(&verified.access_key)?.client;
+        // A write takes the refusal of a known voter for its failure, and would wait for the timeout.
+        let credential = client.network().credential();
+        if credential.expires_at() < SystemTime::now() {
+            let (name, date) = (credential.name(), credential.format_expiry_date());
+            return Err(s3_error!(
+                AccessDenied,
+                "the credential {name:?} of this key expired on {date}"
+            ));
+        }
+        Ok(client)
     }
 }
 

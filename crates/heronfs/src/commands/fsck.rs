@@ -1,6 +1,7 @@
 //! `heronfs fsck`
 
 use std::collections::BTreeMap;
+use std::pin::pin;
 
 use clap::Args;
 use futures::{StreamExt, TryStreamExt, stream};
@@ -50,10 +51,17 @@ pub async fn run(arguments: Arguments, context: &Context) -> anyhow::Result<()> 
         check.check_index(&client, "").await?;
         for volume in client.list_volumes().try_collect::<Vec<_>>().await? {
             let root = RemotePath::from_volume(volume.name);
+            let previous_file_count = check.summary.file_count;
             let Err(error) = check.check_tree(&client, &root).await else { continue };
             match error.downcast_ref().map(Error::kind) {
                 // A volume whose deletion has begun is empty.
-                Some(ErrorKind::PermissionDenied | ErrorKind::NotFound) => {}
+                Some(ErrorKind::NotFound) => {}
+                // Only a missing grant is no failure. The root index also refuses a bad credential.
+                Some(ErrorKind::PermissionDenied)
+                    if check.summary.file_count == previous_file_count =>
+                {
+                    pin!(client.list_volumes()).try_next().await?;
+                }
                 Some(ErrorKind::Unavailable) => unavailable_volume_count += 1,
                 _ => return Err(error),
             }
