@@ -52,9 +52,38 @@ which frees them. The vCPUs waited for 51, 30 and 5 s in the runs of 9e1822f, an
 | From the last departure to 3 copies of every chunk, s | 1.9, 2.3, 14.2 | not before the load ended, 8.1, not before the load ended |
 | Largest peer 3 s after the preload, MiB resident | 15.6, 15.3, 15.2 | 21.1, 24.2, 19.8 |
 
-The rest of the memory is not examined. **Repair under this load may be slower.** With `duration_s=75`, the harness stops looking 10 to 15 s after
-the last departure. It had not seen the repair end in 3 of the 6 runs of 0.2.0, and in none of the 6 runs of 9e1822f did that happen. These runs do
-not show when those repairs ended; a longer load would.
+The rest was that of cancelled repairs. A third series has that fix (a8280dd), `duration_s=95`, and the count of chunks that need repair. Its
+build also had a [longer lease for starved guests](bugs/growth-on-one-core-makes-surplus.md), which was not kept; this workload's holders are not
+starved. The vCPUs waited for 63, 2 and 82 s in the runs of 9e1822f, and for 2, 3 and 466 s in the others.
+
+| figure, seeds 1 to 3 | 9e1822f | 0.2.0 |
+|---|---|---|
+| Reads | 518, 523, 519 | 512, 525, 520 |
+| Failed reads, violations and crashes | 0, 0, 0 | 0, 0, 0 |
+| p50 | 1.033, 1.034, 1.036 | 1.034, 1.035, 1.037 |
+| p99 | 1.080, 1.077, 1.089 | 1.084, 1.082, 1.088 |
+| MB/s | 719, 704, 710 | 712, 710, 714 |
+| Chunks below 3 copies, 2 to 3 s after the last departure | 25, 0, 0 | 0, 2, 0 |
+| From the last departure to 3 copies of every chunk, s | 12.4, 3.0, 1.7 | 2.1, 7.0, 2.4 |
+| Largest peer 3 s after the preload, MiB resident | 14.9, 16.8, 15.8 | 16.5, 16.3, 16.4 |
+
+### Repair under this load
+
+No run shows a slower or a stuck repair in 0.2.0. A time of 2 to 3 s is that of one poll, and means that no chunk needed repair by then. Peer IDs
+are random for one seed, and about one of the 60 segments loses 4 of its 6 holders in a run. On a busy link its repair gets 4% of the rate, in both
+releases, which is about 2 minutes for a whole segment (calculated). The earlier series stopped looking after 10 to 15 s. That probably explains
+their three unfinished repairs; they left no trace to prove it.
+
+To force repairs, 12 of 30 peers powered off beside 10 readers, on 60 Mbit/s links and 3 cores of a busy machine. 0.2.0 was a test build.
+
+| run | chunks below 3 copies at the first poll | course |
+|---|---|---|
+| 9e1822f | 36 | None after 20 s. |
+| 9e1822f | 35 | 3 after 42 s, when the run was stopped. The slowest segment gained a chunk every 4 s. |
+| 0.2.0 | 8 | None after 8 s. |
+| 0.2.0 | 23 | 3 after 54 s, when the load ended. The slowest segment gained a chunk every 6 s. |
+
+Four runs cannot exclude a difference of that size.
 
 ## One client
 

@@ -11,5 +11,11 @@
   another's does not count that claim, so it pulls until it hears of the completion. The completion is therefore sent at once while another
   peer claims the chunk (`competing_claimant_hears_at_once_of_the_copies_of_a_peer_whose_timers_are_late`). This cause is inferred too.
   Two claims that cross on a starved host can still make a seventh copy for a moment.
+- **The check was wrong too:** it took the first scan with 3 to 6 copies for convergence, directly after the last restart. That scan counts the disk of a
+  returning holder, while a fill that began in its absence may still run. The promise allows 15 minutes for that. In the second failure, a holder of
+  the chunk had just restarted. With restarts of 2 s and pulls of 500 kB/s, 3 of 24 runs had a surplus at their first scan; 32 runs on starved
+  cores had none. The failure itself recurred in neither series.
+- **Replacement:** the check now begins once every peer has a stable view, all its neighbors and no pull. Its assertions and its duration are the same.
+  A false suspicion, or a claim that has no pull yet, can still fail it on a starved host.
 - **Cost (reasoned):** a lagging peer sends about one more batch of gossip for each segment that it claims or is sent.
 - **Test:** `uploads_to_hosts_with_unequal_lag_are_filled_without_a_seventh_copy`.

@@ -45,6 +45,18 @@ fn move_goes_from_six_to_five_to_six() {
     }
 }
 
+#[test]
+#[should_panic(expected = "the guest still has its copy")]
+fn guest_whose_witnesses_reply_after_the_timeout_moves_within_15_minutes() {
+    let (mut cluster, segment_id, guest) = start_with_distant_guest(1, 6, 5);
+    cluster.message_filter = Box::new(|_, _, body| match body {
+        ReplicaBody::Witness(_) => Some(seconds(11)),
+        _ => Some(Duration::from_millis(1)),
+    });
+    cluster.advance_time(seconds(900));
+    assert!(!cluster.list_holders(segment_id).contains(&guest), "the guest still has its copy");
+}
+
 /// After growth on a host that lacks CPU time, all holders are guests and register at different times.
 #[test]
 #[should_panic(expected = "the segment has had a surplus")]
