@@ -220,6 +220,39 @@ def test_put_refuses_the_output_of_a_killed_producer_on_a_fifo(cluster, prefix, 
         assert b"signal 9" in put_from_pipe(cluster, prefix, pipe).stderr
 
 
+@pytest.mark.skipif(KERNEL_VERSION < (6, 15), reason="the kernel keeps no status for a pidfd")
+@pytest.mark.parametrize(
+    "script",
+    [
+        'sh -c "$DUMP" | tee "$FIFO" > /dev/null & "$@" < "$FIFO"',
+        'sh -c "$DUMP" > "$FIFO" & cat < "$FIFO" | "$@"',
+        'timeout 60 sh -c "$DUMP_TO_FIFO" & "$@" < "$FIFO"; exit',
+    ],
+    ids=["tee", "earlier FIFO", "distant writer"],
+)
+def test_put_follows_fifos_to_a_killed_producer(cluster, prefix, tmp_path, script):
+    os.mkfifo(fifo := tmp_path / "fifo")
+    variables = {"FIFO": str(fifo), "DUMP": "head -c 4M /dev/zero; kill -9 $$"}
+    variables["DUMP_TO_FIFO"] = (
+        'exec 3> "$FIFO"; dd if=/dev/zero of="$FIFO" bs=4M count=1; kill -9 $$'
+    )
+    argv = ["sh", "-c", script, "sh", BINARY, "put", "-", f"/data/{prefix}"]
+    environment = cluster.environment | variables
+    result = subprocess.run(argv, env=environment, capture_output=True, timeout=TIMEOUT_S)
+    assert b"signal 9" in result.stderr
+
+
+@pytest.mark.xfail(strict=True, reason="an existing target can be a home or a shared directory")
+def test_repeated_get_follows_the_permissions_of_its_root(cluster, prefix, tmp_path):
+    source, backup = tmp_path / "source", tmp_path / "backup"
+    source.mkdir()
+    for mode in 0o755, 0o700:
+        source.chmod(mode)
+        cluster.run("put", "-r", source, f"/data/{prefix}")
+        cluster.run("get", "-r", f"/data/{prefix}", backup)
+    assert backup.stat().st_mode & 0o777 == 0o700
+
+
 def read_descriptor_details(process_id):
     argv = ["sh", "-c", f"cat /proc/{process_id}/fdinfo/*"]
     return subprocess.run(argv, capture_output=True, text=True).stdout

@@ -1,5 +1,6 @@
 """The S3 endpoint on a cluster whose upgrade is not finalized."""
 
+import os
 import subprocess
 import time
 from functools import partial
@@ -101,9 +102,12 @@ def test_change_of_permissions_keeps_date_conditions_in_the_root(s3, directory, 
     assert s3.head_object(Bucket=BUCKET, Key=key, IfUnmodifiedSince=date)["LastModified"] == date
 
 
-def test_change_of_permissions_does_not_hide_a_rename(s3, directory, prefix):
+@pytest.mark.parametrize("is_time_set_back", [False, True])
+def test_change_of_permissions_does_not_hide_a_rename(s3, directory, prefix, is_time_set_back):
     date = put_object_and_wait(s3, f"{prefix}/file")
     (directory / "file").rename(directory / "renamed")
+    if is_time_set_back:
+        os.utime(directory / ".", (1e9, 1e9))
     (directory / "renamed").chmod(0o600)
     assert get_listed_date(s3, f"{prefix}/renamed") > date
 

@@ -293,7 +293,8 @@ def test_copy_to_another_volume_keeps_the_parts(s3, cluster, prefix):
     parts = [b"first", b"other", b"", b"last"]
     s3.complete_multipart_upload(**upload_parts(s3, prefix, parts))
     s3.create_bucket(Bucket=prefix)
-    cluster.run("cp", f"/{BUCKET}/{prefix}", f"/{prefix}/copy")
+    cluster.run("cp", f"/{BUCKET}/{prefix}", f"/{prefix}/moved")
+    s3.copy_object(Bucket=prefix, Key="copy", CopySource=f"{prefix}/moved")
     for number, expected in enumerate(parts, 1):
         response = s3.get_object(Bucket=prefix, Key="copy", PartNumber=number)
         assert (response["PartsCount"], response["Body"].read()) == (len(parts), expected)

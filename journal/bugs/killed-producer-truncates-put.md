@@ -13,6 +13,8 @@
   signal counts for those that use another descriptor than 1. It runs before `put` connects, and again at the first byte if the pipe was empty.
   A process that only inherits its descriptors is ignored, since a killed helper may have written nothing.
 - **Failed attempt:** Reading the descriptors of all processes took 0.55 s for each `put` of root on a busy host with 58,000 of them.
+- **Later:** A model found that this limit hid the writer of a FIFO that is no relative, and that the search stopped at `tee` and at an earlier FIFO. It now
+  follows the input of every writer, and reads all descriptors for a FIFO, at the cost above (`test_put_follows_fifos_to_a_killed_producer`).
 - **Exit codes stay ignored:** `grep -r`, `find` and `tar` also exit 1 or 2 after output that their users store today. A short producer ends before the search,
   so such a script would fail at random.
 - **No fix exists** for a producer that was reaped before `put` started. The kernel then has only the pipe's bytes, which are those of a successful

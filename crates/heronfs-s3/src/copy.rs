@@ -161,6 +161,10 @@ async fn share_object(
             store_marker(client, &key.path, condition, replaces_marker, &attributes).await
         } else {
             bind_content_headers(&mut attributes, &entry);
+            // A single blob does not show the parts of an object that was stored again.
+            if entry.blobs.len() == 1 {
+                entry.add_part_lengths(attributes.metadata.get_or_insert_default());
+            }
             let options = build_options(condition, &attributes);
             client.copy(&source.path, Some(entry.version), &key.path, options).await
         };

@@ -72,9 +72,18 @@ impl PipeProducers {
     }
 
     fn search_processes(&mut self) {
-        let (mut writers_by_pipe, mut pipes) = (list_writers(&self.pipe), vec![self.pipe.clone()]);
+        let (mut pipes, mut visited) = (vec![self.pipe.clone()], BTreeSet::new());
+        let mut anonymous_writers = None;
         while let Some(pipe) = pipes.pop() {
-            let writers = writers_by_pipe.remove(&pipe).unwrap_or_default();
+            if !visited.insert(pipe.clone()) {
+                continue;
+            }
+            let writers = if is_anonymous_pipe(&pipe) {
+                anonymous_writers.get_or_insert_with(|| list_writers(None)).remove(&pipe)
+            } else {
+                list_writers(Some(&pipe)).remove(&pipe)
+            };
+            let writers = writers.unwrap_or_default();
             let is_log = writers.values().any(|descriptors| descriptors.contains(&2));
             for (&id, descriptors) in &writers {
                 let is_stage = descriptors.contains(&1);
@@ -88,9 +97,7 @@ impl PipeProducers {
                     && let Ok(pidfd) = pidfd_open(process_id, PidfdFlags::empty())
                 {
                     self.producers.insert(id, Producer { pidfd, is_stage });
-                    pipes.extend(
-                        fs::read_link(format!("/proc/{id}/fd/0")).ok().filter(|_| is_stage),
-                    );
+                    pipes.extend(find_input_pipe(id));
                 }
             }
         }
@@ -110,6 +117,17 @@ impl PipeProducers {
     }
 }
 
+fn is_anonymous_pipe(target: &Path) -> bool {
+    target.as_os_str().as_bytes().starts_with(b"pipe:[")
+}
+
+/// Returns the pipe or the FIFO that is the standard input of a producer.
+fn find_input_pipe(process_id: i32) -> Option<PathBuf> {
+    let link = format!("/proc/{process_id}/fd/0");
+    fs::metadata(&link).ok().filter(|metadata| metadata.file_type().is_fifo())?;
+    fs::read_link(link).ok()
+}
+
 /// Lists the entries of `directory` whose names are numbers.
 fn list_numbered_entries<T: FromStr>(
     directory: &Path,
@@ -118,7 +136,8 @@ fn list_numbered_entries<T: FromStr>(
     entries.filter_map(|entry| Some((entry.file_name().to_str()?.parse().ok()?, entry.path())))
 }
 
-/// Lists the descriptors of `process` that the search reads. Reading all those of a busy host takes
+/// Lists the descriptors of `process` that the search for an anonymous pipe reads.
+/// Reading all those of a busy host takes
 /// seconds, so only the `ancestors` of `put` and their children count with more than their outputs.
 fn list_descriptors(id: i32, process: &Path, ancestors: &[i32]) -> Vec<(u32, PathBuf)> {
     let parent_id = read_stat_field(id, PARENT_FIELD);
@@ -128,18 +147,23 @@ fn list_descriptors(id: i32, process: &Path, ancestors: &[i32]) -> Vec<(u32, Pat
     [1, 2].map(|descriptor| (descriptor, process.join(format!("fd/{descriptor}")))).into()
 }
 
-/// Returns the writers of `input`, which can be a FIFO, and of every anonymous pipe. Unlike `stat`,
+/// Returns the writers of `fifo`, which any process can open, or else of every anonymous pipe.
+/// Unlike `stat`,
 /// `readlink` and `lstat` do not wait for the file system of another process's file.
-fn list_writers(input: &Path) -> BTreeMap<PathBuf, Writers> {
+fn list_writers(fifo: Option<&Path>) -> BTreeMap<PathBuf, Writers> {
     // A subshell can be between `put` and its shell. Every orphan is a child of process 1.
     let find_parent = |id: &i32| read_stat_field(*id, PARENT_FIELD).filter(|&parent| parent > 1);
     let ancestors =
         Vec::from_iter(successors(find_parent(&getpid().as_raw_pid()), find_parent).take(2));
     let mut writers = BTreeMap::<_, Writers>::new();
     for (id, process) in list_numbered_entries(Path::new("/proc")) {
-        for (descriptor, link) in list_descriptors(id, &process, &ancestors) {
+        let descriptors = match fifo {
+            Some(_) => list_numbered_entries(&process.join("fd")).collect(),
+            None => list_descriptors(id, &process, &ancestors),
+        };
+        for (descriptor, link) in descriptors {
             if let Ok(target) = fs::read_link(&link)
-                && (target == input || target.as_os_str().as_bytes().starts_with(b"pipe:["))
+                && fifo.map_or_else(|| is_anonymous_pipe(&target), |fifo| target == fifo)
                 // The link has the access mode of its descriptor.
                 && fs::symlink_metadata(&link).is_ok_and(|link| link.mode() & 0o200 != 0)
             {

@@ -53,10 +53,16 @@ impl Entry {
         metadata
     }
 
-    /// Like [`Self::copy_metadata`], for an upload of the same content with the same ETag. It lists
-    /// the parts if that fits within [`MAX_METADATA_BYTES`].
+    /// Like [`Self::copy_metadata`], for an upload of the same content with the same ETag.
     pub fn copy_metadata_with_parts(&self) -> BTreeMap<String, String> {
-        let (mut metadata, lengths) = (self.copy_metadata(), self.list_part_lengths());
+        let mut metadata = self.copy_metadata();
+        self.add_part_lengths(&mut metadata);
+        metadata
+    }
+
+    /// Lists the parts in the `metadata` of a copy, if that fits within [`MAX_METADATA_BYTES`].
+    pub fn add_part_lengths(&self, metadata: &mut BTreeMap<String, String>) {
+        let lengths = self.list_part_lengths();
         let runs = lengths.chunk_by(PartialEq::eq).map(|run| format!("{}x{}", run.len(), run[0]));
         let text = Vec::from_iter(runs).join(",");
         let byte_count: usize = metadata.iter().map(|(key, value)| key.len() + value.len()).sum();
@@ -65,6 +71,5 @@ impl Entry {
         {
             metadata.insert(PART_LENGTHS_KEY.to_owned(), text);
         }
-        metadata
     }
 }

@@ -42,7 +42,12 @@ pub(crate) fn compute_last_modified<'a>(
 /// the latest time at which `file` can have got its content or its name.
 fn find_time_before_attribute_change(file: &Entry, parent: &Entry) -> Option<UnixTime> {
     let is_attribute_change = file.is_file() && file.content_changed() > parent.changed();
-    is_attribute_change.then(|| file.created.max(parent.modified.min(parent.changed())))
+    // A node gets its name at its first commit or later, so an earlier time of `parent` was set back.
+    let is_set_back =
+        file.node_id().first_version() == file.version && parent.modified < file.created;
+    let renamed =
+        if is_set_back { parent.changed() } else { parent.modified.min(parent.changed()) };
+    is_attribute_change.then(|| file.created.max(renamed))
 }
 
 /// The directories that one request has read.
