@@ -242,15 +242,30 @@ def test_put_follows_fifos_to_a_killed_producer(cluster, prefix, tmp_path, scrip
     assert b"signal 9" in result.stderr
 
 
-@pytest.mark.xfail(strict=True, reason="an existing target can be a home or a shared directory")
-def test_repeated_get_follows_the_permissions_of_its_root(cluster, prefix, tmp_path):
+@pytest.mark.parametrize(
+    "is_prepared",
+    [
+        False,
+        pytest.param(
+            True, marks=pytest.mark.xfail(strict=True, reason="it can be a shared directory")
+        ),
+    ],
+)
+def test_repeated_get_follows_the_permissions_of_its_root(cluster, prefix, tmp_path, is_prepared):
     source, backup = tmp_path / "source", tmp_path / "backup"
-    source.mkdir()
-    for mode in 0o755, 0o700:
+    (source / "inner").mkdir(parents=True)
+    open_mode = source.stat().st_mode & 0o755
+    if is_prepared:
+        backup.mkdir()
+    for mode in open_mode, 0o700, open_mode:
         source.chmod(mode)
         cluster.run("put", "-r", source, f"/data/{prefix}")
         cluster.run("get", "-r", f"/data/{prefix}", backup)
-    assert backup.stat().st_mode & 0o777 == 0o700
+        assert backup.stat().st_mode & 0o777 == mode
+    (source / "inner").chmod(0o700)
+    cluster.run("put", "-r", source, f"/data/{prefix}")
+    cluster.run("get", "-r", f"/data/{prefix}/inner", backup)
+    assert backup.stat().st_mode & 0o777 == open_mode
 
 
 def read_descriptor_details(process_id):

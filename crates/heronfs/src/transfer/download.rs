@@ -4,6 +4,7 @@ use std::cell::RefCell;
 use std::collections::{BTreeSet, HashMap};
 use std::fs::{self, File, Permissions};
 use std::io::{self, IoSlice, Write};
+use std::iter::once;
 use std::os::unix::fs::{MetadataExt, PermissionsExt};
 use std::path::Path;
 
@@ -12,9 +13,10 @@ use bytes::Bytes;
 use futures::{StreamExt, TryStreamExt, stream};
 use heronfs_client::{Client, OpenOptions, PERMISSION_BITS, read_attributes};
 use heronfs_net::ControlPool;
+use heronfs_proto::hash_tree::hash_content;
 use heronfs_proto::index::{Entry, EntryKind, ListedEntry};
 use heronfs_proto::path::RemotePath;
-use rustix::fs::Mode;
+use rustix::fs::{Mode, XattrFlags, fgetxattr, fsetxattr};
 use tokio::sync::Semaphore;
 use tokio::task::spawn_blocking;
 
@@ -30,6 +32,9 @@ const DESCRIPTORS_PER_FILE: usize = 8;
 /// The total size of the files in progress. A larger file counts as half of it, so two overlap.
 const WINDOW_BYTES: u64 = 32 << 20;
 
+/// This extended attribute of a root that `get -r` has created has the hash of the remote path.
+const SOURCE_ATTRIBUTE: &str = "user.heronfs.source";
+
 /// Returns the number of concurrent downloads that the limit on open files allows.
 fn compute_concurrency() -> usize {
     (ControlPool::get_connection_limit() / DESCRIPTORS_PER_FILE).clamp(1, MAX_CONCURRENT_FILES)
@@ -41,6 +46,16 @@ fn create_directories(path: &Path) -> io::Result<()> {
     fs::create_dir_all(path)?;
     let mut created = path.ancestors().take(missing_count);
     created.try_for_each(|directory| LocalDirectory::open(get_parent(directory))?.sync_entries())
+}
+
+/// Returns whether this run or an earlier one has created `root` as the copy of `remote`.
+fn mark_root(root: &File, remote: &RemotePath, is_new: bool) -> bool {
+    let (expected, mut actual) = (hash_content(remote.to_string().as_bytes()).0, [0; 32]);
+    if is_new {
+        // Without extended attributes, a later run leaves the attributes of the root unchanged.
+        let _ = fsetxattr(root, SOURCE_ATTRIBUTE, &expected, XattrFlags::empty());
+    }
+    is_new || fgetxattr(root, SOURCE_ATTRIBUTE, &mut actual).is_ok() && actual == expected
 }
 
 /// Counts the entries below `directory`, without following links.
@@ -149,22 +164,24 @@ pub async fn download_tree(
     root_entry: &Entry,
     local: &Path,
 ) -> anyhow::Result<TransferSummary> {
-    // An existing target, which may be a home or a shared directory, keeps its attributes.
     let is_new_root = !local.exists();
-    let new_root = is_new_root.then(|| (String::new(), root_entry.clone()));
     let root = create_directories(local).and_then(|()| LocalDirectory::open(local));
+    let root = root.with_context(|| format!("cannot create {}", local.display()))?;
+    // Any other existing target, which may be a home or a shared directory, keeps its attributes.
+    let is_own_root = mark_root(root.as_file(), remote, is_new_root);
+    let own_root = is_own_root.then(|| (String::new(), root_entry.clone()));
     let download = TreeDownload {
         client,
         remote,
         local,
-        root: root.with_context(|| format!("cannot create {}", local.display()))?,
+        root,
         umask: read_umask(),
         window: Semaphore::new(WINDOW_BYTES as usize),
         progress: TransferProgress::start(client, Some(0)),
-        directories: RefCell::new(Vec::from_iter(new_root)),
+        directories: RefCell::new(Vec::from_iter(own_root)),
         descendant_counts: RefCell::default(),
     };
-    if is_new_root {
+    if is_own_root {
         download.restrict_directory("", root_entry).await;
     }
     // A directory is listed before its entries.
@@ -215,7 +232,7 @@ impl TreeDownload<'_> {
     ) -> anyhow::Result<ItemOutcome> {
         let relative_path =
             path.strip_prefix(&self.remote.path).context("listed outside the tree")?;
-        for (length, _) in relative_path.match_indices('/') {
+        for length in once(0).chain(relative_path.match_indices('/').map(|(index, _)| index)) {
             let ancestor = relative_path[..length].to_owned();
             *self.descendant_counts.borrow_mut().entry(ancestor).or_default() += 1;
         }
