@@ -11,7 +11,7 @@
   145, 70 and 100 with both changes. All return to 6 within seconds.
 - **Remains:** a cancellation can be behind the blocks of other chunks, and a holder that was paused does not know that it is late. A trace of one run
   with the round trip below showed two more likely sources: 175 repeated attempts, which can go to spares although only a report was lost, and 48 pulls.
-- **Failed attempts,** with 10 puts and 10 busy loops on two cores. Without them, 88 of 320 chunks peaked above 6 copies; on four cores 13 did.
+- **Failed attempts,** with 10 puts and 10 busy loops on two cores. Without them, 88 of 320 chunks peaked above 6 copies; on four cores 13, 40, 36 and 49 did.
 
   | change | chunks above 6 | chunks below 6 when the last put ended |
   |---|---|---|
