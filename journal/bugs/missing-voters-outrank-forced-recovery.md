@@ -7,6 +7,6 @@
 - **Fix:** From feature level 2, a log replaces another only if it has superseded that one's epoch. Otherwise
   [both stop and keep their logs](earlier-forced-recovery-prevails.md).
 - **Cost:** The administrator must select a log. That also happens in vain if the proposer of a forced recovery fails before it has sent an entry and
-  returns later, or a voter returns from the first of two recoveries that were forced at level 1, between which no file was written.
+  returns later.
 - **Test:** `missing_voters_that_recover_with_a_sealed_survivor_do_not_replace_the_forced_recovery`,
   `recovery_is_safe_when_voters_return_after_a_forced_one`.

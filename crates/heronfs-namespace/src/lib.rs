@@ -82,10 +82,9 @@ impl Command {
         decode(payload)
     }
 
-    /// Returns the epochs that the command supersedes, and then the one that it starts.
+    /// Returns the epochs that a command of feature level 2 supersedes, and then the one that it starts.
     pub fn list_epochs(&self) -> Vec<u64> {
         match &self.operation {
-            Operation::StartEpoch(epoch) => vec![*epoch],
             Operation::Level2StartEpoch { epoch, superseded_epochs } => {
                 superseded_epochs.iter().chain([epoch]).copied().collect()
             }
@@ -259,13 +258,16 @@ impl Namespace {
         Ok(self.load_state(transaction)?.header.wall_time)
     }
 
-    /// Returns the superseded epochs and then the current one. Of those that
-    /// [`Operation::StartEpoch`] has superseded, the state knows only 0 and the ones with a blob.
+    /// Returns the superseded epochs and then the current one. [`Operation::StartEpoch`] does not
+    /// record its predecessor, so its epoch counts as 0, which every later one supersedes.
     pub fn list_epochs(&self, transaction: &ReadTransaction) -> Result<Vec<u64>, StorageError> {
         let header = self.load_state(transaction)?.header;
-        let mut superseded = BTreeSet::from_iter(header.blob_counts.into_keys().chain([0]));
-        superseded.remove(&header.epoch);
-        Ok(superseded.into_iter().chain([header.epoch]).collect())
+        let is_level_2 = header.blob_counts.get(&0) == Some(&u64::MAX);
+        let current = if is_level_2 { header.epoch } else { 0 };
+        let mut superseded = BTreeSet::from_iter(header.blob_counts.into_keys());
+        superseded.insert(header.epoch);
+        superseded.remove(&current);
+        Ok(superseded.into_iter().chain([current]).collect())
     }
 
     /// Returns whether `command` would end another client's name reservation that has timed out.

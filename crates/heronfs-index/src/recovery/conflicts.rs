@@ -58,9 +58,9 @@ impl Conflicts {
         let addresses = Vec::from_iter(reports.map(|(address, _)| address));
         (!addresses.is_empty()).then(|| {
             format!(
-                "forced recoveries have left two conflicting logs, one of them on the peers \
-                 {addresses:?}; stop the peers of the one to discard, and run \
-                 `heronfs volume recover --force`"
+                "forced recoveries have left two conflicting logs, one on the peers {addresses:?} and \
+                 one on the other voters; either may be the later; stop the peers of the one to \
+                 discard, and run `heronfs volume recover --force`"
             )
         })
     }

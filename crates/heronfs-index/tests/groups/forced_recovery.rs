@@ -278,3 +278,38 @@ fn missing_voters_that_recover_with_a_sealed_survivor_do_not_replace_the_forced_
     cluster.restart_all(&Vec::from_iter(0..7));
     assert_every_voter_has_only(&mut cluster, 9, "kept");
 }
+
+#[test]
+fn voter_that_missed_the_second_of_two_recoveries_at_feature_level_1_rejoins_after_the_upgrade() {
+    let mut cluster = Cluster::with_group(0, 9);
+    cluster.feature_level = FeatureLevel::MIN;
+    let voters = cluster.list_voters();
+    for survivor_count in [4, 2] {
+        voters[survivor_count..].iter().for_each(|peer| cluster.power_off(*peer));
+        force_recovery(&mut cluster, voters[0]);
+    }
+    cluster.feature_level = FeatureLevel::MAX;
+    cluster.restart_all(&voters[4..]);
+    cluster.wait_until_settled(7);
+    cluster.restart_all(&voters[2..4]);
+    cluster.wait_until_settled(9);
+    cluster.write(voters[2], "kept").unwrap();
+}
+
+#[test]
+fn recovery_at_feature_level_1_with_a_wrong_clock_does_not_replace_one_at_level_2() {
+    let mut cluster = Cluster::with_group(0, 7);
+    for (peers, level, error_seconds) in
+        [(EARLIER_PEERS, FeatureLevel::MIN, 3600), (LATER_PEERS, FeatureLevel::MAX, 0)]
+    {
+        (cluster.feature_level, cluster.wall_clock_offset) = (level, seconds(error_seconds));
+        (0..7).for_each(|peer| cluster.power_off(peer));
+        cluster.restart_all(peers);
+        force_recovery(&mut cluster, peers[0]);
+    }
+    cluster.write(LATER_PEERS[0], "later").unwrap();
+    cluster.restart_all(EARLIER_PEERS);
+    cluster.run_for(seconds(30));
+    let error = cluster.read(LATER_PEERS[0], "later").unwrap_err().to_string();
+    assert!(error.contains("two conflicting logs"), "{error}");
+}
