@@ -44,7 +44,7 @@ def test_headers_of_the_content_end_with_an_edit_on_a_mount(s3, cluster, directo
 @pytest.mark.parametrize(
     ("encoding", "content"),
     [
-        ("deflate", zlib.compress(b"hello")),
+        ("deflate", zlib.compress(b"hello", 2)),
         ("br", BROTLI_STREAM),
         pytest.param(
             "custom",
@@ -58,7 +58,7 @@ def test_encoding_is_shown_only_while_the_content_has_it(s3, directory, prefix, 
     """After a rewrite, the file has no ETag, like a copy that release 0.1.0 has made."""
     key = f"{prefix}/file"
     s3.put_object(Bucket=BUCKET, Key=key, Body=content, ContentEncoding=encoding)
-    edits = [b"plain text", b"", BROTLI_STREAM[:-2], BROTLI_STREAM + b"appended"]
+    edits = [b"plain text", b"", b"3", b"x^2\n", BROTLI_STREAM[:-2], BROTLI_STREAM + b"appended"]
     for new_content, expected in [*((edit, None) for edit in edits), (content, encoding)]:
         (directory / "file").write_bytes(new_content)
         assert get_content_headers(s3, key)["ContentEncoding"] == expected, new_content

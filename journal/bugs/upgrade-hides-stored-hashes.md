@@ -14,3 +14,4 @@
 - **Test:** `test_copy_without_an_etag_keeps_its_hash_after_the_upgrade` and `test_stored_hash_is_shown_only_while_the_content_has_it`.
 - **Later:** A model found that `cp` between volumes and `put -r` hid the headers of an edited file, whose content ID names its blobs. The hashes are now checked
   in that case too (`test_copy_to_another_volume_keeps_the_headers_of_an_edited_file`).
+- **Regression:** A model found that the text `x^2` passed as deflate, and `3` as Brotli. Text and an empty stream no longer count, which the test of encodings covers.

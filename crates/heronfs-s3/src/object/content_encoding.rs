@@ -9,7 +9,7 @@ use heronfs_proto::index::Entry;
 use heronfs_proto::path::RemotePath;
 use tokio::task::spawn_blocking;
 
-const SIGNATURE_BYTES: u64 = 4;
+const SIGNATURE_BYTES: u64 = 64;
 /// Brotli has no signature, so each request decodes the whole file. These bound that work.
 const MAX_BROTLI_BYTES: u64 = 4 << 20;
 const MAX_DECODED_BYTES: u64 = 64 << 20;
@@ -55,17 +55,24 @@ async fn read_prefix(
 
 /// Accepts the headers of RFC 1950 with the usual window of 32 KiB and no dictionary.
 fn has_zlib_header(content: &[u8]) -> bool {
-    matches!(content, [0x78, 0x01 | 0x5e | 0x9c | 0xda, ..])
+    // One of them is `x^`, with which a text can start.
+    let is_text = content.utf8_chunks().next().is_some_and(|start| {
+        let is_control = |it: char| it.is_control() && !it.is_whitespace();
+        // The prefix can end within a character.
+        content.len() - start.valid().len() < 4 && !start.valid().contains(is_control)
+    });
+    matches!(content, [0x78, 0x01 | 0x5e | 0x9c | 0xda, ..]) && !is_text
 }
 
-/// Returns whether `content` is one whole stream without trailing bytes.
+/// Returns whether `content` is one whole stream without trailing bytes. An empty stream does not
+/// count, because a single digit can be one.
 fn is_brotli_stream(content: &[u8]) -> bool {
     // This extension, which is no HTTP encoding, would make the decoder allocate up to 1 GiB.
     if content.first() == Some(&LARGE_WINDOW_HEADER) {
         return false;
     }
     let mut decoder = Decompressor::new(content, DECODER_BUFFER_BYTES);
-    io::copy(&mut decoder.by_ref().take(MAX_DECODED_BYTES), &mut io::sink()).is_ok()
+    io::copy(&mut decoder.by_ref().take(MAX_DECODED_BYTES), &mut io::sink()).is_ok_and(|length| length > 0)
         // A read after the end fails if the decoder has buffered further input.
         && matches!(decoder.read(&mut [0]), Ok(0))
         && decoder.get_ref().is_empty()
