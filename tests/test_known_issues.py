@@ -1,20 +1,28 @@
 """Expected failures for known issues. Only `pytest.fail` is expected, so a failed setup fails."""
 
+import errno
 import fcntl
 import os
+import sqlite3
 import subprocess
 import threading
+import time
 from concurrent.futures import ThreadPoolExecutor
 from functools import partial
 from pathlib import Path
 
 import pytest
 
-from local_cluster import wait_until
-from lock_helpers import LockProcess
-from mount_helpers import create_directory
+from local_cluster import BINARY, TIMEOUT_S, start_cluster, wait_until
+from lock_helpers import LockProcess, run_local_call
+from mount_helpers import MIB, create_directory
+from s3_helpers import BUCKET, list_keys
 from test_local_files import put_from_pipe
+from test_mount_asynchronous_io import CURRENT_POSITION, IORING_OP_READ, run_io_uring
+from test_mount_lock_races import connect_database
 from test_mount_open_files import RWF_NOAPPEND
+from test_s3_mapping import get_content_headers
+from test_s3_upgrade import ARCHIVE_PATH
 
 expect_failure = partial(pytest.mark.xfail, strict=True, raises=pytest.fail.Exception)
 
@@ -91,3 +99,132 @@ def test_close_ends_a_posix_lock_although_the_descriptor_number_is_reused(direct
         # This closes `earlier` and reuses its number in one step.
         assert holder.run_call("dup2", locked, earlier) == earlier
         check_equal(other.run_call("set_lock", descriptor, "posix", "EX"), None)
+
+
+@expect_failure(reason="without a grant, the mount cannot tell whether its lock is still held")
+def test_removed_grant_on_a_locked_volume_fails_no_change_in_another(cluster, prefix, tmp_path):
+    credential, mount_point = tmp_path / "user.pem", tmp_path / "mount"
+    cluster.run("credential", "create", "--role", "user", "--name", prefix, "--output", credential)
+    cluster.run("volume", "create", prefix)
+    for volume in prefix, "data":
+        cluster.run("volume", "grant", volume, prefix, "--access", "write")
+    with cluster.start_mount(mount_point, "--credential", credential), LockProcess() as holder:
+        lock = holder.open_file(mount_point / prefix / "lock")
+        assert holder.run_call("set_lock", lock, "flock", "EX") is None
+        cluster.run("volume", "grant", prefix, prefix, "--access", "none")
+        # The first failure follows the end of the lock's lease.
+        for index in range(120):
+            check_equal(run_local_call("mkdir", mount_point / f"data/{prefix}-{index}"), None)
+            time.sleep(0.5)
+
+
+@expect_failure(reason="a lookup gives a shorter version another inode")
+def test_sqlite_connections_in_wal_mode_exclude_each_other_after_a_vacuum(
+    directory, second_directory
+):
+    with connect_database(directory) as creator:
+        creator.executescript(
+            "pragma journal_mode = wal; create table sample as select zeroblob(100000)"
+        )
+    with connect_database(directory) as first:
+        with connect_database(second_directory) as remote:
+            remote.executescript("pragma busy_timeout = 9000; delete from sample; vacuum")
+        with connect_database(directory) as second:
+            second.execute("pragma busy_timeout = 500")
+            first.executescript("pragma busy_timeout = 9000; begin immediate")
+            with pytest.raises(sqlite3.OperationalError, match="locked"):
+                second.execute("begin immediate")
+
+
+@expect_failure(reason="Linux does not advance the position")
+def test_io_uring_reads_at_the_current_position_follow_each_other(directory):
+    directory.write_remote("file", b"ab")
+    buffers = [bytearray(1), bytearray(1)]
+    with open(os.open(directory / "file", os.O_RDONLY | os.O_DIRECT), "rb") as file:
+        for buffer in buffers:
+            assert run_io_uring(IORING_OP_READ, file.fileno(), buffer, CURRENT_POSITION) == 1
+    check_equal(b"".join(buffers), b"ab")
+
+
+@expect_failure(reason="Linux sends no request for an asynchronous read beyond its cached length")
+def test_io_uring_read_at_the_end_of_a_replaced_file_fails(directory):
+    directory.write_remote("file", b"old")
+    with open(os.open(directory / "file", os.O_RDONLY | os.O_DIRECT), "rb") as file:
+        directory.write_remote("file", b"longer")
+        wait_until(lambda: run_local_call("pread", file.fileno(), 9, 3) == "ESTALE", "`ESTALE`")
+        check_equal(run_io_uring(IORING_OP_READ, file.fileno(), bytearray(9), 3), -errno.ESTALE)
+
+
+@expect_failure(reason="`/proc` hides the descriptors of another user")
+@pytest.mark.skipif(os.geteuid() != 0, reason="a process of another user needs root")
+def test_put_refuses_the_output_of_a_killed_producer_of_another_user(cluster, prefix):
+    argv = ["sh", "-c", "head -c 4M /dev/zero; kill -9 $$"]
+    with subprocess.Popen(argv, stdout=subprocess.PIPE, user=65534, cwd="/") as producer:
+        argv = ["setpriv", "--bounding-set=-sys_ptrace", BINARY, "put", "-", f"/data/{prefix}"]
+        options = {"env": cluster.environment, "timeout": TIMEOUT_S, "capture_output": True}
+        result = subprocess.run(argv, stdin=producer.stdout, **options)
+    assert result.returncode == 0 or b"signal 9" in result.stderr, result.stderr
+    check_equal(result.returncode, 1)
+
+
+@expect_failure(reason="only the standard input of a stage is followed")
+def test_put_follows_a_fifo_argument_to_a_killed_producer(cluster, prefix, tmp_path):
+    os.mkfifo(fifo := tmp_path / "fifo")
+    script = 'sh -c "$DUMP" > "$FIFO" & cat "$FIFO" | "$@"'
+    variables = {"FIFO": str(fifo), "DUMP": "head -c 4M /dev/zero; kill -9 $$"}
+    argv = ["sh", "-c", script, "sh", BINARY, "put", "-", f"/data/{prefix}"]
+    result = subprocess.run(argv, env=cluster.environment | variables, timeout=TIMEOUT_S)
+    assert result.returncode in (0, 1)
+    check_equal(result.returncode, 1)
+
+
+@expect_failure(reason="a writer's standard input need not be the source of its output")
+def test_put_accepts_complete_output_although_the_writers_input_is_killed(cluster, prefix):
+    with subprocess.Popen(["sleep", str(TIMEOUT_S)], stdout=subprocess.PIPE) as dispatcher:
+        argv = ["sh", "-c", f"head -c 4M /dev/zero; kill -9 {dispatcher.pid}; cat"]
+        with subprocess.Popen(argv, stdin=dispatcher.stdout, stdout=subprocess.PIPE) as worker:
+            check_equal(put_from_pipe(cluster, prefix, worker.stdout).returncode, 0)
+
+
+@expect_failure(reason="a directory that outlives its marker loses the marker's metadata")
+@pytest.mark.parametrize("origin", ["mkdir", "mount"])
+def test_undelete_restores_the_marker_of_a_directory_that_outlived_it(
+    s3, directory, prefix, origin
+):
+    if origin == "mkdir":
+        directory.run("mkdir", "tree")
+    s3.put_object(Bucket=BUCKET, Key=f"{prefix}/tree/", Metadata={"run": "17"})
+    if origin == "mount":
+        (directory / "tree/file").write_bytes(b"content")
+    else:
+        directory.write_remote("tree/file", b"content")
+    s3.delete_object(Bucket=BUCKET, Key=f"{prefix}/tree/")
+    directory.run("rm", "tree", "-r")
+    directory.run("undelete", "tree", "-r")
+    assert directory.read_remote("tree/file") == b"content"
+    check_equal(list_keys(s3, f"{prefix}/tree"), [f"{prefix}/tree/", f"{prefix}/tree/file"])
+
+
+@pytest.mark.parametrize(
+    "length",
+    [2 * MIB, pytest.param(5 * MIB, marks=expect_failure(reason="only 4 MiB are decoded"))],
+)
+def test_brotli_encoding_is_shown_for_a_file_without_an_etag(s3, directory, prefix, length):
+    # RFC 7932: an uncompressed meta-block whose length has 6 nibbles, and an empty last one.
+    header = (2 << 2 | (length - 1) << 4 | 1 << 28).to_bytes(4, "little")
+    s3.put_object(Bucket=BUCKET, Key=f"{prefix}/file", ContentEncoding="br")
+    (directory / "file").write_bytes(header + bytes(length) + b"\x03")
+    check_equal(get_content_headers(s3, f"{prefix}/file")["ContentEncoding"], "br")
+
+
+@expect_failure(reason="at feature level 1, a peer does not know that a root index exists")
+def test_bootstrap_without_its_genesis_record_founds_no_second_index_at_level_1(tmp_path):
+    subprocess.run(["tar", "-xzf", ARCHIVE_PATH, "-C", tmp_path], check=True)
+    index_paths = list(tmp_path.glob("peers/*/data/index*"))
+    assert index_paths
+    for path in [*index_paths, *tmp_path.rglob("*.genesis")]:
+        path.unlink()
+    # `heronfs dev` runs `bootstrap`, and is ready only if that succeeds.
+    with pytest.raises(AssertionError, match="exited with"), start_cluster(tmp_path, 3) as cluster:
+        assert cluster.run("stat", "/data/file", check=False).returncode == 3
+        pytest.fail("a second index answers")

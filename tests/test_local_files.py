@@ -205,19 +205,25 @@ def test_put_refuses_the_output_of_a_producer_that_was_killed_before_its_start(c
         assert put_from_pipe(cluster, prefix, producer.stdout).returncode != 0
 
 
+def check_refusal(cluster, prefix, result):
+    assert b"signal 9" in result.stderr
+    assert result.returncode == 1
+    assert cluster.run("stat", f"/data/{prefix}", check=False).returncode == 3
+
+
 def test_put_refuses_the_output_of_a_killed_producer_on_another_descriptor(cluster, prefix):
     read_end, write_end = os.pipe()
     script = f"dd if=/dev/zero of=/dev/fd/{write_end} bs=4M count=1 status=none; kill -9 $$"
     with subprocess.Popen(["sh", "-c", script], pass_fds=[write_end]), open(read_end) as pipe:
         os.close(write_end)
-        assert b"signal 9" in put_from_pipe(cluster, prefix, pipe).stderr
+        check_refusal(cluster, prefix, put_from_pipe(cluster, prefix, pipe))
 
 
 def test_put_refuses_the_output_of_a_killed_producer_on_a_fifo(cluster, prefix, tmp_path):
     os.mkfifo(fifo := tmp_path / "fifo")
     argv = ["sh", "-c", 'exec > "$0"; head -c 4M /dev/zero; kill -9 $$', fifo]
     with subprocess.Popen(argv), open(fifo, "rb") as pipe:
-        assert b"signal 9" in put_from_pipe(cluster, prefix, pipe).stderr
+        check_refusal(cluster, prefix, put_from_pipe(cluster, prefix, pipe))
 
 
 @pytest.mark.skipif(KERNEL_VERSION < (6, 15), reason="the kernel keeps no status for a pidfd")
@@ -239,7 +245,7 @@ def test_put_follows_fifos_to_a_killed_producer(cluster, prefix, tmp_path, scrip
     argv = ["sh", "-c", script, "sh", BINARY, "put", "-", f"/data/{prefix}"]
     environment = cluster.environment | variables
     result = subprocess.run(argv, env=environment, capture_output=True, timeout=TIMEOUT_S)
-    assert b"signal 9" in result.stderr
+    check_refusal(cluster, prefix, result)
 
 
 @pytest.mark.parametrize(

@@ -11,6 +11,7 @@ from botocore.exceptions import ClientError
 import test_s3_mapping
 import test_s3_races
 import test_s3_requests
+import test_s3_undelete
 from local_cluster import wait_until
 from mount_helpers import create_directory
 from s3_helpers import BUCKET, expect_error, list_keys, read_object
@@ -112,6 +113,19 @@ def test_change_of_permissions_does_not_hide_a_rename(s3, directory, prefix, is_
     assert get_listed_date(s3, f"{prefix}/renamed") > date
 
 
+@needs_level_2(raises=pytest.fail.Exception)
+def test_change_of_permissions_does_not_hide_the_rename_of_an_overwritten_file(
+    s3, directory, prefix
+):
+    s3.put_object(Bucket=BUCKET, Key=f"{prefix}/file", Body=b"first")
+    date = put_object_and_wait(s3, f"{prefix}/file")
+    (directory / "file").rename(directory / "renamed")
+    os.utime(directory / ".", (1e9, 1e9))
+    (directory / "renamed").chmod(0o600)
+    if get_listed_date(s3, f"{prefix}/renamed") <= date:
+        pytest.fail("`LastModified` precedes the rename")
+
+
 def change_permissions_and_add_a_sibling(s3, directory, prefix):
     """Return the first `LastModified` of the changed object."""
     date = put_object_and_wait(s3, f"{prefix}/file")
@@ -142,3 +156,8 @@ def test_date_of_a_moved_content_does_not_match_its_successor(s3, cluster, prefi
 @needs_level_2(raises=AssertionError)
 def test_deleted_marker_stays_deleted(s3, cluster, prefix):
     test_s3_mapping.test_deleted_marker_is_not_listed_after_mkdir(s3, cluster, prefix)
+
+
+@needs_level_2(raises=ClientError)
+def test_undelete_restores_a_marker_that_was_deleted_before_its_files(s3, cluster, prefix):
+    test_s3_undelete.test_undelete_restores_a_directory_marker(s3, cluster, prefix, ["", "file"])

@@ -262,6 +262,17 @@ fn blob_of_a_lost_write_is_reclaimed_after_the_recovery_is_confirmed() {
     assert_eq!(list_statuses(&group), [Live, Dead, Dead, Unknown]);
 }
 
+/// At feature level 1 the predecessor may still run behind a partition, and win in the end.
+#[test]
+#[should_panic(expected = "the blob is never reclaimed")]
+fn blob_of_a_lost_write_is_reclaimed_after_a_recovery_before_finalization() {
+    let (mut lost, mut group) = (Group::create_volume(), Group::create_volume());
+    let blob_id = lost.put_file("file", 1).unwrap().blobs[0].blob_id;
+    group.apply_operation(Operation::StartEpoch(99)).unwrap();
+    group.apply_mutation(Mutation::ConfirmRecovery).unwrap();
+    assert_eq!(group.get_blob_status(blob_id), BlobStatus::Dead, "the blob is never reclaimed");
+}
+
 #[test]
 fn quota_and_expiry_record_until_when_versions_are_discarded() {
     let mut group = Group::create_volume();

@@ -140,12 +140,17 @@ async fn slow_source_gets_one_pull_at_a_time_which_keeps_its_blocks_and_its_clai
 
 #[tokio::test]
 async fn cancelled_pull_keeps_its_blocks_for_long_only_if_a_source_is_slow() {
-    for (block_time, expected_count) in [(Duration::ZERO, 0), (Duration::from_secs(1), 1)] {
+    for (class, block_time, elapsed, expected_count) in [
+        (TrafficClass::Repair, Duration::ZERO, Duration::ZERO, 1),
+        (TrafficClass::Repair, Duration::ZERO, SHORT_LIFETIME, 0),
+        (TrafficClass::Background, Duration::ZERO, SHORT_LIFETIME, 0),
+        (TrafficClass::Repair, Duration::from_secs(1), SHORT_LIFETIME, 1),
+    ] {
         let (_directory, plane, _) = DataPlane::create_for_test(&Handle::current());
         let (plane, chunk_id) = (Arc::new(plane), ChunkId { blob_id: BLOB_ID, index: 0 });
         let (source, _loads) = start_source(&plane);
         let (mut pull, cancellation) =
-            (Pull::new(plane.clone(), chunk_id, TrafficClass::Repair), CancellationToken::new());
+            (Pull::new(plane.clone(), chunk_id, class), CancellationToken::new());
         pull.prefix.blocks.push(CONTENT[..BLOCK_BYTES].into());
         plane
             .pulls
@@ -153,8 +158,10 @@ async fn cancelled_pull_keeps_its_blocks_for_long_only_if_a_source_is_slow() {
             .register_pull(source.peer_id, pull.ticket)
             .record_block_time(block_time);
         cancellation.cancel();
+        let start_time = BootTime::now();
         pull.run(vec![source], cancellation).await;
-        plane.pulls.prefixes.remove_expired(BootTime::now() + SHORT_LIFETIME);
+        let now = if elapsed.is_zero() { start_time } else { BootTime::now() + elapsed };
+        plane.pulls.prefixes.remove_expired(now);
         assert_eq!(plane.pulls.prefixes.take_prefix(chunk_id).blocks.len(), expected_count);
     }
 }

@@ -1,0 +1,71 @@
+//! Expected failures: outages that a group of under 9 voters does not end by itself.
+
+use heronfs_proto::consensus::MessageBody;
+
+use crate::cluster::{Cluster, seconds};
+
+/// Writes "a" while only the first `holder_count` of 5 voters receive entries, and cuts the power.
+fn cut_power_with_lagging_voters(holder_count: usize) -> (Cluster, Vec<usize>) {
+    let mut cluster = Cluster::with_group(7, 5);
+    let voters = cluster.list_voters();
+    let lagging_voters = voters[holder_count..].to_vec();
+    cluster.filter = Box::new(move |_, to, body| {
+        !lagging_voters.contains(&to)
+            || !matches!(body, MessageBody::Raft(it) if !it.entries.is_empty())
+    });
+    assert!(cluster.write(voters[0], "a").is_err());
+    cluster.restart_all(&voters);
+    cluster.heal();
+    (cluster, voters)
+}
+
+fn assert_recovery(mut cluster: Cluster) {
+    assert!(cluster.run_until(seconds(60), |it| it.find_leader().is_some()), "the recovery waits");
+}
+
+#[test]
+fn group_recovers_from_a_power_cut_with_lagging_voters() {
+    for holder_count in [1, 2] {
+        assert_recovery(cut_power_with_lagging_voters(holder_count).0);
+    }
+}
+
+#[test]
+#[should_panic(expected = "the recovery waits")]
+fn group_recovers_with_the_longest_log_on_a_full_disk() {
+    let (cluster, voters) = cut_power_with_lagging_voters(1);
+    cluster.peers[voters[0]].storage.set_full(true);
+    assert_recovery(cluster);
+}
+
+#[test]
+#[should_panic(expected = "the recovery waits")]
+fn group_recovers_with_a_cut_link_between_the_two_longest_logs() {
+    let (mut cluster, voters) = cut_power_with_lagging_voters(2);
+    cluster.cut_links.extend([(voters[0], voters[1]), (voters[1], voters[0])]);
+    assert_recovery(cluster);
+}
+
+#[test]
+#[should_panic(expected = "the recovery waits")]
+fn group_recovers_with_a_wiped_voter_at_another_address() {
+    let mut cluster = Cluster::with_group(7, 5);
+    cluster.power_off(4);
+    cluster.add_peer();
+    cluster.restart_all(&[0, 1, 2, 3]);
+    assert_recovery(cluster);
+}
+
+#[test]
+#[should_panic(expected = "writes stay refused")]
+fn new_peers_replace_two_of_four_voters_whose_disks_stay_failed() {
+    let mut cluster = Cluster::with_group(6, 4);
+    let voters = cluster.list_voters();
+    for &peer in &voters[2..] {
+        cluster.peers[peer].storage.set_shut_down(true);
+        cluster.add_peer();
+    }
+    assert!(cluster.write(voters[0], "a").is_err());
+    cluster.run_for(seconds(60));
+    assert!(cluster.write(voters[0], "b").is_ok(), "writes stay refused");
+}
