@@ -35,7 +35,7 @@ Another model read the removed and changed lines of these tests. Tests that are 
 | de28356 | The test of a dead blob pauses the leader. | Another schedule with the same assertions. Only a new leader now applies a write that one of three voters lacks. |
 | 65f6ae9 | `LastModified` is compared with the change time. | Weaker for a file from a mount, whose `LastModified` is only compared with the listing's. It is now compared with the change time on a second mount. The date conditions are stricter. |
 | 284a496 | The archive test accepts a chunk file that vanishes before its verification. | As strict. A chunk that was reclaimed before the listing always passed. |
-| 8923289, b916aec | The index and namespace simulations run at feature level 2 by default. | Weaker for level 1. The namespace model now runs at both levels, and each run of the random fault test starts at level 1. |
+| 8923289, b916aec | The index and namespace simulations run at feature level 2 by default. | Weaker for level 1. The namespace model and the random fault test now run at both levels. |
 | several | The recovery model has a stronger safety property, and the split ring has more reads. | Stricter. |
 
 A third model checked three later changes. The archive test's tolerance of a reclaimed chunk, and the move of the full-disk images to memory, are as strict.
@@ -59,7 +59,7 @@ A fifth model read them. Tests that are not listed were refactored or extended, 
 | test | change | verdict |
 |---|---|---|
 | `test_cycle_of_ofd_locks_gets_no_edeadlk` | It waited 2 s for a wrong result instead of 30 s. | Weaker: the search for cycles between mounts starts after 2 s. Restored. |
-| `test_truncating_open_beside_appends_shows_no_zeros` | The case that allows no error had 25 truncations instead of 300. | Weaker for a rare race. Restored after [its fix](bugs/cached-read-returns-zero-for-append.md). |
+| `test_truncating_open_beside_appends_shows_no_zeros` | The case that allows no error had 25 truncations instead of 300. | Weaker for a rare race. Restored after [its fix](bugs/cached-read-returns-zero-for-append.md); it takes 52 to 85 s on a busy machine. |
 | `test_dashboard_marks_a_lagging_file_count_as_outdated` | It had 5 files instead of 30, and gained an assertion. | Weaker: a poll can miss a lag. Restored; it takes about 30 s. |
 | `closed_standard_stream_is_not_an_empty_one` | It accepted any "os error". | Weaker. Each case now names the stream that failed. |
 | `test_paused_dashboard_does_not_date_old_answers_to_the_present` | It stops at the first attempt that pauses a crawl. | As strict: that attempt has the same bound. As before, nothing asserts that one of the 10 attempts is valid. |
@@ -69,11 +69,32 @@ A fifth model read them. Tests that are not listed were refactored or extended, 
 | `history_has_the_address_at_the_first_neighbor_and_ends_in_a_large_cluster` | The history ends only after a read from the root group. | As strict for the new rule; it asserts both states. |
 | `later_of_two_forced_recoveries_from_different_voters_prevails` | The request has the administrator's time, and half of the seeds have wrong clocks on voters. | Stricter for current clients. It lost the order of two requests without a time, which `later_of_two_forced_recoveries_prevails_at_feature_level_1` has again. At level 2 they [conflict](bugs/earlier-forced-recovery-prevails.md). |
 | `slow_readers_get_a_long_timeout_on_a_minority_of_the_connections` | Deleted with its function. | `slow_reader_loses_its_slot_only_to_a_waiting_client_and_after_slower_ones` is stricter. |
-| `retire_leaves_another_peer_at_its_address_in_service` | It has 4 peers with a failed disk instead of 3. | As strict: the retirement still cannot finish. |
+| `retire_leaves_another_peer_at_its_address_in_service` | It had 4 peers with a failed disk instead of 3, and now has a replacement with a rate limit. | As strict: the retirement still cannot finish. |
 | The tests of a first block at the quota, and of a data directory of an earlier release | Each is split into a passing case and an expected failure. | Stricter. |
 | `test_put_refuses_the_output_of_a_killed_producer` | Its producer runs until `put` has started. | As strict: the earlier case remains an expected failure. |
 | `test_read_that_outlasts_the_lease_on_its_destination_fails` | Replaced: the read must succeed, or get `ESTALE` for a hidden caller. | Stricter, since the stored bytes are compared. It now needs root. |
-| The tests of lost locks | The holder's parent is refused in another volume, so a sibling's write shows that others are not. | Stricter: recovery files are compared exactly. |
+| The tests of lost locks | The holder's parent is refused in another volume. | Stricter: recovery files are compared exactly. Other processes are [refused too](#changes-since-8aa9c45) by now. |
 | `test_cycle_between_mounts_gets_edeadlk` | Its cycle has three processes and two volumes. | Stricter: exactly one gets `EDEADLK`. |
 | `test_command_reports_an_index_that_refuses_writes`, and the test of an object that replaces the directory of a new file | They assert the exact result. | Stricter. |
 | `test_parent_of_a_path_descriptor_follows_the_move_of_another_client` | It lost its expected-failure mark, and waits 30 s instead of 10 s. | A looser timeout, the same as for visible callers. It and the three tests of visible callers now wait 10 s, and pass in about 4 s. |
+
+## Changes since 8aa9c45
+
+A sixth model read them, up to 0a11d4b. Tests that are not listed were refactored or extended, or only lost their expected-failure mark.
+
+| test | change | verdict |
+|---|---|---|
+| The tests of a killed producer on a FIFO and on another descriptor | They asserted the message instead of the exit code. | Weaker: a `put` that warned and stored the bytes passed. They now assert the message, exit code 1 and that no file exists. |
+| `cancelled_pull_keeps_its_blocks_for_long_only_if_a_source_is_slow` | It replaces the test that only a repair keeps its blocks. | Weaker: it lost the background pull, and that a repair from a fast source keeps its blocks at all. Both are back. A background pull now keeps them for 2 s, by design. |
+| `blob_of_a_lost_write_is_reclaimed_after_the_recovery_is_confirmed` | It runs at level 2, and passes. | Stricter there, but level 1 lost its expected failure. Restored. |
+| `test_lost_lock_refuses_every_change_until_its_release` | An unrelated process in another volume must get `EIO`; it had to succeed. | As strict for the new rule: each error, the recovery files and the success after the release are exact. The old assertions cannot hold beside those for the holder's sibling, which sends the same requests. The promise of availability is weaker, and [the cost is recorded](bugs/lock-misses-other-volume.md). |
+| `test_object_replaces_empty_directories` at level 1 | It passed, and is an expected failure. | Weaker, and not restored. Level 1 cannot tell an empty directory from one with a mount's new file. `test_object_spares_the_directory_of_a_new_file` passes in exchange. It is a known issue. |
+| `check_convergence` of the random histories | It starts once all peers have a stable view, their neighbors and no pull. | The same assertions, duration and timeout, from a later start. A seventh copy or a drop before that start passes, as it did before the first scan. Peers that never become idle now fail it. [It can still fail on a starved host](bugs/seventh-copy-after-convergence.md). |
+| `later_of_two_forced_recoveries_prevails_at_feature_level_1`, and its expected failure | They run at level 1 instead of 2. | As strict. Level 2 has another rule, whose test requires both logs to survive, also with a wrong clock. |
+| `recovery_is_forced_directly_after_the_loss_of_the_quorum` | The expected failure on simulated peers became a passing test on real ones. | As strict for the command, which has the fix. A voter's own reply can still report the lost quorum. |
+| `repeated_get_follows_the_permissions_of_a_directory_but_exposes_no_local_file` | A directory must open to others, unless it has a local file. | As strict for the new rule, with exact modes. It replaces an expected failure. |
+| The recovery model | After a forced generation, it ignores the commits of earlier ones. | As strict: only the new test forces one, and it detects two injected defects. |
+| `next_holder_waits_for_a_delayed_mutation_in_another_volume` | The client is no longer told of the lock. | Stricter. |
+| `eight_blocked_processes_do_not_delay_the_search_of_another` | It passes, with a timeout of 20 s instead of 1 s. | As strict: the other searches stay blocked until it has a result. |
+| The waits for a moved directory | 10 s instead of 30 s. | Stricter. |
+| `pause_processes`, `find_watchdog`, `start_read`, and the zones of `EmbeddedCluster` | They wait for the stop, take the newest child, accept a wait for AIO, and give each peer its own zone. | No assertion changed. `find_watchdog` no longer fails for two children, which a restart can now leave for a while. |

@@ -8,4 +8,5 @@
 - **Fix:** From feature level 2, [that replacement cannot happen](missing-voters-outrank-forced-recovery.md). So after the confirmation, every
   unlisted blob of a superseded epoch is dead. A recovery that was forced at level 1 still leaks them.
 - **Cost:** After the confirmation, a return to the superseded log no longer restores the lost writes.
-- **Test:** `blob_of_a_lost_write_is_reclaimed_after_the_recovery_is_confirmed`.
+- **Test:** `blob_of_a_lost_write_is_reclaimed_after_the_recovery_is_confirmed`. Expected to fail:
+  `blob_of_a_lost_write_is_reclaimed_after_a_recovery_before_finalization`.

@@ -15,6 +15,4 @@
   for the root directory (reasoned). The tests are `test_*change_of_permissions_*` in `test_s3_level_1.py`.
 - **No complete fix exists there.** Once the parent has changed again, a `chmod` and a rename leave the same records. Assuming a `chmod` would keep old
   bytes after `mv`. `test_change_of_permissions_keeps_the_date_beside_a_new_object` is the expected failure.
-- **Regression:** A model found that the date went back after a rename, `touch -d` of the directory, and a `chmod`. A directory's time before the file's
-  first commit now counts as set back, and its change time is used (`test_change_of_permissions_does_not_hide_a_rename`). A later time, or an overwritten
-  file, gives no such sign; 9e1822f missed every rename.
+- **Regression:** The date could then [go back](chmod-sets-date-back.md).

@@ -8,3 +8,4 @@
 - **What failed:** Deriving the root group's ID from the cluster was rejected: an empty second group could then erase the first.
 - **Cost:** Reasoned: one round trip and fsync for each founder in sequence, and up to 15 s after an interrupted `bootstrap`.
 - **Test:** `reservation_of_the_root_group_excludes_another_for_a_while`, `bootstrap_without_its_genesis_record_founds_no_second_index`.
+  At feature level 1 nothing shows that a root index exists: `test_bootstrap_without_its_genesis_record_founds_no_second_index_at_level_1` is expected to fail.

@@ -7,4 +7,4 @@
 - **Attempt:** It happens with and without `FUSE_ASYNC_DIO`.
 - **Why it stays:** The request equals one with an explicit offset, and no reply sets a position. Cached descriptors would avoid it without `O_DIRECT`, but
   their writes name no lock owner, and split appends at page boundaries.
-- **Test:** `test_io_uring_writes_at_the_current_position_follow_each_other` is the expected failure.
+- **Test:** `test_io_uring_writes_at_the_current_position_follow_each_other` and `test_io_uring_reads_at_the_current_position_follow_each_other` are the expected failures.

@@ -13,8 +13,7 @@
   signal counts for those that use another descriptor than 1. It runs before `put` connects, and again at the first byte if the pipe was empty.
   A process that only inherits its descriptors is ignored, since a killed helper may have written nothing.
 - **Failed attempt:** Reading the descriptors of all processes took 0.55 s for each `put` of root on a busy host with 58,000 of them.
-- **Later:** A model found that this limit hid the writer of a FIFO that is no relative, and that the search stopped at `tee` and at an earlier FIFO. It now
-  follows the input of every writer, and reads all descriptors for a FIFO, at the cost above (`test_put_follows_fifos_to_a_killed_producer`).
+- **Later:** The search [stopped at `tee` and at FIFOs](fifo-hides-killed-producer.md).
 - **Exit codes stay ignored:** `grep -r`, `find` and `tar` also exit 1 or 2 after output that their users store today. A short producer ends before the search,
   so such a script would fail at random.
 - **No fix exists** for a producer that was reaped before `put` started. The kernel then has only the pipe's bytes, which are those of a successful
@@ -22,4 +21,4 @@
 - **Cost:** One or two searches, each with a read and two `readlink` calls for each process, if the input is a pipe.
 - **Test:** `test_put_refuses_the_output_of_a_killed_producer`, its variants `_on_a_fifo` and `_on_another_descriptor`, and
   `test_put_finds_a_producer_that_starts_after_it`. Expected failures: `test_put_refuses_the_output_of_a_producer_that_was_killed_before_its_start`,
-  `test_put_refuses_the_output_of_a_producer_that_fails` and `test_put_refuses_the_output_of_a_shell_that_continues_after_a_killed_command`.
+  `test_put_refuses_the_output_of_a_killed_producer_of_another_user`, `test_put_refuses_the_output_of_a_producer_that_fails` and `test_put_refuses_the_output_of_a_shell_that_continues_after_a_killed_command`.

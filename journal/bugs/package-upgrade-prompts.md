@@ -8,6 +8,4 @@
   release without a prompt. The recipe moves the directory.
 - **Cost:** None.
 - **Test:** `test_package.py`.
-- **Regression:** A model found that a downgrade then stopped at the same prompt on a machine whose first package was 0.2.0, because dpkg does not know
-  the file there. The earlier package cannot be changed, so the manual gives the command with `--force-confold`
-  (`test_documented_downgrade_keeps_the_configuration_without_a_prompt`).
+- **Regression:** A [downgrade](package-downgrade-prompts.md) then stopped at the same prompt.

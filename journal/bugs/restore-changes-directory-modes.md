@@ -10,6 +10,4 @@
   not have.
 - **Cost:** One `lstat` for each directory, and a walk of one that is to be opened.
 - **Test:** `repeated_get_follows_the_permissions_of_a_directory_but_exposes_no_local_file`.
-- **The root:** A model found that an existing root kept its mode, which `put -r` then restored. `get -r` now marks a root that it creates with the extended
-  attribute `user.heronfs.source`, and a later run for the same path treats it like any directory (`test_repeated_get_follows_the_permissions_of_its_root`).
-  Any other root can be a home or a shared directory, and keeps its attributes; that case is the expected failure.
+- **Later:** [The root kept its mode](backup-root-keeps-old-mode.md).

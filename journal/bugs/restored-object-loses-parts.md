@@ -8,4 +8,4 @@
 - **Limit:** If the list does not fit in the 8 KiB of metadata, the copy has one part, and `PartsCount` says so. Parts of equal length take one item.
 - **Cost:** About 50 bytes for each such object.
 - **Test:** `test_backup_restores_a_volume_whose_copies_are_all_lost` and `test_copy_to_another_volume_keeps_the_parts`.
-- **Later:** A model found that CopyObject dropped the list. It now keeps it, which the second test covers.
+- **Later:** [CopyObject dropped the list](copy-object-drops-parts.md).

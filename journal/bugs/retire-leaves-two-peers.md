@@ -6,6 +6,4 @@
 - **Fix:** The command first counts the other peers that are not retiring, and exits 4 below 3. The dashboard is amber while fewer than 3 accept uploads.
 - **Cost:** A new peer must start before the old one is retired.
 - **Test:** `retire_refuses_to_leave_two_peers`.
-- **Later:** A model found that a peer with a failed or full disk counted, so `retire` never ended and all writes were refused. A peer now counts only if it
-  is in the ring, accepts uploads and has room for a chunk (`retire_does_not_count_a_peer_without_space`, `retire_does_not_count_a_peer_with_a_failed_disk`).
-  A cluster whose disks are all above the limit for uploads must therefore get new peers first.
+- **Later:** It still [counted unusable peers](retire-counts-unusable-peer.md).

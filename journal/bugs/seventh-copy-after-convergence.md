@@ -1,7 +1,7 @@
 # A seventh copy appeared after convergence on a starved host
 
 - **Found by:** a run of `.ci/run` at a load average of 300.
-- **Symptom:** `history_under_random_faults` failed once: a chunk got a seventh copy, and dropped it. It passed 24 repeats.
+- **Symptom:** `history_under_random_faults_keeps_every_promise` failed once: a chunk got a seventh copy, and dropped it. It passed 24 repeats.
 - **Cause:** a regression of 531511f. A peer whose timers fire late held back all its gossip for up to 8 s, also a new copy and a new claim.
   A peer with less lag waits only 1 s before it fills a segment, so it pulled a copy that already existed. Its own throttle could
   start that pull long after the upload. The model shows the seventh copy once the peers' lags differ; its earlier test gave all the same lag.

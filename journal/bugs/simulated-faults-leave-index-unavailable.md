@@ -16,4 +16,7 @@
 - **Attempts:** Counting a failed disk as empty let some of these seeds pass, and [lost writes](full-disk-counts-as-empty.md). The simulator's
   faults and checks are unchanged: forcing a recovery in every small group with a failed disk would have hidden the first of those causes.
 - **Test:** `group_with_half_of_its_disks_failed_founds_no_generation_until_it_is_forced_or_they_work`. No seed is pinned. Expected to fail:
-  `new_peer_replaces_one_of_three_voters_whose_disk_stays_failed`, `small_group_recovers_from_a_power_cut_without_a_voter`.
+  `new_peer_replaces_one_of_three_voters_whose_disk_stays_failed`, `new_peers_replace_two_of_four_voters_whose_disks_stay_failed`,
+  `small_group_recovers_from_a_power_cut_without_a_voter`, `group_recovers_with_the_longest_log_on_a_full_disk`,
+  `group_recovers_with_a_wiped_voter_at_another_address`,
+  `small_group_recovers_with_a_wiped_voter_while_the_cluster_grows_and_the_root_group_answers`.

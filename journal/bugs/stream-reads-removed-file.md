@@ -7,5 +7,4 @@
   `allow_retained` serves the mount and appends, which read a base on purpose.
 - **Cost:** None.
 - **Test:** `stream_of_a_removed_file_starts_only_within_its_lease_or_by_version`.
-- **Later:** A model found that an empty range returned before that check, and so reported an old end of file without a time limit. The first result of a stream
-  now needs the lease too. The same test covers it.
+- **Later:** An [empty range](empty-range-skips-lease.md) skipped that check.

@@ -14,4 +14,5 @@
   as one from `mkdir` does, loses the metadata at the deletion.
 - **Cost:** About 40 bytes in such a directory.
 - **Test:** `test_undelete_restores_a_directory_marker` and `test_undelete_omits_a_marker_that_was_deleted_before_its_time`.
-  `test_undelete_restores_the_marker_of_a_directory_that_stays` is the expected failure.
+  Expected to fail: `test_undelete_restores_the_marker_of_a_directory_that_stays`, `test_undelete_restores_the_marker_of_a_directory_that_outlived_it`
+  and, at level 1, `test_undelete_restores_a_marker_that_was_deleted_before_its_files`.
