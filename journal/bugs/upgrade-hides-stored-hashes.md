@@ -9,7 +9,8 @@
   the same, and its stale MD5 made rclone delete the edit.
 - **Encodings:** Without such a hash, a signature proves gzip, zstd, deflate and compress. Brotli has none, so each request decodes such a file of up to
   4 MiB. A prefix would not do, because plain text can start like an uncompressed block. Nothing that was stored proves an unknown encoding; that case of
-  `test_encoding_is_shown_only_while_the_content_has_it` is the expected failure.
+  `test_encoding_is_shown_only_while_the_content_has_it` is an expected failure, as is the large one of
+  `test_brotli_encoding_is_shown_for_a_file_without_an_etag`.
 - **Cost:** One read of each such version by each endpoint, also of edited ones (reasoned).
 - **Test:** `test_copy_without_an_etag_keeps_its_hash_after_the_upgrade` and `test_stored_hash_is_shown_only_while_the_content_has_it`.
 - **Later:** A model found that `cp` between volumes and `put -r` hid the headers of an edited file, whose content ID names its blobs. The hashes are now checked
