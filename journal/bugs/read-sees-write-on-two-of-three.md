@@ -19,4 +19,4 @@
   (`write_that_does_not_reach_the_third_voter_causes_no_takeover`, `takeover_completes_a_write_that_a_cut_link_has_interrupted`).
 - **Cost:** None: such a write was not acknowledged before either.
 - **Test:** `write_that_one_of_three_voters_lacks_stays_invisible`. Expected to fail:
-  `write_that_one_of_three_voters_lacks_stays_invisible_after_an_election`.
+  `write_that_one_of_three_voters_lacks_stays_invisible_after_an_election`, `write_that_one_of_three_voters_lacks_stays_invisible_after_a_change_of_members`.

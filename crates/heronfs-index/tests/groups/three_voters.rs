@@ -272,3 +272,18 @@ fn write_that_one_of_three_voters_lacks_stays_invisible_after_an_election() {
         cluster.run_for(seconds(10));
     });
 }
+
+#[test]
+#[should_panic(expected = "a write that a read saw is lost")]
+fn write_that_one_of_three_voters_lacks_stays_invisible_after_a_change_of_members() {
+    check_read_survives_a_lagging_voter(|cluster, voters| {
+        // The new peer becomes a learner, and never gets the log.
+        let (third, new_peer) = (voters[2], cluster.add_peer());
+        cluster.filter = Box::new(move |_, to, body| {
+            ![third, new_peer].contains(&to)
+                || !matches!(body, MessageBody::Raft(it) if !it.entries.is_empty())
+        });
+        cluster.run_for(seconds(10));
+        cluster.power_off(new_peer);
+    });
+}
