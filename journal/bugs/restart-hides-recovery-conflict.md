@@ -5,4 +5,4 @@
 - **Cause:** A peer remembers the conflict only in memory, so the restarted peers recovered normally and superseded nothing.
 - **Fix:** That is what lets an administrator read either log, so the product is unchanged. The steps have the logs meet again before the command.
 - **Not fixed:** With `--timeout` of 5 s or less, the error is mostly "no voter answered", without the conflict.
-- **Test:** `conflicting_forced_recoveries_keep_their_logs_until_the_administrator_selects_one` runs the steps from that meeting on. No test reads a log first.
+- **Test:** `conflicting_forced_recoveries_keep_their_logs_until_the_administrator_selects_one` runs the steps from that meeting on. No test reads a log first; the finder ran the new steps once, and they worked.
