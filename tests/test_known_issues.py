@@ -3,7 +3,6 @@
 import errno
 import fcntl
 import os
-import sqlite3
 import subprocess
 import threading
 import time
@@ -19,7 +18,6 @@ from mount_helpers import MIB, create_directory
 from s3_helpers import BUCKET, list_keys
 from test_local_files import put_from_pipe
 from test_mount_asynchronous_io import CURRENT_POSITION, IORING_OP_READ, run_io_uring
-from test_mount_lock_races import connect_database
 from test_mount_open_files import RWF_NOAPPEND
 from test_s3_mapping import get_content_headers
 from test_s3_upgrade import ARCHIVE_PATH
@@ -116,24 +114,6 @@ def test_removed_grant_on_a_locked_volume_fails_no_change_in_another(cluster, pr
         for index in range(120):
             check_equal(run_local_call("mkdir", mount_point / f"data/{prefix}-{index}"), None)
             time.sleep(0.5)
-
-
-@expect_failure(reason="a lookup gives a shorter version another inode")
-def test_sqlite_connections_in_wal_mode_exclude_each_other_after_a_vacuum(
-    directory, second_directory
-):
-    with connect_database(directory) as creator:
-        creator.executescript(
-            "pragma journal_mode = wal; create table sample as select zeroblob(100000)"
-        )
-    with connect_database(directory) as first:
-        with connect_database(second_directory) as remote:
-            remote.executescript("pragma busy_timeout = 9000; delete from sample; vacuum")
-        with connect_database(directory) as second:
-            second.execute("pragma busy_timeout = 500")
-            first.executescript("pragma busy_timeout = 9000; begin immediate")
-            with pytest.raises(sqlite3.OperationalError, match="locked"):
-                second.execute("begin immediate")
 
 
 @expect_failure(reason="Linux does not advance the position")

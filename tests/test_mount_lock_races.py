@@ -42,12 +42,10 @@ def test_sqlite_connections_of_one_process_exclude_each_other(
         assert first.execute("select count(*) from sample").fetchall() == [(2,)]
 
 
-TWO_INODES = pytest.mark.xfail(
-    strict=True, raises=pytest.fail.Exception, reason="a reader keeps the old inode"
-)
+TWO_INODES = pytest.mark.xfail(strict=True, raises=AssertionError, reason="the file has two inodes")
 
 
-@pytest.mark.parametrize("has_reader", [False, pytest.param(True, marks=TWO_INODES)])
+@pytest.mark.parametrize("has_reader", [False, True])
 def test_sqlite_connections_in_wal_mode_exclude_each_other(directory, second_directory, has_reader):
     with connect_database(directory) as creator:
         creator.executescript("pragma journal_mode = wal; create table sample (value)")
@@ -61,6 +59,89 @@ def test_sqlite_connections_in_wal_mode_exclude_each_other(directory, second_dir
             first.executescript("pragma busy_timeout = 9000; begin immediate")
             with pytest.raises(sqlite3.OperationalError, match="locked"):
                 second.execute("begin immediate")
+
+
+@pytest.mark.parametrize("is_shortened", [False, pytest.param(True, marks=TWO_INODES)])
+def test_idle_sqlite_connections_in_wal_mode_continue_beside_a_new_one(
+    directory, second_directory, is_shortened
+):
+    path, statement = directory / "db", "insert into sample values (0)"
+    with connect_database(directory) as creator:
+        creator.executescript(
+            "pragma journal_mode = wal; create table sample (value);"
+            "create table padding as select zeroblob(50000)"
+        )
+    reader = closing(sqlite3.connect(f"file:{path}?mode=ro", uri=True))
+    with LockProcess() as first, reader, LockProcess() as second:
+        assert first.run_call("run_sql", str(path), "pragma busy_timeout = 500") == [(500,)]
+        with connect_database(second_directory) as remote:
+            cleanup = "drop table padding; vacuum" if is_shortened else ""
+            remote.executescript(f"pragma busy_timeout = 9000; {statement}; {cleanup}")
+        assert second.run_call("run_sql", str(path), statement) == []
+        assert first.run_call("run_sql", str(path), statement) == []
+
+
+def test_sqlite_connection_in_wal_mode_waits_for_those_of_another_inode(
+    directory, second_directory
+):
+    path, statement = str(directory / "db"), "insert into sample values (0)"
+    with connect_database(directory) as creator:
+        creator.executescript(
+            "pragma journal_mode = wal; create table sample (value);"
+            "create table padding as select zeroblob(50000)"
+        )
+    with connect_database(directory) as first:
+        with connect_database(second_directory) as remote:
+            remote.executescript("pragma busy_timeout = 9000; drop table padding; vacuum")
+        with LockProcess() as second:
+            assert second.run_call("run_sql", path, statement) == []
+            with pytest.raises(sqlite3.OperationalError, match="locked"):
+                first.execute(statement)
+            assert second.run_call("run_sql", path, "pragma wal_checkpoint")[0][0] == 0
+        first.executescript(f"pragma busy_timeout = 9000; {statement}")
+        assert first.execute("select count(*) from sample").fetchall() == [(2,)]
+
+
+def test_wal_index_is_refused_while_two_inodes_of_its_database_are_locked(directory):
+    directory.write_remote("db", b"old")
+    with LockProcess() as first, LockProcess() as second:
+        descriptors = {first: first.open_file(directory / "db")}
+        directory.write_remote("db", b"new")
+        descriptors[second] = second.open_file(directory / "db")
+        for process, descriptor in descriptors.items():
+            assert process.run_call("set_lock", descriptor, "posix", "SH", 0x40000002, 510) is None
+        index = first.open_file(directory / "db-shm")
+        assert first.run_call("set_lock", index, "posix", "SH", 128, 1) == "EAGAIN"
+        assert second.run_call("close", descriptors[second]) is None
+        assert first.run_call("set_lock", index, "posix", "SH", 128, 1) is None
+
+
+def test_lookup_does_not_move_an_untouched_mapping_to_a_replacement(directory):
+    directory.write_remote("file", b"old")
+    with open(directory / "file", "r+b", 0) as file, LockProcess() as reader:
+        assert file.read(1) == b"o"
+        directory.write_remote("file", b"new")
+        descriptor = reader.open_file(directory / "file", os.O_RDONLY)
+        assert reader.run_call("read_mapped_byte", descriptor) == b"n"
+        # Mappings share pages exactly if they share the inode.
+        assert os.fstat(file.fileno()).st_ino != (directory / "file").stat().st_ino
+
+
+@TWO_INODES
+@pytest.mark.parametrize("mode", ["SH", "EX"])
+def test_disjoint_ranges_of_one_mount_are_independent_after_a_remote_change(directory, mode):
+    directory.write_remote("file", b"aa")
+    with LockProcess() as first, LockProcess() as second:
+        held = first.open_file(directory / "file")
+        directory.write_remote("file", b"bb")
+        descriptor = second.open_file(directory / "file")
+        assert first.run_call("set_lock", held, "posix", mode, 0, 1) is None
+        assert first.run_call("pread", held, 1, 0) == b"b"
+        for _ in range(2):
+            assert second.run_call("set_lock", descriptor, "posix", "EX", 1, 1) is None
+            assert second.run_call("pwrite", descriptor, b"2", 1) == 1
+            assert second.run_call("set_lock", descriptor, "posix", "UN", 1, 1) is None
+        assert first.run_call("pread", held, 1, 0) == b"b"
 
 
 def test_range_locks_through_two_inodes_lose_no_update(directory):

@@ -44,6 +44,19 @@ def test_removal_of_a_lock_file_commits_the_holders_other_files(directory, actio
         assert directory.read_remote("data") == b"new"
 
 
+def test_rename_of_a_lock_files_directory_commits_the_holders_other_files(directory):
+    directory.write_remote("data", b"old")
+    (directory / "job/run").mkdir(parents=True)
+    (directory / "other").mkdir()
+    with open(directory / "job/run/lock", "wb") as lock, open(directory / "data", "wb", 0) as data:
+        fcntl.flock(lock, fcntl.LOCK_EX)
+        data.write(b"new")
+        os.rename(directory / "other", directory / "unrelated")
+        assert directory.read_remote("data") == b"old"
+        os.rename(directory / "job", directory / "done")
+        assert directory.read_remote("data") == b"new"
+
+
 def test_release_commits_the_holders_mapping_of_another_file(directory, second_directory):
     directory.write_remote("data", b"a")
     with open(directory / "lock", "wb") as lock, open(directory / "data", "r+b") as data:

@@ -112,9 +112,13 @@ def test_reader_sees_the_appends_of_its_mount_after_a_remote_truncation(director
     assert directory.read_remote("log") == b"aaa"
 
 
-def test_removal_fails_a_replacement_that_no_reader_could_see(directory):
+@pytest.mark.parametrize("is_synced", [False, True])
+def test_removal_fails_a_replacement_that_no_reader_could_see(directory, is_synced):
     directory.write_remote("log", b"old")
     descriptor = os.open(directory / "log", os.O_WRONLY | os.O_TRUNC)
+    if is_synced:
+        os.write(descriptor, b"first")
+        os.fsync(descriptor)
     directory.write_remote("log", b"remote")
     os.write(descriptor, b"line")
     assert (directory / "log").read_bytes() == b"remote"

@@ -6,6 +6,6 @@
 - **Fix:** An owner's locks through different inodes are separate, like those of two processes.
 - **Considered:** One `st_ino` for all inodes of a node: fuser replies with one number for both, and the daemon finds descriptors in `/proc` by it. Moving every old inode at the lookup: readers that take no locks would get `ESTALE` at once, not after their lease.
 - **WAL mode:** Its connections share the locks of the `-shm` file, and wrote the database through two inodes, also from two processes. One lost 10 of 94 commits. A lookup therefore moves an inode whose handles could only continue after a lock, so that no second one arises.
-- **Not fixed:** A second inode still arises beside a plain reader or a mapping, and after the file has shrunk. The case with a reader of `test_sqlite_connections_in_wal_mode_exclude_each_other` is expected to fail.
-- **Cost:** A process that locks through both inodes conflicts with itself, and the `close` of one leaves the locks of the other. After such a move, a read-write descriptor without a lock gets `ESTALE` at its next access, not at its commit.
+- **Later:** That move [mixed two versions in a mapping](lookup-moves-untouched-mapping.md), and [missed some cases](sqlite-wal-uses-two-inodes.md).
+- **Cost:** A process that locks through both inodes conflicts with itself, and the `close` of one leaves the locks of the other.
 - **Test:** `test_sqlite_connections_of_one_process_exclude_each_other`.

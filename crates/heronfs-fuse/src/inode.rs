@@ -110,6 +110,8 @@ pub(crate) struct Handle {
     pub accessor: Option<LockOwner>,
     /// It reads through the page cache, or has loaded a page.
     pub uses_pages: bool,
+    /// It has read the header of a database as SQLite does, which takes a lock before any other access.
+    pub is_sqlite_connection: bool,
     pub lock_use: LockUse,
     /// Another handle's lock has moved the inode past a version that this one may have accessed.
     /// Its reads and edits fail until it is granted a lock too.

@@ -238,7 +238,7 @@ impl FileSystem {
             let draft = locked.lock_state().draft.as_ref().map(|it| (it.kind, it.has_writes));
             // A reader such as `gzip` has missed these writes. A lookup commits appends instead.
             if has_had_reader
-                && draft == Some((DraftKind::Replacement, true))
+                && matches!(draft, Some((DraftKind::Edit | DraftKind::Replacement, true)))
                 && !locked.lock_state().is_unlinked
             {
                 let node_id = locked.lock_state().entry.node_id();

@@ -7,6 +7,7 @@ use bytes::Bytes;
 use fuser::{Errno, LockOwner};
 use heronfs_client::{Error, File};
 
+use super::locks::sqlite::is_sqlite_header_read;
 use super::page_cache::get_lease_expiry;
 use super::{Descriptor, FileSystem};
 use crate::draft::DraftKind;
@@ -82,6 +83,9 @@ impl FileSystem {
         }
         let mut state = inode.lock_state();
         state.read_bytes += range.end - range.start;
+        if let Some(handle) = state.handles.get_mut(&handle_id) {
+            handle.is_sqlite_connection |= is_sqlite_header_read(&range, &pieces);
+        }
         if is_page_read {
             state.pages.served_bytes += range.end - range.start;
             self.extend_page_lease(&inode, &mut state, expiry);

@@ -305,6 +305,9 @@ impl FileSystem {
         if self.locks.lock().table.find_conflict(&reference.target, lock).is_some() {
             return Err(Refusal::LocalConflict);
         }
+        if self.would_split_database(inode, lock) {
+            return Err(Refusal::File(Errno::EAGAIN));
+        }
         request.has_changed_locks = true;
         if let Some(node_lock) = &mut *index_lock {
             self.wait_for_local_holders(request, node_lock).await?;

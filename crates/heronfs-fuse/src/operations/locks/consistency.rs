@@ -182,8 +182,8 @@ impl FileSystem {
         self.synchronize_kernel(inode).await;
     }
 
-    /// Moves an inode to the replacement `entry` that a lookup has found, if only a lock could let its
-    /// handles continue anyway. Returns whether it has. A second inode would have a second draft, and
+    /// Moves an inode to the replacement `entry` that a lookup has found, if all its handles are known to
+    /// lock before they continue. Returns whether it has. A second inode would have a second draft, and
     /// SQLite in WAL mode writes its database without the exclusive lock that would join them.
     pub(in crate::operations) fn move_before_lock(
         &self,
@@ -193,12 +193,11 @@ impl FileSystem {
     ) -> bool {
         let can_move = {
             let state = locked.lock_state();
-            // A plain reader may finish under its lease, and a first access must not change the version.
+            // Any other handle may finish under its lease, or have a mapping that has sent no request.
             let needs_lock = |handle: &Handle| {
                 handle.has_accessed
                     && !handle.uses_pages
-                    && ((handle.is_readable && handle.is_writer)
-                        || handle.lock_use != LockUse::None)
+                    && (handle.is_sqlite_connection || handle.lock_use != LockUse::None)
             };
             !state.handles.is_empty()
                 && state.handles.values().all(needs_lock)

@@ -179,19 +179,29 @@ impl FileSystem {
         result
     }
 
-    /// Precedes the removal or the rename of the file at `location`. That passes its exclusive lock on,
-    /// because the next holder locks another file of that name.
+    /// Precedes the removal or the rename of the entry at `location`. That passes the exclusive locks at
+    /// or below it on, because the next holder locks another file of that path.
     pub(in crate::operations) async fn commit_holders_files(
         &self,
         location: &Location,
     ) -> Result<()> {
         let Some(inode) = self.lock_inodes().find_by_name(location) else { return Ok(()) };
         let target = get_lock_target(&inode, &inode.lock_state());
-        let holders = self.locks.lock().fences.get(&target).map(|fence| fence.holders.clone());
-        let Some(holders) = holders else { return Ok(()) };
+        let mut all_holders = self.list_holders(|it| *it.volume() == inode.volume);
+        all_holders.retain(|holders| {
+            let inodes = self.list_locked_inodes(&holders.node_lock);
+            LockTarget::from(&*holders.node_lock) == target
+                || inodes.iter().any(|it| self.lock_inodes().is_below(it.number, inode.number))
+        });
+        if all_holders.is_empty() {
+            return Ok(());
+        }
         // In an outage only this call fails, and not the drafts.
         Box::pin(self.client.probe_index_log(&inode.volume)).await.map_err(translate_error)?;
-        Box::pin(self.commit_other_files(&holders)).await
+        for holders in &all_holders {
+            Box::pin(self.commit_other_files(holders)).await?;
+        }
+        Ok(())
     }
 
     /// Commits what `holders` have written to other files.

@@ -14,6 +14,7 @@ mod holders;
 mod observed_length;
 mod outage;
 mod release;
+pub(super) mod sqlite;
 
 use std::collections::HashMap;
 use std::sync::Arc;

@@ -1,0 +1,67 @@
+//! Keeps the connections to a SQLite database in WAL mode on one inode.
+//!
+//! They write the database under the locks of its `-shm` file, so no grant joins two inodes, and each
+//! would miss the checkpoints through the other.
+
+use std::ops::Range;
+use std::sync::Arc;
+
+use bytes::Bytes;
+
+use super::{FileSystem, get_lock_target};
+use crate::inode::Inode;
+use crate::inode_table::Location;
+use crate::lock_table::{Lock, WHOLE_FILE};
+
+/// A connection reads these bytes when it opens the database, and no others before its first lock.
+const HEADER_RANGE: Range<u64> = 0..100;
+const HEADER_PREFIX: &[u8] = b"SQLite format 3\0";
+/// The end of the range that a connection in WAL mode keeps locked until it is closed.
+const SHARED_RANGE_END: u64 = 0x4000_0200;
+const WAL_INDEX_SUFFIX: &str = "-shm";
+
+/// Returns whether a read of `range` that has returned `pieces` is the first one of a connection.
+pub(in crate::operations) fn is_sqlite_header_read(range: &Range<u64>, pieces: &[Bytes]) -> bool {
+    *range == HEADER_RANGE && pieces.first().is_some_and(|it| it.starts_with(HEADER_PREFIX))
+}
+
+fn is_connection_lock(lock: &Lock) -> bool {
+    lock.holder.is_record() && lock.range.end == SHARED_RANGE_END
+}
+
+impl FileSystem {
+    /// Returns whether `lock`, requested through `inode`, would let connections in WAL mode use two
+    /// inodes of their database.
+    pub(super) fn would_split_database(&self, inode: &Arc<Inode>, lock: &Lock) -> bool {
+        let has_two_inodes = |locks: Vec<Lock>| {
+            let connections = locks.into_iter().filter(is_connection_lock);
+            let numbers = Vec::from_iter(connections.map(|it| it.inode_number));
+            numbers.iter().any(|&number| number != numbers[0])
+        };
+        if !lock.holder.is_record() {
+            return false;
+        }
+        let location = {
+            let inodes = self.lock_inodes();
+            let others = inodes.list_inodes_of_node(inode);
+            others.iter().find_map(|other| inodes.get_location(other.number).ok())
+        };
+        let Some(location) = location else { return false };
+        let list_sibling_locks = |name: String| {
+            let sibling = self.lock_inodes().find_by_name(&Location { name, ..location });
+            sibling.map_or(Vec::new(), |sibling| self.list_locks(&sibling))
+        };
+        if is_connection_lock(lock) {
+            return has_two_inodes([self.list_locks(inode), vec![lock.clone()]].concat())
+                && !list_sibling_locks(format!("{}{WAL_INDEX_SUFFIX}", location.name)).is_empty();
+        }
+        // Both connections have locked the database before either has locked this file.
+        (location.name.strip_suffix(WAL_INDEX_SUFFIX))
+            .is_some_and(|name| has_two_inodes(list_sibling_locks(name.to_owned())))
+    }
+
+    fn list_locks(&self, inode: &Inode) -> Vec<Lock> {
+        let target = get_lock_target(inode, &inode.lock_state());
+        self.locks.lock().table.iter_locks(&target, &WHOLE_FILE).collect()
+    }
+}
