@@ -1,6 +1,7 @@
 """Reads and writes by io_uring and AIO, whose parts the kernel sends at once."""
 
 import ctypes
+import errno
 import mmap
 import os
 import signal
@@ -11,7 +12,13 @@ from concurrent.futures import ThreadPoolExecutor
 import pytest
 
 from local_cluster import TIMEOUT_S, pause_processes, start_cluster, wait_until
-from mount_helpers import MIB, count_waiting_threads, repeat_in_thread, run_asynchronous_io
+from mount_helpers import (
+    MIB,
+    append_bytes,
+    count_waiting_threads,
+    repeat_in_thread,
+    run_asynchronous_io,
+)
 from test_mount_concurrent_reads import kill_on_failure
 
 IORING_OP_READ, IORING_OP_WRITE = 22, 23
@@ -53,6 +60,25 @@ def test_io_uring_writes_at_the_current_position_follow_each_other(directory):
         for content in b"a", b"b":
             run_io_uring(IORING_OP_WRITE, file.fileno(), bytearray(content), CURRENT_POSITION)
     assert directory.read_remote("file") == b"ab"
+
+
+@pytest.mark.parametrize("flags", [os.O_WRONLY, os.O_RDWR | os.O_DIRECT])
+def test_failed_io_uring_write_keeps_the_append_of_another_host(directory, second_directory, flags):
+    directory.write_remote("file", b"a")
+    with open(os.open(directory / "file", flags), "wb", 0) as file:
+        append_bytes(second_directory / "file", b"b")
+        assert run_io_uring(IORING_OP_WRITE, file.fileno(), bytearray(1), 1 << 62) == -errno.EFBIG
+    assert directory.read_remote("file") == b"ab"
+
+
+def test_ftruncate_to_the_known_length_removes_the_append_of_another_host(
+    directory, second_directory
+):
+    directory.write_remote("file", b"a")
+    with open(directory / "file", "r+b", 0) as file:
+        append_bytes(second_directory / "file", b"b")
+        file.truncate(1)
+    assert directory.read_remote("file") == b"a"
 
 
 @pytest.mark.parametrize("flags", [0, os.O_APPEND], ids=["write", "append"])

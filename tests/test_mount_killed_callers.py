@@ -1,6 +1,7 @@
 """Changes that continue in the daemon after their callers were killed."""
 
 import os
+import time
 from contextlib import ExitStack
 
 from local_cluster import pause_processes, start_cluster
@@ -45,3 +46,25 @@ def test_change_of_a_killed_caller_precedes_later_calls(tmp_path):
         contents = [cluster.run("cat", f"/data/{it}/file", check=False).stdout for it in paths]
         is_executable = os.access(paths["chmod"], os.X_OK)
         assert (contents[:2], jobs["chmod"].receive_result()) == ([b"new"] * 2, is_executable)
+
+
+def test_killed_change_of_a_directorys_mode_blocks_no_read_below_it(tmp_path):
+    parent = tmp_path / "mount/data/parent"
+    with (
+        start_cluster(tmp_path / "cluster", 3) as cluster,
+        cluster.start_mount(tmp_path / "mount"),
+        LockProcess() as caller,
+    ):
+        parent.mkdir()
+        (parent / "file").write_bytes(b"content")
+        with pause_processes(cluster.list_peer_process_ids()[:1]):
+            assert caller.run_call("access", str(parent / "file"), os.F_OK)
+            caller.start_call("chmod", str(parent), 0o700)
+            wait_for_request(caller)
+            assert not caller.has_result(BLOCKED_DURATION_S)
+            caller.kill()
+            caller.wait()
+            started_at = time.monotonic()
+            assert (parent / "file").stat().st_size == len(b"content")
+            # The `chmod` continues until the client's timeout of 30 s.
+            assert time.monotonic() - started_at < 20

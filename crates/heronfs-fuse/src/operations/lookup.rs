@@ -123,7 +123,8 @@ impl FileSystem {
         let changes = &self.interrupted_targets;
         changes.wait_for_operations(&ChangeTarget::Name(location.clone())).await;
         let inode = self.lock_inodes().find_by_name(location);
-        if let Some(inode) = inode {
+        // The attributes of a directory affect no file below it, and every path walk looks it up.
+        if let Some(inode) = inode.filter(|inode| !inode.is_directory()) {
             changes.wait_for_operations(&ChangeTarget::Inode(inode.number)).await;
         }
     }

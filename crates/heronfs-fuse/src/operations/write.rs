@@ -245,6 +245,10 @@ impl FileSystem {
         thread_id: u32,
         compute_length: impl FnOnce(u64) -> u64,
     ) -> Result<()> {
+        let observed_length = {
+            let state = inode.lock_state();
+            state.get_reported_length().min(state.unobserved_offset.unwrap_or(u64::MAX))
+        };
         self.validate_draft_locks(inode).await?;
         // A change to the known length commits nothing, so that length must be current.
         let needs_refresh = {
@@ -256,10 +260,18 @@ impl FileSystem {
             self.refresh_version(inode, &inode.get_path()).await?;
         }
         let mut locked = self.lock_reported_content(inode).await?;
+        let present_length = locked.lock_state().get_length();
+        let length = compute_length(present_length);
+        // After a failed asynchronous write, the kernel truncates the file to the length that it knows.
+        if handle_id.is_some()
+            && (observed_length..present_length).contains(&length)
+            && !matches!(find_system_call(thread_id).await, Some((libc::SYS_ftruncate, _)))
+        {
+            return Err(Errno::ESTALE);
+        }
         let is_shortened = {
             let mut state = locked.lock_state();
             handle_id.map(|handle_id| state.get_editing_handle(handle_id)).transpose()?;
-            let length = compute_length(state.get_length());
             self.check_length(length)?;
             let is_shortened = length < state.get_length();
             if length != state.get_length() || state.draft.is_some() {
@@ -362,9 +374,14 @@ impl FileSystem {
 /// Returns whether `/proc` shows `RWF_NOAPPEND` in the system call of `caller`. Its request lacks that
 /// flag. Linux before 6.9 refuses it with `EOPNOTSUPP`.
 async fn has_noappend_flag(caller: Option<Caller>) -> bool {
-    let read_call = move || read_system_call(&open_thread(caller?.thread_id)?, BLOCK_TIMEOUT);
-    let call = tokio::task::spawn_blocking(read_call).await;
-    matches!(call, Ok(Some((libc::SYS_pwritev2, [.., flags]))) if flags as i32 & libc::RWF_NOAPPEND != 0)
+    let call = find_system_call(caller.map_or(0, |caller| caller.thread_id)).await;
+    matches!(call, Some((libc::SYS_pwritev2, [.., flags])) if flags as i32 & libc::RWF_NOAPPEND != 0)
+}
+
+/// Returns the number and the arguments of the system call of `thread_id`, if `/proc` shows them.
+async fn find_system_call(thread_id: u32) -> Option<(i64, [u64; 6])> {
+    let read_call = move || read_system_call(&open_thread(thread_id)?, BLOCK_TIMEOUT);
+    tokio::task::spawn_blocking(read_call).await.ok()?
 }
 
 /// Returns the parts of `data`, a writeback of `range`, that no later change has replaced or removed,
