@@ -80,7 +80,7 @@ A fifth model read them. Tests that are not listed were refactored or extended, 
 
 ## Changes since 8aa9c45
 
-A sixth model read them, up to 0a11d4b. Tests that are not listed were refactored or extended, or only lost their expected-failure mark.
+A sixth model read them, up to 473cdab. Tests that are not listed were refactored or extended, or only lost their expected-failure mark.
 
 | test | change | verdict |
 |---|---|---|
@@ -96,5 +96,6 @@ A sixth model read them, up to 0a11d4b. Tests that are not listed were refactore
 | The recovery model | After a forced generation, it ignores the commits of earlier ones. | As strict: only the new test forces one, and it detects two injected defects. |
 | `next_holder_waits_for_a_delayed_mutation_in_another_volume` | The client is no longer told of the lock. | Stricter. |
 | `eight_blocked_processes_do_not_delay_the_search_of_another` | It passes, with a timeout of 20 s instead of 1 s. | As strict: the other searches stay blocked until it has a result. |
+| The test of SQLite in WAL mode after a `vacuum` | The expected failure was deleted with its fix. | `test_sqlite_connection_in_wal_mode_waits_for_those_of_another_inode` asserts the refusal, and the rows too. |
 | The waits for a moved directory | 10 s instead of 30 s. | Stricter. |
 | `pause_processes`, `find_watchdog`, `start_read`, and the zones of `EmbeddedCluster` | They wait for the stop, take the newest child, accept a wait for AIO, and give each peer its own zone. | No assertion changed. `find_watchdog` no longer fails for two children, which a restart can now leave for a while. |

@@ -208,3 +208,20 @@ def test_bootstrap_without_its_genesis_record_founds_no_second_index_at_level_1(
     with pytest.raises(AssertionError, match="exited with"), start_cluster(tmp_path, 3) as cluster:
         assert cluster.run("stat", "/data/file", check=False).returncode == 3
         pytest.fail("a second index answers")
+
+
+@expect_failure(reason="only an extended attribute marks the root of a backup")
+@pytest.mark.skipif(os.geteuid() != 0, reason="a mount of ramfs needs root")
+def test_repeated_get_follows_the_permissions_of_a_root_on_ramfs(cluster, prefix, tmp_path):
+    source, mount_point = tmp_path / "source", tmp_path / "ramfs"
+    for path in source, mount_point:
+        path.mkdir()
+    subprocess.run(["mount", "-t", "ramfs", "ramfs", mount_point], check=True)
+    try:
+        for mode in 0o755, 0o700:
+            source.chmod(mode)
+            cluster.run("put", "-r", source, f"/data/{prefix}")
+            cluster.run("get", "-r", f"/data/{prefix}", mount_point / "backup")
+        check_equal(oct((mount_point / "backup").stat().st_mode & 0o777), oct(0o700))
+    finally:
+        subprocess.run(["umount", mount_point], check=True)
