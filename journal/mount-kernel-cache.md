@@ -33,6 +33,13 @@ From the source of Linux 6.1, of 6.12, and of the notifications in a later snaps
 `tests/concurrent_mounts.py` passed only after three more fixes: the zeroing by a writeback, a shorter file under a lock, and zeros for a follower.
 Two runs of 600 s then passed with 4,798 and 4,802 acknowledged appends, and one on later code with 1,896, on a loaded machine.
 
+## An unconfirmed race
+
+An append to a file without cached pages sends no update, so a `getattr` reply can raise the kernel's length before that `write` returns. If its thread
+is then preempted until a second append and the first page read are complete, it would zero that page's tail before it drops the page.
+This is from reading: 5,953 files with 4 appends each, 6 threads in `fstat` and a mapped reader showed no zeros. A raise before each such reply
+would close it, but must exclude a truncation, so `stat` would wait for the file's commits. That was not built.
+
 ## Costs
 
 A followed append costs two round trips to the watchdog. So does a direct write that extends a file with cached pages while it has a reader, and a write

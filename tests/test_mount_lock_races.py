@@ -19,6 +19,14 @@ def connect_database(directory) -> closing:
     return closing(sqlite3.connect(directory / "db", timeout=0, isolation_level=None))
 
 
+def open_two_inodes(directory, name, first, second) -> dict:
+    """Return each process's descriptor. `first` opens `name` before another client stores `bb`."""
+    directory.write_remote(name, b"aa")
+    descriptors = {first: first.open_file(directory / name)}
+    directory.write_remote(name, b"bb")
+    return descriptors | {second: second.open_file(directory / name)}
+
+
 @pytest.mark.parametrize("has_reader", [False, True])
 def test_sqlite_connections_of_one_process_exclude_each_other(
     directory, second_directory, has_reader
@@ -103,11 +111,8 @@ def test_sqlite_connection_in_wal_mode_waits_for_those_of_another_inode(
 
 
 def test_wal_index_is_refused_while_two_inodes_of_its_database_are_locked(directory):
-    directory.write_remote("db", b"old")
     with LockProcess() as first, LockProcess() as second:
-        descriptors = {first: first.open_file(directory / "db")}
-        directory.write_remote("db", b"new")
-        descriptors[second] = second.open_file(directory / "db")
+        descriptors = open_two_inodes(directory, "db", first, second)
         for process, descriptor in descriptors.items():
             assert process.run_call("set_lock", descriptor, "posix", "SH", 0x40000002, 510) is None
         index = first.open_file(directory / "db-shm")
@@ -145,11 +150,8 @@ def test_disjoint_ranges_of_one_mount_are_independent_after_a_remote_change(dire
 
 
 def test_range_locks_through_two_inodes_lose_no_update(directory):
-    directory.write_remote("file", b"aa")
     with LockProcess() as first, LockProcess() as second:
-        descriptors = {first: first.open_file(directory / "file")}
-        directory.write_remote("file", b"bb")
-        descriptors[second] = second.open_file(directory / "file")
+        descriptors = open_two_inodes(directory, "file", first, second)
         assert first.run_call("set_lock", descriptors[first], "posix", "EX", 0, 1) is None
         second.start_call("wait_for_lock", descriptors[second], "posix", "EX", 1, 1)
         second.has_result(0.5)
