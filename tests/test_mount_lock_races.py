@@ -121,10 +121,13 @@ def test_wal_index_is_refused_while_two_inodes_of_its_database_are_locked(direct
         assert first.run_call("set_lock", index, "posix", "SH", 128, 1) is None
 
 
-def test_lookup_does_not_move_an_untouched_mapping_to_a_replacement(directory):
+@pytest.mark.parametrize("had_lock", [False, True])
+def test_lookup_does_not_move_an_untouched_mapping_to_a_replacement(directory, had_lock):
     directory.write_remote("file", b"old")
     with open(directory / "file", "r+b", 0) as file, LockProcess() as reader:
+        fcntl.flock(file, fcntl.LOCK_SH if had_lock else fcntl.LOCK_UN)
         assert file.read(1) == b"o"
+        fcntl.flock(file, fcntl.LOCK_UN)
         directory.write_remote("file", b"new")
         descriptor = reader.open_file(directory / "file", os.O_RDONLY)
         assert reader.run_call("read_mapped_byte", descriptor) == b"n"

@@ -182,8 +182,8 @@ impl FileSystem {
         self.synchronize_kernel(inode).await;
     }
 
-    /// Moves an inode to the replacement `entry` that a lookup has found, if all its handles are known to
-    /// lock before they continue. Returns whether it has. A second inode would have a second draft, and
+    /// Moves an inode to the replacement `entry` that a lookup has found, if all its handles are SQLite
+    /// connections, which lock before they continue. Returns whether it has. A second inode would have a second draft, and
     /// SQLite in WAL mode writes its database without the exclusive lock that would join them.
     pub(in crate::operations) fn move_before_lock(
         &self,
@@ -194,11 +194,7 @@ impl FileSystem {
         let can_move = {
             let state = locked.lock_state();
             // Any other handle may finish under its lease, or have a mapping that has sent no request.
-            let needs_lock = |handle: &Handle| {
-                handle.has_accessed
-                    && !handle.uses_pages
-                    && (handle.is_sqlite_connection || handle.lock_use != LockUse::None)
-            };
+            let needs_lock = |handle: &Handle| handle.is_sqlite_connection && !handle.uses_pages;
             !state.handles.is_empty()
                 && state.handles.values().all(needs_lock)
                 && state.draft.is_none()
