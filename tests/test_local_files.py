@@ -233,8 +233,9 @@ def test_put_refuses_the_output_of_a_killed_producer_on_a_fifo(cluster, prefix, 
         'sh -c "$DUMP" | tee "$FIFO" > /dev/null & "$@" < "$FIFO"',
         'sh -c "$DUMP" > "$FIFO" & cat < "$FIFO" | "$@"',
         'timeout 60 sh -c "$DUMP_TO_FIFO" & "$@" < "$FIFO"; exit',
+        '(sh -c "$DUMP" | cat) | "$@"',
     ],
-    ids=["tee", "earlier FIFO", "distant writer"],
+    ids=["tee", "earlier FIFO", "distant writer", "grouped stages"],
 )
 def test_put_follows_fifos_to_a_killed_producer(cluster, prefix, tmp_path, script):
     os.mkfifo(fifo := tmp_path / "fifo")
@@ -263,14 +264,35 @@ def test_repeated_get_follows_the_permissions_of_its_root(cluster, prefix, tmp_p
     open_mode = source.stat().st_mode & 0o755
     if is_prepared:
         backup.mkdir()
-    for mode in open_mode, 0o700, open_mode:
+    for mode in open_mode, 0o700:
         source.chmod(mode)
         cluster.run("put", "-r", source, f"/data/{prefix}")
         cluster.run("get", "-r", f"/data/{prefix}", backup)
         assert backup.stat().st_mode & 0o777 == mode
+    backup.chmod(open_mode)
     (source / "inner").chmod(0o700)
     cluster.run("put", "-r", source, f"/data/{prefix}")
     cluster.run("get", "-r", f"/data/{prefix}/inner", backup)
+    assert backup.stat().st_mode & 0o777 == open_mode
+
+
+def test_repeated_get_keeps_a_root_closed_that_its_owner_has_closed(cluster, prefix, tmp_path):
+    cluster.run("mkdir", f"/data/{prefix}")
+    cluster.run("get", "-r", f"/data/{prefix}", backup := tmp_path / "backup")
+    backup.chmod(0o700)
+    cluster.run("get", "-r", f"/data/{prefix}", backup)
+    assert backup.stat().st_mode & 0o777 == 0o700
+
+
+@pytest.mark.xfail(strict=True, reason="its owner may have closed it")
+def test_repeated_get_opens_its_root_with_the_source(cluster, prefix, tmp_path):
+    source, backup = tmp_path / "source", tmp_path / "backup"
+    source.mkdir()
+    open_mode = source.stat().st_mode & 0o755
+    for mode in 0o700, open_mode:
+        source.chmod(mode)
+        cluster.run("put", "-r", source, f"/data/{prefix}")
+        cluster.run("get", "-r", f"/data/{prefix}", backup)
     assert backup.stat().st_mode & 0o777 == open_mode
 
 

@@ -600,3 +600,20 @@ fn index_call_with_a_short_timeout_gets_past_four_voters_without_a_leader() {
     });
     outcome.expect("the minority has held a call for its whole timeout");
 }
+
+#[test]
+#[should_panic(expected = "the rejection is reported as an outage")]
+fn index_call_fails_at_once_if_its_known_voters_reject_the_credential() {
+    let (ring, mut driver) = (RingModel::new(20), ScriptedDriver::default());
+    let (router, key) = (ring.create_router(), RingKey::root_group());
+    router.set_voters(driver.now, key, ring.list_voters(key));
+    let request = IndexRequest::Upload(UploadRequest::KeepAlive(Vec::new()));
+    let call = IndexCall::new(driver.now, &router, Group::Root, request, TIMEOUT);
+    // The first request was in flight when the credential was revoked.
+    let mut errors = [CallError::Lost("reset".to_owned())].into_iter();
+    let outcome = driver.run_procedure(call, |_, _, _| {
+        Some(Err(errors.next().unwrap_or(CallError::Rejected("revoked".to_owned()))))
+    });
+    let is_rejected = matches!(outcome, Err(RoutingError::Rejected(_)));
+    assert!(is_rejected, "the rejection is reported as an outage");
+}

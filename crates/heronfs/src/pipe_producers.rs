@@ -87,12 +87,20 @@ impl PipeProducers {
             let is_log = writers.values().any(|descriptors| descriptors.contains(&2));
             for (&id, descriptors) in &writers {
                 let is_stage = descriptors.contains(&1);
-                let parent = read_stat_field(id, PARENT_FIELD).and_then(|it| writers.get(&it));
+                let parent_id = read_stat_field(id, PARENT_FIELD);
+                let parent = parent_id.and_then(|it| writers.get(&it));
                 let is_inherited =
                     parent.is_some_and(|it| it.contains(&1) || it.is_superset(descriptors));
                 // Output that includes the standard error is a log, which matters most after a crash.
                 if is_inherited || descriptors.contains(&2) || is_log && !is_stage {
                     self.producers.remove(&id);
+                    // A shell reports only the last stage of its own pipeline.
+                    if is_stage && !is_log {
+                        let shell_input = parent_id.and_then(find_input_pipe);
+                        pipes.extend(
+                            find_input_pipe(id).filter(|it| Some(it) != shell_input.as_ref()),
+                        );
+                    }
                 } else if let Some(process_id) = Pid::from_raw(id)
                     && let Ok(pidfd) = pidfd_open(process_id, PidfdFlags::empty())
                 {

@@ -202,7 +202,9 @@ pub async fn download_tree(
     let directories = stream::iter(directories.into_iter().rev());
     let (counts, is_complete) = (download.descendant_counts.take(), !summary.has_failures());
     let results = directories.then(|(path, entry)| {
-        let descendant_count = is_complete.then(|| counts.get(&path).copied().unwrap_or(0));
+        // The owner may have closed the root, to keep a private volume from other local users.
+        let may_open = is_complete && !path.is_empty();
+        let descendant_count = may_open.then(|| counts.get(&path).copied().unwrap_or(0));
         download.finish_directory(path, entry, 0o500, descendant_count)
     });
     summary.add_all(results).await?;
