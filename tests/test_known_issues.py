@@ -135,6 +135,16 @@ def test_io_uring_read_at_the_end_of_a_replaced_file_fails(directory):
         check_equal(run_io_uring(IORING_OP_READ, file.fileno(), bytearray(9), 3), -errno.ESTALE)
 
 
+@expect_failure(reason="Linux sends no request for a splice beyond its cached length")
+def test_sendfile_at_the_end_of_a_replaced_file_fails(directory):
+    directory.write_remote("file", b"old")
+    with open(directory / "file", "rb") as file, open(os.devnull, "wb") as output:
+        assert os.sendfile(output.fileno(), file.fileno(), 0, 9) == 3
+        directory.write_remote("file", b"longer")
+        wait_until(lambda: run_local_call("pread", file.fileno(), 9, 3) == "ESTALE", "`ESTALE`")
+        check_equal(run_local_call("sendfile", output.fileno(), file.fileno(), 3, 9), "ESTALE")
+
+
 @expect_failure(reason="`/proc` hides the descriptors of another user")
 @pytest.mark.skipif(os.geteuid() != 0, reason="a process of another user needs root")
 def test_put_refuses_the_output_of_a_killed_producer_of_another_user(cluster, prefix):
