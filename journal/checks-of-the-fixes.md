@@ -24,7 +24,7 @@ during a fault.
 
 ## Finds
 
-They came from reading the code and from scenarios. The other checks recorded no totals of operations or faults with their finds.
+They came from reading the code and from scenarios.
 
 | part | build | finds |
 |---|---|---|
@@ -35,3 +35,24 @@ They came from reading the code and from scenarios. The other checks recorded no
 | The mount's fixes of those finds | 1e2de21 | [A failed asynchronous write](bugs/failed-asynchronous-write-truncates.md), [a moved mapping](bugs/lookup-moves-untouched-mapping.md), [a renamed lock directory](bugs/renamed-directory-passes-lock-early.md), [hidden writes after a commit](bugs/replacement-hidden-after-remote-change.md), [disjoint ranges](bugs/disjoint-ranges-conflict-on-one-mount.md), [a killed `chmod`](bugs/killed-chmod-blocks-directory.md) |
 | The clients' new fixes | 4e69b98, 1e2de21 | [FIFOs](bugs/fifo-hides-killed-producer.md), [a false refusal](bugs/unrelated-kill-refuses-put.md), [`LastModified`](bugs/chmod-sets-date-back.md), [a backup's root](bugs/backup-root-keeps-old-mode.md), [parts](bugs/copy-object-drops-parts.md), [encodings](bugs/upgrade-hides-stored-hashes.md) |
 | The index's new fixes | 4e69b98, ec92039 | [A stale voter](bugs/stale-voter-stops-upgraded-index.md), [the steps for a conflict](bugs/restart-hides-recovery-conflict.md), [a cut link](bugs/cut-link-blocks-small-recovery.md) |
+| The clients and uploads | 23271b2 | [Grouped stages](bugs/grouped-stages-hide-killed-producer.md), [an opened backup](bugs/repeated-get-opens-private-backup.md), [a revocation](bugs/revocation-delays-write.md), [a stalled write](bugs/write-waits-for-repair.md) |
+| Histories and upgrades | 71df543 | [`sendfile`](bugs/sendfile-reports-old-end.md) |
+| The mount's and the clients' last fixes | 22592f1 | [A logging producer](bugs/logged-producer-escapes-put.md), [a lost unlock error](bugs/rename-takes-unlock-error.md), [a refused `rmdir`](bugs/refused-rmdir-publishes-partial-file.md), [`ftruncate`](bugs/hidden-caller-cannot-truncate.md) |
+
+## Other runs
+
+| run | build | result |
+|---|---|---|
+| 10,000 seeds of `random_clock_faults_keep_locks_names_and_the_order_of_versions` | 2f5131f | None failed. |
+| 10,000 differential sequences | 56788ba | None differed. |
+| `concurrent_mounts.py 600` | 22592f1 | It passed, with 3,509 acknowledged appends. |
+| 97 rounds of forced recoveries on 5 to 12 peers | 4e69b98 to 0a11d4b | No violation. One more run lost a file after a recovery in a partition. Its timing fits the documented loss before the two sides meet, which was not proven. |
+
+## Leads that nobody has tried
+
+- An asynchronous write may deadlock at the lower `max_background` of a daemon without root.
+- `commit_holders_files` does not wait for the changes of killed callers.
+- SQLite with `nolock=1` and `mmap_size` may let a lookup move an untouched mapping.
+- A stall on one side of two conflicting recoveries, during `--force`, may let the other side supersede it.
+- `volume recover --force` prints "Nothing was changed" if it has only triggered an ordinary recovery.
+- `undelete -r --at T` restored an S3 marker that was created after T, in 3 runs without a control.

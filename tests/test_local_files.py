@@ -249,6 +249,15 @@ def test_put_follows_fifos_to_a_killed_producer(cluster, prefix, tmp_path, scrip
     check_refusal(cluster, prefix, result)
 
 
+@pytest.mark.skipif(KERNEL_VERSION < (6, 15), reason="the kernel keeps no status for a pidfd")
+def test_put_refuses_the_output_of_a_killed_producer_that_logs_into_a_pipe(cluster, prefix):
+    # The logger inherits the producer's standard output.
+    script = 'sh -c "head -c 4M /dev/zero; kill -9 \\$\\$" 2> >(cat) | "$@"'
+    argv = ["bash", "-c", script, "bash", BINARY, "put", "-", f"/data/{prefix}"]
+    result = subprocess.run(argv, env=cluster.environment, capture_output=True, timeout=TIMEOUT_S)
+    check_refusal(cluster, prefix, result)
+
+
 @pytest.mark.parametrize(
     "is_prepared",
     [

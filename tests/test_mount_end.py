@@ -115,7 +115,7 @@ def test_lazy_unmount_commits_the_truncation_of_a_long_job(daemon, directory, tm
     assert directory.read_remote("file") == b""
 
 
-@pytest.mark.parametrize("call", ["rename", "unlock"])
+@pytest.mark.parametrize("call", ["rename", "unlock", "unlock after a rename of the lock"])
 def test_failed_commit_of_a_mapping_fails_its_publication(cluster, daemon, prefix, tmp_path, call):
     cluster.run("volume", "create", prefix)
     for name in "file", "lock":
@@ -128,6 +128,9 @@ def test_failed_commit_of_a_mapping_fails_its_publication(cluster, daemon, prefi
         mapping[0] = b"S"
         # The child closes its copy of the descriptor, and ignores the failed commit.
         subprocess.run(["true"], check=True)
+        if call == "unlock after a rename of the lock":
+            with expect_errno(errno.EDQUOT):
+                path.with_name("lock").rename(path.with_name("old"))
         with expect_errno(errno.EDQUOT):
             if call == "rename":
                 path.rename(path.with_name("result"))

@@ -57,6 +57,16 @@ def test_rename_of_a_lock_files_directory_commits_the_holders_other_files(direct
         assert directory.read_remote("data") == b"new"
 
 
+def test_refused_rmdir_commits_no_file_of_a_lock_holder(directory):
+    directory.write_remote("data", b"old")
+    (directory / "locks").mkdir()
+    with open(directory / "locks/job", "wb") as lock, open(directory / "data", "wb", 0) as data:
+        fcntl.flock(lock, fcntl.LOCK_EX)
+        data.write(b"half")
+        assert run_local_call("rmdir", directory / "locks") == "ENOTEMPTY"
+        assert directory.read_remote("data") == b"old"
+
+
 def test_release_commits_the_holders_mapping_of_another_file(directory, second_directory):
     directory.write_remote("data", b"a")
     with open(directory / "lock", "wb") as lock, open(directory / "data", "r+b") as data:

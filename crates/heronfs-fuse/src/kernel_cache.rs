@@ -190,9 +190,16 @@ impl InodeState {
         error.map_or(Ok(()), Err)
     }
 
-    /// Fails once if a mapping that may still exist has lost stores at `start` or later.
+    /// Like [`Self::check_unlock_error`], but fails only once.
     pub(crate) fn take_unlock_error(&mut self, start: BootTime) -> Result<()> {
-        match self.kernel_cache.unlock_error.take() {
+        let result = self.check_unlock_error(start);
+        self.kernel_cache.unlock_error = None;
+        result
+    }
+
+    /// Fails if a mapping that may still exist has lost stores at `start` or later.
+    pub(crate) fn check_unlock_error(&self, start: BootTime) -> Result<()> {
+        match self.kernel_cache.unlock_error {
             Some((errno, time)) if time >= start && self.has_failed_mapping() => Err(errno),
             _ => Ok(()),
         }

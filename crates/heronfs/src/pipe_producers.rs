@@ -73,7 +73,7 @@ impl PipeProducers {
 
     fn search_processes(&mut self) {
         let (mut pipes, mut visited) = (vec![self.pipe.clone()], BTreeSet::new());
-        let mut anonymous_writers = None;
+        let (mut anonymous_writers, mut found_ids) = (None, BTreeSet::new());
         while let Some(pipe) = pipes.pop() {
             if !visited.insert(pipe.clone()) {
                 continue;
@@ -86,6 +86,10 @@ impl PipeProducers {
             let writers = writers.unwrap_or_default();
             let is_log = writers.values().any(|descriptors| descriptors.contains(&2));
             for (&id, descriptors) in &writers {
+                // A producer stays one although it also writes into a pipe for its log.
+                if found_ids.contains(&id) {
+                    continue;
+                }
                 let is_stage = descriptors.contains(&1);
                 let parent_id = read_stat_field(id, PARENT_FIELD);
                 let parent = parent_id.and_then(|it| writers.get(&it));
@@ -104,6 +108,7 @@ impl PipeProducers {
                 } else if let Some(process_id) = Pid::from_raw(id)
                     && let Ok(pidfd) = pidfd_open(process_id, PidfdFlags::empty())
                 {
+                    found_ids.insert(id);
                     self.producers.insert(id, Producer { pidfd, is_stage });
                     pipes.extend(find_input_pipe(id));
                 }

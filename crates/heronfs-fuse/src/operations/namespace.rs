@@ -74,7 +74,10 @@ impl FileSystem {
 
     pub(crate) async fn remove_entry(&self, name: RequestedName, mode: RemoveMode) -> Result<()> {
         let (location, path) = &self.resolve_mutable_name(&name)?;
-        self.commit_holders_files(location).await?;
+        // A directory that can be removed contains no lock file.
+        if mode != RemoveMode::EmptyDirectory {
+            self.commit_holders_files(location).await?;
+        }
         // Another client may have stored the name of a new file too, so the index is always asked.
         let has_new_file = self.lock_inodes().find_new_file(location).is_some();
         if !has_new_file {

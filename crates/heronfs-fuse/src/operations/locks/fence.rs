@@ -257,7 +257,8 @@ impl FileSystem {
         let is_holders_file = find_relation() == Relation::Holder;
         if is_holders_file {
             self.write_back_pages(inode).await;
-            inode.lock_state().take_unlock_error(*granted_at)?;
+            // The error stays for the release, because another process's call can get here first.
+            inode.lock_state().check_unlock_error(*granted_at)?;
         }
         // A holder may have been killed in the `close` of what it wrote before the grant.
         let may_be_committing = is_holders_file && inode.lock_state().draft.is_some();
