@@ -38,6 +38,7 @@ They came from reading the code and from scenarios.
 | The clients and uploads | 23271b2 | [Grouped stages](bugs/grouped-stages-hide-killed-producer.md), [an opened backup](bugs/repeated-get-opens-private-backup.md), [a revocation](bugs/revocation-delays-write.md), [a stalled write](bugs/write-waits-for-repair.md) |
 | Histories and upgrades | 71df543 | [`sendfile`](bugs/sendfile-reports-old-end.md) |
 | The mount's and the clients' last fixes | 22592f1 | [A logging producer](bugs/logged-producer-escapes-put.md), [a lost unlock error](bugs/rename-takes-unlock-error.md), [a refused `rmdir`](bugs/refused-rmdir-publishes-partial-file.md), [`ftruncate`](bugs/hidden-caller-cannot-truncate.md) |
+| The fixes of those finds | 897976b | [A killed `mv`](bugs/killed-rename-follows-removed-lock.md), [a later holder](bugs/unlock-error-fails-later-holder.md), [a refused rename](bugs/refused-rename-publishes-partial-file.md) |
 
 ## Other runs
 
@@ -45,13 +46,13 @@ They came from reading the code and from scenarios.
 |---|---|---|
 | 10,000 seeds of `random_clock_faults_keep_locks_names_and_the_order_of_versions` | 2f5131f | None failed. |
 | 10,000 differential sequences | 56788ba | None differed. |
+| 3,000 seeds of `heronfs-sim` | ccc3cf9 | 5 left a small index unavailable for writes. None violated safety. |
 | `concurrent_mounts.py 600` | 22592f1 | It passed, with 3,509 acknowledged appends. |
 | 97 rounds of forced recoveries on 5 to 12 peers | 4e69b98 to 0a11d4b | No violation. One more run lost a file after a recovery in a partition. Its timing fits the documented loss before the two sides meet, which was not proven. |
 
 ## Leads that nobody has tried
 
 - An asynchronous write may deadlock at the lower `max_background` of a daemon without root.
-- `commit_holders_files` does not wait for the changes of killed callers.
 - SQLite with `nolock=1` and `mmap_size` may let a lookup move an untouched mapping.
 - A stall on one side of two conflicting recoveries, during `--force`, may let the other side supersede it.
 - `volume recover --force` prints "Nothing was changed" if it has only triggered an ordinary recovery.

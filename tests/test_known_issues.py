@@ -145,6 +145,18 @@ def test_sendfile_at_the_end_of_a_replaced_file_fails(directory):
         check_equal(run_local_call("sendfile", output.fileno(), file.fileno(), 3, 9), "ESTALE")
 
 
+@expect_failure(reason="a rename commits the holder's files before the index can refuse it")
+def test_refused_rename_commits_no_file_of_a_lock_holder(directory):
+    directory.write_remote("data", b"old")
+    for name in "locks", "staging":
+        (directory / name).mkdir()
+    with open(directory / "locks/job", "wb") as lock, open(directory / "data", "wb", 0) as data:
+        fcntl.flock(lock, fcntl.LOCK_EX)
+        data.write(b"half")
+        assert run_local_call("rename", directory / "staging", directory / "locks") == "ENOTEMPTY"
+        check_equal(directory.read_remote("data"), b"old")
+
+
 @expect_failure(reason="`/proc` hides the descriptors of another user")
 @pytest.mark.skipif(os.geteuid() != 0, reason="a process of another user needs root")
 def test_put_refuses_the_output_of_a_killed_producer_of_another_user(cluster, prefix):

@@ -136,6 +136,11 @@ def test_failed_commit_of_a_mapping_fails_its_publication(cluster, daemon, prefi
                 path.rename(path.with_name("result"))
             else:
                 fcntl.flock(lock, fcntl.LOCK_UN)
+        if call != "rename":
+            # A later holder does not get the reported error.
+            with open(path) as file:
+                fcntl.flock(file, fcntl.LOCK_EX)
+                fcntl.flock(file, fcntl.LOCK_UN)
     with suppress(OSError):
         os.close(descriptor)
 

@@ -173,7 +173,7 @@ impl FileSystem {
             }
         };
         self.interrupted_changes.wait_for_operations(&()).await;
-        let result = Box::pin(self.commit_other_files(&holders)).await;
+        let result = Box::pin(self.commit_other_files(&holders, true)).await;
         let fence = self.locks.lock().fences.remove(target).expect("the caller excludes removals");
         fence.volume_fence.remove().await;
         result
@@ -199,7 +199,7 @@ impl FileSystem {
         // In an outage only this call fails, and not the drafts.
         Box::pin(self.client.probe_index_log(&inode.volume)).await.map_err(translate_error)?;
         for holders in &all_holders {
-            Box::pin(self.commit_other_files(holders)).await?;
+            Box::pin(self.commit_other_files(holders, false)).await?;
         }
         Ok(())
     }
@@ -208,7 +208,7 @@ impl FileSystem {
     ///
     /// The locked file follows those whose drafts began earlier, and precedes the others. A database
     /// is so never saved without its journal, nor a journal emptied before its rollback is saved.
-    async fn commit_other_files(&self, holders: &Holders) -> Result<()> {
+    async fn commit_other_files(&self, holders: &Holders, is_release: bool) -> Result<()> {
         let Holders { node_lock, granted_at, .. } = holders;
         let validation = self.validate_fence(node_lock).await;
         let target = LockTarget::from(&**node_lock);
@@ -220,7 +220,8 @@ impl FileSystem {
             let is_changed = is_changed_since(&inode.lock_state(), *granted_at);
             is_changed && own_start.is_some() && get_start(inode) > own_start
         });
-        let commits = earlier.iter().map(|inode| self.commit_other_file(inode, holders, false));
+        let commits =
+            earlier.iter().map(|inode| self.commit_other_file(inode, holders, false, is_release));
         let mut results = join_all(commits).await;
         let mut own_result = validation;
         if has_general_failure(&results) {
@@ -232,7 +233,8 @@ impl FileSystem {
             results.push(own_result);
         }
         let must_fail = has_general_failure(&results);
-        let commits = later.iter().map(|inode| self.commit_other_file(inode, holders, must_fail));
+        let commits =
+            later.iter().map(|inode| self.commit_other_file(inode, holders, must_fail, is_release));
         results.extend(join_all(commits).await);
         // SQLite would take the conflict of another file for the failure of a committed transaction.
         results
@@ -248,6 +250,7 @@ impl FileSystem {
         inode: &Arc<Inode>,
         holders: &Holders,
         must_fail: bool,
+        is_release: bool,
     ) -> Result<()> {
         let Holders { node_lock, granted_at, .. } = holders;
         let find_relation = || match node_lock.is_lost() {
@@ -258,7 +261,10 @@ impl FileSystem {
         if is_holders_file {
             self.write_back_pages(inode).await;
             // The error stays for the release, because another process's call can get here first.
-            inode.lock_state().check_unlock_error(*granted_at)?;
+            match is_release {
+                true => inode.lock_state().take_unlock_error(*granted_at)?,
+                false => inode.lock_state().check_unlock_error(*granted_at)?,
+            }
         }
         // A holder may have been killed in the `close` of what it wrote before the grant.
         let may_be_committing = is_holders_file && inode.lock_state().draft.is_some();
