@@ -38,7 +38,7 @@ They came from reading the code and from scenarios.
 | The clients and uploads | 23271b2 | [Grouped stages](bugs/grouped-stages-hide-killed-producer.md), [an opened backup](bugs/repeated-get-opens-private-backup.md), [a revocation](bugs/revocation-delays-write.md), [a stalled write](bugs/write-waits-for-repair.md) |
 | Histories and upgrades | 71df543 | [`sendfile`](bugs/sendfile-reports-old-end.md) |
 | The mount's and the clients' last fixes | 22592f1 | [A logging producer](bugs/logged-producer-escapes-put.md), [a lost unlock error](bugs/rename-takes-unlock-error.md), [a refused `rmdir`](bugs/refused-rmdir-publishes-partial-file.md), [`ftruncate`](bugs/hidden-caller-cannot-truncate.md) |
-| The fixes of those finds | 897976b | [A killed `mv`](bugs/killed-rename-follows-removed-lock.md), [a later holder](bugs/unlock-error-fails-later-holder.md), [a refused rename](bugs/refused-rename-publishes-partial-file.md) |
+| The fixes of those finds | 897976b | [A killed `mv`](bugs/killed-rename-follows-removed-lock.md), [a later holder](bugs/unlock-error-fails-later-holder.md), [a refused rename](bugs/refused-rename-publishes-partial-file.md), [a journal's removal](bugs/journal-removal-takes-unlock-error.md), [a skipped commit](bugs/unlock-error-skips-commit.md) |
 
 ## Other runs
 
@@ -47,6 +47,8 @@ They came from reading the code and from scenarios.
 | 10,000 seeds of `random_clock_faults_keep_locks_names_and_the_order_of_versions` | 2f5131f | None failed. |
 | 10,000 differential sequences | 56788ba | None differed. |
 | 3,000 seeds of `heronfs-sim` | ccc3cf9 | 5 left a small index unavailable for writes. None violated safety. |
+| 24 histories on 3 to 9 peers, with 189,223 operations and 705 faults; 6 included an upgrade from 9e1822f with a rollback | 23271b2 to 897976b; 6 on the last | No loss and no wrong bytes. `sendfile` reported an old end in 3. |
+| `audit locks`, 20 minutes on 3 and on 9 peers | 22592f1 | No violation. |
 | `concurrent_mounts.py 600` | 22592f1 | It passed, with 3,509 acknowledged appends. |
 | 97 rounds of forced recoveries on 5 to 12 peers | 4e69b98 to 0a11d4b | No violation. One more run lost a file after a recovery in a partition. Its timing fits the documented loss before the two sides meet, which was not proven. |
 
