@@ -29,9 +29,9 @@ They came from reading the code and from scenarios.
 | part | build | finds |
 |---|---|---|
 | The core | 8aa9c45 | [A repeated completion without copies](bugs/repeated-completion-lacks-copies.md), [a hung `open`](bugs/hung-open-stops-disk-monitor.md), [a frozen peer](bugs/access-time-freezes-peer.md), [a split ring](bugs/split-ring-hides-confirmations.md), [a minority of voters](bugs/minority-voters-hold-requests.md) |
-| The mount and its locks | 8aa9c45 | [HDF5 and DuckDB](bugs/nonblocking-lock-follows-commit.md), [SQLite threads](bugs/sqlite-connections-share-lock.md), [range locks](bugs/range-locks-edit-two-drafts.md), [a killed `rm`](bugs/killed-removal-discards-later-output.md), [a killed watchdog](bugs/killed-watchdog-is-never-restarted.md), [blocked stores](bugs/blocked-processes-delay-reads.md), [`rmdir`](bugs/rmdir-removes-directory-of-exclusive-file.md) |
+| The mount and its locks | 8aa9c45 | [HDF5](bugs/nonblocking-lock-follows-commit.md), [DuckDB](bugs/posix-lock-follows-commit.md), [SQLite threads](bugs/sqlite-connections-share-lock.md), [range locks](bugs/range-locks-edit-two-drafts.md), [a killed `rm`](bugs/killed-removal-discards-later-output.md), [a killed watchdog](bugs/killed-watchdog-is-never-restarted.md), [blocked stores](bugs/blocked-processes-delay-reads.md), [`rmdir`](bugs/rmdir-removes-directory-of-exclusive-file.md) |
 | The operator's tools and the library | 8aa9c45 | [A wiped peer in a retirement](bugs/wiped-peer-blocks-retirement.md), [`retire --cancel`](bugs/waiting-retire-undoes-cancellation.md), [unusable peers](bugs/retire-counts-unusable-peer.md), [an empty range](bugs/empty-range-skips-lease.md), [the downgrade](bugs/package-downgrade-prompts.md), [a failed `put -r`](bugs/failed-put-changes-attributes.md) |
-| The mount's new fixes | e03596a to 1e2de21 | [Hidden appends](bugs/appends-hidden-after-remote-truncation.md) and [writes](bugs/replacement-hidden-after-remote-change.md), [a removed lock file](bugs/removed-lock-file-passes-lock-early.md), [SQLite in WAL mode](bugs/sqlite-wal-uses-two-inodes.md), [a removed grant](bugs/removed-grant-fails-other-volumes.md), [a blocked reader](bugs/blocked-reader-delays-append.md), [`stat` in an outage](bugs/lookup-fails-appender-in-outage.md), [`O_DIRECT`](bugs/direct-read-ignores-kill.md), [io_uring](bugs/io-uring-read-misses-replacement.md), [gdbm](bugs/nonblocking-lock-follows-commit.md) |
+| The mount's new fixes | e03596a to 1e2de21 | [Hidden appends](bugs/appends-hidden-after-remote-truncation.md) and [writes](bugs/replacement-hidden-after-remote-change.md), [a removed lock file](bugs/removed-lock-file-passes-lock-early.md), [SQLite in WAL mode](bugs/sqlite-wal-uses-two-inodes.md), [a removed grant](bugs/removed-grant-fails-other-volumes.md), [a blocked reader](bugs/blocked-reader-delays-append.md), [`stat` in an outage](bugs/lookup-fails-appender-in-outage.md), [`O_DIRECT`](bugs/direct-read-ignores-kill.md), [io_uring](bugs/io-uring-read-misses-replacement.md), [gdbm](bugs/gdbm-loses-keys.md) |
 | The mount's fixes of those finds | 1e2de21 | [A failed asynchronous write](bugs/failed-asynchronous-write-truncates.md), [a moved mapping](bugs/lookup-moves-untouched-mapping.md), [a renamed lock directory](bugs/renamed-directory-passes-lock-early.md), [hidden writes after a commit](bugs/replacement-hidden-after-remote-change.md), [disjoint ranges](bugs/disjoint-ranges-conflict-on-one-mount.md), [a killed `chmod`](bugs/killed-chmod-blocks-directory.md) |
 | The clients' new fixes | 4e69b98, 1e2de21 | [FIFOs](bugs/fifo-hides-killed-producer.md), [a false refusal](bugs/unrelated-kill-refuses-put.md), [`LastModified`](bugs/chmod-sets-date-back.md), [a backup's root](bugs/backup-root-keeps-old-mode.md), [parts](bugs/copy-object-drops-parts.md), [encodings](bugs/upgrade-hides-stored-hashes.md) |
 | The index's new fixes | 4e69b98, ec92039 | [A stale voter](bugs/stale-voter-stops-upgraded-index.md), [the steps for a conflict](bugs/restart-hides-recovery-conflict.md), [a cut link](bugs/cut-link-blocks-small-recovery.md) |

@@ -4,4 +4,5 @@
 - **Symptom:** It happened within 71 bytes of the limit.
 - **Cause:** `cp` sent back the key that [keeps the time of the content](chmod-hides-local-edit.md).
 - **Fix:** `cp` drops that key.
-- **Test:** The finder's script holds. No test of the project was identified for it.
+- **Cost:** None known; not measured.
+- **Test:** `test_metadata_at_its_limit_survives_a_copy_and_an_undelete`.

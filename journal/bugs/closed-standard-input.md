@@ -8,5 +8,4 @@
   writer has died cannot be told from one that has ended: the kernel reports only the end, so that still needs `--size`.
 - **Cost:** Two `open` calls at each start.
 - **Test:** `closed_standard_stream_is_not_an_empty_one`.
-- **Later:** A model found that `put /dev/stdin` opened that `/dev/null` again for reading, and emptied the file. A closed descriptor now becomes an
-  unconnected socket, which cannot be opened again. The same test covers it.
+- **Related:** That missed [`/dev/stdin`](reopened-standard-input-empties-file.md).

@@ -5,8 +5,7 @@
 - **Cause:** The checksums of parts were compared at their upload and not kept.
 - **Fix:** From feature level 2, the stored ETag of a part ends with a fingerprint of its checksum. The index compares it with that of the
   completion, and omits it from listings.
-- **Considered:** At first the endpoint compared and hid the fingerprint. A model that tested this found that an earlier endpoint, which can
-  still run after the finalization, then refused such parts.
 - **Cost:** One query to the root index beside each part and before a completion, of up to 1 s while that is down.
 - **Test:** `test_completion_compares_the_checksum_of_each_part`.
-- **Later:** A model found that two wrong checksums for one part passed, because a part stores one fingerprint. Such a completion is now refused.
+- **Related:** The first form [broke earlier endpoints](old-endpoint-refuses-new-part.md), and missed [two
+  checksums](completion-accepts-two-wrong-checksums.md).

@@ -5,7 +5,6 @@
 - **Cause:** A write needs all three voters. The leader kept its majority, so nothing started an election.
 - **Fix:** A follower pings a voter that polls for a leader, and campaigns once that voter has answered without one for 10 s.
 - **Attempts:** On paper, a leader that hands over whenever a voter is silent would do so for ever while that voter is only off, and each
-  election can expose a write that is on two peers. The first fix waited 5 minutes also after a success; a model that cut links in turn
-  saw writes refused for 228 s (`takeover_that_has_succeeded_does_not_delay_the_next`).
+  election can expose a write that is on two peers. The first fix [delayed the next takeover](takeover-delays-next-takeover.md).
 - **Cost:** One election for each cut. Not timed.
 - **Test:** `voter_that_reaches_both_others_becomes_the_leader_behind_a_cut_link` failed before. `voter_that_hears_nobody_does_not_change_the_leader` guards the limit.

@@ -6,9 +6,8 @@
 - **Fix:** a remaining draft is committed only after a lazy unmount, and only if no system call has changed it since its last commit. `umount -f` aborts
   before it detaches, so the daemon checks at each writeback, at a flush that leaves a draft, and every 4 s for a mapping, whether the mount is detached
   and still connected. inotify must then report the end of the superblock.
-- **Failed attempts,** found by two more models: inotify alone also reports that end if a job exits within 1 s of `umount -fl`, and its bare truncation
-  was committed. Looking in `/proc` for a mapping at the end of the session lost the race against a job that was blocked in a request, in 7 of 8 runs.
-  Never committing a truncation dropped that of a long job after `umount -l`.
+- **Failed attempts:** Earlier forms committed [a bare truncation](aborted-mount-commits-truncation.md) or [a torn
+  mapping](aborted-mount-commits-torn-mapping.md), or [dropped a truncation](lazy-unmount-drops-truncation.md).
 - **Cost:** if a plain `umount` overtakes a release that the daemon has not yet read, the stores of a mapping that outlasted its descriptor go to the
   recovery directory, and a truncation that its `close` has not committed has no effect. Both are logged. From reading, an abort through
   `/sys/fs/fuse` of a mount that is already detached still passes for an unmount if its last job ends within 1 s.

@@ -4,4 +4,5 @@
 - **Symptom:** From reading, the copies on such a disk kept counting.
 - **Cause:** That call was not registered with the disk monitor, whose `stat` can succeed from memory.
 - **Fix:** It is registered.
+- **Cost:** None known; not measured.
 - **Test:** `hung_open_counts_as_running_after_its_read_is_cancelled`.

@@ -4,4 +4,5 @@
 - **Symptom:** The next holder read the old bytes of a file that the holder's parent had mapped.
 - **Cause:** A store names no process, and the file's opener was no descendant of the holder.
 - **Fix:** A release commits the mappings of the holder's ancestors too.
+- **Cost:** Other clients can see those files unfinished.
 - **Test:** `test_release_commits_a_mapping_of_the_holders_parent`.

@@ -5,9 +5,6 @@
 - **Cause:** Only the command told the peers, in a second step.
 - **Fix:** Each voter compares the grant before and after it applies a command, and adds a reduction to its revocation list, from which it
   spreads. The stored state does not change, so this needs no feature level.
-- **Considered:** Sending the removal before the commit would miss the capabilities that are issued in between. Three limits remain, with
-  expected-failure tests in `capabilities.rs`. A capability outlives a discard by minutes, and a guessed name can be looked up:
-  [revocation.md](../revocation.md) has the options. Charging the first block of every pending upload would charge the spare blobs of each
-  client, against small quotas; this was not built.
+- **Considered:** Sending the removal before the commit would miss the capabilities that are issued in between.
 - **Cost:** The limit on recent removals no longer bounds the list, since a voter adds to it without asking.
 - **Test:** `holders_refuse_a_removed_grant_whose_command_ended_after_its_commit`.

@@ -19,6 +19,7 @@
 - **No fix exists** for a producer that was reaped before `put` started. The kernel then has only the pipe's bytes, which are those of a successful
   run. A process of another user is not visible either.
 - **Cost:** One or two searches, each with a read and two `readlink` calls for each process, if the input is a pipe.
-- **Test:** `test_put_refuses_the_output_of_a_killed_producer`, its variants `_on_a_fifo` and `_on_another_descriptor`, and
+- **Test:** `test_put_refuses_the_output_of_a_killed_producer`, `test_put_refuses_the_output_of_a_killed_producer_on_a_fifo`,
+  `test_put_refuses_the_output_of_a_killed_producer_on_another_descriptor`, and
   `test_put_finds_a_producer_that_starts_after_it`. Expected failures: `test_put_refuses_the_output_of_a_producer_that_was_killed_before_its_start`,
   `test_put_refuses_the_output_of_a_killed_producer_of_another_user`, `test_put_refuses_the_output_of_a_producer_that_fails` and `test_put_refuses_the_output_of_a_shell_that_continues_after_a_killed_command`.

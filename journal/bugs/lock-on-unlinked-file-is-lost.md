@@ -4,4 +4,5 @@
 - **Symptom:** The mount refused all changes of the volume, although no other host had taken the lock.
 - **Cause:** The restoration required the version from before the unlink.
 - **Fix:** The unlink records that the node has no version.
+- **Cost:** None known; not measured.
 - **Test:** `test_expired_lock_on_a_file_that_its_holder_has_unlinked_is_restored`.

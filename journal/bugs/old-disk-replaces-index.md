@@ -15,9 +15,7 @@
   - A peer that applies a configuration with an incarnation of its own, of which its disk had no trace, was restored. It counts for the
     recoveries that poll it within 10 s. A model that tested the second exception showed the need, with a backup from before a shrinkage.
 - **What failed:** Never counting such a peer among 9 voters stopped a cluster of exactly 9 that recovered before. Excluding retiring peers
-  stopped a simulator scenario. A model that tested the fix found three gaps. The mark was unset at the first start after an upgrade; it now
-  comes from the stored neighbors. Setting it from the ring alone stopped a small group whose cluster grew during a power cut. It also blocked
-  a cluster that had shrunk. Clearing it in a working root group of under 9 let one old disk replace a volume whose voters were all off. The
+  stopped a simulator scenario. The first form left [the first start after an upgrade](old-disk-replaces-index-at-upgrade.md) open, and stopped clusters that [grew during a power cut](growth-blocks-small-recovery.md) or [had shrunk](restored-disk-blocks-shrunken-cluster.md). Clearing a peer's mark of a large cluster in a working root group of under 9 let one old disk replace a volume whose voters were all off. The
   first model with reinstalled peers lost an entry, because it let such a peer receive any prefix of the log; the product sends it a snapshot.
 - **Cost:** Reasoned: each peer of a large cluster reads once from the root group, and retries at intervals of up to 30 s. A group waits for
   a voter that lost its log and caught up with a large cluster before any recovery polled it; two restored disks beside a long reinstalled

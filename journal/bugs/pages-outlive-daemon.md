@@ -10,5 +10,6 @@
   announces the abort before it. The source of 6.1 accepts it. An `mmap` of a descriptor with direct I/O drops pages without a
   request, but after the abort nothing can be opened, and a descriptor that the watchdog held in advance would make `umount` fail as busy just after the
   last `close`. That follows from the source of 6.12, and was not built.
+- **Cost:** The watchdog ends after the daemon.
 - **Tests:** `test_mapping_loses_its_pages_when_the_daemon_ends`, of which those two cases are expected failures, and
   `test_pages_expire_behind_thousands_of_unanswered_reads`.

@@ -4,4 +4,5 @@
 - **Symptom:** Another mount got the lock. A descriptor of the same file on a second mount had the same effect.
 - **Cause:** The check compared only inode numbers.
 - **Fix:** It also compares the device, and records only descriptors with read access.
+- **Cost:** None known; not measured.
 - **Test:** `test_close_of_a_path_descriptor_or_on_another_mount_leaves_posix_locks`.

@@ -9,4 +9,4 @@
   it cannot count what the commit frees. Those volumes keep the free block.
 - **Remains:** The chunks of abandoned uploads are not charged until their reclaim, because no holder reports that to the index.
 - **Cost:** One more call for a small write near the quota (reasoned).
-- **Test:** `holder_refuses_every_upload_to_a_volume_at_its_quota`. Its variant `_without_retention` is the expected failure.
+- **Test:** `holder_refuses_every_upload_to_a_volume_at_its_quota`. `holder_refuses_every_upload_to_a_volume_at_its_quota_without_retention` is the expected failure.

@@ -14,9 +14,7 @@
   so they show it in the second, where it is on two disks. Only a leader that fsyncs before it sends would avoid that, at two fsyncs in series for each write.
 - **What a fix of the rest needs:** If the former leader still runs, it knows that the write was not acknowledged. But Raft commits a prefix, so its
   successor would have to drop the entry or serve reads below it, and pass that knowledge on at each further election. That was not built.
-- **Regression:** [The takeover behind a cut link](cut-link-stops-writes-of-three.md) caused such an election when a path dropped only large
-  packets, and the first reproduction failed again. Its probe now carries the uncommitted entries, so it starts only if they reach the third voter
-  (`write_that_does_not_reach_the_third_voter_causes_no_takeover`, `takeover_completes_a_write_that_a_cut_link_has_interrupted`).
 - **Cost:** None: such a write was not acknowledged before either.
 - **Test:** `write_that_one_of_three_voters_lacks_stays_invisible`. Expected to fail:
   `write_that_one_of_three_voters_lacks_stays_invisible_after_an_election`, `write_that_one_of_three_voters_lacks_stays_invisible_after_a_change_of_members`.
+- **Related:** [A takeover](takeover-exposes-unacknowledged-write.md) caused such an election.

@@ -6,4 +6,5 @@
 - **Fix:** After such a reader, an `unlink` fails that draft with `ESTALE` and keeps it for recovery.
 - **After an `fsync`:** A model found that the later writes, which are edits, were still discarded silently. The `unlink` now fails those too.
 - **Not fixed:** A commit would publish a partial replacement, so readers see the other host's version until the `close`.
+- **Cost:** That writer's descriptor fails.
 - **Test:** `test_removal_fails_a_replacement_that_no_reader_could_see`. `test_reader_sees_the_replacement_of_its_mount_after_a_remote_change` is the expected failure.

@@ -11,8 +11,5 @@
   contains "md5" or "sha" would hide metadata about other things, such as a commit hash.
 - **Cost:** A file without an ETag on which an earlier release stored these headers by a copy loses them.
 - **Test:** `test_headers_of_the_content_end_with_an_edit_on_a_mount`.
-- **Regression:** A model that tested the fix found that those files then served gzip bytes without their encoding. Their history does not
-  tell them from edited ones, so the endpoint now reads their first bytes, and keeps a gzip or zstd encoding whose signature they have
-  (`test_content_encoding_stays_while_the_content_has_it`). Their hashes are [checked against the content](upgrade-hides-stored-hashes.md).
-- **Regression:** That read made HeadObject fail while the holders were off. It now omits the header after 3 s
-  (`test_head_of_an_edited_object_needs_no_chunk`).
+- **Related:** The fix [hid the encoding](upgrade-hides-content-encoding.md) and [the hashes](upgrade-hides-stored-hashes.md) of unchanged
+  copies.

@@ -1,10 +1,8 @@
-# Tree transfers set wrong permissions
+# A refused `put -r` changed the attributes of a file
 
-- **Found by:** Models that tested the file commands and the backup procedure.
-- **How it showed:** A `put -r` that was refused, because a local directory was a remote file, gave the file the mode and time of the
-  directory. A repeated `get -r` ignored a changed mode.
-- **Cause:** The updates of directories had no condition, and a skipped download updated only the time.
-- **Fix:** Each update requires the version that was listed or created. A skipped file gets the mode of a new download, and is replaced if
-  that cannot be set.
+- **Found by:** a model that tested the file commands.
+- **Symptom:** A `put -r` that was refused, because a local directory was a remote file, gave the file the mode and time of the directory.
+- **Cause:** The updates of directories had no condition.
+- **Fix:** Each update requires the version that was listed or created.
 - **Cost:** None.
 - **Test:** `permissions_follow_a_skipped_file_and_not_a_refused_directory`.

@@ -6,7 +6,6 @@
   answered. If those differed, the next round began at once, and each forward step advanced the index clock.
 - **Fix:** Both medians use every voter's last reading, and the round waits for each voter that has not failed. The index clock
   [no longer depends on steps](restart-counts-towards-retention.md).
-- **Attempts:** The first fix left failed voters out of the median. A model that tested it paused two right peers of 5 for 3 s, and the time
-  stepped to the two wrong clocks, so that `undelete -r` restored part of a tree.
+- **Attempts:** The first fix [left failed voters out of the median](paused-voters-leave-median.md).
 - **Cost:** If a voter fails just before a step, writes wait until its 3 s timeout. Not timed.
 - **Test:** `time_follows_the_median_of_unsynchronized_clocks_whichever_voters_answer` failed before.

@@ -13,6 +13,5 @@
   `test_brotli_encoding_is_shown_for_a_file_without_an_etag`.
 - **Cost:** One read of each such version by each endpoint, also of edited ones (reasoned).
 - **Test:** `test_copy_without_an_etag_keeps_its_hash_after_the_upgrade` and `test_stored_hash_is_shown_only_while_the_content_has_it`.
-- **Later:** A model found that `cp` between volumes and `put -r` hid the headers of an edited file, whose content ID names its blobs. The hashes are now checked
-  in that case too (`test_copy_to_another_volume_keeps_the_headers_of_an_edited_file`).
-- **Regression:** A model found that the text `x^2` passed as deflate, and `3` as Brotli. Text and an empty stream no longer count, which the test of encodings covers.
+- **Related:** [Copies of an edited file](copy-drops-content-headers.md) lost their headers, and [text passed as an
+  encoding](text-passes-as-encoding.md).
