@@ -99,3 +99,13 @@ A sixth model read them, up to 473cdab. Tests that are not listed were refactore
 | The test of SQLite in WAL mode after a `vacuum` | The expected failure was deleted with its fix. | `test_sqlite_connection_in_wal_mode_waits_for_those_of_another_inode` asserts the refusal, and the rows too. |
 | The waits for a moved directory | 10 s instead of 30 s. | Stricter. |
 | `pause_processes`, `find_watchdog`, `start_read`, and the zones of `EmbeddedCluster` | They wait for the stop, take the newest child, accept a wait for AIO, and give each peer its own zone. | No assertion changed. `find_watchdog` no longer fails for two children, which a restart can now leave for a while. |
+
+## Changes since 473cdab
+
+A seventh model read them. Tests that are not listed were refactored or extended, or only lost their expected-failure mark.
+
+| test | change | verdict |
+|---|---|---|
+| `test_repeated_get_follows_the_permissions_of_its_root` | Its step that opens the root again became the expected failure `test_repeated_get_opens_its_root_with_the_source`. | Weaker, and not restored. That behavior [exposed a private backup](bugs/repeated-get-opens-private-backup.md), and 9e1822f never had it. The closing step and the check of another source are as strict. |
+| `test_lookup_does_not_move_an_untouched_mapping_to_a_replacement` | Both cases call `flock(LOCK_UN)`, and one takes a lock first. | The case without a lock no longer had a descriptor that had never sent a lock request. It has one again. |
+| `test_wal_index_is_refused_while_two_inodes_of_its_database_are_locked` | Its files have 2 bytes instead of 3. | As strict. Both versions still have one length. |

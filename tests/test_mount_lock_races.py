@@ -125,9 +125,11 @@ def test_wal_index_is_refused_while_two_inodes_of_its_database_are_locked(direct
 def test_lookup_does_not_move_an_untouched_mapping_to_a_replacement(directory, had_lock):
     directory.write_remote("file", b"old")
     with open(directory / "file", "r+b", 0) as file, LockProcess() as reader:
-        fcntl.flock(file, fcntl.LOCK_SH if had_lock else fcntl.LOCK_UN)
+        if had_lock:
+            fcntl.flock(file, fcntl.LOCK_SH)
         assert file.read(1) == b"o"
-        fcntl.flock(file, fcntl.LOCK_UN)
+        if had_lock:
+            fcntl.flock(file, fcntl.LOCK_UN)
         directory.write_remote("file", b"new")
         descriptor = reader.open_file(directory / "file", os.O_RDONLY)
         assert reader.run_call("read_mapped_byte", descriptor) == b"n"
@@ -166,15 +168,15 @@ def test_range_locks_through_two_inodes_lose_no_update(directory):
     assert directory.read_remote("file") == b"12"
 
 
-@pytest.mark.parametrize("kind", ["flock", "posix"])
+@pytest.mark.parametrize("kind, flags", [("flock", 0), ("flock", os.O_TRUNC), ("posix", 0)])
 def test_nonblocking_lock_is_refused_if_the_holder_commits_during_the_call(
-    directory, second_directory, kind
+    directory, second_directory, kind, flags
 ):
     def run_round(name: str) -> object:
         directory.write_remote(name, b"old")
         held, descriptor = (
             holder.open_file(second_directory / name),
-            caller.open_file(directory / name),
+            caller.open_file(directory / name, os.O_RDWR | os.O_CREAT | flags),
         )
         assert holder.run_call("wait_for_lock", held, kind, "EX") is None
         assert holder.run_call("write", held, b"longer") == 6

@@ -301,6 +301,8 @@ def test_user_with_read_access_cannot_open_for_writing(cluster, prefix, tmp_path
                 path.read_bytes()
         cluster.run("volume", "grant", "data", prefix, "--access", "read")
         assert (directory / "file").read_bytes() == b"content"
+        assert os.access(directory / "file", os.R_OK)
+        assert not os.access(directory / "file", os.W_OK)
         with expect_errno(errno.EACCES):
             os.open(directory / "file", os.O_WRONLY)
         cluster.run("volume", "grant", "data", prefix, "--access", "none")

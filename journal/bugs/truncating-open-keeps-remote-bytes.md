@@ -7,4 +7,5 @@
   HDF5 took the file for empty.
 - **Fix:** A request that has met a conflict is refused if the length has changed since its `O_TRUNC`.
 - **Cost:** One query at a conflict (reasoned).
-- **Test:** `test_nonblocking_lock_is_refused_if_the_holder_commits_during_the_call`.
+- **Test:** The case with `O_TRUNC` of
+  `test_nonblocking_lock_is_refused_if_the_holder_commits_during_the_call`.

@@ -22,6 +22,14 @@ impl Cluster {
         cluster
     }
 
+    /// Replaces a file under `retention`, and returns a request for its retained version.
+    fn retain_version_for(&mut self, retention: Duration) -> IndexRequest {
+        self.apply_mutation(Mutation::SetRetention(retention)).unwrap();
+        let version = Some(self.create_file("file").version);
+        self.create_file("file");
+        IndexRequest::from_query(Query::Stat { path: parse_path("file"), version })
+    }
+
     /// Repeats `attempt` on the leader while the group is unavailable.
     fn retry_on_leader<T>(
         &mut self,
@@ -206,10 +214,7 @@ fn outages_and_steps_take_nothing_from_a_short_retention() {
     ];
     for apply_fault in faults {
         let mut cluster = Cluster::with_level(4, 3, FeatureLevel::LEVEL_2);
-        cluster.apply_mutation(Mutation::SetRetention(seconds(30))).unwrap();
-        let version = Some(cluster.create_file("file").version);
-        cluster.create_file("file");
-        let stat = IndexRequest::from_query(Query::Stat { path: parse_path("file"), version });
+        let stat = cluster.retain_version_for(seconds(30));
         apply_fault(&mut cluster);
         cluster.create_file("other");
         cluster.run_for(seconds(10));
@@ -217,6 +222,18 @@ fn outages_and_steps_take_nothing_from_a_short_retention() {
         cluster.run_for(seconds(30));
         cluster.apply_request(stat).unwrap_err();
     }
+}
+
+#[test]
+#[should_panic(expected = "the step has expired the version")]
+fn step_takes_nothing_from_a_short_retention_before_finalization() {
+    let mut cluster = Cluster::with_level(4, 3, FeatureLevel::MIN);
+    let stat = cluster.retain_version_for(seconds(30));
+    cluster.wall_clock_offset += seconds(100);
+    cluster.create_file("other");
+    cluster.run_for(seconds(10));
+    let is_expired = matches!(cluster.apply_request(stat), Err(IndexError::NoSuchVersion { .. }));
+    assert!(!is_expired, "the step has expired the version");
 }
 
 #[test]

@@ -254,6 +254,22 @@ fn forced_recovery_starts_an_epoch_and_returning_voters_discard_what_it_lost() {
 }
 
 #[test]
+#[should_panic(expected = "an acknowledged write is lost")]
+fn forced_recovery_keeps_a_write_that_only_its_missing_voters_have() {
+    let mut cluster = Cluster::with_group(7, 9);
+    let (voters, _) = write_to_a_bare_majority(&mut cluster);
+    cluster.write(voters[0], "acknowledged").unwrap();
+    voters[..5].iter().for_each(|peer| cluster.power_off(*peer));
+    cluster.heal();
+    cluster.run_for(seconds(10));
+    let response = cluster.call_group(voters[8], GroupRequest::ForceRecovery(cluster.get_key()));
+    assert!(matches!(response, GroupResponse::Recovered { .. }), "{response:?}");
+    cluster.restart_all(&voters[..5]);
+    cluster.wait_until_settled(9);
+    assert!(cluster.read(voters[8], "acknowledged").unwrap(), "an acknowledged write is lost");
+}
+
+#[test]
 fn forced_recovery_redirects_to_the_best_log_and_regrows_from_one_survivor() {
     let mut cluster = Cluster::with_group(8, 9);
     let (voters, _) = write_to_a_bare_majority(&mut cluster);
