@@ -256,8 +256,10 @@ impl Group {
         if let Some(reason) = conflicts.and_then(|it| it.describe_since(BootTime::ZERO)) {
             self.requests.fail_all(context.host, &reason);
         }
-        let missing_voters = self.recovery.as_ref().map_or(&[][..], Recovery::list_missing_voters);
-        self.requests.process_pending(context, self.instance.as_ref(), missing_voters)?;
+        let (now, instance) = (context.now, self.instance.as_ref());
+        let store = instance.map_or(&self.idle_store, |instance| instance.node.store());
+        let describe_wait = || self.recovery.as_ref()?.describe_wait(now, store);
+        self.requests.process_pending(context, instance, describe_wait)?;
         self.advance_recovery(context)?;
         self.advance_deletion_checks(context.host);
         self.update_hosting(context);

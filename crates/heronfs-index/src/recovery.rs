@@ -13,6 +13,7 @@ use std::time::Duration;
 use heronfs_proto::consensus::{
     Configuration, Generation, GroupResponse, LogPosition, MemberState, MessageBody,
 };
+use heronfs_proto::control::Response;
 use heronfs_proto::index::UnixTime;
 use heronfs_proto::{BootTime, Contact, PeerId, RingKey};
 use rand::RngExt;
@@ -49,6 +50,10 @@ const DEFERRAL: Duration = Duration::from_secs(3);
 const BACKOFF: Range<Duration> = Duration::from_millis(200)..Duration::from_secs(1);
 /// How long a forced recovery polls before it gives up on the other voters.
 const FORCED_POLL_DURATION: Duration = Duration::from_millis(1500);
+/// A poll that is this late ends a forced recovery, because the reports have expired meanwhile.
+const MAX_FORCED_POLL_LATENESS: Duration = Duration::from_millis(500);
+/// A forced recovery supersedes a conflicting log only once its peers have been silent for this long.
+const CONFLICT_SILENCE: Duration = Duration::from_secs(10);
 /// The largest number of peers that are polled or remembered.
 const MAX_PEER_COUNT: usize = 64;
 /// A generation exceeds the last by a random step up to this, so that concurrent proposers rarely tie.
@@ -95,8 +100,8 @@ pub(crate) struct Recovery {
     /// Peers to poll beside the voters, and newer addresses of voters.
     hints: BTreeMap<PeerId, Contact>,
     reports: BTreeMap<PeerId, Report>,
-    /// The voters that do not count, while the reports are no quorum.
-    missing_voters: Vec<SocketAddr>,
+    /// Whether the reports are no quorum, and name no leader.
+    lacks_quorum: bool,
     /// The latest time at which the volume is known not to have been deleted.
     confirmation_time: Option<BootTime>,
     next_confirmation: BootTime,
@@ -126,7 +131,7 @@ impl Recovery {
             next_lookup: now + delay,
             hints: BTreeMap::new(),
             reports: BTreeMap::new(),
-            missing_voters: Vec::new(),
+            lacks_quorum: false,
             confirmation_time: None,
             next_confirmation: now,
             quorum_since: None,
@@ -161,8 +166,32 @@ impl Recovery {
         self.forced.is_some()
     }
 
-    pub(crate) fn list_missing_voters(&self) -> &[SocketAddr] {
-        &self.missing_voters
+    /// Returns the text of an error that names the peers for which the recovery of `store` waits.
+    pub(crate) fn describe_wait(&self, now: BootTime, store: &Store) -> Option<String> {
+        let configuration = store.get_last_configuration().filter(|_| self.lacks_quorum)?;
+        // The report of a running peer expires between two polls.
+        let reports = self.reports.values();
+        let replies: BTreeMap<_, _> = reports
+            .filter(|it| it.is_fresh(now, self.delay + POLL_INTERVAL.end / 2))
+            .map(|it| (it.sender.contact.peer_id, QuorumReply::new(it.sender, &it.state)))
+            .collect();
+        let missing_voters = list_voters_without_log(configuration, &replies);
+        if !missing_voters.is_empty() {
+            return Some(format!(
+                "the recovery needs more of the voters {missing_voters:?}, which are silent or have \
+                 lost the index"
+            ));
+        }
+        let logs = replies.values().filter(|reply| reply.has_log);
+        let best_position = logs.clone().map(|reply| reply.position).max()?;
+        let best_replies = logs.filter(|reply| reply.position == best_position);
+        let addresses = Vec::from_iter(best_replies.map(|reply| reply.contact.address));
+        (best_position > store.get_position()).then(|| {
+            format!(
+                "the recovery needs one of the peers {addresses:?}, which have the longest log, to \
+                 reach the other voters"
+            )
+        })
     }
 
     pub(crate) fn confirm_volume(&mut self, request_time: BootTime) {
@@ -279,6 +308,13 @@ impl Recovery {
         let configuration = store.get_last_configuration()?;
         let position = store.log().get_last_position();
         self.delay = context.host.round_trips.get_median_delay(context.now, configuration, None);
+        if self.attempt.is_none()
+            && context.now - self.next_poll > MAX_FORCED_POLL_LATENESS
+            && let Some((token, _)) = self.forced.take()
+        {
+            let reason = "the peer stalled while it polled the voters".to_owned();
+            context.host.reply_to_group_request(token, GroupResponse::Unavailable(reason));
+        }
         // A voter with a leader refuses its seal, and a forced attempt would continue without it.
         if self.has_other_leader(context, position) {
             self.attempt.take_if(|attempt| attempt.is_forced);
@@ -392,11 +428,7 @@ impl Recovery {
                 && has_recovery_quorum(configuration, position, replies, QUORUM_RULE)
         };
         let is_possible_if_confirmed = has_quorum(&replies);
-        self.missing_voters = if is_possible_if_confirmed || has_other_leader {
-            Vec::new()
-        } else {
-            list_voters_without_log(configuration, &replies)
-        };
+        self.lacks_quorum = !is_possible_if_confirmed && !has_other_leader;
         // A peer that has freed the group of a deleted volume reports like an empty disk, unless
         // it also lacks the root group.
         let is_root = context.group_id.ring_key() == RingKey::root_group();
@@ -425,8 +457,17 @@ impl Recovery {
                 .filter(|best| best.state.position > Some(position));
             let redirect = best.map(|best| GroupResponse::Redirect(best.sender.contact));
             // The administrator selects the log to keep by stopping the peers of the other.
-            let conflict = self.conflicts.describe_since(self.forced?.1);
-            if let Some(response) = (conflict.map(GroupResponse::Unavailable))
+            if let Some(conflict) = self.conflicts.describe_since(self.forced?.1) {
+                // A client repeats the request after `Unavailable`, until one side happens to stall.
+                context.host.reply(self.forced.take()?.0, Response::Failed(conflict));
+                return None;
+            }
+            let stall = self.conflicts.has_report_within(now, CONFLICT_SILENCE).then(|| {
+                format!(
+                    "the peers of a conflicting log answered within the last {CONFLICT_SILENCE:?}"
+                )
+            });
+            if let Some(response) = (stall.map(GroupResponse::Unavailable))
                 .or(has_other_leader.then_some(GroupResponse::NotRequired))
                 .or(redirect)
             {

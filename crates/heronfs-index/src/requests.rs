@@ -6,8 +6,8 @@
 
 mod closed_replies;
 
+use std::cell::LazyCell;
 use std::collections::{BTreeMap, VecDeque};
-use std::net::SocketAddr;
 use std::time::Duration;
 
 use heronfs_proto::consensus::{GroupResponse, MessageBody};
@@ -201,13 +201,13 @@ impl Requests {
         }
     }
 
-    /// Answers, forwards and expires the requests that are due. The error of an expired one names
-    /// `missing_voters`, for which a recovery waits.
+    /// Answers, forwards and expires the requests that are due. The error of an expired one ends
+    /// with `describe_wait`, which names the peers for which a recovery waits.
     pub(crate) fn process_pending(
         &mut self,
         context: &mut Context,
         instance: Option<&Instance>,
-        missing_voters: &[SocketAddr],
+        describe_wait: impl FnOnce() -> Option<String>,
     ) -> StorageResult {
         if let Some(instance) = instance {
             self.answer_reads(context, instance)?;
@@ -218,28 +218,26 @@ impl Requests {
                 self.request_read_index(context, leader, term, reply_delay);
             }
         }
-        self.expire_requests(context, missing_voters);
+        self.expire_requests(context, describe_wait);
         self.closed_replies.process_held(context);
         let first_token = self.reads.front().map_or(u64::MAX, |pending| pending.token);
         self.read_indexes.retain(|&token, _| token >= first_token);
         Ok(())
     }
 
-    fn expire_requests(&mut self, context: &mut Context, missing_voters: &[SocketAddr]) {
-        let fail_request = |pending: PendingRequest, host: &mut Host| {
-            let mut reason = format!("no quorum of voters answered within {REQUEST_TIMEOUT:?}");
-            if !missing_voters.is_empty() {
-                reason += &format!(
-                    "; the recovery needs more of the voters {missing_voters:?}, which are silent \
-                     or have lost the index"
-                );
-            }
-            pending.fail(host, &reason);
-        };
+    fn expire_requests(
+        &mut self,
+        context: &mut Context,
+        describe_wait: impl FnOnce() -> Option<String>,
+    ) {
+        let reason = LazyCell::new(|| {
+            let suffix = describe_wait().map(|text| format!("; {text}")).unwrap_or_default();
+            format!("no quorum of voters answered within {REQUEST_TIMEOUT:?}{suffix}")
+        });
         for reads in [&mut self.tentative_reads, &mut self.reads] {
             while let Some(pending) = reads.pop_front_if(|pending| context.is_due(pending.deadline))
             {
-                fail_request(pending, context.host);
+                pending.fail(context.host, &reason);
             }
             if reads.is_empty() {
                 reads.shrink_to(MAX_ANSWERS_PER_PASS);
@@ -248,7 +246,7 @@ impl Requests {
         while let Some(entry) = self.forwarded.first_entry()
             && context.is_due(entry.get().pending.deadline)
         {
-            fail_request(entry.remove().pending, context.host);
+            entry.remove().pending.fail(context.host, &reason);
         }
     }
 

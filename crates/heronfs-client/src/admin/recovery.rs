@@ -32,7 +32,7 @@ pub struct MemberStatus {
 /// The result of [`Client::force_recovery`].
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub enum RecoveryOutcome {
-    /// The group has a quorum, so nothing was changed.
+    /// The group has a quorum, or has regained one by an ordinary recovery, which loses nothing.
     NotRequired,
     /// The group continues in a new epoch, from the best log of `survivors`.
     Recovered {

@@ -6,6 +6,7 @@
 use std::cmp::Ordering;
 use std::collections::{BTreeMap, BTreeSet};
 use std::net::SocketAddr;
+use std::time::Duration;
 
 use heronfs_proto::BootTime;
 use heronfs_proto::consensus::Generation;
@@ -50,6 +51,10 @@ impl Conflicts {
         self.epochs.extend(epochs);
         self.promised = self.promised.max(promised);
         self.report_times.insert(address, now);
+    }
+
+    pub(super) fn has_report_within(&self, now: BootTime, duration: Duration) -> bool {
+        self.report_times.values().any(|time| now - *time < duration)
     }
 
     /// Returns the text of an error, if a peer has reported at `start` or later.

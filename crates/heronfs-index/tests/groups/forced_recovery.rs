@@ -5,6 +5,7 @@ use std::rc::Rc;
 
 use heronfs_index::IndexInput;
 use heronfs_proto::consensus::{GroupRequest, GroupResponse, MessageBody};
+use heronfs_proto::control::Response;
 use heronfs_proto::index::IndexRequest;
 use heronfs_proto::{FeatureLevel, Role};
 
@@ -218,8 +219,10 @@ fn conflicting_forced_recoveries_keep_their_logs_until_the_administrator_selects
         for peer in 0..7 {
             let error = cluster.read(peer, "later").unwrap_err().to_string();
             assert!(error.contains("two conflicting logs"), "seed {seed}: {error}");
-            let response = cluster.call_group(peer, GroupRequest::ForceRecovery(cluster.get_key()));
-            assert!(matches!(response, GroupResponse::Unavailable(_)), "{response:?}");
+            let request = GroupRequest::ForceRecovery(cluster.get_key());
+            let token = cluster.send_group_request(peer, Role::Admin, request);
+            let response = cluster.wait_for_reply(token);
+            assert!(matches!(response, Response::Failed(_)), "{response:?}");
         }
 
         let mut sides = [(EARLIER_PEERS, "earlier"), (LATER_PEERS, "later")];
@@ -230,6 +233,61 @@ fn conflicting_forced_recoveries_keep_their_logs_until_the_administrator_selects
         cluster.restart_all(discarded_peers);
         assert_every_voter_has_only(&mut cluster, 7, name);
     }
+}
+
+/// Returns a cluster in which `EARLIER_PEERS` and `LATER_PEERS` run with conflicting logs.
+fn create_conflict() -> Cluster {
+    let mut cluster = Cluster::with_group(0, 7);
+    force_two_recoveries(&mut cluster, Some(0));
+    cluster.restart_all(EARLIER_PEERS);
+    cluster.run_for(seconds(30));
+    cluster
+}
+
+#[test]
+fn forced_recovery_does_not_supersede_a_conflicting_log_whose_peers_stall() {
+    let mut cluster = create_conflict();
+    LATER_PEERS.iter().for_each(|peer| cluster.pause(*peer, seconds(6)));
+    cluster.run_for(seconds(3));
+    let response = cluster.call_group(0, GroupRequest::ForceRecovery(cluster.get_key()));
+    assert!(matches!(response, GroupResponse::Unavailable(_)), "{response:?}");
+}
+
+#[test]
+fn each_conflicting_log_is_readable_after_a_restart_without_the_other() {
+    let mut cluster = create_conflict();
+    for (peers, name) in [(EARLIER_PEERS, "earlier"), (LATER_PEERS, "later")] {
+        (0..7).for_each(|peer| cluster.power_off(peer));
+        cluster.restart_all(peers);
+        cluster.run_for(seconds(10));
+        assert_eq!(Vec::from_iter(cluster.list_names(peers[0])), [name]);
+    }
+    cluster.restart_all(EARLIER_PEERS);
+    cluster.run_for(seconds(30));
+    let error = cluster.read(0, "earlier").unwrap_err().to_string();
+    assert!(error.contains("two conflicting logs"), "{error}");
+}
+
+#[test]
+fn proposer_that_stalls_does_not_force_a_recovery_from_its_own_log_alone() {
+    let mut cluster = Cluster::with_group(0, 9);
+    let voters = cluster.list_voters();
+    let proposer = voters[8];
+    cluster.isolate(&[proposer]);
+    cluster.write(voters[0], "kept").unwrap();
+    voters[..5].iter().for_each(|peer| cluster.power_off(*peer));
+    cluster.run_for(seconds(10));
+    let request = GroupRequest::ForceRecovery(cluster.get_key());
+    let token = cluster.send_group_request(proposer, Role::Admin, request.clone());
+    cluster.run_for(milliseconds(10));
+    // The host is frozen with its network, as a suspended one is.
+    cluster.pause(proposer, seconds(3));
+    cluster.run_for(milliseconds(2990));
+    cluster.heal();
+    let response = cluster.wait_for_group_response(token);
+    assert!(matches!(response, GroupResponse::Unavailable(_)), "{response:?}");
+    let response = cluster.call_group(proposer, request);
+    assert!(matches!(response, GroupResponse::Redirect(_)), "{response:?}");
 }
 
 #[test]

@@ -93,7 +93,7 @@ impl Cluster {
         token
     }
 
-    fn wait_for_reply(&mut self, token: ReplyToken) -> Response {
+    pub fn wait_for_reply(&mut self, token: ReplyToken) -> Response {
         self.run_until(REPLY_TIMEOUT, |cluster| cluster.replies.contains_key(&token));
         self.replies.remove(&token).unwrap_or_else(|| panic!("no reply within {REPLY_TIMEOUT:?}"))
     }

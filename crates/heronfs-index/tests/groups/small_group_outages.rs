@@ -2,7 +2,7 @@
 
 use heronfs_proto::consensus::MessageBody;
 
-use crate::cluster::{Cluster, seconds};
+use crate::cluster::{Cluster, milliseconds, seconds};
 
 /// Writes "a" while only the first `holder_count` of 5 voters receive entries, and cuts the power.
 fn cut_power_with_lagging_voters(holder_count: usize) -> (Cluster, Vec<usize>) {
@@ -44,6 +44,34 @@ fn group_recovers_with_a_cut_link_between_the_two_longest_logs() {
     let (mut cluster, voters) = cut_power_with_lagging_voters(2);
     cluster.cut_links.extend([(voters[0], voters[1]), (voters[1], voters[0])]);
     assert_recovery(cluster);
+}
+
+/// Asserts that reads at `peer` fail and name exactly `expected_peers`, at any time between two polls.
+fn assert_errors_name_peers(cluster: &mut Cluster, peer: usize, expected_peers: &[usize]) {
+    cluster.run_for(seconds(20));
+    for _ in 0..8 {
+        cluster.run_for(milliseconds(250));
+        let error = cluster.read(peer, "a").unwrap_err().to_string();
+        for (index, other) in cluster.peers.iter().enumerate() {
+            let is_named = error.contains(&other.contact.address.to_string());
+            assert_eq!(is_named, expected_peers.contains(&index), "peer {index}: {error}");
+        }
+    }
+}
+
+#[test]
+fn errors_name_only_the_voters_that_are_off() {
+    let mut cluster = Cluster::with_group(7, 9);
+    (4..9).for_each(|peer| cluster.power_off(peer));
+    assert_errors_name_peers(&mut cluster, 0, &[4, 5, 6, 7, 8]);
+}
+
+#[test]
+fn errors_name_the_longest_logs_that_a_cut_link_separates() {
+    let (mut cluster, voters) = cut_power_with_lagging_voters(2);
+    cluster.cut_links.extend([(voters[0], voters[1]), (voters[1], voters[0])]);
+    assert_errors_name_peers(&mut cluster, voters[0], &voters[1..2]);
+    assert_errors_name_peers(&mut cluster, voters[4], &voters[..2]);
 }
 
 #[test]

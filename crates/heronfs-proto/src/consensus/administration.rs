@@ -43,7 +43,8 @@ pub enum GroupRequest {
     /// The reply is `Status`.
     GetStatus(RingKey),
     /// Restarts a group from the best log that is reachable, if it has lost its quorum or has three
-    /// voters and cannot replace a failed one. The reply is `Recovered`, `NotRequired` or `Redirect`.
+    /// voters and cannot replace a failed one. The reply is `Recovered`, `NotRequired` or `Redirect`,
+    /// or `Response::Failed` while the peers of a conflicting log answer.
     ForceRecovery(RingKey),
     /// Makes the peer ask the root group whether this volume is deleted, and then free its group.
     /// The reply is `AlreadyExists` until it has done so, and then `NotMember`.
@@ -87,7 +88,7 @@ pub enum GroupResponse {
         /// The former voters that were not. Writes that only they stored are lost.
         missing: Vec<Contact>,
     },
-    /// The group has a quorum, so nothing was changed.
+    /// The group has a quorum, or has regained one by an ordinary recovery.
     NotRequired,
     /// This peer has a better log, or is the leader. Repeat the request there.
     Redirect(Contact),

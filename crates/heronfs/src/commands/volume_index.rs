@@ -111,7 +111,7 @@ pub async fn recover(arguments: RecoverArguments, context: &Context) -> anyhow::
     };
     let RecoveryOutcome::Recovered { survivors, missing } = outcome else {
         let record = json!({"volume": name, "is_recovered": false});
-        let text = format_args!("The index of /{name} has a quorum. Nothing was changed.");
+        let text = format_args!("The index of /{name} has a quorum. No recovery was forced.");
         return Ok(context.print_record(&record, text)?);
     };
     let list_addresses =

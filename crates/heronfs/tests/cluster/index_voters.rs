@@ -132,6 +132,8 @@ fn forced_recovery_restores_a_volume_and_the_root_after_the_loss_of_a_majority()
     let force =
         |volume| cluster.run(&["volume", "recover", volume, "--force", "--json"]).expect_json();
     assert_eq!(force("data")["is_recovered"], false);
+    let stdout = cluster.run(&["volume", "recover", "data", "--force"]).expect_success();
+    assert_eq!(stdout, b"The index of /data has a quorum. No recovery was forced.\n");
     assert_eq!(cluster.run(&["volume", "recover", "data"]).exit_code(), Some(2));
 
     cluster.kill_peers(&[3, 4, 5, 6]);
