@@ -41,6 +41,19 @@ def test_chunk_files_do_not_contain_the_plaintext(cluster, prefix):
     check_equal(any(content[:64] in path.read_bytes() for path in paths), False)
 
 
+@expect_failure(reason="only a mount takes locks")
+@pytest.mark.parametrize("writer", ["put", "s3"])
+def test_locked_file_is_not_replaced_by_another_client(s3, directory, prefix, writer):
+    directory.write_remote("file", b"old")
+    with open(directory / "file", "r+b") as file:
+        fcntl.flock(file, fcntl.LOCK_EX)
+        if writer == "put":
+            directory.write_remote("file", b"new")
+        else:
+            s3.put_object(Bucket=BUCKET, Key=f"{prefix}/file", Body=b"new")
+        check_equal(directory.read_remote("file"), b"old")
+
+
 @expect_failure(reason="a request of the kernel lacks the flags of `pwritev2`")
 def test_write_of_a_hidden_caller_that_must_not_append_is_not_appended(
     cluster, isolated_mount, prefix
@@ -225,6 +238,17 @@ def test_put_follows_a_fifo_argument_to_a_killed_producer(cluster, prefix, tmp_p
     result = subprocess.run(argv, env=cluster.environment | variables, timeout=TIMEOUT_S)
     assert result.returncode in (0, 1)
     check_equal(result.returncode, 1)
+
+
+@expect_failure(reason="the writers of a FIFO are found by its path")
+def test_put_finds_a_killed_producer_on_a_hard_link_of_its_fifo(cluster, prefix, tmp_path):
+    os.mkfifo(fifo := tmp_path / "fifo")
+    os.link(fifo, link := tmp_path / "link")
+    argv = ["sh", "-c", 'exec > "$0"; head -c 4M /dev/zero; kill -9 $$', link]
+    with subprocess.Popen(argv), open(fifo, "rb") as pipe:
+        exit_code = put_from_pipe(cluster, prefix, pipe).returncode
+    assert exit_code in (0, 1)
+    check_equal(exit_code, 1)
 
 
 @expect_failure(reason="a writer's standard input need not be the source of its output")
